@@ -1,0 +1,120 @@
+//! What a caller and its edge say to each other.
+//!
+//! The caller's handshake carries its token. After that, each parcel is one byte of [`crate::Kind`] and
+//! then either bytes sealed for the other party, or (for `Signal`) an encoded [`Up`] or [`Down`].
+//! Any of these may be lost or repeated, so each states a whole fact, and the caller asks until answered.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{RelayId, Span, mail};
+
+/// From a caller. An edge that has been told nothing is a standby.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Up {
+    /// "You are my edge." It is answered with [`Down::Status`], or [`Down::Elsewhere`].
+    Attach {
+        /// Orders this among the caller's other moves.
+        epoch: Epoch,
+        /// The caller's standby.
+        standby: Option<RelayId>,
+        /// The latest ticket, if the call was ever admitted.
+        ticket: Option<Ticket>,
+        /// The party has hung up: it needs no room, and stays only to settle control messages.
+        hung_up: bool,
+    },
+    /// "Another relay is my edge since `epoch`; deliver whatever reaches you."
+    StandBy {
+        /// The caller's present epoch.
+        epoch: Epoch,
+    },
+    /// "Forget me."
+    Leave,
+    /// For the call's mailbox.
+    Mail {
+        /// Counts the tries, so that each goes to a different office.
+        attempt: u8,
+        /// What is asked.
+        request: mail::Request,
+    },
+}
+
+/// From an edge.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Down {
+    /// Where the call stands: the answer to [`Up::Attach`], and sent again whenever it changes.
+    Status {
+        /// The epoch of the latest `Attach`.
+        epoch: Epoch,
+        /// Grows with each change, so that a status that was overtaken can be ignored.
+        revision: u32,
+        /// The state.
+        state: State,
+    },
+    /// "I am draining or full: use another edge if you have one." Media is still carried meanwhile.
+    Elsewhere,
+    /// "I am not your edge, yet you send through me": attach again.
+    Detached,
+    /// From the call's mailbox.
+    Mail(mail::Reply),
+}
+
+/// Where a call stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum State {
+    /// The other party has not been found yet, room is being asked for, or this party has hung up.
+    Waiting,
+    /// Media flows.
+    Admitted {
+        /// What any edge can resume the call from.
+        ticket: Ticket,
+        /// The sites that this party's media crosses, by name.
+        path: Vec<String>,
+        /// Its backup.
+        backup: Option<Vec<String>>,
+        /// No path has room for this party's video, which is being dropped.
+        video_shed: bool,
+    },
+    /// The call was not admitted.
+    Refused(Refusal),
+}
+
+/// Why a call was not admitted, and when it is worth trying again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusal {
+    /// Why.
+    pub reason: Reason,
+    /// When.
+    pub retry_after: Span,
+}
+
+/// The reasons for a [`Refusal`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reason {
+    /// There is no room for the call and its backup.
+    Capacity,
+    /// No working path joins the two parties in time.
+    Unreachable,
+    /// By this edge's clock the token has expired.
+    Expired,
+}
+
+/// A caller's count of its own changes of edge or standby.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// Drawn at random when the caller starts. Counts of different lives can't be compared.
+    pub life: u32,
+    /// The count.
+    pub moves: u32,
+}
+
+impl Epoch {
+    /// Whether `other` is known to have come later.
+    pub fn is_before(self, other: Self) -> bool {
+        self.life == other.life && self.moves < other.moves
+    }
+}
+
+/// Proof of admission, written and read only by edges.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket(pub Vec<u8>);

@@ -1,0 +1,176 @@
+//! What the app's backend gives each party: a token for the relays, and a secret that they never see.
+
+use std::cmp::Reverse;
+use std::net::SocketAddr;
+
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use serde::{Deserialize, Serialize};
+
+use crate::{CallId, CellId, Class, Directory, Leg, Party, PublicKey, RelayId, Secret, SiteId, mix};
+
+/// How many edges a credential names at the home site, and then at each of its nearest neighbours.
+const EDGES_BY_SITE: [usize; 3] = [4, 2, 1];
+
+/// The body of a token (a JWT, signed with EdDSA).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    /// The app's name for the call, never used for another.
+    pub call: String,
+    /// Which end the holder is.
+    pub party: Party,
+    /// What the call may send. It is the same for both parties.
+    pub class: Class,
+    /// Until when the holder may join, in seconds since 1970.
+    pub exp: u64,
+    /// The holder's home site.
+    pub home: SiteId,
+    /// The other party's.
+    pub peer_home: SiteId,
+    /// The cell that stores the call's control messages. It is named, so that new cells strand nothing.
+    pub cell: Option<CellId>,
+}
+
+/// Why a token was not honoured.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the token is malformed, or was not signed by an issuer in the directory")]
+pub struct TokenError;
+
+impl Claims {
+    /// The claims of a token that one of `issuers` signed. Expiry is left to the reader, who has a clock.
+    pub fn verify(token: &[u8], issuers: &[PublicKey]) -> Result<Self, TokenError> {
+        let mut validation = Validation::new(Algorithm::EdDSA);
+        validation.validate_exp = false;
+        let read =
+            |key: &PublicKey| jsonwebtoken::decode(token, &DecodingKey::from_ed_der(&key.0), &validation);
+        issuers.iter().find_map(|key| read(key).ok()).map(|token| token.claims).ok_or(TokenError)
+    }
+
+    /// The leg that the holder may join.
+    pub fn leg(&self) -> Leg {
+        Leg { call: CallId::named(&self.call), party: self.party }
+    }
+}
+
+/// All that one party needs to join one call. It is kept as JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Credential {
+    /// The call's name, as in the token.
+    pub call: String,
+    /// The party, as in the token.
+    pub party: Party,
+    /// The signed [`Claims`].
+    pub token: String,
+    /// The same for both parties, and known to nobody else but the app.
+    pub secret: Secret,
+    /// The edges to try, best first: those of the home site, then those of its neighbours.
+    pub edges: Vec<EdgeHint>,
+}
+
+/// A relay that a caller may attach to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EdgeHint {
+    /// Its name, such as `london/2`.
+    pub name: String,
+    /// Its identifier.
+    pub id: RelayId,
+    /// The address of the lane that carries this call.
+    pub address: SocketAddr,
+    /// Its key for handshakes.
+    pub key: PublicKey,
+}
+
+/// A call to be placed.
+#[derive(Clone, Debug)]
+pub struct Invitation {
+    /// Its name.
+    pub call: String,
+    /// Its class.
+    pub class: Class,
+    /// The home sites of parties A and B.
+    pub homes: [SiteId; 2],
+    /// Until when the parties may join, in seconds since 1970.
+    pub expires: u64,
+    /// Its secret, freshly drawn.
+    pub secret: Secret,
+}
+
+/// The backend's signing key.
+#[derive(Clone)]
+pub struct Issuer {
+    key: EncodingKey,
+    public: PublicKey,
+}
+
+impl Issuer {
+    /// The issuer whose Ed25519 seed is `secret`.
+    pub fn new(secret: &Secret) -> Self {
+        let signer = secret.signer();
+        let der = signer.to_pkcs8v1().expect("a key can be written out");
+        Self { key: EncodingKey::from_ed_der(der.as_ref()), public: PublicKey::of_signer(&signer) }
+    }
+
+    /// The key to list in the directory.
+    pub fn public_key(&self) -> PublicKey {
+        self.public
+    }
+
+    /// The token for `claims`.
+    pub fn sign(&self, claims: &Claims) -> String {
+        jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), claims, &self.key)
+            .expect("claims are plain data")
+    }
+
+    /// The credentials of parties A and B.
+    pub fn mint(&self, directory: &Directory, invitation: &Invitation) -> [Credential; 2] {
+        let Invitation { ref call, class, homes, expires, secret } = *invitation;
+        let id = CallId::named(call);
+        let cell = directory.cells.keys().copied().max_by_key(|cell| mix(id.0, cell.0.into()));
+        [Party::A, Party::B].map(|party| {
+            let (home, peer_home) = (homes[party as usize], homes[party.other() as usize]);
+            let claims = Claims { call: call.clone(), party, class, exp: expires, home, peer_home, cell };
+            let edges = edges_near(directory, home, id);
+            Credential { call: call.clone(), party, token: self.sign(&claims), secret, edges }
+        })
+    }
+}
+
+/// Ranked by the call alone, so that two parties at one site share an edge and save a hop.
+fn edges_near(directory: &Directory, home: SiteId, call: CallId) -> Vec<EdgeHint> {
+    let neighbours = directory.sites.get(&home).into_iter().flat_map(|site| &site.neighbours).copied();
+    let ranked = [home].into_iter().chain(neighbours).zip(EDGES_BY_SITE).flat_map(|(site, count)| {
+        let mut relays: Vec<_> = directory.relays_at(site).collect();
+        relays.sort_by_key(|relay| Reverse(relay.weight(call.0)));
+        relays.into_iter().take(count)
+    });
+    let hint = |id| {
+        let member = directory.member(id)?;
+        let port = member.address.port() + u16::from(call.lane(directory.lanes));
+        let address = SocketAddr::new(member.address.ip(), port);
+        Some(EdgeHint { name: directory.relay_name(id), id, address, key: member.exchange_key })
+    };
+    ranked.filter_map(hint).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_listed_issuers_untouched_token_is_honoured() {
+        let (ours, theirs) = (Issuer::new(&Secret([1; 32])), Issuer::new(&Secret([2; 32])));
+        let (home, class) = (SiteId(1), Class::Audio);
+        let claims =
+            Claims { call: "c".into(), party: Party::B, class, exp: 9, home, peer_home: home, cell: None };
+        let token = ours.sign(&claims);
+        let verify = |token: &str| Claims::verify(token.as_bytes(), &[ours.public_key()]);
+
+        assert_eq!(verify(&token), Ok(claims.clone()));
+        assert_eq!(verify(&theirs.sign(&claims)), Err(TokenError));
+
+        let richer = ours.sign(&Claims { class: Class::Video, ..claims });
+        let spliced = [richer.rsplit_once('.').unwrap().0, token.rsplit_once('.').unwrap().1].join(".");
+        assert_eq!(verify(&spliced), Err(TokenError));
+    }
+}

@@ -1,0 +1,82 @@
+//! Datagrams as a socket sees them.
+
+use std::net::SocketAddr;
+
+use crate::MAX_HEADER;
+
+/// The largest UDP payload that Meshline sends. With IPv6 headers it leaves room for a tunnel in 1,500.
+pub const MAX_DATAGRAM: usize = 1_400;
+
+/// The largest parcel that a trunk carries: what is left of a datagram after its own and repair's headers.
+pub const MAX_PARCEL: usize = 1_290;
+
+/// The most that a caller may put in a parcel after the byte that gives its kind.
+pub const MAX_SEALED: usize = MAX_PARCEL - MAX_HEADER;
+
+/// The IPv4 and UDP headers, which every rate counts.
+pub const IP_UDP_OVERHEAD: usize = 28;
+
+/// Why a datagram was sent. It is the low two bits of the first byte, in the clear but authenticated,
+/// so that overhead can be measured from outside a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Purpose {
+    /// To set up a trunk.
+    Handshake = 0,
+    /// To carry frames, or to repair or acknowledge them.
+    Traffic = 1,
+    /// Only to measure or to check liveness, or to answer such a datagram.
+    Probe = 2,
+    /// Only to carry link state, or to acknowledge it.
+    LinkState = 3,
+}
+
+impl Purpose {
+    /// The purpose written on `datagram`.
+    pub fn of(datagram: &[u8]) -> Self {
+        let all = [Self::Handshake, Self::Traffic, Self::Probe, Self::LinkState];
+        all[datagram.first().map_or(1, |byte| usize::from(byte & 3))]
+    }
+}
+
+/// Datagrams waiting for a socket, end to end in one buffer that is used again and again.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    bytes: Vec<u8>,
+    ends: Vec<(SocketAddr, usize)>,
+}
+
+impl Outbox {
+    /// Adds a datagram.
+    pub fn push(&mut self, to: SocketAddr, datagram: &[u8]) {
+        self.write(to, |bytes| bytes.extend_from_slice(datagram));
+    }
+
+    /// Adds whatever `append` puts at the end of the buffer, as one datagram.
+    pub fn write(&mut self, to: SocketAddr, append: impl FnOnce(&mut Vec<u8>)) {
+        append(&mut self.bytes);
+        self.ends.push((to, self.bytes.len()));
+    }
+
+    /// The datagrams, in the order written.
+    pub fn iter(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
+        let mut start = 0;
+        self.ends.iter().map(move |&(to, end)| (to, &self.bytes[std::mem::replace(&mut start, end)..end]))
+    }
+
+    /// How many there are.
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    /// Forgets them, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.ends.clear();
+    }
+}

@@ -1,0 +1,117 @@
+//! Who is in the fleet. Reading it from a file is the daemon's business.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use crate::{CellId, PublicKey, Rate, RelayId, SiteId};
+
+/// The sites, relays and capacities that all relays agree on.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Directory {
+    /// The sites.
+    pub sites: BTreeMap<SiteId, Site>,
+    /// What each direction of a link can carry, unless `links` says otherwise.
+    pub link_rate: Rate,
+    /// The exceptions, under (lower site, higher site).
+    pub links: BTreeMap<(SiteId, SiteId), Rate>,
+    /// The keys whose tokens are honoured. There are two while one replaces the other.
+    pub issuers: Vec<PublicKey>,
+    /// Where control messages are stored.
+    pub cells: BTreeMap<CellId, Cell>,
+    /// How many independent copies of the overlay each relay runs, to use its cores. Lane `n` is at
+    /// the relay's port plus `n`, and has an equal share of every capacity.
+    pub lanes: u8,
+}
+
+/// A place with relays.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Site {
+    /// Its name.
+    pub name: String,
+    /// Degrees north and east, for the map.
+    pub position: (f64, f64),
+    /// Where its callers turn when it is dark, nearest first.
+    pub neighbours: Vec<SiteId>,
+    /// Its relays, by number.
+    pub relays: BTreeMap<u8, Member>,
+}
+
+/// A relay, as the others know it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Member {
+    /// The address that it advertises.
+    pub address: SocketAddr,
+    /// Its key for handshakes.
+    pub exchange_key: PublicKey,
+    /// Its key for link state.
+    pub signing_key: PublicKey,
+    /// What it may send.
+    pub rate: Rate,
+    /// How many packets a second it may send, if that runs out before `rate` does.
+    pub packets: Option<u64>,
+}
+
+/// One store of control messages.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Cell {
+    /// The relays that are connected to it. The others reach it through them, over the overlay.
+    pub offices: Vec<RelayId>,
+}
+
+impl Directory {
+    /// The entry for `relay`.
+    pub fn member(&self, relay: RelayId) -> Option<&Member> {
+        self.sites.get(&relay.site)?.relays.get(&relay.index)
+    }
+
+    /// The relays at `site`.
+    pub fn relays_at(&self, site: SiteId) -> impl Iterator<Item = RelayId> + '_ {
+        let numbers = self.sites.get(&site).into_iter().flat_map(|site| site.relays.keys());
+        numbers.map(move |&index| RelayId { site, index })
+    }
+
+    /// Every relay.
+    pub fn relays(&self) -> impl Iterator<Item = RelayId> + '_ {
+        self.sites.keys().flat_map(|&site| self.relays_at(site))
+    }
+
+    /// What each direction between two sites can carry.
+    pub fn capacity(&self, a: SiteId, b: SiteId) -> Rate {
+        self.links.get(&(a.min(b), a.max(b))).copied().unwrap_or(self.link_rate)
+    }
+
+    /// A site's name, or `?` for one that is not listed.
+    pub fn site_name(&self, site: SiteId) -> &str {
+        self.sites.get(&site).map_or("?", |site| &site.name)
+    }
+
+    /// A name such as `london/2`.
+    pub fn relay_name(&self, relay: RelayId) -> String {
+        format!("{}/{}", self.site_name(relay.site), relay.index)
+    }
+
+    /// The site called `name`.
+    pub fn site_named(&self, name: &str) -> Option<SiteId> {
+        self.sites.iter().find(|(_, site)| site.name == name).map(|(&id, _)| id)
+    }
+
+    /// The relay called `name`.
+    pub fn relay_named(&self, name: &str) -> Option<RelayId> {
+        let (site, index) = name.rsplit_once('/')?;
+        let relay = RelayId { site: self.site_named(site)?, index: index.parse().ok()? };
+        self.member(relay).map(|_| relay)
+    }
+
+    /// The fleet as one lane sees it: its own ports, and its share of every capacity.
+    pub fn lane(&self, lane: u8) -> Self {
+        let lanes = u64::from(self.lanes.max(1));
+        let mut view = Self { link_rate: self.link_rate / lanes, lanes: 1, ..self.clone() };
+        view.links.values_mut().for_each(|rate| *rate = *rate / lanes);
+        for member in view.sites.values_mut().flat_map(|site| site.relays.values_mut()) {
+            member.address.set_port(member.address.port() + u16::from(lane));
+            member.rate = member.rate / lanes;
+            member.packets = member.packets.map(|packets| packets / lanes);
+        }
+        view
+    }
+}

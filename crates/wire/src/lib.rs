@@ -1,0 +1,45 @@
+//! The words that every other layer speaks: identifiers, units, formats and tokens.
+
+pub mod access;
+mod credential;
+mod datagram;
+mod directory;
+mod frame;
+mod ids;
+mod keys;
+pub mod mail;
+mod path;
+mod units;
+
+pub use credential::{Claims, Credential, EdgeHint, Invitation, Issuer, TokenError};
+pub use datagram::{IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PARCEL, MAX_SEALED, Outbox, Purpose};
+pub use directory::{Cell, Directory, Member, Site};
+pub use frame::{Address, Header, Kind, MAX_HEADER};
+pub use ids::{CallId, CellId, Class, Leg, Location, Party, RelayId, SiteId, mix};
+pub use keys::{Identity, PublicKey, Secret};
+pub use path::{Path, Route};
+pub use units::{Bucket, Instant, Rate, Span};
+
+/// No media packet is delivered later than this after it was sent.
+pub const LIFETIME: Span = Span::from_millis(400);
+
+/// Leads every encoded message, so that a fleet can be upgraded one relay at a time.
+const VERSION: u8 = 1;
+
+/// Bytes that are not what they claim to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed message")]
+pub struct Malformed;
+
+/// Encodes a message that is not on the packet path.
+pub fn encode<T: serde::Serialize>(message: &T) -> Vec<u8> {
+    postcard::to_extend(message, vec![VERSION]).expect("messages are plain data")
+}
+
+/// The inverse of [`encode`]. Trailing bytes are ignored, which leaves room for new fields.
+pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    match bytes {
+        [VERSION, body @ ..] => postcard::from_bytes(body).map_err(|_| Malformed),
+        _ => Err(Malformed),
+    }
+}

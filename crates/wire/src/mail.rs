@@ -1,0 +1,64 @@
+//! The mailbox's protocol. To relays and stores a letter is opaque: callers seal and number them.
+
+use serde::{Deserialize, Serialize};
+
+/// The largest letter: it crosses the overlay in one frame. Longer messages are sent as several.
+pub const MAX_LETTER: usize = 1_150;
+
+/// What a party asks of its call's mailbox. Who asks is known from the token, not from the request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Store one of my letters, unless it is there already.
+    Put(Letter),
+    /// Send me the other party's letters, starting at this number.
+    Fetch {
+        /// The first number wanted.
+        from: u64,
+    },
+}
+
+/// One numbered piece of a party's control messages.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Letter {
+    /// Its place among its sender's letters, from 1.
+    pub number: u64,
+    /// Sealed bytes, at most [`MAX_LETTER`].
+    pub body: Vec<u8>,
+}
+
+/// What the mailbox answers. A store that is down answers nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The letter with this number is on a quorum of disks.
+    Stored(u64),
+    /// It was not stored.
+    Rejected(u64, Rejection),
+    /// One of the letters that a fetch found.
+    Letter(Letter),
+    /// Closes the answer to a fetch.
+    Fetched {
+        /// The fetch's `from`.
+        from: u64,
+        /// The highest number that the other party has stored, or 0. Letters up to it may be yet to fetch.
+        highest: u64,
+        /// The letter `from` was stored, and is gone because its retention ran out.
+        expired: bool,
+    },
+}
+
+/// Why a letter was not stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    /// It is over [`MAX_LETTER`].
+    #[error("the letter is too large")]
+    TooLarge,
+    /// The sender has stored as much as one party may.
+    #[error("the call's mailbox is full")]
+    MailboxFull,
+    /// The store has no space.
+    #[error("the store's disk is full")]
+    DiskFull,
+    /// Another letter with this number is there.
+    #[error("a different letter with this number is stored")]
+    Conflict,
+}

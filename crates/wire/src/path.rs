@@ -1,0 +1,101 @@
+//! Paths over the site graph.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Malformed, SiteId};
+
+/// A few sites in order. It is small enough to copy, and to write in every frame.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "Vec<SiteId>", into = "Vec<SiteId>")]
+pub struct Path {
+    len: u8,
+    sites: [SiteId; Self::MAX_SITES],
+}
+
+impl Path {
+    /// Six links go round the world in short hops.
+    pub const MAX_SITES: usize = 7;
+
+    /// The path through `sites`, unless there are too many.
+    pub fn new(sites: impl IntoIterator<Item = SiteId>) -> Option<Self> {
+        let mut path = Self::default();
+        for site in sites {
+            *path.sites.get_mut(usize::from(path.len))? = site;
+            path.len += 1;
+        }
+        Some(path)
+    }
+
+    /// The path that starts and ends at `site`.
+    pub fn at(site: SiteId) -> Self {
+        Self::new([site]).expect("one site fits")
+    }
+
+    /// The sites, first to last.
+    pub fn sites(&self) -> &[SiteId] {
+        &self.sites[..self.len.into()]
+    }
+
+    /// The links, each as (from, to).
+    pub fn links(&self) -> impl Iterator<Item = (SiteId, SiteId)> + '_ {
+        self.sites().windows(2).map(|pair| (pair[0], pair[1]))
+    }
+
+    /// The sites between the two ends.
+    pub fn transit(&self) -> &[SiteId] {
+        match self.sites() {
+            [_, between @ .., _] => between,
+            _ => &[],
+        }
+    }
+
+    /// What is left after the first site.
+    pub fn rest(&self) -> Self {
+        let mut sites = [SiteId::default(); Self::MAX_SITES];
+        sites[..Self::MAX_SITES - 1].copy_from_slice(&self.sites[1..]);
+        Self { len: self.len.saturating_sub(1), sites }
+    }
+
+    /// The way back.
+    pub fn reversed(mut self) -> Self {
+        self.sites[..self.len.into()].reverse();
+        self
+    }
+}
+
+impl TryFrom<Vec<SiteId>> for Path {
+    type Error = Malformed;
+    fn try_from(sites: Vec<SiteId>) -> Result<Self, Malformed> {
+        Self::new(sites).ok_or(Malformed)
+    }
+}
+
+impl From<Path> for Vec<SiteId> {
+    fn from(path: Path) -> Self {
+        path.sites().to_vec()
+    }
+}
+
+impl fmt::Debug for Path {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(self.sites().iter().map(|site| site.0)).finish()
+    }
+}
+
+/// How one direction of a call crosses the overlay. Both paths include both ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Route {
+    /// The path in use.
+    pub primary: Path,
+    /// A disjoint path on which room is held; a call without one is unprotected.
+    pub backup: Option<Path>,
+}
+
+impl Route {
+    /// The same route for the other direction.
+    pub fn reversed(self) -> Self {
+        Self { primary: self.primary.reversed(), backup: self.backup.map(Path::reversed) }
+    }
+}

@@ -1,0 +1,226 @@
+//! Time and rate, as whole numbers, so that a seed replays exactly.
+
+use std::ops::{Add, AddAssign, Div, Mul, Sub, SubAssign};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// A reading of one machine's monotonic clock, in microseconds from an origin of the shell's choosing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Instant(pub u64);
+
+/// A length of time, in microseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Span(pub u64);
+
+/// Bits a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Rate(pub u64);
+
+impl Instant {
+    /// Later than any deadline.
+    pub const NEVER: Self = Self(u64::MAX);
+}
+
+impl Add<Span> for Instant {
+    type Output = Self;
+    fn add(self, span: Span) -> Self {
+        Self(self.0.saturating_add(span.0))
+    }
+}
+
+impl AddAssign<Span> for Instant {
+    fn add_assign(&mut self, span: Span) {
+        *self = *self + span;
+    }
+}
+
+impl Sub<Span> for Instant {
+    type Output = Self;
+    fn sub(self, span: Span) -> Self {
+        Self(self.0.saturating_sub(span.0))
+    }
+}
+
+impl Sub for Instant {
+    type Output = Span;
+    fn sub(self, earlier: Self) -> Span {
+        Span(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Span {
+    /// So many microseconds.
+    pub const fn from_micros(micros: u64) -> Self {
+        Self(micros)
+    }
+
+    /// So many milliseconds.
+    pub const fn from_millis(millis: u64) -> Self {
+        Self(millis * 1_000)
+    }
+
+    /// So many seconds.
+    pub const fn from_secs(secs: u64) -> Self {
+        Self(secs * 1_000_000)
+    }
+
+    /// So many milliseconds, to the nearest microsecond.
+    pub fn from_millis_f64(millis: f64) -> Self {
+        Self((millis * 1e3).round() as u64)
+    }
+
+    /// In milliseconds, for people.
+    pub fn as_millis_f64(self) -> f64 {
+        self.0 as f64 / 1e3
+    }
+}
+
+impl From<Span> for Duration {
+    fn from(span: Span) -> Self {
+        Self::from_micros(span.0)
+    }
+}
+
+impl From<Duration> for Span {
+    fn from(duration: Duration) -> Self {
+        Self(duration.as_micros() as u64)
+    }
+}
+
+impl Rate {
+    /// So many kilobits a second.
+    pub const fn from_kbps(kbps: u64) -> Self {
+        Self(kbps * 1_000)
+    }
+
+    /// So many megabits a second.
+    pub fn from_mbps(mbps: f64) -> Self {
+        Self((mbps * 1e6) as u64)
+    }
+
+    /// In megabits a second, for people.
+    pub fn as_mbps(self) -> f64 {
+        self.0 as f64 / 1e6
+    }
+
+    /// The rate at which `bytes` pass in `span`.
+    pub fn of(bytes: u64, span: Span) -> Self {
+        Self((u128::from(bytes) * 8_000_000 / u128::from(span.0.max(1))) as u64)
+    }
+
+    /// The bytes that pass in `span`.
+    pub fn bytes_in(self, span: Span) -> u64 {
+        (u128::from(self.0) * u128::from(span.0) / 8_000_000) as u64
+    }
+}
+
+/// Arithmetic on a quantity that can't be negative: it saturates instead of wrapping.
+macro_rules! quantity {
+    ($name:ident) => {
+        impl $name {
+            /// None at all.
+            pub const ZERO: Self = Self(0);
+
+            /// This quantity times `factor`.
+            pub fn scaled(self, factor: f64) -> Self {
+                Self((self.0 as f64 * factor) as u64)
+            }
+        }
+
+        impl Add for $name {
+            type Output = Self;
+            fn add(self, other: Self) -> Self {
+                Self(self.0.saturating_add(other.0))
+            }
+        }
+
+        impl Sub for $name {
+            type Output = Self;
+            fn sub(self, other: Self) -> Self {
+                Self(self.0.saturating_sub(other.0))
+            }
+        }
+
+        impl AddAssign for $name {
+            fn add_assign(&mut self, other: Self) {
+                *self = *self + other;
+            }
+        }
+
+        impl SubAssign for $name {
+            fn sub_assign(&mut self, other: Self) {
+                *self = *self - other;
+            }
+        }
+
+        impl Mul<u64> for $name {
+            type Output = Self;
+            fn mul(self, factor: u64) -> Self {
+                Self(self.0.saturating_mul(factor))
+            }
+        }
+
+        impl Div<u64> for $name {
+            type Output = Self;
+            fn div(self, divisor: u64) -> Self {
+                Self(self.0 / divisor)
+            }
+        }
+
+        impl std::iter::Sum for $name {
+            fn sum<I: Iterator<Item = Self>>(items: I) -> Self {
+                items.fold(Self::ZERO, Add::add)
+            }
+        }
+    };
+}
+
+quantity!(Span);
+quantity!(Rate);
+
+/// A token bucket, kept as the moment at which it will be full again.
+///
+/// The rate and the depth are arguments rather than fields: both often come from shared settings,
+/// and an edge holds several buckets for each of its callers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Bucket {
+    full_at_nanos: u64,
+}
+
+impl Bucket {
+    /// Takes `bytes` unless the bucket already owes `depth`'s worth of `rate`.
+    pub fn take(&mut self, now: Instant, bytes: usize, rate: Rate, depth: Span) -> bool {
+        let fits = self.debt(now) < depth;
+        if fits {
+            self.charge(now, bytes, rate, Span(u64::MAX));
+        }
+        fits
+    }
+
+    /// Takes `bytes` whether or not they are there, but never owes more than `limit`.
+    pub fn charge(&mut self, now: Instant, bytes: usize, rate: Rate, limit: Span) {
+        let cost = bytes as u64 * 8_000_000_000 / rate.0.max(1);
+        let owed = self.full_at_nanos.max(now.0 * 1_000) + cost;
+        self.full_at_nanos = owed.min((now + limit).0.saturating_mul(1_000));
+    }
+
+    /// How long the bucket needs to fill again.
+    pub fn debt(&self, now: Instant) -> Span {
+        Instant(self.full_at_nanos / 1_000) - now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bucket_passes_its_depth_at_once_and_then_its_rate() {
+        let (rate, depth) = (Rate::from_kbps(800), Span::from_millis(100));
+        let mut bucket = Bucket::default();
+        let mut offer =
+            |ms: u64| (0..99).filter(|_| bucket.take(Instant(ms * 1_000), 1_000, rate, depth)).count();
+        assert_eq!([offer(0), offer(0), offer(30), offer(5_000)], [10, 0, 3, 10]);
+    }
+}
