@@ -1,0 +1,48 @@
+//! `meshline keygen`
+
+use std::path::PathBuf;
+
+use daemon::secrets;
+use wire::{Identity, Issuer};
+
+use crate::{Exit, Outcome};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to write the secret. A file that exists is never replaced
+    file: PathBuf,
+    /// What the secret is for
+    #[arg(long, value_enum, default_value = "relay")]
+    kind: Kind,
+    /// Only print the public keys of the secret that is in the file already
+    #[arg(long)]
+    show: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Kind {
+    /// A relay's key
+    Relay,
+    /// The key with which the app's backend signs tokens
+    Issuer,
+    /// A fleet secret or an admin token, which has no public half
+    Shared,
+}
+
+impl Args {
+    pub fn run(self) -> Outcome {
+        let secret = if self.show { secrets::read(&self.file) } else { secrets::create(&self.file) };
+        let secret = secret.map_err(miette::Report::new)?;
+        // These are lines of the directory file, ready to paste.
+        match self.kind {
+            Kind::Relay => {
+                let identity = Identity::new(&secret);
+                println!("exchange_key = \"{}\"", String::from(identity.exchange_key()));
+                println!("signing_key = \"{}\"", String::from(identity.signing_key()));
+            }
+            Kind::Issuer => println!("issuers = [\"{}\"]", String::from(Issuer::new(&secret).public_key())),
+            Kind::Shared => {}
+        }
+        Ok(Exit::OK)
+    }
+}

@@ -1,0 +1,55 @@
+//! How a command ends: its exit status, and its error on standard error.
+
+use std::process::ExitCode;
+
+/// What a command returns. An error means that it could not do its job, and exits with 2.
+pub type Outcome = Result<Exit, Failure>;
+
+/// The exit status of a command that did its job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Exit(u8);
+
+impl Exit {
+    /// All is well.
+    pub const OK: Self = Self::passed(true);
+
+    /// 0 if the answer is yes, and 1 if it is no: a missed expectation, say, or a relay that is down.
+    pub const fn passed(passed: bool) -> Self {
+        Self(if passed { 0 } else { 1 })
+    }
+}
+
+/// Any error, by way of `?`.
+///
+/// A `miette::Report` keeps its pointer into a file and its remedy, so turn a `Diagnostic` into
+/// one first: `.map_err(miette::Report::new)?`.
+pub struct Failure(miette::Report);
+
+impl<E: Into<Box<dyn std::error::Error + Send + Sync>> + 'static> From<E> for Failure {
+    fn from(error: E) -> Self {
+        let mut error = Some(error);
+        let any: &mut dyn std::any::Any = &mut error;
+        if let Some(report) = any.downcast_mut::<Option<miette::Report>>().and_then(Option::take) {
+            return Self(report);
+        }
+        let error = error.expect("only a report is taken").into();
+        let chain = std::iter::successors(Some(&*error as &dyn std::error::Error), |error| error.source());
+        Self(miette::Report::msg(chain.map(ToString::to_string).collect::<Vec<_>>().join(": ")))
+    }
+}
+
+/// Reports `outcome` to the user.
+pub fn conclude(outcome: Outcome) -> ExitCode {
+    match outcome {
+        Ok(Exit(status)) => ExitCode::from(status),
+        Err(Failure(report)) => {
+            // Wrapping would break paths and commands that people copy out of the message.
+            let style = miette::MietteHandlerOpts::new().wrap_lines(false).build();
+            eprintln!(
+                "{:?}",
+                std::fmt::from_fn(|f| miette::ReportHandler::debug(&style, report.as_ref(), f))
+            );
+            ExitCode::from(2)
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Key files, each one line of Base64, and fresh randomness.
+
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use wire::Secret;
+
+use crate::Problem;
+
+/// 32 bytes from the operating system.
+pub fn random() -> Secret {
+    let mut bytes = [0; 32];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the operating system has randomness");
+    Secret(bytes)
+}
+
+/// Reads a key file. Errors never quote it.
+pub fn read(path: &Path) -> Result<Secret, Problem> {
+    let text = fs::read_to_string(path).map_err(|error| Problem::io("read", path, &error))?;
+    text.parse().map_err(|remedy| Problem::new(format!("{}:1: this is not a key", path.display()), remedy))
+}
+
+/// Writes a new key file that only its owner can read.
+pub fn write(path: &Path, secret: &Secret) -> Result<(), Problem> {
+    let file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
+    file.and_then(|mut file| writeln!(file, "{}", String::from(*secret))).map_err(|error| {
+        match error.kind() {
+            ErrorKind::AlreadyExists => Problem::new(
+                format!("{} exists already", path.display()),
+                "choose another name: a key is never replaced, since it could not be got back",
+            ),
+            _ => Problem::io("write", path, &error),
+        }
+    })
+}
+
+/// Makes a secret and writes it to a new key file.
+pub fn create(path: &Path) -> Result<Secret, Problem> {
+    let secret = random();
+    write(path, &secret).map(|()| secret)
+}
