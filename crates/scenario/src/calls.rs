@@ -1,0 +1,103 @@
+//! Groups of calls.
+
+use serde::{Deserialize, Serialize};
+use wire::{SiteId, Span};
+
+use crate::error::{Key, Mistake};
+use crate::{World, file};
+
+/// Calls that are alike.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Group {
+    /// Its name in faults and in the report.
+    pub name: String,
+    /// The concurrent calls that it tries to keep up.
+    pub count: u32,
+    /// Where party A may be.
+    pub from: Vec<SiteId>,
+    /// Where party B may be.
+    pub to: Destination,
+    /// The share of its calls that have video.
+    pub video_share: f64,
+    /// When the first call arrives.
+    pub start: Span,
+    /// What the arrivals are spread over.
+    pub ramp: Span,
+    /// The mean of its exponential lengths. Without one, calls last to the end.
+    pub mean_length: Option<Span>,
+    /// Control messages a second from each party.
+    pub control_per_s: f64,
+}
+
+/// Where a call's second party is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Destination {
+    /// At one of these sites, which may be the first party's.
+    Among(Vec<SiteId>),
+    /// At the first party's site.
+    SameSite,
+    /// On the first party's continent.
+    SameContinent,
+}
+
+impl Group {
+    /// The sites of one call's parties, by weight, from two random numbers that are even from 0 to 1.
+    pub fn draw_sites(&self, world: &World, [first, second]: [f64; 2]) -> [SiteId; 2] {
+        let from = draw(world, self.from.iter().copied(), first);
+        let to = match &self.to {
+            Destination::Among(sites) => draw(world, sites.iter().copied(), second),
+            Destination::SameSite => from,
+            Destination::SameContinent => {
+                let continent = |id| &world.site(id).city.continent;
+                draw(world, world.ids().filter(|&id| continent(id) == continent(from)), second)
+            }
+        };
+        [from, to]
+    }
+
+    pub(crate) fn resolve_all(files: &[file::Calls], world: &World) -> Result<Vec<Self>, Mistake> {
+        let mut groups: Vec<Self> = Vec::new();
+        for (index, file) in files.iter().enumerate() {
+            let key = Key::top("calls").at(index);
+            if groups.iter().any(|group| group.name == file.name) {
+                let problem = format!("two groups are named \"{}\"", file.name);
+                return Err(key.at("name").mistake(problem, "rename one"));
+            }
+            groups.push(Self::resolve(file, &key, world)?);
+        }
+        Ok(groups)
+    }
+
+    fn resolve(file: &file::Calls, key: &Key, world: &World) -> Result<Self, Mistake> {
+        if file.name.is_empty() || file.name.contains('.') {
+            return Err(key
+                .at("name")
+                .mistake("a group's name is part of report keys", "use one without dots"));
+        }
+        Ok(Self {
+            name: file.name.clone(),
+            count: file.count,
+            from: world.region_named(&file.from, &key.at("from"))?,
+            to: match file.to.single() {
+                Some("same-site") => Destination::SameSite,
+                Some("same-continent") => Destination::SameContinent,
+                _ => Destination::Among(world.region_named(&file.to, &key.at("to"))?),
+            },
+            video_share: key.at("video_share").share(file.video_share.unwrap_or(0.0))?,
+            start: key.at("start_s").seconds(file.start_s.unwrap_or(0.0))?,
+            ramp: key.at("ramp_s").seconds(file.ramp_s.unwrap_or(5.0))?,
+            mean_length: file.mean_length_s.map(|n| key.at("mean_length_s").period(n)).transpose()?,
+            control_per_s: key.at("control_per_s").within(file.control_per_s.unwrap_or(0.1), 0.0, 1e4)?,
+        })
+    }
+}
+
+fn draw(world: &World, sites: impl Iterator<Item = SiteId> + Clone, random: f64) -> SiteId {
+    let weight = |id| world.site(id).city.weight;
+    let mut left = random * sites.clone().map(weight).sum::<f64>();
+    let chosen = sites.clone().find(|&id| {
+        left -= weight(id);
+        left < 0.0
+    });
+    chosen.or_else(|| sites.last()).expect("a region has a site")
+}

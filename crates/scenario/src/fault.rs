@@ -1,0 +1,191 @@
+//! What can go wrong, and to what.
+
+use serde::{Deserialize, Serialize};
+use wire::{Rate, RelayId, SiteId, Span};
+
+/// One start of a fault.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// When it starts.
+    pub at: Span,
+    /// How long until it is undone. Every fault is undone when the run ends.
+    pub lasts: Option<Span>,
+    /// What it does.
+    pub action: Action,
+    /// The index of an earlier start whose resolved target this one uses again.
+    pub same_target_as: Option<usize>,
+}
+
+/// A harm and its target.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    /// To one relay.
+    Relay(RelayTarget, RelayHarm),
+    /// To one link.
+    Link(LinkTarget, LinkHarm),
+    /// All of a site's relays crash.
+    Outage(SiteTarget),
+    /// The links between two sides are cut.
+    Partition([Vec<SiteId>; 2]),
+    /// To what stores control messages.
+    Store(StoreTarget, StoreHarm),
+    /// To one party of some of a group's calls.
+    Callers {
+        /// The group's index.
+        group: usize,
+        /// The share of its calls.
+        share: f64,
+        /// What happens to them.
+        harm: CallerHarm,
+    },
+}
+
+impl Action {
+    /// Its `kind` in a scenario and in a report.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Relay(_, RelayHarm::Crash(_)) => "crash",
+            Self::Relay(_, RelayHarm::Pause) => "pause",
+            Self::Relay(_, RelayHarm::Drain) => "drain",
+            Self::Relay(_, RelayHarm::Isolate) => "isolate",
+            Self::Relay(_, RelayHarm::Lossy(_)) => "lossy",
+            Self::Relay(_, RelayHarm::Clock(_)) => "clock",
+            Self::Link(_, LinkHarm::Cut { .. }) => "cut",
+            Self::Link(_, LinkHarm::Degrade(_)) => "degrade",
+            Self::Link(_, LinkHarm::CongestTo(_) | LinkHarm::CongestToShare(_)) => "congest",
+            Self::Outage(_) => "outage",
+            Self::Partition(_) => "partition",
+            Self::Store(_, StoreHarm::Crash(_)) => "store-crash",
+            Self::Store(_, StoreHarm::Pause) => "store-pause",
+            Self::Callers { harm: CallerHarm::Offline, .. } => "caller-offline",
+            Self::Callers { harm: CallerHarm::Roam, .. } => "caller-roam",
+        }
+    }
+}
+
+/// Which relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RelayTarget {
+    /// This one.
+    Named(RelayId),
+    /// One at random.
+    Any,
+    /// One at random at this site.
+    AnyAt(SiteId),
+    /// The one with most callers.
+    BusiestEdge,
+    /// The one with most calls that are not its own callers'.
+    BusiestTransit,
+}
+
+/// What happens to a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RelayHarm {
+    /// SIGKILL, and the host answers nothing. It comes back with this disk.
+    Crash(Disk),
+    /// SIGSTOP, then SIGCONT.
+    Pause,
+    /// SIGTERM.
+    Drain,
+    /// It runs, but nothing reaches or leaves it.
+    Isolate,
+    /// It loses this share, from 0 to 1, of what it sends and receives.
+    Lossy(f64),
+    /// Its wall clock jumps by so many seconds.
+    Clock(f64),
+}
+
+/// What a crashed process finds when it comes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Disk {
+    /// All that it had.
+    Kept,
+    /// Nothing.
+    Empty,
+    /// What it had halfway between the start and the fault.
+    Old,
+}
+
+/// Which link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkTarget {
+    /// The one between these.
+    Between([SiteId; 2]),
+    /// One at random among those carrying calls.
+    Any,
+    /// The one carrying most calls.
+    Busiest,
+}
+
+/// What happens to a link: in both directions, except for a one-way cut.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LinkHarm {
+    /// Nothing passes.
+    Cut {
+        /// Only from the first site to the second.
+        one_way: bool,
+    },
+    /// Conditions get worse.
+    Degrade(Degradation),
+    /// Its capacity falls to this.
+    CongestTo(Rate),
+    /// Its capacity falls to this share of what it carries at that moment.
+    CongestToShare(f64),
+}
+
+/// Worse conditions on a link. Shares are from 0 to 1, and what was not asked for is zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Degradation {
+    /// The share lost.
+    pub loss: f64,
+    /// The mean length of a burst of loss.
+    pub burst: Span,
+    /// Added to the one-way delay.
+    pub add_delay: Span,
+    /// How much the delay varies.
+    pub jitter: Span,
+    /// The share that is overtaken.
+    pub reorder: f64,
+    /// The share that arrives twice.
+    pub duplicate: f64,
+    /// The share that arrives changed.
+    pub corrupt: f64,
+}
+
+/// Which site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SiteTarget {
+    /// This one.
+    Named(SiteId),
+    /// The one carrying most calls.
+    Busiest,
+}
+
+/// Which store nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreTarget {
+    /// The one that leads.
+    Leader,
+    /// One at random.
+    Any,
+    /// Every one.
+    All,
+}
+
+/// What happens to a store node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreHarm {
+    /// SIGKILL. It comes back with this disk.
+    Crash(Disk),
+    /// SIGSTOP, then SIGCONT.
+    Pause,
+}
+
+/// What happens to a caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CallerHarm {
+    /// It is cut off.
+    Offline,
+    /// Its address changes.
+    Roam,
+}

@@ -1,0 +1,155 @@
+//! A scenario as it is written. Build one and print it to generate a scenario.
+
+#![expect(missing_docs, reason = "each field is the key of the same name in docs/scenarios.md")]
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A whole file. It displays as TOML.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct File {
+    #[serde(default)]
+    pub seed: u64,
+    pub duration_s: f64,
+    pub world: World,
+    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    pub policy: toml::Table,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub calls: Vec<Calls>,
+    #[serde(default, rename = "fault", skip_serializing_if = "Vec::is_empty")]
+    pub faults: Vec<Fault>,
+    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    pub expect: toml::Table,
+}
+
+impl fmt::Display for File {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&toml::to_string(self).map_err(|_| fmt::Error)?)
+    }
+}
+
+/// `[world]`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct World {
+    pub sites: Names,
+    pub relays_per_site: u8,
+    pub relay_mbps: f64,
+    pub link_mbps: f64,
+    pub loss_percent: Option<f64>,
+    pub jitter_ms: Option<f64>,
+    pub access_ms: Option<f64>,
+    pub lanes: Option<u8>,
+    pub stores: Option<Vec<Vec<String>>>,
+    #[serde(default, rename = "link", skip_serializing_if = "Vec::is_empty")]
+    pub links: Vec<Link>,
+    #[serde(default, rename = "site", skip_serializing_if = "Vec::is_empty")]
+    pub site_overrides: Vec<Site>,
+}
+
+/// `[[world.link]]`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Link {
+    pub between: Names,
+    pub rtt_ms: Option<f64>,
+    pub mbps: Option<f64>,
+    pub loss_percent: Option<f64>,
+}
+
+/// `[[world.site]]`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Site {
+    pub name: String,
+    pub relays: Option<u8>,
+    pub relay_mbps: Option<f64>,
+}
+
+/// `[[calls]]`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Calls {
+    pub name: String,
+    pub count: u32,
+    pub from: Names,
+    pub to: Names,
+    pub video_share: Option<f64>,
+    pub start_s: Option<f64>,
+    pub ramp_s: Option<f64>,
+    pub mean_length_s: Option<f64>,
+    pub control_per_s: Option<f64>,
+}
+
+/// `[[fault]]`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: Option<f64>,
+    pub kind: String,
+    pub target: Option<Names>,
+    pub for_s: Option<f64>,
+    pub repeat: Option<u16>,
+    pub every_s: Option<f64>,
+    pub same_target: Option<bool>,
+    pub disk: Option<String>,
+    pub loss_percent: Option<f64>,
+    pub offset_s: Option<f64>,
+    pub one_way: Option<bool>,
+    pub burst_ms: Option<f64>,
+    pub add_delay_ms: Option<f64>,
+    pub jitter_ms: Option<f64>,
+    pub reorder_percent: Option<f64>,
+    pub duplicate_percent: Option<f64>,
+    pub corrupt_percent: Option<f64>,
+    pub mbps: Option<f64>,
+    pub load_share: Option<f64>,
+    pub sides: Option<Vec<Names>>,
+    pub share: Option<f64>,
+}
+
+/// One name, or a list of them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected a name in quotes, or a list of names")]
+pub enum Names {
+    One(String),
+    Many(Vec<String>),
+}
+
+impl Names {
+    /// The names, however they were written.
+    pub fn as_slice(&self) -> &[String] {
+        match self {
+            Self::One(name) => std::slice::from_ref(name),
+            Self::Many(names) => names,
+        }
+    }
+
+    /// The name, if there is exactly one.
+    pub fn single(&self) -> Option<&str> {
+        match self.as_slice() {
+            [name] => Some(name),
+            _ => None,
+        }
+    }
+}
+
+impl Default for Names {
+    fn default() -> Self {
+        Self::Many(Vec::new())
+    }
+}
+
+impl From<&str> for Names {
+    fn from(name: &str) -> Self {
+        Self::One(name.into())
+    }
+}
+
+impl<S: Into<String>> FromIterator<S> for Names {
+    fn from_iter<I: IntoIterator<Item = S>>(names: I) -> Self {
+        Self::Many(names.into_iter().map(Into::into).collect())
+    }
+}
