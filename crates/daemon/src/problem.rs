@@ -1,9 +1,13 @@
 //! Errors for operators: what is wrong, where, and what to do about it.
 
 use std::fmt::Display;
+use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use miette::{Diagnostic, NamedSource, SourceSpan};
+
+use crate::document::Document;
 
 /// Something that the operator has to put right.
 #[derive(Debug, thiserror::Error, Diagnostic)]
@@ -13,7 +17,7 @@ pub struct Problem {
     #[help]
     remedy: String,
     #[source_code]
-    file: Option<std::sync::Arc<NamedSource<String>>>,
+    file: Option<Arc<NamedSource<String>>>,
     #[label("here")]
     at: Option<SourceSpan>,
 }
@@ -22,6 +26,16 @@ impl Problem {
     /// A problem that has no line to point at.
     pub fn new(what: impl Display, remedy: impl Display) -> Self {
         Self { what: what.to_string(), remedy: remedy.to_string(), file: None, at: None }
+    }
+
+    /// What is wrong and what to do, on one line, for a log.
+    pub fn in_full(&self) -> String {
+        format!("{} ({})", self.what, self.remedy)
+    }
+
+    pub(crate) fn pointing(self, document: &Document, span: Range<usize>) -> Self {
+        let file = NamedSource::new(document.path.display().to_string(), document.text.clone());
+        Self { file: Some(Arc::new(file)), at: Some(span.into()), ..self }
     }
 
     /// A file that could not be read or written.

@@ -1,0 +1,66 @@
+//! A TOML file that is kept at hand while it is checked, so that errors can point at their line.
+
+use std::fmt::Display;
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use toml::de::{DeTable, DeValue};
+
+use crate::Problem;
+
+pub(crate) struct Document {
+    pub path: PathBuf,
+    pub text: String,
+}
+
+impl Document {
+    pub fn read(path: &Path) -> Result<Self, Problem> {
+        let text = fs::read_to_string(path).map_err(|error| Problem::io("read", path, &error))?;
+        Ok(Self { path: path.into(), text })
+    }
+
+    /// `manual` is the page that describes the format.
+    pub fn parse<T: DeserializeOwned>(&self, manual: &str) -> Result<T, Problem> {
+        toml::from_str(&self.text).map_err(|error| {
+            let remedy = format!("correct that line; {manual} describes every key");
+            self.problem_at(error.span().unwrap_or(0..0), error.message().trim_end(), remedy)
+        })
+    }
+
+    /// A problem with the value at `key`, such as `site.2.name`, or with as much of that as exists.
+    pub fn problem(&self, key: &str, what: impl Display, remedy: impl Display) -> Problem {
+        self.problem_at(self.find(key).unwrap_or(0..0), what, remedy)
+    }
+
+    pub fn problem_at(&self, span: Range<usize>, what: impl Display, remedy: impl Display) -> Problem {
+        let line = self.text.bytes().take(span.start).filter(|&byte| byte == b'\n').count() + 1;
+        Problem::new(format!("{}:{line}: {what}", self.path.display()), remedy).pointing(self, span)
+    }
+
+    /// Parsing again, only when something is wrong, keeps positions out of the formats' types.
+    fn find(&self, key: &str) -> Option<Range<usize>> {
+        let root = DeValue::Table(DeTable::parse(&self.text).ok()?.into_inner());
+        let steps = key.split('.').scan(&root, |value, step| {
+            let child = match step.parse::<usize>() {
+                Ok(position) => value.get(position),
+                Err(_) => value.get(step),
+            }?;
+            *value = child.get_ref();
+            Some(child.span())
+        });
+        steps.last()
+    }
+}
+
+/// Replaces a file in one step, so that a relay that is watching it never reads half.
+pub(crate) fn write(path: &Path, contents: &impl Serialize) -> Result<(), Problem> {
+    let text = toml::to_string(contents).map_err(|error| {
+        Problem::new(format!("cannot write {}: {error}", path.display()), "use paths in UTF-8")
+    })?;
+    let draft = path.with_added_extension("new");
+    let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, path));
+    written.map_err(|error| Problem::io("write", path, &error))
+}

@@ -1,0 +1,223 @@
+//! From the file to a [`Listing`], refusing whatever would confuse a relay.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use wire::{Cell, Directory, Member, PublicKey, Rate, RelayId, Site, SiteId};
+
+use super::{Listing, format, some_sites};
+use crate::Problem;
+use crate::document::Document;
+
+/// From a kilobit, which a lane's share of never rounds to nothing, to a petabit, whose sums never overflow.
+const MBPS: std::ops::RangeInclusive<f64> = 1e-3..=1e9;
+
+pub fn listing(document: &Document) -> Result<Listing, Problem> {
+    let file: format::File = document.parse("docs/configuration.md")?;
+    if file.issuers.is_empty() {
+        let remedy = "add the key that `meshline keygen --kind issuer` prints";
+        return Err(document.problem("issuers", "with no issuer, no call can be placed", remedy));
+    }
+    if file.lanes == Some(0) {
+        return Err(document.problem(
+            "lanes",
+            "there are no lanes",
+            "give 1, or a lane for each core of a relay",
+        ));
+    }
+    let directory = Directory {
+        sites: BTreeMap::new(),
+        link_rate: rate(document, "link_mbps", file.link_mbps)?,
+        links: BTreeMap::new(),
+        issuers: file.issuers.clone(),
+        cells: BTreeMap::new(),
+        lanes: file.lanes.unwrap_or(1),
+    };
+    let (admin, ports, keys) = Default::default();
+    let mut reader = Reader { document, directory, admin, ports, keys };
+    each("site", &file.site, |key, site| reader.add_site(key, site))?;
+    each("site", &file.site, |key, site| reader.add_neighbours(key, site))?;
+    each("link", &file.link, |key, link| reader.add_link(key, link))?;
+    each("cell", &file.cell, |key, cell| reader.add_cell(key, cell))?;
+    Ok(Listing { directory: reader.directory, admin: reader.admin })
+}
+
+/// Reads each item of the array at `key`, telling `read` the item's own key.
+fn each<T, U>(
+    key: &str,
+    items: &[T],
+    mut read: impl FnMut(&str, &T) -> Result<U, Problem>,
+) -> Result<Vec<U>, Problem> {
+    items.iter().enumerate().map(|(n, item)| read(&format!("{key}.{n}"), item)).collect()
+}
+
+fn rate(document: &Document, key: &str, mbps: f64) -> Result<Rate, Problem> {
+    if !MBPS.contains(&mbps) {
+        return Err(document.problem(
+            key,
+            format!("{mbps} is not a capacity"),
+            "give megabits a second, above 0",
+        ));
+    }
+    Ok(Rate((mbps * 1e6).round() as u64))
+}
+
+struct Reader<'a> {
+    document: &'a Document,
+    directory: Directory,
+    admin: BTreeMap<RelayId, String>,
+    ports: BTreeMap<SocketAddr, RelayId>,
+    keys: BTreeMap<PublicKey, RelayId>,
+}
+
+impl Reader<'_> {
+    fn refuse<T>(
+        &self,
+        key: &str,
+        field: &str,
+        what: impl std::fmt::Display,
+        remedy: &str,
+    ) -> Result<T, Problem> {
+        Err(self.document.problem(&format!("{key}.{field}"), what, remedy))
+    }
+
+    fn add_site(&mut self, key: &str, site: &format::Site) -> Result<(), Problem> {
+        let format::Site { id, ref name, position, .. } = *site;
+        if let Some(other) = self.directory.sites.get(&id) {
+            return self.refuse(
+                key,
+                "id",
+                format!("{} has this id too", other.name),
+                "give each site its own id",
+            );
+        }
+        if name.is_empty() || name.contains('/') || self.directory.site_named(name).is_some() {
+            let remedy = "give each site its own name, with no `/` in it";
+            return self.refuse(key, "name", format!("`{name}` can't be this site's name"), remedy);
+        }
+        if !(position.0.abs() <= 90.0 && position.1.abs() <= 180.0) {
+            return self.refuse(
+                key,
+                "position",
+                "this is not on Earth",
+                "give [degrees north, degrees east]",
+            );
+        }
+        let entry = Site { name: name.clone(), position, neighbours: Vec::new(), relays: BTreeMap::new() };
+        self.directory.sites.insert(id, entry);
+        each(&format!("{key}.relay"), &site.relay, |key, relay| self.add_relay(key, id, relay)).map(drop)
+    }
+
+    fn add_relay(&mut self, key: &str, site: SiteId, relay: &format::Relay) -> Result<(), Problem> {
+        let format::Relay { number, address, exchange_key, signing_key, packets_per_s: packets, .. } = *relay;
+        let id = RelayId { site, index: number };
+        if self.directory.member(id).is_some() {
+            let what = format!("{} is listed twice", self.directory.relay_name(id));
+            return self.refuse(key, "number", what, "give each relay of a site its own number");
+        }
+        self.claim_ports(key, id, address)?;
+        if let Some(other) = self.keys.insert(exchange_key, id) {
+            let what = format!("{} has this key too", self.directory.relay_name(other));
+            return self.refuse(key, "exchange_key", what, "make one for each relay with `meshline keygen`");
+        }
+        if packets.is_some_and(|packets| packets < self.directory.lanes.into()) {
+            return self.refuse(
+                key,
+                "packets_per_s",
+                "this relay could send nothing",
+                "raise it, or leave it out",
+            );
+        }
+        if let Some(url) = &relay.admin {
+            if !url.starts_with("http://") {
+                return self.refuse(key, "admin", "this is not an HTTP URL", "write it as http://HOST:PORT");
+            }
+            self.admin.insert(id, url.clone());
+        }
+        let rate = rate(self.document, &format!("{key}.mbps"), relay.mbps)?;
+        self.entry(site).relays.insert(number, Member { address, exchange_key, signing_key, rate, packets });
+        Ok(())
+    }
+
+    fn claim_ports(&mut self, key: &str, id: RelayId, address: SocketAddr) -> Result<(), Problem> {
+        let last = address.port().checked_add(u16::from(self.directory.lanes) - 1);
+        let Some(last) = last.filter(|_| address.port() > 0 && !address.ip().is_unspecified()) else {
+            let remedy = "give the address that others reach it at, with room above the port for each lane";
+            return self.refuse(key, "address", format!("nobody can send to {address}"), remedy);
+        };
+        for port in address.port()..=last {
+            if let Some(other) = self.ports.insert((address.ip(), port).into(), id) {
+                let what = format!("{} has port {port} of this address", self.directory.relay_name(other));
+                return self.refuse(
+                    key,
+                    "address",
+                    what,
+                    "a relay takes one port for each lane: space them out",
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn add_neighbours(&mut self, key: &str, site: &format::Site) -> Result<(), Problem> {
+        let neighbours =
+            each(&format!("{key}.neighbours"), &site.neighbours, |key, name| self.site(key, name))?;
+        if neighbours.contains(&site.id) {
+            return self.refuse(
+                key,
+                "neighbours",
+                "a site is not its own neighbour",
+                "list only other sites",
+            );
+        }
+        self.entry(site.id).neighbours = neighbours;
+        Ok(())
+    }
+
+    fn add_link(&mut self, key: &str, link: &format::Link) -> Result<(), Problem> {
+        let ends = each(&format!("{key}.between"), &link.between, |key, name| self.site(key, name))?;
+        let (low, high) = (ends[0].min(ends[1]), ends[0].max(ends[1]));
+        let rate = rate(self.document, &format!("{key}.mbps"), link.mbps)?;
+        if low == high || self.directory.links.insert((low, high), rate).is_some() {
+            let remedy = "name two different sites, and each pair once: a link has both directions";
+            return self.refuse(key, "between", "this is not a new link", remedy);
+        }
+        Ok(())
+    }
+
+    fn add_cell(&mut self, key: &str, cell: &format::Cell) -> Result<(), Problem> {
+        let offices = each(&format!("{key}.offices"), &cell.offices, |key, name| {
+            let unknown = || {
+                self.document.problem(key, format!("there is no relay `{name}`"), "name one as SITE/NUMBER")
+            };
+            self.directory.relay_named(name).ok_or_else(unknown)
+        })?;
+        if offices.is_empty() {
+            return self.refuse(
+                key,
+                "offices",
+                "nothing can reach this cell",
+                "list the relays that have its [mailbox]",
+            );
+        }
+        if self.directory.cells.insert(cell.id, Cell { offices }).is_some() {
+            return self.refuse(key, "id", "another cell has this id", "give each cell its own id");
+        }
+        Ok(())
+    }
+
+    fn site(&self, key: &str, name: &str) -> Result<SiteId, Problem> {
+        let unknown = || {
+            self.document.problem(
+                key,
+                format!("there is no site called `{name}`"),
+                some_sites(&self.directory),
+            )
+        };
+        self.directory.site_named(name).ok_or_else(unknown)
+    }
+
+    fn entry(&mut self, site: SiteId) -> &mut Site {
+        self.directory.sites.get_mut(&site).expect("a site is added before its contents")
+    }
+}

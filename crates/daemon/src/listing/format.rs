@@ -1,0 +1,102 @@
+//! The file as it is written: names instead of numbers, and megabits instead of bits.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use wire::{CellId, PublicKey, RelayId, SiteId};
+
+use super::Listing;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct File {
+    pub issuers: Vec<PublicKey>,
+    pub link_mbps: f64,
+    pub lanes: Option<u8>,
+    pub site: Vec<Site>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub link: Vec<Link>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cell: Vec<Cell>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Site {
+    pub id: SiteId,
+    pub name: String,
+    #[serde(default)]
+    pub position: (f64, f64),
+    #[serde(default)]
+    pub neighbours: Vec<String>,
+    #[serde(default)]
+    pub relay: Vec<Relay>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Relay {
+    pub number: u8,
+    pub address: SocketAddr,
+    pub admin: Option<String>,
+    pub exchange_key: PublicKey,
+    pub signing_key: PublicKey,
+    pub mbps: f64,
+    pub packets_per_s: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Link {
+    pub between: [String; 2],
+    pub mbps: f64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cell {
+    pub id: CellId,
+    pub offices: Vec<String>,
+}
+
+impl From<&Listing> for File {
+    fn from(Listing { directory, admin }: &Listing) -> Self {
+        let name = |site| directory.site_name(site).to_owned();
+        let relay = |id: RelayId, member: &wire::Member| Relay {
+            number: id.index,
+            address: member.address,
+            admin: admin.get(&id).cloned(),
+            exchange_key: member.exchange_key,
+            signing_key: member.signing_key,
+            mbps: member.rate.as_mbps(),
+            packets_per_s: member.packets,
+        };
+        let sites = directory.sites.iter().map(|(&id, site)| Site {
+            id,
+            name: site.name.clone(),
+            position: site.position,
+            neighbours: site.neighbours.iter().copied().map(name).collect(),
+            relay: site
+                .relays
+                .iter()
+                .map(|(&index, member)| relay(RelayId { site: id, index }, member))
+                .collect(),
+        });
+        let links = directory
+            .links
+            .iter()
+            .map(|(&(a, b), rate)| Link { between: [a, b].map(name), mbps: rate.as_mbps() });
+        let cells = directory.cells.iter().map(|(&id, cell)| Cell {
+            id,
+            offices: cell.offices.iter().map(|&office| directory.relay_name(office)).collect(),
+        });
+        Self {
+            issuers: directory.issuers.clone(),
+            link_mbps: directory.link_rate.as_mbps(),
+            lanes: Some(directory.lanes),
+            site: sites.collect(),
+            link: links.collect(),
+            cell: cells.collect(),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+use super::*;
+
+const FILE: &str = r#"issuers = ["AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"]
+link_mbps = 1000
+lanes = 2
+[[site]]
+id = 4
+name = "london"
+position = [51.5, -0.1]
+neighbours = ["paris"]
+[[site.relay]]
+number = 0
+address = "192.0.2.1:7400"
+admin = "http://192.0.2.1:9400"
+exchange_key = "BAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
+signing_key = "CAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
+mbps = 2000
+[[site]]
+id = 1
+name = "paris"
+[[site.relay]]
+number = 3
+address = "[2001:db8::1]:7400"
+exchange_key = "DAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
+signing_key = "EAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
+mbps = 8.2
+packets_per_s = 9000
+[[link]]
+between = ["london", "paris"]
+mbps = 200
+[[cell]]
+id = 0
+offices = ["paris/3"]
+"#;
+
+fn parse(text: &str) -> Result<Listing, Problem> {
+    check::listing(&Document { path: "d.toml".into(), text: text.into() })
+}
+
+#[test]
+fn what_is_written_reads_back_the_same() {
+    let (listing, folder) = (parse(FILE).unwrap(), tempfile::tempdir().unwrap());
+    assert_eq!(listing.directory.capacity(SiteId(4), SiteId(1)).as_mbps(), 200.0);
+    assert_eq!(listing.directory.sites[&SiteId(4)].neighbours, [SiteId(1)]);
+
+    let path = folder.path().join("directory.toml");
+    listing.write(&path).unwrap();
+    assert_eq!(Listing::read(&path).unwrap(), listing);
+}
+
+#[test]
+fn each_mistake_is_named_with_its_line() {
+    let mistakes = [
+        ("lanes = 2", "lanes = 0", "d.toml:3: there are no lanes"),
+        ("lanes = 2", "lames = 2", "d.toml:3: unknown field `lames`"),
+        ("[51.5, -0.1]", "[151.5, 0]", "d.toml:7: this is not on Earth"),
+        ("[\"paris\"]", "[\"parsi\"]", "d.toml:8: there is no site called `parsi`"),
+        ("192.0.2.1:7400", "0.0.0.0:7400", "d.toml:11: nobody can send to"),
+        ("192.0.2.1:7400", "192.0.2.1:65535", "d.toml:11: nobody can send to"),
+        ("\"BAAA", "\"B", "d.toml:13: a key is 43 characters"),
+        ("id = 1", "id = 4", "d.toml:17: london has this id too"),
+        ("[2001:db8::1]:7400", "192.0.2.1:7401", "d.toml:21: london/0 has port 7401"),
+        ("\"DAAA", "\"BAAA", "d.toml:22: london/0 has this key too"),
+        ("8.2", "nan", "d.toml:24: NaN is not a capacity"),
+        ("[\"london\", ", "[\"paris\", ", "d.toml:27: this is not a new link"),
+        ("paris/3", "paris/0", "d.toml:31: there is no relay `paris/0`"),
+    ];
+    for (right, wrong, expected) in mistakes {
+        let said = parse(&FILE.replace(right, wrong)).unwrap_err().to_string();
+        assert!(said.starts_with(expected), "{wrong}: {said}");
+    }
+}

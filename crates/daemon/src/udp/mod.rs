@@ -1,0 +1,108 @@
+//! UDP in batches: one system call moves many datagrams, and nothing is allocated on the way.
+
+mod address;
+mod inbox;
+mod sender;
+#[cfg(test)]
+mod tests;
+mod wait;
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::atomic::AtomicBool;
+
+pub use inbox::Inbox;
+use nix::sys::socket::{setsockopt, sockopt};
+pub use sender::Sender;
+use socket2::{Domain, Type};
+pub use wait::{Bell, Waiter};
+
+/// What each socket buffer is asked to hold: 64 ms at 1 Gbit/s, which outlasts a scheduler's hiccup.
+pub const BUFFER_BYTES: usize = 8 << 20;
+
+/// A socket that never blocks. It is not connected, so the kernel keeps ICMP errors to itself.
+#[derive(Debug)]
+pub struct Socket {
+    socket: UdpSocket,
+    /// Whether the kernel and the card can cut one buffer into datagrams (GSO).
+    segments: AtomicBool,
+}
+
+impl Socket {
+    /// Listens at `address`. `[::]` serves IPv4 as well.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        socket.set_recv_buffer_size(BUFFER_BYTES)?;
+        socket.set_send_buffer_size(BUFFER_BYTES)?;
+        socket.bind(&address.into())?;
+        // A kernel without GRO hands over one datagram at a time, which is slower and no different.
+        setsockopt(&socket, sockopt::UdpGroSegment, &true).ok();
+        let segments = setsockopt(&socket, sockopt::UdpGsoSegment, &0).is_ok().into();
+        Ok(Self { socket: socket.into(), segments })
+    }
+
+    /// Where it listens.
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// Replaces what is in `inbox` with what is waiting, and says how many buffers that filled.
+    pub fn receive(&self, inbox: &mut Inbox) -> usize {
+        inbox.fill(self.as_fd())
+    }
+
+    /// How much of [`BUFFER_BYTES`] the kernel granted for receiving (`net.core.rmem_max`).
+    pub fn receive_buffer(&self) -> usize {
+        // Linux reports double, to cover its own bookkeeping.
+        socket2::SockRef::from(self).recv_buffer_size().map_or(0, |bytes| bytes / 2)
+    }
+
+    /// How often the kernel has dropped input because this socket was not read in time.
+    pub fn overflows(&self) -> u64 {
+        let mut table = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
+        let (fd, mut len) = (self.socket.as_raw_fd(), size_of_val(&table) as libc::socklen_t);
+        // SAFETY: the kernel writes at most `len` bytes, which is the size of `table`.
+        unsafe {
+            libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_MEMINFO, table.as_mut_ptr().cast(), &mut len)
+        };
+        table[libc::SK_MEMINFO_DROPS as usize].into()
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+/// A control message that holds one number: the size of a buffer's datagrams.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Control<T> {
+    header: libc::cmsghdr,
+    size: T,
+}
+
+/// Marks the C structures for which all zeros is the usual starting value.
+///
+/// # Safety
+/// Every field must be an integer or a raw pointer.
+unsafe trait Plain: Sized {
+    fn zeroed() -> Self {
+        // SAFETY: zero is a valid integer and a valid raw pointer.
+        unsafe { std::mem::zeroed() }
+    }
+}
+
+// SAFETY: integers and raw pointers only.
+unsafe impl Plain for libc::mmsghdr {}
+// SAFETY: a raw pointer and an integer.
+unsafe impl Plain for libc::iovec {}
+// SAFETY: integers only.
+unsafe impl Plain for Control<u16> {}
+// SAFETY: integers only.
+unsafe impl Plain for Control<libc::c_int> {}

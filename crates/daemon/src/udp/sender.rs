@@ -1,0 +1,150 @@
+//! Sending: `sendmmsg`, where each message may be a run of datagrams to one peer (GSO).
+
+use std::io::{self, IoSlice};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::address::RawAddress;
+use super::{Control, Plain, Socket};
+
+/// Datagrams handed over by one call. Their list lives on the stack, at 16 bytes each.
+const BATCH: usize = 256;
+
+/// `UDP_MAX_SEGMENTS` in the first kernels that had GSO.
+const RUN_DATAGRAMS: usize = 64;
+
+/// A run crosses the kernel as one IP packet, whose length has 16 bits and counts the headers.
+const RUN_BYTES: usize = 65_000;
+
+/// Room for one batch of output. One serves any number of sockets, in turn.
+#[derive(Default)]
+pub struct Sender {
+    runs: Vec<Run>,
+    headers: Vec<libc::mmsghdr>,
+}
+
+// SAFETY: the raw pointers are set afresh by each `flush`, and only the kernel follows them, during it.
+unsafe impl Send for Sender {}
+
+/// Consecutive datagrams to one peer, all of one size but the last, which may be shorter.
+struct Run {
+    to: SocketAddr,
+    datagrams: Range<usize>,
+    size: usize,
+    bytes: usize,
+    address: RawAddress,
+    control: Control<u16>,
+}
+
+impl Run {
+    fn starting(at: usize, to: SocketAddr, size: usize) -> Self {
+        Self {
+            to,
+            datagrams: at..at + 1,
+            size,
+            bytes: size,
+            address: Plain::zeroed(),
+            control: Plain::zeroed(),
+        }
+    }
+
+    /// Adds the next datagram, if it can be part of this run.
+    fn extend(&mut self, to: SocketAddr, size: usize) -> bool {
+        let fits = to == self.to
+            && (1..=self.size).contains(&size)
+            && self.bytes == self.size * self.datagrams.len()
+            && self.bytes + size <= RUN_BYTES
+            && self.datagrams.len() < RUN_DATAGRAMS;
+        if fits {
+            self.datagrams.end += 1;
+            self.bytes += size;
+        }
+        fits
+    }
+
+    fn header(&mut self, batch: &[IoSlice]) -> libc::mmsghdr {
+        let mut header = libc::mmsghdr::zeroed();
+        let (message, datagrams) = (&mut header.msg_hdr, &batch[self.datagrams.clone()]);
+        self.address.set(self.to);
+        (message.msg_name, message.msg_namelen) = ((&raw mut self.address).cast(), RawAddress::LEN);
+        (message.msg_iov, message.msg_iovlen) = (datagrams.as_ptr().cast_mut().cast(), datagrams.len() as _);
+        if datagrams.len() > 1 {
+            self.control.header.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<u16>()) as _;
+            (self.control.header.cmsg_level, self.control.header.cmsg_type) =
+                (libc::SOL_UDP, libc::UDP_SEGMENT);
+            self.control.size = self.size as u16;
+            message.msg_control = (&raw mut self.control).cast();
+            message.msg_controllen = size_of_val(&self.control) as _;
+        }
+        header
+    }
+}
+
+impl Sender {
+    /// An empty one.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Sends `datagrams` in order, and says how many the kernel refused. Those are lost, as they
+    /// could have been a hop later: waiting for room would only make all the others late.
+    pub fn send<'a>(
+        &mut self,
+        socket: &Socket,
+        datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
+    ) -> usize {
+        let mut datagrams = datagrams.into_iter().peekable();
+        let mut refused = 0;
+        while datagrams.peek().is_some() {
+            let mut batch = [IoSlice::new(&[]); BATCH];
+            let segments = socket.segments.load(Relaxed);
+            self.runs.clear();
+            for (at, (to, datagram)) in datagrams.by_ref().take(BATCH).enumerate() {
+                batch[at] = IoSlice::new(datagram);
+                if !(segments && self.runs.last_mut().is_some_and(|run| run.extend(to, datagram.len()))) {
+                    self.runs.push(Run::starting(at, to, datagram.len()));
+                }
+            }
+            refused += self.flush(socket, &batch);
+        }
+        refused
+    }
+
+    fn flush(&mut self, socket: &Socket, batch: &[IoSlice]) -> usize {
+        self.headers.clear();
+        self.headers.extend(self.runs.iter_mut().map(|run| run.header(batch)));
+        let (mut next, mut refused) = (0, 0);
+        while next < self.headers.len() {
+            let rest = &mut self.headers[next..];
+            // SAFETY: the headers point into `self.runs` and `batch`, which stay as they are until we
+            // return, and `IoSlice` is guaranteed to be laid out as `iovec`.
+            let sent =
+                unsafe { libc::sendmmsg(socket.socket.as_raw_fd(), rest.as_mut_ptr(), rest.len() as _, 0) };
+            if sent > 0 {
+                next += sent as usize;
+            } else {
+                refused += salvage(socket, &self.runs[next], batch, &io::Error::last_os_error());
+                next += 1;
+            }
+        }
+        refused
+    }
+}
+
+/// Sends a refused run one datagram at a time, if being a run was the trouble. Says how many are lost.
+fn salvage(socket: &Socket, run: &Run, batch: &[IoSlice], error: &io::Error) -> usize {
+    match error.raw_os_error() {
+        _ if run.datagrams.len() == 1 => return 1,
+        // The card can't do the checksums, and never will.
+        Some(libc::EIO) => socket.segments.store(false, Relaxed),
+        // This peer's path has a small MTU, and only single datagrams are fragmented.
+        Some(libc::EINVAL | libc::EMSGSIZE) => {}
+        _ => return run.datagrams.len(),
+    }
+    batch[run.datagrams.clone()]
+        .iter()
+        .filter(|datagram| socket.socket.send_to(datagram, run.to).is_err())
+        .count()
+}

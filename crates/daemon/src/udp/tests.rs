@@ -1,0 +1,83 @@
+use std::time::{Duration, Instant};
+
+use super::*;
+
+fn bound(address: &str) -> (Socket, SocketAddr) {
+    let socket = Socket::bind(address.parse().unwrap()).unwrap();
+    let address = socket.local_addr().unwrap();
+    (socket, address)
+}
+
+/// Runs of equal sizes, broken by shorter and longer datagrams.
+fn uneven() -> Vec<Vec<u8>> {
+    let sizes = [[1_400; 50].as_slice(), &[700, 1_400, 1, 30, 30, 31], &[100; 70]].concat();
+    sizes.iter().enumerate().map(|(n, &size)| vec![n as u8; size]).collect()
+}
+
+fn collect(socket: &Socket, count: usize) -> Vec<(SocketAddr, Vec<u8>)> {
+    let (mut inbox, mut all, start) = (Inbox::new(), Vec::new(), Instant::now());
+    while all.len() < count && start.elapsed() < Duration::from_secs(5) {
+        Waiter::new([socket.as_fd()]).wait(Duration::from_millis(100));
+        socket.receive(&mut inbox);
+        all.extend(inbox.datagrams().map(|(from, bytes)| (from, bytes.to_vec())));
+    }
+    all
+}
+
+fn assert_carries(from: &Socket, seen_as: SocketAddr, (to, address): &(Socket, SocketAddr)) {
+    let sent = uneven();
+    assert_eq!(Sender::new().send(from, sent.iter().map(|bytes| (*address, &bytes[..]))), 0);
+    let expected: Vec<_> = sent.into_iter().map(|bytes| (seen_as, bytes)).collect();
+    assert_eq!(collect(to, expected.len()), expected);
+}
+
+#[test]
+fn datagrams_keep_their_bounds_and_order_with_and_without_offload() {
+    for loopback in ["127.0.0.1:0", "[::1]:0"] {
+        for (gso, gro) in [(true, true), (true, false), (false, true)] {
+            let ((from, address), to) = (bound(loopback), bound(loopback));
+            from.segments.fetch_and(gso, std::sync::atomic::Ordering::Relaxed);
+            setsockopt(&to.0, sockopt::UdpGroSegment, &gro).ok();
+            assert_carries(&from, address, &to);
+        }
+    }
+}
+
+#[test]
+fn a_run_that_the_kernel_refuses_goes_one_by_one() {
+    let (from, address) = bound("127.0.0.1:0");
+    // Linux refuses to segment for a socket whose checksums are off.
+    let (fd, on) = (from.socket.as_raw_fd(), 1_i32);
+    // SAFETY: the option's value is the four bytes of `on`.
+    let failed =
+        unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_NO_CHECK, (&raw const on).cast(), 4) };
+    assert_eq!(failed, 0);
+    assert_carries(&from, address, &bound("127.0.0.1:0"));
+}
+
+#[test]
+fn a_dual_stack_socket_knows_ipv4_peers_by_their_plain_address() {
+    let ((both, wildcard), four) = (bound("[::]:0"), bound("127.0.0.1:0"));
+    let as_four = SocketAddr::from(([127, 0, 0, 1], wildcard.port()));
+    assert_carries(&both, as_four, &four);
+    assert_carries(&four.0, four.1, &(both, as_four));
+}
+
+#[test]
+fn a_bad_destination_costs_only_its_own_datagrams() {
+    let ((from, _), (to, address), (_, closed)) =
+        (bound("127.0.0.1:0"), bound("127.0.0.1:0"), bound("127.0.0.1:0"));
+    let wrong_family = "[::1]:9".parse().unwrap();
+    let mixed = [address, closed, wrong_family].into_iter().cycle().take(300).map(|to| (to, &b"x"[..]));
+    assert_eq!(Sender::new().send(&from, mixed), 100);
+    assert_eq!(collect(&to, 100).len(), 100);
+}
+
+#[test]
+fn input_that_overflows_is_counted() {
+    let ((from, _), (to, address)) = (bound("127.0.0.1:0"), bound("127.0.0.1:0"));
+    socket2::SockRef::from(&to).set_recv_buffer_size(1).unwrap();
+    assert_eq!(to.overflows(), 0);
+    Sender::new().send(&from, (1..100).map(|size| (address, &[0; 100][..size])));
+    assert!(to.overflows() > 0);
+}

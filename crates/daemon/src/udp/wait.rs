@@ -1,0 +1,56 @@
+//! Sleeping until there is input, to the microsecond. (`epoll_wait` counts in milliseconds.)
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::eventfd::{EfdFlags, EventFd};
+
+/// Watches a few sockets and bells.
+pub struct Waiter<'a>(Vec<PollFd<'a>>);
+
+impl<'a> Waiter<'a> {
+    /// Watches `sources`.
+    pub fn new(sources: impl IntoIterator<Item = BorrowedFd<'a>>) -> Self {
+        Self(sources.into_iter().map(|source| PollFd::new(source, PollFlags::POLLIN)).collect())
+    }
+
+    /// Returns when a source has input, when `limit` has passed, or sooner.
+    pub fn wait(&mut self, limit: Duration) {
+        // A signal ends the wait early, which every caller allows for.
+        ppoll(&mut self.0, Some(limit.into()), None).ok();
+    }
+
+    /// Whether the source at `position` had input when the last wait ended.
+    pub fn has_input(&self, position: usize) -> bool {
+        self.0[position].any().unwrap_or(true)
+    }
+}
+
+/// Lets one thread end another's wait.
+#[derive(Debug)]
+pub struct Bell(EventFd);
+
+impl Bell {
+    /// A silent bell.
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?))
+    }
+
+    /// Makes it count as input until it is hushed.
+    pub fn ring(&self) {
+        self.0.write(1).ok();
+    }
+
+    /// Silences it. Do this before looking for the work that it announced, or a ring may be missed.
+    pub fn hush(&self) {
+        self.0.read().ok();
+    }
+}
+
+impl AsFd for Bell {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
