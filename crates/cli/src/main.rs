@@ -2,7 +2,9 @@
 //!
 //! Each command is one file, with an `Args` for clap and a `fn run(self) -> Outcome`.
 
+mod bench;
 mod keygen;
+mod store;
 
 mod outcome;
 
@@ -17,10 +19,17 @@ use outcome::{Exit, Outcome};
 enum Command {
     /// Make a secret, and print the public keys that go with it
     Keygen(keygen::Args),
+    /// Run one etcd node of a cell, behind the gate that makes it safe to restart with any disk
+    Store(store::Args),
+    /// Measure one part of Meshline on this machine
+    #[command(subcommand)]
+    Bench(bench::Args),
 }
 
 fn main() -> ExitCode {
     outcome::conclude(match Command::parse() {
         Command::Keygen(args) => args.run(),
+        Command::Store(args) => args.run(),
+        Command::Bench(args) => args.run(),
     })
 }

@@ -1,0 +1,106 @@
+//! How an office is told about its cell.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Tls};
+
+/// One office's settings for one cell.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Config {
+    /// Where letters are kept.
+    #[serde(flatten)]
+    pub backend: Backend,
+    /// How many, and for how long. All offices of a cell should agree.
+    #[serde(default)]
+    pub limits: Limits,
+}
+
+/// Where letters are kept.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "backend", rename_all = "lowercase", deny_unknown_fields)]
+pub enum Backend {
+    /// In one file, by one office.
+    Redb {
+        /// The file. It is created if it is not there.
+        path: PathBuf,
+    },
+    /// In a cell of etcd nodes, by any number of offices.
+    Etcd {
+        /// The nodes' client addresses as `host:port`, nearest first.
+        endpoints: Vec<String>,
+        /// The office's side of mutual TLS.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        tls: Option<Tls>,
+    },
+}
+
+/// The bounds on what is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// A letter is kept at least this long after it was last acknowledged.
+    pub retention_s: u64,
+    /// For this long after a sender's last letter expires, a fetch is told which letters are gone.
+    /// It must be no shorter than the life of a token.
+    pub memory_s: u64,
+    /// How many letters one sender may have waiting.
+    pub quota: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        // Ten minutes outlast any ring or tunnel, a day outlasts any sensible token, and the quota
+        // holds 270 messages of the largest size.
+        Self { retention_s: 600, memory_s: 86_400, quota: 4_096 }
+    }
+}
+
+impl Limits {
+    /// Ten years: far inside what etcd's leases and our clocks can count.
+    const LONGEST_S: u64 = 10 * 365 * 86_400;
+
+    pub(crate) fn letter_life(self) -> Duration {
+        Duration::from_secs(self.retention_s)
+    }
+
+    pub(crate) fn ledger_life(self) -> Duration {
+        Duration::from_secs(self.retention_s + self.memory_s)
+    }
+
+    pub(crate) fn check(self) -> Result<(), Error> {
+        let spans = 1..=Self::LONGEST_S;
+        if spans.contains(&self.retention_s) && spans.contains(&self.memory_s) && self.quota > 0 {
+            return Ok(());
+        }
+        let advice = "set retention_s and memory_s between a second and ten years, and quota to at least 1";
+        Err(Error::Setting(advice.into()))
+    }
+}
+
+impl Config {
+    /// A mailbox in the file at `path`, with the default limits.
+    pub fn redb(path: impl Into<PathBuf>) -> Self {
+        Self { backend: Backend::Redb { path: path.into() }, limits: Limits::default() }
+    }
+
+    /// A mailbox in the cell at `endpoints`, without TLS and with the default limits.
+    pub fn etcd(endpoints: Vec<String>) -> Self {
+        Self { backend: Backend::Etcd { endpoints, tls: None }, limits: Limits::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_config_survives_a_file_and_a_misspelt_key_is_refused() {
+        for config in [Config::redb("mail.redb"), Config::etcd(vec!["a:1".into()])] {
+            assert_eq!(toml::from_str(&toml::to_string(&config).unwrap()), Ok(config));
+        }
+        assert!(toml::from_str::<Config>("backend = 'redb'\npath = 'p'\nlimit = { quota = 1 }").is_err());
+    }
+}

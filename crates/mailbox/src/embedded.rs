@@ -1,0 +1,204 @@
+//! The mailbox in one redb file: each batch of puts is one synced commit.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tracing::warn;
+use wire::Leg;
+use wire::mail::{Letter, Rejection, Reply, Request};
+
+use crate::desk::Job;
+use crate::rules::{Account, FETCH_LIMIT, Ledger, receipt};
+use crate::{Error, Limits, keys};
+
+/// A letter's body or a ledger, and the reading of the file's clock at which it expires.
+type Entry = (u64, &'static [u8]);
+
+const ENTRIES: TableDefinition<&[u8], Entry> = TableDefinition::new("entries");
+/// The same keys, in the order in which they expire.
+const DUE: TableDefinition<Entry, ()> = TableDefinition::new("due");
+/// The file's clock: the milliseconds for which it has been open, in all.
+const CLOCK: TableDefinition<(), u64> = TableDefinition::new("clock");
+
+/// Requests in one commit: about a megabyte of the largest letters.
+const BATCH: usize = 1_024;
+/// Entries expired in one commit. A put adds two at most, so expiry keeps up with any load.
+const SWEEP: usize = 4 * BATCH;
+/// How often an idle file expires its entries and saves its clock.
+const TICK: Duration = Duration::from_secs(1);
+/// Added to every entry's life, because its commit comes between reading the clock and acknowledging.
+const GRACE: Duration = crate::desk::PATIENCE;
+
+pub struct Embedded {
+    path: PathBuf,
+    limits: Limits,
+    /// Absent after a failure: redb refuses all further work until it is opened again.
+    database: Option<Database>,
+    /// The file's clock, and the monotonic time at which it read so. No wall clock is ever asked.
+    origin: (u64, Instant),
+    last_commit: Instant,
+}
+
+impl Embedded {
+    pub fn open(path: &Path, limits: Limits) -> Result<Self, Error> {
+        let open = || -> Result<_, redb::Error> {
+            let database = Database::create(path)?;
+            let transaction = database.begin_write()?;
+            Shelf::open(&transaction)?;
+            let clock = transaction.open_table(CLOCK)?.get(())?.map_or(0, |clock| clock.value());
+            transaction.commit()?;
+            Ok((database, clock))
+        };
+        let (database, clock) = open().map_err(io::Error::other).map_err(Error::file(path))?;
+        let now = Instant::now();
+        Ok(Self {
+            path: path.into(),
+            limits,
+            database: Some(database),
+            origin: (clock, now),
+            last_commit: now,
+        })
+    }
+
+    pub async fn serve(mut self, mut queue: mpsc::Receiver<Job>) {
+        let mut jobs = Vec::new();
+        while timeout(TICK, queue.recv_many(&mut jobs, BATCH)).await != Ok(0) {
+            jobs.retain(Job::is_open);
+            self.store(&mut jobs);
+            for mut job in jobs.drain(..) {
+                if let Request::Fetch { from } = job.request {
+                    let replies = self.attempt(|database| fetch(database, job.asker.other(), from));
+                    job.finish(replies.unwrap_or_default());
+                }
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Commits and answers the puts among `jobs`.
+    fn store(&mut self, jobs: &mut [Job]) {
+        let puts: Vec<_> = jobs.iter().filter_map(Job::put).collect();
+        if puts.is_empty() && self.last_commit.elapsed() < TICK {
+            return;
+        }
+        self.last_commit = Instant::now();
+        let (limits, now) = (self.limits, self.origin.0 + self.origin.1.elapsed().as_millis() as u64);
+        let verdicts = match self.attempt(|database| commit(database, &puts, limits, now)) {
+            Ok(verdicts) => verdicts,
+            Err(redb::Error::Io(_)) => {
+                let mut is_stored = |put| self.attempt(|database| holds(database, put)).unwrap_or(false);
+                puts.iter().map(|&put| is_stored(put).then_some(()).ok_or(Rejection::DiskFull)).collect()
+            }
+            Err(_) => return,
+        };
+        let receipts: Vec<_> =
+            puts.iter().zip(verdicts).map(|(put, verdict)| receipt(put.1, verdict)).collect();
+        let asked = jobs.iter_mut().filter(|job| job.put().is_some());
+        asked.zip(receipts).for_each(|(job, receipt)| job.finish(receipt));
+    }
+
+    /// Runs `work`, and closes the file if it fails. Opening it again rolls back to the last commit.
+    fn attempt<T>(
+        &mut self,
+        work: impl FnOnce(&Database) -> Result<T, redb::Error>,
+    ) -> Result<T, redb::Error> {
+        let database = self.database.take().map_or_else(|| Database::open(&self.path), Ok)?;
+        let outcome = work(&database);
+        match &outcome {
+            Ok(_) => self.database = Some(database),
+            Err(error) => warn!(path = %self.path.display(), %error, "the mailbox's file failed"),
+        }
+        outcome
+    }
+}
+
+fn commit(
+    database: &Database,
+    puts: &[(Leg, &Letter)],
+    limits: Limits,
+    now: u64,
+) -> Result<Vec<Result<(), Rejection>>, redb::Error> {
+    let mut transaction = database.begin_write()?;
+    // Otherwise opening the file after a crash or a full disk would have to read all of it.
+    transaction.set_quick_repair(true);
+    transaction.open_table(CLOCK)?.insert((), now)?;
+    let mut shelf = Shelf::open(&transaction)?;
+    shelf.expire(now)?;
+    let verdicts = puts.iter().map(|&(sender, letter)| shelf.put(sender, letter, limits, now));
+    let verdicts = verdicts.collect::<Result<_, _>>()?;
+    drop(shelf);
+    transaction.commit()?;
+    Ok(verdicts)
+}
+
+fn fetch(database: &Database, sender: Leg, from: u64) -> Result<Vec<Reply>, redb::Error> {
+    let entries = database.begin_read()?.open_table(ENTRIES)?;
+    let (first, end) = (keys::letter(sender, from), keys::end(sender));
+    let letters = entries.range(&first[..]..&end[..])?.take(FETCH_LIMIT).map(|entry| {
+        entry.map(|(key, value)| Letter { number: keys::number(key.value()), body: value.value().1.to_vec() })
+    });
+    Ok(ledger(&entries, sender)?.answer(from, letters.collect::<Result<_, _>>()?))
+}
+
+fn holds(database: &Database, (sender, letter): (Leg, &Letter)) -> Result<bool, redb::Error> {
+    let entries = database.begin_read()?.open_table(ENTRIES)?;
+    let present = entries.get(&keys::letter(sender, letter.number)[..])?;
+    Ok(present.is_some_and(|entry| entry.value().1 == letter.body))
+}
+
+fn ledger(entries: &impl ReadableTable<&'static [u8], Entry>, sender: Leg) -> Result<Ledger, redb::Error> {
+    let Some(entry) = entries.get(&keys::ledger(sender)[..])? else { return Ok(Ledger::default()) };
+    wire::decode(entry.value().1).map_err(|_| redb::Error::Corrupted("a ledger is unreadable".into()))
+}
+
+/// The tables, open for writing.
+struct Shelf<'t> {
+    entries: Table<'t, &'static [u8], Entry>,
+    due: Table<'t, Entry, ()>,
+}
+
+impl<'t> Shelf<'t> {
+    fn open(transaction: &'t WriteTransaction) -> Result<Self, redb::Error> {
+        Ok(Self { entries: transaction.open_table(ENTRIES)?, due: transaction.open_table(DUE)? })
+    }
+
+    fn put(
+        &mut self,
+        sender: Leg,
+        letter: &Letter,
+        limits: Limits,
+        now: u64,
+    ) -> Result<Result<(), Rejection>, redb::Error> {
+        let key = keys::letter(sender, letter.number);
+        let waiting =
+            self.entries.range(&keys::letter(sender, 0)[..]..&keys::end(sender)[..])?.count() as u64;
+        let mut account = Account { ledger: ledger(&self.entries, sender)?, waiting };
+        let present = self.entries.get(&key[..])?.map(|entry| entry.value().1.to_vec());
+        let verdict = account.admit(letter, present.as_deref(), limits.quota);
+        if verdict.is_ok() {
+            let until = |life: Duration| now + (life + GRACE).as_millis() as u64;
+            self.set(&key, &letter.body, until(limits.letter_life()))?;
+            self.set(&keys::ledger(sender), &wire::encode(&account.ledger), until(limits.ledger_life()))?;
+        }
+        Ok(verdict)
+    }
+
+    fn set(&mut self, key: &[u8], value: &[u8], until: u64) -> Result<(), redb::Error> {
+        if let Some(earlier) = self.entries.insert(key, (until, value))? {
+            self.due.remove((earlier.value().0, key))?;
+        }
+        self.due.insert((until, key), ())?;
+        Ok(())
+    }
+
+    fn expire(&mut self, now: u64) -> Result<(), redb::Error> {
+        for expired in self.due.extract_if(..(now, &[][..]), |_, ()| true)?.take(SWEEP) {
+            self.entries.remove(expired?.0.value().1)?;
+        }
+        Ok(())
+    }
+}

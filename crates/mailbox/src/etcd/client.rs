@@ -1,0 +1,104 @@
+//! A connection to one etcd node.
+
+use std::time::Duration;
+
+use prost::Message;
+use tonic::client::Grpc;
+use tonic::codegen::http::uri::PathAndQuery;
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Request, Status};
+use tonic_prost::ProstCodec;
+
+use super::proto::*;
+use crate::{Error, Tls};
+
+/// Several round trips to the far side of the world. A node that is silent for so long is dialled anew,
+/// rather than left to TCP's ever longer pauses.
+const SILENCE: Duration = Duration::from_secs(2);
+
+/// Prepares to dial each of `addresses`.
+pub fn endpoints(addresses: &[String], tls: Option<&Tls>) -> Result<Vec<Endpoint>, Error> {
+    if addresses.is_empty() {
+        return Err(Error::Setting("list the cell's nodes under `endpoints`".into()));
+    }
+    let settings = tls.map(Tls::for_grpc).transpose()?;
+    let prepare = |address: &String| {
+        let mut endpoint = Endpoint::from_shared(url(address, tls)).map_err(|error| {
+            Error::Setting(format!("write the address `{address}` as host:port ({error})"))
+        })?;
+        if let Some(settings) = &settings {
+            let advise = |error| Error::Setting(format!("check the PEM files under `tls`: {error:?}"));
+            endpoint = endpoint.tls_config(settings.clone()).map_err(advise)?;
+        }
+        // etcd hangs up on clients that ping more often than its `grpc-keepalive-min-time` of 5 s.
+        let pinging = endpoint.http2_keep_alive_interval(Duration::from_secs(6)).keep_alive_timeout(SILENCE);
+        Ok(pinging.connect_timeout(SILENCE))
+    };
+    addresses.iter().map(prepare).collect()
+}
+
+/// `host:port` as etcd writes it.
+pub fn url(address: &str, tls: Option<&Tls>) -> String {
+    format!("{}://{address}", if tls.is_some() { "https" } else { "http" })
+}
+
+/// Dials when first used, and again after any failure. No call has a time limit of its own.
+#[derive(Clone)]
+pub struct Client(Channel);
+
+impl Client {
+    pub fn new(endpoint: &Endpoint) -> Self {
+        Self(endpoint.connect_lazy())
+    }
+
+    async fn call<Q, A>(&self, method: &'static str, question: Q) -> Result<A, Status>
+    where
+        Q: Message + 'static,
+        A: Message + Default + 'static,
+    {
+        let mut grpc = Grpc::new(self.0.clone());
+        grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
+        let path = PathAndQuery::from_static(method);
+        Ok(grpc.unary(Request::new(question), path, ProstCodec::default()).await?.into_inner())
+    }
+
+    pub async fn transact(&self, txn: Txn) -> Result<Transacted, Status> {
+        self.call("/etcdserverpb.KV/Txn", txn).await
+    }
+
+    pub async fn grant(&self, life: Duration) -> Result<i64, Status> {
+        let grant = Grant { ttl_s: life.as_secs_f64().ceil() as i64 };
+        self.call("/etcdserverpb.Lease/LeaseGrant", grant).await.map(|granted: Granted| granted.lease)
+    }
+
+    pub async fn status(&self) -> Result<NodeStatus, Status> {
+        self.call("/etcdserverpb.Maintenance/Status", Nothing {}).await
+    }
+
+    /// Both kinds of request go through the log, and are taken even when the cell is full.
+    pub async fn alarm(&self, request: AlarmRequest) -> Result<Vec<Alarm>, Status> {
+        self.call("/etcdserverpb.Maintenance/Alarm", request).await.map(|list: Alarms| list.alarms)
+    }
+
+    pub async fn defragment(&self) -> Result<Nothing, Status> {
+        self.call("/etcdserverpb.Maintenance/Defragment", Nothing {}).await
+    }
+
+    /// The members, as far as this node has applied its log.
+    pub async fn members(&self) -> Result<Vec<Member>, Status> {
+        self.call("/etcdserverpb.Cluster/MemberList", Nothing {}).await.map(|list: Members| list.members)
+    }
+
+    pub async fn add_learner(&self, peer_url: String) -> Result<u64, Status> {
+        let request = AddMember { peer_urls: vec![peer_url], learner: true };
+        self.call("/etcdserverpb.Cluster/MemberAdd", request).await.map(|added: MemberAdded| added.member.id)
+    }
+
+    pub async fn promote(&self, id: u64) -> Result<Nothing, Status> {
+        self.call("/etcdserverpb.Cluster/MemberPromote", MemberId { id }).await
+    }
+
+    pub async fn remove(&self, id: u64) -> Result<Nothing, Status> {
+        self.call("/etcdserverpb.Cluster/MemberRemove", MemberId { id }).await
+    }
+}

@@ -1,0 +1,69 @@
+//! Which of a cell's nodes an office talks to.
+//!
+//! A request to a paused node, or one passed on to a paused leader, is never answered and never refused.
+//! So every node is asked how it is, all the time, and work starts over as soon as the choice of node
+//! or the leader's term changes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tonic::transport::Endpoint;
+
+use super::Client;
+
+/// One heartbeat of etcd's: nothing changes faster.
+const POLL: Duration = Duration::from_millis(100);
+/// Twice the longest round trip on Earth, and less than an election takes.
+const SLOWEST_ANSWER: Duration = Duration::from_millis(800);
+
+/// For each node that takes requests, its term.
+type Terms = Vec<Option<u64>>;
+
+/// A node, and the term in which it was picked.
+type Choice = (usize, u64);
+
+#[derive(Clone)]
+pub struct Contact {
+    clients: Arc<[Client]>,
+    terms: watch::Receiver<Terms>,
+}
+
+impl Contact {
+    /// Starts to watch `endpoints`, on the current runtime.
+    pub fn new(endpoints: &[Endpoint]) -> Self {
+        let clients: Arc<[Client]> = endpoints.iter().map(Client::new).collect();
+        let (news, terms) = watch::channel(vec![None; clients.len()]);
+        for (node, client) in clients.iter().enumerate() {
+            tokio::spawn(poll(node, client.clone(), news.clone()));
+        }
+        Self { clients, terms }
+    }
+
+    /// Runs `work` on the best node once there is one. It is dropped if the choice changes meanwhile.
+    pub async fn with_best<F: Future>(&self, work: impl FnOnce(Client) -> F) -> Option<F::Output> {
+        let mut terms = self.terms.clone();
+        let choice =
+            terms.wait_for(|terms| choose(terms).is_some()).await.ok().and_then(|terms| choose(&terms))?;
+        tokio::select! {
+            output = work(self.clients[choice.0].clone()) => Some(output),
+            _ = terms.wait_for(|terms| choose(terms) != Some(choice)) => None,
+        }
+    }
+}
+
+/// The nearest node among those in the latest term: one that is behind still trusts a deposed leader.
+fn choose(terms: &Terms) -> Option<Choice> {
+    let latest = *terms.iter().flatten().max()?;
+    Some((terms.iter().position(|&term| term == Some(latest))?, latest))
+}
+
+async fn poll(node: usize, client: Client, news: watch::Sender<Terms>) {
+    while !news.is_closed() {
+        let status = timeout(SLOWEST_ANSWER, client.status()).await.ok().and_then(Result::ok);
+        let term = status.filter(|status| status.is_serving()).map(|status| status.term);
+        news.send_if_modified(|terms| std::mem::replace(&mut terms[node], term) != term);
+        sleep(POLL).await;
+    }
+}

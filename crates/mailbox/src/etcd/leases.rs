@@ -1,0 +1,69 @@
+//! Expiry in etcd: keys that are written at about the same time share a lease.
+//!
+//! A lease is never renewed. It takes keys for a short while, and is granted for that much longer
+//! than they must live. Only durations are involved, on monotonic clocks.
+
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+use tonic::Status;
+
+use super::Client;
+use crate::desk::PATIENCE;
+
+/// etcd deletes a lease's keys in one step, and takes no writes meanwhile: 300,000 stall it for 3 s.
+const MAX_KEYS: usize = 2_000;
+
+/// A lease takes keys for this fraction of their life, which is how much too long they may be kept.
+const WINDOWS_IN_A_LIFE: u32 = 16;
+
+/// Hands out leases for keys that must live for one given time.
+pub struct Leases {
+    life: Duration,
+    window: Duration,
+    open: Mutex<Option<(Lease, usize)>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Lease {
+    pub id: i64,
+    /// It takes no keys after this.
+    closes: Instant,
+}
+
+impl Lease {
+    /// Whether a key acknowledged now gets its full life. It doesn't if the office stalled meanwhile.
+    pub fn is_fresh(self) -> bool {
+        Instant::now() < self.closes + PATIENCE
+    }
+}
+
+impl Leases {
+    pub fn new(life: Duration, shortest_life: Duration) -> Self {
+        // The same window for all lives, so that a ledger never falls due before its letters.
+        let window = (shortest_life / WINDOWS_IN_A_LIFE).max(Duration::from_secs(1));
+        Self { life, window, open: Mutex::default() }
+    }
+
+    /// A lease with room for `keys`.
+    pub async fn take(&self, client: &Client, keys: usize) -> Result<Lease, Status> {
+        let mut open = self.open.lock().await;
+        if let Some((lease, taken)) = &mut *open
+            && *taken + keys <= MAX_KEYS
+            && Instant::now() < lease.closes
+        {
+            *taken += keys;
+            return Ok(*lease);
+        }
+        let closes = Instant::now() + self.window;
+        let lease = Lease { id: client.grant(self.life + self.window + PATIENCE).await?, closes };
+        *open = Some((lease, keys));
+        Ok(lease)
+    }
+
+    /// Gives up the open lease, which the cell doesn't know.
+    pub async fn forget(&self) {
+        *self.open.lock().await = None;
+    }
+}

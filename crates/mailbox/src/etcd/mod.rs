@@ -1,0 +1,242 @@
+//! The mailbox in a cell of etcd nodes, which several offices write to at once.
+//!
+//! A batch of puts takes two requests. The first reads each sender's account from the nearest node.
+//! The second writes each sender's letters and ledger, if that ledger is still the one that was read.
+//! Every put rewrites the ledger, so this one test covers write-if-absent, the quota and stale reads.
+
+mod client;
+mod contact;
+mod leases;
+pub mod proto;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use client::{Client, endpoints, url};
+use contact::Contact;
+use leases::Leases;
+use proto::{Compare, Operation, Put, Range, Ranged, Txn};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tonic::transport::Endpoint;
+use tonic::{Code, Status};
+use tracing::debug;
+use wire::Leg;
+use wire::mail::{Letter, Rejection, Request};
+
+use crate::desk::Job;
+use crate::rules::{Account, FETCH_LIMIT, Ledger, receipt};
+use crate::{Limits, keys};
+
+/// Batches in flight from one office. With 60 ms to commit, that is 8,000 letters a second.
+pub const CLERKS: usize = 8;
+/// Requests in a batch. Each takes two operations, and etcd allows 128 in a transaction.
+const BATCH: usize = 60;
+/// A clerk starts a batch that is not full at most this often: etcd's cost is mostly per request.
+const PACE: Duration = Duration::from_millis(20);
+
+/// Works through `queues`, with one clerk for each.
+pub async fn serve(endpoints: Vec<Endpoint>, limits: Limits, queues: Vec<mpsc::Receiver<Job>>) {
+    let office = Arc::new(Office {
+        contact: Contact::new(&endpoints),
+        letter_leases: Leases::new(limits.letter_life(), limits.letter_life()),
+        ledger_leases: Leases::new(limits.ledger_life(), limits.letter_life()),
+        quota: limits.quota,
+    });
+    for queue in queues {
+        tokio::spawn(office.clone().clerk(queue));
+    }
+}
+
+struct Office {
+    contact: Contact,
+    letter_leases: Leases,
+    ledger_leases: Leases,
+    quota: u64,
+}
+
+/// What one batch means to write for one sender.
+struct Draft {
+    account: Account,
+    /// When the ledger was last written, or 0.
+    revision: i64,
+    letters: BTreeMap<u64, Vec<u8>>,
+    /// The jobs that wait for it, by their place in the batch, and whether each letter was there before.
+    jobs: Vec<(usize, bool)>,
+}
+
+impl Office {
+    async fn clerk(self: Arc<Self>, mut queue: mpsc::Receiver<Job>) {
+        let mut batch = Vec::new();
+        while queue.recv_many(&mut batch, BATCH).await > 0 {
+            let next = Instant::now() + PACE;
+            let (puts, fetches) = batch.drain(..).partition(|job| job.put().is_some());
+            tokio::join!(self.persevere(puts), self.persevere(fetches));
+            if queue.len() < BATCH {
+                sleep_until(next).await;
+            }
+        }
+    }
+
+    /// Tries `jobs`, all puts or all fetches, until each is answered or overdue. Repeating either is harmless.
+    async fn persevere(&self, mut jobs: Vec<Job>) {
+        loop {
+            jobs.retain(Job::is_open);
+            let Some(due) = jobs.iter().map(|job| job.due).min() else { return };
+            let jobs = &mut jobs[..];
+            let attempt = self.contact.with_best(|client| async move {
+                if jobs[0].put().is_some() {
+                    self.store(&client, jobs).await
+                } else {
+                    fetch(&client, jobs).await
+                }
+            });
+            if let Ok(Some(Err(status))) = timeout_at(due, attempt).await {
+                debug!(%status, "etcd refused a batch");
+                if status.code() == Code::NotFound {
+                    self.letter_leases.forget().await;
+                    self.ledger_leases.forget().await;
+                }
+                sleep(PACE).await;
+            }
+        }
+    }
+
+    /// Leaves open the jobs of any sender whose ledger another office wrote in between.
+    async fn store(&self, client: &Client, jobs: &mut [Job]) -> Result<(), Status> {
+        let drafts = self.draft(client, jobs).await?;
+        if drafts.is_empty() {
+            return Ok(());
+        }
+        let mut settle = |job: usize, verdict| {
+            let replies = jobs[job].put().map(|(_, letter)| receipt(letter, verdict));
+            jobs[job].finish(replies.unwrap_or_default());
+        };
+        match self.write(client, &drafts).await {
+            Ok(written) => {
+                let written = drafts.values().zip(written).filter(|&(_, written)| written);
+                written.flat_map(|(draft, _)| &draft.jobs).for_each(|&(job, _)| settle(job, Ok(())));
+            }
+            Err(status) if status.message().contains("database space exceeded") => {
+                for &(job, present) in drafts.values().flat_map(|draft| &draft.jobs) {
+                    settle(job, if present { Ok(()) } else { Err(Rejection::DiskFull) });
+                }
+            }
+            Err(status) => return Err(status),
+        }
+        Ok(())
+    }
+
+    /// Reads the senders' accounts, answers the puts that the rules refuse, and drafts the others.
+    async fn draft(&self, client: &Client, jobs: &mut [Job]) -> Result<BTreeMap<Leg, Draft>, Status> {
+        let ranges = jobs.iter().filter_map(Job::put).map(|(sender, letter)| {
+            let account =
+                Range { key: keys::ledger(sender), end: keys::end(sender), limit: 1, serializable: true };
+            [
+                account,
+                Range { key: keys::letter(sender, letter.number), serializable: true, ..Range::default() },
+            ]
+        });
+        let found = read(client, ranges.collect()).await?;
+        let mut drafts = BTreeMap::new();
+        for (place, (job, [account, stored])) in jobs.iter_mut().zip(found).enumerate() {
+            let Some((sender, letter)) = job.put() else { continue };
+            let draft = drafts.entry(sender).or_insert(Draft::new(sender, &account)?);
+            let stored = stored.found.first().map(|entry| &entry.value);
+            let present = stored.or(draft.letters.get(&letter.number)).map(Vec::as_slice);
+            if let Err(why) = draft.account.admit(letter, present, self.quota) {
+                job.finish(receipt(letter, Err(why)));
+            } else {
+                draft.letters.insert(letter.number, letter.body.clone());
+                draft.jobs.push((place, stored.is_some()));
+            }
+        }
+        drafts.retain(|_, draft| !draft.jobs.is_empty());
+        Ok(drafts)
+    }
+
+    /// Says for each draft whether it is now on a quorum of disks.
+    async fn write(&self, client: &Client, drafts: &BTreeMap<Leg, Draft>) -> Result<Vec<bool>, Status> {
+        let letters = drafts.values().map(|draft| draft.letters.len()).sum();
+        let (short, long) = tokio::try_join!(
+            self.letter_leases.take(client, letters),
+            self.ledger_leases.take(client, drafts.len())
+        )?;
+        let steps =
+            drafts.iter().map(|(&sender, draft)| Operation::Txn(draft.txn(sender, short.id, long.id)));
+        let answer = client.transact(Txn::new(None, steps)).await?;
+        let fresh = short.is_fresh() && long.is_fresh();
+        Ok(answer
+            .outcomes
+            .into_iter()
+            .map(|step| fresh && step.txn.is_some_and(|txn| txn.succeeded))
+            .collect())
+    }
+}
+
+impl Draft {
+    fn new(sender: Leg, account: &Ranged) -> Result<Self, Status> {
+        let (ledger, revision) = ledger(sender, account)?;
+        let waiting = account.count as u64 - u64::from(revision != 0);
+        Ok(Self {
+            account: Account { ledger, waiting },
+            revision,
+            letters: BTreeMap::new(),
+            jobs: Vec::new(),
+        })
+    }
+
+    fn txn(&self, sender: Leg, letter_lease: i64, ledger_lease: i64) -> Txn {
+        let ledger =
+            Put { key: keys::ledger(sender), value: wire::encode(&self.account.ledger), lease: ledger_lease };
+        let letters = self.letters.iter().map(|(&number, body)| Put {
+            key: keys::letter(sender, number),
+            value: body.clone(),
+            lease: letter_lease,
+        });
+        let unchanged = Compare::unchanged(keys::ledger(sender), self.revision);
+        Txn::new(Some(unchanged), letters.chain([ledger]).map(Operation::Put))
+    }
+}
+
+/// One linearizable read serves all of `jobs`, so each ledger and its letters are of the same moment.
+async fn fetch(client: &Client, jobs: &mut [Job]) -> Result<(), Status> {
+    let wanted = |job: &Job| match job.request {
+        Request::Fetch { from } => (job.asker.other(), from),
+        Request::Put(_) => unreachable!("puts and fetches are batched apart"),
+    };
+    let ranges = jobs.iter().map(wanted).map(|(sender, from)| {
+        let (key, end, limit) = (keys::letter(sender, from), keys::end(sender), FETCH_LIMIT as i64);
+        [
+            Range { key: keys::ledger(sender), ..Range::default() },
+            Range { key, end, limit, serializable: false },
+        ]
+    });
+    let found = read(client, ranges.collect()).await?;
+    for (job, [account, letters]) in jobs.iter_mut().zip(found) {
+        let (sender, from) = wanted(job);
+        let letters = letters
+            .found
+            .into_iter()
+            .map(|entry| Letter { number: keys::number(&entry.key), body: entry.value });
+        job.finish(ledger(sender, &account)?.0.answer(from, letters.collect()));
+    }
+    Ok(())
+}
+
+/// Reads a pair of ranges for each job, all at one revision.
+async fn read(client: &Client, ranges: Vec<[Range; 2]>) -> Result<Vec<[Ranged; 2]>, Status> {
+    let answer = client.transact(Txn::new(None, ranges.into_iter().flatten().map(Operation::Range))).await?;
+    let mut found = answer.outcomes.into_iter().map(|outcome| outcome.range);
+    Ok(std::iter::from_fn(|| Some([found.next()??, found.next()??])).collect())
+}
+
+/// The sender's ledger and its revision, from a range that starts at its key.
+fn ledger(sender: Leg, range: &Ranged) -> Result<(Ledger, i64), Status> {
+    let Some(entry) = range.found.first().filter(|entry| entry.key == keys::ledger(sender)) else {
+        return Ok((Ledger::default(), 0));
+    };
+    let ledger = wire::decode(&entry.value).map_err(|_| Status::data_loss("a ledger is unreadable"))?;
+    Ok((ledger, entry.mod_revision))
+}

@@ -1,0 +1,232 @@
+//! The few of etcd's gRPC messages that we use, with the tags of its `rpc.proto`.
+//! They are written out here so that the build needs no protobuf compiler.
+
+use prost::{Message, Oneof};
+
+/// Any message of which no field is needed.
+#[derive(Clone, Message)]
+pub struct Nothing {}
+
+#[derive(Clone, Message)]
+pub struct Header {
+    #[prost(uint64, tag = "2")]
+    pub member: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct KeyValue {
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    pub mod_revision: i64,
+    #[prost(bytes = "vec", tag = "5")]
+    pub value: Vec<u8>,
+}
+
+#[derive(Clone, Message)]
+pub struct Range {
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
+    /// Empty, for the one key alone.
+    #[prost(bytes = "vec", tag = "2")]
+    pub end: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    pub limit: i64,
+    /// The node may answer from its own copy, which can be behind.
+    #[prost(bool, tag = "7")]
+    pub serializable: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct Ranged {
+    #[prost(message, repeated, tag = "2")]
+    pub found: Vec<KeyValue>,
+    /// All keys in the range, whatever the limit.
+    #[prost(int64, tag = "4")]
+    pub count: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct Put {
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
+    #[prost(bytes = "vec", tag = "2")]
+    pub value: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    pub lease: i64,
+}
+
+/// A test for equality.
+#[derive(Clone, Message)]
+pub struct Compare {
+    #[prost(int32, tag = "2")]
+    target: i32,
+    #[prost(bytes = "vec", tag = "3")]
+    key: Vec<u8>,
+    #[prost(int64, optional, tag = "6")]
+    mod_revision: Option<i64>,
+}
+
+impl Compare {
+    /// Holds if `key` was last written at `revision`, or is absent and `revision` is 0.
+    pub fn unchanged(key: Vec<u8>, revision: i64) -> Self {
+        const MOD_REVISION: i32 = 2;
+        Self { target: MOD_REVISION, key, mod_revision: Some(revision) }
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct Txn {
+    #[prost(message, repeated, tag = "1")]
+    compare: Vec<Compare>,
+    #[prost(message, repeated, tag = "2")]
+    success: Vec<Step>,
+}
+
+impl Txn {
+    pub fn new(condition: Option<Compare>, operations: impl IntoIterator<Item = Operation>) -> Self {
+        let success = operations.into_iter().map(|operation| Step { operation: Some(operation) }).collect();
+        Self { compare: condition.into_iter().collect(), success }
+    }
+}
+
+#[derive(Clone, Message)]
+struct Step {
+    #[prost(oneof = "Operation", tags = "1, 2, 4")]
+    operation: Option<Operation>,
+}
+
+#[derive(Clone, Oneof)]
+pub enum Operation {
+    #[prost(message, tag = "1")]
+    Range(Range),
+    #[prost(message, tag = "2")]
+    Put(Put),
+    #[prost(message, tag = "4")]
+    Txn(Txn),
+}
+
+#[derive(Clone, Message)]
+pub struct Transacted {
+    #[prost(bool, tag = "2")]
+    pub succeeded: bool,
+    #[prost(message, repeated, tag = "3")]
+    pub outcomes: Vec<Outcome>,
+}
+
+#[derive(Clone, Message)]
+pub struct Outcome {
+    #[prost(message, optional, tag = "1")]
+    pub range: Option<Ranged>,
+    #[prost(message, optional, tag = "4")]
+    pub txn: Option<Transacted>,
+}
+
+#[derive(Clone, Message)]
+pub struct Grant {
+    #[prost(int64, tag = "1")]
+    pub ttl_s: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct Granted {
+    #[prost(int64, tag = "2")]
+    pub lease: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct NodeStatus {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    #[prost(uint64, tag = "3")]
+    pub file_bytes: u64,
+    /// 0 if the node knows of none.
+    #[prost(uint64, tag = "4")]
+    pub leader: u64,
+    #[prost(uint64, tag = "5")]
+    pub committed: u64,
+    #[prost(uint64, tag = "6")]
+    pub term: u64,
+    #[prost(uint64, tag = "7")]
+    pub applied: u64,
+    #[prost(string, repeated, tag = "8")]
+    pub complaints: Vec<String>,
+    #[prost(uint64, tag = "9")]
+    pub used_bytes: u64,
+    #[prost(bool, tag = "10")]
+    pub learner: bool,
+}
+
+impl NodeStatus {
+    /// Whether the node takes requests.
+    pub fn is_serving(&self) -> bool {
+        self.leader != 0 && !self.learner
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct Member {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    #[prost(string, repeated, tag = "3")]
+    pub peer_urls: Vec<String>,
+}
+
+#[derive(Clone, Message)]
+pub struct Members {
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberId {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct AddMember {
+    #[prost(string, repeated, tag = "1")]
+    pub peer_urls: Vec<String>,
+    #[prost(bool, tag = "2")]
+    pub learner: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberAdded {
+    #[prost(message, required, tag = "2")]
+    pub member: Member,
+}
+
+#[derive(Clone, Message)]
+pub struct AlarmRequest {
+    /// 0 lists the alarms, and [`AlarmRequest::DISARM`] ends one.
+    #[prost(int32, tag = "1")]
+    pub action: i32,
+    #[prost(uint64, tag = "2")]
+    pub member: u64,
+    #[prost(int32, tag = "3")]
+    pub kind: i32,
+}
+
+impl AlarmRequest {
+    pub const DISARM: i32 = 2;
+}
+
+#[derive(Clone, Message)]
+pub struct Alarm {
+    #[prost(uint64, tag = "1")]
+    pub member: u64,
+    #[prost(int32, tag = "2")]
+    pub kind: i32,
+}
+
+impl Alarm {
+    pub const NO_SPACE: i32 = 1;
+}
+
+#[derive(Clone, Message)]
+pub struct Alarms {
+    #[prost(message, repeated, tag = "2")]
+    pub alarms: Vec<Alarm>,
+}

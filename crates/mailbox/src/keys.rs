@@ -1,0 +1,31 @@
+//! How keys are laid out on disk, in redb and etcd alike.
+//!
+//! ```text
+//! m <call> <party>            the sender's ledger
+//! m <call> <party> <number>   a letter
+//! ```
+//!
+//! A sender's keys are neighbours, with the ledger first, so one short scan finds it and counts them.
+
+use wire::Leg;
+
+/// Sets mail apart from anything else in the cell.
+const MAIL: u8 = b'm';
+
+pub fn ledger(sender: Leg) -> Vec<u8> {
+    [&[MAIL][..], &sender.call.0.to_be_bytes(), &[sender.party as u8]].concat()
+}
+
+pub fn letter(sender: Leg, number: u64) -> Vec<u8> {
+    [&ledger(sender)[..], &number.to_be_bytes()].concat()
+}
+
+/// The first key after all of the sender's.
+pub fn end(sender: Leg) -> Vec<u8> {
+    [&letter(sender, u64::MAX)[..], &[0]].concat()
+}
+
+/// The number in a letter's key.
+pub fn number(key: &[u8]) -> u64 {
+    key.last_chunk().copied().map_or(0, u64::from_be_bytes)
+}

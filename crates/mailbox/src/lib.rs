@@ -1,0 +1,57 @@
+//! Where control messages wait for a receiver that is away.
+//!
+//! An office opens a [`Mailbox`] on redb or on a cell of etcd nodes. The simulator uses a
+//! [`MemoryStore`]. All three keep the same rules, which are written once, in `rules`.
+//! Each etcd node runs behind the gate in [`store`].
+
+pub mod bench;
+mod config;
+mod desk;
+mod embedded;
+mod etcd;
+mod keys;
+mod memory;
+mod rules;
+pub mod store;
+mod tls;
+
+use std::io;
+use std::path::PathBuf;
+
+pub use config::{Backend, Config, Limits};
+pub use desk::{Counters, Mailbox};
+pub use memory::MemoryStore;
+pub use rules::FETCH_LIMIT;
+pub use tls::Tls;
+
+/// Why a mailbox or a store could not be started.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A setting can't be used. The text says what to change.
+    #[error("{0}")]
+    Setting(String),
+    /// A file can't be used.
+    #[error("can't use {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    /// The system refused a socket, a thread or a process.
+    #[error("can't {0}: {1}")]
+    System(String, io::Error),
+}
+
+impl Error {
+    fn file(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
+        |error| Self::File(path.into(), error)
+    }
+
+    fn system(action: impl Into<String>) -> impl FnOnce(io::Error) -> Self {
+        |error| Self::System(action.into(), error)
+    }
+}
+
+/// Neither an office nor a gate needs more than one thread: the work is done by the disks and by etcd.
+fn runtime() -> Result<tokio::runtime::Runtime, Error> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .map_err(Error::system("start a runtime"))
+}

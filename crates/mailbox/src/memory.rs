@@ -1,0 +1,95 @@
+//! The mailbox as a pure machine, for the simulator.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wire::mail::{Letter, Rejection, Reply, Request};
+use wire::{Instant, Leg, Span};
+
+use crate::Limits;
+use crate::rules::{Account, FETCH_LIMIT, Ledger, receipt};
+
+/// A store with no disk and no clock of its own. The same inputs always give the same answers.
+#[derive(Clone, Debug)]
+pub struct MemoryStore {
+    limits: Limits,
+    letters: Expiring<(Leg, u64), Vec<u8>>,
+    ledgers: Expiring<Leg, Ledger>,
+}
+
+impl MemoryStore {
+    /// An empty store.
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, letters: Expiring::new(), ledgers: Expiring::new() }
+    }
+
+    /// Carries out `asker`'s request at `now`.
+    pub fn handle(&mut self, now: Instant, asker: Leg, request: Request) -> Vec<Reply> {
+        self.letters.expire(now);
+        self.ledgers.expire(now);
+        match request {
+            Request::Put(letter) => receipt(&letter, self.put(now, asker, &letter)),
+            Request::Fetch { from } => {
+                let found = self.waiting(asker.other(), from).take(FETCH_LIMIT);
+                let letters = found.map(|(number, body)| Letter { number, body: body.to_vec() });
+                self.ledger(asker.other()).answer(from, letters.collect())
+            }
+        }
+    }
+
+    /// How many letters it held after the last request.
+    pub fn letters(&self) -> usize {
+        self.letters.entries.len()
+    }
+
+    fn put(&mut self, now: Instant, sender: Leg, letter: &Letter) -> Result<(), Rejection> {
+        let key = (sender, letter.number);
+        let waiting = self.waiting(sender, 0).count() as u64;
+        let mut account = Account { ledger: self.ledger(sender), waiting };
+        account.admit(letter, self.letters.get(key).map(Vec::as_slice), self.limits.quota)?;
+        self.letters.set(key, letter.body.clone(), now + Span::from(self.limits.letter_life()));
+        self.ledgers.set(sender, account.ledger, now + Span::from(self.limits.ledger_life()));
+        Ok(())
+    }
+
+    fn ledger(&self, sender: Leg) -> Ledger {
+        self.ledgers.get(sender).cloned().unwrap_or_default()
+    }
+
+    fn waiting(&self, sender: Leg, from: u64) -> impl Iterator<Item = (u64, &[u8])> {
+        let range = self.letters.entries.range((sender, from)..=(sender, u64::MAX));
+        range.map(|(&(_, number), (_, body))| (number, body.as_slice()))
+    }
+}
+
+/// A map whose entries each last until a given moment.
+#[derive(Clone, Debug)]
+struct Expiring<K, V> {
+    entries: BTreeMap<K, (Instant, V)>,
+    due: BTreeSet<(Instant, K)>,
+}
+
+impl<K: Ord + Copy, V> Expiring<K, V> {
+    fn new() -> Self {
+        Self { entries: BTreeMap::new(), due: BTreeSet::new() }
+    }
+
+    fn get(&self, key: K) -> Option<&V> {
+        self.entries.get(&key).map(|(_, value)| value)
+    }
+
+    fn set(&mut self, key: K, value: V, until: Instant) {
+        if let Some((earlier, _)) = self.entries.insert(key, (until, value)) {
+            self.due.remove(&(earlier, key));
+        }
+        self.due.insert((until, key));
+    }
+
+    fn expire(&mut self, now: Instant) {
+        while let Some(&(until, key)) = self.due.first()
+            && until < now
+        {
+            self.due.pop_first();
+            self.entries.remove(&key);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! What may be stored and what a fetch is told, whatever holds the bytes.
+
+use serde::{Deserialize, Serialize};
+use wire::mail::{Letter, MAX_LETTER, Rejection, Reply};
+
+/// The most letters in the answer to one fetch: two messages of the largest size, and a little more.
+pub const FETCH_LIMIT: usize = 32;
+
+/// Keeps a ledger under 10 KiB even if its sender picks numbers to spite it. Beyond this the oldest
+/// hole is closed: a thousand letters later, it is a letter that went directly, and not one on its way.
+const MAX_RUNS: usize = 512;
+
+/// Every number that a sender has stored. It outlives the letters, and is how a letter that expired
+/// is told from one that went directly or has yet to arrive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    /// First and last number of each unbroken run, in order.
+    runs: Vec<(u64, u64)>,
+}
+
+impl Ledger {
+    fn contains(&self, number: u64) -> bool {
+        let at = self.runs.partition_point(|&(_, last)| last < number);
+        self.runs.get(at).is_some_and(|&(first, _)| first <= number)
+    }
+
+    fn highest(&self) -> u64 {
+        self.runs.last().map_or(0, |&(_, last)| last)
+    }
+
+    fn record(&mut self, number: u64) {
+        if self.contains(number) {
+            return;
+        }
+        let at = self.runs.partition_point(|&(_, last)| last < number);
+        self.runs.insert(at, (number, number));
+        self.runs.dedup_by(|later, earlier| {
+            let touch = earlier.1 + 1 == later.0;
+            if touch {
+                earlier.1 = later.1;
+            }
+            touch
+        });
+        if self.runs.len() > MAX_RUNS {
+            self.runs[0].0 = self.runs.remove(0).0;
+        }
+    }
+
+    /// The answer to a fetch, given the first `letters` at or after `from`, read together with the ledger.
+    pub fn answer(&self, from: u64, letters: Vec<Letter>) -> Vec<Reply> {
+        let expired = self.contains(from) && letters.first().is_none_or(|letter| letter.number != from);
+        let fetched = Reply::Fetched { from, highest: self.highest(), expired };
+        letters.into_iter().map(Reply::Letter).chain([fetched]).collect()
+    }
+}
+
+/// What the store holds for one sender.
+#[derive(Clone, Debug, Default)]
+pub struct Account {
+    pub ledger: Ledger,
+    /// Letters that have not expired.
+    pub waiting: u64,
+}
+
+impl Account {
+    /// Books `letter`, given the body that is `present` under its number. If this succeeds the letter
+    /// and the ledger are to be written, even for a repeat: retention counts from the last `Stored`.
+    pub fn admit(&mut self, letter: &Letter, present: Option<&[u8]>, quota: u64) -> Result<(), Rejection> {
+        check_size(letter)?;
+        match present {
+            Some(body) if body != letter.body => return Err(Rejection::Conflict),
+            Some(_) => {}
+            None if self.waiting >= quota => return Err(Rejection::MailboxFull),
+            None => self.waiting += 1,
+        }
+        self.ledger.record(letter.number);
+        Ok(())
+    }
+}
+
+pub fn check_size(letter: &Letter) -> Result<(), Rejection> {
+    if letter.body.len() > MAX_LETTER { Err(Rejection::TooLarge) } else { Ok(()) }
+}
+
+/// The answer to a put.
+pub fn receipt(letter: &Letter, verdict: Result<(), Rejection>) -> Vec<Reply> {
+    vec![verdict.map_or_else(|why| Reply::Rejected(letter.number, why), |()| Reply::Stored(letter.number))]
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_ledger_is_the_set_of_its_numbers(numbers in prop::collection::vec(0..60u64, 0..80), top: bool) {
+            let base = if top { u64::MAX - 59 } else { 0 };
+            let mut ledger = Ledger::default();
+            numbers.iter().for_each(|number| ledger.record(base + number));
+            for number in 0..60 {
+                prop_assert_eq!(ledger.contains(base + number), numbers.contains(&number));
+            }
+            prop_assert_eq!(ledger.highest(), numbers.iter().max().map_or(0, |number| base + number));
+            prop_assert!(ledger.runs.windows(2).all(|pair| pair[0].1 + 1 < pair[1].0));
+        }
+    }
+
+    #[test]
+    fn a_ledger_stays_small_by_closing_its_oldest_holes_and_forgets_no_letter() {
+        let mut ledger = Ledger::default();
+        (1..=2_000).for_each(|n| ledger.record(2 * n));
+        assert_eq!(ledger.runs.len(), MAX_RUNS);
+        assert!((1..=2_000).all(|n| ledger.contains(2 * n)));
+        assert!((1_500..2_000).all(|n| !ledger.contains(2 * n + 1)));
+    }
+}

@@ -1,0 +1,152 @@
+//! A store's configuration file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Tls, etcd};
+
+/// One node of a cell.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The cell's name. Gates of another cell are ignored.
+    pub cell: String,
+    /// Which of `nodes` this is.
+    pub name: String,
+    /// Holds all of the node's state.
+    pub data_dir: PathBuf,
+    /// The etcd program, 3.4 or later.
+    #[serde(default = "default_etcd")]
+    pub etcd: PathBuf,
+    /// How long a silent leader is waited for. At least five times the cell's longest round trip.
+    #[serde(default = "default_election_ms")]
+    pub election_ms: u64,
+    /// The size at which the cell refuses letters. The disk needs twice this, and 1 GiB for the log.
+    #[serde(default = "default_quota_mib")]
+    pub quota_mib: u64,
+    /// A file on another disk, written once the cell has served. While any of the three has one,
+    /// three empty disks are taken for a disaster and not for a new cell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub witness: Option<PathBuf>,
+    /// Where this node listens.
+    pub listen: Listen,
+    /// Mutual TLS, on all three of its ports.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<Tls>,
+    /// The cell, in the same order in all three files.
+    pub nodes: [Node; 3],
+}
+
+/// Where a node listens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listen {
+    /// For the other nodes' etcd.
+    pub peer: SocketAddr,
+    /// For offices, and for a gate that rejoins.
+    pub client: SocketAddr,
+    /// For the other nodes' gates.
+    pub gate: SocketAddr,
+}
+
+/// Where a node is reached, each as `host:port`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    /// Its name.
+    pub name: String,
+    /// Leads to its [`Listen::peer`]. etcd knows the node by it, so it is the same in all three files.
+    pub peer: String,
+    /// Leads to its [`Listen::client`].
+    pub client: String,
+    /// Leads to its [`Listen::gate`].
+    pub gate: String,
+}
+
+fn default_etcd() -> PathBuf {
+    "etcd".into()
+}
+
+/// etcd's own default, which suits a cell that spans an ocean.
+fn default_election_ms() -> u64 {
+    1_000
+}
+
+/// The most that etcd recommends.
+fn default_quota_mib() -> u64 {
+    8_192
+}
+
+impl Config {
+    /// A node with the default settings.
+    pub fn new(
+        cell: impl Into<String>,
+        name: impl Into<String>,
+        data_dir: impl Into<PathBuf>,
+        listen: Listen,
+        nodes: [Node; 3],
+    ) -> Self {
+        Self {
+            cell: cell.into(),
+            name: name.into(),
+            data_dir: data_dir.into(),
+            etcd: default_etcd(),
+            election_ms: default_election_ms(),
+            quota_mib: default_quota_mib(),
+            witness: None,
+            listen,
+            tls: None,
+            nodes,
+        }
+    }
+
+    /// Reads the file at `path`. Relative paths in it are taken from its folder.
+    pub fn read(path: &Path) -> Result<Self, Error> {
+        let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
+        let parsed = toml::from_str(&text);
+        let mut config: Self =
+            parsed.map_err(|error| Error::Setting(format!("{}: {error}", path.display())))?;
+        let pem_files = config.tls.iter_mut().flat_map(|tls| [&mut tls.ca, &mut tls.cert, &mut tls.key]);
+        for file in pem_files.chain(&mut config.witness).chain([&mut config.data_dir]) {
+            *file = path.with_file_name(&file);
+        }
+        Ok(config)
+    }
+
+    /// Checks what the types don't, and gives this node's place in `nodes`.
+    pub(super) fn place(&self) -> Result<usize, Error> {
+        let refuse = |advice: &str| Err(Error::Setting(advice.into()));
+        let [a, b, c] = &self.nodes;
+        if [(a, b), (b, c), (a, c)]
+            .iter()
+            .any(|(one, other)| one.name == other.name || one.peer == other.peer)
+        {
+            return refuse("give each of [[nodes]] a name and a peer address of its own");
+        }
+        if !(100..=50_000).contains(&self.election_ms) || !(1..=1 << 20).contains(&self.quota_mib) {
+            return refuse("set election_ms between 100 and 50000, and quota_mib between 1 and 1048576");
+        }
+        let place = self.nodes.iter().position(|node| node.name == self.name);
+        place.map_or_else(|| refuse("set `name` to that of one of [[nodes]]"), Ok)
+    }
+
+    pub(super) fn election(&self) -> Duration {
+        Duration::from_millis(self.election_ms)
+    }
+
+    pub(super) fn quota_bytes(&self) -> u64 {
+        self.quota_mib << 20
+    }
+
+    pub(super) fn url(&self, address: impl ToString) -> String {
+        etcd::url(&address.to_string(), self.tls.as_ref())
+    }
+
+    /// The folder in which etcd keeps everything.
+    pub(super) fn member_dir(&self) -> PathBuf {
+        self.data_dir.join("member")
+    }
+}

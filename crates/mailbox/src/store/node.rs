@@ -1,0 +1,163 @@
+//! The etcd process: its settings, and its tie to the gate's life.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::process::Stdio;
+use std::time::Duration;
+
+use nix::sys::prctl::set_pdeathsig;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::{Pid, getpid, getppid};
+use serde::{Deserialize, Serialize};
+use tokio::process::{Child, Command};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Config;
+use crate::Error;
+
+/// How long etcd is given to hand over its leadership and exit, or to finish dying.
+const LAST_WORDS: Duration = Duration::from_secs(3);
+
+/// With what etcd starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Start {
+    /// With its disk as it is.
+    Resume,
+    /// With an empty disk, as a founder of a new cell.
+    Found,
+    /// With an empty disk, in the seat that the cell has for its address.
+    Blank {
+        /// The place of a node that has no seat at present.
+        without: Option<usize>,
+    },
+}
+
+/// A data folder, and the etcd that runs on it, if any.
+pub struct Etcd {
+    /// etcd inherits it, so a new gate can't get it while the last one's etcd still runs.
+    lock: File,
+    process: Option<Child>,
+}
+
+impl Etcd {
+    pub async fn claim(config: &Config) -> Result<Self, Error> {
+        let path = config.data_dir.join("lock");
+        let lock = fs::create_dir_all(&config.data_dir).and_then(|()| File::create(&path));
+        let lock = lock.map_err(Error::file(&path))?;
+        let deadline = Instant::now() + LAST_WORDS;
+        while lock.try_lock().is_err() {
+            if Instant::now() > deadline {
+                return Err(Error::File(path, io::Error::other("another store is using this data_dir")));
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+        let version = Command::new(&config.etcd).arg("--version").output().await;
+        version.map_err(not_installed(config))?;
+        Ok(Self { lock, process: None })
+    }
+
+    pub fn start(&mut self, config: &Config, place: usize, start: Start) -> Result<(), Error> {
+        if start != Start::Resume {
+            wipe(config).map_err(Error::file(&config.data_dir))?;
+        }
+        let mut command = Command::new(&config.etcd);
+        // In the environment and not as flags, because a version that lacks a setting then ignores it.
+        command.envs(
+            settings(config, place, start).into_iter().map(|(name, value)| (format!("ETCD_{name}"), value)),
+        );
+        command.stdin(self.lock.try_clone().map_err(Error::file(&config.data_dir))?).stdout(Stdio::null());
+        let gate = getpid();
+        let die_with_gate = move || {
+            set_pdeathsig(Signal::SIGKILL)?;
+            if getppid() == gate { Ok(()) } else { Err(ErrorKind::Interrupted.into()) }
+        };
+        // SAFETY: between fork and exec the closure makes two system calls, and neither allocates nor locks.
+        unsafe { command.pre_exec(die_with_gate) };
+        self.process = Some(command.kill_on_drop(true).spawn().map_err(not_installed(config))?);
+        Ok(())
+    }
+
+    pub fn is_running(&mut self) -> bool {
+        self.process.as_mut().is_some_and(|process| matches!(process.try_wait(), Ok(None)))
+    }
+
+    /// Returns once etcd is dead.
+    pub async fn kill(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            _ = process.kill().await;
+        }
+    }
+
+    /// Lets a leader hand over first, which spares the cell an election.
+    pub async fn stop(&mut self) {
+        if let Some(process) = &mut self.process
+            && let Some(id) = process.id()
+        {
+            _ = kill(Pid::from_raw(id as i32), Signal::SIGTERM);
+            _ = timeout(LAST_WORDS, process.wait()).await;
+        }
+        self.kill().await;
+    }
+}
+
+fn not_installed(config: &Config) -> impl FnOnce(io::Error) -> Error {
+    Error::system(format!(
+        "run `{}` (install etcd 3.4 or later, such as Debian's etcd-server)",
+        config.etcd.display()
+    ))
+}
+
+/// Renames before it deletes, so that a crash leaves the whole disk or none of it.
+fn wipe(config: &Config) -> io::Result<()> {
+    let unless_missing =
+        |error: io::Error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) };
+    let discarded = config.data_dir.join("discarded");
+    fs::remove_dir_all(&discarded).or_else(unless_missing)?;
+    fs::rename(config.member_dir(), &discarded).or_else(unless_missing)?;
+    fs::remove_dir_all(&discarded).or_else(unless_missing)
+}
+
+fn settings(config: &Config, place: usize, start: Start) -> Vec<(String, String)> {
+    let seated =
+        config.nodes.iter().enumerate().filter(|&(other, _)| start != Start::Blank { without: Some(other) });
+    let cell: Vec<_> = seated.map(|(_, node)| format!("{}={}", node.name, config.url(&node.peer))).collect();
+    let mut settings = Vec::new();
+    let mut set =
+        |name: &str, value: &dyn std::fmt::Display| settings.push((name.to_owned(), value.to_string()));
+    set("NAME", &config.name);
+    set("DATA_DIR", &config.data_dir.display());
+    set("LISTEN_PEER_URLS", &config.url(config.listen.peer));
+    set("LISTEN_CLIENT_URLS", &config.url(config.listen.client));
+    set("INITIAL_ADVERTISE_PEER_URLS", &config.url(&config.nodes[place].peer));
+    set("ADVERTISE_CLIENT_URLS", &config.url(&config.nodes[place].client));
+    set("INITIAL_CLUSTER", &cell.join(","));
+    set("INITIAL_CLUSTER_TOKEN", &config.cell);
+    set("INITIAL_CLUSTER_STATE", &if start == Start::Found { "new" } else { "existing" });
+    set("ELECTION_TIMEOUT", &config.election_ms);
+    set("HEARTBEAT_INTERVAL", &(config.election_ms / 10));
+    // A node that wakes from a pause must not unseat a sound leader.
+    set("PRE_VOTE", &true);
+    // This check holds up every rejoin for 5 s or more. The gate makes a stricter one: a committed write.
+    set("STRICT_RECONFIG_CHECK", &false);
+    set("QUOTA_BACKEND_BYTES", &config.quota_bytes());
+    // Nobody reads old revisions.
+    set("AUTO_COMPACTION_MODE", &"periodic");
+    set("AUTO_COMPACTION_RETENTION", &"5s");
+    // Entries are whole batches and stay in memory until a snapshot: the default of 100,000 is gigabytes.
+    set("SNAPSHOT_COUNT", &5_000);
+    // Without this, versions before 3.6 start every lease afresh at each election.
+    set("EXPERIMENTAL_ENABLE_LEASE_CHECKPOINT", &true);
+    set("EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE", &"map");
+    set("LOGGER", &"zap");
+    set("LOG_LEVEL", &"error");
+    if let Some(tls) = &config.tls {
+        for port in ["", "PEER_"] {
+            set(&format!("{port}TRUSTED_CA_FILE"), &tls.ca.display());
+            set(&format!("{port}CERT_FILE"), &tls.cert.display());
+            set(&format!("{port}KEY_FILE"), &tls.key.display());
+            set(&format!("{port}CLIENT_CERT_AUTH"), &true);
+        }
+    }
+    settings
+}

@@ -1,0 +1,56 @@
+//! How a node gets a seat while the other two carry on without it.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use tonic::Status;
+
+use crate::etcd::Client;
+use crate::etcd::proto::{AlarmRequest, NodeStatus};
+
+/// Several commits across an ocean. A step that takes longer was lost with a leader.
+const SLOWEST_STEP: Duration = Duration::from_secs(2);
+
+/// A seat without a vote.
+pub struct Learner {
+    id: u64,
+    /// The cell had committed this much when the seat was made.
+    catch_up_to: u64,
+}
+
+/// Trades the node's old seat for a learner's. Its own etcd must be dead. Any step may be cut short
+/// by a crash, and the whole done again.
+pub async fn enrol(others: [&Client; 2], peer_url: &str) -> Result<Learner, Status> {
+    let cell = others[0];
+    // Whatever commits now is on both of the others, and so is all before it. This also proves that both
+    // have votes, so the removal can't leave a cell of one. It disarms no alarm, but works on a full disk.
+    step(cell.alarm(AlarmRequest { action: AlarmRequest::DISARM, ..AlarmRequest::default() })).await?;
+    for member in step(cell.members()).await? {
+        if member.peer_urls.iter().any(|url| url == peer_url) {
+            step(cell.remove(member.id)).await?;
+        }
+    }
+    let id = step(cell.add_learner(peer_url.into())).await?;
+    // etcd asks either of the others which seat is its own, so both must know.
+    step(async {
+        while !others[1].members().await?.iter().any(|member| member.id == id) {
+            sleep(Duration::from_millis(10)).await;
+        }
+        Ok(())
+    })
+    .await?;
+    Ok(Learner { id, catch_up_to: step(cell.status()).await?.committed })
+}
+
+impl Learner {
+    /// Asks for a vote, if the node has caught up. The leader makes its own check as well.
+    pub async fn seek_promotion(&self, own: &NodeStatus, cell: &Client) {
+        if own.applied >= self.catch_up_to {
+            _ = step(cell.promote(self.id)).await;
+        }
+    }
+}
+
+async fn step<T>(request: impl Future<Output = Result<T, Status>>) -> Result<T, Status> {
+    timeout(SLOWEST_STEP, request).await.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer")))
+}

@@ -1,0 +1,331 @@
+//! Reads how far a stopped etcd's log goes, and who its members are.
+//!
+//! etcd won't say either without a quorum, so the gate reads its write-ahead log, whose format has not
+//! changed since version 3.0: a run of length-prefixed records, each with a running checksum.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, BufReader, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+/// What a disk holds. Logs are compared by term and then index, as in a Raft election.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Log {
+    /// The term of the last entry.
+    pub term: u64,
+    /// Its index.
+    pub index: u64,
+    /// The member whose disk this is. A node gets a new identifier each time it rejoins.
+    pub member: u64,
+    /// The voters as of the last entry, committed or not.
+    pub voters: BTreeSet<u64>,
+    /// Likewise the learners.
+    pub learners: BTreeSet<u64>,
+}
+
+/// A write-ahead log, read to its end.
+#[derive(Default)]
+pub struct Wal {
+    pub log: Log,
+    state: HardState,
+    snapshots: Vec<SnapshotMark>,
+    /// Changes of membership, with the term and index of each.
+    changes: Vec<(u64, u64, Change)>,
+    /// The last file, and the end of the last whole record in it.
+    tail: (PathBuf, u64),
+    checksum: u32,
+}
+
+impl Wal {
+    /// Reads etcd's `member` folder. One that etcd couldn't start from counts as empty.
+    pub fn read(member_dir: &Path) -> io::Result<Option<Self>> {
+        let read = || {
+            let mut wal = Self::default();
+            let mut files = fs::read_dir(member_dir.join("wal"))?
+                .map(|file| Ok(file?.path()))
+                .collect::<io::Result<Vec<_>>>()?;
+            files.retain(|file| file.extension().is_some_and(|extension| extension == "wal"));
+            files.sort();
+            for file in files {
+                wal.read_file(file)?;
+            }
+            wal.find_members(member_dir)?;
+            Ok::<_, io::Error>(wal)
+        };
+        match read() {
+            Ok(wal) => Ok(Some(wal).filter(|wal| wal.log.index > 0)),
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Marks the last change of membership as committed, if it isn't. Only for a log that is known to
+    /// be the cell's highest, and so will be committed whole.
+    ///
+    /// A learner can hold acknowledged writes before it hears that its promotion went through. It
+    /// would never stand for election, and would rightly refuse its vote to everyone else.
+    pub fn settle_membership(&self) -> io::Result<()> {
+        let Some(&(term, commit, _)) = self.changes.last().filter(|change| change.1 > self.state.commit)
+        else {
+            return Ok(());
+        };
+        let data = HardState { commit, term: term.max(self.state.term), ..self.state }.encode_to_vec();
+        let checksum = crc32c::crc32c_append(self.checksum, &data);
+        let frame = frame(&Record { kind: Record::STATE, checksum, data });
+        let (file, end) = (File::options().write(true).open(&self.tail.0)?, self.tail.1);
+        file.set_len(end)?;
+        file.write_all_at(&frame, end)?;
+        file.sync_all()
+    }
+
+    fn read_file(&mut self, path: PathBuf) -> io::Result<()> {
+        let mut file = BufReader::new(File::open(&path)?);
+        self.tail = (path, 0);
+        while let Some((record, length)) = next_record(&mut file)? {
+            if record.kind == Record::CHECKSUM {
+                // It opens each file, and links it to the end of the one before.
+                if self.checksum != 0 && self.checksum != record.checksum {
+                    return Err(ErrorKind::InvalidData.into());
+                }
+            } else if crc32c::crc32c_append(self.checksum, &record.data) != record.checksum {
+                // A torn write, which was never synced and so never acknowledged.
+                break;
+            }
+            self.checksum = record.checksum;
+            self.tail.1 += length;
+            self.note(&record)?;
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, record: &Record) -> io::Result<()> {
+        let data = &record.data[..];
+        match record.kind {
+            Record::METADATA => self.log.member = Metadata::decode(data)?.member,
+            Record::STATE => self.state = HardState::decode(data)?,
+            Record::SNAPSHOT => self.snapshots.push(SnapshotMark::decode(data)?),
+            Record::ENTRY => {
+                // An entry replaces any at or after its index.
+                let Entry { kind, term, index, data } = Entry::decode(data)?;
+                (self.log.term, self.log.index) = (term, index);
+                self.changes.retain(|change| change.1 < index);
+                if kind == Entry::MEMBERSHIP {
+                    self.changes.push((term, index, Change::decode(&data[..])?));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Starts from the snapshot that etcd would start from, and applies the changes since.
+    fn find_members(&mut self, member_dir: &Path) -> io::Result<()> {
+        let usable = self.snapshots.iter().filter(|mark| (1..=self.state.commit).contains(&mark.index));
+        let log = &mut self.log;
+        if let Some(&SnapshotMark { index, term }) = usable.max_by_key(|mark| mark.index) {
+            let file = fs::read(member_dir.join(format!("snap/{term:016x}-{index:016x}.snap")))?;
+            let seats = SnapshotFile::decode(&file[..])?.snapshot.metadata.seats;
+            (log.voters, log.learners) =
+                (seats.voters.into_iter().collect(), seats.learners.into_iter().collect());
+            (log.term, log.index) = (log.term, log.index).max((term, index));
+            self.changes.retain(|change| change.0 >= term && change.1 > index);
+        }
+        for &(term, _, Change { kind, member }) in &self.changes {
+            // Term 1 holds the founders. Any later voter was a learner first, or etcd skips the entry.
+            match kind {
+                Change::ADD_VOTER if term == 1 || log.learners.remove(&member) => {
+                    _ = log.voters.insert(member)
+                }
+                Change::ADD_LEARNER => _ = log.learners.insert(member),
+                Change::REMOVE => _ = log.voters.remove(&member) || log.learners.remove(&member),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A frame is a word that holds the record's length and (in its top byte) the padding, then both.
+fn frame(record: &Record) -> Vec<u8> {
+    let length = record.encoded_len() as u64;
+    let padding = length.next_multiple_of(8) - length;
+    let word = if padding == 0 { length } else { length | (0x80 | padding) << 56 };
+    [&word.to_le_bytes()[..], &record.encode_to_vec(), &[0; 8][..padding as usize]].concat()
+}
+
+/// The next record and the length of its frame, or nothing where the file ends or turns to zeros.
+fn next_record(file: &mut impl Read) -> io::Result<Option<(Record, u64)>> {
+    let mut take = |length| {
+        let mut bytes = Vec::new();
+        file.by_ref().take(length).read_to_end(&mut bytes).map(|_| bytes)
+    };
+    let Ok(word) = take(8)?.try_into().map(u64::from_le_bytes) else { return Ok(None) };
+    let (length, padding) = (word & !(0xff << 56), word >> 56 & 7);
+    let bytes = take(length + padding)?;
+    if length == 0 || bytes.len() as u64 != length + padding {
+        return Ok(None);
+    }
+    Ok(Record::decode(&bytes[..length as usize]).ok().map(|record| (record, 8 + length + padding)))
+}
+
+#[derive(Message)]
+struct Record {
+    #[prost(int64, tag = "1")]
+    kind: i64,
+    #[prost(uint32, tag = "2")]
+    checksum: u32,
+    #[prost(bytes = "vec", tag = "3")]
+    data: Vec<u8>,
+}
+
+impl Record {
+    const METADATA: i64 = 1;
+    const ENTRY: i64 = 2;
+    const STATE: i64 = 3;
+    const CHECKSUM: i64 = 4;
+    const SNAPSHOT: i64 = 5;
+}
+
+#[derive(Message)]
+struct Metadata {
+    #[prost(uint64, tag = "1")]
+    member: u64,
+}
+
+#[derive(Message)]
+struct Entry {
+    #[prost(int32, tag = "1")]
+    kind: i32,
+    #[prost(uint64, tag = "2")]
+    term: u64,
+    #[prost(uint64, tag = "3")]
+    index: u64,
+    #[prost(bytes = "vec", tag = "4")]
+    data: Vec<u8>,
+}
+
+impl Entry {
+    const MEMBERSHIP: i32 = 1;
+}
+
+#[derive(Clone, Copy, Message)]
+struct Change {
+    #[prost(int32, tag = "2")]
+    kind: i32,
+    #[prost(uint64, tag = "3")]
+    member: u64,
+}
+
+impl Change {
+    const ADD_VOTER: i32 = 0;
+    const REMOVE: i32 = 1;
+    const ADD_LEARNER: i32 = 3;
+}
+
+#[derive(Clone, Copy, Message)]
+struct HardState {
+    #[prost(uint64, tag = "1")]
+    term: u64,
+    #[prost(uint64, tag = "2")]
+    vote: u64,
+    #[prost(uint64, tag = "3")]
+    commit: u64,
+}
+
+#[derive(Clone, Copy, Message)]
+struct SnapshotMark {
+    #[prost(uint64, tag = "1")]
+    index: u64,
+    #[prost(uint64, tag = "2")]
+    term: u64,
+}
+
+#[derive(Message)]
+struct SnapshotFile {
+    #[prost(message, required, tag = "2")]
+    snapshot: Snapshot,
+}
+
+#[derive(Message)]
+struct Snapshot {
+    #[prost(message, required, tag = "2")]
+    metadata: SnapshotMetadata,
+}
+
+#[derive(Message)]
+struct SnapshotMetadata {
+    #[prost(message, required, tag = "1")]
+    seats: Seats,
+}
+
+#[derive(Message)]
+struct Seats {
+    #[prost(uint64, repeated, tag = "1")]
+    voters: Vec<u64>,
+    #[prost(uint64, repeated, tag = "2")]
+    learners: Vec<u64>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn record(kind: i64, message: impl Message) -> (i64, Vec<u8>) {
+        (kind, message.encode_to_vec())
+    }
+
+    fn write(term: u64, index: u64) -> (i64, Vec<u8>) {
+        record(Record::ENTRY, Entry { kind: 0, term, index, data: vec![7; 99] })
+    }
+
+    fn change(term: u64, index: u64, kind: i32, member: u64) -> (i64, Vec<u8>) {
+        let data = Change { kind, member }.encode_to_vec();
+        record(Record::ENTRY, Entry { kind: Entry::MEMBERSHIP, term, index, data })
+    }
+
+    /// A disk of member 4, which is rejoining in place of member 3, and whose last `torn` bytes are lost.
+    fn disk(more: Vec<(i64, Vec<u8>)>, torn: usize) -> tempfile::TempDir {
+        let founders = (1..=3).map(|member| change(1, member, Change::ADD_VOTER, member));
+        let rejoin = [change(2, 4, Change::REMOVE, 3), change(2, 5, Change::ADD_LEARNER, 4)];
+        let state = record(Record::STATE, HardState { term: 2, vote: 1, commit: 5 });
+        let records = [record(Record::METADATA, Metadata { member: 4 })].into_iter().chain(founders);
+        let (mut bytes, mut checksum) = (Vec::new(), 0);
+        for (kind, data) in records.chain(rejoin).chain([state]).chain(more) {
+            checksum = crc32c::crc32c_append(checksum, &data);
+            bytes.extend(frame(&Record { kind, checksum, data }));
+        }
+        bytes.truncate(bytes.len() - torn);
+        bytes.resize(4_096, 0);
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join("wal")).unwrap();
+        fs::write(dir.path().join("wal/0-0.wal"), bytes).unwrap();
+        dir
+    }
+
+    fn read(disk: &tempfile::TempDir) -> Wal {
+        Wal::read(disk.path()).unwrap().unwrap()
+    }
+
+    #[test]
+    fn a_later_leader_overwrites_entries_and_their_changes() {
+        let wal = read(&disk(vec![change(2, 6, Change::ADD_VOTER, 4), write(2, 7), write(3, 6)], 0));
+        assert_eq!(
+            wal.log,
+            Log { term: 3, index: 6, member: 4, voters: [1, 2].into(), learners: [4].into() }
+        );
+    }
+
+    #[test]
+    fn a_promotion_is_settled_over_a_torn_tail() {
+        let disk = disk(vec![change(2, 6, Change::ADD_VOTER, 4), write(2, 7), write(2, 8)], 20);
+        let before = read(&disk);
+        assert_eq!((before.log.index, before.state.commit, &before.log.voters), (7, 5, &[1, 2, 4].into()));
+        before.settle_membership().unwrap();
+        let after = read(&disk);
+        assert_eq!((after.log, after.state.commit, after.state.vote), (before.log, 6, 1));
+    }
+}

@@ -1,0 +1,66 @@
+//! Mutual TLS, for offices to etcd, etcd to etcd, and gate to gate.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tonic::transport::{Certificate, ClientTlsConfig, Identity};
+
+use crate::Error;
+
+/// One machine's PEM files. A store's certificate serves both ways, and names its advertised hosts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    /// The authority that signed every certificate of the cell and its offices.
+    pub ca: PathBuf,
+    /// This machine's certificate.
+    pub cert: PathBuf,
+    /// Its private key.
+    pub key: PathBuf,
+}
+
+impl Tls {
+    /// For talking to etcd.
+    pub(crate) fn for_grpc(&self) -> Result<ClientTlsConfig, Error> {
+        let identity = Identity::from_pem(read(&self.cert)?, read(&self.key)?);
+        Ok(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(read(&self.ca)?)).identity(identity))
+    }
+
+    /// For talking to other gates, and being talked to.
+    pub(crate) fn for_gates(&self) -> Result<(TlsConnector, TlsAcceptor), Error> {
+        let (ca, cert, key) = (read(&self.ca)?, read(&self.cert)?, read(&self.key)?);
+        let build = || -> Result<_, Box<dyn std::error::Error>> {
+            let mut roots = RootCertStore::empty();
+            for authority in CertificateDer::pem_slice_iter(&ca) {
+                roots.add(authority?)?;
+            }
+            let chain = CertificateDer::pem_slice_iter(&cert).collect::<Result<Vec<_>, _>>()?;
+            let key = PrivateKeyDer::from_pem_slice(&key)?;
+            let (roots, provider) = (Arc::new(roots), Arc::new(aws_lc_rs::default_provider()));
+            let verifier =
+                WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+            let client = ClientConfig::builder_with_provider(provider.clone())
+                .with_safe_default_protocol_versions()?
+                .with_root_certificates(roots)
+                .with_client_auth_cert(chain.clone(), key.clone_key())?;
+            let server = ServerConfig::builder_with_provider(provider)
+                .with_safe_default_protocol_versions()?
+                .with_client_cert_verifier(verifier)
+                .with_single_cert(chain, key)?;
+            Ok((Arc::new(client).into(), Arc::new(server).into()))
+        };
+        build().map_err(|error| Error::Setting(format!("check the PEM files under `tls`: {error}")))
+    }
+}
+
+fn read(path: &Path) -> Result<Vec<u8>, Error> {
+    fs::read(path).map_err(Error::file(path))
+}
