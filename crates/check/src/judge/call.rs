@@ -1,0 +1,133 @@
+//! One measured call, examined packet by packet.
+
+use wire::{Party, SiteId};
+
+use super::Setting;
+use super::census::Head;
+use super::queues::Place;
+use super::story::{PARTIES, Story};
+use super::stream::{AUDIBLE_GAP, Findings, Gap, SLOW, Terms, Trace};
+use super::time::{MS, Period, Periods, Time, millis, time};
+use crate::{Case, Stream};
+
+/// A queue is taken to be on a call's way if a path through it is within this of the best, whatever the
+/// relays report. The median pair of sites has dozens of such paths.
+const PLAUSIBLE_STRETCH: Time = 50 * MS;
+
+/// One of a call's four streams.
+pub struct Flow {
+    pub sender: Party,
+    pub stream: Stream,
+    pub trace: Trace,
+    pub findings: Findings,
+}
+
+pub struct Examination<'a> {
+    setting: &'a Setting<'a>,
+    pub story: Story,
+    pub offline: Periods,
+    pub no_path: &'a Periods,
+    pub terms: Terms,
+    pub flows: Vec<Flow>,
+}
+
+impl<'a> Examination<'a> {
+    pub fn new(head: &Head, setting: &'a Setting) -> Self {
+        let story = Story::read(head.dossier, setting.scenario).expect("the census read it");
+        let offline: Periods = story.sides.iter().flat_map(|side| side.offline.iter()).collect();
+        let no_path = setting.paths.none(story.call.homes);
+        let followed = story.measured().map_or(0, |(since, _)| since);
+        let life = head.life.map_or(Period::default(), |life| Period { start: life.start.max(followed), ..life });
+        let left_out = offline.iter().chain(no_path.iter()).collect();
+        let terms = Terms::new(life, setting.paths.best(story.call.homes), &left_out);
+        let packets = PARTIES.map(|party| head.dossier.packets(party));
+        let flow = |(sender, stream): (Party, Stream)| {
+            let of = |party: Party| &packets[party as usize][stream as usize];
+            let trace = Trace::new(of(sender), of(sender.other()));
+            Flow { sender, stream, findings: trace.judge(&terms), trace }
+        };
+        let flows = PARTIES.into_iter().flat_map(|party| Stream::ALL.map(|stream| (party, stream))).map(flow);
+        Self { setting, flows: flows.collect(), story, offline, no_path, terms }
+    }
+
+    /// Over the whole call, or judging only the gaps in a fault's window.
+    pub fn is_usable(&self, window: Option<Period>) -> bool {
+        self.story.dropped().is_none() && self.flows.iter().all(|flow| flow.findings.is_usable(window))
+    }
+
+    /// Of one kind of stream, or of all.
+    pub fn longest_gap(&self, only: Option<Stream>, window: Option<Period>) -> Time {
+        let flows = self.flows.iter().filter(|flow| only.is_none_or(|stream| stream == flow.stream));
+        flows.filter_map(|flow| flow.findings.longest_gap(window)).map(|gap| gap.len).max().unwrap_or(0)
+    }
+
+    /// The longest gap that no fault excuses.
+    pub fn unexcused_gap(&self, at_least: Time) -> Option<Gap> {
+        let gaps = self.flows.iter().flat_map(|flow| &flow.findings.gaps).filter(|gap| gap.len >= at_least);
+        gaps.filter(|gap| !self.setting.faults.excuse(gap.period.start)).copied().max_by_key(|gap| gap.len)
+    }
+
+    /// An overfilled queue on the call's way, if the call is unusable but would not be without the time
+    /// in which such queues were overfilled.
+    pub fn spoiled_by_overfilling(&self) -> Option<Place> {
+        if self.is_usable(None) || self.terms.best >= SLOW {
+            return None;
+        }
+        let suspects = self.setting.overfilled.iter().filter(|(place, periods)| {
+            periods.overlap(self.terms.life) > 0 && self.might_cross(place.sites())
+        });
+        let suspects: Vec<_> = suspects.collect();
+        let (worst, _) = suspects.iter().max_by_key(|(_, periods)| periods.overlap(self.terms.life))?;
+        let overfilled = suspects.iter().flat_map(|(_, periods)| periods.iter());
+        let overfilled = overfilled.map(|period| period.widened(0, time(scenario::QUEUE)));
+        let left_out = overfilled.chain(self.offline.iter()).chain(self.no_path.iter()).collect();
+        let terms = Terms::new(self.terms.life, self.terms.best, &left_out);
+        self.flows.iter().all(|flow| flow.trace.judge(&terms).is_usable(None)).then_some(*worst)
+    }
+
+    fn might_cross(&self, [enter, leave]: [SiteId; 2]) -> bool {
+        let (world, [a, b]) = (&self.setting.scenario.world, self.story.call.homes);
+        let between = |from, to| self.setting.paths.best([from, to]) - 2 * time(world.access);
+        let through = |from, to| between(from, enter) + time(world.link(enter, leave).delay) + between(leave, to);
+        let reported = |site| self.story.sites().any(|other| other == site);
+        through(a, b).min(through(b, a)) <= between(a, b) + PLAUSIBLE_STRETCH || reported(enter) && reported(leave)
+    }
+
+    /// What a person needs in order to see what the call suffered, in a fault's window or in all.
+    pub fn case(&self, window: Option<Period>) -> Case {
+        let (scenario, call) = (self.setting.scenario, self.story.call);
+        let gap_of = |flow: &Flow| flow.findings.longest_gap(window).unwrap_or_default();
+        let worst = self.flows.iter().max_by_key(|flow| (!flow.findings.is_usable(window), gap_of(flow).len));
+        let flow = worst.expect("a call has four streams");
+        let (gap, findings) = (gap_of(flow), &flow.findings);
+        let why = [
+            self.story.dropped().map(|when| format!("dropped at {:.3} s", millis(when) / 1e3)),
+            (gap.len >= AUDIBLE_GAP).then(|| format!("a gap of {:.0} ms", millis(gap.len))),
+            findings.lost_too_many().then(|| {
+                let [first, last] = [0, findings.lost.len() - 1].map(|index| millis(findings.lost[index]) / 1e3);
+                format!("lost {} of {}, from {first:.2} to {last:.2} s", findings.lost.len(), findings.owed)
+            }),
+            findings.too_slow().then(|| format!("{} of {} took 300 ms", findings.slow, findings.delivered)),
+        ];
+        let name = |site| scenario.world.name(site).to_owned();
+        let route = |party: Party, when| self.story.sides[party as usize].route_at(when);
+        let path = |when| route(flow.sender, when).iter().flat_map(|r| &r.path).map(|&site| name(site)).collect();
+        let edge = |party| Some(scenario.world.relay_name(route(party, gap.period.start)?.edge?));
+        Case {
+            call: call.number,
+            group: scenario.groups[call.group].name.clone(),
+            class: call.class,
+            sites: [flow.sender, flow.sender.other()].map(|party| name(call.homes[party as usize])),
+            sender: flow.sender,
+            stream: flow.stream,
+            unusable_because: why.into_iter().flatten().collect(),
+            gap_ms: millis(gap.len),
+            gap_at_ms: millis(gap.period.start),
+            lost: findings.lost.len() as u64,
+            best_path_ms: millis(self.terms.best),
+            edges: [flow.sender, flow.sender.other()].map(edge),
+            path: path(gap.period.start),
+            path_after: path(gap.period.end + AUDIBLE_GAP),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Control messages: each that was acknowledged must arrive exactly once, and in order.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::story::Side;
+use super::time::Time;
+use crate::records::diary::Entry;
+
+/// The messages of one call.
+#[derive(Default)]
+pub struct Messages {
+    pub offered: u64,
+    /// How long each acknowledgement took.
+    pub ack_times: Vec<Time>,
+    pub acked_while_away: u64,
+    pub lost: u64,
+    pub duplicates: u64,
+    pub out_of_order: u64,
+    pub corrupt: u64,
+    /// The first thing that went wrong, in words.
+    pub first_fault: Option<String>,
+}
+
+impl Messages {
+    pub fn of(sides: &[Side]) -> Self {
+        let mut messages = Self::default();
+        if let [a, b] = sides {
+            messages.follow("A", a, b);
+            messages.follow("B", b, a);
+        }
+        messages
+    }
+
+    fn follow(&mut self, name: &str, sender: &Side, receiver: &Side) {
+        let mut first_fault = self.first_fault.take();
+        let mut blame = |count: &mut u64, seq: u64, what: &str| {
+            *count += 1;
+            first_fault.get_or_insert_with(|| format!("{name}'s message {seq} {what}"));
+        };
+        let mut received = BTreeSet::new();
+        for (_, entry) in &receiver.control {
+            let highest = received.last().copied().unwrap_or(0);
+            match *entry {
+                Entry::ControlReceived { seq } if !received.insert(seq) => {
+                    blame(&mut self.duplicates, seq, "was delivered twice");
+                }
+                Entry::ControlReceived { seq } if seq < highest => {
+                    blame(&mut self.out_of_order, seq, "was delivered after a later one");
+                }
+                Entry::ControlGarbled => blame(&mut self.corrupt, highest + 1, "was due, and something else came"),
+                _ => {}
+            }
+        }
+        let mut waiting = BTreeMap::new();
+        for (now, entry) in &sender.control {
+            match *entry {
+                Entry::ControlOffered { seq } => {
+                    self.offered += 1;
+                    waiting.extend(seq.map(|seq| (seq, *now)));
+                }
+                Entry::ControlAcked { seq } => {
+                    let Some(offered) = waiting.remove(&seq) else { continue };
+                    self.ack_times.push(now - offered);
+                    self.acked_while_away += u64::from(receiver.offline.contains(*now));
+                    if !received.contains(&seq) {
+                        blame(&mut self.lost, seq, "was acknowledged and never delivered");
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.first_fault = first_fault;
+    }
+}

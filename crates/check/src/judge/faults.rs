@@ -1,0 +1,144 @@
+//! The faults as the judge sees them: when each was in force, its window, and what it excuses.
+
+use scenario::{Action, RelayHarm, Scenario, World};
+use serde_json::{Value, json};
+use wire::SiteId;
+
+use super::shelf::Machine;
+use super::time::{MS, Period, SECOND, Time, time};
+use crate::{Struck, Target};
+
+/// A fault's window lasts this long after its undo, and failures this close count as several at once.
+const AFTERMATH: Time = 3 * SECOND;
+
+/// A gap begins at the last delivery, which can be a video frame (33 ms) and some jitter before its cause.
+pub const LEAD: Time = 50 * MS;
+
+pub struct Strike<'a> {
+    pub struck: &'a Struck,
+    pub in_force: Period,
+    pub window: Period,
+    /// It is one of several failures at once, after which no recovery time is promised.
+    pub several: bool,
+}
+
+/// All the faults, in order of time.
+pub struct Faults<'a> {
+    pub strikes: Vec<Strike<'a>>,
+    /// Each call that was hit and the index of the fault, in order.
+    hits: Vec<(u32, usize)>,
+}
+
+impl<'a> Faults<'a> {
+    pub fn new(machines: &[Machine<'a>], zeros: &[Time], scenario: &Scenario) -> Self {
+        let curtain = time(scenario.duration);
+        let mut strikes = Vec::new();
+        for ((run, _), zero) in machines.iter().zip(zeros) {
+            strikes.extend(run.faults.iter().map(|struck| {
+                let end = struck.undo.map_or(curtain, |undo| curtain.min(undo.0 as Time - zero));
+                let in_force = Period { start: struck.start.0 as Time - zero, end };
+                Strike { struck, in_force, window: in_force, several: false }
+            }));
+        }
+        strikes.sort_by_key(|strike| strike.in_force.start);
+        for index in 0..strikes.len() {
+            let strike = &strikes[index];
+            let end = curtain.min(strike.window_end(&strikes).unwrap_or(curtain));
+            let several = strike.is_wide(&scenario.world) || strikes.iter().any(|other| strike.joins(other));
+            (strikes[index].window.end, strikes[index].several) = (end, several);
+        }
+        let hits = strikes.iter().zip(0..).flat_map(|(s, index)| s.struck.hit.iter().map(move |&n| (n, index)));
+        let mut hits: Vec<_> = hits.collect();
+        hits.sort_unstable();
+        hits.dedup();
+        Self { strikes, hits }
+    }
+
+    /// The indices of the faults that hit a call.
+    pub fn hitting(&self, call: u32) -> impl Iterator<Item = usize> + Clone {
+        let from = self.hits.partition_point(|&(other, _)| other < call);
+        self.hits[from..].iter().take_while(move |&&(other, _)| other == call).map(|&(_, fault)| fault)
+    }
+
+    pub fn calls_hit(&self, fault: usize) -> u64 {
+        self.hits.iter().filter(|&&(_, other)| other == fault).count() as u64
+    }
+
+    /// Whether trouble that began at `moment` follows several failures at once, and no later single one.
+    pub fn excuse(&self, moment: Time) -> bool {
+        let could_cause = |strike: &&Strike| {
+            let end = strike.window.end.max(strike.window.start + AFTERMATH);
+            strike.is_failure() && Period { start: strike.window.start - LEAD, end }.contains(moment)
+        };
+        self.strikes.iter().rfind(could_cause).is_some_and(|strike| strike.several)
+    }
+}
+
+impl Strike<'_> {
+    /// Whether it makes a relay or a link fail, wholly or in part.
+    pub fn is_failure(&self) -> bool {
+        !matches!(
+            self.struck.action,
+            Action::Relay(_, RelayHarm::Clock(_)) | Action::Store(..) | Action::Callers { .. }
+        )
+    }
+
+    pub fn removes_capacity(&self) -> bool {
+        self.is_failure() && !matches!(self.struck.action.kind(), "lossy" | "degrade")
+    }
+
+    /// Whether it is aimed at the link between two sites, in either direction.
+    pub fn touches(&self, [a, b]: [SiteId; 2]) -> bool {
+        match (&self.struck.action, &self.struck.target) {
+            (Action::Partition([left, right]), _) => {
+                left.contains(&a) && right.contains(&b) || left.contains(&b) && right.contains(&a)
+            }
+            (_, Target::Link(link)) => link.contains(&a) && link.contains(&b),
+            (_, Target::Site(site)) => [a, b].contains(site),
+            _ => false,
+        }
+    }
+
+    /// Its target as a scenario would name it.
+    pub fn target(&self, scenario: &Scenario) -> Value {
+        let world = &scenario.world;
+        let names = |sites: &[SiteId]| json!(sites.iter().map(|&site| world.name(site)).collect::<Vec<_>>());
+        match (&self.struck.target, &self.struck.action) {
+            (Target::Relay(relay), _) => json!(world.relay_name(*relay)),
+            (Target::Link(link), _) => names(link),
+            (Target::Site(site), _) => json!(world.name(*site)),
+            (Target::Stores(sites), _) => names(sites),
+            (Target::AsWritten, Action::Partition([left, right])) => json!([names(left), names(right)]),
+            (Target::AsWritten, Action::Callers { group, .. }) => json!(scenario.groups[*group].name),
+            (Target::AsWritten, _) => Value::Null,
+        }
+    }
+
+    fn window_end(&self, all: &[Self]) -> Option<Time> {
+        match self.struck.undo {
+            Some(_) => Some(self.in_force.end + AFTERMATH),
+            // Faults set for the same moment start a little apart on real processes.
+            None => all.iter().map(|other| other.in_force.start).find(|&next| next > self.in_force.start + LEAD),
+        }
+    }
+
+    /// Whether it alone fails more than one relay or link.
+    fn is_wide(&self, world: &World) -> bool {
+        match (&self.struck.action, &self.struck.target) {
+            (Action::Partition([left, right]), _) => left.len() * right.len() > 1,
+            (Action::Outage(_), Target::Site(site)) => world.site(*site).relays > 1,
+            _ => false,
+        }
+    }
+
+    /// Whether it and `other` fail two different things at about the same time.
+    fn joins(&self, other: &Self) -> bool {
+        let same = match (&self.struck.target, &other.struck.target) {
+            (Target::Link(link), Target::Link(_)) => other.touches(*link),
+            (Target::AsWritten, Target::AsWritten) => self.struck.action == other.struck.action,
+            (mine, theirs) => mine == theirs,
+        };
+        let apart = (self.in_force.start - other.in_force.start).abs();
+        self.is_failure() && other.is_failure() && !same && apart <= AFTERMATH
+    }
+}

@@ -1,0 +1,142 @@
+//! The judge's steps: shelve the pages, align the clocks, take a census of all calls, examine the
+//! measured ones, and add up.
+
+mod call;
+mod census;
+mod clocks;
+mod control;
+mod faults;
+mod figures;
+mod outcome;
+mod paths;
+mod promises;
+mod queues;
+mod shelf;
+mod stats;
+mod story;
+mod stream;
+mod time;
+mod timeline;
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+use scenario::Scenario;
+
+use crate::{Figures, Network, Report, Run, WINDOW};
+use census::{Concurrency, Head};
+use faults::Faults;
+use outcome::{Delays, Outcome, Tally};
+use paths::Paths;
+use queues::Place;
+use shelf::{Machine, Shelf};
+use time::{Periods, Time, millis, time};
+
+/// Calls examined by one thread in one go: enough to make merging their tally a small part of the work.
+const BATCH: usize = 256;
+
+/// What every call is judged against.
+struct Setting<'a> {
+    scenario: &'a Scenario,
+    /// When sending stops.
+    curtain: Time,
+    faults: Faults<'a>,
+    paths: Paths,
+    overfilled: Vec<(Place, Periods)>,
+}
+
+/// Judges the records of one run, from at least one machine.
+pub fn report(machines: &[Machine]) -> Report {
+    let (run, _) = machines[0];
+    let (scenario, world) = (&run.scenario, &run.scenario.world);
+    let (curtain, windows) = (time(scenario.duration), scenario.duration.0.div_ceil(WINDOW.0) as usize);
+    let mut invalid = remarks(machines, |run| &run.invalid);
+
+    let mut shelf = Shelf::new(machines, &mut invalid);
+    let clocks = (machines.len() > 1).then(|| clocks::align(&mut shelf, machines));
+    let faults = Faults::new(machines, &shelf.zeros, scenario);
+    let network = merged_network(machines);
+    let queues = queues::all(&network, world, &faults, windows);
+    let overfilled = queues.par_iter().map(|queue| (queue.place, queue.overfilled()));
+    let overfilled = overfilled.filter(|(_, periods)| !periods.is_empty()).collect();
+    let setting = Setting { scenario, curtain, paths: Paths::new(world, &faults, curtain), faults, overfilled };
+
+    let heads = census::take(&shelf.dossiers(), scenario, &setting.faults, &mut invalid);
+    let (outcomes, tally) = examine(&heads, &setting);
+    let (promises, broken) = promises::judge(&setting, &heads, &outcomes);
+    let outcomes: Vec<_> = outcomes.iter().collect();
+    let up = Concurrency::of(heads.iter().filter_map(|head| head.life));
+    let mut delays = Delays::default();
+    tally.delays.iter().for_each(|group| delays.merge(group));
+    let (links, relays) = queues::figures(&queues, world);
+
+    let report = Report {
+        scenario: scenario.name.clone(),
+        mode: run.mode,
+        seed: scenario.seed,
+        duration_ms: millis(curtain),
+        world: format!("{} sites, {} relays; {}", world.sites.len(), world.relays().count(), world.origin),
+        valid: invalid.is_empty(),
+        invalid,
+        modelled: remarks(machines, |run| &run.modelled),
+        clocks,
+        promises,
+        broken,
+        expect: Vec::new(),
+        all: figures::of_calls(&heads.iter().collect::<Vec<_>>(), &outcomes, &delays, &up),
+        control: figures::control(&outcomes),
+        overhead: figures::overhead(&network, windows, &outcomes),
+        links,
+        relays,
+        cpu: figures::cpu(machines, &shelf.zeros, &up),
+        left_out: figures::left_out(&outcomes),
+        faults: (0..setting.faults.strikes.len()).map(|i| figures::of_fault(&setting, i, &outcomes)).collect(),
+        groups: groups(scenario, &heads, &outcomes, &tally),
+        worst_calls: figures::worst(&setting, None, &outcomes, |_| true),
+        timeline: tally.course.timeline(&up, &queues, world),
+    };
+    report.held_to(&scenario.expect)
+}
+
+/// Examines the measured calls on all cores. Only one call's packets at a time are unpacked on each.
+fn examine<'a>(heads: &'a [Head], setting: &Setting) -> (Vec<Outcome<'a>>, Tally) {
+    let measured: Vec<_> = heads.iter().filter(|head| head.prior.is_some()).collect();
+    let batch = |heads: &[&'a Head]| {
+        let mut tally = Tally::new(setting);
+        (heads.iter().map(|head| Outcome::of(head, setting, &mut tally)).collect::<Vec<_>>(), tally)
+    };
+    let all = measured.par_chunks(BATCH).map(batch).reduce_with(|(mut outcomes, mut tally), (more, other)| {
+        outcomes.extend(more);
+        tally.merge(&other);
+        (outcomes, tally)
+    });
+    all.unwrap_or_else(|| batch(&[]))
+}
+
+fn groups(scenario: &Scenario, heads: &[Head], outcomes: &[&Outcome], tally: &Tally) -> BTreeMap<String, Figures> {
+    let figures = |index: usize| {
+        let heads: Vec<_> = heads.iter().filter(|head| head.call.group == index).collect();
+        let outcomes: Vec<_> = outcomes.iter().copied().filter(|o| o.head.call.group == index).collect();
+        let up = Concurrency::of(heads.iter().filter_map(|head| head.life));
+        figures::of_calls(&heads, &outcomes, &tally.delays[index], &up)
+    };
+    scenario.groups.iter().enumerate().map(|(index, group)| (group.name.clone(), figures(index))).collect()
+}
+
+/// Each machine's remarks of one kind, without repeats.
+fn remarks(machines: &[Machine], of: fn(&Run) -> &Vec<String>) -> Vec<String> {
+    let mut remarks = Vec::new();
+    for remark in machines.iter().flat_map(|(run, _)| of(run)) {
+        if !remarks.contains(remark) {
+            remarks.push(remark.clone());
+        }
+    }
+    remarks
+}
+
+fn merged_network<'a>(machines: &[Machine<'a>]) -> Cow<'a, Network> {
+    let mut network = Cow::Borrowed(&machines[0].0.network);
+    machines[1..].iter().for_each(|(run, _)| network.to_mut().merge(&run.network));
+    network
+}

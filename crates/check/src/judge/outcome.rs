@@ -1,0 +1,157 @@
+//! What is kept of a measured call once its packets have been looked at and let go.
+
+use super::Setting;
+use super::call::Examination;
+use super::census::Head;
+use super::control::Messages;
+use super::queues::Place;
+use super::stats::{Histogram, Weight};
+use super::stream::Gap;
+use super::time::{MS, Period, SECOND, Time};
+use super::timeline::Course;
+use crate::Stream;
+
+/// After a single failure, media must flow again within this.
+const RECOVERY: Time = SECOND;
+
+/// Delays in the report are to a tenth of a millisecond.
+pub type Delays = Histogram<{ MS / 10 }>;
+
+pub struct Outcome<'a> {
+    pub head: &'a Head<'a>,
+    /// Over its whole life, unless it was never admitted or is wholly left out.
+    pub whole: Option<Experience>,
+    /// In each fault's window, if the fault hit it or it was up then.
+    pub windows: Vec<Option<Experience>>,
+    pub stretch: Option<Time>,
+    pub counts: Counts,
+    pub messages: Messages,
+    pub offline: Time,
+    pub no_path: Time,
+    /// A gap that breaks the promise of recovery.
+    pub unrecovered: Option<Gap>,
+    /// The overfilled queue that made it unusable, though no fault hit it.
+    pub crowded_out: Option<Place>,
+}
+
+/// How a call was, over some time.
+#[derive(Clone, Copy)]
+pub struct Experience {
+    pub hit: bool,
+    pub usable: bool,
+    pub gap: Time,
+    pub audio_gap: Time,
+    pub lost: u64,
+}
+
+/// A call's packets.
+#[derive(Default)]
+pub struct Counts {
+    pub sent: u64,
+    pub delivered: u64,
+    pub left_out: u64,
+    pub late_dropped: u64,
+    pub duplicates: u64,
+    pub foreign: u64,
+    pub corrupt: u64,
+    pub late: u64,
+    pub bytes_delivered: u64,
+    /// Each payload's size, times the links of the path that its sender had been told.
+    pub byte_links: u64,
+}
+
+/// What is summed over packets, and so can't wait until all calls have been examined.
+pub struct Tally {
+    /// For each group.
+    pub delays: Vec<Delays>,
+    pub course: Course,
+}
+
+impl Tally {
+    pub fn new(setting: &Setting) -> Self {
+        Self { delays: vec![Delays::default(); setting.scenario.groups.len()], course: Course::new(setting.curtain) }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.delays.iter_mut().zip(&other.delays).for_each(|(mine, theirs)| mine.merge(theirs));
+        self.course.merge(&other.course);
+    }
+}
+
+impl<'a> Outcome<'a> {
+    pub fn of(head: &'a Head, setting: &Setting, tally: &mut Tally) -> Self {
+        let call = Examination::new(head, setting);
+        let life = call.terms.life;
+        let hitting = setting.faults.hitting(head.call.number);
+        let was_hit = hitting.clone().next().is_some();
+        let windows = setting.faults.strikes.iter().enumerate().map(|(index, strike)| {
+            let hit = hitting.clone().any(|fault| fault == index);
+            let counts = call.terms.judges(if hit { life } else { strike.window });
+            counts.then(|| experience(&call, hit, Some(strike.window)))
+        });
+        let (counts, median) = count(&call, head.weight, tally);
+        Self {
+            head,
+            whole: call.terms.judges(life).then(|| experience(&call, was_hit, None)),
+            windows: windows.collect(),
+            stretch: median.map(|median| median - call.terms.best),
+            counts,
+            messages: Messages::of(&call.story.sides),
+            offline: call.offline.overlap(life),
+            no_path: call.no_path.overlap(life),
+            unrecovered: call.unexcused_gap(RECOVERY),
+            crowded_out: if was_hit { None } else { call.spoiled_by_overfilling() },
+        }
+    }
+
+    /// Over its whole life, or in one fault's window.
+    pub fn during(&self, fault: Option<usize>) -> Option<Experience> {
+        fault.map_or(self.whole, |fault| self.windows[fault])
+    }
+}
+
+fn experience(call: &Examination, hit: bool, window: Option<Period>) -> Experience {
+    let lost = call.flows.iter().map(|flow| flow.findings.lost_in(window.unwrap_or(call.terms.life)));
+    Experience {
+        hit,
+        usable: call.is_usable(window),
+        gap: call.longest_gap(None, window),
+        audio_gap: call.longest_gap(Some(Stream::Audio), window),
+        lost: lost.sum::<usize>() as u64,
+    }
+}
+
+/// Counts the call's packets, adds them to `tally`, and finds their median delay.
+fn count(call: &Examination, weight: Weight, tally: &mut Tally) -> (Counts, Option<Time>) {
+    let (mut counts, mut delays) = (Counts::default(), Vec::new());
+    for side in &call.story.sides {
+        counts.late_dropped += side.late_dropped;
+        counts.foreign += side.foreign;
+        counts.corrupt += side.corrupt;
+    }
+    for flow in &call.flows {
+        counts.duplicates += flow.trace.duplicates;
+        counts.late += flow.trace.late;
+        counts.foreign += flow.trace.unsent;
+        flow.findings.gaps.iter().for_each(|gap| tally.course.gap(gap));
+        let sender = &call.story.sides[flow.sender as usize];
+        for fate in &flow.trace.fates {
+            let links = sender.route_at(fate.sent).map_or(0, |route| route.path.len() as u64 - 1);
+            counts.byte_links += u64::from(fate.size) * links;
+            counts.bytes_delivered += fate.delay.map_or(0, |_| fate.size.into());
+            if !call.terms.counts(fate) {
+                counts.left_out += 1;
+                continue;
+            }
+            counts.sent += 1;
+            tally.course.packet(fate, weight);
+            if let Some(delay) = fate.delay {
+                tally.delays[call.story.call.group].add(delay, weight);
+                delays.push(delay);
+            }
+        }
+    }
+    counts.delivered = delays.len() as u64;
+    let middle = delays.len().checked_sub(1).map(|last| last / 2);
+    (counts, middle.map(|middle| *delays.select_nth_unstable(middle).1))
+}

@@ -1,0 +1,101 @@
+//! The best paths that existed, worked out from the world and its faults alone.
+
+use std::collections::BTreeSet;
+
+use scenario::{Action, LinkHarm, RelayHarm, World};
+use wire::SiteId;
+
+use super::faults::{Faults, Strike};
+use super::time::{LIFETIME, Period, Periods, Time, time};
+use crate::Target;
+
+/// The delay where there is no way through. Several can be added without overflow.
+const BLOCKED: Time = Time::MAX / 8;
+
+pub struct Paths {
+    /// Between callers at each two sites, in the unharmed world, both access legs included.
+    best: Vec<Vec<Time>>,
+    /// When one direction or the other had no path under 400 ms.
+    none: Vec<Vec<Periods>>,
+}
+
+impl Paths {
+    pub fn new(world: &World, faults: &Faults, curtain: Time) -> Self {
+        let best = delays(world, &[]);
+        let failures = || faults.strikes.iter().filter(|strike| strike.is_failure());
+        let changes = failures().flat_map(|strike| [strike.in_force.start, strike.in_force.end]);
+        let changes: Vec<_> = changes.chain([0, curtain]).collect::<BTreeSet<_>>().into_iter().collect();
+        let mut none = vec![vec![Vec::new(); best.len()]; best.len()];
+        for pair in changes.windows(2) {
+            let epoch = Period { start: pair[0], end: pair[1] };
+            let in_force: Vec<_> = failures().filter(|strike| strike.in_force.contains(epoch.start)).collect();
+            let delays = delays(world, &in_force);
+            for (a, row) in none.iter_mut().enumerate() {
+                let cut_off = |(b, _): &(usize, _)| delays[a][*b].max(delays[*b][a]) >= LIFETIME;
+                row.iter_mut().enumerate().filter(cut_off).for_each(|(_, periods)| periods.push(epoch));
+            }
+        }
+        let none = none.into_iter().map(|row| row.into_iter().map(Periods::from_iter).collect());
+        Self { best, none: none.collect() }
+    }
+
+    pub fn best(&self, [a, b]: [SiteId; 2]) -> Time {
+        self.best[a.index()][b.index()]
+    }
+
+    pub fn none(&self, [a, b]: [SiteId; 2]) -> &Periods {
+        &self.none[a.index()][b.index()]
+    }
+}
+
+/// The least delay from a caller at each site to a caller at each other, with these faults in force.
+fn delays(world: &World, in_force: &[&Strike]) -> Vec<Vec<Time>> {
+    let row = |from| world.ids().map(|to| link_delay(world, [from, to], in_force)).collect();
+    let mut delays: Vec<Vec<Time>> = world.ids().map(row).collect();
+    let live: Vec<_> = world.ids().filter(|&site| is_live(world, site, in_force)).map(SiteId::index).collect();
+    // Floyd and Warshall's method. A caller reaches another site over the same link as a relay would,
+    // so a dead site can begin or end a path, but can't be passed through.
+    for &via in &live {
+        let onward = delays[via].clone();
+        for row in &mut delays {
+            let there = row[via];
+            row.iter_mut().zip(&onward).for_each(|(delay, onward)| *delay = (*delay).min(there + onward));
+        }
+    }
+    let between = |a: usize, b: usize| {
+        let through_a_relay = live.iter().map(|&via| delays[a][via] + delays[via][b]).min();
+        through_a_relay.map_or(BLOCKED, |delay| (delay + 2 * time(world.access)).min(BLOCKED))
+    };
+    (0..delays.len()).map(|a| (0..delays.len()).map(|b| between(a, b)).collect()).collect()
+}
+
+fn link_delay(world: &World, [from, to]: [SiteId; 2], in_force: &[&Strike]) -> Time {
+    if from == to {
+        return 0;
+    }
+    let link = world.link(from, to);
+    let harm = |strike: &&Strike| match strike.struck.action {
+        _ if !strike.touches([from, to]) => 0,
+        Action::Link(_, LinkHarm::Cut { one_way: true }) if strike.struck.target != Target::Link([from, to]) => 0,
+        Action::Link(_, LinkHarm::Cut { .. }) | Action::Partition(_) => BLOCKED,
+        Action::Link(_, LinkHarm::Degrade(worse)) if worse.loss >= 1.0 => BLOCKED,
+        Action::Link(_, LinkHarm::Degrade(worse)) => time(worse.add_delay),
+        _ => 0,
+    };
+    let own = if link.loss >= 1.0 { BLOCKED } else { time(link.delay) };
+    in_force.iter().map(harm).fold(own, |delay, harm| (delay + harm).min(BLOCKED))
+}
+
+/// Whether any of the site's relays can carry a packet.
+fn is_live(world: &World, site: SiteId, in_force: &[&Strike]) -> bool {
+    let mut down = BTreeSet::new();
+    for strike in in_force {
+        match (&strike.struck.action, &strike.struck.target) {
+            (Action::Outage(_), &Target::Site(dark)) if dark == site => return false,
+            (Action::Relay(_, RelayHarm::Lossy(loss)), _) if *loss < 1.0 => {}
+            (_, Target::Relay(relay)) if relay.site == site => down.extend([relay.index]),
+            _ => {}
+        }
+    }
+    down.len() < world.site(site).relays.into()
+}

@@ -1,0 +1,86 @@
+//! The four promises: for each, whether the run put it to the test, and every call for which it failed.
+
+use super::Setting;
+use super::census::Head;
+use super::outcome::{Counts, Outcome};
+use super::time::{Time, millis};
+use crate::{Promises, Verdict};
+
+/// Enough to see a pattern, and few enough to read.
+const EXAMPLES: usize = 3;
+
+/// The verdicts, and some of the evidence for those that are broken.
+pub fn judge(setting: &Setting, heads: &[Head], outcomes: &[Outcome]) -> (Promises, Vec<String>) {
+    let strikes = &setting.faults.strikes;
+    let mut evidence = Vec::new();
+    let mut verdict = |promise: &str, exercised: bool, breaches: Vec<(&Head, String)>| {
+        for (head, what) in breaches.iter().take(EXAMPLES) {
+            let [a, b] = head.call.homes.map(|site| setting.scenario.world.name(site));
+            evidence.push(format!("{promise}: call {} ({a} and {b}): {what}", head.call.number));
+        }
+        if breaches.len() > EXAMPLES {
+            evidence.push(format!("{promise}: and {} more", breaches.len() - EXAMPLES));
+        }
+        match (breaches.is_empty(), exercised) {
+            (false, _) => Verdict::Broken,
+            (true, true) => Verdict::Held,
+            (true, false) => Verdict::NotExercised,
+        }
+    };
+    let breaches = |find: &dyn Fn(&Outcome) -> Option<String>| -> Vec<_> {
+        outcomes.iter().filter_map(|outcome| Some((outcome.head, find(outcome)?))).collect()
+    };
+    let drops = heads.iter().filter_map(|head| Some((head, unexcused_drop(setting, head)?)));
+    let promises = Promises {
+        recovery: verdict(
+            "recovery",
+            strikes.iter().any(|strike| !strike.struck.hit.is_empty()),
+            drops.chain(breaches(&long_gap)).collect(),
+        ),
+        at_most_once: verdict(
+            "at_most_once",
+            outcomes.iter().any(|outcome| outcome.counts.bytes_delivered > 0),
+            breaches(&|outcome| wrong_deliveries(&outcome.counts)),
+        ),
+        control: verdict(
+            "control",
+            outcomes.iter().any(|outcome| !outcome.messages.ack_times.is_empty()),
+            breaches(&|outcome| outcome.messages.first_fault.clone()),
+        ),
+        admission: verdict(
+            "admission",
+            heads.iter().any(|head| head.refused) || strikes.iter().any(|strike| strike.removes_capacity()),
+            breaches(&|outcome| {
+                let place = outcome.crowded_out?.name(&setting.scenario.world);
+                Some(format!("no fault hit it, but it became unusable while {place} was overfilled"))
+            }),
+        ),
+    };
+    (promises, evidence)
+}
+
+fn seconds(time: Time) -> String {
+    format!("{:.3} s", millis(time) / 1e3)
+}
+
+fn long_gap(outcome: &Outcome) -> Option<String> {
+    outcome.unrecovered.map(|gap| format!("a gap of {:.0} ms from {}", millis(gap.len), seconds(gap.period.start)))
+}
+
+fn unexcused_drop(setting: &Setting, head: &Head) -> Option<String> {
+    let (when, faults) = (head.dropped?, &setting.faults);
+    // A caller may wait a long time before it gives up, so the drop can lie beyond the fault's window.
+    let last_hit = faults.hitting(head.call.number).last().map(|fault| &faults.strikes[fault]);
+    let excused = faults.excuse(when)
+        || last_hit.is_some_and(|strike| strike.several)
+        || setting.paths.none(head.call.homes).contains(when);
+    (!excused).then(|| format!("dropped at {}", seconds(when)))
+}
+
+fn wrong_deliveries(counts: &Counts) -> Option<String> {
+    let kinds =
+        [(counts.duplicates, "duplicate"), (counts.foreign, "foreign"), (counts.corrupt, "corrupt"), (counts.late, "late")];
+    let found = kinds.iter().filter(|(count, _)| *count > 0).map(|(count, kind)| format!("{count} {kind}"));
+    let found: Vec<_> = found.collect();
+    (!found.is_empty()).then(|| format!("packets delivered: {}", found.join(", ")))
+}

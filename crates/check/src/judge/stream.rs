@@ -1,0 +1,161 @@
+//! One stream: what became of each packet, and whether that was good enough to talk over.
+
+use super::faults::LEAD;
+use super::time::{LIFETIME, MS, Period, Periods, Time};
+use crate::records::packets::Packets;
+
+/// A usable stream has no gap this long...
+pub const AUDIBLE_GAP: Time = 200 * MS;
+/// ...has all but one in a hundred of its delivered packets take less than this...
+pub const SLOW: Time = 300 * MS;
+/// ...and loses at most one in a hundred, or this many.
+const LOSSES_ALLOWED: usize = 5;
+
+/// A packet that was sent.
+#[derive(Clone, Copy)]
+pub struct Fate {
+    pub sent: Time,
+    pub size: u16,
+    /// Until its first delivery.
+    pub delay: Option<Time>,
+}
+
+/// What the sender sent, matched with what the receiver got.
+#[derive(Default)]
+pub struct Trace {
+    pub fates: Vec<Fate>,
+    /// The moments of the deliveries that were neither repeats nor late, in order.
+    deliveries: Vec<Time>,
+    pub duplicates: u64,
+    pub late: u64,
+    /// Deliveries that bear the sender's label, but which it never sent.
+    pub unsent: u64,
+}
+
+/// A silence.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Gap {
+    pub period: Period,
+    /// Without the time that is left out.
+    pub len: Time,
+}
+
+/// What a stream's time is judged against.
+pub struct Terms {
+    pub life: Period,
+    /// The best path's delay.
+    pub best: Time,
+    /// Packets sent in these periods are not counted: those left out, and the flight time before each.
+    unfair_to_send: Periods,
+    /// Silence in these is not counted: those left out, and the best path's delay after each.
+    unfair_to_expect: Periods,
+}
+
+impl Terms {
+    pub fn new(life: Period, best: Time, left_out: &Periods) -> Self {
+        let (unfair_to_send, unfair_to_expect) = (left_out.widened(LIFETIME, 0), left_out.widened(0, best));
+        Self { life, best, unfair_to_send, unfair_to_expect }
+    }
+
+    pub fn counts(&self, fate: &Fate) -> bool {
+        !self.unfair_to_send.contains(fate.sent)
+    }
+
+    /// Whether any of the call's life in `period` is not left out.
+    pub fn judges(&self, period: Period) -> bool {
+        let both = Period { start: period.start.max(self.life.start), end: period.end.min(self.life.end) };
+        both.len() > self.unfair_to_expect.overlap(both)
+    }
+}
+
+/// How a stream fared between admission and the call's end.
+#[derive(Default)]
+pub struct Findings {
+    /// Every one, however short, in order.
+    pub gaps: Vec<Gap>,
+    /// The packets that had to arrive.
+    pub owed: usize,
+    /// When those that did not, or were late, had been sent.
+    pub lost: Vec<Time>,
+    pub delivered: usize,
+    pub slow: usize,
+}
+
+impl Trace {
+    pub fn new(sender: &Packets, receiver: &Packets) -> Self {
+        let fates = sender.sent.iter().map(|&(sent, size)| Fate { sent, size, delay: None }).collect();
+        let mut trace = Self { fates, ..Self::default() };
+        for &(now, number) in &receiver.received {
+            let Some(fate) = trace.fates.get_mut(number as usize) else {
+                trace.unsent += 1;
+                continue;
+            };
+            let (delay, is_repeat) = (now - fate.sent, fate.delay.is_some());
+            fate.delay.get_or_insert(delay);
+            trace.duplicates += u64::from(is_repeat);
+            trace.late += u64::from(delay > LIFETIME);
+            if !is_repeat && delay <= LIFETIME {
+                trace.deliveries.push(now);
+            }
+        }
+        trace.deliveries.sort();
+        trace
+    }
+
+    pub fn judge(&self, terms: &Terms) -> Findings {
+        let mut findings = Findings { gaps: self.gaps(terms), ..Findings::default() };
+        for fate in self.fates.iter().filter(|fate| terms.life.contains(fate.sent) && terms.counts(fate)) {
+            let in_time = fate.delay.filter(|&delay| delay <= LIFETIME);
+            findings.delivered += usize::from(in_time.is_some());
+            findings.slow += usize::from(in_time.is_some_and(|delay| delay >= SLOW));
+            if fate.sent < terms.life.end - LIFETIME {
+                findings.owed += 1;
+                findings.lost.extend(in_time.is_none().then_some(fate.sent));
+            }
+        }
+        findings
+    }
+
+    /// The silences from when the first packet could have arrived to when the call, or the sending, ended.
+    fn gaps(&self, terms: &Terms) -> Vec<Gap> {
+        let mut sent = self.fates.iter().map(|fate| fate.sent).filter(|&sent| terms.life.contains(sent));
+        let Some(first) = sent.next() else { return Vec::new() };
+        let (start, end) = (first + terms.best, terms.life.end.min(sent.next_back().unwrap_or(first) + terms.best));
+        let deliveries = self.deliveries.iter().copied().filter(|&now| start < now && now < end);
+        let mut previous = start;
+        let gap = |now| {
+            let period = Period { start: std::mem::replace(&mut previous, now), end: now };
+            Gap { period, len: period.len() - terms.unfair_to_expect.overlap(period) }
+        };
+        deliveries.chain([end.max(start)]).map(gap).collect()
+    }
+}
+
+impl Findings {
+    pub fn lost_too_many(&self) -> bool {
+        self.lost.len() > LOSSES_ALLOWED && self.lost.len() * 100 > self.owed
+    }
+
+    pub fn too_slow(&self) -> bool {
+        self.slow * 100 > self.delivered
+    }
+
+    /// The longest gap, of the whole call or of those that reach into a fault's window, at its full length.
+    pub fn longest_gap(&self, window: Option<Period>) -> Option<Gap> {
+        let Some(window) = window else { return self.gaps.iter().copied().max_by_key(|gap| gap.len) };
+        let from = self.gaps.partition_point(|gap| gap.period.end <= window.start);
+        // One that begins in the window's last moment and outlasts it is the next fault's doing.
+        let inside = |gap: &Gap| gap.period.start < window.end - LEAD || gap.period.end <= window.end;
+        self.gaps[from..].iter().copied().take_while(inside).max_by_key(|gap| gap.len)
+    }
+
+    /// The packets lost that were sent in `window`, or could have been in flight when it began.
+    pub fn lost_in(&self, window: Period) -> usize {
+        self.lost.iter().filter(|&&sent| window.widened(LIFETIME, 0).contains(sent)).count()
+    }
+
+    pub fn is_usable(&self, window: Option<Period>) -> bool {
+        let smooth = self.longest_gap(window).is_none_or(|gap| gap.len < AUDIBLE_GAP);
+        smooth && !self.lost_too_many() && !self.too_slow()
+    }
+}

@@ -1,0 +1,57 @@
+//! From raw records to a report. It knows nothing of relays or callers, and takes nothing on their word.
+//!
+//! While a run lasts, each party writes a [`Diary`] onto a [`Recorder`], and the shell fills in a [`Run`].
+//! Afterwards [`judge`] turns them into a [`Report`]. docs/reports.md gives the rules.
+
+mod judge;
+mod records;
+mod report;
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub use records::diary::{Call, Diary};
+pub use records::folder::{clear, save};
+pub use records::network::{Meter, Network, Totals, WINDOW};
+pub use records::packets::Stream;
+pub use records::payload::MIN_PAYLOAD;
+pub use records::run::{Mode, Run, Struck, Target};
+pub use records::tape::{Recorder, Tape};
+pub use report::*;
+
+/// Records that can't be read, or a report that can't be written.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say what the fields are")]
+pub enum Error {
+    #[error("can't read {}: {source}\n  help: give the --out folder of a run that finished", path.display())]
+    Read { path: PathBuf, source: io::Error },
+    #[error("can't write {}: {source}\n  help: choose a writable folder with room in it", path.display())]
+    Write { path: PathBuf, source: io::Error },
+    #[error("{} holds a run of another scenario or seed\n  help: merge only the folders of one run", .0.display())]
+    AnotherRun(PathBuf),
+    #[error("there are no records to check\n  help: give the --out folder of a run")]
+    NoFolder,
+}
+
+/// Judges one machine's records. It touches no file.
+pub fn judge(run: &Run, tapes: &[Tape]) -> Report {
+    judge::report(&[(run, tapes)])
+}
+
+/// Saves a run's records in `dir`, judges them, and writes the report beside them.
+pub fn conclude(dir: &Path, run: &Run, tapes: &[Tape]) -> Result<Report, Error> {
+    save(dir, run, tapes)?;
+    let report = judge(run, tapes);
+    report.write(dir)?;
+    Ok(report)
+}
+
+/// Judges the records of one run, which were saved in a folder for each machine.
+pub fn read(dirs: &[impl AsRef<Path>]) -> Result<Report, Error> {
+    let folders = dirs.iter().map(|dir| records::folder::load(dir.as_ref())).collect::<Result<Vec<_>, _>>()?;
+    let (first, _) = folders.first().ok_or(Error::NoFolder)?;
+    if let Some(stray) = folders.iter().position(|(run, _)| run.scenario != first.scenario) {
+        return Err(Error::AnotherRun(dirs[stray].as_ref().into()));
+    }
+    Ok(judge::report(&folders.iter().map(|(run, tapes)| (run, tapes.as_slice())).collect::<Vec<_>>()))
+}

@@ -1,0 +1,196 @@
+//! What one party of one call did and saw.
+
+use serde::{Deserialize, Serialize};
+use wire::{Class, Instant, Party, RelayId, SiteId};
+
+use super::packets::{Cursor, Stream};
+use super::payload::{CONTROL, Label};
+use super::tape::{Heading, Recorder, Topic};
+
+/// Small enough that 80,000 open diaries fit in memory, and large enough that their index does too.
+const PAGE: usize = 2_048;
+
+/// About the size of "mute", or of one ICE candidate.
+const CONTROL_BODY: usize = 64;
+
+/// What is known of a call before it is placed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    /// No other call of the run has it, on any machine. A retry is a new call.
+    pub number: u32,
+    /// Its group's index in the scenario.
+    pub group: usize,
+    /// What it sends.
+    pub class: Class,
+    /// The sites of parties A and B.
+    pub homes: [SiteId; 2],
+}
+
+/// Everything in a diary but the ordinary media packets.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    Joined(Call),
+    Measured { weight: f64 },
+    Admitted,
+    Refused,
+    Route { edge: Option<RelayId>, path: Vec<SiteId> },
+    Offline(bool),
+    HungUp,
+    Dropped,
+    LateDropped(u64),
+    Foreign,
+    Corrupt,
+    ControlOffered { seq: Option<u64> },
+    ControlAcked { seq: u64 },
+    ControlReceived { seq: u64 },
+    ControlGarbled,
+}
+
+/// The record that one party keeps. It makes the payloads that the party sends, and examines those it gets.
+#[derive(Debug)]
+pub struct Diary {
+    call: u32,
+    party: Party,
+    entries: Vec<u8>,
+    packets: Vec<u8>,
+    cursor: Cursor,
+    sent: [u32; 2],
+    controls_taken: u32,
+    pages: u32,
+}
+
+impl Diary {
+    /// The diary of a party that joins `call` now.
+    pub fn new(now: Instant, call: Call, party: Party) -> Self {
+        let mut diary = Self {
+            call: call.number,
+            party,
+            entries: Vec::new(),
+            packets: Vec::new(),
+            cursor: Cursor::default(),
+            sent: [0; 2],
+            controls_taken: 0,
+            pages: 0,
+        };
+        diary.note(now, &Entry::Joined(call));
+        diary
+    }
+
+    /// From now on every packet is followed. `weight` is 1 over the call's chance of being in the sample.
+    pub fn measured(&mut self, now: Instant, weight: f64) {
+        self.note(now, &Entry::Measured { weight });
+    }
+
+    /// The party was told that the call is admitted.
+    pub fn admitted(&mut self, now: Instant) {
+        self.note(now, &Entry::Admitted);
+    }
+
+    /// The party was told that the call is refused.
+    pub fn refused(&mut self, now: Instant) {
+        self.note(now, &Entry::Refused);
+    }
+
+    /// The party was told its edge, and the sites that its media now takes.
+    pub fn route(&mut self, now: Instant, edge: Option<RelayId>, path: &[SiteId]) {
+        self.note(now, &Entry::Route { edge, path: path.to_vec() });
+    }
+
+    /// A `caller-offline` fault cut the party off, or let it back.
+    pub fn offline(&mut self, now: Instant, offline: bool) {
+        self.note(now, &Entry::Offline(offline));
+    }
+
+    /// This party chose to hang up.
+    pub fn hung_up(&mut self, now: Instant) {
+        self.note(now, &Entry::HungUp);
+    }
+
+    /// The call ended for this party, by anything but a hang-up or a refusal.
+    pub fn dropped(&mut self, now: Instant) {
+        self.note(now, &Entry::Dropped);
+    }
+
+    /// The system's own count, so far, of the packets for this party that it dropped as late.
+    pub fn late_dropped(&mut self, now: Instant, count: u64) {
+        self.note(now, &Entry::LateDropped(count));
+    }
+
+    /// Replaces `payload` with the stream's next packet, which counts as sent now.
+    pub fn send(&mut self, now: Instant, stream: Stream, len: usize, payload: &mut Vec<u8>) {
+        self.label(self.party, stream as u8, self.sent[stream as usize]).write(len, payload);
+        self.sent[stream as usize] += 1;
+        self.cursor.sent(now, stream, len as u16, &mut self.packets);
+    }
+
+    /// The party was handed `payload` as part of `stream`.
+    pub fn receive(&mut self, now: Instant, stream: Stream, payload: &[u8]) {
+        match Label::read(payload) {
+            None => self.note(now, &Entry::Corrupt),
+            Some(label) if label == self.label(self.party.other(), stream as u8, label.number) => {
+                self.cursor.received(now, stream, label.number, &mut self.packets);
+            }
+            Some(_) => self.note(now, &Entry::Foreign),
+        }
+    }
+
+    /// Offers the next control message to `send`, which gives its `seq`, or `None` if it was not taken.
+    pub fn offer_control(&mut self, now: Instant, send: impl FnOnce(&[u8]) -> Option<u64>) {
+        let mut body = Vec::new();
+        self.label(self.party, CONTROL, self.controls_taken + 1).write(CONTROL_BODY, &mut body);
+        let seq = send(&body);
+        self.controls_taken += u32::from(seq.is_some());
+        self.note(now, &Entry::ControlOffered { seq });
+    }
+
+    /// The party was told that its message `seq` is safe.
+    pub fn control_acked(&mut self, now: Instant, seq: u64) {
+        self.note(now, &Entry::ControlAcked { seq });
+    }
+
+    /// The party was handed `body` as the other's message `seq`.
+    pub fn control_received(&mut self, now: Instant, seq: u64, body: &[u8]) {
+        let expected = u32::try_from(seq).map(|number| self.label(self.party.other(), CONTROL, number));
+        let genuine = expected.is_ok_and(|expected| Label::read(body) == Some(expected));
+        self.note(now, &if genuine { Entry::ControlReceived { seq } } else { Entry::ControlGarbled });
+    }
+
+    /// Hands over a page, if one is full. It is cheap enough to call after every packet.
+    pub fn spill(&mut self, recorder: &mut Recorder) {
+        if self.entries.len() + self.packets.len() >= PAGE {
+            self.close(recorder);
+        }
+    }
+
+    /// Hands over all that is left.
+    pub fn close(&mut self, recorder: &mut Recorder) {
+        for (topic, page) in [(Topic::Entries, &mut self.entries), (Topic::Packets, &mut self.packets)] {
+            if !page.is_empty() {
+                recorder.append(Heading { call: self.call, party: self.party, topic, page: self.pages }, page);
+                page.clear();
+            }
+        }
+        self.pages += 1;
+    }
+
+    fn label(&self, party: Party, channel: u8, number: u32) -> Label {
+        Label { call: self.call, party, channel, number }
+    }
+
+    fn note(&mut self, now: Instant, entry: &Entry) {
+        postcard::to_io(&(now, entry), &mut self.entries).expect("entries are plain data");
+    }
+}
+
+/// Reads a diary's entries back, in microseconds since time 0, which is `zero` on the writer's clock.
+pub(crate) fn read<'a>(pages: impl Iterator<Item = &'a [u8]>, zero: i64) -> Option<Vec<(i64, Entry)>> {
+    let mut entries = Vec::new();
+    for mut page in pages {
+        while !page.is_empty() {
+            let ((time, entry), rest) = postcard::take_from_bytes::<(Instant, Entry)>(page).ok()?;
+            entries.push(((time.0 as i64).wrapping_sub(zero), entry));
+            page = rest;
+        }
+    }
+    Some(entries)
+}

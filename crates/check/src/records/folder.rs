@@ -1,0 +1,66 @@
+//! Where one machine's records lie on disk: `records/run.json`, `records/network.bin` and `records/*.tape`.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use super::run::Run;
+use super::tape::Tape;
+use crate::Error;
+
+const RECORDS: &str = "records";
+const RUN: &str = "run.json";
+const NETWORK: &str = "network.bin";
+const TAPE: &str = "tape";
+pub(crate) const REPORT_JSON: &str = "report.json";
+pub(crate) const REPORT_HTML: &str = "report.html";
+
+/// Readies `dir` for a run. It removes an earlier run's records and reports, and nothing else.
+pub fn clear(dir: &Path) -> io::Result<()> {
+    let records = dir.join(RECORDS);
+    fs::create_dir_all(&records)?;
+    let named = [dir.join(REPORT_JSON), dir.join(REPORT_HTML), records.join(RUN), records.join(NETWORK)];
+    named.into_iter().filter(|path| path.exists()).chain(tapes_in(&records)?).try_for_each(fs::remove_file)
+}
+
+/// Saves the run, and those of the tapes that are still in memory.
+pub fn save(dir: &Path, run: &Run, tapes: &[Tape]) -> Result<(), Error> {
+    let records = dir.join(RECORDS);
+    for (index, bytes) in tapes.iter().filter_map(Tape::unsaved).enumerate() {
+        write(&records.join(format!("memory-{index}.{TAPE}")), bytes)?;
+    }
+    write(&records.join(NETWORK), &postcard::to_stdvec(&run.network).expect("counters are plain data"))?;
+    write(&records.join(RUN), &serde_json::to_vec(run).expect("a run is plain data"))
+}
+
+pub(crate) fn load(dir: &Path) -> Result<(Run, Vec<Tape>), Error> {
+    let records = dir.join(RECORDS);
+    let mut run: Run = parse(&records.join(RUN), |bytes| Ok(serde_json::from_slice(bytes)?))?;
+    run.network = parse(&records.join(NETWORK), |bytes| postcard::from_bytes(bytes).map_err(io::Error::other))?;
+    let open = |path: PathBuf| {
+        File::open(&path).and_then(|file| Tape::map(&file)).map_err(|source| Error::Read { path, source })
+    };
+    let paths = tapes_in(&records).map_err(|source| Error::Read { path: records, source })?;
+    Ok((run, paths.into_iter().map(open).collect::<Result<_, _>>()?))
+}
+
+pub(crate) fn new_tape(dir: &Path, name: &str) -> io::Result<PathBuf> {
+    fs::create_dir_all(dir.join(RECORDS))?;
+    Ok(dir.join(RECORDS).join(format!("{name}.{TAPE}")))
+}
+
+pub(crate) fn write(path: &Path, bytes: &[u8]) -> Result<(), Error> {
+    let written = path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(path, bytes));
+    written.map_err(|source| Error::Write { path: path.into(), source })
+}
+
+fn parse<T>(path: &Path, parse: impl FnOnce(&[u8]) -> io::Result<T>) -> Result<T, Error> {
+    fs::read(path).and_then(|bytes| parse(&bytes)).map_err(|source| Error::Read { path: path.into(), source })
+}
+
+fn tapes_in(records: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = fs::read_dir(records)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension().is_some_and(|end| end == TAPE));
+    paths.sort();
+    Ok(paths)
+}

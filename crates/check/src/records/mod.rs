@@ -1,0 +1,12 @@
+//! Raw records: what was seen, with no judgement in it.
+//!
+//! Each party keeps a [`Diary`], which spills its pages onto its thread's [`Recorder`]. What happened
+//! to the world, rather than to one call, is in the [`Run`].
+
+pub(crate) mod diary;
+pub(crate) mod folder;
+pub(crate) mod network;
+pub(crate) mod packets;
+pub(crate) mod payload;
+pub(crate) mod run;
+pub(crate) mod tape;

@@ -1,0 +1,92 @@
+//! What happened to the world, as one machine saw it.
+
+use scenario::{Action, Scenario};
+use serde::{Deserialize, Serialize};
+use wire::{Instant, Rate, RelayId, SiteId, Span};
+
+use super::network::Network;
+
+/// All of a run's records but the diaries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    /// What was asked for.
+    pub scenario: Scenario,
+    /// What ran it.
+    pub mode: Mode,
+    /// Time 0, on the clock that the diaries use.
+    pub zero: Instant,
+    /// With several machines: how far `zero` may be from the true time 0, if that is known.
+    pub clock_error: Option<Span>,
+    /// The faults that began.
+    pub faults: Vec<Struck>,
+    /// The emulated network's counters, which are saved in a file of their own.
+    #[serde(skip)]
+    pub network: Network,
+    /// Readings of the user and system time that all relays and stores had used so far.
+    pub cpu: Vec<(Instant, Span)>,
+    /// Reasons why the run proves nothing, such as a load generator that fell behind.
+    pub invalid: Vec<String>,
+    /// What was modelled rather than run.
+    pub modelled: Vec<String>,
+}
+
+impl Run {
+    /// A run in which nothing has happened yet.
+    pub fn new(scenario: Scenario, mode: Mode, zero: Instant) -> Self {
+        Self {
+            scenario,
+            mode,
+            zero,
+            clock_error: None,
+            faults: Vec::new(),
+            network: Network::default(),
+            cpu: Vec::new(),
+            invalid: Vec::new(),
+            modelled: Vec::new(),
+        }
+    }
+}
+
+/// What a scenario was run on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Mode {
+    /// Real processes on one machine.
+    Lab,
+    /// Virtual time.
+    Sim,
+    /// Real processes on separate machines.
+    Machines,
+}
+
+/// One start of a fault, as it really happened.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Struck {
+    /// As in the scenario.
+    pub action: Action,
+    /// What its target turned out to be.
+    pub target: Target,
+    /// When it began.
+    pub start: Instant,
+    /// When it was undone, if it has a `for_s`.
+    pub undo: Option<Instant>,
+    /// The numbers of the calls whose media its target was carrying, measured or not.
+    pub hit: Vec<u32>,
+    /// What congestion left of the link.
+    pub capacity: Option<Rate>,
+}
+
+/// A target, resolved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    /// One relay.
+    Relay(RelayId),
+    /// One link. A one-way cut stops what goes from the first site to the second.
+    Link([SiteId; 2]),
+    /// One site.
+    Site(SiteId),
+    /// The store nodes at these sites.
+    Stores(Vec<SiteId>),
+    /// The action says it all: the sides of a partition, or a group of calls.
+    AsWritten,
+}

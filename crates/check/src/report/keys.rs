@@ -1,0 +1,233 @@
+//! The keys of `report.json`. Times are in milliseconds, and a figure over nothing at all is `None`.
+
+#![expect(missing_docs, reason = "each field is the key of the same name in docs/reports.md")]
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use serde_json::Value;
+use wire::{Class, Party};
+
+use crate::{Mode, Stream};
+
+/// All that is known about a run. It displays as a summary for people.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Report {
+    pub scenario: String,
+    pub mode: Mode,
+    pub seed: u64,
+    pub duration_ms: f64,
+    pub world: String,
+    pub valid: bool,
+    pub invalid: Vec<String>,
+    pub modelled: Vec<String>,
+    pub clocks: Option<Clocks>,
+    pub promises: Promises,
+    pub broken: Vec<String>,
+    pub expect: Vec<Expected>,
+    #[serde(flatten)]
+    pub all: Figures,
+    pub control: Control,
+    pub overhead: Overhead,
+    pub links: Links,
+    pub relays: Relays,
+    pub cpu: Cpu,
+    pub left_out: LeftOut,
+    pub faults: Vec<FaultFigures>,
+    pub groups: BTreeMap<String, Figures>,
+    pub worst_calls: Vec<Case>,
+    pub timeline: Timeline,
+}
+
+/// What is reported of all calls, and again of each group.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Figures {
+    pub calls: Calls,
+    pub gap_ms: Spread,
+    pub audio_gap_ms: Spread,
+    pub delay_ms: Spread,
+    pub stretch_ms: Spread,
+    pub media: Media,
+    pub reroutes: Reroutes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Spread {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub max: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Calls {
+    pub offered: u64,
+    pub admitted: u64,
+    pub refused: u64,
+    pub unanswered: u64,
+    pub dropped: u64,
+    pub peak_concurrent: u64,
+    pub measured: u64,
+    pub usable_share: Option<f64>,
+    pub setup_ms: Spread,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Media {
+    pub sent: u64,
+    pub delivered: u64,
+    pub lost: u64,
+    pub loss_percent: f64,
+    pub late_dropped: u64,
+    pub duplicates: u64,
+    pub foreign: u64,
+    pub corrupt: u64,
+    pub late_delivered: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Reroutes {
+    pub max_per_call: u64,
+    pub total: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Control {
+    pub offered: u64,
+    pub acked: u64,
+    pub acked_share: Option<f64>,
+    pub ack_ms: Spread,
+    pub acked_while_away: u64,
+    pub lost: u64,
+    pub duplicates: u64,
+    pub out_of_order: u64,
+    pub corrupt: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Overhead {
+    pub probe_pps: Option<f64>,
+    pub link_state_pps: Option<f64>,
+    pub link_state_peak_pps: Option<f64>,
+    pub wire_ratio: Option<f64>,
+    pub bytes_per_payload_byte: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Links {
+    pub queue_drops: u64,
+    pub peak_utilisation: f64,
+    pub fullest: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Relays {
+    pub queue_drops: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Cpu {
+    pub relay_cores: Option<f64>,
+    pub calls_per_core: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct LeftOut {
+    pub calls: u64,
+    pub whole_calls: u64,
+    pub offline_ms: f64,
+    pub no_path_ms: f64,
+    pub packets: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Clocks {
+    pub offsets_ms: Vec<f64>,
+    pub error_ms: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct FaultFigures {
+    pub kind: &'static str,
+    pub target: Value,
+    pub at_ms: f64,
+    pub undone_ms: Option<f64>,
+    pub window_end_ms: f64,
+    pub one_of_several: bool,
+    pub calls_hit: u64,
+    pub calls_measured: u64,
+    pub usable_share: Option<f64>,
+    pub bystanders_usable_share: Option<f64>,
+    pub gap_ms: Spread,
+    pub audio_gap_ms: Spread,
+    pub lost_per_call: Spread,
+    pub worst_calls: Vec<Case>,
+    pub worst_bystanders: Vec<Case>,
+}
+
+/// One call that fared badly, told by its worst stream. Each pair is the sender's, then the receiver's.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Case {
+    pub call: u32,
+    pub group: String,
+    pub class: Class,
+    pub sites: [String; 2],
+    pub sender: Party,
+    pub stream: Stream,
+    pub unusable_because: Vec<String>,
+    pub gap_ms: f64,
+    pub gap_at_ms: f64,
+    pub lost: u64,
+    pub best_path_ms: f64,
+    pub edges: [Option<String>; 2],
+    pub path: Vec<String>,
+    pub path_after: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Promises {
+    pub recovery: Verdict,
+    pub at_most_once: Verdict,
+    pub control: Verdict,
+    pub admission: Verdict,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Verdict {
+    Held,
+    Broken,
+    #[serde(rename = "not exercised")]
+    NotExercised,
+}
+
+/// One line of `[expect]`. `met` is `None` for a key that this kind of run does not measure.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Expected {
+    pub key: String,
+    pub bound: String,
+    pub value: Value,
+    pub met: Option<bool>,
+}
+
+/// Each list has a value for each step from time 0.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Timeline {
+    pub step_ms: f64,
+    pub calls: Vec<u64>,
+    pub longest_gap_ms: Vec<f64>,
+    pub delay_p50_ms: Vec<Option<f64>>,
+    pub delay_p99_ms: Vec<Option<f64>>,
+    pub delay_max_ms: Vec<Option<f64>>,
+    pub loss_percent: Vec<Option<f64>>,
+    pub loads: Vec<Load>,
+    pub loads_left_out: u64,
+}
+
+/// One link's or relay's queue, step by step.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Load {
+    pub name: String,
+    pub mbps: Vec<f64>,
+    pub capacity_mbps: Vec<f64>,
+    pub drops: Vec<u64>,
+}
