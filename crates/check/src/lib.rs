@@ -23,10 +23,10 @@ pub use report::*;
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say what the fields are")]
 pub enum Error {
-    #[error("can't read {}: {source}\n  help: give the --out folder of a run that finished", path.display())]
-    Read { path: PathBuf, source: io::Error },
-    #[error("can't write {}: {source}\n  help: choose a writable folder with room in it", path.display())]
-    Write { path: PathBuf, source: io::Error },
+    #[error("can't read {}: {cause}\n  help: give the --out folder of a run that finished", path.display())]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("can't write {}: {cause}\n  help: choose a writable folder with room in it", path.display())]
+    Write { path: PathBuf, cause: io::Error },
     #[error("{} holds a run of another scenario or seed\n  help: merge only the folders of one run", .0.display())]
     AnotherRun(PathBuf),
     #[error("there are no records to check\n  help: give the --out folder of a run")]
@@ -48,7 +48,8 @@ pub fn conclude(dir: &Path, run: &Run, tapes: &[Tape]) -> Result<Report, Error> 
 
 /// Judges the records of one run, which were saved in a folder for each machine.
 pub fn read(dirs: &[impl AsRef<Path>]) -> Result<Report, Error> {
-    let folders = dirs.iter().map(|dir| records::folder::load(dir.as_ref())).collect::<Result<Vec<_>, _>>()?;
+    let folders =
+        dirs.iter().map(|dir| records::folder::load(dir.as_ref())).collect::<Result<Vec<_>, _>>()?;
     let (first, _) = folders.first().ok_or(Error::NoFolder)?;
     if let Some(stray) = folders.iter().position(|(run, _)| run.scenario != first.scenario) {
         return Err(Error::AnotherRun(dirs[stray].as_ref().into()));

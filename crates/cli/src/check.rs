@@ -18,7 +18,6 @@ impl Args {
     pub fn run(self) -> Outcome {
         let report = check::read(&self.dirs)?;
         report.write(self.out.as_ref().unwrap_or(&self.dirs[0]))?;
-        print!("{report}");
-        Ok(Exit(report.exit_status()))
+        Ok(Exit::with_summary(&report))
     }
 }

@@ -3,6 +3,7 @@
 //! Each command is one file, with an `Args` for clap and a `fn run(self) -> Outcome`.
 
 mod bench;
+mod check;
 mod keygen;
 mod store;
 
@@ -17,6 +18,8 @@ use outcome::{Exit, Outcome};
 #[derive(Parser)]
 #[command(name = "meshline", version)]
 enum Command {
+    /// Judge a run again from its raw records, merging those of several machines
+    Check(check::Args),
     /// Make a secret, and print the public keys that go with it
     Keygen(keygen::Args),
     /// Run one etcd node of a cell, behind the gate that makes it safe to restart with any disk
@@ -28,6 +31,7 @@ enum Command {
 
 fn main() -> ExitCode {
     outcome::conclude(match Command::parse() {
+        Command::Check(args) => args.run(),
         Command::Keygen(args) => args.run(),
         Command::Store(args) => args.run(),
         Command::Bench(args) => args.run(),

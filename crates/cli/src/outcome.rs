@@ -17,6 +17,12 @@ impl Exit {
     pub const fn passed(passed: bool) -> Self {
         Self(if passed { 0 } else { 1 })
     }
+
+    /// Prints a run's summary. The status is 1 if the run failed, and 2 if it was invalid.
+    pub fn with_summary(report: &check::Report) -> Self {
+        print!("{report}");
+        Self(report.exit_status())
+    }
 }
 
 /// Any error, by way of `?`.

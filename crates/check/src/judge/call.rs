@@ -37,7 +37,8 @@ impl<'a> Examination<'a> {
         let offline: Periods = story.sides.iter().flat_map(|side| side.offline.iter()).collect();
         let no_path = setting.paths.none(story.call.homes);
         let followed = story.measured().map_or(0, |(since, _)| since);
-        let life = head.life.map_or(Period::default(), |life| Period { start: life.start.max(followed), ..life });
+        let life =
+            head.life.map_or(Period::default(), |life| Period { start: life.start.max(followed), ..life });
         let left_out = offline.iter().chain(no_path.iter()).collect();
         let terms = Terms::new(life, setting.paths.best(story.call.homes), &left_out);
         let packets = PARTIES.map(|party| head.dossier.packets(party));
@@ -88,9 +89,11 @@ impl<'a> Examination<'a> {
     fn might_cross(&self, [enter, leave]: [SiteId; 2]) -> bool {
         let (world, [a, b]) = (&self.setting.scenario.world, self.story.call.homes);
         let between = |from, to| self.setting.paths.best([from, to]) - 2 * time(world.access);
-        let through = |from, to| between(from, enter) + time(world.link(enter, leave).delay) + between(leave, to);
+        let through =
+            |from, to| between(from, enter) + time(world.link(enter, leave).delay) + between(leave, to);
         let reported = |site| self.story.sites().any(|other| other == site);
-        through(a, b).min(through(b, a)) <= between(a, b) + PLAUSIBLE_STRETCH || reported(enter) && reported(leave)
+        through(a, b).min(through(b, a)) <= between(a, b) + PLAUSIBLE_STRETCH
+            || reported(enter) && reported(leave)
     }
 
     /// What a person needs in order to see what the call suffered, in a fault's window or in all.
@@ -104,14 +107,16 @@ impl<'a> Examination<'a> {
             self.story.dropped().map(|when| format!("dropped at {:.3} s", millis(when) / 1e3)),
             (gap.len >= AUDIBLE_GAP).then(|| format!("a gap of {:.0} ms", millis(gap.len))),
             findings.lost_too_many().then(|| {
-                let [first, last] = [0, findings.lost.len() - 1].map(|index| millis(findings.lost[index]) / 1e3);
+                let [first, last] =
+                    [0, findings.lost.len() - 1].map(|index| millis(findings.lost[index]) / 1e3);
                 format!("lost {} of {}, from {first:.2} to {last:.2} s", findings.lost.len(), findings.owed)
             }),
             findings.too_slow().then(|| format!("{} of {} took 300 ms", findings.slow, findings.delivered)),
         ];
         let name = |site| scenario.world.name(site).to_owned();
         let route = |party: Party, when| self.story.sides[party as usize].route_at(when);
-        let path = |when| route(flow.sender, when).iter().flat_map(|r| &r.path).map(|&site| name(site)).collect();
+        let path =
+            |when| route(flow.sender, when).iter().flat_map(|r| &r.path).map(|&site| name(site)).collect();
         let edge = |party| Some(scenario.world.relay_name(route(party, gap.period.start)?.edge?));
         Case {
             call: call.number,

@@ -36,7 +36,8 @@ pub fn align(shelf: &mut Shelf, machines: &[Machine]) -> Clocks {
     let error = |&[a, b]: &[usize; 2]| {
         let direct = steps.iter().filter(|step| (step.0, step.1) == (a, b));
         let direct = direct.map(|&(_, _, offset, error)| (offsets[b] - offsets[a] - offset).abs() + error);
-        let tied = steps.iter().any(|step| step.0 == a || step.1 == a) && steps.iter().any(|step| step.1 == b);
+        let tied =
+            steps.iter().any(|step| step.0 == a || step.1 == a) && steps.iter().any(|step| step.1 == b);
         direct.chain(tied.then_some(errors[a] + errors[b])).min()
     };
     Clocks {
@@ -48,9 +49,10 @@ pub fn align(shelf: &mut Shelf, machines: &[Machine]) -> Clocks {
 /// Dijkstra's method: gives each machine that can be reached the offset with the least error.
 fn spread_from_known(steps: &[(usize, usize, Time, Time)], known: &mut [Option<(Time, Time)>]) {
     loop {
-        let onward = steps.iter().filter(|step| known[step.1].is_none()).filter_map(|&(a, b, offset, error)| {
-            known[a].map(|(offset_of_a, error_of_a)| (error_of_a + error, b, offset_of_a + offset))
-        });
+        let onward =
+            steps.iter().filter(|step| known[step.1].is_none()).filter_map(|&(a, b, offset, error)| {
+                known[a].map(|(offset_of_a, error_of_a)| (error_of_a + error, b, offset_of_a + offset))
+            });
         let Some((error, machine, offset)) = onward.min() else { return };
         known[machine] = Some((offset, error));
     }

@@ -47,7 +47,9 @@ impl Messages {
                 Entry::ControlReceived { seq } if seq < highest => {
                     blame(&mut self.out_of_order, seq, "was delivered after a later one");
                 }
-                Entry::ControlGarbled => blame(&mut self.corrupt, highest + 1, "was due, and something else came"),
+                Entry::ControlGarbled => {
+                    blame(&mut self.corrupt, highest + 1, "was due, and something else came")
+                }
                 _ => {}
             }
         }

@@ -47,7 +47,8 @@ impl<'a> Faults<'a> {
             let several = strike.is_wide(&scenario.world) || strikes.iter().any(|other| strike.joins(other));
             (strikes[index].window.end, strikes[index].several) = (end, several);
         }
-        let hits = strikes.iter().zip(0..).flat_map(|(s, index)| s.struck.hit.iter().map(move |&n| (n, index)));
+        let hits =
+            strikes.iter().zip(0..).flat_map(|(s, index)| s.struck.hit.iter().map(move |&n| (n, index)));
         let mut hits: Vec<_> = hits.collect();
         hits.sort_unstable();
         hits.dedup();
@@ -118,7 +119,9 @@ impl Strike<'_> {
         match self.struck.undo {
             Some(_) => Some(self.in_force.end + AFTERMATH),
             // Faults set for the same moment start a little apart on real processes.
-            None => all.iter().map(|other| other.in_force.start).find(|&next| next > self.in_force.start + LEAD),
+            None => {
+                all.iter().map(|other| other.in_force.start).find(|&next| next > self.in_force.start + LEAD)
+            }
         }
     }
 

@@ -73,7 +73,8 @@ fn media(outcomes: &[&Outcome]) -> Media {
 /// Exact if every admitted call reported its paths, and otherwise estimated from the measured ones.
 fn reroutes(heads: &[&Head]) -> Reroutes {
     let exact = heads.iter().all(|head| head.life.is_none() || head.reroutes.is_some());
-    let each = || heads.iter().filter_map(|head| Some((head.reroutes?, if exact { ONE } else { head.weight })));
+    let each =
+        || heads.iter().filter_map(|head| Some((head.reroutes?, if exact { ONE } else { head.weight })));
     Reroutes { max_per_call: each().map(|(count, _)| count).max().unwrap_or(0), total: total(each()) }
 }
 
@@ -112,16 +113,21 @@ pub fn overhead(network: &Network, windows: usize, outcomes: &[&Outcome]) -> Ove
         return Overhead::default();
     }
     let datagrams = |purpose: Purpose| &network.totals.datagrams[purpose as usize];
-    let per_second = |count: u64, windows: usize| count as f64 * (SECOND / time(WINDOW)) as f64 / windows as f64;
+    let per_second =
+        |count: u64, windows: usize| count as f64 * (SECOND / time(WINDOW)) as f64 / windows as f64;
     let between_sites = network.links.iter().filter(|([from, to], _)| from != to);
-    let link_bytes = between_sites.map(|(_, link)| link.bytes.sum(windows) + link.bytes_turned_away.sum(windows));
+    let link_bytes =
+        between_sites.map(|(_, link)| link.bytes.sum(windows) + link.bytes_turned_away.sum(windows));
     let busiest = datagrams(Purpose::LinkState).first(windows).iter().copied().max();
     Overhead {
         probe_pps: Some(per_second(datagrams(Purpose::Probe).sum(windows), windows)),
         link_state_pps: Some(per_second(datagrams(Purpose::LinkState).sum(windows), windows)),
         link_state_peak_pps: Some(per_second(busiest.unwrap_or(0), 1)),
         wire_ratio: ratio(link_bytes.sum(), weighted(outcomes, |outcome| outcome.counts.byte_links)),
-        bytes_per_payload_byte: ratio(all_bytes, weighted(outcomes, |outcome| outcome.counts.bytes_delivered)),
+        bytes_per_payload_byte: ratio(
+            all_bytes,
+            weighted(outcomes, |outcome| outcome.counts.bytes_delivered),
+        ),
     }
 }
 
@@ -150,7 +156,8 @@ pub fn cpu(machines: &[Machine], zeros: &[Time], up: &Concurrency) -> Cpu {
 pub fn of_fault(setting: &Setting, index: usize, outcomes: &[&Outcome]) -> FaultFigures {
     let strike = &setting.faults.strikes[index];
     let those = |hit: bool| {
-        let all = outcomes.iter().filter_map(move |outcome| Some((outcome.windows[index]?, outcome.head.weight)));
+        let all =
+            outcomes.iter().filter_map(move |outcome| Some((outcome.windows[index]?, outcome.head.weight)));
         all.filter(move |(call, _)| call.hit == hit)
     };
     let usable = |(call, weight): (Experience, Weight)| (call.usable, weight);
@@ -167,7 +174,9 @@ pub fn of_fault(setting: &Setting, index: usize, outcomes: &[&Outcome]) -> Fault
         bystanders_usable_share: share(those(false).map(usable)),
         gap_ms: spread(those(true).map(|(call, weight)| (call.gap, weight)), millis),
         audio_gap_ms: spread(those(true).map(|(call, weight)| (call.audio_gap, weight)), millis),
-        lost_per_call: spread(those(true).map(|(call, weight)| (call.lost as i64, weight)), |lost| lost as f64),
+        lost_per_call: spread(those(true).map(|(call, weight)| (call.lost as i64, weight)), |lost| {
+            lost as f64
+        }),
         worst_calls: worst(setting, Some(index), outcomes, |call| call.hit),
         worst_bystanders: worst(setting, Some(index), outcomes, |call| !call.hit && !call.usable),
     }
@@ -180,7 +189,8 @@ pub fn worst(
     outcomes: &[&Outcome],
     wanted: fn(&Experience) -> bool,
 ) -> Vec<Case> {
-    let calls = outcomes.iter().filter_map(|outcome| Some((outcome.during(fault).filter(wanted)?, outcome.head)));
+    let calls =
+        outcomes.iter().filter_map(|outcome| Some((outcome.during(fault).filter(wanted)?, outcome.head)));
     let mut calls: Vec<_> = calls.collect();
     calls.sort_by_key(|(call, _)| (call.usable, Reverse(call.gap)));
     let window = fault.map(|fault| setting.faults.strikes[fault].window);

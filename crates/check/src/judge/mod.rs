@@ -60,7 +60,8 @@ pub fn report(machines: &[Machine]) -> Report {
     let queues = queues::all(&network, world, &faults, windows);
     let overfilled = queues.par_iter().map(|queue| (queue.place, queue.overfilled()));
     let overfilled = overfilled.filter(|(_, periods)| !periods.is_empty()).collect();
-    let setting = Setting { scenario, curtain, paths: Paths::new(world, &faults, curtain), faults, overfilled };
+    let setting =
+        Setting { scenario, curtain, paths: Paths::new(world, &faults, curtain), faults, overfilled };
 
     let heads = census::take(&shelf.dossiers(), scenario, &setting.faults, &mut invalid);
     let (outcomes, tally) = examine(&heads, &setting);
@@ -91,7 +92,9 @@ pub fn report(machines: &[Machine]) -> Report {
         relays,
         cpu: figures::cpu(machines, &shelf.zeros, &up),
         left_out: figures::left_out(&outcomes),
-        faults: (0..setting.faults.strikes.len()).map(|i| figures::of_fault(&setting, i, &outcomes)).collect(),
+        faults: (0..setting.faults.strikes.len())
+            .map(|i| figures::of_fault(&setting, i, &outcomes))
+            .collect(),
         groups: groups(scenario, &heads, &outcomes, &tally),
         worst_calls: figures::worst(&setting, None, &outcomes, |_| true),
         timeline: tally.course.timeline(&up, &queues, world),
@@ -106,15 +109,21 @@ fn examine<'a>(heads: &'a [Head], setting: &Setting) -> (Vec<Outcome<'a>>, Tally
         let mut tally = Tally::new(setting);
         (heads.iter().map(|head| Outcome::of(head, setting, &mut tally)).collect::<Vec<_>>(), tally)
     };
-    let all = measured.par_chunks(BATCH).map(batch).reduce_with(|(mut outcomes, mut tally), (more, other)| {
-        outcomes.extend(more);
-        tally.merge(&other);
-        (outcomes, tally)
-    });
+    let all =
+        measured.par_chunks(BATCH).map(batch).reduce_with(|(mut outcomes, mut tally), (more, other)| {
+            outcomes.extend(more);
+            tally.merge(&other);
+            (outcomes, tally)
+        });
     all.unwrap_or_else(|| batch(&[]))
 }
 
-fn groups(scenario: &Scenario, heads: &[Head], outcomes: &[&Outcome], tally: &Tally) -> BTreeMap<String, Figures> {
+fn groups(
+    scenario: &Scenario,
+    heads: &[Head],
+    outcomes: &[&Outcome],
+    tally: &Tally,
+) -> BTreeMap<String, Figures> {
     let figures = |index: usize| {
         let heads: Vec<_> = heads.iter().filter(|head| head.call.group == index).collect();
         let outcomes: Vec<_> = outcomes.iter().copied().filter(|o| o.head.call.group == index).collect();

@@ -69,7 +69,10 @@ pub struct Tally {
 
 impl Tally {
     pub fn new(setting: &Setting) -> Self {
-        Self { delays: vec![Delays::default(); setting.scenario.groups.len()], course: Course::new(setting.curtain) }
+        Self {
+            delays: vec![Delays::default(); setting.scenario.groups.len()],
+            course: Course::new(setting.curtain),
+        }
     }
 
     pub fn merge(&mut self, other: &Self) {

@@ -28,7 +28,8 @@ impl Paths {
         let mut none = vec![vec![Vec::new(); best.len()]; best.len()];
         for pair in changes.windows(2) {
             let epoch = Period { start: pair[0], end: pair[1] };
-            let in_force: Vec<_> = failures().filter(|strike| strike.in_force.contains(epoch.start)).collect();
+            let in_force: Vec<_> =
+                failures().filter(|strike| strike.in_force.contains(epoch.start)).collect();
             let delays = delays(world, &in_force);
             for (a, row) in none.iter_mut().enumerate() {
                 let cut_off = |(b, _): &(usize, _)| delays[a][*b].max(delays[*b][a]) >= LIFETIME;
@@ -52,7 +53,8 @@ impl Paths {
 fn delays(world: &World, in_force: &[&Strike]) -> Vec<Vec<Time>> {
     let row = |from| world.ids().map(|to| link_delay(world, [from, to], in_force)).collect();
     let mut delays: Vec<Vec<Time>> = world.ids().map(row).collect();
-    let live: Vec<_> = world.ids().filter(|&site| is_live(world, site, in_force)).map(SiteId::index).collect();
+    let live: Vec<_> =
+        world.ids().filter(|&site| is_live(world, site, in_force)).map(SiteId::index).collect();
     // Floyd and Warshall's method. A caller reaches another site over the same link as a relay would,
     // so a dead site can begin or end a path, but can't be passed through.
     for &via in &live {
@@ -76,7 +78,11 @@ fn link_delay(world: &World, [from, to]: [SiteId; 2], in_force: &[&Strike]) -> T
     let link = world.link(from, to);
     let harm = |strike: &&Strike| match strike.struck.action {
         _ if !strike.touches([from, to]) => 0,
-        Action::Link(_, LinkHarm::Cut { one_way: true }) if strike.struck.target != Target::Link([from, to]) => 0,
+        Action::Link(_, LinkHarm::Cut { one_way: true })
+            if strike.struck.target != Target::Link([from, to]) =>
+        {
+            0
+        }
         Action::Link(_, LinkHarm::Cut { .. }) | Action::Partition(_) => BLOCKED,
         Action::Link(_, LinkHarm::Degrade(worse)) if worse.loss >= 1.0 => BLOCKED,
         Action::Link(_, LinkHarm::Degrade(worse)) => time(worse.add_delay),

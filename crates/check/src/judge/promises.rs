@@ -64,7 +64,9 @@ fn seconds(time: Time) -> String {
 }
 
 fn long_gap(outcome: &Outcome) -> Option<String> {
-    outcome.unrecovered.map(|gap| format!("a gap of {:.0} ms from {}", millis(gap.len), seconds(gap.period.start)))
+    outcome
+        .unrecovered
+        .map(|gap| format!("a gap of {:.0} ms from {}", millis(gap.len), seconds(gap.period.start)))
 }
 
 fn unexcused_drop(setting: &Setting, head: &Head) -> Option<String> {
@@ -78,8 +80,12 @@ fn unexcused_drop(setting: &Setting, head: &Head) -> Option<String> {
 }
 
 fn wrong_deliveries(counts: &Counts) -> Option<String> {
-    let kinds =
-        [(counts.duplicates, "duplicate"), (counts.foreign, "foreign"), (counts.corrupt, "corrupt"), (counts.late, "late")];
+    let kinds = [
+        (counts.duplicates, "duplicate"),
+        (counts.foreign, "foreign"),
+        (counts.corrupt, "corrupt"),
+        (counts.late, "late"),
+    ];
     let found = kinds.iter().filter(|(count, _)| *count > 0).map(|(count, kind)| format!("{count} {kind}"));
     let found: Vec<_> = found.collect();
     (!found.is_empty()).then(|| format!("packets delivered: {}", found.join(", ")))

@@ -60,7 +60,9 @@ pub fn all<'a>(network: &'a Network, world: &World, faults: &Faults, windows: us
             place: Place::Link(link),
             meter,
             rate: world.link(link[0], link[1]).rate,
-            congestion: touching().filter_map(|strike| Some((strike.in_force, strike.struck.capacity?))).collect(),
+            congestion: touching()
+                .filter_map(|strike| Some((strike.in_force, strike.struck.capacity?)))
+                .collect(),
             touched: touching().map(|strike| strike.in_force.widened(0, time(QUEUE))).collect(),
             is_named_by_a_fault: touching().any(|strike| matches!(strike.struck.target, Target::Link(_))),
             windows,
@@ -116,7 +118,8 @@ impl Queue<'_> {
     pub fn peak_utilisation(&self) -> f64 {
         let bytes = self.meter.bytes.first(self.windows);
         let untouched = |&index: &usize| {
-            self.touched.overlap(Period { start: window(index).start, end: window(index).start + SECOND }) == 0
+            self.touched.overlap(Period { start: window(index).start, end: window(index).start + SECOND })
+                == 0
         };
         let second = |index| bytes[index..].iter().take(WINDOWS_A_SECOND).sum::<u64>();
         (0..bytes.len()).filter(untouched).map(second).max().unwrap_or(0) as f64 * 8.0 / self.rate.0 as f64

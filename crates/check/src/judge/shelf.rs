@@ -41,7 +41,11 @@ impl<'a> Shelf<'a> {
                 if read.is_none() {
                     invalid.push("a file of the callers' records is damaged or cut short".into());
                 }
-                pages.extend(read.into_iter().flatten().map(|(heading, bytes)| Page { heading, machine, bytes }));
+                pages.extend(read.into_iter().flatten().map(|(heading, bytes)| Page {
+                    heading,
+                    machine,
+                    bytes,
+                }));
             }
         }
         pages.par_sort_by_key(|page| page.heading);

@@ -22,9 +22,8 @@ pub fn ratio(part: u64, whole: u64) -> Option<f64> {
 
 /// The weighted share that is true.
 pub fn share(items: impl Iterator<Item = (bool, Weight)>) -> Option<f64> {
-    let (part, whole) = items.fold((0, 0), |(part, whole), (is, weight)| {
-        (part + if is { weight } else { 0 }, whole + weight)
-    });
+    let (part, whole) = items
+        .fold((0, 0), |(part, whole), (is, weight)| (part + if is { weight } else { 0 }, whole + weight));
     ratio(part, whole)
 }
 

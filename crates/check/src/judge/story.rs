@@ -135,7 +135,9 @@ impl Side {
                 Entry::Route { path, .. } if path.is_empty() => {}
                 Entry::Route { edge, path } => side.routes.push(Route { since: now, edge, path }),
                 Entry::Offline(true) => away_since = away_since.or(Some(now)),
-                Entry::Offline(false) => absences.extend(away_since.take().map(|start| Period { start, end: now })),
+                Entry::Offline(false) => {
+                    absences.extend(away_since.take().map(|start| Period { start, end: now }))
+                }
                 Entry::LateDropped(count) => side.late_dropped = count,
                 Entry::Foreign => side.foreign += 1,
                 Entry::Corrupt => side.corrupt += 1,

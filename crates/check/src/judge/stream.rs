@@ -120,7 +120,8 @@ impl Trace {
     fn gaps(&self, terms: &Terms) -> Vec<Gap> {
         let mut sent = self.fates.iter().map(|fate| fate.sent).filter(|&sent| terms.life.contains(sent));
         let Some(first) = sent.next() else { return Vec::new() };
-        let (start, end) = (first + terms.best, terms.life.end.min(sent.next_back().unwrap_or(first) + terms.best));
+        let (start, end) =
+            (first + terms.best, terms.life.end.min(sent.next_back().unwrap_or(first) + terms.best));
         let deliveries = self.deliveries.iter().copied().filter(|&now| start < now && now < end);
         let mut previous = start;
         let gap = |now| {

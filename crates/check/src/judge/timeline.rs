@@ -63,7 +63,8 @@ impl Course {
 
     pub fn timeline(&self, calls: &Concurrency, queues: &[Queue], world: &World) -> Timeline {
         let delays: Vec<_> = self.steps.iter().map(|step| step.delays.spread()).collect();
-        let worth_a_plot = |queue: &&Queue| matches!(queue.place, Place::Link(_)) || queue.untouched_drops() > 0;
+        let worth_a_plot =
+            |queue: &&Queue| matches!(queue.place, Place::Link(_)) || queue.untouched_drops() > 0;
         let mut queues: Vec<_> = queues.iter().filter(worth_a_plot).collect();
         queues.sort_by_cached_key(|queue| {
             Reverse((queue.is_named_by_a_fault, queue.untouched_drops(), queue.peak_utilisation().to_bits()))
@@ -75,26 +76,38 @@ impl Course {
             delay_p50_ms: delays.iter().map(|delays| delays.p50).collect(),
             delay_p99_ms: delays.iter().map(|delays| delays.p99).collect(),
             delay_max_ms: delays.iter().map(|delays| delays.max).collect(),
-            loss_percent: self.steps.iter().map(|s| ratio(s.lost, s.sent).map(|l| rounded(l * 100.0))).collect(),
+            loss_percent: self
+                .steps
+                .iter()
+                .map(|s| ratio(s.lost, s.sent).map(|l| rounded(l * 100.0)))
+                .collect(),
             loads_left_out: queues.len().saturating_sub(MOST_LOADS) as u64,
             loads: queues.iter().take(MOST_LOADS).map(|queue| self.load(queue, world)).collect(),
         }
     }
 
     fn load(&self, queue: &Queue, world: &World) -> Load {
-        let windows = |period: Period| (period.start / time(WINDOW)) as usize..(period.end / time(WINDOW)) as usize;
+        let windows =
+            |period: Period| (period.start / time(WINDOW)) as usize..(period.end / time(WINDOW)) as usize;
         let bytes = |period| windows(period).map(|window| queue.meter.bytes.at(window)).sum();
         let mbps = |rate: Rate| rounded(rate.as_mbps());
         Load {
             name: queue.place.name(world),
-            mbps: self.periods().map(|period| mbps(Rate::of(bytes(period), Span(self.step as u64)))).collect(),
+            mbps: self
+                .periods()
+                .map(|period| mbps(Rate::of(bytes(period), Span(self.step as u64))))
+                .collect(),
             capacity_mbps: self.periods().map(|period| mbps(queue.capacity(period))).collect(),
-            drops: self.periods().map(|period| windows(period).map(|w| queue.meter.drops.at(w)).sum()).collect(),
+            drops: self
+                .periods()
+                .map(|period| windows(period).map(|w| queue.meter.drops.at(w)).sum())
+                .collect(),
         }
     }
 
     fn periods(&self) -> impl Iterator<Item = Period> {
-        (0..self.steps.len() as Time).map(|index| Period { start: index * self.step, end: (index + 1) * self.step })
+        (0..self.steps.len() as Time)
+            .map(|index| Period { start: index * self.step, end: (index + 1) * self.step })
     }
 
     fn at(&mut self, moment: Time) -> &mut Step {

@@ -166,7 +166,8 @@ impl Diary {
     pub fn close(&mut self, recorder: &mut Recorder) {
         for (topic, page) in [(Topic::Entries, &mut self.entries), (Topic::Packets, &mut self.packets)] {
             if !page.is_empty() {
-                recorder.append(Heading { call: self.call, party: self.party, topic, page: self.pages }, page);
+                recorder
+                    .append(Heading { call: self.call, party: self.party, topic, page: self.pages }, page);
                 page.clear();
             }
         }

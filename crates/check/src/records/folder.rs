@@ -36,11 +36,12 @@ pub fn save(dir: &Path, run: &Run, tapes: &[Tape]) -> Result<(), Error> {
 pub(crate) fn load(dir: &Path) -> Result<(Run, Vec<Tape>), Error> {
     let records = dir.join(RECORDS);
     let mut run: Run = parse(&records.join(RUN), |bytes| Ok(serde_json::from_slice(bytes)?))?;
-    run.network = parse(&records.join(NETWORK), |bytes| postcard::from_bytes(bytes).map_err(io::Error::other))?;
+    run.network =
+        parse(&records.join(NETWORK), |bytes| postcard::from_bytes(bytes).map_err(io::Error::other))?;
     let open = |path: PathBuf| {
-        File::open(&path).and_then(|file| Tape::map(&file)).map_err(|source| Error::Read { path, source })
+        File::open(&path).and_then(|file| Tape::map(&file)).map_err(|cause| Error::Read { path, cause })
     };
-    let paths = tapes_in(&records).map_err(|source| Error::Read { path: records, source })?;
+    let paths = tapes_in(&records).map_err(|cause| Error::Read { path: records, cause })?;
     Ok((run, paths.into_iter().map(open).collect::<Result<_, _>>()?))
 }
 
@@ -51,11 +52,11 @@ pub(crate) fn new_tape(dir: &Path, name: &str) -> io::Result<PathBuf> {
 
 pub(crate) fn write(path: &Path, bytes: &[u8]) -> Result<(), Error> {
     let written = path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(path, bytes));
-    written.map_err(|source| Error::Write { path: path.into(), source })
+    written.map_err(|cause| Error::Write { path: path.into(), cause })
 }
 
 fn parse<T>(path: &Path, parse: impl FnOnce(&[u8]) -> io::Result<T>) -> Result<T, Error> {
-    fs::read(path).and_then(|bytes| parse(&bytes)).map_err(|source| Error::Read { path: path.into(), source })
+    fs::read(path).and_then(|bytes| parse(&bytes)).map_err(|cause| Error::Read { path: path.into(), cause })
 }
 
 fn tapes_in(records: &Path) -> io::Result<Vec<PathBuf>> {

@@ -41,7 +41,8 @@ impl Label {
 
     /// The label on `payload`, unless a byte of it has changed.
     pub fn read(payload: &[u8]) -> Option<Self> {
-        let (&[c0, c1, c2, c3, n0, n1, n2, n3, l0, l1, party, channel], rest) = payload.split_first_chunk()?;
+        let (&[c0, c1, c2, c3, n0, n1, n2, n3, l0, l1, party, channel], rest) =
+            payload.split_first_chunk()?;
         let label = Self {
             call: u32::from_le_bytes([c0, c1, c2, c3]),
             party: *[Party::A, Party::B].get(usize::from(party))?,

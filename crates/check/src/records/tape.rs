@@ -115,7 +115,8 @@ impl Tape {
         let mut rest = bytes.strip_prefix(MAGIC)?.strip_suffix(END)?;
         let mut pages = Vec::new();
         while !rest.is_empty() {
-            let ((call, whose, page, bytes), after) = postcard::take_from_bytes::<(_, u8, _, &[u8])>(rest).ok()?;
+            let ((call, whose, page, bytes), after) =
+                postcard::take_from_bytes::<(_, u8, _, &[u8])>(rest).ok()?;
             let party = [Party::A, Party::B][usize::from(whose & 1)];
             let topic = *[Topic::Entries, Topic::Packets].get(usize::from(whose >> 1))?;
             pages.push((Heading { call, party, topic, page }, bytes));

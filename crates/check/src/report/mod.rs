@@ -68,10 +68,16 @@ impl Promises {
     /// Each one's key and verdict.
     pub fn each(&self) -> [(&'static str, Verdict); 4] {
         let Self { recovery, at_most_once, control, admission } = *self;
-        [("recovery", recovery), ("at_most_once", at_most_once), ("control", control), ("admission", admission)]
+        [
+            ("recovery", recovery),
+            ("at_most_once", at_most_once),
+            ("control", control),
+            ("admission", admission),
+        ]
     }
 }
 
 fn find<'a>(report: &'a Value, key: &str) -> Option<&'a Value> {
-    key.split('.').try_fold(report, |value, step| value.get(step).or_else(|| value.get(step.parse::<usize>().ok()?)))
+    key.split('.')
+        .try_fold(report, |value, step| value.get(step).or_else(|| value.get(step.parse::<usize>().ok()?)))
 }

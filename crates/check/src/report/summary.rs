@@ -21,7 +21,13 @@ impl fmt::Display for Report {
         self.broken.iter().try_for_each(|why| writeln!(f, "  BROKEN    {why}"))?;
         for expected in &self.expect {
             let verdict = if expected.met == Some(false) { "MISSED" } else { expected.verdict() };
-            writeln!(f, "  {verdict:<9} {} {} (was {})", expected.key, expected.bound, value(&expected.value))?;
+            writeln!(
+                f,
+                "  {verdict:<9} {} {} (was {})",
+                expected.key,
+                expected.bound,
+                value(&expected.value)
+            )?;
         }
         self.invalid.iter().try_for_each(|why| writeln!(f, "  INVALID   {why}"))?;
         writeln!(f, "\n{}.", self.conclusion())
@@ -33,7 +39,11 @@ impl Report {
         let names = self.faults.iter().map(|fault| format!("{} {}", fault.kind, value(&fault.target)));
         let names: Vec<_> = names.collect();
         let Some(width) = names.iter().map(|name| name.chars().count()).max() else { return Ok(()) };
-        writeln!(f, "\n   #  at s  {:<width$}      hit  usable  others  lost  gap ms p50 / p99 / max", "fault")?;
+        writeln!(
+            f,
+            "\n   #  at s  {:<width$}      hit  usable  others  lost  gap ms p50 / p99 / max",
+            "fault"
+        )?;
         for (index, (fault, name)) in self.faults.iter().zip(names).enumerate() {
             writeln!(
                 f,

@@ -42,7 +42,9 @@ pub fn value(value: &Value) -> String {
     match value {
         Value::Null => "nothing measured".into(),
         Value::String(word) => word.clone(),
-        Value::Number(number) => number.as_f64().map_or(NONE.into(), |n| ((n * 1e5).round() / 1e5).to_string()),
+        Value::Number(number) => {
+            number.as_f64().map_or(NONE.into(), |n| ((n * 1e5).round() / 1e5).to_string())
+        }
         Value::Array(items) => {
             let between = if items.iter().any(Value::is_array) { " | " } else { ", " };
             items.iter().map(self::value).collect::<Vec<_>>().join(between)
@@ -62,10 +64,15 @@ impl Report {
     }
 
     pub(super) fn conclusion(&self) -> String {
-        let broken = self.promises.each().into_iter().filter(|&(_, verdict)| verdict == Verdict::Broken).count();
+        let broken =
+            self.promises.each().into_iter().filter(|&(_, verdict)| verdict == Verdict::Broken).count();
         match self.exit_status() {
             0 => "Passed".into(),
-            1 => format!("Failed: {broken} of 4 promises broken, {} of {} expectations missed", self.missed(), self.expect.len()),
+            1 => format!(
+                "Failed: {broken} of 4 promises broken, {} of {} expectations missed",
+                self.missed(),
+                self.expect.len()
+            ),
             _ => "Invalid: this run proves nothing".into(),
         }
     }
@@ -105,11 +112,16 @@ impl Report {
         if left_out.calls > 0 {
             let [offline, no_path] = [left_out.offline_ms, left_out.no_path_ms].map(|ms| number(ms / 1e3));
             let calls = count(left_out.calls);
-            topics.push(("left out", format!("{offline} s offline and {no_path} s without a path, in {calls} calls")));
+            topics.push((
+                "left out",
+                format!("{offline} s offline and {no_path} s without a path, in {calls} calls"),
+            ));
         }
         if let Some(clocks) = &self.clocks {
-            let error = clocks.error_ms.map_or("an unknown amount".into(), |ms| format!("at most {} ms", number(ms)));
-            topics.push(("clocks", format!("{} machines; delays are off by {error}", clocks.offsets_ms.len())));
+            let error =
+                clocks.error_ms.map_or("an unknown amount".into(), |ms| format!("at most {} ms", number(ms)));
+            topics
+                .push(("clocks", format!("{} machines; delays are off by {error}", clocks.offsets_ms.len())));
         }
         topics
     }
