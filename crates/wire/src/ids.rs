@@ -54,9 +54,9 @@ impl CallId {
         (self.0 % u64::from(lanes.max(1))) as u8
     }
 
-    /// The call's place in the queue to leave a congested link: the lowest go first.
+    /// The call's place, from 0 to 99, in the queue to leave a congested link: the lowest go first.
     pub fn lot(self) -> u8 {
-        (self.0 >> 56) as u8
+        (((self.0 >> 32) * 100) >> 32) as u8
     }
 }
 

@@ -94,6 +94,13 @@ pub struct Route {
 }
 
 impl Route {
+    /// The sites on either path, each once.
+    pub fn sites(&self) -> impl Iterator<Item = SiteId> + '_ {
+        let primary = self.primary.sites();
+        let backup = self.backup.iter().flat_map(Path::sites).filter(|site| !primary.contains(site));
+        primary.iter().chain(backup).copied()
+    }
+
     /// The same route for the other direction.
     pub fn reversed(self) -> Self {
         Self { primary: self.primary.reversed(), backup: self.backup.map(Path::reversed) }

@@ -1,0 +1,358 @@
+//! A steward's ledgers: one for its site's relays, and one for each link out of the site.
+//!
+//! Room is first *granted* to one leg for a few seconds, and then *claimed* by that leg's edge along
+//! with all its others. Both lapse unless repeated, so whatever vanishes gives its room back.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wire::{Class, Directory, Instant, Leg, Path, Rate, RelayId, Route, SiteId, Span};
+
+use crate::demand::resources;
+use crate::{Claims, Demand, Load, REFRESH, Resource, Role, Table};
+
+/// The share of a link that is given out. The rest is for key frames, repair, replays and signals.
+const LINK_FILL: f64 = 0.88;
+
+/// Less for a site, because hashing spreads its load over the relays only roughly.
+const SITE_FILL: f64 = 0.8;
+
+/// Repair that must work without a resend costs about this many times the loss.
+const REPAIR_PER_LOSS: f64 = 4.0;
+
+/// Three refreshes may be lost before a claim lapses.
+const CLAIM_LIFE: Span = Span(REFRESH.0 * 9 / 2);
+
+/// Long enough for the answer, the news to the far edge, and two tries at its claim.
+const GRANT_LIFE: Span = Span(REFRESH.0 * 3);
+
+/// A request for room, sent to the steward of each site on the route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ask {
+    /// Who asks.
+    pub leg: Leg,
+    /// Counts the leg's asks. A later one replaces an earlier one.
+    pub attempt: u32,
+    /// For what.
+    pub class: Class,
+    /// Where.
+    pub route: Route,
+    /// The primary that the leg holds already, which need not be asked for again. A new call holds
+    /// nothing, and asks for both of its directions at once, so that it gets both or neither.
+    pub held: Option<Path>,
+}
+
+/// What an ask could not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortage {
+    /// What is full, as it lies on the asker's own direction.
+    pub resource: Resource,
+    /// Which path wanted it.
+    pub role: Role,
+}
+
+/// One ledger, summed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Balance {
+    /// Of what.
+    pub resource: Resource,
+    /// What may be given out.
+    pub capacity: Rate,
+    /// What primaries hold.
+    pub primary: Rate,
+    /// That, plus the backups that the worst single failure would trigger.
+    pub peak: Rate,
+}
+
+#[derive(Debug)]
+struct Grant {
+    attempt: u32,
+    until: Instant,
+    demands: Vec<(Resource, Demand)>,
+}
+
+/// The ledgers of one site.
+#[derive(Debug, Default)]
+pub struct Books {
+    totals: BTreeMap<Resource, Demand>,
+    claims: BTreeMap<(RelayId, Resource), (Demand, Instant)>,
+    grants: BTreeMap<Leg, Grant>,
+}
+
+impl Ask {
+    fn streams(&self) -> impl Iterator<Item = (Leg, Route)> + use<> {
+        let back = self.held.is_none().then(|| (self.leg.other(), self.route.reversed()));
+        [(self.leg, self.route)].into_iter().chain(back)
+    }
+
+    fn needs(&self, route: &Route) -> impl Iterator<Item = (Resource, Role, Demand)> {
+        let held = self.held.unwrap_or_default();
+        Demand::of(route, self.class)
+            .filter(move |(resource, ..)| !resources(&held).any(|had| had == *resource))
+    }
+
+    /// The sites whose stewards must agree.
+    pub fn sites(&self) -> Vec<SiteId> {
+        let mut sites: Vec<_> = self.needs(&self.route).map(|(resource, ..)| resource.owner()).collect();
+        sites.sort_unstable();
+        sites.dedup();
+        sites
+    }
+}
+
+impl Books {
+    /// Grants all that `ask` needs at `site`, or nothing.
+    pub fn ask(
+        &mut self,
+        now: Instant,
+        ask: &Ask,
+        site: SiteId,
+        directory: &Directory,
+        table: &Table,
+    ) -> Result<(), Vec<Shortage>> {
+        let mut short = Vec::new();
+        for (leg, route) in ask.streams() {
+            self.revoke(leg);
+            let mut demands = Vec::new();
+            for (resource, role, demand) in
+                ask.needs(&route).filter(|(resource, ..)| resource.owner() == site)
+            {
+                let total = self.totals.entry(resource).or_default();
+                total.adjust(&demand, 1);
+                if !Tariff::of(resource, directory, table).allows(total, &demand) {
+                    let resource = match resource {
+                        Resource::Link(from, to) if leg != ask.leg => Resource::Link(to, from),
+                        resource => resource,
+                    };
+                    short.push(Shortage { resource, role });
+                }
+                demands.push((resource, demand));
+            }
+            self.grants.insert(leg, Grant { attempt: ask.attempt, until: now + GRANT_LIFE, demands });
+        }
+        if short.is_empty() {
+            return Ok(());
+        }
+        self.withdraw(ask);
+        Err(short)
+    }
+
+    /// Takes back what `ask` was granted, unless a later attempt has replaced it.
+    pub fn withdraw(&mut self, ask: &Ask) {
+        for (leg, _) in ask.streams() {
+            if self.grants.get(&leg).is_some_and(|grant| grant.attempt == ask.attempt) {
+                self.revoke(leg);
+            }
+        }
+    }
+
+    /// Records what `edge` holds. These calls are already admitted, so it is never refused.
+    pub fn claim(&mut self, now: Instant, edge: RelayId, claims: Claims) {
+        for (resource, demand) in claims.demands {
+            self.totals.entry(resource).or_default().adjust(&demand, 1);
+            if let Some((old, _)) = self.claims.insert((edge, resource), (demand, now + CLAIM_LIFE)) {
+                take_from(&mut self.totals, resource, &old);
+            }
+        }
+        claims.settled.into_iter().for_each(|leg| self.revoke(leg));
+    }
+
+    /// Returns the room of whatever was not repeated in time.
+    pub fn expire(&mut self, now: Instant) {
+        for ((_, resource), (demand, _)) in self.claims.extract_if(.., |_, (_, until)| *until <= now) {
+            take_from(&mut self.totals, resource, &demand);
+        }
+        for (_, grant) in self.grants.extract_if(.., |_, grant| grant.until <= now) {
+            grant
+                .demands
+                .iter()
+                .for_each(|(resource, demand)| take_from(&mut self.totals, *resource, demand));
+        }
+    }
+
+    /// The ledgers that are not empty.
+    pub fn balances(&self, directory: &Directory, table: &Table) -> Vec<Balance> {
+        let balance = |(&resource, total): (&Resource, &Demand)| {
+            let tariff = Tariff::of(resource, directory, table);
+            let primary = tariff.price(total.primary);
+            Balance {
+                resource,
+                capacity: tariff.capacity,
+                primary,
+                peak: primary + tariff.worst(total.backups.values()),
+            }
+        };
+        self.totals.iter().filter(|(_, total)| !total.is_empty()).map(balance).collect()
+    }
+
+    fn revoke(&mut self, leg: Leg) {
+        for (resource, demand) in self.grants.remove(&leg).into_iter().flat_map(|grant| grant.demands) {
+            take_from(&mut self.totals, resource, &demand);
+        }
+    }
+}
+
+fn take_from(totals: &mut BTreeMap<Resource, Demand>, resource: Resource, demand: &Demand) {
+    if let Some(total) = totals.get_mut(&resource) {
+        total.adjust(demand, -1);
+    }
+}
+
+/// What a resource can give out, and what a stream of each class takes from it.
+#[derive(Clone, Copy, Debug)]
+pub struct Tariff {
+    /// What it can give out.
+    pub capacity: Rate,
+    audio: Rate,
+    video: Rate,
+}
+
+impl Tariff {
+    fn of(resource: Resource, directory: &Directory, table: &Table) -> Self {
+        match resource {
+            Resource::Site(site) => Self::of_site(directory, site),
+            Resource::Link(from, to) => {
+                let repair = REPAIR_PER_LOSS * f64::from(table.said(from, to).loss());
+                let capacity = directory.capacity(from, to).scaled(LINK_FILL.min(0.96 / (1.0 + repair)));
+                Self { capacity, audio: Class::Audio.rate(), video: Class::Video.rate() }
+            }
+        }
+    }
+
+    /// All of a site's relays but one, since any of them may die and leave its calls to the others.
+    pub fn of_site(directory: &Directory, site: SiteId) -> Self {
+        let members = || directory.relays_at(site).filter_map(|relay| directory.member(relay));
+        let relays = members().count() as u64;
+        let least = members().map(|relay| relay.rate).min().unwrap_or_default();
+        let packets = members().filter_map(|relay| relay.packets).min();
+        // A stream is sent once in a site where all are gateways, and else by an edge and a gateway.
+        let sends = if relays <= crate::gateways::SMALL_SITE as u64 { 1 } else { 2 };
+        let price = |class: Class| {
+            let by_packets = packets.map_or(Rate::ZERO, |packets| least * class.packets() / packets.max(1));
+            class.rate().max(by_packets) * sends
+        };
+        let capacity = (least * relays.saturating_sub(1).max(1)).scaled(SITE_FILL);
+        Self { capacity, audio: price(Class::Audio), video: price(Class::Video) }
+    }
+
+    /// What `load` takes.
+    pub fn price(&self, load: Load) -> Rate {
+        self.audio * load.audio.into() + self.video * load.video.into()
+    }
+
+    fn worst<'a>(&self, loads: impl Iterator<Item = &'a Load>) -> Rate {
+        loads.map(|&load| self.price(load)).max().unwrap_or_default()
+    }
+
+    /// Whether `total` fits after every failure in which its newest part, `added`, is carried here.
+    fn allows(&self, total: &Demand, added: &Demand) -> bool {
+        let triggered = if added.backups.is_empty() {
+            self.worst(total.backups.values())
+        } else {
+            self.worst(added.backups.keys().filter_map(|risk| total.backups.get(risk)))
+        };
+        self.price(total.primary) + triggered <= self.capacity
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{CallId, Member, Party, PublicKey, Site};
+
+    use super::*;
+    use crate::Holdings;
+
+    const HERE: SiteId = SiteId(0);
+    const EDGE: RelayId = RelayId { site: HERE, index: 0 };
+
+    /// Site 0's books, in a world whose links each have room for ten video streams.
+    struct Steward(Books, Directory);
+
+    impl Steward {
+        fn new() -> Self {
+            let key = PublicKey([0; 32]);
+            let (address, rate) = (([127, 0, 0, 1], 1).into(), Rate::from_mbps(1e4));
+            let member = Member { address, exchange_key: key, signing_key: key, rate, packets: None };
+            let site = Site {
+                name: String::new(),
+                position: (0.0, 0.0),
+                neighbours: vec![],
+                relays: [(0, member)].into(),
+            };
+            let (sites, link_rate) = ([(HERE, site)].into(), Rate::from_mbps(20.0));
+            let directory =
+                Directory { sites, link_rate, links: [].into(), issuers: vec![], cells: [].into(), lanes: 1 };
+            Self(Books::default(), directory)
+        }
+
+        fn admits(&mut self, calls: std::ops::Range<u64>, route: Route) -> usize {
+            let mut ask = |call| self.0.ask(Instant(0), &ask(call, route), HERE, &self.1, &Table::new(4));
+            calls.filter(|&call| ask(call).is_ok()).count()
+        }
+
+        fn held(&self, to: u8) -> u64 {
+            let balances = self.0.balances(&self.1, &Table::new(4));
+            let link = balances.iter().find(|balance| balance.resource == Resource::Link(HERE, SiteId(to)));
+            link.map_or(0, |link| link.peak.0 / Class::Video.rate().0)
+        }
+    }
+
+    fn route(primary: &[u8], backup: &[u8]) -> Route {
+        let path = |sites: &[u8]| Path::new(sites.iter().copied().map(SiteId)).unwrap();
+        Route { primary: path(primary), backup: Some(path(backup)) }
+    }
+
+    fn ask(call: u64, route: Route) -> Ask {
+        Ask {
+            leg: Leg { call: CallId(call), party: Party::A },
+            attempt: 1,
+            class: Class::Video,
+            route,
+            held: None,
+        }
+    }
+
+    #[test]
+    fn backups_share_room_only_if_no_one_failure_needs_both() {
+        let mut steward = Steward::new();
+        assert_eq!(steward.admits(0..99, route(&[0, 1], &[0, 3, 1])), 10);
+        assert_eq!(steward.admits(100..106, route(&[0, 2], &[0, 3, 2])), 6);
+        assert_eq!(steward.held(3), 10);
+        assert_eq!(steward.admits(200..299, route(&[0, 2, 1], &[0, 3, 1])), 4);
+        assert_eq!(
+            steward.admits(300..399, route(&[0, 3], &[0, 2, 3])),
+            0,
+            "the room for backups is not for sale"
+        );
+    }
+
+    #[test]
+    fn a_call_is_counted_once_from_its_grant_until_its_edge_lets_go_or_vanishes() {
+        let (mut steward, mut edge, route) =
+            (Steward::new(), Holdings::default(), route(&[0, 1], &[0, 2, 1]));
+        let refresh = |steward: &mut Steward, edge: &mut Holdings| {
+            edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), EDGE, claims));
+            steward.held(1)
+        };
+        steward.admits(0..3, route);
+        steward.admits(0..3, route);
+        (0..3).for_each(|call| edge.hold(ask(call, route).leg, Class::Video, &route));
+        assert_eq!([steward.held(1), refresh(&mut steward, &mut edge)], [3, 3]);
+
+        edge.release(Class::Video, &route);
+        assert_eq!(refresh(&mut steward, &mut edge), 2);
+
+        steward.0.expire(Instant(0) + CLAIM_LIFE);
+        assert_eq!(steward.0.balances(&steward.1, &Table::new(4)), []);
+    }
+
+    #[test]
+    fn a_late_withdrawal_leaves_the_next_attempt_alone() {
+        let (mut steward, route) = (Steward::new(), route(&[0, 1], &[0, 2, 1]));
+        steward.admits(0..1, route);
+        steward.0.withdraw(&Ask { attempt: 0, ..ask(0, route) });
+        assert_eq!(steward.held(1), 1);
+        steward.0.withdraw(&ask(0, route));
+        assert_eq!(steward.held(1), 0);
+    }
+}

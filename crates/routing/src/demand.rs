@@ -1,0 +1,116 @@
+//! What a route needs, of what, and in the event of which failure.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wire::{Class, Route, SiteId};
+
+/// Something that can run out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Resource {
+    /// A site's relays, taken together.
+    Site(SiteId),
+    /// One direction of a link.
+    Link(SiteId, SiteId),
+}
+
+impl Resource {
+    /// The site whose steward keeps its ledger.
+    pub fn owner(self) -> SiteId {
+        let (Self::Site(site) | Self::Link(site, _)) = self;
+        site
+    }
+}
+
+/// A single failure that sends calls to their backups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Risk {
+    /// A site that calls pass through.
+    Site(SiteId),
+    /// A link, in both directions; the lower site is named first.
+    Link(SiteId, SiteId),
+}
+
+/// Which path of a route uses a resource.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// The one in use.
+    Primary,
+    /// The one in reserve.
+    Backup,
+}
+
+/// So many one-way streams. Counts, unlike rates, still add up after a reload changes what they cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// Of audio calls.
+    pub audio: u32,
+    /// Of video calls.
+    pub video: u32,
+}
+
+impl Load {
+    /// One of `class`.
+    pub fn of(class: Class) -> Self {
+        Self { audio: (class == Class::Audio).into(), video: (class == Class::Video).into() }
+    }
+
+    /// Adds `other` if `sign` is 1, and takes it away if it is -1.
+    pub fn adjust(&mut self, other: Self, sign: i32) {
+        let step =
+            |count: u32, by: u32| if sign > 0 { count.saturating_add(by) } else { count.saturating_sub(by) };
+        *self = Self { audio: step(self.audio, other.audio), video: step(self.video, other.video) };
+    }
+}
+
+/// What some calls need of one resource. Backups that no one failure triggers together share their room.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    /// Now.
+    pub primary: Load,
+    /// On top of that, after each failure.
+    pub backups: BTreeMap<Risk, Load>,
+}
+
+impl Demand {
+    /// What one stream of `class` on `route` needs.
+    pub(crate) fn of(route: &Route, class: Class) -> impl Iterator<Item = (Resource, Role, Self)> {
+        let load = Load::of(class);
+        let (primary, backup) = (route.primary, route.backup.unwrap_or_default());
+        let links = primary.links().map(|(a, b)| Risk::Link(a.min(b), a.max(b)));
+        let sites = primary.transit().iter().filter(|site| !backup.transit().contains(site));
+        let risks = links.chain(sites.copied().map(Risk::Site));
+        let now = Self { primary: load, backups: BTreeMap::new() };
+        let later = Self { primary: Load::default(), backups: risks.map(|risk| (risk, load)).collect() };
+
+        let mut uses: Vec<_> = resources(&primary).map(|resource| (resource, Role::Primary)).collect();
+        let in_reserve =
+            resources(&backup).filter(|&resource| !resources(&primary).any(|used| used == resource));
+        uses.extend(in_reserve.map(|resource| (resource, Role::Backup)));
+        uses.into_iter().map(move |(resource, role)| {
+            (resource, role, if role == Role::Primary { &now } else { &later }.clone())
+        })
+    }
+
+    /// Adds `other` if `sign` is 1, and takes it away if it is -1.
+    pub(crate) fn adjust(&mut self, other: &Self, sign: i32) {
+        self.primary.adjust(other.primary, sign);
+        for (&risk, &load) in &other.backups {
+            let sum = self.backups.entry(risk).or_default();
+            sum.adjust(load, sign);
+            if *sum == Load::default() {
+                self.backups.remove(&risk);
+            }
+        }
+    }
+
+    /// Whether it needs nothing.
+    pub fn is_empty(&self) -> bool {
+        self.primary == Load::default() && self.backups.is_empty()
+    }
+}
+
+/// The sites and links of a path.
+pub(crate) fn resources(path: &wire::Path) -> impl Iterator<Item = Resource> + '_ {
+    path.sites().iter().copied().map(Resource::Site).chain(path.links().map(|(a, b)| Resource::Link(a, b)))
+}

@@ -1,0 +1,116 @@
+//! An edge's record of the room that its calls hold, which it repeats to the owners as soft state.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wire::{Class, Leg, Route, SiteId, Span};
+
+use crate::{Demand, Load, Resource};
+
+/// How often each claim is repeated.
+pub const REFRESH: Span = Span::from_secs(1);
+
+/// Entries in one message. None takes over eleven bytes, so this many fit in a frame.
+const PAGE: usize = 100;
+
+/// What one edge holds at one site. Each claim replaces the last one for its resource.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    pub(crate) demands: Vec<(Resource, Demand)>,
+    /// Legs that are now counted in the claims, so that their grants can be forgotten.
+    pub(crate) settled: Vec<Leg>,
+}
+
+/// The sum of an edge's routes.
+#[derive(Debug, Default)]
+pub struct Holdings {
+    sites: BTreeMap<SiteId, AtSite>,
+    load: Load,
+}
+
+#[derive(Debug, Default)]
+struct AtSite {
+    demands: BTreeMap<Resource, Demand>,
+    settled: Vec<Leg>,
+}
+
+impl Holdings {
+    /// Starts to hold `route` for `leg`.
+    pub fn hold(&mut self, leg: Leg, class: Class, route: &Route) {
+        self.adjust(class, route, 1);
+        for site in route.sites() {
+            self.sites.entry(site).or_default().settled.push(leg);
+        }
+    }
+
+    /// Undoes [`Self::hold`].
+    pub fn release(&mut self, class: Class, route: &Route) {
+        self.adjust(class, route, -1);
+    }
+
+    /// The legs that hold anything.
+    pub fn load(&self) -> Load {
+        self.load
+    }
+
+    /// The sites where anything is held, or was until now.
+    pub fn sites(&self) -> impl Iterator<Item = SiteId> + '_ {
+        self.sites.keys().copied()
+    }
+
+    /// The messages for `site`'s steward. What has fallen to nothing is said once, then forgotten.
+    pub fn claims(&mut self, site: SiteId) -> Vec<Claims> {
+        let Some(held) = self.sites.get_mut(&site) else { return Vec::new() };
+        let mut book = Pages::default();
+        for (&resource, demand) in &held.demands {
+            let demand = abridged(demand);
+            book.with_room_for(demand.backups.len() + 1).demands.push((resource, demand));
+        }
+        for leg in held.settled.drain(..) {
+            book.with_room_for(1).settled.push(leg);
+        }
+        held.demands.retain(|_, demand| !demand.is_empty());
+        if held.demands.is_empty() {
+            self.sites.remove(&site);
+        }
+        book.pages
+    }
+
+    fn adjust(&mut self, class: Class, route: &Route, sign: i32) {
+        self.load.adjust(Load::of(class), sign);
+        for (resource, _, demand) in Demand::of(route, class) {
+            let site = self.sites.entry(resource.owner()).or_default();
+            site.demands.entry(resource).or_default().adjust(&demand, sign);
+        }
+    }
+}
+
+#[derive(Default)]
+struct Pages {
+    pages: Vec<Claims>,
+    room: usize,
+}
+
+impl Pages {
+    fn with_room_for(&mut self, entries: usize) -> &mut Claims {
+        if self.room < entries {
+            self.pages.push(Claims::default());
+            self.room = PAGE;
+        }
+        self.room -= entries;
+        self.pages.last_mut().expect("a page was just made")
+    }
+}
+
+/// A demand that fits a page and asks for no less: the worst of the risks left out counts as certain.
+fn abridged(demand: &Demand) -> Demand {
+    let mut short = demand.clone();
+    let mut worst = Load::default();
+    while short.backups.len() >= PAGE
+        && let Some((_, load)) = short.backups.pop_last()
+    {
+        worst = Load { audio: worst.audio.max(load.audio), video: worst.video.max(load.video) };
+    }
+    short.primary.adjust(worst, 1);
+    short
+}

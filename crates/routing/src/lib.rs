@@ -1,0 +1,28 @@
+//! Link state, paths and capacity, between sites rather than relays.
+//!
+//! It is a pipeline. A few [`Gateways`] measure each link, and say with a [`Relief`] how many calls
+//! must leave it. Their site's steward merges what they read in a [`Survey`], and publishes it as a
+//! [`Row`] of everyone's [`Table`]. An edge's [`Planner`] picks routes from the table, the stewards'
+//! [`Books`] grant room on them, and the edge's [`Holdings`] keep it.
+
+mod books;
+mod condition;
+mod demand;
+mod gateways;
+mod holdings;
+mod paths;
+mod planner;
+mod relief;
+mod survey;
+mod table;
+
+pub use books::{Ask, Balance, Books, Shortage, Tariff};
+pub use condition::{Condition, Standing};
+pub use demand::{Demand, Load, Resource, Risk, Role};
+pub use gateways::Gateways;
+pub use holdings::{Claims, Holdings, REFRESH};
+pub use paths::Tree;
+pub use planner::{Planner, Trip};
+pub use relief::Relief;
+pub use survey::{Reading, Survey};
+pub use table::{Change, Delta, Row, Table};

@@ -1,0 +1,254 @@
+//! Picks a call's primary and its backup.
+
+use wire::access::Reason;
+use wire::{CallId, Path, Route, SiteId, Span, mix};
+
+use crate::{Condition, Resource, Standing, Table, Tree};
+
+/// What crossing a site costs: up to a millisecond of bundling, and one more thing that can fail.
+const TRANSIT: Span = Span::from_micros(1_500);
+
+/// A hop can repair a one-way cut unheard if its round trip + 30 ms to detect + 33 ms between video
+/// frames + a detour's extra delay is under 200 ms. Between these one-way delays the chance fades.
+const SHORT_HOP: Span = Span::from_millis(58);
+const LONG_HOP: Span = Span::from_millis(72);
+
+/// More than any sensible detour, so that a link that has just failed is the last resort.
+const UNSETTLED: Span = Span::from_millis(120);
+
+/// Backups within this much of the best count as equal, so that one cut scatters its calls.
+const SPREAD: Span = Span::from_millis(12);
+
+/// A detour avoids the whole site beyond the silent link if that costs less than this.
+const SUSPECT_SITE: Span = Span::from_millis(40);
+
+/// 300 ms, less two access legs and some jitter: a slower path is no use to a new call.
+const USABLE: Span = Span::from_millis(270);
+
+/// 400 ms, less the margin that receivers keep: on a slower path nothing is delivered.
+const REACH: Span = Span::from_millis(390);
+
+/// How many primaries are tried in search of one whose backup has room.
+const PRIMARIES: usize = 4;
+
+/// A call's journey.
+#[derive(Clone, Copy, Debug)]
+pub struct Trip {
+    /// The call.
+    pub call: CallId,
+    /// The site of its ingress edge.
+    pub from: SiteId,
+    /// The site of the far edge.
+    pub to: SiteId,
+    /// An admitted call may use a congested link that does not shed it. A new one may not.
+    pub admitted: bool,
+}
+
+/// A table, and a taste in paths.
+#[derive(Clone, Copy)]
+pub struct Planner<'a> {
+    /// The link state.
+    pub table: &'a Table,
+    /// How much extra delay is worth taking to avoid a hop that is too long to repair unheard.
+    pub long_hop_cost: Span,
+}
+
+impl Planner<'_> {
+    /// What staying on `path` costs `call`, or `None` if the call must leave.
+    pub fn cost_of_staying(&self, path: &Path, call: CallId) -> Option<Span> {
+        let links = path.links().map(|(from, to)| self.table.link(from, to));
+        links
+            .map(|link| (link.standing != Standing::Down && link.shed <= call.lot()).then(|| self.cost(link)))
+            .sum()
+    }
+
+    /// Whether some link of `path` is down.
+    pub fn is_broken(&self, path: &Path) -> bool {
+        path.links().any(|(from, to)| self.table.link(from, to).standing == Standing::Down)
+    }
+
+    /// What moving to `path` costs, if it works.
+    pub fn cost_of_moving(&self, path: &Path) -> Option<Span> {
+        path.links().map(|(from, to)| self.price(from, to)).sum()
+    }
+
+    /// The best paths from `root`, whatever room they have.
+    pub fn best(&self, root: SiteId) -> Tree {
+        Tree::grow(self.table, root, None, |from, to| self.price(from, to))
+    }
+
+    /// The paths for signals. They trust only each link's near end, since after a partition the far
+    /// end's row is stale, and news of the healing has to cross that very link.
+    pub fn for_signals(&self, root: SiteId) -> Tree {
+        Tree::grow(self.table, root, None, |from, to| {
+            let link = self.table.said(from, to);
+            link.works().then(|| link.badness() + TRANSIT + wariness(link) / 4)
+        })
+    }
+
+    /// The quickest ways from `root` round its link to `beyond`, and round the others that it knows
+    /// to be `closed`. Each `variant` favours other sites.
+    pub fn detours(
+        &self,
+        root: SiteId,
+        beyond: SiteId,
+        variant: u64,
+        closed: impl Fn(SiteId) -> bool,
+    ) -> Tree {
+        Tree::grow(self.table, root, None, |from, to| {
+            let link = self.table.link(from, to);
+            let open = link.works() && !(from == root && (to == beyond || closed(to)));
+            let suspicion = if to == beyond { SUSPECT_SITE } else { Span::ZERO };
+            open.then(|| link.badness() + TRANSIT + suspicion + wariness(link) / 4 + taste(variant, from) / 2)
+        })
+    }
+
+    /// The best route that needs nothing known to be `full`: as a primary (`None`), or as the backup
+    /// of the given primary.
+    pub fn route(&self, trip: Trip, full: impl Fn(Resource, Option<&Path>) -> bool) -> Result<Route, Reason> {
+        let best = self.any_path(trip).ok_or(Reason::Unreachable)?;
+        if [trip.from, trip.to].iter().any(|&site| full(Resource::Site(site), None)) {
+            return Err(Reason::Capacity);
+        }
+        let limit = USABLE.max(self.table.delay(&best));
+        let mut tried = Vec::new();
+        for _ in 0..PRIMARIES {
+            let open =
+                |from, to| !tried.contains(&(from, to)) && self.has_room(trip, from, to, |r| full(r, None));
+            let primary = self.search(trip, limit, None, open).ok_or(Reason::Capacity)?;
+            if let Ok(backup) = self.backup(trip, &primary, &full) {
+                return Ok(Route { primary, backup });
+            }
+            tried.extend(primary.links().max_by_key(|&(from, to)| self.table.said(from, to).delay()));
+        }
+        Err(Reason::Capacity)
+    }
+
+    /// The best path on which anything would arrive in time, whatever room it has.
+    pub fn any_path(&self, trip: Trip) -> Option<Path> {
+        self.search(trip, REACH, None, |_, _| true)
+    }
+
+    /// A backup for `primary`: `Ok(None)` if the world has none, and an error if it has no room for one.
+    pub fn backup(
+        &self,
+        trip: Trip,
+        primary: &Path,
+        full: impl Fn(Resource, Option<&Path>) -> bool,
+    ) -> Result<Option<Path>, Reason> {
+        if trip.from == trip.to {
+            return Ok(None);
+        }
+        let other_link = |from, to| !primary.links().any(|link| link == (from, to) || link == (to, from));
+        let other_site = |to| !primary.transit().contains(&to);
+        let roomy =
+            |from, to| other_link(from, to) && self.has_room(trip, from, to, |r| full(r, Some(primary)));
+        let salt = Some(trip.call.0);
+        let found = self
+            .search(trip, USABLE, salt, |from, to| roomy(from, to) && other_site(to))
+            .or_else(|| self.search(trip, REACH, salt, roomy));
+        match found {
+            None if self.search(trip, REACH, None, other_link).is_some() => Err(Reason::Capacity),
+            found => Ok(found),
+        }
+    }
+
+    fn has_room(&self, trip: Trip, from: SiteId, to: SiteId, full: impl Fn(Resource) -> bool) -> bool {
+        let shed = self.table.said(from, to).shed;
+        let uncongested =
+            if trip.admitted { shed <= trip.call.lot() } else { shed + self.table.said(to, from).shed == 0 };
+        uncongested && !full(Resource::Link(from, to)) && !full(Resource::Site(to))
+    }
+
+    /// The cheapest `open` path, or the quickest if the cheapest takes longer than `limit`.
+    fn search(
+        &self,
+        trip: Trip,
+        limit: Span,
+        salt: Option<u64>,
+        open: impl Fn(SiteId, SiteId) -> bool,
+    ) -> Option<Path> {
+        let find = |by_delay: bool| {
+            let weigh = |from, to| {
+                let price = self.price(from, to).filter(|_| open(from, to))?;
+                let taste = salt.filter(|_| to != trip.to).map_or(Span::ZERO, |salt| taste(salt, to));
+                Some(if by_delay { self.table.said(from, to).delay() + TRANSIT } else { price + taste })
+            };
+            Tree::grow(self.table, trip.from, Some(trip.to), weigh).path_to(trip.to)
+        };
+        let in_time = |path: &Path| self.table.delay(path) <= limit;
+        let cheapest = find(false)?;
+        if in_time(&cheapest) { Some(cheapest) } else { find(true).filter(in_time) }
+    }
+
+    fn price(&self, from: SiteId, to: SiteId) -> Option<Span> {
+        let link = self.table.link(from, to);
+        link.works().then(|| self.cost(link) + wariness(link))
+    }
+
+    fn cost(&self, link: Condition) -> Span {
+        let excess = link.delay().min(LONG_HOP) - SHORT_HOP;
+        link.badness() + TRANSIT + self.long_hop_cost * excess.0 / (LONG_HOP.0 - SHORT_HOP.0)
+    }
+}
+
+fn wariness(link: Condition) -> Span {
+    if link.standing == Standing::Unsettled { UNSETTLED } else { Span::ZERO }
+}
+
+/// A call's own dislike of a site, which is what spreads backups.
+fn taste(salt: u64, site: SiteId) -> Span {
+    Span(mix(salt, site.0.into()) % SPREAD.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn path(sites: &[u8]) -> Path {
+        Path::new(sites.iter().copied().map(SiteId)).unwrap()
+    }
+
+    fn plan(table: &Table, call: u64, full: &[(u8, u8)]) -> Result<Route, Reason> {
+        let trip = Trip { call: CallId(mix(call, 0)), from: SiteId(0), to: SiteId(1), admitted: false };
+        let full = |resource, _: Option<&Path>| {
+            full.iter().any(|&(a, b)| resource == Resource::Link(SiteId(a), SiteId(b)))
+        };
+        Planner { table, long_hop_cost: Span::from_millis(20) }.route(trip, full)
+    }
+
+    fn ocean() -> Table {
+        Table::of(5, &[(0, 1, 30), (0, 2, 4), (2, 1, 33), (0, 3, 5), (3, 1, 34), (0, 4, 50), (4, 1, 50)])
+    }
+
+    #[test]
+    fn backups_are_spread_over_the_near_equal_paths_only() {
+        let routes: Vec<_> = (0..100).map(|call| plan(&ocean(), call, &[]).unwrap()).collect();
+        assert!(routes.iter().all(|route| route.primary == path(&[0, 1])));
+        let backups: BTreeSet<_> = routes.iter().map(|route| route.backup.unwrap()).collect();
+        assert_eq!(backups, [path(&[0, 2, 1]), path(&[0, 3, 1])].into());
+    }
+
+    #[test]
+    fn a_full_path_gives_way_to_the_next_before_a_call_is_refused() {
+        assert_eq!(plan(&ocean(), 1, &[(0, 1)]).unwrap().primary, path(&[0, 2, 1]));
+        assert_eq!(plan(&ocean(), 1, &[(0, 1), (2, 1)]).unwrap().backup, Some(path(&[0, 4, 1])));
+        assert_eq!(plan(&ocean(), 1, &[(0, 1), (2, 1), (0, 4)]), Err(Reason::Capacity));
+    }
+
+    #[test]
+    fn a_call_is_unprotected_only_where_the_world_has_no_second_path() {
+        let lonely = Table::of(3, &[(0, 1, 30), (0, 2, 200), (2, 1, 200)]);
+        assert_eq!(plan(&lonely, 1, &[]), Ok(Route { primary: path(&[0, 1]), backup: None }));
+        assert_eq!(plan(&Table::of(2, &[(0, 1, 450)]), 1, &[]), Err(Reason::Unreachable));
+    }
+
+    #[test]
+    fn two_short_hops_beat_a_long_one_that_is_only_a_little_quicker() {
+        let via =
+            |millis| plan(&Table::of(3, &[(0, 1, 85), (0, 2, 45), (2, 1, millis)]), 1, &[]).unwrap().primary;
+        assert_eq!([via(50), via(62)], [path(&[0, 2, 1]), path(&[0, 1])]);
+    }
+}
