@@ -1,0 +1,114 @@
+//! Finds the session that a datagram belongs to.
+
+use std::net::SocketAddr;
+
+use wire::{Instant, MAX_DATAGRAM, Purpose};
+
+use super::Endpoint;
+use crate::format::{FRAME, Opening, session_of};
+use crate::session::{Rejected, Session, Side};
+use crate::{Event, Parcels, Peer};
+
+impl Endpoint {
+    /// Takes a datagram, and appends the parcels that it brings, each at most once. Says who sent
+    /// them, if the datagram was an authentic one within a session.
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        into: &mut Parcels,
+    ) -> Option<Peer> {
+        self.tick(now);
+        let is_opening = Purpose::of(datagram) == Purpose::Handshake;
+        let shortest = if is_opening { 0 } else { FRAME };
+        match session_of(datagram).filter(|_| (shortest..=MAX_DATAGRAM).contains(&datagram.len())) {
+            Some(id) if !is_opening => return self.handle_sealed(now, from, id, datagram, into),
+            Some(id) => match Opening::read(datagram) {
+                Ok((Opening::Hello(relay), message)) => self.handle_hello(from, id, relay, message),
+                Ok((Opening::Welcome, message)) => self.handle_welcome(now, id, message),
+                Ok((Opening::Unknown(number), _)) => self.handle_unknown(now, id, number),
+                Err(_) => self.shared.counters.malformed += 1,
+            },
+            None => self.shared.counters.malformed += 1,
+        }
+        None
+    }
+
+    fn handle_sealed(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        id: u32,
+        datagram: &mut [u8],
+        into: &mut Parcels,
+    ) -> Option<Peer> {
+        let slot = self.sessions.get(&id).copied();
+        let session = match slot {
+            Some(slot) => self.trunks[slot].session.as_mut().filter(|session| session.id == id),
+            None if self.offer_stands(id) => self.door.offers.get_mut(&id).map(|offer| &mut offer.session),
+            None => None,
+        };
+        let Some(session) = session else {
+            self.shared.counters.strangers += 1;
+            if self.relay.is_some() {
+                let number = datagram[5..9].try_into().expect("the length was checked");
+                self.door.disown(now, from, id, u32::from_le_bytes(number));
+            }
+            return None;
+        };
+        let outcome = session.receive(now, datagram, into, &mut self.shared);
+        let counters = &mut self.shared.counters;
+        *match outcome {
+            Ok(_) => &mut counters.received,
+            Err(Rejected::Malformed) => &mut counters.malformed,
+            Err(Rejected::Forged) => &mut counters.forged,
+            Err(Rejected::Replayed) => &mut counters.replayed,
+        } += 1;
+        let arrival = outcome.ok()?;
+
+        let slot = slot.or_else(|| self.take_up_offer(now, id))?;
+        let trunk = &mut self.trunks[slot];
+        let (peer, session) = (trunk.peer, trunk.session.as_mut()?);
+        if trunk.side == Side::Edge && arrival.is_newest && from != session.address {
+            self.shared.counters.roams += 1;
+            session.roam(from, self.dice.bytes(), datagram.len());
+        }
+        if let Peer::Relay(_) = peer {
+            self.last_heard = now;
+        }
+        trunk.report_health(now, &mut self.events);
+        if let Some(delivered) = arrival.congested {
+            self.shared.counters.congestions += 1;
+            self.events.push_back(Event::Congested { peer, delivered });
+        }
+        self.schedule(now, slot);
+        Some(peer)
+    }
+
+    /// Makes an offered session the trunk's own, now that the peer has used it.
+    fn take_up_offer(&mut self, now: Instant, id: u32) -> Option<u32> {
+        let offer = self.door.offers.remove(&id)?;
+        let slot = match offer.peer {
+            Peer::Relay(relay) => self.trunk_to(now, relay)?,
+            Peer::Access(access) => access.slot,
+        };
+        self.install(now, slot, offer.session);
+        Some(slot)
+    }
+
+    pub(super) fn install(&mut self, now: Instant, slot: u32, mut session: Session) {
+        self.end_dial(slot);
+        self.sessions.insert(session.id, slot);
+        let trunk = &mut self.trunks[slot];
+        session.set_idle_probe(trunk.idle_probe);
+        (trunk.began, trunk.since, trunk.offer) = (now, now, None);
+        if let Some(mut old) = trunk.session.replace(session) {
+            self.sessions.remove(&old.id);
+            trunk.stranded = old.store().map(|store| Box::new(std::mem::take(store)));
+            self.events.push_back(Event::Restarted(trunk.peer));
+        }
+        trunk.report_health(now, &mut self.events);
+        self.schedule(now, slot);
+    }
+}

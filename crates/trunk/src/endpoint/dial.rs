@@ -1,0 +1,125 @@
+//! The side of a handshake that says hello.
+
+use wire::{Instant, Outbox, Span};
+
+use super::Endpoint;
+use crate::format::Opening;
+use crate::noise::{Initiator, Terms};
+use crate::session::{Session, Side};
+
+/// The wait before a hello is repeated, which doubles. Most round trips are shorter.
+const FIRST_WAIT: Span = Span::from_millis(150);
+/// The least wait when the peer is known to be there.
+const HURRIED_WAIT: Span = Span::from_millis(50);
+
+/// A handshake under way.
+#[derive(Default)]
+pub struct Dial {
+    pub next: Instant,
+    last: Instant,
+    wait: Span,
+    greeting: Vec<u8>,
+    pub attempt: Option<Attempt>,
+}
+
+/// One hello, which is repeated as it is so that a late welcome still fits.
+pub struct Attempt {
+    pub session: u32,
+    began: Instant,
+    hello: Vec<u8>,
+    initiator: Initiator,
+}
+
+impl Dial {
+    pub fn with_greeting(greeting: &[u8]) -> Self {
+        Self { greeting: greeting.to_vec(), ..Self::default() }
+    }
+
+    /// Cuts the backoff short, since the peer has shown signs of life.
+    pub fn hurry(&mut self) {
+        self.next = self.next.min(self.last + HURRIED_WAIT);
+    }
+}
+
+/// The longest wait between hellos, and how long one hello is repeated. A caller is in more of a hurry,
+/// but its hello may have to queue behind thousands of others.
+fn pace(side: Side, idle_probe: Span) -> (Span, Span) {
+    match side {
+        Side::Caller => (Span::from_millis(500), Span::from_secs(3)),
+        _ => (idle_probe.max(Span::from_secs(1)), Span::from_millis(900)),
+    }
+}
+
+impl Endpoint {
+    /// Starts, repeats or ends the trunk's handshake, as its state calls for.
+    pub(super) fn run_dial(&mut self, now: Instant, slot: u32, out: &mut Outbox) {
+        let trunk = &mut self.trunks[slot];
+        let Some((address, key)) = trunk.target.filter(|_| trunk.wants_dial()) else {
+            return self.end_dial(slot);
+        };
+        let (longest_wait, life) = pace(trunk.side, if trunk.linked { trunk.idle_probe } else { Span::ZERO });
+        let dial = trunk.dial.get_or_insert_default();
+        if now < dial.next {
+            return;
+        }
+        if let Some(stale) = dial.attempt.take_if(|attempt| now - attempt.began >= life) {
+            self.sessions.remove(&stale.session);
+        }
+        if dial.attempt.is_none() {
+            let session = std::iter::repeat_with(|| u32::from_le_bytes(self.dice.bytes()))
+                .find(|id| !self.sessions.contains_key(id) && !self.door.has_offered(*id))
+                .expect("the search is endless");
+            let terms = Terms {
+                session,
+                hello: Opening::Hello(self.relay.as_ref().map(|relay| relay.me)),
+                own: self.relay.as_ref().map(|relay| &relay.secret),
+                peer: Some(&key),
+                ephemeral: wire::Secret(self.dice.bytes()),
+            };
+            if let Some((initiator, hello)) = terms.initiate(&dial.greeting) {
+                self.sessions.insert(session, slot);
+                dial.attempt = Some(Attempt { session, began: now, hello, initiator });
+            }
+        }
+        if let Some(attempt) = &dial.attempt {
+            out.push(address, &attempt.hello);
+        }
+        dial.wait = (dial.wait * 2).clamp(FIRST_WAIT, longest_wait);
+        (dial.last, dial.next) = (now, now + dial.wait);
+    }
+
+    pub(super) fn end_dial(&mut self, slot: u32) {
+        if let Some(attempt) = self.trunks[slot].dial.take().and_then(|dial| dial.attempt) {
+            self.sessions.remove(&attempt.session);
+        }
+    }
+
+    pub(super) fn handle_welcome(&mut self, now: Instant, id: u32, message: &[u8]) {
+        let counters = &mut self.shared.counters;
+        let Some(&slot) = self.sessions.get(&id) else { return counters.strangers += 1 };
+        let trunk = &mut self.trunks[slot];
+        let attempt = trunk.dial.as_mut().and_then(|dial| dial.attempt.as_mut());
+        let Some((attempt, (address, _))) = attempt.filter(|attempt| attempt.session == id).zip(trunk.target)
+        else {
+            return counters.replayed += 1;
+        };
+        let Some(keys) = attempt.initiator.finish(message) else { return counters.forged += 1 };
+        let session = Session::new(now, id, trunk.side, address, keys, self.shared.settings.margin);
+        let session = session.welcomed(now, attempt.began);
+        self.install(now, slot, session);
+    }
+
+    /// Takes word, which anyone could have sent, that the peer does not know session `id`.
+    pub(super) fn handle_unknown(&mut self, now: Instant, id: u32, number: u32) {
+        let Some(&slot) = self.sessions.get(&id) else { return self.shared.counters.strangers += 1 };
+        let trunk = &mut self.trunks[slot];
+        let session = trunk.session.as_mut().filter(|session| session.id == id && trunk.side != Side::Edge);
+        if !session.is_some_and(|session| session.disown(now, number)) {
+            return self.shared.counters.replayed += 1;
+        }
+        if let Some(dial) = &mut trunk.dial {
+            dial.hurry();
+        }
+        self.schedule(now, slot);
+    }
+}

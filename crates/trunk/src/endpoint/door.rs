@@ -1,0 +1,219 @@
+//! The side of a handshake that answers.
+//!
+//! Hellos queue, and are worked off at a pace that leaves time for media. A hello may be a replay, so its
+//! answer is only an offer: nothing changes until a datagram comes that is sealed with the offered keys.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use wire::{Bucket, Instant, Outbox, Rate, RelayId, Secret, Span};
+
+use super::{BySession, Endpoint, Trunk};
+use crate::format::Opening;
+use crate::noise::Terms;
+use crate::session::{Session, Side};
+use crate::{Event, Peer};
+
+/// The time allowed for each hello: 4,000 a second, which is under half a core.
+const PACE: Span = Span::from_micros(250);
+/// At most so many are answered in one go.
+const BATCH: u64 = 4;
+/// So many may wait, of relays and of callers: a second's work. Any more would have been repeated by then.
+const QUEUE: [usize; 2] = [1_024, 4_096];
+/// How long an offer stands. With [`PACE`], this bounds their number to 20,000.
+const OFFER_LIFE: Span = Span::from_secs(5);
+/// Word of unknown sessions is sent at most 20,000 times a second, and 200 at once.
+const UNKNOWN_RATE: Rate = Rate::from_kbps(20 * 8);
+const UNKNOWN_BURST: Span = Span::from_millis(10);
+
+struct Knock {
+    from: SocketAddr,
+    session: u32,
+    relay: Option<RelayId>,
+    message: Vec<u8>,
+}
+
+pub struct Offer {
+    pub peer: Peer,
+    pub session: Session,
+    made: Instant,
+    welcome: Vec<u8>,
+    /// The welcome has been sent. A caller's waits for the owner's word.
+    accepted: bool,
+}
+
+pub struct Door {
+    knocks: [VecDeque<Knock>; 2],
+    /// Whose turn it is, so that neither kind can starve the other.
+    turn: usize,
+    busy_until: Instant,
+    pub offers: BySession<Box<Offer>>,
+    expiries: VecDeque<(Instant, u32)>,
+    replies: Vec<(SocketAddr, Vec<u8>)>,
+    unknown: Bucket,
+    last_unknown: (u32, Instant),
+}
+
+impl Door {
+    pub fn new(offers: BySession<Box<Offer>>) -> Self {
+        Self {
+            knocks: Default::default(),
+            turn: 0,
+            busy_until: Instant(0),
+            offers,
+            expiries: VecDeque::new(),
+            replies: Vec::new(),
+            unknown: Bucket::default(),
+            last_unknown: (0, Instant(0)),
+        }
+    }
+
+    pub fn has_offered(&self, session: u32) -> bool {
+        self.offers.contains_key(&session)
+    }
+
+    pub fn deadline(&self, now: Instant) -> Instant {
+        let expiry = self.expiries.front().map_or(Instant::NEVER, |&(at, _)| at);
+        if !self.replies.is_empty() {
+            now
+        } else if self.knocks.iter().all(VecDeque::is_empty) {
+            expiry
+        } else {
+            expiry.min(now.max(self.busy_until))
+        }
+    }
+
+    /// Sends an offer's welcome, unless it has gone already.
+    pub fn accept(&mut self, now: Instant, session: u32) {
+        if let Some(offer) = self.offers.get_mut(&session).filter(|offer| !offer.accepted) {
+            offer.accepted = true;
+            offer.session.welcome(now);
+            self.replies.push((offer.session.address, offer.welcome.clone()));
+        }
+    }
+
+    /// Tells the sender of a datagram that its session is not known here, in fewer bytes than it sent.
+    pub fn disown(&mut self, now: Instant, to: SocketAddr, session: u32, number: u32) {
+        let just_told = self.last_unknown.0 == session && now - self.last_unknown.1 < UNKNOWN_BURST;
+        if !just_told && self.unknown.take(now, 1, UNKNOWN_RATE, UNKNOWN_BURST) {
+            self.last_unknown = (session, now);
+            self.replies.push((to, Opening::Unknown(number).write(session)));
+        }
+    }
+
+    fn next_knock(&mut self, now: Instant) -> Option<Knock> {
+        if now < self.busy_until {
+            return None;
+        }
+        self.turn ^= 1;
+        let knock = self.knocks[self.turn].pop_front().or_else(|| self.knocks[self.turn ^ 1].pop_front())?;
+        self.busy_until = self.busy_until.max(now - PACE * (BATCH - 1)) + PACE;
+        Some(knock)
+    }
+}
+
+impl Endpoint {
+    pub(super) fn handle_hello(
+        &mut self,
+        from: SocketAddr,
+        session: u32,
+        relay: Option<RelayId>,
+        message: &[u8],
+    ) {
+        let counters = &mut self.shared.counters;
+        let kind = usize::from(relay.is_none());
+        if message.len() < crate::noise::OVERHEAD {
+            counters.malformed += 1;
+        } else if self.relay.as_ref().is_none_or(|own| relay.is_some_and(|id| own.target(id).is_none())) {
+            counters.strangers += 1;
+        } else if let Some(offer) = self.door.offers.get(&session) {
+            // The welcome may have been lost. It goes again to the same place only, so that it proves that address.
+            counters.replayed += 1;
+            if offer.accepted && (relay.is_some() || from == offer.session.address) {
+                self.door.replies.push((offer.session.address, offer.welcome.clone()));
+            }
+        } else if self.door.knocks[kind].len() >= QUEUE[kind] {
+            counters.turned_away += 1;
+        } else {
+            self.door.knocks[kind].push_back(Knock { from, session, relay, message: message.to_vec() });
+        }
+    }
+
+    pub(super) fn run_door(&mut self, now: Instant, out: &mut Outbox) {
+        while let Some((at, session)) = self.door.expiries.pop_front_if(|(at, _)| *at <= now) {
+            if self.door.offers.get(&session).is_some_and(|offer| offer.made + OFFER_LIFE == at)
+                && let Some(Peer::Access(id)) = self.door.offers.remove(&session).map(|offer| offer.peer)
+            {
+                self.remove(id.slot);
+                self.events.push_back(Event::Closed(id));
+            }
+        }
+        while let Some(knock) = self.door.next_knock(now) {
+            if self.sessions.contains_key(&knock.session) || self.door.has_offered(knock.session) {
+                self.shared.counters.replayed += 1;
+                self.door.busy_until = self.door.busy_until - PACE;
+            } else if self.answer(now, &knock).is_none() {
+                self.shared.counters.forged += 1;
+            }
+        }
+        self.door.replies.drain(..).for_each(|(to, reply)| out.push(to, &reply));
+    }
+
+    /// Makes an offer, if the hello is authentic.
+    fn answer(&mut self, now: Instant, knock: &Knock) -> Option<()> {
+        let own = self.relay.as_ref()?;
+        let target = match knock.relay {
+            Some(id) => Some(own.target(id)?),
+            None => None,
+        };
+        let terms = Terms {
+            session: knock.session,
+            hello: Opening::Hello(knock.relay),
+            own: Some(&own.secret),
+            peer: target.as_ref().map(|(_, key)| key),
+            ephemeral: Secret(self.dice.bytes()),
+        };
+        let (greeting, welcome, keys) = terms.respond(&knock.message)?;
+        let side = knock.relay.map_or(Side::Edge, |id| own.side(id));
+        let peer = match knock.relay {
+            Some(id) if self.insists_on_own_hello(now, id) => return Some(()),
+            Some(id) => Peer::Relay(id),
+            None => {
+                let id = self.trunks.insert_access(|peer| Trunk::new(now, peer, side, None));
+                self.trunks[id.slot].offer = Some(knock.session);
+                self.events.push_back(Event::Greeted { id, greeting });
+                Peer::Access(id)
+            }
+        };
+        let address = target.map_or(knock.from, |(address, _)| address);
+        let session = Session::new(now, knock.session, side, address, keys, self.shared.settings.margin);
+        let offer = Offer { peer, session, made: now, welcome, accepted: false };
+        self.door.offers.insert(knock.session, Box::new(offer));
+        self.door.expiries.push_back((now + OFFER_LIFE, knock.session));
+        self.shared.counters.handshakes += 1;
+        if knock.relay.is_some() {
+            self.door.accept(now, knock.session);
+        }
+        Some(())
+    }
+
+    /// When two relays dial each other at once, only the leader's hello is answered.
+    fn insists_on_own_hello(&mut self, now: Instant, peer: RelayId) -> bool {
+        let Some(slot) = self.trunks.find(Peer::Relay(peer)) else { return false };
+        let trunk = &mut self.trunks[slot];
+        let Some(dial) = trunk.dial.as_mut().filter(|_| trunk.side == Side::Relay { leads: true }) else {
+            return false;
+        };
+        dial.hurry();
+        self.schedule(now, slot);
+        true
+    }
+
+    /// Whether an offer can still be taken up. One made before the present session began has lost to it.
+    pub(super) fn offer_stands(&self, session: u32) -> bool {
+        self.door.offers.get(&session).is_some_and(|offer| {
+            let trunk = self.trunks.find(offer.peer).map(|slot| &self.trunks[slot]);
+            offer.accepted && trunk.is_none_or(|trunk| trunk.session.is_none() || trunk.began < offer.made)
+        })
+    }
+}

@@ -1,0 +1,267 @@
+//! The bytes of a datagram, as `docs/trunk.md` draws them. Numbers are little-endian.
+
+use wire::{Instant, Malformed, Purpose, RelayId, SiteId, Span};
+
+/// What is in the clear: the first byte, the session and the datagram's number.
+pub const HEADER: usize = 9;
+/// AES-GCM's tag.
+pub const TAG: usize = 16;
+/// All that a datagram has even when it carries nothing.
+pub const FRAME: usize = HEADER + 4 + TAG;
+/// The longest bundle: with the frame and the longest list of members, its parity fits in a datagram.
+pub const MAX_BUNDLE: usize = 1_300;
+/// A parcel's length and time of birth.
+pub const PARCEL_HEADER: usize = 4;
+/// Birth is given in ticks of 2^6 µs, so sixteen bits reach back 4.2 s.
+const TICK_BITS: u32 = 6;
+
+const URGENT: u8 = 1 << 2;
+const HAS_ACK: u8 = 1 << 3;
+const HAS_TOKEN: u8 = 1 << 4;
+const CARGO_SHIFT: u8 = 5;
+
+/// The session that a datagram belongs to. It is the same in both directions and from the first
+/// datagram on, and no two of a relay's sessions share it. So a shell with many callers on one socket
+/// can note it, with the relay's address, on what each sends, and sort what arrives by it.
+pub fn session_of(datagram: &[u8]) -> Option<u32> {
+    Some(u32::from_le_bytes(*datagram.get(1..)?.first_chunk()?))
+}
+
+/// The number nearest to `near` that has these low bits.
+pub fn widen(low: u32, near: u64) -> u64 {
+    near.checked_add_signed(low.wrapping_sub(near as u32).cast_signed().into()).unwrap_or(low.into())
+}
+
+/// Takes fields off the front of some bytes.
+pub struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    pub fn take(&mut self, len: usize) -> Result<&'a [u8], Malformed> {
+        self.0.split_off(..len).ok_or(Malformed)
+    }
+
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
+        self.take(N)?.try_into().map_err(|_| Malformed)
+    }
+
+    /// Seven bits to a byte, lowest first, and 35 at most.
+    pub fn varint(&mut self) -> Result<u64, Malformed> {
+        let mut value = 0;
+        for shift in [0, 7, 14, 21, 28] {
+            let [byte] = self.array()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(Malformed)
+    }
+}
+
+pub fn put_varint(out: &mut Vec<u8>, value: u64) {
+    let mut rest = value.min((1 << 35) - 1);
+    while rest >= 0x80 {
+        out.push(rest as u8 | 0x80);
+        rest >>= 7;
+    }
+    out.push(rest as u8);
+}
+
+/// A datagram outside any session's encryption.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Opening {
+    /// The first Noise message, from this relay or else from a caller.
+    Hello(Option<RelayId>),
+    /// The second.
+    Welcome,
+    /// "I know no such session", in answer to the datagram with this number. Anyone can forge it.
+    Unknown(u32),
+}
+
+impl Opening {
+    /// Raised when formats change so much that old and new can't talk.
+    const VERSION: u8 = 1;
+
+    pub fn write(self, session: u32) -> Vec<u8> {
+        let (kind, rest): (u8, &[u8]) = match self {
+            Self::Hello(Some(from)) => (1, &[Self::VERSION, from.site.0, from.index]),
+            Self::Hello(None) => (2, &[Self::VERSION]),
+            Self::Welcome => (3, &[]),
+            Self::Unknown(number) => (4, &number.to_le_bytes()),
+        };
+        [&[kind << 2 | Purpose::Handshake as u8], &session.to_le_bytes()[..], rest].concat()
+    }
+
+    /// Also gives the Noise message that follows.
+    pub fn read(datagram: &[u8]) -> Result<(Self, &[u8]), Malformed> {
+        let mut reader = Reader(datagram);
+        let [first, ..] = reader.array::<5>()?;
+        let opening = match first >> 2 {
+            1 | 2 if reader.array()? != [Self::VERSION] => return Err(Malformed),
+            1 => {
+                Self::Hello(Some(reader.array().map(|[site, index]| RelayId { site: SiteId(site), index })?))
+            }
+            2 => Self::Hello(None),
+            3 => Self::Welcome,
+            4 => Self::Unknown(u32::from_le_bytes(reader.array()?)),
+            _ => return Err(Malformed),
+        };
+        Ok((opening, reader.0))
+    }
+}
+
+/// What fills the rest of a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cargo {
+    Nothing,
+    /// Parcels. A bundle is known by the number of the datagram that first carried it, `back` before
+    /// this one. If it is `covered`, parity will follow, so the receiver should keep a copy.
+    Bundle {
+        back: u64,
+        covered: bool,
+    },
+    Parity,
+}
+
+/// All of a session's datagram but its number and its cargo's bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Label<'a> {
+    pub purpose: Purpose,
+    /// Asks for an acknowledgement at once.
+    pub urgent: bool,
+    /// The low bits of the sender's clock.
+    pub stamp: u32,
+    /// From an edge, a challenge to a caller at a new address; from the caller, its echo.
+    pub token: Option<[u8; 8]>,
+    /// An encoded [`Ack`], or nothing.
+    pub ack: &'a [u8],
+    pub cargo: Cargo,
+}
+
+impl<'a> Label<'a> {
+    pub fn write(&self, session: u32, number: u64, out: &mut Vec<u8>) {
+        let cargo = match self.cargo {
+            Cargo::Nothing => 0,
+            Cargo::Parity => 1,
+            Cargo::Bundle { back, covered } => 4 | u8::from(back > 0) << 1 | u8::from(covered),
+        };
+        let flag = |set: bool, bit: u8| if set { bit } else { 0 };
+        let flags = flag(self.urgent, URGENT)
+            | flag(!self.ack.is_empty(), HAS_ACK)
+            | flag(self.token.is_some(), HAS_TOKEN);
+        out.push(self.purpose as u8 | flags | cargo << CARGO_SHIFT);
+        for field in [session, number as u32, self.stamp] {
+            out.extend_from_slice(&field.to_le_bytes());
+        }
+        out.extend(self.token.iter().flatten());
+        out.extend_from_slice(self.ack);
+        if let Cargo::Bundle { back: back @ 1.., .. } = self.cargo {
+            put_varint(out, back);
+        }
+    }
+
+    /// Reads a decrypted datagram, and also gives its cargo's bytes.
+    pub fn read(first: u8, plain: &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
+        let mut reader = Reader(plain);
+        let stamp = u32::from_le_bytes(reader.array()?);
+        let token = (first & HAS_TOKEN != 0).then(|| reader.array()).transpose()?;
+        let from_ack = reader.0;
+        if first & HAS_ACK != 0 {
+            Ack::read(&mut reader)?;
+        }
+        let ack = &from_ack[..from_ack.len() - reader.0.len()];
+        let cargo = match first >> CARGO_SHIFT {
+            0 => Cargo::Nothing,
+            1 => Cargo::Parity,
+            bits @ 4..=5 => Cargo::Bundle { back: 0, covered: bits == 5 },
+            bits @ 6..=7 => Cargo::Bundle { back: reader.varint()?, covered: bits == 7 },
+            _ => return Err(Malformed),
+        };
+        let (purpose, urgent) = (Purpose::of(&[first]), first & URGENT != 0);
+        Ok((Self { purpose, urgent, stamp, token, ack, cargo }, reader.0))
+    }
+}
+
+/// What a receiver has got.
+#[derive(Clone, Copy, Debug)]
+pub struct Ack<'a> {
+    /// The low bits of the highest number that has come.
+    pub newest: u32,
+    /// How long before this acknowledgement's stamp it came.
+    pub held: Span,
+    /// The low bits of the count of datagrams that have come, which tells loss before repair.
+    pub count: u16,
+    /// How far datagrams have lately been overtaken.
+    pub reordering: Span,
+    /// From `newest` downwards, varints: so many are here or repaired, so many are not, and so on.
+    pub runs: &'a [u8],
+}
+
+impl<'a> Ack<'a> {
+    /// `held` is in units of 4 µs, so that the usual wait takes two bytes.
+    const HELD_UNIT: u64 = 4;
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.newest.to_le_bytes());
+        put_varint(out, self.held.0 / Self::HELD_UNIT);
+        out.extend_from_slice(&self.count.to_le_bytes());
+        out.push(self.reordering.0.div_ceil(1_000).min(255) as u8);
+        put_varint(out, self.runs.len() as u64);
+        out.extend_from_slice(self.runs);
+    }
+
+    pub fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let newest = u32::from_le_bytes(reader.array()?);
+        let held = Span(reader.varint()? * Self::HELD_UNIT);
+        let count = u16::from_le_bytes(reader.array()?);
+        let reordering = Span::from_millis(u8::from_le_bytes(reader.array()?).into());
+        let len = reader.varint()?;
+        Ok(Self { newest, held, count, reordering, runs: reader.take(len as usize)? })
+    }
+
+    /// The numbers that need no resend, highest first, given all the bits of `newest`.
+    pub fn ranges(&self, newest: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
+        let (mut reader, mut end) = (Reader(self.runs), newest + 1);
+        std::iter::from_fn(move || {
+            let range = end.saturating_sub(reader.varint().ok()?)..end;
+            end = range.start.saturating_sub(reader.varint().unwrap_or(0));
+            Some(range)
+        })
+    }
+}
+
+/// What goes before a parcel. Birth is a reading of the sender's clock, not an age, so a bundle's
+/// bytes stay right however late they are resent or rebuilt. The length is one too high: zero is padding.
+pub fn parcel_header(len: usize, born: Instant) -> [u8; PARCEL_HEADER] {
+    (u32::from(len as u16 + 1) | ((born.0 >> TICK_BITS) as u32) << 16).to_le_bytes()
+}
+
+/// The parcels in a bundle, each with its age at the moment when the sender's clock read `stamp`.
+pub fn unbundle(bundle: &[u8], stamp: u32) -> impl Iterator<Item = (Span, &[u8])> {
+    let mut reader = Reader(bundle);
+    std::iter::from_fn(move || {
+        let header = u32::from_le_bytes(reader.array().ok()?);
+        let parcel = reader.take(usize::from(header as u16).checked_sub(1)?).ok()?;
+        let age = stamp.wrapping_sub(header >> 16 << TICK_BITS) % (1 << (16 + TICK_BITS));
+        Some((Span(age.into()), parcel))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_widen_across_the_wrap_in_both_directions() {
+        assert_eq!(widen(2, (1 << 32) - 5), (1 << 32) + 2);
+        assert_eq!(widen(u32::MAX, (1 << 32) + 2), (1 << 32) - 1);
+        assert_eq!(widen(u32::MAX, 0), u64::from(u32::MAX));
+    }
+
+    #[test]
+    fn an_age_is_rounded_up_and_survives_the_wrap_of_the_stamp() {
+        let born = Instant((1 << 32) - 1_001);
+        let bundle = [&parcel_header(2, born)[..], b"hi", &[0; 9]].concat();
+        assert_eq!(unbundle(&bundle, 5_000).collect::<Vec<_>>(), [(Span(6_024), &b"hi"[..])]);
+    }
+}

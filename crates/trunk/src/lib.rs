@@ -1,0 +1,174 @@
+//! One hop of the overlay, between two relays or between a caller and its edge.
+//!
+//! An [`Endpoint`] holds all the trunks of one machine. It shakes hands, encrypts, bundles parcels,
+//! repairs loss, translates times between clocks, and says when a peer has gone silent or the way to
+//! it is congested. It has no socket or clock of its own. `docs/trunk.md` gives the formats and rules.
+
+mod cipher;
+mod endpoint;
+mod format;
+mod measure;
+mod noise;
+mod parcels;
+mod repair;
+mod session;
+
+use serde::{Deserialize, Serialize};
+use wire::{Instant, Rate, RelayId, Span};
+
+pub use endpoint::Endpoint;
+pub use format::session_of;
+pub use parcels::{Parcel, Parcels};
+
+/// The far end of a trunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Peer {
+    /// Another relay.
+    Relay(RelayId),
+    /// A caller, as its edge sees it, or an edge, as its caller does.
+    Access(AccessId),
+}
+
+/// One trunk between a caller and an edge, at either end. A closed one never equals a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AccessId {
+    slot: u32,
+    generation: u32,
+}
+
+impl AccessId {
+    /// A small number that no other open trunk has, for the owner's own tables.
+    pub fn slot(self) -> usize {
+        self.slot as usize
+    }
+}
+
+/// How a trunk makes up for loss.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Repair {
+    /// It doesn't.
+    Off,
+    /// It sends again what was lost.
+    Resend,
+    /// It sends parity ahead of any loss.
+    Fec,
+    /// It resends, and adds parity where resends would come too late.
+    #[default]
+    Mixed,
+}
+
+/// What an operator may choose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// How loss is made up for.
+    pub repair: Repair,
+    /// The least lateness of an acknowledgement that makes a trunk [`Health::Silent`].
+    pub margin: Span,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        // See journal/detection-time-against-false-alarms.md.
+        Self { repair: Repair::default(), margin: Span::from_millis(25) }
+    }
+}
+
+/// Whether a trunk can be relied on, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Health {
+    /// What is sent is acknowledged.
+    Good,
+    /// More than about 15% has been lost lately.
+    Lossy,
+    /// Acknowledgements are overdue.
+    Silent,
+    /// There is no session yet, or it has been silent for seconds.
+    Down,
+}
+
+/// What is known of the way to a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Quality {
+    /// The verdict.
+    pub health: Health,
+    /// When the trunk last came back from silence, or got a new session.
+    pub since: Instant,
+    /// The path's own round trip, without queues or the wait for an acknowledgement.
+    pub rtt: Span,
+    /// The share of datagrams lost on the way out, before repair.
+    pub loss: f32,
+    /// What was sent lately, with every header.
+    pub sent: Rate,
+    /// When the last authentic datagram came.
+    pub heard: Instant,
+    /// When the newest acknowledged datagram was sent.
+    pub confirmed: Instant,
+    /// The queue on the way out, while the trunk is congested.
+    pub queue: Span,
+}
+
+/// What an [`Endpoint`] tells its owner.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// A caller has knocked at this edge. The owner must accept or close it.
+    Greeted {
+        /// The trunk that it would get.
+        id: AccessId,
+        /// What it said. Anyone can repeat this, until [`Health::Good`] shows that the caller has the keys.
+        greeting: Vec<u8>,
+    },
+    /// A trunk's health has changed. The first [`Health::Good`] means that it is connected.
+    Health(Peer, Health),
+    /// A relay's session was replaced. What it had not acknowledged can be reclaimed.
+    Restarted(Peer),
+    /// The handshake never finished, nothing was heard for 30 s, or the edge has forgotten the session.
+    Closed(AccessId),
+    /// A queue is building on the way out, or is still full a round trip after the last such event.
+    Congested {
+        /// On the way to whom.
+        peer: Peer,
+        /// The rate that gets through, over the rate that is sent.
+        delivered: f32,
+    },
+}
+
+/// Totals over all of an endpoint's trunks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Datagrams sent within sessions.
+    pub sent: u64,
+    /// Authentic datagrams received within sessions.
+    pub received: u64,
+    /// Datagrams that could not be parsed.
+    pub malformed: u64,
+    /// Datagrams that failed authentication.
+    pub forged: u64,
+    /// Datagrams that had come before.
+    pub replayed: u64,
+    /// Datagrams of no known session, or from a relay that the directory does not list.
+    pub strangers: u64,
+    /// Handshakes that were answered.
+    pub handshakes: u64,
+    /// Handshakes that were dropped because too many were waiting.
+    pub turned_away: u64,
+    /// Datagrams sent only to measure or to check liveness, or to answer such a one.
+    pub probes: u64,
+    /// Bundles sent again.
+    pub resent: u64,
+    /// Parity datagrams sent.
+    pub parity: u64,
+    /// Bundles rebuilt from parity.
+    pub recovered: u64,
+    /// Bundles that came when they had already been delivered.
+    pub redundant: u64,
+    /// Times that a trunk fell silent.
+    pub silences: u64,
+    /// Times that congestion was reported.
+    pub congestions: u64,
+    /// Times that a caller changed its address.
+    pub roams: u64,
+    /// Times that this machine was itself late for its deadline.
+    pub stalls: u64,
+}

@@ -1,0 +1,193 @@
+//! Tells a queue that is filling from random loss, jitter and a step in delay.
+//!
+//! Only a queue makes the one-way delay climb steadily. So the least delay is taken over successive
+//! stretches of the receiver's time, and a ramp is four rises in a row that are large even without the
+//! largest of them (which a step would explain) and large beside the falls (which jitter causes).
+
+use wire::{Instant, Rate, Span};
+
+/// Lengths of stretch, in µs. A 100 ms queue fills in 0.1 s when capacity falls to a tenth and in 5 s
+/// under 2% of overload; for any pace between, five stretches of one of these lengths fit in the ramp.
+const STRETCHES: [i64; 4] = [11_000, 28_000, 70_000, 170_000];
+const POINTS: usize = 5;
+/// What the three lesser rises must add up to, in µs, and in mean falls. Uniform jitter has a mean
+/// fall of a sixth of its range, so it can never reach eight.
+const LEAST_CLIMB: i64 = 9_000;
+const FALLS_PER_CLIMB: i64 = 8;
+/// A shorter queue, in µs, harms nobody; under half of it, congestion is over.
+const LEAST_QUEUE: i64 = 20_000;
+/// After so long without a sample, in µs, the delays before and after can't be compared.
+const LONGEST_GAP: i64 = 300_000;
+/// Beyond a round trip, the time for the owner's remedy to reach this hop.
+const REACTION: Span = Span::from_millis(50);
+/// The least time over which a full queue is judged again.
+const SECOND_LOOK: Span = Span::from_millis(60);
+/// A delay that stays high this long, with nothing lost to it, is the path's own.
+const LONGEST_CALM: Span = Span::from_secs(2);
+
+/// One datagram's way to the peer.
+#[derive(Clone, Copy, Default)]
+pub struct Passage {
+    pub sent: Instant,
+    /// By the peer's clock.
+    pub arrived: i64,
+    /// The low bits of three running totals: datagrams sent, bytes sent, and datagrams that came.
+    pub number: u32,
+    pub bytes: u32,
+    pub count: u16,
+}
+
+impl Passage {
+    fn delay(&self) -> i64 {
+        self.arrived - self.sent.0 as i64
+    }
+
+    /// Delivered rate over sent rate since `earlier`. Loss counts only where it is clearly (by three
+    /// standard deviations) more than the `background`.
+    fn delivered_since(&self, earlier: &Self, background: f32) -> f32 {
+        let pace = (self.sent - earlier.sent).0 as f32 / (self.arrived - earlier.arrived).max(1) as f32;
+        let sent = self.number.wrapping_sub(earlier.number) as f32;
+        let (expected, came) = (sent * (1.0 - background), f32::from(self.count.wrapping_sub(earlier.count)));
+        let dropped = sent < 32_768.0 && expected - came > 3.0 * (sent * background + 1.0).sqrt();
+        if dropped { pace * came / expected } else { pace }
+    }
+}
+
+/// The quickest passage in each of the last few stretches of one length.
+#[derive(Default)]
+struct Series {
+    points: [Passage; POINTS],
+    filled: usize,
+    open: Option<(i64, Passage)>,
+    mean_fall: i64,
+}
+
+impl Series {
+    /// Says whether a stretch has just ended.
+    fn add(&mut self, passage: Passage, stretch: i64, learn_jitter: bool) -> bool {
+        let (began, best) = self.open.get_or_insert((passage.arrived, passage));
+        if passage.arrived - *began < stretch {
+            if passage.delay() < best.delay() {
+                *best = passage;
+            }
+            return false;
+        }
+        if self.filled > 0 && learn_jitter {
+            let fall = (self.points[POINTS - 1].delay() - best.delay()).clamp(0, LEAST_QUEUE);
+            self.mean_fall += (fall - self.mean_fall) / if fall > self.mean_fall { 8 } else { 16 };
+        }
+        self.points.rotate_left(1);
+        self.points[POINTS - 1] = *best;
+        self.filled = POINTS.min(self.filled + 1);
+        self.open = Some((passage.arrived, passage));
+        true
+    }
+
+    fn is_ramp(&self) -> bool {
+        let mut rises: [i64; POINTS - 1] =
+            std::array::from_fn(|i| self.points[i + 1].delay() - self.points[i].delay());
+        rises.sort_unstable();
+        let climb: i64 = rises[..POINTS - 2].iter().sum();
+        self.filled == POINTS
+            && climb >= LEAST_CLIMB.max(FALLS_PER_CLIMB * self.mean_fall)
+            && rises[0] >= climb / 12
+    }
+
+    /// Whether the delay has ended up no higher than it began.
+    fn is_level(&self) -> bool {
+        self.filled == POINTS && self.points[POINTS - 1].delay() - self.points[0].delay() < LEAST_CLIMB / 3
+    }
+
+    /// Whether the ramp was our own burst, such as a key frame, passing through a narrow place.
+    fn is_burst(&self, usual: Rate) -> bool {
+        let (first, last) = (&self.points[1], &self.points[POINTS - 1]);
+        let bytes = u64::from(last.bytes.wrapping_sub(first.bytes));
+        bytes > 4 * usual.bytes_in(last.sent - first.sent + Span::from_millis(2))
+    }
+}
+
+/// A queue that has been reported and has not drained.
+struct Standing {
+    /// Random loss, as it was before the queue overflowed.
+    background: f32,
+    reported: Instant,
+    /// The first passage that can show the owner's remedy.
+    mark: Option<Passage>,
+}
+
+#[derive(Default)]
+pub struct Congestion {
+    series: [Series; STRETCHES.len()],
+    /// The delay with no queue.
+    empty: Option<i64>,
+    latest: Passage,
+    standing: Option<Standing>,
+}
+
+impl Congestion {
+    /// Takes a sample. Gives delivered rate over sent rate, if there is congestion to report.
+    pub fn sample(
+        &mut self,
+        now: Instant,
+        passage: Passage,
+        rtt: Span,
+        loss: f32,
+        rate: Rate,
+    ) -> Option<f32> {
+        if passage.arrived - self.latest.arrived > LONGEST_GAP && self.standing.is_none() {
+            *self = Self::default();
+        }
+        self.latest = passage;
+        let empty = self.empty.insert(self.empty.map_or(passage.delay(), |empty| empty.min(passage.delay())));
+        let (calm, mut ramp) = (self.standing.is_none(), None);
+        for (series, stretch) in self.series.iter_mut().zip(STRETCHES) {
+            if !series.add(passage, stretch, calm) || !calm {
+                continue;
+            }
+            let (early, last) = (&series.points[1], &series.points[POINTS - 1]);
+            let queue = last.delay().min(passage.delay()) - *empty;
+            if series.is_ramp() && queue >= LEAST_QUEUE && !series.is_burst(rate) {
+                ramp = ramp.or(Some(last.delivered_since(early, loss)));
+            } else if stretch == STRETCHES[STRETCHES.len() - 1] && series.is_level() {
+                *empty = last.delay();
+            }
+        }
+        if ramp.is_some() {
+            self.standing = Some(Standing { background: loss, reported: now, mark: None });
+        }
+        ramp.or_else(|| self.look_again(now, rtt))
+    }
+
+    fn look_again(&mut self, now: Instant, rtt: Span) -> Option<f32> {
+        let (queue, passage) = (self.queue().0 as i64, self.latest);
+        let standing = self.standing.as_mut()?;
+        if queue < LEAST_QUEUE / 2 || now - standing.reported > LONGEST_CALM + rtt {
+            *self = Self { latest: passage, ..Self::default() };
+            return None;
+        }
+        if passage.sent < standing.reported + rtt + REACTION {
+            return None;
+        }
+        let mark = *standing.mark.get_or_insert(passage);
+        let delivered = passage.delivered_since(&mark, standing.background);
+        // The shortfall must amount to more time than jitter could: that of a climb.
+        let shortfall = (1.0 - delivered) * (passage.arrived - mark.arrived) as f32;
+        let worse = passage.sent - mark.sent >= SECOND_LOOK && shortfall >= LEAST_CLIMB as f32;
+        if worse {
+            (standing.reported, standing.mark) = (now, None);
+        }
+        worse.then_some(delivered)
+    }
+
+    /// The queue, if one has been reported and has not drained.
+    pub fn queue(&self) -> Span {
+        match (&self.standing, self.empty) {
+            (Some(_), Some(empty)) => Span((self.latest.delay() - empty) as u64),
+            _ => Span::ZERO,
+        }
+    }
+
+    pub fn is_standing(&self) -> bool {
+        self.standing.is_some()
+    }
+}

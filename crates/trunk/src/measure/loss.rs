@@ -1,0 +1,84 @@
+//! Loss on the way out, before repair, from the peer's count of what has come.
+
+use wire::{Instant, Span};
+
+/// Loss is judged in slots of at least this long, so that one burst can spoil only one or two.
+const SLOT: Span = Span::from_millis(30);
+/// The mean remembers this long or this many datagrams, whichever is more.
+const MEMORY: Span = Span::from_secs(1);
+const MEMORY_DATAGRAMS: f32 = 400.0;
+
+/// Log-likelihood ratios of 25% loss against 8%, for a datagram lost and for one that came. Their
+/// running sum (Page's test) grows when loss is above 15%.
+const IF_LOST: f32 = 1.14;
+const IF_ARRIVED: f32 = -0.204;
+/// What one slot can add or take away, so that a verdict takes five bad slots however busy the trunk.
+const MOST_PER_SLOT: f32 = 2.0;
+const LOSSY_ABOVE: f32 = 9.0;
+const GOOD_BELOW: f32 = 3.0;
+const MOST_EVIDENCE: f32 = 16.0;
+
+#[derive(Default)]
+pub struct Loss {
+    /// Where the slot began: when, after how many sent, and at what count of the peer's.
+    began: Instant,
+    sent_before: u64,
+    count_before: u16,
+    /// Fading totals. Reordering makes `lost` step back as well as forth.
+    sent: f32,
+    lost: f32,
+    evidence: f32,
+    lossy: bool,
+}
+
+impl Loss {
+    /// Notes that of the first `sent` datagrams, `count` have come.
+    pub fn sample(&mut self, now: Instant, sent: u64, count: u16) {
+        if now - self.began < SLOT {
+            return;
+        }
+        let in_slot = sent - self.sent_before;
+        // Beyond this the count may have wrapped.
+        if in_slot < 1 << 15 {
+            let arrived = f32::from(count.wrapping_sub(self.count_before));
+            self.add_slot(now - self.began, in_slot as f32, arrived.min(2.0 * in_slot as f32 + 64.0));
+        }
+        self.skip(now, sent, count);
+    }
+
+    /// Leaves out all since the last sample: an outage says nothing of the path that came back.
+    pub fn skip(&mut self, now: Instant, sent: u64, count: u16) {
+        (self.began, self.sent_before, self.count_before) = (now, sent, count);
+    }
+
+    fn add_slot(&mut self, length: Span, sent: f32, arrived: f32) {
+        let lost = sent - arrived;
+        let fade = (length.0 as f32 / MEMORY.0 as f32).min(sent / MEMORY_DATAGRAMS).min(1.0);
+        self.sent = self.sent * (1.0 - fade) + sent;
+        self.lost = self.lost * (1.0 - fade) + lost;
+
+        let weight = (lost * IF_LOST + arrived * IF_ARRIVED).clamp(-MOST_PER_SLOT, MOST_PER_SLOT);
+        self.evidence = (self.evidence + weight).clamp(0.0, MOST_EVIDENCE);
+        self.lossy = self.evidence > if self.lossy { GOOD_BELOW } else { LOSSY_ABOVE };
+    }
+
+    /// The share lost. One loss among a trunk's first few probes is not taken for a large share.
+    pub fn share(&self) -> f32 {
+        (self.lost / self.sent.max(20.0)).clamp(0.0, 1.0)
+    }
+
+    /// The share to prepare for: 5% on a trunk that nothing is known of, and the truth as it is learned.
+    pub fn feared(&self) -> f32 {
+        let share = ((self.lost.max(0.0) + 0.25) / (self.sent + 5.0)).min(1.0);
+        if self.lossy { share.max(0.15) } else { share }
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.lossy
+    }
+
+    /// Whether more samples are wanted, to reach a verdict or to lift one.
+    pub fn is_in_doubt(&self) -> bool {
+        self.evidence > GOOD_BELOW
+    }
+}

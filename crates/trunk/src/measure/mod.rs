@@ -1,0 +1,72 @@
+//! What a trunk learns of its path from stamps and acknowledgements.
+
+mod clock;
+mod congestion;
+mod loss;
+mod round_trip;
+
+pub use clock::Clock;
+pub use congestion::{Congestion, Passage};
+pub use loss::Loss;
+pub use round_trip::RoundTrip;
+use wire::{Instant, Rate, Span};
+
+/// The rate at which bytes were lately sent.
+#[derive(Default)]
+pub struct Meter {
+    window: u64,
+    current: u32,
+    previous: u32,
+}
+
+impl Meter {
+    /// Six video frames, so that one key frame does not look like a surge.
+    const WINDOW: Span = Span::from_millis(200);
+
+    pub fn add(&mut self, now: Instant, bytes: usize) {
+        (self.previous, self.current) = self.windows(now);
+        self.window = now.0 / Self::WINDOW.0;
+        self.current = self.current.saturating_add(bytes as u32);
+    }
+
+    pub fn rate(&self, now: Instant) -> Rate {
+        let (previous, current) = self.windows(now);
+        let overlap = Self::WINDOW.0 - now.0 % Self::WINDOW.0;
+        Rate(
+            (u64::from(previous) * overlap / Self::WINDOW.0 + u64::from(current))
+                * (8_000_000 / Self::WINDOW.0),
+        )
+    }
+
+    fn windows(&self, now: Instant) -> (u32, u32) {
+        match (now.0 / Self::WINDOW.0).saturating_sub(self.window) {
+            0 => (self.previous, self.current),
+            1 => (self.current, 0),
+            _ => (0, 0),
+        }
+    }
+}
+
+/// The worst of something lately, fading.
+#[derive(Default)]
+pub struct Peak {
+    height: Span,
+    at: Instant,
+}
+
+impl Peak {
+    /// It is at half height after this, and gone after twice this. Long enough to remember the
+    /// worst of some twenty bursts, short enough that one hiccup does not slow detection for long.
+    const HALF_LIFE: Span = Span::from_secs(5);
+
+    pub fn note(&mut self, now: Instant, height: Span) {
+        if height > self.get(now) {
+            *self = Self { height, at: now };
+        }
+    }
+
+    pub fn get(&self, now: Instant) -> Span {
+        let life = Self::HALF_LIFE * 2;
+        self.height * (life - (now - self.at)).0 / life.0
+    }
+}

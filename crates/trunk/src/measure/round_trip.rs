@@ -1,0 +1,79 @@
+//! The round trip: the path's own, and the one to expect just now.
+
+use wire::{Instant, Span};
+
+/// How long, and over how many samples, the round trip must stay higher before the path has changed.
+/// The acknowledgements of a peer that wakes from a pause come all at once, so they never do.
+const PERSISTENCE: Span = Span::from_millis(250);
+const PERSISTENT_SAMPLES: u32 = 3;
+/// More than a full queue adds (100 ms). An answer later than this says nothing of the present.
+const STALE: Span = Span::from_millis(150);
+/// A rise worth a few extra probes, since it could change a route.
+const NOTABLE: Span = Span::from_millis(20);
+
+pub struct RoundTrip {
+    /// The least of late.
+    pub path: Span,
+    /// The mean of late, queues included.
+    pub usual: Span,
+    /// The mean distance from that.
+    pub spread: Span,
+    rise: Option<Rise>,
+}
+
+/// An unbroken run of samples above `path`.
+struct Rise {
+    first_sent: Instant,
+    first_answered: Instant,
+    least: Span,
+    samples: u32,
+}
+
+impl RoundTrip {
+    pub fn at_most(bound: Span) -> Self {
+        Self { path: bound, usual: bound, spread: Span::ZERO, rise: None }
+    }
+
+    /// Takes a sample, and says whether it was a timely one. While a queue is known to stand
+    /// (`queued`), it is not mistaken for a longer path.
+    pub fn sample(&mut self, now: Instant, sent: Instant, rtt: Span, queued: bool) -> bool {
+        if rtt <= self.path {
+            self.usual -= self.path - rtt;
+            (self.path, self.rise) = (rtt, None);
+        } else if queued && rtt <= self.path + STALE {
+            self.rise = None;
+        } else {
+            self.rise(now, sent, rtt);
+        }
+        let timely = rtt <= self.path + STALE;
+        if timely {
+            // Twice the gains of RFC 6298, to keep up with a queue that fills.
+            self.spread = (self.spread * 3 + Span(rtt.0.abs_diff(self.usual.0))) / 4;
+            self.usual = (self.usual * 3 + rtt) / 4;
+        }
+        timely
+    }
+
+    /// Whether the path may have grown much longer, which more samples would settle.
+    pub fn is_in_doubt(&self) -> bool {
+        self.rise.as_ref().is_some_and(|rise| rise.least > self.path + NOTABLE)
+    }
+
+    fn rise(&mut self, now: Instant, sent: Instant, rtt: Span) {
+        // After a gap in the samples, those from before it must not hold the estimate down.
+        if rtt > self.path + NOTABLE {
+            let low = self.path + NOTABLE;
+            self.rise.take_if(|rise| rise.least <= low);
+        }
+        let rise =
+            self.rise.get_or_insert(Rise { first_sent: sent, first_answered: now, least: rtt, samples: 0 });
+        rise.least = rise.least.min(rtt);
+        rise.samples += 1;
+        let lasted = (sent - rise.first_sent).min(now - rise.first_answered);
+        if lasted >= PERSISTENCE && rise.samples >= PERSISTENT_SAMPLES {
+            self.path = rise.least;
+            self.usual = self.usual.max(self.path);
+            self.rise = None;
+        }
+    }
+}

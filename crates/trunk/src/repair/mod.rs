@@ -1,0 +1,119 @@
+//! Making up for loss: what to spend on it, and when parity is worth sending.
+
+mod decoder;
+mod encoder;
+
+pub use decoder::Decoder;
+pub use encoder::Encoder;
+use reed_solomon_erasure::galois_8;
+use wire::{Instant, Rate, Span};
+
+/// The most bundles in one block of parity: as many as a datagram has room to name.
+const MAX_MEMBERS: usize = 32;
+/// The most parity datagrams for one block.
+const MAX_ROWS: usize = 18;
+
+/// A call needs 99% of its packets within 300 ms, which is this long before they are due.
+const COMFORT: Span = Span::from_millis(100);
+/// The shares that one hop may deliver after that, and not at all. A path of four such hops stays
+/// within the 1% that a call can bear.
+const TOLERABLE_LATE: f32 = 0.002_5;
+const TOLERABLE_LOST: f32 = 0.000_3;
+/// With less time than this, a block would close before it had two members.
+const LEAST_SLACK: Span = Span::from_millis(10);
+
+/// A Cauchy matrix, every square part of which can be inverted: any `n` rows restore any `n` members.
+/// Unlike a code of fixed shape, it needs no set-up when blocks differ in size.
+fn coefficient(row: u8, member: usize) -> u8 {
+    galois_8::div(1, (MAX_MEMBERS as u8 + row) ^ member as u8)
+}
+
+/// What a bundle needs of parity.
+#[derive(Clone, Copy, Debug)]
+pub struct Need {
+    /// The chance of loss that may be left after it.
+    pub residual: f32,
+    /// How much later than the bundle it may be sent.
+    pub slack: Span,
+}
+
+impl Need {
+    /// For a bundle that will arrive with `spare` time left, if it is not lost, where each resend
+    /// takes a further `round`. It is `None` if resends are enough, or nothing can help.
+    pub fn of(loss: f32, spare: Span, round: Option<Span>) -> Option<Self> {
+        if loss < TOLERABLE_LATE || spare < LEAST_SLACK {
+            return None;
+        }
+        let resends_fail = |within: Span| {
+            let resends = round.map_or(0, |round| (within.0 / round.0).min(8));
+            (0..resends).fold(1.0, |chance, _| chance * loss)
+        };
+        let mut need = Self { residual: TOLERABLE_LOST / resends_fail(spare), slack: spare };
+        if spare - COMFORT >= LEAST_SLACK {
+            need.slack = spare - COMFORT;
+            need.residual = need.residual.min(TOLERABLE_LATE / resends_fail(need.slack));
+        }
+        (loss > need.residual).then_some(need)
+    }
+}
+
+/// The bytes that resends and parity may use. They are earned by sending fresh ones.
+pub struct Budget {
+    bytes: i64,
+    topped_up: Instant,
+    congested: Option<Instant>,
+}
+
+impl Budget {
+    /// Per hundred fresh bytes: enough for a third of all datagrams to be lost; a trickle while a queue
+    /// stands; and little more just after, so that the backlog does not fill the queue again.
+    const PERCENT: usize = 60;
+    const PERCENT_CONGESTED: usize = 3;
+    const PERCENT_RECOVERING: usize = 15;
+    const RECOVERY: Span = Span::from_secs(1);
+    /// Granted whatever is sent, so that a trunk with one call or none can repair too.
+    const ALLOWANCE: Rate = Rate::from_kbps(128);
+    /// It saves up for a long burst, and for at least a few full datagrams.
+    const SAVINGS: Span = Span::from_millis(60);
+    const LEAST_SAVINGS: u64 = 12_000;
+
+    pub fn new(now: Instant) -> Self {
+        Self { bytes: Self::LEAST_SAVINGS as i64, topped_up: now, congested: None }
+    }
+
+    pub fn earn(&mut self, now: Instant, fresh: usize) {
+        let percent = match self.congested.map(|at| now - at) {
+            Some(since) if since < Self::SAVINGS => Self::PERCENT_CONGESTED,
+            Some(since) if since < Self::RECOVERY => Self::PERCENT_RECOVERING,
+            _ => Self::PERCENT,
+        };
+        self.bytes += (fresh * percent / 100) as i64;
+    }
+
+    /// Adds the allowance, and takes away what may not be saved by a trunk that sends at `rate`.
+    pub fn top_up(&mut self, now: Instant, rate: Rate) {
+        let most = if self.is_tight(now) { 0 } else { rate.bytes_in(Self::SAVINGS) };
+        let allowance = Self::ALLOWANCE.bytes_in(now - self.topped_up);
+        self.bytes = (self.bytes + allowance as i64).min(most.max(Self::LEAST_SAVINGS) as i64);
+        if allowance > 0 {
+            self.topped_up = now;
+        }
+    }
+
+    pub fn note_congestion(&mut self, now: Instant) {
+        self.congested = Some(now);
+    }
+
+    /// Whether there was congestion lately. Parity, most of which is never used, then stops.
+    pub fn is_tight(&self, now: Instant) -> bool {
+        self.congested.is_some_and(|at| now - at < Self::RECOVERY)
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.bytes <= 0
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        self.bytes -= bytes as i64;
+    }
+}

@@ -1,0 +1,152 @@
+//! The datagrams that have been sent, until they are acknowledged or given up.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use wire::{Instant, Span};
+
+/// An answer later than this is not even timed.
+const MEMORY: Span = Span::from_millis(2_500);
+/// Resends on no evidence but the clock, between two acknowledgements. On a thin trunk they repair the
+/// tail; on a busy one, lateness is more likely the acknowledgements' own loss, and would resend everything.
+const BLIND_RESENDS: u8 = 4;
+
+/// How soon a datagram asks to be acknowledged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Answer {
+    Never,
+    Soon,
+    AtOnce,
+}
+
+#[derive(Clone, Copy)]
+pub struct Sent {
+    pub at: Instant,
+    /// The low bits of the total of bytes sent, up to and with this datagram.
+    pub bytes: u32,
+    /// Its bundle, while that is not known to have come.
+    pub bundle: Option<u32>,
+    pub answer: Answer,
+}
+
+#[derive(Default)]
+pub struct Flight {
+    sent: VecDeque<Sent>,
+    first: u64,
+    bytes: u32,
+    /// One more than the highest number acknowledged.
+    answered: u64,
+    /// When that datagram was sent.
+    pub confirmed: Instant,
+    /// The first datagram after it that asked for an answer.
+    pub awaited: Option<Sent>,
+    /// Those below this have been found to be either lost or not.
+    judged: u64,
+    blind_resends: u8,
+    /// How far the peer says that datagrams are overtaken.
+    pub reordering: Span,
+    /// How often a lost bundle is followed by another.
+    streakiness: f32,
+    last_lost: u64,
+}
+
+impl Flight {
+    pub fn next_number(&self) -> u64 {
+        self.first + self.sent.len() as u64
+    }
+
+    /// The numbers that have been sent since the newest one acknowledged.
+    pub fn unanswered(&self) -> Range<u64> {
+        self.answered..self.next_number()
+    }
+
+    pub fn record(&mut self, now: Instant, bytes: usize, bundle: Option<u32>, answer: Answer) {
+        self.bytes = self.bytes.wrapping_add(bytes as u32);
+        let sent = Sent { at: now, bytes: self.bytes, bundle, answer };
+        // The last one stays, since an idle peer acknowledges it only with its next probe.
+        while self.sent.len() > 1 && self.sent.pop_front_if(|oldest| now - oldest.at > MEMORY).is_some() {
+            self.first += 1;
+        }
+        self.sent.push_back(sent);
+        if answer != Answer::Never {
+            self.awaited.get_or_insert(sent);
+        }
+    }
+
+    /// Notes that `range` has come, and passes on the bundles that it carried.
+    pub fn acknowledge(&mut self, range: Range<u64>, settle: impl FnMut(u32)) {
+        let positions = self.position(range.start)..self.position(range.end);
+        self.sent.range_mut(positions).filter_map(|sent| sent.bundle.take()).for_each(settle);
+    }
+
+    /// Notes the highest number that has come, and gives its record if that is news.
+    pub fn answer(&mut self, newest: u64) -> Option<Sent> {
+        let sent =
+            *self.sent.get(newest.checked_sub(self.first)? as usize).filter(|_| newest >= self.answered)?;
+        (self.answered, self.confirmed, self.blind_resends) = (newest + 1, sent.at, 0);
+        let awaited = self.asking_since(Instant(0)).next();
+        self.awaited = awaited;
+        Some(sent)
+    }
+
+    /// The unanswered datagrams that asked for an answer, from `since` on.
+    pub fn asking_since(&self, since: Instant) -> impl Iterator<Item = Sent> {
+        let unanswered = self.sent.range(self.position(self.answered)..);
+        unanswered.filter(move |sent| sent.answer != Answer::Never && sent.at >= since).copied()
+    }
+
+    /// The next bundle found lost: because one sent well after it has come, or because its answer has
+    /// taken longer than `patience`.
+    pub fn poll_lost(&mut self, now: Instant, patience: Span) -> Option<u32> {
+        self.judged = self.judged.max(self.first);
+        while self.sent.get(self.position(self.judged)).is_some_and(|sent| sent.bundle.is_none()) {
+            self.judged += 1;
+        }
+        let done = self.position(self.judged.min(self.answered));
+        self.sent.drain(..done);
+        self.first += done as u64;
+        if now < self.loss_deadline(patience) {
+            return None;
+        }
+        if self.judged >= self.answered {
+            self.blind_resends += 1;
+        } else {
+            // Parity and acknowledgements lie between bundles, so neighbours need not be consecutive.
+            let follows = f32::from(self.judged - self.last_lost <= 2);
+            self.streakiness += (follows - self.streakiness) / 64.0;
+            self.last_lost = self.judged;
+        }
+        self.judged += 1;
+        self.sent[self.position(self.judged - 1)].bundle
+    }
+
+    /// When [`Self::poll_lost`] will next give something, if no acknowledgement comes first.
+    pub fn loss_deadline(&self, patience: Span) -> Instant {
+        let mut unjudged = (self.judged.max(self.first)..).zip(self.sent.range(self.position(self.judged)..));
+        let Some((number, sent)) = unjudged.find(|(_, sent)| sent.bundle.is_some()) else {
+            return Instant::NEVER;
+        };
+        if number < self.answered && self.confirmed > sent.at + self.reordering + Span::from_millis(1) {
+            sent.at
+        } else if number < self.answered || self.blind_resends < BLIND_RESENDS {
+            sent.at + patience + self.reordering
+        } else {
+            Instant::NEVER
+        }
+    }
+
+    /// Whether losses come in runs far more often than chance would have it.
+    pub fn loses_in_bursts(&self, loss: f32) -> bool {
+        self.streakiness > 0.4 + 2.0 * loss
+    }
+
+    /// Forgets which bundles were carried, and frees what memory it can.
+    pub fn rest(&mut self) {
+        self.sent.iter_mut().for_each(|sent| sent.bundle = None);
+        self.sent.shrink_to(4);
+    }
+
+    fn position(&self, number: u64) -> usize {
+        (number.saturating_sub(self.first) as usize).min(self.sent.len())
+    }
+}

@@ -1,0 +1,268 @@
+//! One set of keys, and all that passes under it.
+
+mod flight;
+mod receipts;
+mod receive;
+mod silence;
+mod store;
+mod transmit;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use flight::{Answer, Flight};
+use receipts::Receipts;
+pub use receive::Rejected;
+pub use silence::Stall;
+use silence::{DOWN_AFTER, Outlook, Watch};
+pub use store::{HORIZON, Store};
+use wire::{Instant, Purpose, Span};
+
+use crate::cipher::Cipher;
+use crate::measure::{Clock, Congestion, Loss, Meter, RoundTrip};
+use crate::noise::Keys;
+use crate::repair::{Budget, Decoder, Encoder};
+use crate::{Counters, Health, Parcel, Quality, Settings};
+
+/// With no parcel either way for this long, a session gives up its buffers.
+const REST_AFTER: Span = Span::from_secs(3);
+
+/// Which end of which kind of trunk this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    /// Of two relays, the lower one `leads` wherever a tie must be broken.
+    Relay {
+        leads: bool,
+    },
+    Caller,
+    Edge,
+}
+
+impl Side {
+    /// How long an acknowledgement may wait for a ride. Between relays that wait adds to every gap; on
+    /// an access trunk it is just over audio's 20 ms, so that a call needs no datagram but its own.
+    fn ack_delay(self) -> Span {
+        Span::from_millis(if self.is_relay() { 5 } else { 24 })
+    }
+
+    /// The least time between two datagrams that are not full. A parcel on a thin trunk never waits.
+    fn bundling(self) -> Span {
+        Span::from_millis(self.is_relay().into())
+    }
+
+    /// How many datagrams the peer can make us remember: seconds of the most that it may send.
+    fn capacity(self) -> usize {
+        if self.is_relay() { 1 << 20 } else { 1 << 12 }
+    }
+
+    fn is_relay(self) -> bool {
+        matches!(self, Self::Relay { .. })
+    }
+}
+
+/// What all of an endpoint's sessions share.
+#[derive(Default)]
+pub struct Shared {
+    pub settings: Settings,
+    pub counters: Counters,
+    pub stall: Stall,
+    ack: Vec<u8>,
+    scratch: Vec<u8>,
+}
+
+impl Shared {
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, ..Self::default() }
+    }
+}
+
+/// What only a session that sends parcels needs.
+struct Outflow {
+    store: Store,
+    /// When a bundle that was not full last left.
+    flushed: Instant,
+    /// Bundles that wait to be resent.
+    lost: VecDeque<u32>,
+    budget: Budget,
+    encoder: Option<Box<Encoder>>,
+    congestion: Option<Box<Congestion>>,
+}
+
+/// An edge's doubt that its caller is really at the address it last wrote from.
+struct Challenge {
+    token: [u8; 8],
+    /// The bytes that may be sent there meanwhile.
+    credit: i64,
+}
+
+pub struct Session {
+    pub id: u32,
+    pub address: SocketAddr,
+    pub heard: Instant,
+    side: Side,
+    sealer: Cipher,
+    opener: Cipher,
+    receipts: Receipts,
+    flight: Flight,
+    watch: Watch,
+    clock: Clock,
+    rtt: RoundTrip,
+    loss: Loss,
+    meter: Meter,
+    /// When a parcel last passed, either way.
+    worked: Option<Instant>,
+    outflow: Option<Box<Outflow>>,
+    decoder: Option<Box<Decoder>>,
+    challenge: Option<Challenge>,
+    echo: Option<[u8; 8]>,
+    /// Someone said that the peer did not know the session when this datagram came.
+    disowned: Option<u64>,
+}
+
+impl Session {
+    /// The session of the side that sent the hello, at `asked`, and has now been welcomed.
+    pub fn welcomed(mut self, now: Instant, asked: Instant) -> Self {
+        // The welcome stands as datagram 0, so that our first acknowledgement times the path for the peer.
+        self.receipts.see(now, 0);
+        self.receipts.fill(0);
+        self.rtt = RoundTrip::at_most(now - asked);
+        self.flight.confirmed = asked;
+        self
+    }
+
+    /// Notes that this side's welcome is being sent for the first time.
+    pub fn welcome(&mut self, now: Instant) {
+        self.flight.record(now, 0, None, Answer::Never);
+    }
+
+    pub fn new(now: Instant, id: u32, side: Side, address: SocketAddr, keys: Keys, margin: Span) -> Self {
+        Self {
+            id,
+            address,
+            heard: now,
+            side,
+            sealer: Cipher::new(keys.sending),
+            opener: Cipher::new(keys.receiving),
+            receipts: Receipts::new(side.capacity()),
+            flight: Flight::default(),
+            watch: Watch::new(now, margin, Span::from_secs(1)),
+            clock: Clock::default(),
+            rtt: RoundTrip::at_most(HORIZON),
+            loss: Loss::default(),
+            meter: Meter::default(),
+            worked: None,
+            outflow: None,
+            decoder: None,
+            challenge: None,
+            echo: None,
+            disowned: None,
+        }
+    }
+
+    /// Takes a parcel. Says whether that may have brought the deadline forward.
+    pub fn send(&mut self, now: Instant, parcel: &Parcel) -> bool {
+        self.worked = Some(now);
+        let outflow = self.outflow.get_or_insert_with(|| {
+            Box::new(Outflow {
+                store: Store::default(),
+                flushed: Instant(0),
+                lost: VecDeque::new(),
+                budget: Budget::new(now),
+                encoder: None,
+                congestion: None,
+            })
+        });
+        outflow.store.push(now, parcel)
+    }
+
+    pub fn store(&mut self) -> Option<&mut Store> {
+        self.outflow.as_mut().map(|outflow| &mut outflow.store)
+    }
+
+    pub fn set_idle_probe(&mut self, every: Span) {
+        self.watch.set_idle_probe(every);
+    }
+
+    pub fn probe(&mut self, now: Instant) {
+        let outlook = outlook(self.side, &self.flight, &self.rtt, &self.loss);
+        self.watch.start_run(now, &outlook);
+    }
+
+    /// Sends to `address` from now on, but little until the caller there has echoed `token`.
+    pub fn roam(&mut self, address: SocketAddr, token: [u8; 8], received: usize) {
+        self.address = address;
+        self.challenge = Some(Challenge { token, credit: 0 });
+        self.credit(received);
+        self.receipts.owe(self.heard, Purpose::Probe);
+    }
+
+    /// Takes word that the peer did not know the session when datagram `number` came. Says whether
+    /// that is plausible; it is forgotten if that datagram or a later one is acknowledged after all.
+    pub fn disown(&mut self, now: Instant, number: u32) -> bool {
+        let number = crate::format::widen(number, self.flight.next_number());
+        let plausible = self.flight.unanswered().contains(&number);
+        if plausible && self.disowned.replace(number).is_none() {
+            self.probe(now);
+        }
+        plausible
+    }
+
+    pub fn is_disowned(&self) -> bool {
+        self.disowned.is_some()
+    }
+
+    pub fn health(&self, now: Instant) -> Health {
+        match self.watch.silent_since {
+            Some(since) if now - since >= DOWN_AFTER => Health::Down,
+            Some(_) => Health::Silent,
+            None if self.loss.is_lossy() => Health::Lossy,
+            None => Health::Good,
+        }
+    }
+
+    /// When silence will become [`Health::Down`].
+    pub fn down_at(&self) -> Instant {
+        self.watch.silent_since.map_or(Instant::NEVER, |since| since + DOWN_AFTER)
+    }
+
+    pub fn quality(&self, now: Instant, health: Health, since: Instant) -> Quality {
+        Quality {
+            health,
+            since,
+            rtt: self.rtt.path,
+            loss: self.loss.share(),
+            sent: self.meter.rate(now),
+            heard: self.heard,
+            confirmed: self.flight.confirmed,
+            queue: self.congestion().map_or(Span::ZERO, Congestion::queue),
+        }
+    }
+
+    fn congestion(&self) -> Option<&Congestion> {
+        self.outflow.as_ref()?.congestion.as_deref()
+    }
+
+    /// An unproven address is sent at most three times what came from it, as in RFC 9000.
+    fn credit(&mut self, received: usize) {
+        if let Some(challenge) = &mut self.challenge {
+            challenge.credit += 3 * received as i64;
+        }
+    }
+
+    /// Frees what only a working session needs.
+    fn rest_if_idle(&mut self, now: Instant) {
+        if self.worked.take_if(|worked| now - *worked >= REST_AFTER).is_some() {
+            (self.outflow, self.decoder) = (None, None);
+            self.flight.rest();
+        }
+        if self.worked.is_none() {
+            self.sealer.rest();
+            self.opener.rest();
+        }
+    }
+}
+
+/// Takes the parts, not the session, so that the watch can be changed while it is held.
+fn outlook<'a>(side: Side, flight: &'a Flight, rtt: &RoundTrip, loss: &Loss) -> Outlook<'a> {
+    Outlook { side, flight, rtt: rtt.usual, loss: loss.feared() }
+}

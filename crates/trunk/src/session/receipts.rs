@@ -1,0 +1,171 @@
+//! What has come from the peer: the guard against replays, and the source of acknowledgements.
+
+use std::collections::VecDeque;
+
+use wire::{Instant, Purpose, Span};
+
+use super::store::HORIZON;
+use crate::format::{Ack, put_varint};
+use crate::measure::Peak;
+
+/// An acknowledgement repeats this much of the past, so that a burst on the way back loses no news.
+const COVERAGE: Span = Span::from_millis(100);
+/// Its runs stop short of this many bytes, so that it fits in a datagram.
+const MAX_RUNS: usize = 1_200;
+/// Whatever is overtaken by more than this is better resent than waited for.
+const MAX_REORDERING: Span = Span::from_millis(40);
+
+/// Sixty-four numbers in a row.
+struct Word {
+    /// The datagram itself came.
+    seen: u64,
+    /// That, or its bundle came by resend or parity.
+    filled: u64,
+    opened: Instant,
+}
+
+pub struct Receipts {
+    /// It spans a time, not a count: one word on an idle trunk, thousands on a busy one.
+    words: VecDeque<Word>,
+    first_word: u64,
+    most_words: usize,
+    newest: u64,
+    newest_at: Instant,
+    count: u16,
+    reordering: Peak,
+    /// Something has come since the last acknowledgement.
+    news: bool,
+    /// By when one must go, and what it would be for.
+    owed: Option<(Instant, Purpose)>,
+    acked_at: Instant,
+}
+
+impl Receipts {
+    /// It remembers up to `capacity` datagrams.
+    pub fn new(capacity: usize) -> Self {
+        Self {
+            words: VecDeque::new(),
+            first_word: 0,
+            most_words: capacity / 64,
+            newest: 0,
+            newest_at: Instant(0),
+            count: 0,
+            reordering: Peak::default(),
+            news: false,
+            owed: None,
+            acked_at: Instant(0),
+        }
+    }
+
+    pub fn newest(&self) -> u64 {
+        self.newest
+    }
+
+    /// Notes an authentic datagram. Says no if it has come before, or is too old to tell.
+    pub fn see(&mut self, now: Instant, number: u64) -> bool {
+        self.reach(now, number / 64);
+        let Some(word) = self.word(number).filter(|word| word.seen & bit(number) == 0) else { return false };
+        word.seen |= bit(number);
+        self.count = self.count.wrapping_add(1);
+        self.news = true;
+        if number >= self.newest {
+            (self.newest, self.newest_at) = (number, now);
+        }
+        true
+    }
+
+    /// Notes that what datagram `number` carried is here. Says no if it already was, or may have been.
+    pub fn fill(&mut self, number: u64) -> bool {
+        self.word(number).is_some_and(|word| {
+            let is_new = word.filled & bit(number) == 0;
+            word.filled |= bit(number);
+            is_new
+        })
+    }
+
+    pub fn note_overtaken(&mut self, now: Instant, by: Span) {
+        if by > Span::ZERO {
+            self.reordering.note(now, by.min(MAX_REORDERING));
+        }
+    }
+
+    /// Promises an acknowledgement `by` then.
+    pub fn owe(&mut self, by: Instant, purpose: Purpose) {
+        let (earlier_by, earlier_purpose) = self.owed.unwrap_or((by, purpose));
+        let keeps = earlier_purpose == Purpose::Traffic || purpose == Purpose::Probe;
+        self.owed = Some((by.min(earlier_by), if keeps { earlier_purpose } else { purpose }));
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.owed.map_or(Instant::NEVER, |(by, _)| by)
+    }
+
+    /// The purpose of a datagram that would carry only the acknowledgement.
+    pub fn purpose(&self) -> Purpose {
+        self.owed.map_or(Purpose::Probe, |(_, purpose)| purpose)
+    }
+
+    /// Whether there is something to acknowledge, and the last acknowledgement is `spacing` old.
+    pub fn has_news(&self, now: Instant, spacing: Span) -> bool {
+        self.news && now - self.acked_at >= spacing
+    }
+
+    /// Writes an acknowledgement, using `runs` as scratch.
+    pub fn write_ack(&mut self, now: Instant, runs: &mut Vec<u8>, out: &mut Vec<u8>) {
+        runs.clear();
+        self.write_runs(now, runs);
+        let (held, reordering) = (now - self.newest_at, self.reordering.get(now));
+        Ack { newest: self.newest as u32, held, count: self.count, reordering, runs }.write(out);
+        (self.news, self.owed, self.acked_at) = (false, None, now);
+    }
+
+    fn write_runs(&self, now: Instant, out: &mut Vec<u8>) {
+        let (mut filled, mut run) = (true, 0);
+        let mut left = (self.newest % 64) as u32 + 1;
+        // What came just before the last acknowledgement is told again even if that was long ago.
+        let since = self.acked_at.min(now) - COVERAGE;
+        for word in self.words.iter().rev() {
+            while left > 0 && out.len() < MAX_RUNS {
+                let bits = word.filled << (64 - left);
+                let same = if filled { bits.leading_ones() } else { bits.leading_zeros() }.min(left);
+                (run, left) = (run + u64::from(same), left - same);
+                if left > 0 {
+                    put_varint(out, std::mem::take(&mut run));
+                    filled = !filled;
+                }
+            }
+            if word.opened < since || left > 0 {
+                break;
+            }
+            left = 64;
+        }
+        if filled {
+            put_varint(out, run);
+        }
+    }
+
+    fn word(&mut self, number: u64) -> Option<&mut Word> {
+        self.words.get_mut((number / 64).checked_sub(self.first_word)? as usize)
+    }
+
+    /// Slides the window until it holds word `last`.
+    fn reach(&mut self, now: Instant, last: u64) {
+        if last >= self.first_word + (self.words.len() + self.most_words) as u64 {
+            self.words.clear();
+            self.first_word = last + 1 - self.most_words as u64;
+        }
+        while last >= self.first_word + self.words.len() as u64 {
+            self.words.push_back(Word { seen: 0, filled: 0, opened: now });
+            while self.words.len() > self.most_words
+                || self.words.get(1).is_some_and(|next| now - next.opened > HORIZON)
+            {
+                self.words.pop_front();
+                self.first_word += 1;
+            }
+        }
+    }
+}
+
+fn bit(number: u64) -> u64 {
+    1 << (number % 64)
+}

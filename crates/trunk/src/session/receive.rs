@@ -1,0 +1,190 @@
+//! A datagram's way in.
+
+use wire::{Instant, Malformed, Rate, Span};
+
+use super::flight::Sent;
+use super::{Session, Shared, Side, outlook};
+use crate::Parcels;
+use crate::format::{Ack, Cargo, HEADER, Label, Reader, unbundle, widen};
+use crate::measure::Passage;
+use crate::repair::Decoder;
+
+/// An access trunk that sends less than this carries no video, and so has nothing to shed.
+const SHEDDABLE: Rate = Rate::from_kbps(300);
+
+/// Why a datagram was dropped.
+pub enum Rejected {
+    Malformed,
+    Forged,
+    Replayed,
+}
+
+impl From<Malformed> for Rejected {
+    fn from(_: Malformed) -> Self {
+        Self::Malformed
+    }
+}
+
+/// What an authentic datagram showed.
+pub struct Arrival {
+    /// No later one has come.
+    pub is_newest: bool,
+    /// Delivered rate over sent rate, if congestion is to be reported.
+    pub congested: Option<f32>,
+}
+
+impl Session {
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        datagram: &mut [u8],
+        into: &mut Parcels,
+        shared: &mut Shared,
+    ) -> Result<Arrival, Rejected> {
+        let [first, _, _, _, _, low @ ..] = Reader(datagram).array::<HEADER>()?;
+        let (newest, size) = (self.receipts.newest(), datagram.len());
+        let number = widen(u32::from_le_bytes(low), newest);
+        let plain = self.opener.open(number, datagram).ok_or(Rejected::Forged)?;
+        let (label, cargo) = Label::read(first, plain)?;
+        if !self.receipts.see(now, number) {
+            return Err(Rejected::Replayed);
+        }
+        self.heard = now;
+        self.credit(size);
+        let (stamp, overtaken) = self.clock.heard(now, label.stamp);
+        self.receipts.note_overtaken(now, overtaken);
+        self.note_requests(now, &label);
+
+        // The acknowledgement goes first, since it may be what sets the clock for these very parcels.
+        let ack = Ack::read(&mut Reader(label.ack)).ok();
+        let congested = ack.and_then(|ack| self.take_ack(now, &ack, stamp, number == newest + 1, shared));
+        let sent = self.clock.local(stamp).min(now);
+        let deliver = |bundle: &[u8]| {
+            unbundle(bundle, label.stamp).for_each(|(age, parcel)| into.push(sent - age, parcel));
+        };
+        self.unload(number, label.cargo, cargo, deliver, shared)?;
+        self.rest_if_idle(now);
+        Ok(Arrival { is_newest: number >= newest, congested })
+    }
+
+    fn note_requests(&mut self, now: Instant, label: &Label) {
+        if self.side == Side::Edge {
+            self.challenge.take_if(|challenge| Some(challenge.token) == label.token);
+        } else if label.token.is_some() {
+            self.echo = label.token;
+        }
+        if label.urgent || self.echo.is_some() {
+            self.receipts.owe(now, label.purpose);
+        } else if label.cargo != Cargo::Nothing {
+            self.receipts.owe(now + self.side.ack_delay(), label.purpose);
+        }
+    }
+
+    /// Delivers each bundle that the datagram brings or completes, unless it was delivered before.
+    fn unload(
+        &mut self,
+        number: u64,
+        cargo: Cargo,
+        bytes: &[u8],
+        mut deliver: impl FnMut(&[u8]),
+        shared: &mut Shared,
+    ) -> Result<(), Malformed> {
+        let (now, is_new) = (self.heard, self.receipts.fill(number));
+        let new_decoder = || Box::new(Decoder::new(self.side.capacity() / 16));
+        match cargo {
+            Cargo::Nothing => return Ok(()),
+            Cargo::Bundle { back, covered } => {
+                let original = number.checked_sub(back).ok_or(Malformed)?;
+                if if back == 0 { is_new } else { self.receipts.fill(original) } {
+                    deliver(bytes);
+                    if covered {
+                        self.decoder.get_or_insert_with(new_decoder).keep(now, original, bytes);
+                    } else {
+                        self.decoder.take_if(|decoder| decoder.is_idle(now));
+                    }
+                } else {
+                    shared.counters.redundant += 1;
+                }
+            }
+            Cargo::Parity => {
+                self.worked = Some(now);
+                self.decoder.get_or_insert_with(new_decoder).parity(
+                    now,
+                    number,
+                    bytes,
+                    |original, bundle| {
+                        if self.receipts.fill(original) {
+                            shared.counters.recovered += 1;
+                            deliver(bundle);
+                        }
+                    },
+                )?;
+            }
+        }
+        self.worked = Some(now);
+        Ok(())
+    }
+
+    /// Learns all that an acknowledgement tells. It is `in_turn` if no datagram before it is missing.
+    fn take_ack(
+        &mut self,
+        now: Instant,
+        ack: &Ack,
+        stamp: i64,
+        in_turn: bool,
+        shared: &Shared,
+    ) -> Option<f32> {
+        let unanswered = self.flight.unanswered();
+        let newest = Some(widen(ack.newest, unanswered.end)).filter(|&newest| newest < unanswered.end)?;
+        if let Some(outflow) = &mut self.outflow {
+            ack.ranges(newest)
+                .for_each(|range| self.flight.acknowledge(range, |index| outflow.store.settle(index)));
+        }
+        let awaited = self.flight.awaited;
+        let sent = self.flight.answer(newest)?;
+        self.flight.reordering = ack.reordering;
+        self.disowned.take_if(|number| *number <= newest);
+
+        let (rtt, arrived) = (now - sent.at - ack.held, stamp - ack.held.0 as i64);
+        let was_settled = self.clock.is_settled();
+        self.clock.answered(now, sent.at, arrived, rtt);
+        if let Some(awaited) = awaited.filter(|awaited| awaited.at <= sent.at)
+            && was_settled
+            && now >= shared.stall.excuses_until
+        {
+            let nothing_lost =
+                in_turn && ack.ranges(newest).next().is_some_and(|run| run.start <= unanswered.start);
+            let outlook = outlook(self.side, &self.flight, &self.rtt, &self.loss);
+            self.watch.note_lateness(now, &awaited, &outlook, nothing_lost);
+        }
+
+        let queued = self.congestion().is_some_and(|congestion| congestion.is_standing());
+        let timely = self.rtt.sample(now, sent.at, rtt, queued);
+        if self.watch.silent_since.is_some() || !timely || sent.at < shared.stall.woke {
+            self.loss.skip(now, newest + 1, ack.count);
+        } else {
+            self.loss.sample(now, newest + 1, ack.count);
+        }
+        if timely {
+            self.watch.note_answer(now, &sent, self.side, self.rtt.spread);
+        } else {
+            self.flight.awaited = awaited;
+        }
+        self.watch_queue(now, &sent, arrived, ack)
+    }
+
+    fn watch_queue(&mut self, now: Instant, sent: &Sent, arrived: i64, ack: &Ack) -> Option<f32> {
+        let (outflow, rate) = (self.outflow.as_mut()?, self.meter.rate(now));
+        if outflow.congestion.is_none() && !self.side.is_relay() && rate < SHEDDABLE {
+            return None;
+        }
+        let congestion = outflow.congestion.get_or_insert_default();
+        let passage =
+            Passage { sent: sent.at, arrived, number: ack.newest, bytes: sent.bytes, count: ack.count };
+        let delivered = congestion.sample(now, passage, self.rtt.path, self.loss.share(), rate);
+        if congestion.queue() > Span::ZERO {
+            outflow.budget.note_congestion(now);
+        }
+        delivered.map(|delivered| delivered.clamp(0.0, 1.0))
+    }
+}

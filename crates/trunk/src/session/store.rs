@@ -1,0 +1,140 @@
+//! Parcels packed into bundles, from when they are handed over until they are acknowledged or useless.
+
+use std::collections::VecDeque;
+
+use wire::{Instant, Span};
+
+use crate::format::{MAX_BUNDLE, PARCEL_HEADER, parcel_header, unbundle};
+use crate::{Parcel, Parcels};
+
+/// No parcel is said to be older than this, or kept for longer: together they stay within the 4.2 s
+/// that the wire can express.
+pub const HORIZON: Span = Span::from_secs(2);
+
+/// The parcels of one datagram.
+pub struct Bundle {
+    start: u64,
+    begun: Instant,
+    pub len: u16,
+    /// When its most pressing parcel is due, and its least.
+    pub first_due: Instant,
+    pub last_due: Instant,
+    /// The datagram that first carried it.
+    pub number: u64,
+    /// Parity may read it until then.
+    pub covered_until: Option<Instant>,
+    pub only_link_state: bool,
+    /// It was acknowledged, or handed back.
+    pub settled: bool,
+}
+
+/// Bundles are known by a running index, which wraps.
+#[derive(Default)]
+pub struct Store {
+    bytes: VecDeque<u8>,
+    bytes_dropped: u64,
+    bundles: VecDeque<Bundle>,
+    first: u32,
+    /// So many of the last bundles have not been sent. The very last is open to more parcels.
+    unsent: usize,
+}
+
+impl Store {
+    /// Adds a parcel, and says whether it began a new bundle.
+    pub fn push(&mut self, now: Instant, parcel: &Parcel) -> bool {
+        let len = parcel.head.len() + parcel.body.len();
+        let due = parcel.due.min(now + HORIZON);
+        let fits = |open: &Bundle| usize::from(open.len) + PARCEL_HEADER + len <= MAX_BUNDLE;
+        let begins = self.unsent == 0 || !self.bundles.back().is_some_and(fits);
+        if begins {
+            self.unsent += 1;
+            self.bundles.push_back(Bundle {
+                start: self.bytes_dropped + self.bytes.len() as u64,
+                begun: now,
+                len: 0,
+                first_due: due,
+                last_due: due,
+                number: 0,
+                covered_until: None,
+                only_link_state: true,
+                settled: false,
+            });
+        }
+        let open = self.bundles.back_mut().expect("there is an open bundle");
+        open.len += (PARCEL_HEADER + len) as u16;
+        (open.first_due, open.last_due) =
+            (open.first_due.min(due), open.last_due.max(due).min(open.begun + HORIZON));
+        open.only_link_state &= parcel.link_state;
+        for part in [&parcel_header(len, parcel.born.clamp(now - HORIZON, now)), parcel.head, parcel.body] {
+            self.bytes.extend(part);
+        }
+        begins
+    }
+
+    pub fn unsent(&self) -> usize {
+        self.unsent
+    }
+
+    /// The length of the longest bundle that waits to be sent.
+    pub fn longest_unsent(&self) -> usize {
+        self.bundles.iter().rev().take(self.unsent).map(|bundle| bundle.len.into()).max().unwrap_or(0)
+    }
+
+    /// Takes the oldest unsent bundle, to go in the datagram with this `number`.
+    pub fn take_unsent(&mut self, number: u64) -> (u32, &mut Bundle) {
+        let position = self.bundles.len() - self.unsent;
+        self.unsent -= 1;
+        let bundle = &mut self.bundles[position];
+        bundle.number = number;
+        (self.first.wrapping_add(position as u32), bundle)
+    }
+
+    pub fn get(&self, index: u32) -> Option<&Bundle> {
+        self.bundles.get(index.wrapping_sub(self.first) as usize)
+    }
+
+    pub fn settle(&mut self, index: u32) {
+        if let Some(bundle) = self.bundles.get_mut(index.wrapping_sub(self.first) as usize) {
+            bundle.settled = true;
+        }
+    }
+
+    /// A bundle's bytes, which may lie across the end of the ring.
+    pub fn bytes(&self, bundle: &Bundle) -> [&[u8]; 2] {
+        let start = (bundle.start - self.bytes_dropped) as usize;
+        let end = start + usize::from(bundle.len);
+        let (front, back) = self.bytes.as_slices();
+        let split = front.len();
+        [&front[start.min(split)..end.min(split)], &back[start.max(split) - split..end.max(split) - split]]
+    }
+
+    /// Hands back the parcels of every bundle that is unsettled and not yet due.
+    pub fn reclaim(&mut self, now: Instant, into: &mut Parcels) {
+        let mut joined = Vec::new();
+        for bundle in self.bundles.iter().filter(|bundle| !bundle.settled && now <= bundle.last_due) {
+            joined.clear();
+            self.bytes(bundle).iter().for_each(|part| joined.extend_from_slice(part));
+            unbundle(&joined, now.0 as u32).for_each(|(age, parcel)| into.push(now - age, parcel));
+        }
+        self.bundles.iter_mut().for_each(|bundle| bundle.settled = true);
+        self.unsent = 0;
+    }
+
+    /// Forgets the oldest bundles, as far as nothing more can be done with them.
+    pub fn prune(&mut self, now: Instant) {
+        while let Some(oldest) = self.bundles.front() {
+            let is_sent = self.bundles.len() > self.unsent;
+            // Even one that is overdue gets its first sending, unless its age can no longer be told.
+            let done =
+                if is_sent { oldest.settled || now > oldest.last_due } else { now > oldest.begun + HORIZON };
+            if !done || oldest.covered_until.is_some_and(|until| now < until) {
+                break;
+            }
+            self.bytes.drain(..usize::from(oldest.len));
+            self.bytes_dropped += u64::from(oldest.len);
+            self.bundles.pop_front();
+            self.first = self.first.wrapping_add(1);
+            self.unsent -= usize::from(!is_sent);
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! What a session sends, and when: resends, fresh bundles, parity, then acknowledgements and probes.
+
+use wire::{IP_UDP_OVERHEAD, Instant, MAX_DATAGRAM, Outbox, Purpose, Span};
+
+use super::flight::Answer;
+use super::{Outflow, REST_AFTER, Session, Shared, outlook};
+use crate::Repair;
+use crate::format::{Cargo, FRAME, Label, MAX_BUNDLE};
+use crate::repair::{Encoder, Need};
+
+/// The least time between acknowledgements that merely ride along.
+const ACK_SPACING: Span = Span::from_millis(2);
+/// What a datagram has room for beside the longest bundle, a token and a resend's distance.
+const ACK_ROOM: usize = MAX_DATAGRAM - FRAME - MAX_BUNDLE - 8 - 5;
+/// Bundles this near the longest of their batch are padded to it, so that one send can segment them all.
+const MOST_PADDING: usize = 40;
+/// How often resends that wait for the budget are looked at again.
+const BUDGET_RETRY: Span = Span::from_millis(5);
+
+/// What goes in a datagram after its label.
+#[derive(Clone, Copy)]
+enum Load {
+    Nothing,
+    Bundle {
+        index: u32,
+        pad_to: usize,
+    },
+    /// It is in the shared scratch.
+    Parity,
+}
+
+impl Session {
+    /// Runs what is due. When `closing`, nothing waits for more parcels.
+    pub fn advance(&mut self, now: Instant, closing: bool, out: &mut Outbox, shared: &mut Shared) {
+        self.review(now, shared);
+        self.find_losses(now, shared.settings.repair);
+        if let Some(outflow) = &mut self.outflow {
+            outflow.store.prune(now);
+            outflow.budget.top_up(now, self.meter.rate(now));
+            self.send_bundles(now, closing, out, shared);
+            self.send_resends(now, out, shared);
+            self.send_parity(now, out, shared);
+        }
+        if now >= self.receipts.deadline().min(self.probe_at()) {
+            self.emit(now, Load::Nothing, true, out, shared);
+        }
+        // What was just sent may be the witness that a suspicion lacked.
+        self.review(now, shared);
+        self.rest_if_idle(now);
+    }
+
+    /// When [`Self::advance`] is next needed.
+    pub fn deadline(&self, now: Instant) -> Instant {
+        let review = self.watch.review_at(&outlook(self.side, &self.flight, &self.rtt, &self.loss));
+        let rest = self.worked.map_or(Instant::NEVER, |worked| worked + REST_AFTER);
+        let mut deadline = review.min(rest).min(self.receipts.deadline()).min(self.probe_at());
+        if let Some(outflow) = &self.outflow {
+            if self.watch.silent_since.is_none() {
+                deadline = deadline.min(self.flight.loss_deadline(self.patience()));
+                if !outflow.lost.is_empty() {
+                    deadline = deadline.min(now + BUDGET_RETRY);
+                }
+            }
+            let parity = outflow.encoder.as_ref().map_or(Instant::NEVER, |encoder| encoder.deadline());
+            deadline = deadline.min(parity).min(self.flush_at(outflow));
+        }
+        deadline
+    }
+
+    fn review(&mut self, now: Instant, shared: &mut Shared) {
+        let outlook = outlook(self.side, &self.flight, &self.rtt, &self.loss);
+        shared.counters.silences += u64::from(self.watch.review(now, &outlook, shared.stall));
+    }
+
+    fn probe_at(&self) -> Instant {
+        // A new session makes round trips back to back until its clock can be believed.
+        if !self.clock.is_settled() && self.flight.awaited.is_none() && self.side != super::Side::Edge {
+            return self.heard;
+        }
+        self.watch.probe_at(self.side, self.loss.is_in_doubt() || self.rtt.is_in_doubt())
+    }
+
+    /// How long an answer may take before its bundle is taken for lost.
+    fn patience(&self) -> Span {
+        self.rtt.usual + self.side.ack_delay() + (self.rtt.spread * 4).max(Span::from_millis(4))
+    }
+
+    /// How long a datagram takes to reach the peer, any queue being put down to the way out.
+    fn one_way(&self) -> Span {
+        self.rtt.usual - self.rtt.path / 2
+    }
+
+    fn may_send(&self) -> bool {
+        self.challenge.as_ref().is_none_or(|challenge| challenge.credit > 0)
+    }
+
+    fn flush_at(&self, outflow: &Outflow) -> Instant {
+        match outflow.store.unsent() {
+            0 => Instant::NEVER,
+            _ if !self.may_send() => Instant::NEVER,
+            1 => outflow.flushed + self.side.bundling(),
+            _ => outflow.flushed,
+        }
+    }
+
+    fn find_losses(&mut self, now: Instant, repair: Repair) {
+        // On a silent trunk everything looks lost. It is for the owner to reclaim, or for later.
+        while self.watch.silent_since.is_none()
+            && let Some(index) = self.flight.poll_lost(now, self.patience())
+        {
+            if let (Some(outflow), Repair::Resend | Repair::Mixed) = (&mut self.outflow, repair) {
+                outflow.lost.push_back(index);
+            }
+        }
+    }
+
+    fn send_bundles(&mut self, now: Instant, closing: bool, out: &mut Outbox, shared: &mut Shared) {
+        let Some(outflow) = &mut self.outflow else { return };
+        let flush = closing || now >= outflow.flushed + self.side.bundling();
+        let count = outflow.store.unsent().saturating_sub(usize::from(!flush));
+        let pad_to = if count > 1 && self.side.is_relay() { outflow.store.longest_unsent() } else { 0 };
+        if flush && count > 0 {
+            outflow.flushed = now;
+        }
+        for left in (0..count).rev() {
+            let Some(index) = self.take_bundle(now, shared.settings.repair) else { break };
+            // The acknowledgement rides last, where a datagram of another size does not break the run.
+            self.emit(now, Load::Bundle { index, pad_to }, left == 0, out, shared);
+        }
+    }
+
+    /// Takes the next unsent bundle, and has parity cover it if it needs that.
+    fn take_bundle(&mut self, now: Instant, repair: Repair) -> Option<u32> {
+        let (number, loss, arrival) = (self.flight.next_number(), self.loss.feared(), now + self.one_way());
+        let round = (repair == Repair::Mixed).then(|| self.patience() + self.flight.reordering);
+        let may_send = self.may_send();
+        let outflow = self.outflow.as_mut().filter(|_| may_send)?;
+        let (index, bundle) = outflow.store.take_unsent(number);
+        outflow.budget.earn(now, usize::from(bundle.len) + FRAME);
+        if matches!(repair, Repair::Fec | Repair::Mixed)
+            && !bundle.only_link_state
+            && self.watch.silent_since.is_none()
+            && !outflow.budget.is_tight(now)
+            && let Some(need) = Need::of(loss, bundle.first_due - arrival, round)
+        {
+            bundle.covered_until = Some(now + Encoder::REACH);
+            let bursts = self.flight.loses_in_bursts(loss);
+            outflow.encoder.get_or_insert_default().add(now, number, index, bundle.len, need, bursts);
+        }
+        Some(index)
+    }
+
+    fn send_resends(&mut self, now: Instant, out: &mut Outbox, shared: &mut Shared) {
+        let (arrival, is_silent) = (now + self.one_way(), self.watch.silent_since.is_some());
+        while let (may_send, Some(outflow)) = (self.may_send(), &mut self.outflow)
+            && let Some(&index) = outflow.lost.front()
+        {
+            let wanted =
+                outflow.store.get(index).filter(|bundle| !bundle.settled && arrival <= bundle.last_due);
+            let Some(bundle) = wanted else {
+                outflow.lost.pop_front();
+                continue;
+            };
+            if is_silent || !may_send || outflow.budget.is_spent() {
+                break;
+            }
+            outflow.budget.spend(usize::from(bundle.len) + FRAME);
+            outflow.lost.pop_front();
+            shared.counters.resent += 1;
+            self.emit(now, Load::Bundle { index, pad_to: 0 }, true, out, shared);
+        }
+    }
+
+    fn send_parity(&mut self, now: Instant, out: &mut Outbox, shared: &mut Shared) {
+        while let Some(outflow) = &mut self.outflow
+            && let Some(row) =
+                outflow.encoder.as_mut().and_then(|encoder| encoder.poll(now, self.loss.feared()))
+        {
+            shared.scratch.clear();
+            let may_send = self.challenge.is_none() && !outflow.budget.is_spent();
+            if may_send && row.write(&outflow.store, &mut shared.scratch).is_some() {
+                outflow.budget.spend(shared.scratch.len() + FRAME);
+                shared.counters.parity += 1;
+                self.emit(now, Load::Parity, false, out, shared);
+            }
+        }
+    }
+
+    /// Sends one datagram. If it `has_room`, an acknowledgement and a probe that are due ride in it.
+    fn emit(&mut self, now: Instant, load: Load, has_room: bool, out: &mut Outbox, shared: &mut Shared) {
+        let is_bare = matches!(load, Load::Nothing);
+        let purpose = self.receipts.purpose();
+        // Until the clocks are settled, parcels can be dated only by the acknowledgement beside them.
+        let must_ack = is_bare || (!self.clock.is_settled() && !matches!(load, Load::Parity));
+        let may_ack =
+            has_room && (now >= self.receipts.deadline() || self.receipts.has_news(now, ACK_SPACING));
+        shared.ack.clear();
+        if must_ack || may_ack {
+            self.receipts.write_ack(now, &mut shared.scratch, &mut shared.ack);
+        }
+        let urgent = has_room && now >= self.probe_at();
+        if is_bare || shared.ack.len() <= ACK_ROOM {
+            return self.seal(now, load, purpose, urgent, out, shared);
+        }
+        // A long one follows on its own. It can't go first: a fresh bundle has been given its number.
+        let ack = std::mem::take(&mut shared.ack);
+        self.seal(now, load, purpose, urgent, out, shared);
+        shared.ack = ack;
+        self.seal(now, Load::Nothing, purpose, false, out, shared);
+    }
+
+    /// Writes a datagram with the acknowledgement that is in `shared`, and notes that it was sent.
+    fn seal(
+        &mut self,
+        now: Instant,
+        load: Load,
+        bare: Purpose,
+        urgent: bool,
+        out: &mut Outbox,
+        shared: &mut Shared,
+    ) {
+        let number = self.flight.next_number();
+        let (purpose, cargo, parts, padding, bundle) = match load {
+            Load::Nothing => (bare, Cargo::Nothing, [&[][..]; 2], 0, None),
+            Load::Parity => (Purpose::Traffic, Cargo::Parity, [&shared.scratch[..], &[]], 0, None),
+            Load::Bundle { index, pad_to } => {
+                let store = &self.outflow.as_ref().expect("a bundle comes from the outflow").store;
+                let bundle = store.get(index).expect("a bundle is stored while it is sent");
+                let purpose = if bundle.only_link_state { Purpose::LinkState } else { Purpose::Traffic };
+                let cargo =
+                    Cargo::Bundle { back: number - bundle.number, covered: bundle.covered_until.is_some() };
+                let padding =
+                    pad_to.checked_sub(bundle.len.into()).filter(|&padding| padding <= MOST_PADDING);
+                (purpose, cargo, store.bytes(bundle), padding.unwrap_or(0), Some(index))
+            }
+        };
+        let token = self.challenge.as_ref().map(|challenge| challenge.token).or(self.echo.take());
+        let label = Label { purpose, urgent, stamp: now.0 as u32, token, ack: &shared.ack, cargo };
+        let mut size = 0;
+        out.write(self.address, |bytes| {
+            let start = bytes.len();
+            label.write(self.id, number, bytes);
+            parts.iter().for_each(|part| bytes.extend_from_slice(part));
+            bytes.resize(bytes.len() + padding, 0);
+            self.sealer.seal(number, bytes, start);
+            size = bytes.len() - start;
+        });
+
+        let answer = match cargo {
+            _ if urgent => Answer::AtOnce,
+            Cargo::Nothing => Answer::Never,
+            _ => Answer::Soon,
+        };
+        self.flight.record(now, size + IP_UDP_OVERHEAD, bundle, answer);
+        self.watch.note_sent(now, answer);
+        self.meter.add(now, size + IP_UDP_OVERHEAD);
+        if let Some(challenge) = &mut self.challenge {
+            challenge.credit -= size as i64;
+        }
+        shared.counters.sent += 1;
+        shared.counters.probes += u64::from(purpose == Purpose::Probe);
+    }
+}
