@@ -111,6 +111,6 @@ impl Demand {
 }
 
 /// The sites and links of a path.
-pub(crate) fn resources(path: &wire::Path) -> impl Iterator<Item = Resource> + '_ {
+pub fn resources(path: &wire::Path) -> impl Iterator<Item = Resource> + '_ {
     path.sites().iter().copied().map(Resource::Site).chain(path.links().map(|(a, b)| Resource::Link(a, b)))
 }

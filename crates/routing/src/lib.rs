@@ -18,7 +18,7 @@ mod table;
 
 pub use books::{Ask, Balance, Books, Shortage, Tariff};
 pub use condition::{Condition, Standing};
-pub use demand::{Demand, Load, Resource, Risk, Role};
+pub use demand::{Demand, Load, Resource, Risk, Role, resources};
 pub use gateways::Gateways;
 pub use holdings::{Claims, Holdings, REFRESH};
 pub use paths::Tree;

@@ -26,7 +26,14 @@ pub struct Delta {
     pub links: Vec<(SiteId, Condition)>,
 }
 
-/// A link whose standing or congestion changed.
+impl Delta {
+    /// Whether it is the next step for one who holds this `edition` of `site`'s row.
+    pub fn follows(&self, site: SiteId, edition: u64) -> bool {
+        (self.site, self.base) == (site, edition)
+    }
+}
+
+/// A link that changed in more than its load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Change {
     /// Its near and far site.

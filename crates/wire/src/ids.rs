@@ -117,6 +117,13 @@ pub struct Location {
     pub standby: Option<RelayId>,
 }
 
+impl Location {
+    /// The same two relays with their roles exchanged, if there are two.
+    pub fn turned(self) -> Option<Self> {
+        Some(Self { edge: self.standby?, standby: Some(self.edge) })
+    }
+}
+
 /// What a call may send, and so what is reserved for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -1,0 +1,205 @@
+//! Asking for room. A call is admitted when the steward of every site on its primary and its backup
+//! has granted it; a shortage sends it to the next best route, and it is refused when none is left.
+
+use routing::{Ask, Resource, Role, Shortage, Tariff, Trip};
+use rustc_hash::FxHashMap;
+use wire::access::{Reason, Refusal};
+use wire::{Class, Instant, Party, Path, Route, SiteId, Span};
+
+use super::host::Stage;
+use super::{Context, Host};
+use crate::Steering;
+use crate::signal::Signal;
+
+/// What a steward said was full is not asked for again for this long.
+const SHORTAGE_LIFE: Span = Span::from_secs(2);
+
+/// An ask is given its route's round trip and this much more, which grows with each silence.
+const ANSWER_SLACK: Span = Span::from_millis(120);
+const LONGEST_WAIT: Span = Span::from_millis(1_200);
+
+/// A call waits this long for paths and answers: enough for two stewards in a row to take office.
+const PATIENCE: Span = Span::from_secs(6);
+
+/// A call is refused after this many routes were short, so that a refusal is prompt.
+const MOST_ROUTES: u8 = 12;
+
+/// How soon a call looks again for a path when there is none.
+const NO_PATH_RETRY: Span = Span::from_millis(250);
+
+/// By then, calls that have ended have given their room back.
+const RETRY_AFTER: Span = Span::from_secs(5);
+
+/// How far beyond an even share of its site's room one edge may go.
+const UNEVENNESS: f64 = 1.12;
+
+/// What stewards have lately said is full. One call's answer saves the others a round trip.
+#[derive(Default)]
+pub(super) struct Shortages(FxHashMap<(Resource, Class, Option<Path>), Instant>);
+
+impl Shortages {
+    pub fn note(&mut self, now: Instant, ask: &Ask, short: &[Shortage]) {
+        for &Shortage { resource, role } in short {
+            self.0.insert((resource, ask.class, None), now + SHORTAGE_LIFE);
+            if role == Role::Backup {
+                self.0.insert((resource, ask.class, Some(ask.route.primary)), now + SHORTAGE_LIFE);
+            }
+        }
+    }
+
+    pub fn forget(&mut self, now: Instant) {
+        self.0.retain(|_, until| now < *until);
+    }
+
+    /// In the form that the planner takes.
+    pub fn of(&self, class: Class) -> impl Fn(Resource, Option<&Path>) -> bool {
+        move |resource, backup_of| {
+            !self.0.is_empty() && self.0.contains_key(&(resource, class, backup_of.copied()))
+        }
+    }
+}
+
+/// A leg's dealings with the stewards.
+pub(super) struct Asking {
+    open: Option<Open>,
+    attempt: u32,
+    first_try: Option<Instant>,
+    silences: u8,
+    denials: u8,
+    /// Nothing is asked before this.
+    pub not_before: Instant,
+}
+
+struct Open {
+    ask: Ask,
+    unanswered: Vec<SiteId>,
+    until: Instant,
+}
+
+impl Asking {
+    pub fn new(cx: &mut Context) -> Self {
+        Self {
+            open: None,
+            attempt: cx.roll() as u32,
+            first_try: None,
+            silences: 0,
+            denials: 0,
+            not_before: cx.now,
+        }
+    }
+
+    pub fn deadline(&self, now: Instant) -> Instant {
+        let wait = Some(self.not_before).filter(|&at| at > now);
+        self.open.as_ref().map(|open| open.until).or(wait).unwrap_or(Instant::NEVER)
+    }
+
+    /// Whether a new ask may be made. One that has gone unanswered is given up.
+    pub fn is_free(&mut self, cx: &mut Context) -> bool {
+        if self.open.as_ref().is_some_and(|open| cx.now >= open.until) {
+            self.silences = self.silences.saturating_add(1);
+            self.abandon(cx);
+        }
+        self.open.is_none() && cx.now >= self.not_before
+    }
+
+    pub fn abandon(&mut self, cx: &mut Context) {
+        if let Some(Open { ask, .. }) = self.open.take() {
+            ask.sites()
+                .into_iter()
+                .for_each(|site| cx.switch.tell_steward(cx.now, site, Signal::Withdraw(ask)));
+        }
+    }
+}
+
+/// Whether this edge has more than its share of its site's room, so that its death would overfill the others.
+pub(super) fn is_crowded(cx: &Context) -> bool {
+    let (directory, site) = (&cx.switch.directory, cx.switch.me.site);
+    let tariff = Tariff::of_site(directory, site);
+    let share = tariff.capacity.scaled(UNEVENNESS) / (cx.switch.neighbours.mates.len() as u64 + 1);
+    cx.switch.policy.steering == Steering::Reserved && tariff.price(cx.desk.holdings.load()) * 2 >= share
+}
+
+impl Host {
+    /// Party A's edge asks for both directions, and party B's takes its word.
+    pub fn seek_admission(&mut self, cx: &mut Context) {
+        let Some(peer) = self.contact.peer else { return };
+        match (self.stage, peer.stage) {
+            (_, Stage::Admitted(route)) => self.admit(cx, route.reversed()),
+            (_, Stage::Refused(refusal)) => self.refuse(cx, refusal.reason),
+            (_, Stage::HungUp) => self.asking.abandon(cx),
+            _ if self.pass.leg.party == Party::B => {}
+            (Stage::Crowded, _) | (_, Stage::Crowded) => self.refuse(cx, Reason::Capacity),
+            _ if self.asking.is_free(cx) => self.try_a_route(cx, self.trip(cx, peer.location.edge.site)),
+            _ => {}
+        }
+    }
+
+    fn try_a_route(&mut self, cx: &mut Context, trip: Trip) {
+        let is_out_of_time = cx.now >= *self.asking.first_try.get_or_insert(cx.now) + PATIENCE;
+        let route = match cx.switch.policy.steering {
+            Steering::Reserved if self.asking.denials >= MOST_ROUTES => Err(Reason::Capacity),
+            Steering::Reserved => cx.switch.planner().route(trip, cx.desk.shortages.of(self.pass.class)),
+            Steering::Naive | Steering::Direct => {
+                return super::steering::unreserved_route(cx, trip)
+                    .into_iter()
+                    .for_each(|route| self.admit(cx, route));
+            }
+        };
+        match route {
+            Err(Reason::Capacity) => self.refuse(cx, Reason::Capacity),
+            _ if is_out_of_time => self.refuse(cx, Reason::Unreachable),
+            Err(_) => self.asking.not_before = cx.now + NO_PATH_RETRY,
+            Ok(route) => self.ask(cx, route, None),
+        }
+    }
+
+    pub fn trip(&self, cx: &Context, to: SiteId) -> Trip {
+        Trip { call: self.pass.leg.call, from: cx.switch.me.site, to, admitted: self.course.is_some() }
+    }
+
+    /// Asks for `route`, but for what is `held` already.
+    pub fn ask(&mut self, cx: &mut Context, route: Route, held: Option<Path>) {
+        let asking = &mut self.asking;
+        asking.attempt = asking.attempt.wrapping_add(1);
+        let ask = Ask { leg: self.pass.leg, attempt: asking.attempt, class: self.pass.class, route, held };
+        let unanswered = ask.sites();
+        if unanswered.is_empty() {
+            return self.on_grant(cx, route);
+        }
+        let paths = cx.switch.signal_paths();
+        let farthest = unanswered.iter().filter_map(|&site| paths.cost_to(site)).max().unwrap_or_default();
+        let wait = LONGEST_WAIT.min(farthest * 2 + ANSWER_SLACK * (u64::from(asking.silences) + 1));
+        unanswered.iter().for_each(|&site| cx.switch.tell_steward(cx.now, site, Signal::Ask(ask)));
+        asking.open = Some(Open { ask, unanswered, until: cx.now + wait });
+    }
+
+    pub fn on_answer(&mut self, cx: &mut Context, from: SiteId, ask: &Ask, is_granted: bool) {
+        let Some(open) = self.asking.open.as_mut().filter(|open| open.ask == *ask) else { return };
+        open.unanswered.retain(|&site| site != from);
+        if !is_granted {
+            self.asking.denials = self.asking.denials.saturating_add(1);
+            self.asking.abandon(cx);
+        } else if open.unanswered.is_empty() {
+            self.asking.open = None;
+            self.on_grant(cx, ask.route);
+        }
+    }
+
+    fn on_grant(&mut self, cx: &mut Context, route: Route) {
+        (self.asking.silences, self.asking.denials) = (0, 0);
+        if self.course.is_some() { self.take_granted(cx, route) } else { self.admit(cx, route) }
+    }
+
+    fn admit(&mut self, cx: &mut Context, route: Route) {
+        self.asking.abandon(cx);
+        cx.switch.counters.admitted += 1;
+        self.enter(cx, Stage::Admitted(route));
+        self.set_out(cx, route);
+    }
+
+    fn refuse(&mut self, cx: &mut Context, reason: Reason) {
+        self.asking.abandon(cx);
+        cx.switch.counters.refused += 1;
+        self.enter(cx, Stage::Refused(Refusal { reason, retry_after: RETRY_AFTER }));
+    }
+}

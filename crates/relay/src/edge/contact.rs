@@ -1,0 +1,157 @@
+//! How a call's two edges keep track of each other.
+//!
+//! Each tells the other where its caller is, again at every change, until the other has answered. Only
+//! an edge that has no address to write to, or gets no answer there, goes to the meeting places.
+
+use serde::{Deserialize, Serialize};
+use trunk::Peer;
+use wire::access::Epoch;
+use wire::{Address, Instant, Leg, Location, SiteId, Span, mix};
+
+use super::host::Stage;
+use super::{Context, Host};
+use crate::signal::Signal;
+
+/// The first wait for an answer is a little over the longest usual round trip; later ones are longer.
+const FIRST_RETRY: Span = Span::from_millis(350);
+const LATER_RETRIES: Span = Span::from_secs(1);
+
+/// A caller sends something each second, so after this long the other party may have moved unheard.
+const STARVED: Span = Span::from_secs(3);
+
+/// An edge speaks for a caller only if it has heard from it this lately; it may have been left behind.
+const PRESENT: Span = Span::from_secs(2);
+
+/// Where one party is, and how its call stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub leg: Leg,
+    pub location: Location,
+    pub epoch: Epoch,
+    pub stage: Stage,
+    /// Changes with any of the above.
+    version: u32,
+    /// The version that the author has of the reader's.
+    heard: Option<u32>,
+    wants_answer: bool,
+}
+
+pub(super) struct Contact {
+    pub peer: Option<Hello>,
+    version: u32,
+    /// The other edge has this version.
+    is_known: bool,
+    owes_answer: bool,
+    tries: u8,
+    next_try: Instant,
+}
+
+impl Contact {
+    pub fn new(cx: &mut Context, peer: Option<Hello>) -> Self {
+        Self {
+            peer,
+            version: cx.roll() as u32,
+            is_known: false,
+            owes_answer: false,
+            tries: 0,
+            next_try: cx.now,
+        }
+    }
+
+    /// There is something new to tell.
+    pub fn changed(&mut self, now: Instant) {
+        self.version = self.version.wrapping_add(1);
+        (self.is_known, self.tries, self.next_try) = (false, 0, now);
+    }
+}
+
+impl Host {
+    pub fn on_hello(&mut self, cx: &mut Context, hello: Hello, first_hand: bool) {
+        let known = self.contact.peer;
+        if known.is_some_and(|known| hello.epoch.is_before(known.epoch)) {
+            return;
+        }
+        // A notice at the meeting place may be seconds old, so it must not displace the edge's own word.
+        let is_in_touch = self.contact.is_known && !self.is_starved(cx);
+        if !first_hand && known.is_some_and(|known| is_in_touch || known.epoch == hello.epoch) {
+            return;
+        }
+        let has_moved =
+            known.is_none_or(|known| (known.location, known.epoch) != (hello.location, hello.epoch));
+        let contact = &mut self.contact;
+        contact.peer = Some(hello);
+        if first_hand && hello.heard == Some(contact.version) {
+            contact.is_known = true;
+        } else if has_moved {
+            (contact.is_known, contact.tries, contact.next_try) = (false, 0, cx.now);
+        }
+        contact.owes_answer |= first_hand && hello.wants_answer;
+        self.has_news |= has_moved && self.course.is_some();
+    }
+
+    /// Sends what is due to the other edge and the meeting places, and returns when more will be.
+    pub fn keep_in_touch(&mut self, cx: &mut Context) -> Instant {
+        let is_lost = !self.contact.is_known || self.is_starved(cx);
+        let is_due = is_lost && cx.now >= self.contact.next_try;
+        let owes_answer = std::mem::take(&mut self.contact.owes_answer);
+        if is_due {
+            self.contact.next_try = cx.now + if self.contact.tries < 3 { FIRST_RETRY } else { LATER_RETRIES };
+            self.contact.tries = self.contact.tries.saturating_add(1);
+        }
+        if (is_due || owes_answer) && self.is_present(cx) {
+            let hello = self.hello();
+            if let Some(Hello { location: Location { edge, standby }, .. }) = self.contact.peer {
+                [edge]
+                    .into_iter()
+                    .chain(standby)
+                    .for_each(|relay| cx.switch.tell(cx.now, relay, Signal::Hello(hello)));
+            }
+            if is_due && (self.contact.peer.is_none() || self.contact.tries > 1) {
+                for site in self.meeting_places(cx) {
+                    cx.switch.signal(cx.now, site, Address::Role(hello.leg.call.0), Signal::Seek(hello));
+                }
+            }
+        }
+        if is_lost { self.contact.next_try } else { Instant::NEVER }
+    }
+
+    fn hello(&self) -> Hello {
+        let Contact { peer, version, is_known, .. } = self.contact;
+        let (leg, heard) = (self.pass.leg, peer.map(|peer| peer.version));
+        Hello {
+            leg,
+            location: self.location,
+            epoch: self.epoch,
+            stage: self.stage,
+            version,
+            heard,
+            wants_answer: !is_known,
+        }
+    }
+
+    /// Both parties' home sites, so that the later to join finds the other next door. If neither can
+    /// be reached, it is a site that the call's hash picks.
+    fn meeting_places(&self, cx: &mut Context) -> Vec<SiteId> {
+        let directory = cx.switch.directory.clone();
+        let paths = cx.switch.signal_paths();
+        let is_reachable = |site: &SiteId| paths.cost_to(*site).is_some();
+        let mut places: Vec<_> = self.pass.homes.into_iter().filter(is_reachable).collect();
+        places.dedup();
+        if places.is_empty() {
+            let sites = directory.sites.keys().copied().filter(is_reachable);
+            places.extend(sites.max_by_key(|site| mix(self.pass.leg.call.0, site.0.into())));
+        }
+        places
+    }
+
+    fn is_starved(&self, cx: &Context) -> bool {
+        let expects_frames = self.course.is_some() || self.stage == Stage::HungUp;
+        expects_frames
+            && cx.switch.ports.get(&self.pass.leg).is_some_and(|port| cx.now >= port.last_frame + STARVED)
+    }
+
+    fn is_present(&self, cx: &Context) -> bool {
+        let access = cx.switch.neighbours.endpoint.quality(Peer::Access(self.id));
+        access.is_some_and(|trunk| cx.now < trunk.heard + PRESENT)
+    }
+}

@@ -1,0 +1,229 @@
+//! A caller with a session here. Until it attaches, this relay is its standby: it delivers whatever
+//! reaches it, and holds nothing else.
+
+use trunk::AccessId;
+use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up};
+use wire::{
+    Bucket, CellId, Claims, Class, Instant, Kind, Leg, MAX_SEALED, Rate, RelayId, SiteId, Span, mail,
+};
+
+use super::{Context, Hello, Host};
+use crate::signal::Signal;
+use crate::switch::{Port, Switch};
+
+/// A token's expiry is the last moment to join. An admitted call may go on for a day after it.
+const LONGEST_CALL_S: u64 = 24 * 3_600;
+
+/// What a caller may send besides media. The burst holds several of the largest control messages.
+const CONTROL_RATE: Rate = Rate::from_kbps(256);
+const CONTROL_BURST: Span = Span::from_secs(2);
+
+/// Each signal counts as at least this many bytes, since it costs more than its size.
+const SIGNAL_BYTES: usize = 200;
+
+/// How often a caller that sends through the wrong relay is told so.
+const SCOLD_EVERY: Span = Span::from_millis(50);
+
+/// What a token allows.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Pass {
+    pub leg: Leg,
+    pub class: Class,
+    pub homes: [SiteId; 2],
+    cell: Option<CellId>,
+    expires: u64,
+}
+
+pub(super) struct Guest {
+    pub id: AccessId,
+    pub host: Option<Box<Host>>,
+    pub alarm: Instant,
+    pass: Pass,
+    epoch: Option<Epoch>,
+    revision: u32,
+    /// The other party's latest whereabouts, kept by a standby in case both parties move at once.
+    overheard: Option<Box<Hello>>,
+    control: Bucket,
+    scolded: Instant,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum Stay {
+    Yes,
+    No,
+}
+
+impl Guest {
+    pub fn greet(switch: &mut Switch, id: AccessId, token: &[u8]) -> Option<Self> {
+        let claims = Claims::verify(token, &switch.directory.issuers);
+        let Claims { class, home, peer_home, cell, exp, .. } =
+            *claims.as_ref().inspect_err(|_| switch.counters.bad_tokens += 1).ok()?;
+        Some(Self {
+            id,
+            host: None,
+            alarm: Instant::NEVER,
+            pass: Pass { leg: claims.ok()?.leg(), class, homes: [home, peer_home], cell, expires: exp },
+            epoch: None,
+            revision: 0,
+            overheard: None,
+            control: Bucket::default(),
+            scolded: Instant(0),
+        })
+    }
+
+    /// Has the leg's frames delivered to this session, and returns the one that had them before.
+    pub fn open_port(&self, cx: &mut Context) -> Option<AccessId> {
+        if self.has_lapsed(cx, LONGEST_CALL_S)
+            || cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id)
+        {
+            return None;
+        }
+        let port = Port { id: self.id, last_frame: cx.now, frames: 0 };
+        cx.switch.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
+    }
+
+    pub fn depart(mut self, cx: &mut Context, ending: &str) {
+        self.detach(cx, ending);
+        if cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
+            cx.switch.ports.remove(&self.pass.leg);
+        }
+        cx.switch.endpoint().close(self.id);
+    }
+
+    pub fn on_parcel(&mut self, cx: &mut Context, born: Instant, parcel: &[u8]) -> Stay {
+        let split = parcel.split_first().filter(|(_, body)| body.len() <= MAX_SEALED);
+        let Some((kind, body)) = split.and_then(|(&kind, body)| Some((Kind::from_byte(kind)?, body))) else {
+            cx.switch.counters.malformed += 1;
+            return Stay::Yes;
+        };
+        if !kind.is_media()
+            && !self.control.take(cx.now, body.len().max(SIGNAL_BYTES), CONTROL_RATE, CONTROL_BURST)
+        {
+            cx.switch.counters.policed += 1;
+            return Stay::Yes;
+        }
+        match (kind, &mut self.host) {
+            (Kind::Signal, _) => match wire::decode(body) {
+                Ok(Up::Leave) => return Stay::No,
+                Ok(message) => self.on_message(cx, message),
+                Err(_) => cx.switch.counters.malformed += 1,
+            },
+            (_, Some(host)) => host.send(cx, kind, born, body),
+            (_, None) if cx.now >= self.scolded + SCOLD_EVERY => {
+                self.scolded = cx.now;
+                cx.switch.tell_caller(cx.now, self.id, &Down::Detached);
+            }
+            (_, None) => {}
+        }
+        Stay::Yes
+    }
+
+    fn on_message(&mut self, cx: &mut Context, message: Up) {
+        match message {
+            Up::Attach { epoch, standby, ticket, hung_up } if self.advance_to(epoch) => {
+                self.attach(cx, epoch, standby, ticket.as_ref(), hung_up);
+            }
+            Up::StandBy { epoch } if self.advance_to(epoch) => self.detach(cx, "moved"),
+            Up::Mail { attempt, request } => self.post(cx, attempt, request),
+            Up::Attach { .. } | Up::StandBy { .. } | Up::Leave => {}
+        }
+    }
+
+    /// Notes the caller's epoch, unless the message that gives it was overtaken.
+    fn advance_to(&mut self, epoch: Epoch) -> bool {
+        let is_current = !self.epoch.is_some_and(|latest| epoch.is_before(latest));
+        if is_current {
+            self.epoch = Some(epoch);
+        }
+        is_current
+    }
+
+    fn attach(
+        &mut self,
+        cx: &mut Context,
+        epoch: Epoch,
+        standby: Option<RelayId>,
+        ticket: Option<&Ticket>,
+        hung_up: bool,
+    ) {
+        if self.host.is_none() {
+            let admission = ticket.and_then(|ticket| cx.desk.seal.open(ticket, self.pass.leg));
+            cx.switch.counters.bad_tickets += u64::from(ticket.is_some() && admission.is_none());
+            if self.has_lapsed(cx, if admission.is_some() { LONGEST_CALL_S } else { 0 }) {
+                cx.switch.counters.bad_tokens += 1;
+                return self
+                    .tell(cx, State::Refused(Refusal { reason: Reason::Expired, retry_after: Span::ZERO }));
+            }
+            let overheard = self.overheard.take().map(|hello| *hello);
+            self.host = Some(Box::new(Host::new(cx, self.id, self.pass, epoch, admission, overheard)));
+        }
+        if let Some(host) = &mut self.host {
+            let standby = standby.filter(|&standby| cx.switch.directory.member(standby).is_some());
+            host.on_attach(cx, epoch, standby, hung_up);
+        }
+        if cx.desk.is_draining {
+            cx.switch.tell_caller(cx.now, self.id, &Down::Elsewhere);
+        }
+        self.attend(cx);
+    }
+
+    fn detach(&mut self, cx: &mut Context, ending: &str) {
+        if let Some(mut host) = self.host.take() {
+            self.overheard = host.contact.peer.map(Box::new);
+            host.end(cx, ending);
+        }
+    }
+
+    pub fn on_hello(&mut self, cx: &mut Context, hello: Hello, first_hand: bool) {
+        if let Some(host) = &mut self.host {
+            host.on_hello(cx, hello, first_hand);
+            self.attend(cx);
+        } else if first_hand
+            && !self.overheard.as_ref().is_some_and(|known| hello.epoch.is_before(known.epoch))
+        {
+            self.overheard = Some(Box::new(hello));
+        }
+    }
+
+    /// Does whatever is due for the leg, tells the caller if that changed anything, and sets the alarm.
+    pub fn attend(&mut self, cx: &mut Context) {
+        let Some(host) = &mut self.host else { return };
+        let Some(next) = host.attend(cx) else {
+            self.host = None;
+            return;
+        };
+        if self.alarm <= cx.now || next < self.alarm {
+            self.alarm = next;
+        }
+        if let Some(state) = host.news(cx) {
+            self.tell(cx, state);
+        }
+    }
+
+    fn tell(&mut self, cx: &mut Context, state: State) {
+        let Some(epoch) = self.epoch else { return };
+        self.revision += 1;
+        cx.switch.tell_caller(cx.now, self.id, &Down::Status { epoch, revision: self.revision, state });
+    }
+
+    /// Sends a request to an office of the call's cell: the nearest at first, and then each in turn.
+    fn post(&self, cx: &mut Context, attempt: u8, request: mail::Request) {
+        let Pass { leg, cell: Some(cell), .. } = self.pass else { return };
+        let Some(offices) =
+            cx.switch.directory.cells.get(&cell).filter(|_| !self.has_lapsed(cx, LONGEST_CALL_S))
+        else {
+            return;
+        };
+        let mut offices = offices.offices.clone();
+        let paths = cx.switch.signal_paths();
+        offices.retain(|office| paths.cost_to(office.site).is_some());
+        offices.sort_by_key(|office| (paths.cost_to(office.site), office.weight(leg.call.0)));
+        if let Some(&office) = offices.get(usize::from(attempt) % offices.len().max(1)) {
+            cx.switch.tell(cx.now, office, Signal::Mail { cell, leg, request });
+        }
+    }
+
+    fn has_lapsed(&self, cx: &Context, grace_s: u64) -> bool {
+        cx.unix_time() > self.pass.expires.saturating_add(grace_s)
+    }
+}

@@ -1,0 +1,289 @@
+//! The relay as callers see it. All that is kept for each call is kept here, at its two ends.
+//!
+//! - `guest`: a caller with a session; it is a standby's guest until it attaches
+//! - `host`: an attached caller's leg, and its media
+//! - `contact`: keeping in touch with the other party's edge
+//! - `admission`: asking the stewards for room
+//! - `steering`: leaving a bad path at once, and coming back slowly
+//! - `ticket`: what lets another edge carry on
+
+mod admission;
+mod contact;
+mod guest;
+mod host;
+mod steering;
+mod ticket;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
+
+use routing::{Ask, Change, Holdings, Shortage};
+use trunk::AccessId;
+use wire::access::Down;
+use wire::{CallId, Instant, Leg, Party, Secret, Span, mix};
+
+use self::admission::Shortages;
+pub(crate) use self::contact::Hello;
+use self::guest::Guest;
+use self::host::Host;
+use self::ticket::Seal;
+use crate::signal::Signal;
+use crate::switch::{Cached, Switch};
+use crate::{CallStatus, Notice, TICK};
+
+/// So many legs are attended to in one go, so that moving 40,000 calls does not hold up their media.
+const BATCH: usize = 32;
+
+pub(crate) struct Edge {
+    /// By the slot of their trunk.
+    guests: Vec<Option<Guest>>,
+    alarms: BinaryHeap<Reverse<(Instant, AccessId)>>,
+    desk: Desk,
+    ticks: u64,
+    /// The counts of reroutes and resumptions that have been made known.
+    noticed: (u64, u64),
+}
+
+/// What all legs share.
+struct Desk {
+    holdings: Holdings,
+    shortages: Shortages,
+    best_paths: Cached,
+    seal: Seal,
+    /// The wall clock, read once: seconds since 1970, and when. A later jump can't expire anyone's token.
+    wall_clock: (u64, Instant),
+    dice: u64,
+    is_draining: bool,
+}
+
+/// All that a leg may touch.
+struct Context<'a> {
+    now: Instant,
+    switch: &'a mut Switch,
+    desk: &'a mut Desk,
+}
+
+impl Context<'_> {
+    fn roll(&mut self) -> u64 {
+        self.desk.dice = mix(self.desk.dice, 1);
+        self.desk.dice
+    }
+
+    /// Some time between half and one and a half times `span` from now, so that legs don't act in step.
+    fn in_about(&mut self, span: Span) -> Instant {
+        self.now + span / 2 + Span(self.roll() % span.0)
+    }
+
+    fn unix_time(&self) -> u64 {
+        let (seconds, read_at) = self.desk.wall_clock;
+        seconds + (self.now - read_at).0 / 1_000_000
+    }
+}
+
+impl Edge {
+    pub fn new(now: Instant, unix_time: u64, fleet_secrets: &[Secret], dice: u64) -> Self {
+        let desk = Desk {
+            holdings: Holdings::default(),
+            shortages: Shortages::default(),
+            best_paths: Cached::default(),
+            seal: Seal::new(fleet_secrets),
+            wall_clock: (unix_time, now),
+            dice,
+            is_draining: false,
+        };
+        Self { guests: Vec::new(), alarms: BinaryHeap::new(), desk, ticks: dice >> 8, noticed: (0, 0) }
+    }
+
+    pub fn set_fleet_secrets(&mut self, secrets: &[Secret]) {
+        self.desk.seal = Seal::new(secrets);
+    }
+
+    /// A caller has shown its token.
+    pub fn on_greeting(&mut self, now: Instant, switch: &mut Switch, id: AccessId, token: &[u8]) {
+        let Some(guest) = Guest::greet(switch, id, token).filter(|_| !self.desk.is_draining) else {
+            return switch.endpoint().close(id);
+        };
+        switch.endpoint().accept(now, id);
+        if self.guests.len() <= id.slot() {
+            self.guests.resize_with(id.slot() + 1, || None);
+        }
+        if let Some(earlier) = self.guests[id.slot()].replace(guest) {
+            earlier.depart(&mut Context { now, switch, desk: &mut self.desk }, "vanished");
+        }
+    }
+
+    /// A caller has proved its address and keys, so frames may go to it. Any earlier session of its leg is over.
+    pub fn on_proof(&mut self, now: Instant, switch: &mut Switch, id: AccessId) {
+        let earlier = self.with(now, switch, id, |guest, cx| guest.open_port(cx)).flatten();
+        if let Some(earlier) = earlier {
+            self.on_closed(now, switch, earlier, "moved");
+        }
+    }
+
+    pub fn on_closed(&mut self, now: Instant, switch: &mut Switch, id: AccessId, ending: &str) {
+        if let Some(guest) =
+            self.guests.get_mut(id.slot()).and_then(|slot| slot.take_if(|guest| guest.id == id))
+        {
+            guest.depart(&mut Context { now, switch, desk: &mut self.desk }, ending);
+        }
+    }
+
+    pub fn on_parcel(
+        &mut self,
+        now: Instant,
+        switch: &mut Switch,
+        id: AccessId,
+        born: Instant,
+        parcel: &[u8],
+    ) {
+        if self.with(now, switch, id, |guest, cx| guest.on_parcel(cx, born, parcel)) == Some(guest::Stay::No)
+        {
+            self.on_closed(now, switch, id, "left");
+        }
+    }
+
+    pub fn on_hello(&mut self, now: Instant, switch: &mut Switch, hello: Hello, first_hand: bool) {
+        if let Some(port) = switch.ports.get(&hello.leg.other()).copied() {
+            self.with(now, switch, port.id, |guest, cx| guest.on_hello(cx, hello, first_hand));
+        }
+    }
+
+    pub fn on_answer(
+        &mut self,
+        now: Instant,
+        switch: &mut Switch,
+        from: wire::SiteId,
+        ask: &Ask,
+        short: &[Shortage],
+    ) {
+        self.desk.shortages.note(now, ask, short);
+        if let Some(port) = switch.ports.get(&ask.leg).copied() {
+            self.with_host(now, switch, port.id, |host, cx| host.on_answer(cx, from, ask, short.is_empty()));
+        }
+    }
+
+    /// Wakes the legs that a change in the link state may have harmed.
+    pub fn on_changes(&mut self, now: Instant, changes: &[Change]) {
+        let worse = changes.iter().filter(|change| change.is_for_the_worse());
+        let links: BTreeSet<_> = worse.flat_map(|Change { link: (a, b), .. }| [(*a, *b), (*b, *a)]).collect();
+        if links.is_empty() {
+            return;
+        }
+        for guest in self.guests.iter_mut().flatten() {
+            if guest.alarm > now
+                && guest.host.as_ref().is_some_and(|host| host.crosses(|link| links.contains(&link)))
+            {
+                guest.alarm = now;
+                self.alarms.push(Reverse((now, guest.id)));
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.alarms.peek().map_or(Instant::NEVER, |Reverse((at, _))| *at)
+    }
+
+    /// Attends to some of the legs whose time has come.
+    pub fn advance(&mut self, now: Instant, switch: &mut Switch) {
+        for _ in 0..BATCH {
+            let Some(&Reverse((at, id))) = self.alarms.peek().filter(|Reverse((at, _))| *at <= now) else {
+                return;
+            };
+            self.alarms.pop();
+            self.with(now, switch, id, |guest, cx| {
+                if guest.alarm == at {
+                    guest.alarm = Instant::NEVER;
+                    guest.attend(cx);
+                }
+            });
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant, switch: &mut Switch) {
+        // Each tick refreshes the claims at a different share of the sites, to spread the signals.
+        let phases = routing::REFRESH.0 / TICK.0;
+        self.ticks += 1;
+        let phase = self.ticks % phases;
+        let sites: Vec<_> =
+            self.desk.holdings.sites().filter(|site| u64::from(site.0) % phases == phase).collect();
+        for site in sites {
+            for claims in self.desk.holdings.claims(site) {
+                switch.tell_steward(now, site, Signal::Claims(claims));
+            }
+        }
+        self.desk.shortages.forget(now);
+        if self.desk.is_draining {
+            self.send_away(now, switch, |slot| slot as u64 % 4 == self.ticks % 4);
+        }
+        if phase == 0 {
+            self.give_notice(switch);
+        }
+    }
+
+    pub fn drain(&mut self) {
+        self.desk.is_draining = true;
+    }
+
+    /// How many callers it is the edge of, and how many the standby.
+    pub fn population(&self) -> (u64, u64) {
+        let count =
+            |hosted| self.guests.iter().flatten().filter(|guest| guest.host.is_some() == hosted).count();
+        (count(true) as u64, count(false) as u64)
+    }
+
+    pub fn describe(&self, now: Instant, switch: &Switch, call: CallId) -> Vec<CallStatus> {
+        let ports =
+            [Party::A, Party::B].into_iter().filter_map(|party| switch.ports.get(&Leg { call, party }));
+        let hosts = ports.filter_map(|port| self.guests.get(port.id.slot())?.as_ref()?.host.as_ref());
+        hosts.map(|host| host.describe(now, switch)).collect()
+    }
+
+    fn send_away(&self, now: Instant, switch: &mut Switch, is_due: impl Fn(usize) -> bool) {
+        for guest in self.guests.iter().flatten().filter(|guest| is_due(guest.id.slot())) {
+            switch.tell_caller(now, guest.id, &Down::Elsewhere);
+        }
+    }
+
+    fn give_notice(&mut self, switch: &mut Switch) {
+        let (reroutes, resumed) = (switch.counters.reroutes, switch.counters.resumed);
+        let before = std::mem::replace(&mut self.noticed, (reroutes, resumed));
+        if reroutes > before.0 {
+            switch.notice(Notice::Rerouted { calls: reroutes - before.0 });
+        }
+        if resumed > before.1 {
+            switch.notice(Notice::Resumed { calls: resumed - before.1 });
+        }
+    }
+
+    fn with_host(
+        &mut self,
+        now: Instant,
+        switch: &mut Switch,
+        id: AccessId,
+        act: impl FnOnce(&mut Host, &mut Context),
+    ) {
+        self.with(now, switch, id, |guest, cx| {
+            if let Some(host) = &mut guest.host {
+                act(host, cx);
+                guest.attend(cx);
+            }
+        });
+    }
+
+    /// Lets `act` at one guest, and sets the alarm that it leaves.
+    fn with<T>(
+        &mut self,
+        now: Instant,
+        switch: &mut Switch,
+        id: AccessId,
+        act: impl FnOnce(&mut Guest, &mut Context) -> T,
+    ) -> Option<T> {
+        let guest = self.guests.get_mut(id.slot())?.as_mut().filter(|guest| guest.id == id)?;
+        let alarm = guest.alarm;
+        let outcome = act(guest, &mut Context { now, switch, desk: &mut self.desk });
+        if guest.alarm != alarm && guest.alarm != Instant::NEVER {
+            self.alarms.push(Reverse((guest.alarm, id)));
+        }
+        Some(outcome)
+    }
+}

@@ -1,0 +1,253 @@
+//! Keeping an admitted leg on a good path.
+//!
+//! It leaves a bad primary at once, for the backup whose room it holds already, and asks for a new
+//! backup afterwards. Every other move waits for a grant, and waits longer each time the leg was displaced.
+
+use routing::Trip;
+use serde::{Deserialize, Serialize};
+use wire::{Class, Instant, Path, Route, SiteId, Span};
+
+use super::{Context, Host};
+use crate::switch::LONG_HOP;
+use crate::{Protection, Steering};
+
+/// A primary is left for its backup when it has got this much worse, and the backup is clearly better.
+const WORSENED: Span = Span::from_millis(25);
+const CLEARLY_BETTER: Span = Span::from_millis(10);
+
+/// A leg moves of its own accord for this much gain; for any, if a failure drove it from its first choice.
+const WORTH_MOVING: Span = Span::from_millis(15);
+const WORTH_RETURNING: Span = Span::from_millis(1);
+
+/// For this much gain it does not wait.
+const CAN_NOT_WAIT: Span = Span::from_millis(70);
+
+/// How long a leg stays put after its first displacement, its second, and later ones.
+const STAY: [Span; 3] = [Span::from_secs(2), Span::from_secs(25), Span::from_secs(60)];
+
+/// After a failure, legs ask for new backups over about this long, and not all at once.
+const REPROTECT: Span = Span::from_millis(300);
+
+/// How long a leg waits before it looks again for what it could not find.
+const LOOK_AGAIN: Span = Span::from_millis(1_500);
+
+/// How a leg's media crosses the overlay. It travels in the ticket, but for the times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Course {
+    pub route: Route,
+    /// It is false after a move that could not wait for a grant. Video is then carried as spare.
+    pub is_reserved: bool,
+    pub is_video_shed: bool,
+    pub is_audio_doubled: bool,
+    /// What the primary cost when it was taken, and the backup likewise.
+    costs: (Span, Span),
+    is_displaced: bool,
+    displacements: u8,
+    #[serde(skip)]
+    stay_until: Instant,
+}
+
+impl Course {
+    pub fn leads_to(&self, site: SiteId) -> bool {
+        self.route.primary.sites().last() == Some(&site)
+    }
+
+    fn suits(&self, trip: Trip) -> bool {
+        self.route.primary.sites().first() == Some(&trip.from) && self.leads_to(trip.to)
+    }
+
+    fn stay(&self) -> Span {
+        STAY[usize::from(self.displacements).clamp(1, STAY.len()) - 1]
+    }
+}
+
+/// The route of the policies that reserve nothing.
+pub(super) fn unreserved_route(cx: &Context, trip: Trip) -> Option<Route> {
+    let primary = match cx.switch.policy.steering {
+        Steering::Direct if trip.from != trip.to => Path::new([trip.from, trip.to]),
+        _ => cx.switch.planner().any_path(trip),
+    };
+    primary.map(|primary| Route { primary, backup: None })
+}
+
+impl Host {
+    /// Starts a newly admitted leg on `route`.
+    pub fn set_out(&mut self, cx: &mut Context, route: Route) {
+        let course = Course {
+            route,
+            is_reserved: true,
+            is_video_shed: false,
+            is_audio_doubled: false,
+            costs: (self.cost(cx, Some(route.primary)), self.cost(cx, route.backup)),
+            is_displaced: false,
+            displacements: 0,
+            stay_until: cx.now,
+        };
+        self.resume(cx, course);
+    }
+
+    /// Carries on with a course that was set here or at another edge.
+    pub fn resume(&mut self, cx: &mut Context, course: Course) {
+        self.set_course(cx, Some(Course { stay_until: cx.now + course.stay(), ..course }));
+        self.asking.not_before = cx.in_about(REPROTECT);
+        self.escape(cx);
+    }
+
+    pub fn steer(&mut self, cx: &mut Context) {
+        self.escape(cx);
+        if cx.switch.policy.steering == Steering::Reserved
+            && self.asking.is_free(cx)
+            && let Some((course, trip)) = self.bearings(cx)
+        {
+            self.improve(cx, course, trip);
+        }
+    }
+
+    /// The stewards have granted `route` to a leg that is under way.
+    pub fn take_granted(&mut self, cx: &mut Context, route: Route) {
+        let Some(course) = self.course else { return };
+        let is_displaced = course.is_displaced && route.primary == course.route.primary;
+        self.follow(cx, Course { is_reserved: true, is_displaced, ..course }, route);
+    }
+
+    /// The one place where a course changes, so that the holdings always match.
+    pub fn set_course(&mut self, cx: &mut Context, mut course: Option<Course>) {
+        if let Some(course) = &mut course {
+            course.is_audio_doubled = doubles_audio(cx, &course.route);
+        }
+        let before = std::mem::replace(&mut self.course, course);
+        let held =
+            |course: Option<Course>| course.filter(|course| course.is_reserved).map(|course| course.route);
+        if held(before) != held(course) {
+            held(before).inspect(|route| cx.desk.holdings.release(self.pass.class, route));
+            held(course).inspect(|route| cx.desk.holdings.hold(self.pass.leg, self.pass.class, route));
+        }
+        if before.zip(course).is_some_and(|(before, after)| before.route.primary != after.route.primary) {
+            self.reroutes += 1;
+            cx.switch.counters.reroutes += 1;
+        }
+        self.has_news |= before != course;
+    }
+
+    fn bearings(&self, cx: &Context) -> Option<(Course, Trip)> {
+        Some((self.course?, self.trip(cx, self.contact.peer?.location.edge.site)))
+    }
+
+    /// Makes the moves that can't wait for anyone's answer.
+    fn escape(&mut self, cx: &mut Context) {
+        let Some((course, trip)) = self.bearings(cx) else { return };
+        if cx.switch.policy.steering != Steering::Reserved {
+            return unreserved_route(cx, trip).into_iter().for_each(|route| self.follow(cx, course, route));
+        }
+        let planner = cx.switch.planner();
+        let Route { primary, backup } = course.route;
+        let cost = |path: &Path| planner.cost_of_staying(path, trip.call);
+        let (staying, leaving) = (cost(&primary), backup.as_ref().and_then(cost));
+        let backup_is_better = leaving.is_some_and(|leaving| {
+            staying.is_none_or(|staying| {
+                staying > course.costs.0 + WORSENED && leaving + CLEARLY_BETTER < staying
+            })
+        });
+
+        if let Some(backup) = backup.filter(|_| backup_is_better && course.suits(trip)) {
+            self.displace(cx, course, backup);
+        } else if !course.suits(trip) || planner.is_broken(&primary) {
+            // With no path at all, one that ends in the right place still lets gateways try detours.
+            let direct = || Path::new([trip.from, trip.to]).filter(|_| !course.suits(trip));
+            if let Some(path) = planner.any_path(trip).or_else(direct) {
+                self.displace(cx, Course { is_reserved: false, ..course }, path);
+            }
+        } else {
+            let route = Route { primary, backup: backup.filter(|backup| !planner.is_broken(backup)) };
+            let is_video_shed = staying.is_none() && self.pass.class == Class::Video;
+            self.set_course(cx, Some(Course { route, is_video_shed, ..course }));
+        }
+    }
+
+    fn displace(&mut self, cx: &mut Context, mut course: Course, primary: Path) {
+        self.asking.abandon(cx);
+        self.asking.not_before = cx.in_about(REPROTECT);
+        (course.is_displaced, course.displacements) = (true, course.displacements.saturating_add(1));
+        course.stay_until = cx.in_about(STAY[0]) + (course.stay() - STAY[0]);
+        self.follow(cx, course, Route { primary, backup: None });
+    }
+
+    fn follow(&mut self, cx: &mut Context, course: Course, route: Route) {
+        let is_same = route.primary == course.route.primary;
+        let primary_cost = if is_same { course.costs.0 } else { self.cost(cx, Some(route.primary)) };
+        let costs = (primary_cost, self.cost(cx, route.backup));
+        self.set_course(
+            cx,
+            Some(Course { route, costs, is_video_shed: course.is_video_shed && is_same, ..course }),
+        );
+    }
+
+    /// Asks for whatever the leg lacks: room where it is, a better primary, or a backup.
+    fn improve(&mut self, cx: &mut Context, course: Course, trip: Trip) {
+        let Route { primary, backup } = course.route;
+        let here = Route { primary, backup: None };
+        let is_full = |resource| cx.desk.shortages.of(self.pass.class)(resource, None);
+        if !course.is_reserved && !routing::resources(&primary).any(is_full) {
+            return self.ask(cx, here, Some(Path::at(trip.from)));
+        }
+        let held = Some(if course.is_reserved { primary } else { Path::at(trip.from) });
+        if let Some(route) = self.better_route(cx, course, trip) {
+            return self.ask(cx, route, held);
+        }
+
+        let planner = cx.switch.planner();
+        let cost = |path: Path| planner.cost_of_staying(&path, trip.call);
+        let is_protected = backup.and_then(cost).is_some_and(|cost| cost <= course.costs.1 + WORSENED);
+        if is_protected || trip.from == trip.to {
+            return;
+        }
+        match planner.backup(trip, &primary, cx.desk.shortages.of(self.pass.class)) {
+            Ok(Some(other)) if Some(other) == backup => self.follow(cx, course, course.route),
+            Ok(Some(other)) => self.ask(cx, Route { backup: Some(other), ..here }, held),
+            Ok(None) | Err(_) => self.asking.not_before = cx.in_about(LOOK_AGAIN),
+        }
+    }
+
+    fn better_route(&mut self, cx: &mut Context, course: Course, trip: Trip) -> Option<Route> {
+        let (planner, primary) = (cx.switch.planner(), course.route.primary);
+        let staying = planner.cost_of_staying(&primary, trip.call).filter(|_| course.is_reserved);
+        let worth = match course.is_displaced {
+            _ if cx.now < course.stay_until => CAN_NOT_WAIT,
+            true => WORTH_RETURNING,
+            false => WORTH_MOVING,
+        };
+        let pays = |cost: Span| staying.is_none_or(|staying| cost + worth <= staying);
+        let best = cx.desk.best_paths.get(planner.table, || planner.best(trip.from));
+        best.cost_to(trip.to).filter(|&cost| pays(cost))?;
+
+        let route = planner.route(trip, cx.desk.shortages.of(self.pass.class)).ok();
+        let route = route.filter(|route| {
+            route.primary != primary && planner.cost_of_moving(&route.primary).is_some_and(pays)
+        });
+        let Some(mut route) = route else {
+            self.asking.not_before = cx.in_about(LOOK_AGAIN);
+            return None;
+        };
+        // The path being left makes a good backup, since its room is held already.
+        let is_disjoint = !route.primary.links().any(|link| primary.links().any(|old| old == link))
+            && !route.primary.transit().iter().any(|site| primary.transit().contains(site));
+        if is_disjoint && staying.is_some_and(|cost| cost <= course.costs.0 + WORSENED) {
+            route.backup = Some(primary);
+        }
+        Some(route)
+    }
+
+    fn cost(&self, cx: &Context, path: Option<Path>) -> Span {
+        path.and_then(|path| cx.switch.planner().cost_of_staying(&path, self.pass.leg.call))
+            .unwrap_or_default()
+    }
+}
+
+fn doubles_audio(cx: &Context, route: &Route) -> bool {
+    let is_long = |(from, to)| cx.switch.table.said(from, to).delay() * 2 > LONG_HOP;
+    match cx.switch.policy.protection {
+        Protection::Detour => false,
+        Protection::DualAudio => true,
+        Protection::Mixed => route.primary.links().any(is_long),
+    }
+}

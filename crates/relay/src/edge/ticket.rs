@@ -1,0 +1,47 @@
+//! Proof of admission, which the caller carries so that any edge can resume its call at once.
+//!
+//! It is sealed with a secret that all relays share rather than signed: when an edge dies, its
+//! standbys check tens of thousands of tickets in the same few milliseconds.
+
+use aws_lc_rs::hmac;
+use serde::{Deserialize, Serialize};
+use wire::access::Ticket;
+use wire::{Leg, Secret};
+
+use super::Hello;
+use super::steering::Course;
+
+/// All that an edge needs in order to carry on where another left off.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Admission {
+    pub leg: Leg,
+    pub course: Course,
+    pub peer: Option<Hello>,
+}
+
+/// The first key seals and any of them opens, so that a fleet can change its secret gradually.
+pub(super) struct Seal(Vec<hmac::Key>);
+
+const TAG: usize = 32;
+
+impl Seal {
+    pub fn new(fleet_secrets: &[Secret]) -> Self {
+        assert!(!fleet_secrets.is_empty(), "a relay needs a fleet secret");
+        let key = |secret: &Secret| hmac::Key::new(hmac::HMAC_SHA256, &secret.derive(b"meshline ticket").0);
+        Self(fleet_secrets.iter().map(key).collect())
+    }
+
+    pub fn close(&self, admission: &Admission) -> Ticket {
+        let mut bytes = wire::encode(admission);
+        let tag = hmac::sign(&self.0[0], &bytes);
+        bytes.extend_from_slice(tag.as_ref());
+        Ticket(bytes)
+    }
+
+    /// What `ticket` says, if a relay of this fleet wrote it for `leg`.
+    pub fn open(&self, ticket: &Ticket, leg: Leg) -> Option<Admission> {
+        let (body, tag) = ticket.0.split_last_chunk::<TAG>()?;
+        self.0.iter().find(|key| hmac::verify(key, body, tag).is_ok())?;
+        wire::decode(body).ok().filter(|admission: &Admission| admission.leg == leg)
+    }
+}

@@ -1,0 +1,89 @@
+//! A gateway's duty to its steward: to read its links from its trunks, and report.
+
+use std::collections::BTreeMap;
+
+use routing::{Condition, Reading};
+use trunk::Quality;
+use wire::{Instant, Rate, RelayId, SiteId, Span};
+
+use crate::Steering;
+use crate::signal::{Local, Signal};
+use crate::switch::Switch;
+
+/// News is reported at once, and everything this often.
+const REPORT_EVERY: Span = Span::from_secs(1);
+
+/// A relay that has just started gives its handshakes this long before it calls a link down.
+const GRACE: Span = Span::from_secs(2);
+
+/// Readings in one signal; each takes at most twelve bytes.
+const PAGE: usize = 96;
+
+pub(crate) struct Gateway {
+    started: Instant,
+    reported: BTreeMap<SiteId, Condition>,
+    reported_to: Option<RelayId>,
+    next_report: Instant,
+}
+
+impl Gateway {
+    pub fn new(now: Instant) -> Self {
+        Self { started: now, reported: BTreeMap::new(), reported_to: None, next_report: now }
+    }
+
+    /// A queue is building on the trunk to `far`.
+    pub fn on_congestion(&mut self, now: Instant, switch: &mut Switch, far: RelayId, delivered: f32) {
+        let already = switch.table.said(switch.me.site, far.site).shed;
+        if switch.policy.steering == Steering::Reserved
+            && let Some(trunk) = switch.neighbours.quality(far)
+            && let Some(link) = switch.links.get_mut(far.site.index()).filter(|link| link.is_served)
+        {
+            link.relief.congested(now, delivered, already, trunk.rtt);
+        }
+        self.report(now, switch, Some(far.site));
+    }
+
+    /// Reports what is news of the link to `only`, or of every link; and all, if the steward is new.
+    pub fn report(&mut self, now: Instant, switch: &mut Switch, only: Option<SiteId>) {
+        let steward = switch.steward(now);
+        let all = self.reported_to.replace(steward) != Some(steward) || now >= self.next_report;
+        if all {
+            self.next_report = now + REPORT_EVERY;
+        }
+        let sites = (0..=u8::MAX).map(SiteId).zip(&switch.links).filter(|(_, link)| link.is_served);
+        let mut readings: Vec<_> = sites
+            .filter(|&(far, _)| all || only.is_none_or(|only| only == far))
+            .filter_map(|(far, _)| self.read(now, switch, far))
+            .collect();
+        readings.retain(|reading| {
+            let before = self.reported.entry(reading.far).or_default();
+            let worth_saying = all || Reading::is_news(reading.condition, *before);
+            if worth_saying {
+                *before = reading.condition;
+            }
+            worth_saying
+        });
+        for page in readings.chunks(PAGE) {
+            switch.tell(now, steward, Signal::Local(Local::Readings(page.to_vec())));
+        }
+    }
+
+    /// The link as its best trunks show it: one sick far gateway says nothing about the link.
+    fn read(&self, now: Instant, switch: &Switch, far: SiteId) -> Option<Reading> {
+        let (link, neighbours) = (&switch.links[far.index()], &switch.neighbours);
+        let trunks = || link.far.ranked.iter().filter_map(|&relay| neighbours.quality(relay));
+        let best = trunks().map(|trunk| trunk.health).min().filter(|&best| best < trunk::Health::Silent);
+        // A draining relay disowns its links, so that calls leave its site if it was the only gateway.
+        let Some(best) = best.filter(|_| !neighbours.is_leaving(now, switch.me)) else {
+            let down = Reading { far, condition: Condition::DOWN, sent: Rate::ZERO };
+            return (now >= self.started + GRACE).then_some(down);
+        };
+        let read = |trunk: Quality| {
+            let queue = if switch.policy.steering == Steering::Naive { trunk.queue } else { Span::ZERO };
+            let mut condition = Condition::up(trunk.rtt / 2 + queue, trunk.loss, 0.0);
+            condition.shed = link.relief.shed(now);
+            Reading { far, condition, sent: trunk.sent }
+        };
+        Reading::median(&mut trunks().filter(|trunk| trunk.health == best).map(read).collect::<Vec<_>>())
+    }
+}

@@ -1,0 +1,296 @@
+//! One relay, as a state machine: it takes the time and datagrams, and gives back datagrams, events
+//! and its next deadline. The daemon and the simulator both run this very code.
+//!
+//! Every relay plays every role. The `switch` forwards frames and repairs failures; as an `edge` it
+//! looks after callers, as a `gateway` it measures links, as its site's `steward` it shares link state
+//! and grants room, and as a `meeting` place it introduces edges to each other.
+
+mod edge;
+mod gateway;
+mod meeting;
+mod observe;
+mod policy;
+mod signal;
+mod status;
+mod steward;
+mod switch;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+pub use routing::Standing;
+use trunk::{Endpoint, Health, Parcels, Peer};
+use wire::access::Down;
+use wire::{Directory, Identity, Instant, Outbox, RelayId, Secret, Span, mail};
+
+use self::edge::Edge;
+use self::gateway::Gateway;
+use self::meeting::Meeting;
+pub use self::observe::*;
+pub use self::policy::{Policy, Protection, Steering};
+use self::signal::{Envelope, Local, Signal};
+use self::steward::{Sharing, Steward};
+use self::switch::{Arrival, Switch};
+
+/// The pace of the chores that no failure waits for.
+const TICK: Span = Span::from_millis(100);
+
+/// After hearing from no relay for this long, this one may have been paused or cut off, and replaced.
+/// It is well under the time for which a new steward grants nothing.
+const ABSENCE: Span = Span::from_millis(1_500);
+
+/// A draining relay is done when it has carried no media for this long, or in any case after `LONGEST_DRAIN`.
+const QUIET: Span = Span::from_millis(600);
+const LONGEST_DRAIN: Span = Span::from_millis(3_800);
+
+/// All that a relay needs in order to start. It keeps nothing on disk.
+pub struct Setup {
+    /// Which relay it is.
+    pub id: RelayId,
+    /// Its keys.
+    pub identity: Identity,
+    /// The fleet, as one lane sees it.
+    pub directory: Arc<Directory>,
+    /// The first seals tickets, and any of them opens one.
+    pub fleet_secrets: Vec<Secret>,
+    /// Its choices.
+    pub policy: Policy,
+    /// The wall clock, in seconds since 1970. It is read only this once, for tokens' expiry.
+    pub unix_time: u64,
+    /// Fresh randomness. With the same seed twice, a relay would repeat its session keys.
+    pub seed: [u8; 32],
+}
+
+/// A relay, or one lane of one.
+pub struct Relay {
+    switch: Switch,
+    edge: Edge,
+    gateway: Gateway,
+    steward: Steward,
+    sharing: Sharing,
+    meeting: Meeting,
+    parcels: Parcels,
+    started: Instant,
+    now: Instant,
+    next_tick: Instant,
+    draining_since: Option<Instant>,
+}
+
+impl Relay {
+    /// Starts a relay.
+    pub fn new(now: Instant, setup: Setup) -> Self {
+        let Setup { id, identity, directory, fleet_secrets, policy, unix_time, seed } = setup;
+        let dice = u64::from_le_bytes(*Secret(seed).derive(b"dice").0.first_chunk().expect("32 bytes"));
+        let endpoint =
+            Endpoint::for_relay(now, id, &identity, directory.clone(), policy.trunk_settings(), seed);
+        Self {
+            switch: Switch::new(now, id, endpoint, directory, policy),
+            edge: Edge::new(now, unix_time, &fleet_secrets, dice),
+            gateway: Gateway::new(now),
+            steward: Steward::new(identity),
+            sharing: Sharing::default(),
+            meeting: Meeting::default(),
+            parcels: Parcels::default(),
+            started: now,
+            now,
+            next_tick: now + Span(dice % TICK.0),
+            draining_since: None,
+        }
+    }
+
+    /// Takes one datagram. It is decrypted in place.
+    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
+        let was_absent = now >= self.switch.endpoint().last_heard() + ABSENCE;
+        self.parcels.clear();
+        let peer = self.switch.endpoint().handle_datagram(now, from, datagram, &mut self.parcels);
+        if was_absent && self.switch.endpoint().last_heard() >= now {
+            self.steward.start_over(now, &self.switch);
+        }
+        self.handle_trunk_events(now);
+        for (born, parcel) in self.parcels.iter() {
+            match peer {
+                Some(Peer::Relay(via)) => self.switch.receive(now, via, born, parcel),
+                Some(Peer::Access(id)) => self.edge.on_parcel(now, &mut self.switch, id, born, parcel),
+                None => {}
+            }
+        }
+        self.handle_signals(now);
+    }
+
+    /// Takes a mailbox's reply to a [`MailJob`].
+    pub fn handle_mail(&mut self, now: Instant, to: ReplyTo, reply: mail::Reply) {
+        self.switch.tell(now, to.edge, Signal::MailReply { leg: to.leg, reply });
+        self.handle_signals(now);
+    }
+
+    /// Does what is due, and writes out what there is to send. Call it after every batch of inputs,
+    /// and at the [deadline](Self::deadline).
+    pub fn advance(&mut self, now: Instant, out: &mut Outbox) {
+        self.now = now;
+        if now >= self.next_tick {
+            self.next_tick = (self.next_tick + TICK).max(now + TICK / 2);
+            self.tick(now);
+        }
+        self.steward.publish(now, &mut self.switch, &mut self.sharing);
+        self.sharing.flush(now, &mut self.switch);
+        self.edge.advance(now, &mut self.switch);
+        self.switch.replay(now);
+        self.handle_signals(now);
+
+        self.switch.endpoint().advance(now, out);
+        self.handle_trunk_events(now);
+        self.handle_signals(now);
+    }
+
+    /// When [`Self::advance`] is next needed.
+    pub fn deadline(&self) -> Instant {
+        let own = [self.edge.deadline(), self.steward.deadline(), self.sharing.deadline(), self.next_tick];
+        own.into_iter()
+            .fold(self.switch.neighbours.endpoint.deadline().min(self.switch.replay_deadline()), Ord::min)
+    }
+
+    /// The next thing for the shell to act on or to log.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.switch.events.pop_front()
+    }
+
+    /// Follows a new directory.
+    pub fn set_directory(&mut self, now: Instant, directory: Arc<Directory>) {
+        self.switch.endpoint().set_directory(now, directory.clone());
+        self.switch.follow(now, directory);
+    }
+
+    /// Changes the secrets that seal and open tickets. There must be at least one.
+    pub fn set_fleet_secrets(&mut self, secrets: Vec<Secret>) {
+        self.edge.set_fleet_secrets(&secrets);
+    }
+
+    /// Sends callers and neighbours elsewhere, and carries what still comes meanwhile.
+    pub fn drain(&mut self, now: Instant) {
+        if self.draining_since.is_none() {
+            (self.draining_since, self.next_tick, self.switch.last_media) = (Some(now), now, now);
+            self.edge.drain();
+            self.switch.notice(Notice::Draining);
+        }
+    }
+
+    /// Whether a draining relay may exit.
+    pub fn is_drained(&self) -> bool {
+        let is_idle = || self.now >= self.switch.last_media + QUIET && self.edge.population().0 == 0;
+        self.draining_since.is_some_and(|since| self.now >= since + LONGEST_DRAIN || is_idle())
+    }
+
+    fn tick(&mut self, now: Instant) {
+        let switch = &mut self.switch;
+        if self.draining_since.is_some() {
+            switch.on_leaving(now, switch.me);
+            for neighbour in [switch.neighbours.mates.clone(), switch.neighbours.across.clone()].concat() {
+                switch.tell_neighbour(now, neighbour, Signal::Leaving);
+            }
+        }
+        self.steward.tick(now, switch);
+        self.gateway.report(now, switch, None);
+        self.sharing.tick(now, switch);
+        self.edge.tick(now, switch);
+        self.meeting.tick(now);
+    }
+
+    fn handle_trunk_events(&mut self, now: Instant) {
+        use trunk::Event::{Closed, Congested, Greeted, Health as Changed, Restarted};
+        let switch = &mut self.switch;
+        while let Some(event) = switch.endpoint().poll_event() {
+            match event {
+                Greeted { id, greeting } => self.edge.on_greeting(now, switch, id, &greeting),
+                Changed(Peer::Access(id), Health::Good | Health::Lossy) => {
+                    self.edge.on_proof(now, switch, id)
+                }
+                Closed(id) => self.edge.on_closed(now, switch, id, "vanished"),
+                Changed(Peer::Relay(relay), health) => {
+                    switch.on_health(now, relay, health);
+                    self.steward.review(now, switch);
+                    self.gateway.report(now, switch, Some(relay.site));
+                }
+                Restarted(Peer::Relay(relay)) => switch.on_restart(now, relay),
+                Congested { peer: Peer::Relay(far), delivered } => {
+                    self.gateway.on_congestion(now, switch, far, delivered)
+                }
+                Changed(Peer::Access(_), _) | Restarted(Peer::Access(_)) | Congested { .. } => {}
+            }
+        }
+    }
+
+    fn handle_signals(&mut self, now: Instant) {
+        while let Some(arrival) = self.switch.inbox.pop_front() {
+            self.handle_signal(now, arrival);
+        }
+        let changes = self.switch.table.take_changes();
+        if changes.is_empty() {
+            return;
+        }
+        self.edge.on_changes(now, &changes);
+        for routing::Change { link: (from, to), was, is } in changes {
+            if from == self.switch.me.site
+                && self.steward.is_in_office()
+                && (was.standing, was.shed) != (is.standing, is.shed)
+            {
+                let to = self.switch.directory.site_name(to).to_owned();
+                self.switch.notice(Notice::Link { to, standing: is.standing, shed: is.shed });
+            }
+        }
+    }
+
+    fn handle_signal(&mut self, now: Instant, arrival: Arrival) {
+        let Arrival { envelope: Envelope { from, signal }, via } = arrival;
+        let switch = &mut self.switch;
+        match signal {
+            Signal::Leaving => {
+                switch.on_leaving(now, via);
+                self.steward.review(now, switch);
+            }
+            Signal::Local(local) if via == from && from.site == switch.me.site => {
+                self.handle_local(now, from, local)
+            }
+            Signal::Local(_) => switch.counters.bad_link_state += 1,
+            Signal::Edition { row, signature } => {
+                self.sharing.on_edition(now, switch, from, &row, &signature)
+            }
+            Signal::Outdated { edition } => self.steward.on_outdated(now, edition),
+
+            Signal::Ask(ask) => self.steward.on_ask(now, switch, from, ask),
+            Signal::Answer { ask, short } => self.edge.on_answer(now, switch, from.site, &ask, &short),
+            Signal::Withdraw(ask) => self.steward.on_withdraw(&ask),
+            Signal::Claims(claims) => self.steward.on_claims(now, from, claims),
+
+            Signal::Hello(hello) => self.edge.on_hello(now, switch, hello, true),
+            Signal::Seek(hello) => self.meeting.on_seek(now, switch, hello),
+            Signal::Introduce(hello) => self.edge.on_hello(now, switch, hello, false),
+
+            Signal::Mail { cell, leg, request } => {
+                let reply_to = ReplyTo { edge: from, leg };
+                switch.events.push_back(Event::Mail(MailJob { cell, leg, request, reply_to }));
+            }
+            Signal::MailReply { leg, reply } => {
+                if let Some(port) = switch.ports.get(&leg).copied() {
+                    switch.tell_caller(now, port.id, &Down::Mail(reply));
+                }
+            }
+        }
+    }
+
+    fn handle_local(&mut self, now: Instant, from: RelayId, local: Local) {
+        let switch = &mut self.switch;
+        match local {
+            Local::Readings(readings) => self.steward.on_readings(now, switch, from, &readings),
+            Local::Look(far) => {
+                if let Some(link) = switch.links.get(far.index()) {
+                    link.probe(now, &mut switch.neighbours);
+                }
+            }
+            Local::Deltas(deltas) => self.sharing.on_deltas(now, switch, &deltas),
+            Local::Digest(editions) => {
+                self.sharing.on_digest(now, switch, from, &editions, self.steward.is_in_office())
+            }
+            Local::Row(row) => self.sharing.on_row(now, switch, &row),
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Where a call's two edges find each other. It is a noticeboard and no more: an edge that has lost
+//! the other keeps pinning its own whereabouts here, so a successor's empty board fills within a second.
+
+use std::collections::BTreeMap;
+
+use wire::{Instant, Leg, Span};
+
+use crate::edge::Hello;
+use crate::signal::Signal;
+use crate::switch::Switch;
+
+/// A notice outlasts one lost repeat.
+const NOTICE_LIFE: Span = Span::from_millis(2_500);
+
+#[derive(Default)]
+pub(crate) struct Meeting {
+    notices: BTreeMap<Leg, (Hello, Instant)>,
+}
+
+impl Meeting {
+    pub fn on_seek(&mut self, now: Instant, switch: &mut Switch, hello: Hello) {
+        if self.notices.get(&hello.leg).is_some_and(|(pinned, _)| hello.epoch.is_before(pinned.epoch)) {
+            return;
+        }
+        self.notices.insert(hello.leg, (hello, now + NOTICE_LIFE));
+        if let Some(&(other, _)) = self.notices.get(&hello.leg.other()) {
+            switch.tell(now, hello.location.edge, Signal::Introduce(other));
+            switch.tell(now, other.location.edge, Signal::Introduce(hello));
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.notices.retain(|_, (_, until)| now < *until);
+    }
+}

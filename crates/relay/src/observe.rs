@@ -1,0 +1,241 @@
+//! What a relay tells its shell: events as they happen, and its state when asked.
+
+use std::fmt;
+
+use routing::Standing;
+use serde::{Deserialize, Serialize};
+use wire::{CallId, CellId, Class, Leg, Party, RelayId, SiteId, mail};
+
+/// Something for the shell to act on or to log.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// This relay is an office of the job's cell: run it, and give the replies to `handle_mail`.
+    Mail(MailJob),
+    /// An admitted leg has left this edge.
+    CallEnded(CallRecord),
+    /// A failure, a recovery or a move.
+    Notice(Notice),
+}
+
+/// A request for a mailbox.
+#[derive(Clone, Debug)]
+pub struct MailJob {
+    /// Which store.
+    pub cell: CellId,
+    /// Who asks, as their edge has checked.
+    pub leg: Leg,
+    /// What.
+    pub request: mail::Request,
+    /// Where the replies go.
+    pub reply_to: ReplyTo,
+}
+
+/// The way back to a caller that asked something of a mailbox.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplyTo {
+    pub(crate) edge: RelayId,
+    pub(crate) leg: Leg,
+}
+
+/// How one leg fared while this relay was its edge.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallRecord {
+    /// The leg as it stood at the end.
+    #[serde(flatten)]
+    pub status: CallStatus,
+    /// `hung-up`, `left`, `moved` or `vanished`.
+    pub ending: String,
+}
+
+/// One leg, as its edge sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallStatus {
+    /// The call's identifier, in hexadecimal.
+    pub call: String,
+    /// Which end.
+    pub party: Party,
+    /// What it may send.
+    pub class: Class,
+    /// `waiting`, `admitted`, `refused` or `hung-up`.
+    pub stage: String,
+    /// This relay.
+    pub edge: String,
+    /// The caller's standby.
+    pub standby: Option<String>,
+    /// The other party's edge.
+    pub far_edge: Option<String>,
+    /// The links that its media crosses.
+    pub path: Vec<Hop>,
+    /// Those of its backup.
+    pub backup: Option<Vec<Hop>>,
+    /// How long this relay has been its edge.
+    pub seconds: f64,
+    /// The round trip to the caller.
+    pub access_rtt_ms: f64,
+    /// The share of datagrams to the caller that are lost before repair.
+    pub access_loss: f32,
+    /// Media frames from the caller.
+    pub frames_up: u64,
+    /// Frames to the caller.
+    pub frames_down: u64,
+    /// Frames from the caller that were over its class.
+    pub frames_policed: u64,
+    /// Changes of path.
+    pub reroutes: u32,
+}
+
+/// One direction of a link, by the link state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hop {
+    /// The near site.
+    pub from: String,
+    /// The far site.
+    pub to: String,
+    /// Whether it may be used.
+    pub standing: Standing,
+    /// One way.
+    pub delay_ms: f64,
+    /// The share of packets lost before repair.
+    pub loss: f32,
+    /// The share of its capacity in use.
+    pub load: f32,
+    /// The percentage of calls that it turns away for congestion.
+    pub shed: u8,
+}
+
+/// A failure, a recovery or a move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "kebab-case")]
+#[allow(missing_docs, reason = "the Display text says what each field is")]
+pub enum Notice {
+    Trunk { peer: String, health: String },
+    Link { to: String, standing: Standing, shed: u8 },
+    Steward { in_office: bool },
+    Rerouted { calls: u64 },
+    Resumed { calls: u64 },
+    Draining,
+}
+
+impl fmt::Display for Notice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Trunk { peer, health } => write!(f, "the trunk to {peer} is {health}"),
+            Self::Link { to, standing, shed } => {
+                write!(f, "the link to {to} is {}", format!("{standing:?}").to_lowercase())?;
+                if *shed > 0 { write!(f, ", and sheds {shed}% of calls") } else { Ok(()) }
+            }
+            Self::Steward { in_office: true } => f.write_str("became its site's steward"),
+            Self::Steward { in_office: false } => f.write_str("is no longer its site's steward"),
+            Self::Rerouted { calls } => write!(f, "moved {calls} callers to another path"),
+            Self::Resumed { calls } => write!(f, "took over {calls} callers from another edge"),
+            Self::Draining => f.write_str("is draining"),
+        }
+    }
+}
+
+/// A call whose media passed during a census.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// The call.
+    pub call: CallId,
+    /// One of its parties sends or receives through this relay.
+    pub own_caller: bool,
+    /// The sites to which this relay sent it.
+    pub links: Vec<SiteId>,
+}
+
+/// Running totals.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    /// Frames sent to other relays.
+    pub forwarded: u64,
+    /// Frames sent to callers.
+    pub delivered: u64,
+    /// Frames sent round a link.
+    pub detoured: u64,
+    /// Frames sent again after a trunk fell silent.
+    pub replayed: u64,
+    /// Frames dropped because they could no longer arrive in time.
+    pub late: u64,
+    /// Frames dropped for want of any way on.
+    pub stranded: u64,
+    /// Spare frames, and video on a congested link, dropped for want of room.
+    pub shed: u64,
+    /// Frames that callers sent beyond their class.
+    pub policed: u64,
+    /// Authentic datagrams with contents that made no sense.
+    pub malformed: u64,
+    /// Tokens that were forged or expired.
+    pub bad_tokens: u64,
+    /// Tickets that were forged, or were another leg's.
+    pub bad_tickets: u64,
+    /// Link state that its sender had no right to give.
+    pub bad_link_state: u64,
+    /// Legs admitted here.
+    pub admitted: u64,
+    /// Legs refused here.
+    pub refused: u64,
+    /// Legs taken over from another edge.
+    pub resumed: u64,
+    /// Changes of path.
+    pub reroutes: u64,
+}
+
+/// A relay's state, for operators and tests.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Its name.
+    pub name: String,
+    /// Since it started.
+    pub uptime_s: f64,
+    /// Whether calls can be placed.
+    pub ready: bool,
+    /// Whether it is on its way out.
+    pub draining: bool,
+    /// Whether it is its site's steward.
+    pub steward: bool,
+    /// Callers whose edge it is.
+    pub callers: u64,
+    /// Callers whose standby it is.
+    pub standbys: u64,
+    /// Its own totals.
+    pub counters: Counters,
+    /// Those of its trunks.
+    pub trunk_counters: trunk::Counters,
+    /// Its trunks to other relays.
+    pub trunks: Vec<TrunkStatus>,
+    /// The ledgers that are not empty, if it is the steward.
+    pub ledgers: Vec<Ledger>,
+}
+
+/// A trunk to another relay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TrunkStatus {
+    /// The other relay.
+    pub peer: String,
+    /// `good`, `lossy`, `silent` or `down`.
+    pub health: String,
+    /// The round trip.
+    pub rtt_ms: f64,
+    /// The share of datagrams lost before repair.
+    pub loss: f32,
+    /// What is being sent.
+    pub mbps: f64,
+}
+
+/// The room reserved on a link, or on a site's relays.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The site that the link leads to, or nothing for this site's relays.
+    pub to: Option<String>,
+    /// What may be given out.
+    pub capacity_mbps: f64,
+    /// What primaries hold.
+    pub primary_mbps: f64,
+    /// That, plus the backups that the worst single failure would trigger.
+    pub peak_mbps: f64,
+}
+
+pub(crate) fn health_name(health: trunk::Health) -> String {
+    format!("{health:?}").to_lowercase()
+}

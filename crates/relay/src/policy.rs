@@ -1,0 +1,72 @@
+//! The choices that were built both ways. The defaults are the ones that won; `journal/` has the figures.
+
+use serde::{Deserialize, Serialize};
+use trunk::Repair;
+use wire::Span;
+
+/// How a relay steers, protects and repairs calls. A fleet should have one policy.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    /// How paths are chosen.
+    pub steering: Steering,
+    /// What covers the time between a link's failure and the ingress edge's hearing of it.
+    pub protection: Protection,
+    /// How a hop repairs its loss.
+    pub repair: Repair,
+    /// How late an acknowledgement must be before a trunk is suspected, if not the trunk's own default.
+    pub margin_ms: Option<f64>,
+    /// How much extra delay is worth taking to avoid a hop that is too long to repair unheard.
+    pub long_hop_cost_ms: f64,
+    /// Whether a long hop sends each call to two far gateways by turns, so that losing one leaves no gap.
+    pub braid: bool,
+}
+
+/// How paths are chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Steering {
+    /// A primary and a backup, with room reserved on both.
+    Reserved,
+    /// Always the best path by the latest link state, with nothing reserved: this is what stampedes.
+    Naive,
+    /// Always the direct link, as if there were no overlay.
+    Direct,
+}
+
+/// What covers the time between a link's failure and the ingress edge's hearing of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Protection {
+    /// The link's gateway sends frames round it.
+    Detour,
+    /// Audio always takes the backup too, and gateways make no detours.
+    DualAudio,
+    /// Detours, and audio on both paths for the calls that cross a hop too long to repair unheard.
+    Mixed,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            steering: Steering::Reserved,
+            protection: Protection::Mixed,
+            repair: Repair::default(),
+            margin_ms: None,
+            long_hop_cost_ms: 20.0,
+            braid: true,
+        }
+    }
+}
+
+impl Policy {
+    /// The part that concerns a hop. Callers should be given the same.
+    pub fn trunk_settings(&self) -> trunk::Settings {
+        let margin = self.margin_ms.map_or(trunk::Settings::default().margin, Span::from_millis_f64);
+        trunk::Settings { repair: self.repair, margin }
+    }
+
+    pub(crate) fn makes_detours(&self) -> bool {
+        self.steering != Steering::Direct && self.protection != Protection::DualAudio
+    }
+}

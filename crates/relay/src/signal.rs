@@ -1,0 +1,70 @@
+//! What relays say to each other. Signals cross the overlay in frames, as media does.
+//!
+//! Hops repair their loss, but any signal may still be lost, repeated or overtaken. So each states a
+//! whole fact, and is said again until it is answered or for as long as it is true.
+
+use routing::{Ask, Claims, Delta, Reading, Row, Shortage};
+use serde::{Deserialize, Serialize};
+use wire::{CellId, Leg, RelayId, SiteId, mail};
+
+use crate::edge::Hello;
+
+/// A signal and its author.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub from: RelayId,
+    pub signal: Signal,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Signal {
+    /// To trunk peers: "I am draining."
+    Leaving,
+    /// Link state inside a site. It is believed only if it comes straight from a relay of that site.
+    Local(Local),
+    /// Steward to steward: an encoded [`Row`], signed by the author.
+    Edition { row: Vec<u8>, signature: Vec<u8> },
+    /// Steward to steward: "I hold this edition of your row; yours must be later."
+    Outdated { edition: u64 },
+
+    /// Edge to steward.
+    Ask(Ask),
+    /// Steward to edge. The ask was granted if nothing is short.
+    Answer { ask: Ask, short: Vec<Shortage> },
+    /// Edge to steward: "I won't use what this was granted."
+    Withdraw(Ask),
+    /// Edge to steward.
+    Claims(Claims),
+
+    /// Edge to the other party's edge and standby.
+    Hello(Hello),
+    /// Edge to the call's meeting places.
+    Seek(Hello),
+    /// Meeting place to edge: what the other party's edge left there.
+    Introduce(Hello),
+
+    /// Edge to office.
+    Mail { cell: CellId, leg: Leg, request: mail::Request },
+    /// Office to edge.
+    MailReply { leg: Leg, reply: mail::Reply },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Local {
+    /// Gateway to steward.
+    Readings(Vec<Reading>),
+    /// Steward to gateway: "another gateway has bad news of the link to this site; look now."
+    Look(SiteId),
+    /// Steward to all.
+    Deltas(Vec<Delta>),
+    /// The editions that the author holds, by site. The answer is the rows that it lacks.
+    Digest(Vec<u64>),
+    /// In answer to a digest.
+    Row(Row),
+}
+
+impl Signal {
+    pub fn is_link_state(&self) -> bool {
+        matches!(self, Self::Local(_) | Self::Edition { .. } | Self::Outdated { .. })
+    }
+}

@@ -1,0 +1,104 @@
+//! A relay's answers to its operators' questions.
+
+use routing::Trip;
+use wire::{CallId, Instant, Route, SiteId, Span};
+
+use crate::observe::health_name;
+use crate::switch::Switch;
+use crate::{CallStatus, Hop, Relay, Sighting, Status, TrunkStatus};
+
+/// A relay is not ready until its site's steward can have heard the claims that were made before it.
+const WARM_UP: Span = Span::from_millis(2_800);
+
+/// After this long it no longer waits to hear from every site.
+const LONGEST_WARM_UP: Span = Span::from_secs(15);
+
+impl Relay {
+    /// Whether calls can be placed through this relay.
+    pub fn is_ready(&self) -> bool {
+        let (uptime, switch) = (self.now - self.started, &self.switch);
+        let sites =
+            || switch.directory.sites.iter().filter(|(_, site)| !site.relays.is_empty()).map(|(&id, _)| id);
+        let is_known =
+            |from, to| from == to || switch.table.said(from, to).standing != routing::Standing::Unknown;
+        self.draining_since.is_none()
+            && uptime >= WARM_UP
+            && !self.steward.is_rehearing(self.now)
+            && (uptime >= LONGEST_WARM_UP || sites().all(|from| sites().all(|to| is_known(from, to))))
+    }
+
+    /// Its state in general.
+    pub fn status(&self, now: Instant) -> Status {
+        let Switch { me, directory, neighbours, counters, .. } = &self.switch;
+        let trunk = |&relay| {
+            let quality = neighbours.quality(relay);
+            TrunkStatus {
+                peer: directory.relay_name(relay),
+                health: health_name(neighbours.health(relay)),
+                rtt_ms: quality.as_ref().map_or(0.0, |trunk| trunk.rtt.as_millis_f64()),
+                loss: quality.as_ref().map_or(0.0, |trunk| trunk.loss),
+                mbps: quality.map_or(0.0, |trunk| trunk.sent.as_mbps()),
+            }
+        };
+        let (callers, standbys) = self.edge.population();
+        Status {
+            name: directory.relay_name(*me),
+            uptime_s: (now - self.started).as_millis_f64() / 1e3,
+            ready: self.is_ready(),
+            draining: self.draining_since.is_some(),
+            steward: self.steward.is_in_office(),
+            callers,
+            standbys,
+            counters: counters.clone(),
+            trunk_counters: neighbours.endpoint.counters().clone(),
+            trunks: neighbours.mates.iter().chain(&neighbours.across).map(trunk).collect(),
+            ledgers: self.steward.ledgers(&self.switch),
+        }
+    }
+
+    /// Every link in the world, as this relay knows it.
+    pub fn links(&self) -> Vec<Hop> {
+        let sites = || self.switch.directory.sites.keys().copied();
+        let pairs = sites().flat_map(|from| sites().filter(move |&to| to != from).map(move |to| (from, to)));
+        pairs.map(|(from, to)| hop(&self.switch, from, to)).collect()
+    }
+
+    /// One link, as this relay knows it.
+    pub fn link(&self, from: SiteId, to: SiteId) -> Hop {
+        hop(&self.switch, from, to)
+    }
+
+    /// The legs of `call` whose edge this relay is.
+    pub fn call(&self, now: Instant, call: CallId) -> Vec<CallStatus> {
+        self.edge.describe(now, &self.switch, call)
+    }
+
+    /// The route that a new call from this site would ask for first.
+    pub fn route_to(&self, to: SiteId) -> Option<Route> {
+        let trip = Trip { call: CallId(0), from: self.switch.me.site, to, admitted: false };
+        self.switch.planner().route(trip, |_, _| false).ok()
+    }
+
+    /// Starts to note which calls' media passes.
+    pub fn start_census(&mut self) {
+        self.switch.census.start();
+    }
+
+    /// The calls seen since [`Self::start_census`].
+    pub fn take_census(&mut self) -> Vec<Sighting> {
+        self.switch.census.take()
+    }
+}
+
+pub(crate) fn hop(switch: &Switch, from: SiteId, to: SiteId) -> Hop {
+    let (link, name) = (switch.table.link(from, to), |site| switch.directory.site_name(site).to_owned());
+    Hop {
+        from: name(from),
+        to: name(to),
+        standing: link.standing,
+        delay_ms: link.delay().as_millis_f64(),
+        loss: link.loss(),
+        load: link.load(),
+        shed: link.shed,
+    }
+}

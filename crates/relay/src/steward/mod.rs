@@ -1,0 +1,212 @@
+//! The one relay in each site that speaks for it: it publishes the site's link state, and keeps the
+//! ledgers of the site's relays and of its links out.
+//!
+//! Nobody is elected. The steward is the heaviest relay that answers, and all that it knows is soft
+//! state that a successor hears again. No call's media, and no repair, ever waits for it.
+
+mod sharing;
+
+use routing::{Ask, Books, Claims, REFRESH, Reading, Row, Standing, Survey};
+use wire::{Identity, Instant, RelayId, SiteId, Span};
+
+pub(crate) use self::sharing::Sharing;
+use crate::signal::{Local, Signal};
+use crate::switch::{Switch, Tier};
+use crate::{Ledger, Notice, Steering};
+
+/// A new steward grants nothing until every edge has had two chances to repeat its claims.
+const REHEARING: Span = Span(REFRESH.0 * 11 / 5);
+
+/// It publishes nothing for this long, so that a moment's false suspicion makes no second voice.
+const HESITATION: Span = Span::from_millis(300);
+
+/// Editions are at least this far apart, however fast links change.
+const LEAST_GAP: Span = Span::from_millis(20);
+
+/// News is sent again this soon, in case the failure that it tells of swallowed it.
+const ECHO: Span = Span::from_millis(300);
+
+/// Without news, a site publishes each second, or less often in a large world: at this cost for each site.
+const QUIET_GAP: Span = Span::from_secs(1);
+const QUIET_GAP_PER_SITE: Span = Span::from_millis(25);
+
+pub(crate) struct Steward {
+    identity: Identity,
+    office: Option<Office>,
+}
+
+struct Office {
+    since: Instant,
+    survey: Survey,
+    books: Books,
+    /// The highest edition of this site's row that another site is known to hold.
+    known_edition: u64,
+    last_edition: Instant,
+    next_edition: Instant,
+    has_news: bool,
+    next_sweep: Instant,
+}
+
+impl Steward {
+    pub fn new(identity: Identity) -> Self {
+        Self { identity, office: None }
+    }
+
+    pub fn is_in_office(&self) -> bool {
+        self.office.is_some()
+    }
+
+    pub fn is_rehearing(&self, now: Instant) -> bool {
+        self.office.as_ref().is_some_and(|office| now < office.since + REHEARING)
+    }
+
+    /// Takes office or leaves it, as the health of this site's other relays dictates.
+    pub fn review(&mut self, now: Instant, switch: &mut Switch) {
+        let in_office = switch.steward(now) == switch.me;
+        if in_office != self.is_in_office() {
+            self.office = in_office.then(|| Office::new(now, switch));
+            switch.notice(Notice::Steward { in_office });
+        }
+    }
+
+    /// This relay was paused or cut off, so another may have granted room meanwhile.
+    pub fn start_over(&mut self, now: Instant, switch: &Switch) {
+        if let Some(office) = &mut self.office {
+            *office = Office::new(now, switch);
+        }
+    }
+
+    pub fn on_readings(&mut self, now: Instant, switch: &mut Switch, gateway: RelayId, readings: &[Reading]) {
+        let Some(office) = &mut self.office else { return };
+        for &reading in readings {
+            for other in office.survey.record(now, gateway, reading) {
+                switch.tell(now, other, Signal::Local(Local::Look(reading.far)));
+            }
+        }
+        office.survey(now, switch);
+    }
+
+    pub fn on_outdated(&mut self, now: Instant, edition: u64) {
+        // No honest edition gets near the top of the range, and one that did could never be outbid.
+        if let Some(office) =
+            self.office.as_mut().filter(|office| (office.known_edition..1 << 48).contains(&edition))
+        {
+            office.known_edition = edition;
+            office.hurry(now);
+        }
+    }
+
+    /// An ask that can't be answered yet is ignored; the edge asks again.
+    pub fn on_ask(&mut self, now: Instant, switch: &mut Switch, edge: RelayId, ask: Ask) {
+        if !self.is_rehearing(now)
+            && let Some(office) = &mut self.office
+        {
+            let short = office.books.ask(now, &ask, switch.me.site, &switch.directory, &switch.table).err();
+            switch.tell(now, edge, Signal::Answer { ask, short: short.unwrap_or_default() });
+        }
+    }
+
+    pub fn on_withdraw(&mut self, ask: &Ask) {
+        if let Some(office) = &mut self.office {
+            office.books.withdraw(ask);
+        }
+    }
+
+    pub fn on_claims(&mut self, now: Instant, edge: RelayId, claims: Claims) {
+        if let Some(office) = &mut self.office {
+            office.books.claim(now, edge, claims);
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant, switch: &mut Switch) {
+        self.review(now, switch);
+        let Some(office) = &mut self.office else { return };
+        office.survey(now, switch);
+        if now >= office.next_sweep {
+            office.next_sweep = now + REFRESH / 2;
+            office.books.expire(now);
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.office.as_ref().map_or(Instant::NEVER, |office| office.next_edition)
+    }
+
+    /// Sends this site's row to every other steward, if an edition is due.
+    pub fn publish(&mut self, now: Instant, switch: &mut Switch, sharing: &mut Sharing) {
+        let Some(office) = self.office.as_mut().filter(|office| now >= office.next_edition) else { return };
+        let sites: Vec<SiteId> = switch.directory.sites.keys().copied().collect();
+        let quiet_gap = QUIET_GAP.max(QUIET_GAP_PER_SITE * sites.len() as u64);
+        office.last_edition = now;
+        office.next_edition = now + if std::mem::take(&mut office.has_news) { ECHO } else { quiet_gap };
+
+        let site = switch.me.site;
+        let edition = switch.table.edition(site).max(office.known_edition) + 1;
+        let mut row = Row { site, edition, links: office.survey.conditions() };
+        for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut row.links) {
+            match link.standing {
+                Standing::Unknown => *link = switch.table.said(site, far),
+                Standing::Unsettled if switch.policy.steering == Steering::Naive => {
+                    link.standing = Standing::Up
+                }
+                _ => {}
+            }
+        }
+        sharing.learn(now, switch, &row);
+        let row = wire::encode(&row);
+        let signature = self.identity.sign(&row);
+        for other in sites.into_iter().filter(|&other| other != site) {
+            switch.tell_steward(
+                now,
+                other,
+                Signal::Edition { row: row.clone(), signature: signature.clone() },
+            );
+        }
+    }
+
+    pub fn ledgers(&self, switch: &Switch) -> Vec<Ledger> {
+        let balances =
+            self.office.iter().flat_map(|office| office.books.balances(&switch.directory, &switch.table));
+        let ledger = |balance: routing::Balance| Ledger {
+            to: match balance.resource {
+                routing::Resource::Site(_) => None,
+                routing::Resource::Link(_, to) => Some(switch.directory.site_name(to).to_owned()),
+            },
+            capacity_mbps: balance.capacity.as_mbps(),
+            primary_mbps: balance.primary.as_mbps(),
+            peak_mbps: balance.peak.as_mbps(),
+        };
+        balances.map(ledger).collect()
+    }
+}
+
+impl Office {
+    fn new(now: Instant, switch: &Switch) -> Self {
+        let row = switch.table.rows().get(switch.me.site.index()).cloned().unwrap_or_default();
+        Self {
+            since: now,
+            survey: Survey::resume(now, &row),
+            books: Books::default(),
+            known_edition: 0,
+            last_edition: now,
+            next_edition: now + HESITATION,
+            has_news: false,
+            next_sweep: now,
+        }
+    }
+
+    fn survey(&mut self, now: Instant, switch: &Switch) {
+        let credit = |gateway| match switch.neighbours.tier(now, gateway) {
+            Tier::Silent | Tier::Down => None,
+            tier => Some(u8::from(tier == Tier::Lossy)),
+        };
+        if self.survey.update(now, credit, |far| switch.directory.capacity(switch.me.site, far)) {
+            self.hurry(now);
+        }
+    }
+
+    fn hurry(&mut self, now: Instant) {
+        let earliest = now.max(self.last_edition + LEAST_GAP).max(self.since + HESITATION);
+        (self.next_edition, self.has_news) = (self.next_edition.min(earliest), true);
+    }
+}

@@ -1,0 +1,151 @@
+//! How link state reaches every relay.
+//!
+//! Between sites there is no flood: each steward sends its signed row straight to every other, over
+//! the overlay, which takes it round cut links. Inside a site the steward passes on only what changed,
+//! bundled and paced, and a digest each second mends whatever was missed, in either direction.
+
+use routing::{Delta, Row};
+use wire::{Instant, RelayId, Span};
+
+use crate::signal::{Local, Signal};
+use crate::switch::Switch;
+
+/// Changes that can move a call wait at most this long for company. It caps a burst of news at 25
+/// bundles a second to each relay.
+const URGENT_PACE: Span = Span::from_millis(40);
+
+/// Changes of load, and bare edition numbers, wait this long.
+const LAZY_PACE: Span = Span::from_millis(500);
+
+const DIGEST_EVERY: Span = Span::from_secs(1);
+
+/// A relay that is catching up gets this many rows for a digest, and sends another this soon.
+const ROWS_PER_DIGEST: usize = 24;
+const CATCH_UP: Span = Span::from_millis(100);
+
+/// What fits in a signal, counting five bytes for each link and at most 20 for a delta's own.
+const BUNDLE_BYTES: usize = 1_200;
+
+#[derive(Default)]
+pub(crate) struct Sharing {
+    unsent: Vec<Delta>,
+    last_bundle: Instant,
+    next_bundle: Option<Instant>,
+    next_digest: Instant,
+    digest_went_to: Option<RelayId>,
+}
+
+impl Sharing {
+    /// Another site's steward has sent its row. Only that site can sign it.
+    pub fn on_edition(
+        &mut self,
+        now: Instant,
+        switch: &mut Switch,
+        author: RelayId,
+        bytes: &[u8],
+        signature: &[u8],
+    ) {
+        let is_signed =
+            switch.directory.member(author).is_some_and(|it| it.signing_key.signed(bytes, signature));
+        match wire::decode::<Row>(bytes) {
+            Ok(row) if is_signed && row.site == author.site => {
+                let edition = switch.table.edition(row.site);
+                if row.edition < edition {
+                    switch.tell(now, author, Signal::Outdated { edition });
+                }
+                self.learn(now, switch, &row);
+            }
+            _ => switch.counters.bad_link_state += 1,
+        }
+    }
+
+    /// Takes a row, and queues what it changed for the rest of the site.
+    pub fn learn(&mut self, now: Instant, switch: &mut Switch, row: &Row) {
+        let version = switch.table.version();
+        let Some(delta) = switch.table.insert(row) else { return };
+        self.unsent.push(delta);
+        let due =
+            if switch.table.version() == version { now + LAZY_PACE } else { self.last_bundle + URGENT_PACE };
+        self.next_bundle = Some(self.next_bundle.map_or(due, |next| next.min(due)));
+    }
+
+    pub fn on_deltas(&mut self, now: Instant, switch: &mut Switch, deltas: &[Delta]) {
+        for delta in deltas {
+            if !switch.table.apply(delta) {
+                self.catch_up(now);
+            }
+        }
+    }
+
+    pub fn on_row(&mut self, now: Instant, switch: &mut Switch, row: &Row) {
+        if switch.table.insert(row).is_some() {
+            self.catch_up(now);
+        }
+    }
+
+    pub fn on_digest(
+        &mut self,
+        now: Instant,
+        switch: &mut Switch,
+        from: RelayId,
+        theirs: &[u64],
+        in_office: bool,
+    ) {
+        // What is still queued will reach them anyway, and far more cheaply.
+        let editions = || switch.table.rows().iter().zip(theirs.iter().copied());
+        let queued = |row: &Row, theirs| self.unsent.iter().any(|delta| delta.follows(row.site, theirs));
+        let missing = editions().filter(|&(row, theirs)| theirs < row.edition && !queued(row, theirs));
+        let rows: Vec<_> = missing.map(|(row, _)| row.clone()).take(ROWS_PER_DIGEST).collect();
+        let is_behind = editions().any(|(row, theirs)| row.edition < theirs);
+        for row in rows {
+            switch.tell(now, from, Signal::Local(Local::Row(row)));
+        }
+        if in_office && is_behind && now >= self.next_digest {
+            self.next_digest = now + CATCH_UP / 4;
+            send_digest(now, switch, from);
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant, switch: &mut Switch) {
+        let steward = switch.steward(now);
+        let is_new = self.digest_went_to.replace(steward) != Some(steward);
+        if steward == switch.me {
+            self.next_digest = self.next_digest.min(now);
+        } else if is_new || now >= self.next_digest {
+            self.next_digest = now + DIGEST_EVERY;
+            send_digest(now, switch, steward);
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.next_bundle.unwrap_or(Instant::NEVER)
+    }
+
+    /// Sends the queued changes to the rest of the site, if it is time.
+    pub fn flush(&mut self, now: Instant, switch: &mut Switch) {
+        if self.next_bundle.take_if(|due| now >= *due).is_none() {
+            return;
+        }
+        self.last_bundle = now;
+        let size = |delta: &Delta| 20 + 5 * delta.links.len();
+        // A delta too large for a bundle is a site's first row. The digests fetch it whole.
+        let mut unsent = self.unsent.drain(..).filter(|delta| size(delta) <= BUNDLE_BYTES).peekable();
+        while unsent.peek().is_some() {
+            let mut room = BUNDLE_BYTES;
+            let mut fits = |delta: &Delta| room.checked_sub(size(delta)).map(|left| room = left).is_some();
+            let bundle: Vec<_> = std::iter::from_fn(|| unsent.next_if(&mut fits)).collect();
+            for mate in switch.neighbours.mates.clone() {
+                switch.tell(now, mate, Signal::Local(Local::Deltas(bundle.clone())));
+            }
+        }
+    }
+
+    fn catch_up(&mut self, now: Instant) {
+        self.next_digest = self.next_digest.min(now + CATCH_UP / 2);
+    }
+}
+
+fn send_digest(now: Instant, switch: &mut Switch, to: RelayId) {
+    let editions = switch.table.rows().iter().map(|row| row.edition).collect();
+    switch.tell(now, to, Signal::Local(Local::Digest(editions)));
+}

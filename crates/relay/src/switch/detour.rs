@@ -1,0 +1,68 @@
+//! The ways round a link that can't be trusted, and round an edge that is gone.
+//!
+//! They cover the time until the ingress edge hears of the failure, and need no word from anyone.
+
+use wire::{Address, Header, Instant, LIFETIME, Path, SiteId};
+
+use super::link::DETOURS;
+use super::{Frame, Link, Switch, planner};
+
+impl Switch {
+    /// Sends a frame round the link to `next`: on its own backup, where room is held for it, or else
+    /// as a spare frame on one of the quickest other paths.
+    pub(super) fn detour(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {
+        if frame.header.kind.is_media() && !self.policy.makes_detours() {
+            return false;
+        }
+        // A site with one relay can't be told from the link to it, so the standby elsewhere gets a copy.
+        let turned = matches!(frame.header.to, Address::Caller(_, location)
+            if location.edge.site == next && location.standby.is_some_and(|standby| standby.site != next))
+            && self.turn(now, frame);
+
+        let Some(mut frame) = frame.diverted() else { return turned };
+        let own = frame.header.backup.take().filter(|backup| self.is_open(now, &frame.header, backup));
+        let Some(path) = own.or_else(|| self.way_round(&frame, next)) else { return turned };
+        if frame.header.kind.is_media() {
+            if now + self.table.delay(&path) >= frame.born + LIFETIME {
+                return turned;
+            }
+            frame.header.spare |= own.is_none();
+        }
+        (frame.header.path, frame.via) = (path, self.me);
+        self.counters.detoured += 1;
+        self.forward(now, frame) || turned
+    }
+
+    /// Sends a frame to its caller's standby instead of its edge.
+    pub(super) fn turn(&mut self, now: Instant, frame: Frame) -> bool {
+        let (Address::Caller(leg, location), Some(mut frame)) = (frame.header.to, frame.diverted()) else {
+            return false;
+        };
+        let Some(location) = location.turned() else { return false };
+        let path = if location.edge.site == self.me.site {
+            Path::at(self.me.site)
+        } else {
+            self.path_to(location.edge.site)
+        };
+        frame.header = Header { to: Address::Caller(leg, location), path, backup: None, ..frame.header };
+        frame.via = self.me;
+        self.forward(now, frame)
+    }
+
+    fn is_open(&self, now: Instant, header: &Header, backup: &Path) -> bool {
+        backup.links().next().is_some_and(|(from, to)| {
+            let is_cut = self.links.get(to.index()).is_none_or(Link::is_cut);
+            from == self.me.site && !is_cut && !self.is_shed(now, header, to)
+        })
+    }
+
+    fn way_round(&mut self, frame: &Frame, next: SiteId) -> Option<Path> {
+        let mut detours = self.links.get_mut(next.index())?.detours.take().unwrap_or_default();
+        let variant = frame.flow() as usize / 7 % DETOURS;
+        let closed = |site: SiteId| self.links.get(site.index()).is_none_or(Link::is_cut);
+        let grow = || planner(&self.table, &self.policy).detours(self.me.site, next, variant as u64, closed);
+        let path = detours[variant].get(&self.table, grow).path_to(*frame.header.path.sites().last()?);
+        self.links[next.index()].detours = Some(detours);
+        path
+    }
+}

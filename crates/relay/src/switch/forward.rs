@@ -1,0 +1,219 @@
+//! The next step for one frame.
+
+use trunk::{Health, Parcel, Peer};
+use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span, mix};
+
+use super::link::Trust;
+use super::{Arrival, SIGNAL_PATIENCE, Switch};
+
+/// What is assumed of the last leg, from the far edge to its caller.
+const ACCESS_DELAY: Span = Span::from_millis(15);
+
+/// A frame's share of its datagram's headers, as a rule.
+const DATAGRAM_OVERHEAD: usize = 70;
+
+/// A frame on its way through this relay.
+#[derive(Clone, Copy)]
+pub(crate) struct Frame<'a> {
+    pub header: Header,
+    /// When its caller sent it, by this relay's clock.
+    pub born: Instant,
+    pub body: &'a [u8],
+    /// The relay that handed it over, or this one.
+    pub via: RelayId,
+}
+
+impl Frame<'_> {
+    /// The same for all frames of a call, so that they keep to the same gateways.
+    pub(super) fn flow(&self) -> u64 {
+        let key = match self.header.to {
+            Address::Caller(leg, _) => leg.call.0,
+            Address::Relay(_) | Address::Role(_) => self.born.0,
+        };
+        mix(key, self.header.path.sites()[0].0.into()) >> 32
+    }
+
+    /// This frame after one more departure from its plan, unless it has had too many.
+    pub(super) fn diverted(mut self) -> Option<Self> {
+        self.header.detours += 1;
+        (self.header.detours <= Header::MAX_DETOURS).then_some(self)
+    }
+}
+
+impl Switch {
+    /// Takes a frame off the trunk from `via`.
+    pub fn receive(&mut self, now: Instant, via: RelayId, born: Instant, bytes: &[u8]) {
+        let Ok((mut header, body)) = Header::decode(bytes) else {
+            self.counters.malformed += 1;
+            return;
+        };
+        // The receiver strikes off the site behind, so that the sender can replay a frame just as it was.
+        if via.site != self.me.site {
+            (header.path, header.backup) = (header.path.rest(), None);
+        }
+        if header.path.sites().first() == Some(&self.me.site) {
+            self.forward(now, Frame { header, born, body, via });
+        } else {
+            self.counters.malformed += 1;
+        }
+    }
+
+    /// Sends a frame, whose path starts at this site, one step on. Returns whether it went anywhere.
+    pub fn forward(&mut self, now: Instant, frame: Frame) -> bool {
+        if frame.header.kind.is_media() {
+            self.last_media = now;
+            if now - frame.born >= LIFETIME {
+                self.counters.late += 1;
+                return false;
+            }
+        }
+        match (frame.header.path.sites().get(1), frame.header.to) {
+            (Some(&next), _) => self.cross(now, frame, next),
+            (None, Address::Caller(leg, location)) => self.reach_caller(now, frame, leg, location),
+            (None, Address::Relay(index)) => self.reach_relay(now, frame, RelayId { index, ..self.me }),
+            (None, Address::Role(key)) => match frame.diverted() {
+                Some(frame) => self.reach_relay(now, frame, self.neighbours.heaviest(now, key)),
+                None => self.reach_relay(now, frame, self.me),
+            },
+        }
+    }
+
+    fn cross(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {
+        let Some(link) = self.links.get_mut(next.index()).filter(|link| !link.far.ranked.is_empty()) else {
+            return self.detour(now, frame, next) || self.strand();
+        };
+        link.refresh(now, self.me, &self.neighbours);
+        if !link.is_served || (link.is_unconnected() && self.table.said(self.me.site, next).works()) {
+            if self.pass_to_gateway(now, frame, next) {
+                return true;
+            }
+            if !self.links[next.index()].is_served {
+                return self.detour(now, frame, next) || self.strand();
+            }
+        }
+
+        if self.is_shed(now, &frame.header, next) {
+            if self.detour(now, frame, next) {
+                return true;
+            }
+            if frame.header.kind == Kind::Video {
+                self.counters.shed += 1;
+                return false;
+            }
+        }
+        match self.links[next.index()].trust(now, &self.neighbours) {
+            Trust::Clear => self.send_across(now, frame, next, true),
+            // Either the sibling or the detour will do, and waiting to learn which costs a round trip.
+            Trust::Doubted => {
+                let went_round = self.detour(now, frame, next);
+                self.send_across(now, frame, next, !went_round) || went_round
+            }
+            Trust::Resting if !frame.header.kind.is_media() => self.send_across(now, frame, next, true),
+            Trust::Resting | Trust::Cut => {
+                self.detour(now, frame, next) || self.send_across(now, frame, next, true)
+            }
+        }
+    }
+
+    /// Whether congestion on the link to `next` turns this frame away.
+    pub(super) fn is_shed(&self, now: Instant, header: &Header, next: SiteId) -> bool {
+        let Address::Caller(leg, _) = header.to else { return false };
+        let own = self.links.get(next.index()).map_or(0, |link| link.relief.shed(now));
+        let shed = own.max(self.table.said(self.me.site, next).shed);
+        shed > 0 && header.kind.is_media() && (header.spare || leg.call.lot() < shed)
+    }
+
+    fn pass_to_gateway(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {
+        let gateway = self.links[next.index()].near_gateway(frame.flow(), self.me);
+        // Relays can disagree on who the gateways are while a new directory spreads.
+        let second_hand = frame.via.site == self.me.site && frame.via != self.me;
+        let frame = if second_hand { frame.diverted() } else { Some(frame) };
+        match (gateway.filter(|&gateway| self.neighbours.health(gateway) < Health::Down), frame) {
+            (Some(gateway), Some(frame)) => self.pass(now, gateway, frame, self.due(now, &frame, 0)),
+            _ => false,
+        }
+    }
+
+    /// Sends over the link itself. A frame that also went round it is not worth repairing.
+    fn send_across(&mut self, now: Instant, mut frame: Frame, next: SiteId, repair: bool) -> bool {
+        let link = &mut self.links[next.index()];
+        if !link.has_room(now, &frame.header, frame.body.len() + MAX_HEADER + DATAGRAM_OVERHEAD) {
+            self.counters.shed += 1;
+            return false;
+        }
+        let far = link.far_gateway(&mut frame, self.policy.braid);
+        let due = if repair { self.due(now, &frame, 1) } else { now };
+        self.pass(now, far, frame, due)
+    }
+
+    /// The last moment at which a frame is any use at the site `ahead` places along its path.
+    fn due(&self, now: Instant, frame: &Frame, ahead: usize) -> Instant {
+        if !frame.header.kind.is_media() {
+            return now + SIGNAL_PATIENCE;
+        }
+        let beyond =
+            frame.header.path.links().skip(ahead).map(|(from, to)| self.table.said(from, to).delay());
+        frame.born + LIFETIME - ACCESS_DELAY - beyond.sum::<Span>()
+    }
+
+    /// Puts a frame on the trunk to a neighbour.
+    pub(super) fn pass(&mut self, now: Instant, to: RelayId, frame: Frame, due: Instant) -> bool {
+        let Frame { header, born, body, .. } = frame;
+        let mut buffer = [0; MAX_HEADER];
+        let parcel =
+            Parcel { born, due, link_state: header.link_state, head: header.encode(&mut buffer), body };
+        if !self.endpoint().send(now, Peer::Relay(to), parcel) {
+            return self.strand();
+        }
+        self.counters.forwarded += 1;
+        self.census.saw(&header, false, Some(to.site).filter(|&site| site != self.me.site));
+        true
+    }
+
+    fn reach_caller(&mut self, now: Instant, frame: Frame, leg: Leg, location: Location) -> bool {
+        let Location { edge, standby } = location;
+        if edge == self.me {
+            return self.deliver(now, frame, leg) || self.turn(now, frame) || self.strand();
+        }
+        let health = |relay: RelayId| self.neighbours.health(relay);
+        let standby_is_fitter = standby.is_some_and(|standby| {
+            let elsewhere = standby.site != self.me.site;
+            if elsewhere { health(edge) >= Health::Silent } else { health(standby) < health(edge) }
+        });
+        if standby_is_fitter && self.turn(now, frame) {
+            return true;
+        }
+        self.pass(now, edge, frame, self.due(now, &frame, 0))
+    }
+
+    fn deliver(&mut self, now: Instant, frame: Frame, leg: Leg) -> bool {
+        let Frame { header, born, body, .. } = frame;
+        let Some(port) = self.ports.get_mut(&leg).filter(|_| header.kind != Kind::Signal) else {
+            return false;
+        };
+        (port.last_frame, port.frames) = (now, port.frames + 1);
+        let due = if header.kind.is_media() { born + LIFETIME } else { now + SIGNAL_PATIENCE };
+        let parcel = Parcel { born, due, link_state: false, head: &[header.kind as u8], body };
+        self.counters.delivered += 1;
+        self.census.saw(&header, true, None);
+        self.neighbours.endpoint.send(now, Peer::Access(port.id), parcel)
+    }
+
+    fn reach_relay(&mut self, now: Instant, frame: Frame, relay: RelayId) -> bool {
+        if relay != self.me {
+            return self.pass(now, relay, frame, self.due(now, &frame, 0));
+        }
+        match wire::decode(frame.body) {
+            Ok(envelope) if frame.header.kind == Kind::Signal => {
+                self.inbox.push_back(Arrival { envelope, via: frame.via })
+            }
+            _ => self.counters.malformed += 1,
+        }
+        true
+    }
+
+    fn strand(&mut self) -> bool {
+        self.counters.stranded += 1;
+        false
+    }
+}

@@ -1,0 +1,209 @@
+//! One link out of this site: which gateways to use at each end, and whether it can be trusted.
+
+use routing::{Gateways, Relief};
+use trunk::Peer;
+use wire::{Address, Bucket, Directory, Header, Instant, Kind, Rate, RelayId, SiteId, Span};
+
+use super::{Cached, Frame, Neighbours, Tier};
+
+/// Choices are made again at every change of health, and this often for the sake of probation.
+const CHOICE_LIFE: Span = Span::from_millis(250);
+
+/// After a link was silent, frames keep going round it for this long, which is enough for the
+/// ingress edges to hear. It also covers a link that was not cut but has become very slow.
+const REST: Span = Span::from_secs(1);
+
+/// An acknowledgement for something sent this long before the silence was noticed, plus a round trip,
+/// was sent after the trouble began, since no trunk is suspected sooner.
+const AFTER_THE_TROUBLE: Span = Span::from_millis(12);
+
+/// Beyond this round trip, the death of a far gateway would be heard: 200 ms, less 33 between video
+/// frames, less about 50 to detect it on a thin trunk.
+pub(crate) const LONG_HOP: Span = Span::from_millis(115);
+
+/// A braid changes strand with each audio packet.
+const STRAND: Span = Span::from_millis(20);
+
+/// Spare frames may fill a link to this share, and queue on it this long. Audio is the last to yield.
+const SPARE_FILL: f64 = 0.97;
+const SPARE_VIDEO_QUEUE: Span = Span::from_millis(40);
+const SPARE_AUDIO_QUEUE: Span = Span::from_millis(55);
+const QUEUE_MEMORY: Span = Span::from_millis(60);
+
+/// How many different detours a link's traffic is spread over.
+pub(super) const DETOURS: usize = 4;
+
+/// What a gateway makes of its link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Trust {
+    Clear,
+    /// A far gateway is silent, and it is too soon to know whether it or the link has failed.
+    Doubted,
+    /// It answers again, but only just.
+    Resting,
+    /// No far gateway answers.
+    Cut,
+}
+
+#[derive(Default)]
+pub(crate) struct Link {
+    pub near: Gateways,
+    pub far: Gateways,
+    pub capacity: Rate,
+    /// Whether this relay is one of its gateways.
+    pub is_served: bool,
+    pub relief: Relief,
+    choice: Choice,
+    doubted_since: Option<Instant>,
+    resting_until: Instant,
+    bucket: Bucket,
+    pub(super) detours: Option<Box<[Cached; DETOURS]>>,
+}
+
+/// The gateways in use, so that a frame needs no look at any trunk.
+#[derive(Default)]
+struct Choice {
+    until: Instant,
+    near: Vec<RelayId>,
+    far: Vec<RelayId>,
+    /// Far gateways that are fit to be sent what is addressed to them.
+    sound: Vec<RelayId>,
+    far_tier: Tier,
+    is_long: bool,
+    /// This relay's place among the near gateways, if each of them keeps to one far gateway.
+    partner: Option<usize>,
+    share: Rate,
+}
+
+impl Link {
+    pub(super) fn follow(&mut self, directory: &Directory, me: RelayId, far: SiteId) {
+        if far != me.site {
+            self.near = Gateways::of(directory, me.site, far);
+            self.far = Gateways::of(directory, far, me.site);
+            self.capacity = directory.capacity(me.site, far);
+            self.is_served = self.near.ranked.contains(&me) && !self.far.ranked.is_empty();
+            self.reconsider();
+        }
+    }
+
+    pub(super) fn reconsider(&mut self) {
+        self.choice.until = Instant(0);
+    }
+
+    pub(super) fn refresh(&mut self, now: Instant, me: RelayId, neighbours: &Neighbours) {
+        if now < self.choice.until {
+            return;
+        }
+        let was_cut = !self.choice.far_tier.answers();
+        let choice = &mut self.choice;
+        choice.until = now + CHOICE_LIFE;
+        best_of(&self.near, now, neighbours, &mut choice.near);
+        if !self.is_served {
+            return;
+        }
+        choice.far_tier = best_of(&self.far, now, neighbours, &mut choice.far);
+        choice.sound.clear();
+        choice.sound.extend(self.far.ranked.iter().filter(|&&far| neighbours.tier(now, far).is_sound()));
+        choice.is_long = neighbours.quality(choice.far[0]).is_some_and(|trunk| trunk.rtt > LONG_HOP);
+        let paired = !self.far.whole_site && choice.near.len() >= choice.far.len();
+        choice.partner =
+            paired.then(|| choice.near.iter().position(|&near| near == me).unwrap_or(me.index.into()));
+        choice.share = self.capacity.scaled(SPARE_FILL) / choice.near.len() as u64;
+        if was_cut && choice.far_tier.answers() && self.doubted_since.is_some() {
+            self.resting_until = now + REST;
+        }
+    }
+
+    /// The trunk to `far` has fallen silent. Its siblings are asked at once whether the link has too.
+    pub(super) fn doubt(&mut self, now: Instant, far: RelayId, neighbours: &mut Neighbours) {
+        let rtt = neighbours.quality(far).map_or(Span::ZERO, |trunk| trunk.rtt);
+        self.doubted_since = Some(now - rtt - AFTER_THE_TROUBLE);
+        self.probe(now, neighbours);
+    }
+
+    pub fn probe(&self, now: Instant, neighbours: &mut Neighbours) {
+        for &far in &self.far.ranked {
+            if neighbours.tier(now, far).answers() {
+                neighbours.endpoint.probe(now, Peer::Relay(far));
+            }
+        }
+    }
+
+    pub(super) fn trust(&mut self, now: Instant, neighbours: &Neighbours) -> Trust {
+        if self.is_cut() {
+            return Trust::Cut;
+        }
+        let mut trunks = self.far.ranked.iter().filter_map(|&far| neighbours.quality(far));
+        self.doubted_since.take_if(|since| trunks.any(|trunk| trunk.confirmed >= *since));
+        match self.doubted_since {
+            _ if now < self.resting_until => Trust::Resting,
+            Some(_) => Trust::Doubted,
+            None => Trust::Clear,
+        }
+    }
+
+    pub(super) fn is_cut(&self) -> bool {
+        self.is_served && !self.choice.far_tier.answers()
+    }
+
+    /// Whether this relay has no trunk at all over a link that it serves, as when it has just started.
+    pub(super) fn is_unconnected(&self) -> bool {
+        self.choice.far_tier == Tier::Down
+    }
+
+    /// The gateway at this site, other than `me`, for a flow.
+    pub(super) fn near_gateway(&self, flow: u64, me: RelayId) -> Option<RelayId> {
+        let near = &self.choice.near;
+        (0..near.len().min(2))
+            .map(|step| near[(flow as usize + step) % near.len()])
+            .find(|&relay| relay != me)
+    }
+
+    /// The far gateway for a frame. In a small site it is the very relay that the frame is for, which
+    /// saves a hop; if that is a caller's edge and is unfit, the frame is turned to the standby.
+    pub(super) fn far_gateway(&self, frame: &mut Frame, braid: bool) -> RelayId {
+        let Choice { far, sound, partner, is_long, .. } = &self.choice;
+        let place = partner.unwrap_or(frame.flow() as usize);
+        let addressee = (self.far.whole_site && frame.header.path.sites().len() == 2)
+            .then(|| addressee(&mut frame.header, sound))
+            .flatten();
+        let first = addressee.unwrap_or(far[place % far.len()]);
+
+        let second_strand =
+            braid && *is_long && frame.header.kind.is_media() && frame.born.0 / STRAND.0 % 2 == 1;
+        let mut others = (1..=far.len()).map(|step| far[(place + step) % far.len()]);
+        if second_strand { others.find(|&other| other != first).unwrap_or(first) } else { first }
+    }
+
+    /// Counts a frame against this gateway's share of the link, unless it is spare and there is no room.
+    pub(super) fn has_room(&mut self, now: Instant, header: &Header, bytes: usize) -> bool {
+        let allowed = if header.kind == Kind::Video { SPARE_VIDEO_QUEUE } else { SPARE_AUDIO_QUEUE };
+        let fits = !header.spare || self.bucket.debt(now) < allowed;
+        if fits {
+            self.bucket.charge(now, bytes, self.choice.share, QUEUE_MEMORY);
+        }
+        fits
+    }
+}
+
+/// Puts in `chosen` the first gateways of the best tier that any of them has, and returns that tier.
+fn best_of(gateways: &Gateways, now: Instant, neighbours: &Neighbours, chosen: &mut Vec<RelayId>) -> Tier {
+    let tiers = || gateways.ranked.iter().map(|&relay| (relay, neighbours.tier(now, relay)));
+    let best = tiers().map(|(_, tier)| tier).min().unwrap_or_default();
+    chosen.clear();
+    chosen.extend(tiers().filter(|&(_, tier)| tier == best).map(|(relay, _)| relay).take(gateways.width));
+    best
+}
+
+fn addressee(header: &mut Header, sound: &[RelayId]) -> Option<RelayId> {
+    match &mut header.to {
+        Address::Relay(index) => sound.iter().copied().find(|relay| relay.index == *index),
+        Address::Role(_) => None,
+        Address::Caller(_, location) => {
+            if !sound.contains(&location.edge) {
+                *location = location.turned().filter(|turned| sound.contains(&turned.edge))?;
+            }
+            Some(location.edge)
+        }
+    }
+}

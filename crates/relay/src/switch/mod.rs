@@ -1,0 +1,185 @@
+//! The packet path. A frame's header says where it is going, so nothing here is kept for each call,
+//! but for which callers are attached to this very relay.
+//!
+//! - `forward`: the next step for one frame
+//! - `link`: the gateways of one link, and whether it can be trusted
+//! - `detour`: the way round a link that can't
+//! - `silence`: what happens when a neighbour goes silent
+
+mod census;
+mod detour;
+mod forward;
+mod link;
+mod neighbours;
+mod silence;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use routing::{Planner, Table, Tree};
+use rustc_hash::FxHashMap;
+use trunk::{AccessId, Endpoint, Parcel, Peer};
+use wire::access::Down;
+use wire::{Address, Directory, Header, Instant, Kind, Leg, Path, RelayId, SiteId, Span};
+
+pub(crate) use self::census::Census;
+pub(crate) use self::forward::Frame;
+pub(crate) use self::link::{LONG_HOP, Link};
+pub(crate) use self::neighbours::{Neighbours, Tier};
+use self::silence::Backlog;
+use crate::signal::{Envelope, Signal};
+use crate::{Counters, Event, Notice, Policy};
+
+/// How long a hop goes on repairing a frame that has no lifetime of its own: two tries on the longest link.
+const SIGNAL_PATIENCE: Span = Span::from_millis(900);
+
+/// The key for which a site's heaviest relay is its steward.
+const STEWARD: u64 = 0;
+
+/// A caller that frames can be delivered to.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Port {
+    pub id: AccessId,
+    pub last_frame: Instant,
+    pub frames: u64,
+}
+
+/// A signal for this relay, and the neighbour that handed it over.
+pub(crate) struct Arrival {
+    pub envelope: Envelope,
+    pub via: RelayId,
+}
+
+/// Trunks, link state and forwarding: what every role of a relay stands on.
+pub(crate) struct Switch {
+    pub me: RelayId,
+    pub directory: Arc<Directory>,
+    pub policy: Policy,
+    pub neighbours: Neighbours,
+    pub table: Table,
+    /// By far site.
+    pub links: Vec<Link>,
+    pub ports: FxHashMap<Leg, Port>,
+    pub census: Census,
+    pub counters: Counters,
+    pub inbox: VecDeque<Arrival>,
+    pub events: VecDeque<Event>,
+    pub last_media: Instant,
+    backlog: Backlog,
+    signal_paths: Cached,
+}
+
+/// Paths that hold for one version of the table.
+#[derive(Default)]
+pub(crate) struct Cached(Option<(u64, Tree)>);
+
+impl Cached {
+    pub fn get(&mut self, table: &Table, grow: impl FnOnce() -> Tree) -> &Tree {
+        self.0.take_if(|(version, _)| *version != table.version());
+        &self.0.get_or_insert_with(|| (table.version(), grow())).1
+    }
+}
+
+impl Switch {
+    pub fn new(
+        now: Instant,
+        me: RelayId,
+        endpoint: Endpoint,
+        directory: Arc<Directory>,
+        policy: Policy,
+    ) -> Self {
+        let mut switch = Self {
+            me,
+            directory: directory.clone(),
+            policy,
+            neighbours: Neighbours::new(me, endpoint),
+            table: Table::default(),
+            links: Vec::new(),
+            ports: FxHashMap::default(),
+            census: Census::default(),
+            counters: Counters::default(),
+            inbox: VecDeque::new(),
+            events: VecDeque::new(),
+            last_media: now,
+            backlog: Backlog::default(),
+            signal_paths: Cached::default(),
+        };
+        switch.follow(now, directory);
+        switch
+    }
+
+    /// Works out this relay's links and trunks from `directory`.
+    pub fn follow(&mut self, now: Instant, directory: Arc<Directory>) {
+        let sites = directory.sites.last_key_value().map_or(0, |(last, _)| last.index() + 1);
+        self.table.grow(sites);
+        self.links.resize_with(sites, Link::default);
+        for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut self.links) {
+            link.follow(&directory, self.me, far);
+        }
+        self.neighbours.follow(now, &directory, &self.links);
+        self.directory = directory;
+    }
+
+    pub fn endpoint(&mut self) -> &mut Endpoint {
+        &mut self.neighbours.endpoint
+    }
+
+    pub fn planner(&self) -> Planner<'_> {
+        planner(&self.table, &self.policy)
+    }
+
+    /// This site's steward, as far as this relay can tell.
+    pub fn steward(&self, now: Instant) -> RelayId {
+        self.neighbours.heaviest(now, STEWARD)
+    }
+
+    /// The paths that signals take from here.
+    pub fn signal_paths(&mut self) -> &Tree {
+        let planner = planner(&self.table, &self.policy);
+        self.signal_paths.get(&self.table, || planner.for_signals(self.me.site))
+    }
+
+    /// The best path to `site`. Before any is known it is the direct link, which is how link state starts.
+    pub fn path_to(&mut self, site: SiteId) -> Path {
+        let direct = Path::new([self.me.site, site]).expect("two sites fit");
+        self.signal_paths().path_to(site).unwrap_or(direct)
+    }
+
+    pub fn tell(&mut self, now: Instant, relay: RelayId, signal: Signal) {
+        self.signal(now, relay.site, Address::Relay(relay.index), signal);
+    }
+
+    pub fn tell_steward(&mut self, now: Instant, site: SiteId, signal: Signal) {
+        self.signal(now, site, Address::Role(STEWARD), signal);
+    }
+
+    pub fn signal(&mut self, now: Instant, site: SiteId, to: Address, signal: Signal) {
+        let path = if site == self.me.site { Path::at(site) } else { self.path_to(site) };
+        let header = Header { link_state: signal.is_link_state(), ..Header::new(Kind::Signal, to, path) };
+        let body = wire::encode(&Envelope { from: self.me, signal });
+        self.forward(now, Frame { header, born: now, body: &body, via: self.me });
+    }
+
+    /// Sends a signal on the trunk to `neighbour` itself, whatever the link state says.
+    pub fn tell_neighbour(&mut self, now: Instant, neighbour: RelayId, signal: Signal) {
+        let crossing = (neighbour.site != self.me.site).then_some(self.me.site);
+        let path = Path::new(crossing.into_iter().chain([neighbour.site])).expect("two sites fit");
+        let header = Header::new(Kind::Signal, Address::Relay(neighbour.index), path);
+        let body = wire::encode(&Envelope { from: self.me, signal });
+        self.pass(now, neighbour, Frame { header, born: now, body: &body, via: self.me }, now);
+    }
+
+    pub fn tell_caller(&mut self, now: Instant, id: AccessId, message: &Down) {
+        let (head, body) = (&[Kind::Signal as u8], &wire::encode(message));
+        let parcel = Parcel { born: now, due: now + SIGNAL_PATIENCE, link_state: false, head, body };
+        self.endpoint().send(now, Peer::Access(id), parcel);
+    }
+
+    pub fn notice(&mut self, notice: Notice) {
+        self.events.push_back(Event::Notice(notice));
+    }
+}
+
+fn planner<'a>(table: &'a Table, policy: &Policy) -> Planner<'a> {
+    Planner { table, long_hop_cost: Span::from_millis_f64(policy.long_hop_cost_ms) }
+}

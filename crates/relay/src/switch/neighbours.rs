@@ -1,0 +1,130 @@
+//! The relays that this one keeps trunks to, and how far each is trusted.
+//!
+//! There is no membership protocol. A relay is alive if its trunk is answered, and whoever needs a
+//! dead one finds that out in a few tens of milliseconds by sending to it.
+
+use std::collections::BTreeMap;
+
+use trunk::{Endpoint, Health, Peer, Quality};
+use wire::{Directory, Instant, Rate, RelayId, Span};
+
+use super::Link;
+
+/// For this long, a relay that has returned is used only if nothing better is left.
+const PROBATION: Span = Span::from_secs(5);
+
+/// A relay that has said that it is draining has gone by then.
+const FAREWELL: Span = Span::from_secs(6);
+
+/// What each relay may spend on probing idle trunks, each second. With the answers, 8,400 idle
+/// relays send 340,000 probes a second, however many sites and relays there are.
+const PROBES_INSIDE_SITE: u64 = 8;
+const PROBES_ACROSS_LINKS: u64 = 12;
+
+/// No trunk is probed more often than this.
+const FASTEST_PROBE: Span = Span::from_millis(200);
+
+/// A probe and the answer to the far end's, with their headers. They may take 0.4% of a link.
+const PROBE_BYTES: u64 = 2 * 80;
+const PROBE_SHARE: u64 = 250;
+
+/// How good a choice a relay is; the first is best.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Tier {
+    Settled,
+    Returned,
+    Leaving,
+    Lossy,
+    Silent,
+    #[default]
+    Down,
+}
+
+impl Tier {
+    pub fn answers(self) -> bool {
+        self < Self::Silent
+    }
+
+    pub fn is_sound(self) -> bool {
+        self < Self::Lossy
+    }
+}
+
+pub(crate) struct Neighbours {
+    pub endpoint: Endpoint,
+    /// The other relays of this site.
+    pub mates: Vec<RelayId>,
+    /// The far gateways of the links that this relay serves.
+    pub across: Vec<RelayId>,
+    me: RelayId,
+    leaving: BTreeMap<RelayId, Instant>,
+}
+
+impl Neighbours {
+    pub fn new(me: RelayId, endpoint: Endpoint) -> Self {
+        Self { endpoint, mates: Vec::new(), across: Vec::new(), me, leaving: BTreeMap::new() }
+    }
+
+    pub fn follow(&mut self, now: Instant, directory: &Directory, links: &[Link]) {
+        let served = || links.iter().filter(|link| link.is_served);
+        self.mates = directory.relays_at(self.me.site).filter(|&relay| relay != self.me).collect();
+        self.across = served().flat_map(|link| link.far.ranked.iter().copied()).collect();
+
+        let every = |trunks: usize, budget| FASTEST_PROBE.max(Span::from_secs(trunks as u64) / budget);
+        for &mate in &self.mates {
+            self.endpoint.link(now, mate, every(self.mates.len(), PROBES_INSIDE_SITE));
+        }
+        for link in served() {
+            let bytes = PROBE_BYTES * (link.near.ranked.len() * link.far.ranked.len()) as u64;
+            let affordable = Span(Rate::of(bytes * PROBE_SHARE, Span(link.capacity.0)).0);
+            for &far in &link.far.ranked {
+                self.endpoint.link(now, far, every(self.across.len(), PROBES_ACROSS_LINKS).max(affordable));
+            }
+        }
+    }
+
+    pub fn quality(&self, relay: RelayId) -> Option<Quality> {
+        self.endpoint.quality(Peer::Relay(relay))
+    }
+
+    pub fn health(&self, relay: RelayId) -> Health {
+        if relay == self.me { Health::Good } else { self.endpoint.health(Peer::Relay(relay)) }
+    }
+
+    pub fn tier(&self, now: Instant, relay: RelayId) -> Tier {
+        match self.health(relay) {
+            Health::Down => Tier::Down,
+            Health::Silent => Tier::Silent,
+            Health::Lossy => Tier::Lossy,
+            Health::Good if self.is_leaving(now, relay) => Tier::Leaving,
+            Health::Good if self.quality(relay).is_some_and(|trunk| now < trunk.since + PROBATION) => {
+                Tier::Returned
+            }
+            Health::Good => Tier::Settled,
+        }
+    }
+
+    /// The relay of this site that holds the role named by `key`.
+    pub fn heaviest(&self, now: Instant, key: u64) -> RelayId {
+        let mut best = (!self.is_leaving(now, self.me), self.me.weight(key), self.me);
+        for &mate in &self.mates {
+            let bid = (true, mate.weight(key), mate);
+            if bid > best && self.health(mate) < Health::Silent && !self.is_leaving(now, mate) {
+                best = bid;
+            }
+        }
+        best.2
+    }
+
+    pub fn is_leaving(&self, now: Instant, relay: RelayId) -> bool {
+        self.leaving.get(&relay).is_some_and(|&said| now < said + FAREWELL)
+    }
+
+    pub fn set_leaving(&mut self, now: Instant, relay: RelayId, leaving: bool) {
+        if leaving {
+            self.leaving.insert(relay, now);
+        } else {
+            self.leaving.remove(&relay);
+        }
+    }
+}

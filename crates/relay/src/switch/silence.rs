@@ -1,0 +1,103 @@
+//! What happens when a neighbour goes silent: new frames avoid it at once, and those that it never
+//! acknowledged are forwarded again, as if they had only now arrived.
+
+use std::collections::VecDeque;
+
+use trunk::{Health, Parcels, Peer, Repair};
+use wire::{Header, Instant, RelayId, Span};
+
+use super::{Frame, Switch};
+use crate::Notice;
+use crate::observe::health_name;
+
+/// A replay is spread over this many turns, a millisecond apart: quick enough to be heard in time,
+/// and slow enough not to flood the sibling that has just taken on the live traffic too.
+const TURNS: usize = 40;
+const TURN: Span = Span::from_millis(1);
+const LEAST_PER_TURN: usize = 16;
+
+/// Frames waiting to be replayed.
+#[derive(Default)]
+pub(super) struct Backlog {
+    frames: VecDeque<(Instant, Vec<u8>)>,
+    per_turn: usize,
+    next_turn: Instant,
+}
+
+impl Switch {
+    /// The trunk to `relay` has changed its health.
+    pub fn on_health(&mut self, now: Instant, relay: RelayId, health: Health) {
+        if health == Health::Down {
+            self.neighbours.set_leaving(now, relay, false);
+        }
+        if health == Health::Silent
+            && let Some(link) = self.links.get_mut(relay.site.index()).filter(|link| link.is_served)
+        {
+            link.doubt(now, relay, &mut self.neighbours);
+        }
+        self.reconsider(now, relay);
+        if health >= Health::Silent {
+            self.reclaim(now, relay);
+        }
+        self.notice(Notice::Trunk { peer: self.directory.relay_name(relay), health: health_name(health) });
+    }
+
+    /// `relay` has started afresh, and remembers nothing that it was sent.
+    pub fn on_restart(&mut self, now: Instant, relay: RelayId) {
+        self.neighbours.set_leaving(now, relay, false);
+        self.reconsider(now, relay);
+        self.reclaim(now, relay);
+    }
+
+    /// `relay` is draining.
+    pub fn on_leaving(&mut self, now: Instant, relay: RelayId) {
+        self.neighbours.set_leaving(now, relay, true);
+        self.reconsider(now, relay);
+    }
+
+    fn reconsider(&mut self, now: Instant, relay: RelayId) {
+        if relay.site == self.me.site {
+            self.links.iter_mut().for_each(super::Link::reconsider);
+        } else if let Some(link) = self.links.get_mut(relay.site.index()) {
+            link.reconsider();
+            link.refresh(now, self.me, &self.neighbours);
+            // Detours that were worked out earlier may lead over this link.
+            self.links.iter_mut().for_each(|link| link.detours = None);
+        }
+    }
+
+    fn reclaim(&mut self, now: Instant, relay: RelayId) {
+        let mut unanswered = Parcels::default();
+        self.endpoint().reclaim(now, Peer::Relay(relay), &mut unanswered);
+        if self.policy.repair != Repair::Off {
+            let Backlog { frames, per_turn, .. } = &mut self.backlog;
+            frames.extend(unanswered.iter().map(|(born, bytes)| (born, bytes.to_vec())));
+            *per_turn = LEAST_PER_TURN.max(frames.len() / TURNS);
+        }
+    }
+
+    /// Takes the replay's next turn, if it is due.
+    pub fn replay(&mut self, now: Instant) {
+        if now < self.replay_deadline() {
+            return;
+        }
+        self.backlog.next_turn = now + TURN;
+        for _ in 0..self.backlog.per_turn {
+            let Some((born, bytes)) = self.backlog.frames.pop_front() else {
+                self.backlog = Backlog::default();
+                return;
+            };
+            if let Ok((mut header, body)) = Header::decode(&bytes)
+                && (header.kind.is_media() || now - born < super::SIGNAL_PATIENCE * 2)
+            {
+                header.spare = header.kind.is_media();
+                self.counters.replayed += 1;
+                self.forward(now, Frame { header, born, body, via: self.me });
+            }
+        }
+    }
+
+    pub fn replay_deadline(&self) -> Instant {
+        if self.backlog.frames.is_empty() { Instant::NEVER } else { self.backlog.next_turn }
+    }
+}
