@@ -45,6 +45,11 @@ impl Claims {
         issuers.iter().find_map(|key| read(key).ok()).map(|token| token.claims).ok_or(TokenError)
     }
 
+    /// What a token says, unverified: for its holder, who has no issuer's key and no reason to doubt it.
+    pub fn peek(token: &str) -> Result<Self, TokenError> {
+        jsonwebtoken::dangerous::insecure_decode(token).map(|token| token.claims).map_err(|_| TokenError)
+    }
+
     /// The leg that the holder may join.
     pub fn leg(&self) -> Leg {
         Leg { call: CallId::named(&self.call), party: self.party }

@@ -1,0 +1,195 @@
+//! The conversation with the edge: `Attach` until it says where the call stands.
+
+use wire::access::{Epoch, Reason, Refusal, State, Ticket, Up};
+use wire::{Instant, Span};
+
+use super::Attachment;
+use super::edges::Standing;
+use crate::backoff::Backoff;
+use crate::event::{Event, Events, Placement};
+
+/// Pauses before an unanswered `Attach` is repeated. Media is being dropped meanwhile.
+const UNANSWERED: [Span; 2] = [Span::from_millis(60), Span::from_millis(250)];
+
+/// Pauses while the call waits for admission. The edge announces it unasked, but that may be lost.
+const WAITING: [Span; 2] = [Span::from_millis(100), Span::from_secs(1)];
+
+/// The pause once all is well, which bounds the life of a stale ticket.
+const REFRESH: Span = Span::from_secs(10);
+
+/// The wait for a second edge's opinion that the token has expired: a dial, and a slow answer.
+const SECOND_OPINION: Span = Span::from_secs(2);
+
+/// The advice given with a refusal that no edge put into words. Room is freed about this fast.
+pub const RETRY_AFTER: Span = Span::from_secs(5);
+
+/// Where the call stands with the edge.
+pub struct Admission {
+    pub epoch: Epoch,
+    pub ticket: Option<Ticket>,
+    pub hung_up: bool,
+    pub refusal: Option<Refusal>,
+    pub placement: Option<Placement>,
+    /// The epoch's count when the present edge was first asked.
+    edge_since: u32,
+    /// The count and revision of the present edge's latest status.
+    latest: Option<(u32, u32)>,
+    /// Whether that status answers the present epoch, and if so whether it is final.
+    answer: Option<bool>,
+    ask: Backoff,
+    expired_at: Instant,
+    video_shed: bool,
+}
+
+impl Admission {
+    pub fn new(life: u32, ticket: Option<Ticket>) -> Self {
+        Self {
+            epoch: Epoch { life, moves: 0 },
+            ticket,
+            hung_up: false,
+            refusal: None,
+            placement: None,
+            edge_since: 0,
+            latest: None,
+            answer: None,
+            ask: Backoff::default(),
+            expired_at: Instant::NEVER,
+            video_shed: false,
+        }
+    }
+
+    /// Whether any edge was asked yet.
+    pub fn has_asked(&self) -> bool {
+        self.edge_since > 0
+    }
+
+    /// Whether the present edge has answered.
+    pub fn is_attached(&self) -> bool {
+        self.latest.is_some()
+    }
+
+    /// There is something new to say, to a `new_edge` or to the same one.
+    pub fn moved(&mut self, now: Instant, new_edge: bool) {
+        self.epoch.moves += 1;
+        (self.answer, self.ask) = (None, Backoff::starting(now));
+        if new_edge {
+            (self.edge_since, self.latest) = (self.epoch.moves, None);
+        }
+    }
+
+    /// The edge has forgotten us. It says so for each packet in flight, and one `Attach` answers them all.
+    pub fn detached(&mut self, now: Instant) {
+        if self.is_attached() {
+            self.moved(now, true);
+        }
+    }
+
+    /// The edge can be heard again.
+    pub fn hurry(&mut self, now: Instant) {
+        if self.answer != Some(true) {
+            self.ask = Backoff::starting(now);
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.ask.at
+    }
+
+    /// Whether a refusal can still end the call.
+    fn is_open(&self) -> bool {
+        self.ticket.is_none() && !self.hung_up
+    }
+}
+
+impl Attachment {
+    /// Sends `Attach`, if it is due.
+    pub(super) fn ask(&mut self, now: Instant) {
+        let admission = &mut self.admission;
+        let Some(edge) = self.edge.filter(|_| admission.ask.is_due(now)) else { return };
+        admission.ask.tried(now, if admission.answer.is_none() { UNANSWERED } else { WAITING });
+        let attach = Up::Attach {
+            epoch: admission.epoch,
+            standby: self.standby.map(|at| self.edges[at].hint.id),
+            ticket: admission.ticket.clone(),
+            hung_up: admission.hung_up,
+        };
+        self.tell(now, edge, &attach);
+    }
+
+    /// Takes in a status from the edge, which is number `at`.
+    pub(super) fn handle_status(
+        &mut self,
+        now: Instant,
+        at: usize,
+        (epoch, revision): (Epoch, u32),
+        state: State,
+        events: &mut Events,
+    ) {
+        let admission = &mut self.admission;
+        let order = Some((epoch.moves, revision));
+        if epoch.life != admission.epoch.life
+            || epoch.moves < admission.edge_since
+            || order < admission.latest
+        {
+            return;
+        }
+        admission.latest = order;
+        if epoch == admission.epoch {
+            let is_final = admission.hung_up || matches!(state, State::Admitted { .. });
+            if is_final || admission.answer != Some(false) {
+                admission.ask = Backoff::starting(now + if is_final { REFRESH } else { WAITING[0] });
+            }
+            admission.answer = Some(is_final);
+        }
+        match state {
+            State::Admitted { ticket, path, backup, video_shed } if !admission.hung_up => {
+                admission.ticket = Some(ticket);
+                let name = |at: usize| self.edges[at].hint.name.clone();
+                let placement = Placement { edge: name(at), standby: self.standby.map(name), path, backup };
+                match admission.placement.replace(placement.clone()) {
+                    None => events.push_back(Event::Admitted(placement)),
+                    Some(old) if old != placement => events.push_back(Event::Route(placement)),
+                    Some(_) => {}
+                }
+                if std::mem::replace(&mut admission.video_shed, video_shed) != video_shed {
+                    events.push_back(Event::VideoShed(video_shed));
+                }
+            }
+            State::Refused(refusal) if admission.is_open() && refusal.reason != Reason::Expired => {
+                admission.refusal = Some(refusal);
+            }
+            State::Refused(refusal) => self.dismiss(now, at, refusal.reason),
+            State::Admitted { .. } | State::Waiting => {}
+        }
+    }
+
+    /// The relay numbered `at` would rather that we used another.
+    pub(super) fn dismiss(&mut self, now: Instant, at: usize, reason: Reason) {
+        self.session_mut(at).dismissed.get_or_insert(now);
+        self.edges[at].refused = Some(reason);
+        if reason == Reason::Expired {
+            self.admission.expired_at = self.admission.expired_at.min(now);
+        }
+    }
+
+    /// Gives up once enough edges have turned the call away.
+    pub(super) fn judge_dismissals(&mut self, now: Instant) {
+        if !self.admission.is_open() {
+            return;
+        }
+        let expired = self.edges.iter().filter(|edge| edge.refused == Some(Reason::Expired)).count();
+        let mut home = self.edges.iter().filter(|edge| edge.distance == 0);
+        // One edge that finds the token expired may only have a wrong clock.
+        let reason =
+            if expired >= self.edges.len().clamp(1, 2) || now - self.admission.expired_at >= SECOND_OPINION {
+                Reason::Expired
+            } else if self.edge.is_some_and(|at| self.edges[at].standing(now) == Standing::Poor)
+                && home.all(|edge| edge.refused == Some(Reason::Capacity))
+            {
+                Reason::Capacity
+            } else {
+                return;
+            };
+        self.admission.refusal.get_or_insert(Refusal { reason, retry_after: RETRY_AFTER });
+    }
+}

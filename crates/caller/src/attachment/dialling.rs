@@ -1,0 +1,148 @@
+//! Which relays to keep a trunk to: an edge and a standby, and more only while one of those is in doubt.
+
+use trunk::Peer;
+use wire::access::Up;
+use wire::{Instant, Span};
+
+use super::Attachment;
+use super::edges::{Edge, Session, Standing};
+use super::moving::STANDBY_PROBE;
+use crate::backoff::Backoff;
+
+/// Between dials. It is longer than a handshake with a busy edge, so that slowness does not breed more load.
+const BETWEEN_DIALS: Span = Span::from_millis(500);
+
+/// A new standby is dialled within this range of the loss of the old one. The first is time for a false
+/// alarm to clear; the second spreads the handshakes of all the callers that lost the same relay.
+const STANDBY_DELAY: [Span; 2] = [Span::from_millis(150), Span::from_millis(1_000)];
+
+/// A relay that has not answered for this long is given up.
+const RINGING: Span = Span::from_secs(2);
+
+/// A relay that is no longer needed is listened to for this long, until the other party's edge has heard.
+const LINGER: Span = Span::from_millis(1_500);
+
+/// Pauses before a relay that was dead or draining is dialled again. A restart takes about the first.
+const REDIAL: [Span; 2] = [Span::from_secs(1), Span::from_secs(16)];
+
+/// What is lacking, least urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    Nothing,
+    /// There is a standby, but a nearer one could be had.
+    NearerStandby,
+    Standby,
+    /// The edge is to be left, and there is nothing as near to leave it for.
+    Successor,
+    /// No relay answers.
+    Anything,
+}
+
+impl Attachment {
+    /// Dials, and hangs up, as the present need demands.
+    pub(super) fn tend_sessions(&mut self, now: Instant) {
+        let spare =
+            self.runner_up(now).map(|at| &self.edges[at]).filter(|it| it.standing(now) == Standing::Fit);
+        let reach = spare.map_or(usize::MAX, |it| it.distance);
+        let need = self.need(now, reach);
+        if need > self.need {
+            let [least, most] = STANDBY_DELAY;
+            let urgent = need >= Need::Successor;
+            self.dial_at = if urgent { now } else { now + least + (most - least).scaled(self.lot) };
+        }
+        if self.need == Need::Anything && need < Need::Anything {
+            // The fault may have been on our side, so the others deserve a second look.
+            for session in self.edges.iter().filter_map(|edge| edge.session.as_ref()) {
+                self.trunks.probe(now, Peer::Access(session.id));
+            }
+        }
+        self.need = need;
+        (0..self.edges.len()).for_each(|at| self.drop_if_useless(now, at, reach));
+        if need > Need::Nothing && now >= self.dial_at {
+            self.dial_more(now, reach);
+        }
+    }
+
+    /// `reach` is the distance of the best relay that is fit to take over.
+    fn need(&self, now: Instant, reach: usize) -> Need {
+        let Some(edge) = self.edge.map(|at| &self.edges[at]) else {
+            return if self.runner_up(now).is_some() { Need::Standby } else { Need::Anything };
+        };
+        let mut others = self.edges.iter().filter(|other| other.hint.id != edge.hint.id);
+        match edge.standing(now) {
+            Standing::Dead => Need::Anything,
+            Standing::Poor if reach > edge.distance => Need::Successor,
+            _ if !others.any(|other| other.distance < reach) => Need::Nothing,
+            _ if reach == usize::MAX => Need::Standby,
+            _ => Need::NearerStandby,
+        }
+    }
+
+    fn dial_more(&mut self, now: Instant, reach: usize) {
+        if self.need == Need::NearerStandby && self.edges.iter().any(Edge::is_ringing) {
+            return;
+        }
+        let urgent = self.need >= Need::Successor;
+        self.dial_first(now, |edge| edge.distance < reach && (urgent || edge.redial.is_due(now)));
+        if self.need == Need::Anything {
+            // Siblings that fall silent together are likely to have lost their whole site.
+            let tried: Vec<_> =
+                self.edges.iter().filter(|it| it.session.is_some()).map(|it| it.distance).collect();
+            self.dial_first(now, |edge| !tried.contains(&edge.distance));
+        }
+    }
+
+    /// Dials the most promising of the relays that are `wanted` and have no trunk.
+    pub(super) fn dial_first(&mut self, now: Instant, wanted: impl Fn(&Edge) -> bool) {
+        let free = self.edges.iter_mut().filter(|edge| edge.session.is_none() && wanted(edge));
+        let Some(edge) = free.min_by_key(|edge| (!edge.redial.is_due(now), edge.distance, edge.redial.at))
+        else {
+            return;
+        };
+        let id = self.trunks.dial(now, edge.hint.address, edge.hint.key, &self.token);
+        self.trunks.set_idle_probe(now, id, STANDBY_PROBE);
+        edge.session = Some(Session::new(now, id));
+        self.dial_at = now + BETWEEN_DIALS;
+    }
+
+    fn drop_if_useless(&mut self, now: Instant, at: usize, reach: usize) {
+        let has_role = [self.edge, self.standby].contains(&Some(at));
+        let unsettled = self.need == Need::Anything || !self.admission.is_attached();
+        let edge = &mut self.edges[at];
+        let (standing, distance) = (edge.standing(now), edge.distance);
+        let Some(session) = &mut edge.session else { return };
+        if has_role || unsettled {
+            session.needed = now;
+        }
+        if session.connected {
+            if now - session.needed >= LINGER {
+                self.drop_session(now, at, standing != Standing::Fit);
+            }
+        } else if now - session.since >= RINGING {
+            self.drop_session(now, at, self.need < Need::Anything);
+        } else if distance >= reach && !unsettled {
+            self.drop_session(now, at, false);
+        }
+    }
+
+    /// Closes the trunk to a relay. One that is `to_blame` is not dialled again soon.
+    pub(super) fn drop_session(&mut self, now: Instant, at: usize, to_blame: bool) {
+        self.tell(now, at, &Up::Leave);
+        let edge = &mut self.edges[at];
+        let Some(session) = edge.session.take() else { return };
+        self.trunks.close(session.id);
+        if session.connected && session.dismissed.is_none() {
+            edge.redial = Backoff::default();
+        }
+        if to_blame {
+            edge.redial.tried(now, REDIAL.map(|pause| pause.scaled(1.0 + self.lot / 2.0)));
+        }
+        if self.edge == Some(at) {
+            self.edge = None;
+        }
+        if self.standby == Some(at) {
+            self.standby = None;
+            self.admission.moved(now, false);
+        }
+    }
+}

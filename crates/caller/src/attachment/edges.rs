@@ -1,0 +1,91 @@
+//! The edges named in the credential, and what is known of each.
+
+use trunk::{AccessId, Health};
+use wire::access::Reason;
+use wire::{EdgeHint, Instant};
+
+use crate::backoff::Backoff;
+
+/// How good an edge would be to send through, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    Fit,
+    /// It works, but loses packets or has asked to be left.
+    Poor,
+    /// It does not answer, or was not dialled.
+    Dead,
+}
+
+/// A trunk to an edge.
+pub struct Session {
+    pub id: AccessId,
+    pub health: Health,
+    /// When `health` last changed, or it was dialled.
+    pub since: Instant,
+    pub connected: bool,
+    /// When it was last the edge or the standby, or could have been needed as one.
+    pub needed: Instant,
+    /// It was once told to be the edge.
+    pub attached: bool,
+    /// When it asked to be left.
+    pub dismissed: Option<Instant>,
+    /// It was left for losing packets, which an idle trunk soon forgets.
+    pub doubted_until: Instant,
+}
+
+impl Session {
+    pub fn new(now: Instant, id: AccessId) -> Self {
+        Self {
+            id,
+            health: Health::Down,
+            since: now,
+            connected: false,
+            needed: now,
+            attached: false,
+            dismissed: None,
+            doubted_until: now,
+        }
+    }
+}
+
+/// A relay that could be the edge.
+pub struct Edge {
+    pub hint: EdgeHint,
+    /// 0 at the home site, 1 at the next, and so on.
+    pub distance: usize,
+    pub session: Option<Session>,
+    /// When it is worth dialling again.
+    pub redial: Backoff,
+    /// Why it would not take the call.
+    pub refused: Option<Reason>,
+}
+
+impl Edge {
+    /// The edges of a credential, in its order.
+    pub fn all(hints: &[EdgeHint]) -> Vec<Self> {
+        let edge = |(rank, hint): (usize, &EdgeHint)| Self {
+            hint: hint.clone(),
+            distance: hints[..=rank].windows(2).filter(|pair| pair[0].id.site != pair[1].id.site).count(),
+            session: None,
+            redial: Backoff::default(),
+            refused: None,
+        };
+        hints.iter().enumerate().map(edge).collect()
+    }
+
+    pub fn standing(&self, now: Instant) -> Standing {
+        match &self.session {
+            Some(session) if session.health == Health::Good => match session.dismissed {
+                None if now >= session.doubted_until => Standing::Fit,
+                _ => Standing::Poor,
+            },
+            Some(session) if session.health == Health::Lossy => Standing::Poor,
+            _ => Standing::Dead,
+        }
+    }
+
+    /// Whether it was dialled and has yet to answer.
+    pub fn is_ringing(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| !session.connected)
+    }
+}

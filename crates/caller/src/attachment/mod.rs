@@ -1,0 +1,216 @@
+//! Staying attached to the overlay: an edge to send through, and a standby to turn to.
+//!
+//! Nothing here follows a script. Whenever something changes, `moving` picks the best roles for the trunks
+//! that there are, `dialling` gets the trunks that are lacking, and `admission` tells the edge.
+
+mod admission;
+mod dialling;
+mod edges;
+mod moving;
+
+use trunk::{AccessId, Endpoint, Health, Parcel, Peer};
+use wire::access::{Down, Reason, Up};
+use wire::{Credential, Instant, Kind, Span, mail};
+
+pub use self::admission::{Admission, RETRY_AFTER};
+use self::dialling::Need;
+use self::edges::{Edge, Session, Standing};
+use crate::backoff::Backoff;
+use crate::event::Events;
+
+/// A parcel is worth repairing or replaying until it is this old: the rest of its way takes time too.
+const USEFUL_FOR: Span = Span::from_millis(370);
+
+/// How often the roles are looked at again while they are not as they should be. Failover does not wait for it.
+const REVIEW: Span = Span::from_millis(50);
+
+/// The same, while there is a choice of first edges to be made.
+const REVIEW_ON_JOINING: Span = Span::from_millis(5);
+
+/// Splits a parcel into its kind and its body.
+pub fn split(parcel: &[u8]) -> Option<(Kind, &[u8])> {
+    let (&kind, body) = parcel.split_first()?;
+    Some((Kind::from_byte(kind)?, body))
+}
+
+/// A caller's trunks and their roles.
+pub struct Attachment {
+    pub trunks: Endpoint,
+    pub admission: Admission,
+    token: Vec<u8>,
+    edges: Vec<Edge>,
+    /// These two index `edges`, at relays that have a session.
+    edge: Option<usize>,
+    standby: Option<usize>,
+    /// This caller's place, from 0 to 1, in any crowd that has to be spread over time.
+    lot: f64,
+    need: Need,
+    dial_at: Instant,
+    next_free_move: Backoff,
+    review_at: Instant,
+}
+
+impl Attachment {
+    /// Dials the credential's first two edges.
+    pub fn new(now: Instant, credential: &Credential, trunks: Endpoint, admission: Admission) -> Self {
+        let mut attachment = Self {
+            trunks,
+            lot: f64::from(admission.epoch.life) / f64::from(u32::MAX),
+            admission,
+            token: credential.token.clone().into_bytes(),
+            edges: Edge::all(&credential.edges),
+            edge: None,
+            standby: None,
+            need: Need::Anything,
+            dial_at: now,
+            next_free_move: Backoff::default(),
+            review_at: now,
+        };
+        (0..2).for_each(|_| attachment.dial_first(now, |_| true));
+        attachment
+    }
+
+    /// Whether there is an edge that answers, and knows that it is the edge.
+    pub fn is_online(&self) -> bool {
+        self.need < Need::Anything && self.edge.is_some() && self.admission.is_attached()
+    }
+
+    /// Whether the edge has acknowledged a datagram sent at or after `time`.
+    pub fn has_confirmed(&self, time: Instant) -> bool {
+        let quality = self.edge.and_then(|at| self.trunks.quality(Peer::Access(self.session(at).id)));
+        quality.is_some_and(|quality| quality.confirmed >= time)
+    }
+
+    /// Sends a parcel through the edge. Without one it is lost, like any other packet.
+    pub fn send(&mut self, now: Instant, born: Instant, kind: Kind, body: &[u8]) {
+        if let Some(at) = self.edge {
+            self.send_to(now, at, born, kind, body);
+        }
+    }
+
+    /// Gives the call's room back, but stays attached.
+    pub fn hang_up(&mut self, now: Instant) {
+        self.admission.hung_up = true;
+        self.admission.moved(now, false);
+    }
+
+    /// Takes leave of every relay.
+    pub fn leave(&mut self, now: Instant) {
+        (0..self.edges.len()).for_each(|at| self.drop_session(now, at, false));
+    }
+
+    /// Takes in a signal from a relay, and passes on what is from the mailbox.
+    pub fn handle_signal(
+        &mut self,
+        now: Instant,
+        from: Peer,
+        down: Down,
+        events: &mut Events,
+    ) -> Option<mail::Reply> {
+        let Peer::Access(id) = from else { return None };
+        // The signal may have come in the datagram that completed the handshake.
+        self.handle_trunk_events(now);
+        let at = self.index_of(id)?;
+        let from_edge = self.edge == Some(at);
+        match down {
+            Down::Mail(reply) => return Some(reply),
+            Down::Status { epoch, revision, state } if from_edge => {
+                self.handle_status(now, at, (epoch, revision), state, events);
+            }
+            Down::Status { .. } => self.tell(now, at, &Up::StandBy { epoch: self.admission.epoch }),
+            Down::Detached if from_edge => self.admission.detached(now),
+            Down::Detached => {}
+            Down::Elsewhere => self.dismiss(now, at, Reason::Capacity),
+        }
+        self.review_at = now;
+        None
+    }
+
+    /// Acts on what the trunks have reported, and on the timers.
+    pub fn advance(&mut self, now: Instant) {
+        self.handle_trunk_events(now);
+        if now >= self.review_at {
+            self.choose(now);
+            self.judge_dismissals(now);
+            self.tend_sessions(now);
+            self.review_at = now + self.next_review(now);
+        }
+        self.ask(now);
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.review_at.min(self.edge.map_or(Instant::NEVER, |_| self.admission.deadline()))
+    }
+
+    /// Notes what the trunks have reported. Whatever follows from it is left to [`Self::advance`].
+    pub fn handle_trunk_events(&mut self, now: Instant) {
+        while let Some(event) = self.trunks.poll_event() {
+            let (id, health) = match event {
+                trunk::Event::Health(Peer::Access(id), health) => (id, Some(health)),
+                trunk::Event::Closed(id) => (id, None),
+                _ => continue,
+            };
+            let Some(at) = self.index_of(id) else { continue };
+            // The roles were as they are until now, however long ago they were last looked at.
+            for role in [self.edge, self.standby].into_iter().flatten() {
+                self.session_mut(role).needed = now;
+            }
+            match health {
+                Some(health) => self.handle_health(now, at, health),
+                None => self.drop_session(now, at, !self.session(at).connected),
+            }
+            self.review_at = now;
+        }
+    }
+
+    fn handle_health(&mut self, now: Instant, at: usize, health: Health) {
+        let session = self.session_mut(at);
+        let returned = session.health > Health::Lossy && health <= Health::Lossy;
+        (session.health, session.since) = (health, now);
+        if returned {
+            (session.connected, session.needed) = (true, now);
+            if self.edge == Some(at) {
+                self.admission.hurry(now);
+            } else if self.session(at).attached {
+                self.tell(now, at, &Up::StandBy { epoch: self.admission.epoch });
+            }
+        }
+    }
+
+    fn next_review(&self, now: Instant) -> Span {
+        let Some(edge) = self.edge.map(|at| &self.edges[at]) else {
+            let choosing = !self.admission.has_asked() && self.need < Need::Anything;
+            return if choosing { REVIEW_ON_JOINING } else { REVIEW };
+        };
+        let roles = 1 + usize::from(self.standby.is_some());
+        let mut connected = self.edges.iter().filter(|edge| edge.session.is_some());
+        let calm = self.need == Need::Nothing
+            && edge.distance == 0
+            && connected.clone().count() == roles
+            && connected.all(|edge| edge.standing(now) == Standing::Fit);
+        if calm { Span(u64::MAX) } else { REVIEW }
+    }
+
+    fn tell(&mut self, now: Instant, at: usize, up: &Up) {
+        if self.edges[at].session.is_some() {
+            self.send_to(now, at, now, Kind::Signal, &wire::encode(up));
+        }
+    }
+
+    fn send_to(&mut self, now: Instant, at: usize, born: Instant, kind: Kind, body: &[u8]) {
+        let parcel = Parcel { born, due: born + USEFUL_FOR, link_state: false, head: &[kind as u8], body };
+        self.trunks.send(now, Peer::Access(self.session(at).id), parcel);
+    }
+
+    fn index_of(&self, id: AccessId) -> Option<usize> {
+        self.edges.iter().position(|edge| edge.session.as_ref().is_some_and(|session| session.id == id))
+    }
+
+    fn session(&self, at: usize) -> &Session {
+        self.edges[at].session.as_ref().expect("only a relay with a session is given a role")
+    }
+
+    fn session_mut(&mut self, at: usize) -> &mut Session {
+        self.edges[at].session.as_mut().expect("only a relay with a session is given a role")
+    }
+}

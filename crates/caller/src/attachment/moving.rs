@@ -1,0 +1,124 @@
+//! Which edge to send through, and which to name as the standby.
+
+use trunk::{Health, Parcels, Peer};
+use wire::access::Up;
+use wire::{Instant, Kind, Span};
+
+use super::Attachment;
+use super::edges::Standing;
+
+/// Probes on a quiet trunk to the edge: a party that only listens notices its death as fast as one that talks.
+const EDGE_PROBE: Span = Span::from_millis(50);
+
+/// Probes to any other relay. They keep a NAT's mapping open, and find a dead standby before it is needed.
+pub const STANDBY_PROBE: Span = Span::from_secs(1);
+
+/// On joining, the wait for a better edge than the one that answered first. Two parties at one site save a
+/// hop if both take the first-ranked, and the call's room is taken where it attaches.
+const WAIT_FOR_BETTER: Span = Span::from_millis(200);
+
+/// On joining, the wait for the standby to answer too, which saves telling everyone about it a moment later.
+const WAIT_FOR_STANDBY: Span = Span::from_millis(10);
+
+/// An edge that is poor but works is kept this long rather than left for a farther site: that is time to
+/// dial its siblings, and a quarter of a drain.
+const WAIT_BEFORE_FARTHER: Span = Span::from_secs(1);
+
+/// A relay that has returned takes only new calls and failovers for its first 5 s.
+const HOME_STEADY: Span = Span::from_secs(5);
+
+/// Spreads the callers that go home.
+const HOME_SPREAD: Span = Span::from_secs(3);
+
+/// Pauses between moves that are not forced. If the loss is on the caller's own network, no move helps.
+const BETWEEN_MOVES: [Span; 2] = [Span::from_secs(2), Span::from_secs(30)];
+
+/// How long an edge that was left for its losses is distrusted.
+const DOUBT: Span = Span::from_secs(10);
+
+/// A standby keeps its place through a silence this short, since replacing it is news for the other party.
+const STANDBY_GRACE: Span = Span::from_millis(500);
+
+impl Attachment {
+    /// The best relay that answers, other than the edge.
+    pub(super) fn runner_up(&self, now: Instant) -> Option<usize> {
+        let others = (0..self.edges.len()).filter(|&at| Some(at) != self.edge);
+        let working = others.filter(|&at| self.edges[at].standing(now) < Standing::Dead);
+        working.min_by_key(|&at| {
+            (self.edges[at].standing(now), self.edges[at].distance, Some(at) != self.standby)
+        })
+    }
+
+    /// Changes the edge and the standby, if there is reason to.
+    pub(super) fn choose(&mut self, now: Instant) {
+        if let Some(next) = self.runner_up(now).filter(|&next| self.should_move(now, next)) {
+            return self.move_to(now, next);
+        }
+        let standby = self.choose_standby(now);
+        if self.edge.is_some() && standby != self.standby {
+            self.standby = standby;
+            self.admission.moved(now, false);
+        }
+    }
+
+    fn choose_standby(&self, now: Instant) -> Option<usize> {
+        let only_hesitates = |&at: &usize| {
+            let session = self.edges[at].session.as_ref();
+            session.is_some_and(|it| it.health == Health::Silent && now - it.since < STANDBY_GRACE)
+        };
+        self.standby.filter(only_hesitates).or_else(|| self.runner_up(now))
+    }
+
+    fn should_move(&self, now: Instant, next: usize) -> bool {
+        let (candidate, since) = (&self.edges[next], self.session(next).since);
+        let Some(at) = self.edge else {
+            let ringing = self.edges.iter().position(|edge| edge.is_ringing());
+            return match ringing.filter(|_| !self.admission.has_asked()) {
+                Some(other) if other < next => now - since >= WAIT_FOR_BETTER,
+                Some(_) => now - since >= WAIT_FOR_STANDBY,
+                None => true,
+            };
+        };
+        let (edge, session) = (&self.edges[at], self.session(at));
+        match (edge.standing(now), candidate.standing(now)) {
+            (Standing::Dead, _) => true,
+            (Standing::Poor, Standing::Fit) => {
+                let waited = now - session.dismissed.unwrap_or(session.since) >= WAIT_BEFORE_FARTHER;
+                (candidate.distance <= edge.distance || waited)
+                    && (session.dismissed.is_some() || self.next_free_move.is_due(now))
+            }
+            (Standing::Fit, Standing::Fit) => {
+                candidate.distance < edge.distance
+                    && now - since >= HOME_STEADY + HOME_SPREAD.scaled(self.lot)
+            }
+            _ => false,
+        }
+    }
+
+    /// Attaches to `next`, and replays there whatever the old edge has not acknowledged.
+    fn move_to(&mut self, now: Instant, next: usize) {
+        let old = self.edge.replace(next);
+        self.session_mut(next).attached = true;
+        self.trunks.set_idle_probe(now, self.session(next).id, EDGE_PROBE);
+        self.admission.moved(now, true);
+        let mut unacknowledged = Parcels::default();
+        if let Some(old) = old {
+            let id = self.session(old).id;
+            if self.session(old).health == Health::Lossy {
+                self.session_mut(old).doubted_until = now + DOUBT;
+                self.next_free_move.tried(now, BETWEEN_MOVES);
+            }
+            self.trunks.reclaim(now, Peer::Access(id), &mut unacknowledged);
+            self.trunks.set_idle_probe(now, id, STANDBY_PROBE);
+            self.tell(now, old, &Up::StandBy { epoch: self.admission.epoch });
+        }
+        self.standby = self.runner_up(now);
+        self.ask(now);
+        for (born, parcel) in unacknowledged.iter() {
+            // Signals were meant for the old edge.
+            if let Some((kind, body)) = super::split(parcel).filter(|&(kind, _)| kind != Kind::Signal) {
+                self.send(now, born, kind, body);
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! This party's letters, and how far each has come: written, saved, acknowledged, delivered.
+
+use std::collections::VecDeque;
+
+use super::letter::{Cursor, Letter, MAX_MESSAGE, MAX_TEXT, Role};
+use crate::backoff::Backoff;
+use crate::event::{ControlError, Event, Events, SendError};
+
+/// Unacknowledged bytes before the sender is pushed back: about four seconds at the rate that edges allow.
+const WINDOW_BYTES: usize = 128 * 1_024;
+
+/// The same in letters.
+pub const WINDOW_LETTERS: u64 = 1_024;
+
+/// Acknowledged letters are kept, up to this many bytes, in case the store is down when the receiver returns.
+const KEPT_BYTES: usize = 2 * WINDOW_BYTES;
+
+/// A letter that has had no receipt.
+pub struct Pending {
+    pub letter: Letter,
+    pub stored: bool,
+    pub rejected: bool,
+    pub put: Backoff,
+}
+
+/// One line, at its sender.
+pub struct Outgoing {
+    /// Their numbers are consecutive, and end at `written`.
+    pending: VecDeque<Pending>,
+    bytes: usize,
+    mark: u32,
+    pub written: Cursor,
+    /// A letter may leave only once it is saved, or a restart could give its number to another.
+    pub saved: u64,
+    pub acked: Cursor,
+    pub delivered: Cursor,
+    /// The other party has letters that this life knows nothing of.
+    pub stale: bool,
+}
+
+impl Outgoing {
+    /// Takes up a line where `saved` left it.
+    pub fn new(mark: u32, saved: super::Sent) -> Self {
+        let super::Sent { written, acked, delivered, letters } = saved;
+        let pending = VecDeque::new();
+        let mut line =
+            Self { pending, bytes: 0, mark, written, saved: written.number, acked, delivered, stale: false };
+        letters.into_iter().for_each(|letter| line.keep(letter));
+        line
+    }
+
+    pub fn snapshot(&self) -> super::Sent {
+        let letters = self.pending.iter().map(|pending| pending.letter.clone()).collect();
+        super::Sent { written: self.written, acked: self.acked, delivered: self.delivered, letters }
+    }
+
+    /// Cuts a message into letters, and returns its number.
+    pub fn write(&mut self, body: &[u8]) -> Result<u64, SendError> {
+        let unacked = || self.after(self.acked.number).map(|pending| pending.letter.size()).sum::<usize>();
+        if body.len() > MAX_MESSAGE {
+            return Err(SendError::TooLarge);
+        } else if self.stale {
+            return Err(SendError::StaleState);
+        } else if self.written.number - self.acked.number >= WINDOW_LETTERS
+            || self.bytes >= WINDOW_BYTES && unacked() >= WINDOW_BYTES
+        {
+            return Err(SendError::Full);
+        }
+        let seq = self.written.seq + 1;
+        let mut rest = body;
+        while rest.len() > MAX_TEXT {
+            self.append(seq, Role::Continues, &rest[..MAX_TEXT]);
+            rest = &rest[MAX_TEXT..];
+        }
+        self.append(seq, Role::Completes, rest);
+        Ok(seq)
+    }
+
+    /// Ends the line.
+    pub fn close(&mut self) {
+        if !self.written.closed {
+            self.append(self.written.seq, Role::Goodbye, &[]);
+        }
+    }
+
+    fn append(&mut self, seq: u64, role: Role, text: &[u8]) {
+        let letter =
+            Letter { number: self.written.number + 1, seq, mark: self.mark, role, text: text.to_vec() };
+        self.written = self.written.after(&letter);
+        self.keep(letter);
+    }
+
+    fn keep(&mut self, letter: Letter) {
+        self.bytes += letter.size();
+        self.pending.push_back(Pending { letter, stored: false, rejected: false, put: Backoff::default() });
+    }
+
+    /// The number of the oldest letter that is still here.
+    pub fn first(&self) -> u64 {
+        self.written.number + 1 - self.pending.len() as u64
+    }
+
+    fn index_after(&self, number: u64) -> usize {
+        (number.saturating_sub(self.first() - 1) as usize).min(self.pending.len())
+    }
+
+    /// The letters with higher numbers than this one.
+    pub fn after(&self, number: u64) -> impl Iterator<Item = &Pending> {
+        self.pending.range(self.index_after(number)..)
+    }
+
+    /// Those that are not acknowledged.
+    pub fn unacked_mut(&mut self) -> impl Iterator<Item = &mut Pending> {
+        self.pending.range_mut(self.index_after(self.acked.number)..)
+    }
+
+    pub fn get_mut(&mut self, number: u64) -> Option<&mut Pending> {
+        self.pending.get_mut(number.checked_sub(self.first())? as usize)
+    }
+
+    /// The number up to which every letter is acknowledged or stored.
+    pub fn safe(&self) -> u64 {
+        self.acked.number + self.after(self.acked.number).take_while(|pending| pending.stored).count() as u64
+    }
+
+    /// Acknowledges the whole messages up to the letter `number`.
+    pub fn ack_through(&mut self, number: u64, events: &mut Events) {
+        let letters = self.after(self.acked.number).map(|pending| &pending.letter);
+        let last =
+            letters.take_while(|it| it.number <= number).filter(|it| it.role != Role::Continues).last();
+        if let Some(cursor) = last.map(|letter| self.acked.after(letter)) {
+            self.ack(cursor, events);
+        }
+    }
+
+    /// Takes in the other party's cursor.
+    pub fn handle_receipt(&mut self, cursor: Cursor, events: &mut Events) {
+        if self.stale || cursor.number <= self.delivered.number {
+            return;
+        }
+        let ours = self.get_mut(cursor.number).map(|pending| pending.letter.mark);
+        if cursor.number > self.saved || ours.is_some_and(|mark| mark != cursor.mark) {
+            self.stale = true;
+            return events.push_back(Event::ControlFailed(ControlError::StaleState));
+        }
+        let before = std::mem::replace(&mut self.delivered, cursor);
+        self.ack(if cursor.number > self.acked.number { cursor } else { self.acked }, events);
+        events
+            .extend((before.seq + 1..=cursor.seq.min(self.written.seq)).map(|seq| Event::Delivered { seq }));
+    }
+
+    fn ack(&mut self, cursor: Cursor, events: &mut Events) {
+        events
+            .extend((self.acked.seq + 1..=cursor.seq.min(self.written.seq)).map(|seq| Event::Acked { seq }));
+        self.acked = cursor;
+        while self.first() <= self.delivered.number
+            || self.bytes > KEPT_BYTES && self.first() <= cursor.number
+        {
+            self.bytes -= self.pending.pop_front().map_or(0, |pending| pending.letter.size());
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The way out for notes and mail, at a pace that the edge will not police.
+
+use wire::access::Up;
+use wire::mail::Request;
+use wire::{Bucket, Instant, Kind, MAX_SEALED, Rate, Span};
+
+use super::MAIL_RETRY;
+use super::letter::{Envelopes, Note};
+use crate::attachment::Attachment;
+use crate::seal::Seal;
+
+/// An eighth under the 256 kbit/s that edges allow, for their own way of counting headers.
+const RATE: Rate = Rate::from_kbps(224);
+
+/// 42 kB at that rate, of the edges' 64 KiB: the largest message can go both ways at once.
+const BURST: Span = Span::from_millis(1_500);
+
+/// What is counted for each parcel besides its body.
+const HEADERS: usize = 32;
+
+/// What the post remembers between uses.
+#[derive(Default)]
+pub struct Pace {
+    bucket: Bucket,
+    /// Picks the office. It stays with one that answers.
+    attempt: u8,
+    rotated: Instant,
+}
+
+/// Everything that it takes to send.
+pub struct Post<'a> {
+    pub attachment: &'a mut Attachment,
+    pub seal: &'a mut Seal,
+    pub envelopes: &'a Envelopes,
+    pub pace: &'a mut Pace,
+}
+
+impl Post<'_> {
+    /// When the next letter may leave. Receipts and fetches are small, and never wait.
+    pub fn opens_at(&self, now: Instant) -> Instant {
+        now + (self.pace.bucket.debt(now) - BURST)
+    }
+
+    pub fn note(&mut self, now: Instant, note: &Note) {
+        let mut buffer = [0; MAX_SEALED];
+        let sealed = self.seal.seal(Kind::Control, false, &[&wire::encode(note)], &mut buffer);
+        self.send(now, Kind::Control, sealed);
+    }
+
+    /// Sends a request to the mailbox; to its next office, if this is a `retry` of one that had no answer.
+    pub fn mail(&mut self, now: Instant, request: Request, retry: bool) {
+        // Requests that time out together count as one failure.
+        if retry && now - self.pace.rotated >= MAIL_RETRY[0] {
+            (self.pace.attempt, self.pace.rotated) = (self.pace.attempt.wrapping_add(1), now);
+        }
+        self.send(now, Kind::Signal, &wire::encode(&Up::Mail { attempt: self.pace.attempt, request }));
+    }
+
+    fn send(&mut self, now: Instant, kind: Kind, body: &[u8]) {
+        self.pace.bucket.charge(now, body.len() + HEADERS, RATE, BURST * 2);
+        self.attachment.send(now, now, kind, body);
+    }
+}

@@ -1,0 +1,105 @@
+//! Putting letters in the mailbox, and the fence that makes a stored letter safe.
+//!
+//! A stored letter is of no use to a party that has hung up and will never look. So each side writes, then
+//! reads: a sender acknowledges a stored letter only if the other's goodbye was not in the mailbox *after*
+//! it was stored, and a party leaves only when it has read what was there *after* its goodbye was stored.
+//! Whichever way they race, one of them sees the other.
+
+use wire::mail::{Rejection, Request};
+use wire::{Instant, Span};
+
+use super::letter::LineId;
+use super::outgoing::Outgoing;
+use super::{MAIL_RETRY, Post};
+use crate::backoff::Backoff;
+use crate::event::{ControlError, Event, Events};
+
+/// Letters awaiting the store's answer at once: two of the largest messages.
+const PUTS_IN_FLIGHT: usize = 32;
+
+/// The pause after a rejection. A full disk may be emptied, but not in a moment.
+const AFTER_REJECTION: Span = Span::from_secs(5);
+
+/// A fence is a fetch from beyond every letter, so that it learns only the other's highest number. The low
+/// bits say what was stored before it was asked, so that even a late answer means exactly what it says.
+const FENCE: u64 = 1 << 62;
+
+fn fence_base(line: LineId) -> u64 {
+    FENCE | u64::from(line >> 2) << 32
+}
+
+/// The answer to a fence.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Fenced {
+    /// Our letters up to this one were safe before it was asked.
+    pub ours: u64,
+    /// The other party had stored none beyond this one.
+    pub theirs: u64,
+}
+
+/// The sender's dealings with the mailbox.
+#[derive(Default)]
+pub struct Storing {
+    /// Letters up to this one are to be stored.
+    pub wanted: u64,
+    pub fenced: Fenced,
+    fence: Backoff,
+}
+
+impl Storing {
+    /// Puts the letters that are due, and returns when more will be.
+    pub fn put(&mut self, now: Instant, line: &mut Outgoing, post: &mut Post) -> Instant {
+        let (id, mut next) = (line.written.line, Instant::NEVER);
+        let wanted = line.unacked_mut().take_while(|pending| pending.letter.number <= self.wanted);
+        for pending in wanted.filter(|pending| !pending.stored).take(PUTS_IN_FLIGHT) {
+            if pending.put.is_due(now) {
+                if post.opens_at(now) > now {
+                    return post.opens_at(now);
+                }
+                let envelope = post.envelopes.seal(id, &pending.letter);
+                post.mail(now, Request::Put(envelope), pending.put.was_tried() && !pending.rejected);
+                pending.put.tried(now, MAIL_RETRY);
+            }
+            next = next.min(pending.put.at);
+        }
+        next
+    }
+
+    /// Asks for a fence after the letter `safe` unless there is one, and returns when to ask again.
+    pub fn fence(&mut self, now: Instant, line: LineId, safe: u64, post: &mut Post) -> Instant {
+        if safe <= self.fenced.ours {
+            return Instant::NEVER;
+        }
+        if self.fence.is_due(now) {
+            post.mail(now, Request::Fetch { from: fence_base(line) + safe }, self.fence.was_tried());
+            self.fence.tried(now, MAIL_RETRY);
+        }
+        self.fence.at
+    }
+
+    /// Takes in the end of a fetch, and says whether it was a fence.
+    pub fn handle_fetched(&mut self, line: &Outgoing, from: u64, highest: u64) -> bool {
+        let ours = from.wrapping_sub(fence_base(line.written.line));
+        if (self.fenced.ours + 1..=line.safe()).contains(&ours) {
+            (self.fenced, self.fence) = (Fenced { ours, theirs: highest }, Backoff::default());
+        }
+        from >= FENCE
+    }
+
+    /// The mailbox can be reached again.
+    pub fn hurry(&mut self, line: &mut Outgoing) {
+        self.fence = Backoff::default();
+        line.unacked_mut().for_each(|pending| pending.put = Backoff::default());
+    }
+}
+
+/// Tells the sender of a rejection, once for each message.
+pub fn handle_rejection(now: Instant, line: &mut Outgoing, number: u64, why: Rejection, events: &mut Events) {
+    let Some(pending) = line.get_mut(number) else { return };
+    pending.put.at = now + AFTER_REJECTION;
+    let (seq, known) = (pending.letter.seq, pending.rejected);
+    line.unacked_mut().filter(|it| it.letter.seq == seq).for_each(|it| it.rejected = true);
+    if !known && seq > line.acked.seq {
+        events.push_back(Event::ControlFailed(ControlError::Rejected { seq, why }));
+    }
+}

@@ -1,0 +1,106 @@
+//! How a call ends: by a refusal, by a hang-up once the messages are settled, or by giving up.
+
+use wire::access::{Reason, Refusal};
+use wire::{Instant, Span};
+
+use crate::attachment::RETRY_AFTER;
+use crate::{Caller, EndReason, Event};
+
+/// A call is lost after this long without an edge, or without the other party: three times the longest
+/// outage that it is promised to survive.
+const LOST_AFTER: Span = Span::from_secs(60);
+
+/// The wait for a party that has not joined: far longer than any phone rings.
+const WAIT_FOR_PEER: Span = Span::from_secs(600);
+
+/// The wait for any edge at all to answer. It outlasts a 20 s outage that begins as the party joins.
+const WAIT_FOR_EDGE: Span = Span::from_secs(25);
+
+/// A lost call stays this long at most, to look in the mailbox a last time.
+const LOST_LINGER: Span = Span::from_secs(5);
+
+/// The wait for the edge to acknowledge the last receipt. Without it the other party only leaves later.
+const PARTING: Span = Span::from_millis(300);
+
+/// Where a call is in its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Live,
+    /// Media has stopped, and messages are being settled. `progress` was last seen to change at `since`.
+    Closing {
+        since: Instant,
+        progress: u64,
+    },
+    /// The last receipt is on its way to the edge.
+    Parting {
+        since: Instant,
+    },
+    Ended,
+}
+
+impl Caller {
+    /// Stops media and says goodbye.
+    pub(crate) fn close(&mut self, now: Instant, reason: EndReason) {
+        if self.phase == Phase::Live {
+            self.summary.reason = reason;
+            self.control.close(now, &mut self.events);
+            self.attachment.hang_up(now);
+            self.phase = Phase::Closing { since: now, progress: self.control.progress() };
+        }
+    }
+
+    /// Moves on to the next phase, if it is time.
+    pub(crate) fn advance_phase(&mut self, now: Instant) {
+        let timed_out = now >= self.phase_deadline();
+        match self.phase {
+            Phase::Live => self.advance_live(now, timed_out),
+            Phase::Closing { .. } if self.control.is_settled(now) => {
+                self.summary.settled = true;
+                self.control.owe_note(now);
+                self.phase = Phase::Parting { since: now };
+            }
+            Phase::Closing { progress, .. } if progress != self.control.progress() => {
+                self.phase = Phase::Closing { since: now, progress: self.control.progress() };
+            }
+            Phase::Parting { since } if self.attachment.has_confirmed(since) => self.end(now),
+            Phase::Closing { .. } | Phase::Parting { .. } if timed_out => self.end(now),
+            _ => {}
+        }
+    }
+
+    fn advance_live(&mut self, now: Instant, timed_out: bool) {
+        let admission = &self.attachment.admission;
+        let unreachable = Refusal { reason: Reason::Unreachable, retry_after: RETRY_AFTER };
+        let refusal = admission.refusal.or((timed_out && !self.was_online).then_some(unreachable));
+        if let Some(refusal) = refusal {
+            self.summary.reason = EndReason::Refused;
+            self.events.push_back(Event::Refused(refusal));
+            self.end(now);
+        } else if self.control.peer_has_hung_up() {
+            self.close(now, EndReason::PeerHungUp);
+        } else if timed_out {
+            self.close(now, EndReason::Lost);
+        }
+    }
+
+    /// When the present phase gives up.
+    pub(crate) fn phase_deadline(&self) -> Instant {
+        match self.phase {
+            Phase::Live if self.attachment.admission.ticket.is_some() => self.heard + LOST_AFTER,
+            Phase::Live => match self.offline_since {
+                None => self.heard + WAIT_FOR_PEER,
+                Some(since) => since + if self.was_online { LOST_AFTER } else { WAIT_FOR_EDGE },
+            },
+            Phase::Closing { since, .. } if self.summary.reason == EndReason::Lost => since + LOST_LINGER,
+            Phase::Closing { since, .. } => since + self.linger,
+            Phase::Parting { since } => since + PARTING,
+            Phase::Ended => Instant::NEVER,
+        }
+    }
+
+    fn end(&mut self, now: Instant) {
+        self.attachment.leave(now);
+        self.phase = Phase::Ended;
+        self.events.push_back(Event::Ended(self.summary));
+    }
+}

@@ -1,0 +1,171 @@
+//! What a caller tells its owner.
+
+use std::collections::VecDeque;
+
+use serde::Serialize;
+use wire::access::Refusal;
+use wire::mail::Rejection;
+use wire::{Instant, Kind};
+
+use crate::{MAX_MESSAGE, MAX_PAYLOAD};
+
+/// Events that the owner has yet to take.
+pub(crate) type Events = VecDeque<Event>;
+
+/// One of a party's two flows of media.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Stream {
+    /// It is shed last.
+    Audio,
+    /// It is shed first.
+    Video,
+}
+
+impl From<Stream> for Kind {
+    fn from(stream: Stream) -> Self {
+        match stream {
+            Stream::Audio => Self::Audio,
+            Stream::Video => Self::Video,
+        }
+    }
+}
+
+/// Something that happened to the call.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Media can be sent from now on.
+    Admitted(Placement),
+    /// The edge, the standby or a path changed.
+    Route(Placement),
+    /// The call was not admitted. [`Event::Ended`] follows.
+    Refused(Refusal),
+    /// A packet from the other party.
+    Media {
+        /// Its stream.
+        stream: Stream,
+        /// What was sent.
+        payload: Vec<u8>,
+        /// When it was sent, by this machine's clock. Whoever queues it must check it again.
+        born: Instant,
+    },
+    /// Whether this party's video is being dropped for lack of room.
+    VideoShed(bool),
+    /// This party's message is safe: it and all before it are with the other party or on a quorum of disks.
+    Acked {
+        /// Its number.
+        seq: u64,
+    },
+    /// The other party has this message.
+    Delivered {
+        /// Its number.
+        seq: u64,
+    },
+    /// The other party's next message.
+    Control {
+        /// Its number, from 1. A party that restarts without its state counts from 1 again.
+        seq: u64,
+        /// What was sent.
+        body: Vec<u8>,
+    },
+    /// Call control is in trouble. Media is not affected.
+    ControlFailed(ControlError),
+    /// For a durable caller: something waits for [`crate::Caller::checkpoint`] to be saved.
+    Save,
+    /// The other party hung up, and all of its messages came before this. This party now hangs up too.
+    PeerHungUp,
+    /// The last event.
+    Ended(Summary),
+}
+
+/// Where this party's media goes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Placement {
+    /// The relay that it sends through, such as `london/0`.
+    pub edge: String,
+    /// The relay that it will turn to.
+    pub standby: Option<String>,
+    /// The sites crossed.
+    pub path: Vec<String>,
+    /// The path held in reserve.
+    pub backup: Option<Vec<String>>,
+}
+
+/// Why a call ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EndReason {
+    /// This party hung up first.
+    #[default]
+    HungUp,
+    /// The other one did.
+    PeerHungUp,
+    /// It was never admitted.
+    Refused,
+    /// No edge, or no other party, could be reached for too long.
+    Lost,
+}
+
+/// A call's figures, at the receiving end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Summary {
+    /// Why it ended, once it has.
+    pub reason: EndReason,
+    /// Media packets delivered.
+    pub received: u64,
+    /// Media packets that came too late.
+    pub late_dropped: u64,
+    /// Further copies of a packet. Each failover makes a few.
+    pub duplicates_dropped: u64,
+    /// Packets that were forged, foreign, or meant for an earlier life of this party.
+    pub unreadable_dropped: u64,
+    /// Whether it ended sure to have every message that the other party saw acknowledged.
+    pub settled: bool,
+}
+
+/// Why something was not sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SendError {
+    /// Media, before [`Event::Admitted`].
+    #[error("the call has not been admitted yet")]
+    NotAdmitted,
+    /// Over [`MAX_MESSAGE`] or [`MAX_PAYLOAD`].
+    #[error("too large: a control message holds {MAX_MESSAGE} bytes and a media packet {MAX_PAYLOAD}")]
+    TooLarge,
+    /// Back-pressure: try again after the next [`Event::Acked`].
+    #[error("too many control messages are waiting to be acknowledged")]
+    Full,
+    /// See [`ControlError::StaleState`].
+    #[error("control messages can't be sent, because the saved state was out of date")]
+    StaleState,
+    /// One of the parties has hung up.
+    #[error("the call is over")]
+    Ended,
+}
+
+/// Trouble with control messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ControlError {
+    /// The mailbox would not take this party's message.
+    #[error("message {seq} was not stored ({why}); it stays unacknowledged while it is tried again")]
+    Rejected {
+        /// Its number.
+        seq: u64,
+        /// The mailbox's reason.
+        why: Rejection,
+    },
+    /// This party came too late for a message. None after it is delivered, unless its sender returns with it.
+    #[error("the other party's message {seq} was stored, and expired before it was collected")]
+    Expired {
+        /// Its number.
+        seq: u64,
+    },
+    /// This party restarted without its latest state. Delivery goes on after the messages that it forgot.
+    #[error("the other party's messages up to {seq} were delivered before this party restarted")]
+    AlreadyDelivered {
+        /// The last of them.
+        seq: u64,
+    },
+    /// This party resumed from old state, so it would use numbers again. It sends no more messages.
+    #[error("the other party has messages that the saved state knows nothing of; join without it")]
+    StaleState,
+}

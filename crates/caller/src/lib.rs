@@ -1,0 +1,327 @@
+//! One party of a call, as a state machine: no sockets, clocks, threads or disks.
+//!
+//! Feed a [`Caller`] its datagrams and whatever is to be sent. Then, and at its deadline, call
+//! [`Caller::advance`], send what it wrote, and take its events.
+//!
+//! - `attachment` keeps an edge and a standby, and fails over between them.
+//! - `seal` and `media` keep the promises about packets: never foreign, at most once, never late.
+//! - `control` keeps the promise about messages: exactly once and in order.
+//! - `ending` decides when it is over.
+
+mod attachment;
+mod backoff;
+mod control;
+mod ending;
+mod event;
+mod media;
+mod seal;
+mod window;
+
+use std::net::SocketAddr;
+
+use trunk::{Endpoint, Parcels, Peer};
+use wire::{CallId, Claims, Credential, Instant, Kind, Leg, MAX_SEALED, Outbox, Secret, Span};
+
+use crate::attachment::{Admission, Attachment};
+pub use crate::control::{Checkpoint, MAX_MESSAGE};
+use crate::control::{Control, Envelopes, Mailbox, Pace, Post};
+use crate::ending::Phase;
+use crate::event::Events;
+pub use crate::event::{ControlError, EndReason, Event, Placement, SendError, Stream, Summary};
+use crate::media::Arrivals;
+pub use crate::media::{MAX_AGE, MAX_PAYLOAD};
+use crate::seal::{MAX_PLAIN, Opened, Seal};
+use crate::window::Seen;
+
+/// How a caller behaves.
+#[derive(Clone)]
+pub struct Options {
+    /// For the trunks to its edges.
+    pub trunk: trunk::Settings,
+    /// Store each message before sending it on, instead of only when it has had no receipt.
+    pub always_store: bool,
+    /// After a hang-up, how long to go on trying to settle messages when neither the other party nor the
+    /// mailbox can be reached. Ordinarily a call ends in a round trip.
+    pub linger: Span,
+    /// The owner keeps checkpoints, and nothing is sent or receipted before it is in one.
+    /// See [`Caller::checkpoint`].
+    pub durable: bool,
+    /// The last checkpoint of an earlier life. It is ignored unless it [`Checkpoint::belongs_to`] the party.
+    pub resume: Option<Checkpoint>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let (trunk, linger) = (trunk::Settings::default(), Span::from_secs(60));
+        Self { trunk, always_store: false, linger, durable: false, resume: None }
+    }
+}
+
+/// One party of one call.
+pub struct Caller {
+    leg: Leg,
+    attachment: Attachment,
+    seal: Seal,
+    arrivals: Arrivals,
+    control: Control,
+    envelopes: Envelopes,
+    pace: Pace,
+    phase: Phase,
+    linger: Span,
+    durable: bool,
+    /// When there was last a sign of the other party.
+    heard: Instant,
+    offline_since: Option<Instant>,
+    was_online: bool,
+    summary: Summary,
+    events: Events,
+    parcels: Parcels,
+}
+
+fn leg_of(credential: &Credential) -> Leg {
+    Leg { call: CallId::named(&credential.call), party: credential.party }
+}
+
+impl Caller {
+    /// Starts to join. Keys are drawn from `seed`, so it must be new each time that the party starts.
+    pub fn new(now: Instant, credential: &Credential, options: Options, seed: [u8; 32]) -> Self {
+        let leg = leg_of(credential);
+        let root = credential.secret.derive(&[b"meshline call ", credential.call.as_bytes()].concat());
+        let drawn = Secret(seed).derive(b"life").0;
+        let salt = u64::from_be_bytes(std::array::from_fn(|at| drawn[at]));
+        let life = u32::from_be_bytes(std::array::from_fn(|at| drawn[8 + at]));
+
+        let resumed = options.resume.filter(|checkpoint| checkpoint.leg == leg);
+        let checkpoint = resumed.unwrap_or_else(|| Checkpoint::blank(leg, life));
+        let mailbox = match Claims::peek(&credential.token) {
+            Ok(Claims { cell: None, .. }) => Mailbox::Absent,
+            _ if options.always_store => Mailbox::Always,
+            _ => Mailbox::Fallback,
+        };
+        let trunks = Endpoint::for_caller(now, options.trunk, Secret(seed).derive(b"trunks").0);
+        let mut caller = Self {
+            leg,
+            attachment: Attachment::new(
+                now,
+                credential,
+                trunks,
+                Admission::new(life, checkpoint.ticket.clone()),
+            ),
+            seal: Seal::new(root, leg.party, salt),
+            arrivals: Arrivals::new(now),
+            control: Control::new(checkpoint, life, mailbox, options.durable),
+            envelopes: Envelopes { root, party: leg.party },
+            pace: Pace::default(),
+            phase: Phase::Live,
+            linger: options.linger,
+            durable: options.durable,
+            heard: now,
+            offline_since: Some(now),
+            was_online: false,
+            summary: Summary::default(),
+            events: Events::new(),
+            parcels: Parcels::default(),
+        };
+        if caller.control.peer_has_hung_up() {
+            caller.close(now, EndReason::PeerHungUp);
+        } else if caller.control.has_hung_up() {
+            caller.close(now, EndReason::HungUp);
+        }
+        caller
+    }
+
+    /// Takes in a datagram from the network.
+    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
+        if self.phase == Phase::Ended {
+            return;
+        }
+        let mut parcels = std::mem::take(&mut self.parcels);
+        if let Some(relay) = self.attachment.trunks.handle_datagram(now, from, datagram, &mut parcels) {
+            parcels.iter().for_each(|(born, parcel)| self.handle_parcel(now, relay, born, parcel));
+        }
+        parcels.clear();
+        self.parcels = parcels;
+        self.attachment.handle_trunk_events(now);
+    }
+
+    fn handle_parcel(&mut self, now: Instant, relay: Peer, born: Instant, parcel: &[u8]) {
+        let Some((kind, body)) = attachment::split(parcel) else { return };
+        let stream = match kind {
+            Kind::Audio => Stream::Audio,
+            Kind::Video => Stream::Video,
+            Kind::Signal => return self.handle_signal(now, relay, body),
+            Kind::Control => {
+                if let Some(note) = self.open(now, kind, body).filter(|note| note.seen == Seen::Never) {
+                    self.control.handle_note(now, &note.plain, &mut self.seal, &mut self.events);
+                }
+                return;
+            }
+        };
+        let Some(packet) = self.open(now, kind, body) else { return };
+        if let Some(payload) = self.arrivals.judge(now, born, stream, packet, &mut self.summary) {
+            self.events.push_back(Event::Media { stream, payload, born });
+        }
+    }
+
+    fn open(&mut self, now: Instant, kind: Kind, sealed: &[u8]) -> Option<Opened> {
+        let life = self.seal.peer_salt();
+        let opened = self.seal.open(kind, sealed);
+        match &opened {
+            None => self.summary.unreadable_dropped += 1,
+            Some(packet) if packet.seen == Seen::Never => {
+                self.heard = now;
+                self.control.heard(now);
+                if life != Some(packet.life) {
+                    self.control.expect(now);
+                }
+            }
+            Some(_) => {}
+        }
+        opened
+    }
+
+    fn handle_signal(&mut self, now: Instant, relay: Peer, signal: &[u8]) {
+        let Ok(down) = wire::decode(signal) else { return };
+        let was_admitted = self.is_admitted();
+        if let Some(reply) = self.attachment.handle_signal(now, relay, down, &mut self.events) {
+            self.control.handle_mail(now, reply, &self.envelopes, &mut self.events);
+        }
+        if self.is_admitted() && !was_admitted {
+            self.heard = now;
+            self.control.expect(now);
+            self.events.extend(self.durable.then_some(Event::Save));
+        }
+    }
+
+    fn is_admitted(&self) -> bool {
+        self.attachment.admission.placement.is_some()
+    }
+
+    /// Sends a media packet.
+    pub fn send_media(&mut self, now: Instant, stream: Stream, payload: &[u8]) -> Result<(), SendError> {
+        self.send_media_born(now, now, stream, payload)
+    }
+
+    /// Sends a media packet that has been waiting since `born`, which counts against its lifetime.
+    pub fn send_media_born(
+        &mut self,
+        now: Instant,
+        born: Instant,
+        stream: Stream,
+        payload: &[u8],
+    ) -> Result<(), SendError> {
+        if self.phase != Phase::Live {
+            return Err(SendError::Ended);
+        } else if !self.is_admitted() {
+            return Err(SendError::NotAdmitted);
+        } else if payload.len() > MAX_PAYLOAD {
+            return Err(SendError::TooLarge);
+        }
+        let (kind, mut buffer) = (stream.into(), [0; MAX_SEALED]);
+        let mut send = |piece, parts: &[&[u8]]| {
+            self.attachment.send(now, born, kind, self.seal.seal(kind, piece, parts, &mut buffer));
+        };
+        if payload.len() <= MAX_PLAIN {
+            send(false, &[payload]);
+        } else {
+            media::pieces(payload).for_each(|(head, piece)| send(true, &[&head, piece]));
+        }
+        // Video may be shed on the way, so only audio shows the other party that we are here.
+        if stream == Stream::Audio {
+            self.control.spoke(now);
+        }
+        Ok(())
+    }
+
+    /// Sends a control message, even before admission, and returns its number.
+    pub fn send_control(&mut self, now: Instant, body: &[u8]) -> Result<u64, SendError> {
+        match self.phase {
+            Phase::Live => self.control.send(now, body, &mut self.events),
+            _ => Err(SendError::Ended),
+        }
+    }
+
+    /// Stops sending. The caller stays until the messages of both parties are settled, and then ends.
+    pub fn hang_up(&mut self, now: Instant) {
+        let first = !self.control.peer_has_hung_up();
+        self.close(now, if first { EndReason::HungUp } else { EndReason::PeerHungUp });
+    }
+
+    /// Runs the timers that are due, and writes out datagrams.
+    pub fn advance(&mut self, now: Instant, out: &mut Outbox) {
+        if self.phase == Phase::Ended {
+            return;
+        }
+        self.think(now);
+        self.attachment.trunks.advance(now, out);
+        // It is the trunks' timers that find an edge silent, and failover should not wait for another turn.
+        self.attachment.handle_trunk_events(now);
+        if self.phase != Phase::Ended && self.deadline() <= now {
+            self.think(now);
+            self.attachment.trunks.advance(now, out);
+        }
+    }
+
+    fn think(&mut self, now: Instant) {
+        self.attachment.advance(now);
+        if !self.attachment.is_online() {
+            self.offline_since.get_or_insert(now);
+        } else if self.offline_since.take().is_some() {
+            self.was_online = true;
+            self.control.expect(now);
+        }
+        // First, so that our goodbye shares a note with the receipt for theirs.
+        if self.phase == Phase::Live {
+            self.advance_phase(now);
+        }
+        if self.phase != Phase::Ended && now >= self.control_deadline() {
+            let Self { attachment, seal, envelopes, pace, .. } = self;
+            self.control.advance(now, &mut Post { attachment, seal, envelopes, pace }, &mut self.events);
+        }
+        if self.phase != Phase::Live {
+            self.advance_phase(now);
+        }
+    }
+
+    fn control_deadline(&self) -> Instant {
+        if self.offline_since.is_some() { Instant::NEVER } else { self.control.deadline() }
+    }
+
+    /// When [`Self::advance`] is next needed.
+    pub fn deadline(&self) -> Instant {
+        if self.phase == Phase::Ended {
+            return Instant::NEVER;
+        }
+        let attachment = self.attachment.deadline().min(self.attachment.trunks.deadline());
+        attachment.min(self.control_deadline()).min(self.phase_deadline())
+    }
+
+    /// The next thing that happened.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// The figures so far.
+    pub fn summary(&self) -> Summary {
+        self.summary
+    }
+
+    /// What to resume from, for a durable caller.
+    ///
+    /// Its owner calls [`Self::handled`] once for each [`Event::Control`] and [`Event::PeerHungUp`] that it has
+    /// dealt with. After that, and after an [`Event::Save`], it writes a checkpoint to disk and then calls
+    /// [`Self::saved`]. One checkpoint may cover many such events, and media never waits for it.
+    pub fn checkpoint(&self) -> Checkpoint {
+        self.control.checkpoint(self.leg, self.attachment.admission.ticket.clone())
+    }
+
+    /// The oldest message or hang-up that was not yet dealt with has been, and is not to be delivered again.
+    pub fn handled(&mut self) {
+        self.control.handled();
+    }
+
+    /// `checkpoint` is on disk, so what it covers may be sent and receipted.
+    pub fn saved(&mut self, now: Instant, checkpoint: &Checkpoint) {
+        self.control.saved(now, checkpoint);
+    }
+}

@@ -1,0 +1,90 @@
+//! The receiver's last word on media: whole, at most once, and in time.
+
+use wire::{Instant, LIFETIME, Span};
+
+use crate::seal::{MAX_PLAIN, Opened};
+use crate::window::Seen;
+use crate::{Stream, Summary};
+
+/// The largest media packet: whatever a UDP datagram can hold. Over 1,234 bytes it travels in pieces.
+pub const MAX_PAYLOAD: usize = 65_535;
+
+/// The oldest that a packet may be when it is handed over. The margin covers the error of the clock
+/// offsets along its path, and the last step to the application.
+pub const MAX_AGE: Span = Span(LIFETIME.0 - Span::from_millis(8).0);
+
+/// Each piece starts with its index and the number of pieces.
+const PIECE: usize = MAX_PLAIN - 2;
+
+/// A packet's lifetime of video in pieces is about 60 packets, and few of those are incomplete at once.
+const MAX_INCOMPLETE: usize = 64;
+
+/// Cuts a payload that does not fit under one seal.
+pub fn pieces(payload: &[u8]) -> impl Iterator<Item = ([u8; 2], &[u8])> {
+    let count = payload.len().div_ceil(PIECE) as u8;
+    (0..count).map(move |index| [index, count]).zip(payload.chunks(PIECE))
+}
+
+struct Incomplete {
+    /// The stream, the sender's life and the first piece's number.
+    name: (Stream, u64, u32),
+    missing: u8,
+    payload: Vec<u8>,
+}
+
+/// Judges and counts what arrives.
+pub struct Arrivals {
+    started: Instant,
+    incomplete: Vec<Incomplete>,
+}
+
+impl Arrivals {
+    pub fn new(now: Instant) -> Self {
+        Self { started: now, incomplete: Vec::new() }
+    }
+
+    /// The payload to deliver, if `packet` completes one that may be delivered.
+    pub fn judge(
+        &mut self,
+        now: Instant,
+        born: Instant,
+        stream: Stream,
+        packet: Opened,
+        summary: &mut Summary,
+    ) -> Option<Vec<u8>> {
+        let counts = u64::from(!packet.piece || packet.plain.first() == Some(&0));
+        match packet.seen {
+            Seen::Before => summary.duplicates_dropped += counts,
+            Seen::Unknown => summary.late_dropped += counts,
+            // It is older than this life and not addressed to it, so the last life may have delivered it.
+            Seen::Never if !packet.bound && born < self.started => summary.unreadable_dropped += counts,
+            Seen::Never => {
+                let payload = if packet.piece { self.join(stream, &packet)? } else { packet.plain };
+                if now - born <= MAX_AGE {
+                    summary.received += 1;
+                    return Some(payload);
+                }
+                summary.late_dropped += 1;
+            }
+        }
+        None
+    }
+
+    fn join(&mut self, stream: Stream, packet: &Opened) -> Option<Vec<u8>> {
+        let (&[index, count], bytes) = packet.plain.split_first_chunk()?;
+        let name = (stream, packet.life, packet.sequence.checked_sub(index.into())?);
+        let at = self.incomplete.iter().position(|other| other.name == name).unwrap_or_else(|| {
+            if self.incomplete.len() == MAX_INCOMPLETE {
+                self.incomplete.remove(0);
+            }
+            self.incomplete.push(Incomplete { name, missing: count.max(1), payload: Vec::new() });
+            self.incomplete.len() - 1
+        });
+        let Incomplete { missing, payload, .. } = &mut self.incomplete[at];
+        let start = usize::from(index) * PIECE;
+        payload.resize(payload.len().max(start + bytes.len()), 0);
+        payload[start..start + bytes.len()].copy_from_slice(bytes);
+        *missing -= 1;
+        (*missing == 0).then(|| self.incomplete.remove(at).payload)
+    }
+}

@@ -1,0 +1,253 @@
+//! The seal between the two parties, which relays can neither open nor forge.
+//!
+//! ```text
+//! salted(1 bit) bound(1) piece(1) sequence(29) | salt(8 bytes, if salted) | ciphertext | tag(16)
+//! ```
+//!
+//! Each *life* of a party, from a start to a crash, draws a salt and derives its key from it, so no nonce
+//! repeats. The salt rides on each packet until the other party has echoed it, so the first packet needs no
+//! round trip. Once the other's salt is known, media is *bound* to it, as associated data: a receiver that
+//! restarts can't open what its last life may have delivered.
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use wire::{Kind, MAX_SEALED, Party, Secret, mix};
+
+use crate::window::{Seen, Window};
+
+const SALTED: u32 = 1 << 31;
+const BOUND: u32 = 1 << 30;
+const PIECE: u32 = 1 << 29;
+const SEQUENCE: u32 = PIECE - 1;
+const TAG: usize = 16;
+
+/// The most that fits under one seal, with the salt.
+pub const MAX_PLAIN: usize = MAX_SEALED - 4 - 8 - TAG;
+
+/// Packets of two lives can be in flight together; the third is slack for a crash loop.
+const LIVES_KEPT: usize = 3;
+
+/// A packet that the other party really sealed.
+pub struct Opened {
+    pub plain: Vec<u8>,
+    pub life: u64,
+    pub sequence: u32,
+    /// It is one piece of a larger payload.
+    pub piece: bool,
+    /// It was sealed for this very life of the receiver.
+    pub bound: bool,
+    pub seen: Seen,
+}
+
+struct PeerLife {
+    salt: u64,
+    key: LessSafeKey,
+    windows: [Window; 3],
+    knows_us: bool,
+}
+
+/// Both directions' keys.
+pub struct Seal {
+    root: Secret,
+    party: Party,
+    salt: u64,
+    key: LessSafeKey,
+    next: [u32; 3],
+    /// The one that was heard last comes first.
+    lives: Vec<PeerLife>,
+    /// Lives whose windows are gone, so that their packets can never be taken again.
+    forgotten: Vec<u64>,
+}
+
+impl Seal {
+    pub fn new(root: Secret, party: Party, salt: u64) -> Self {
+        let key = key_of(&root, party, salt);
+        Self { root, party, salt, key, next: [0; 3], lives: Vec::new(), forgotten: Vec::new() }
+    }
+
+    /// The salt of the other party's present life.
+    pub fn peer_salt(&self) -> Option<u64> {
+        self.lives.first().map(|life| life.salt)
+    }
+
+    /// Whether that life has echoed ours.
+    pub fn is_known(&self) -> bool {
+        self.lives.first().is_some_and(|life| life.knows_us)
+    }
+
+    /// The life that was just heard says that `salt` is ours.
+    pub fn handle_echo(&mut self, salt: Option<u64>) {
+        if let Some(life) = self.lives.first_mut() {
+            life.knows_us |= salt == Some(self.salt);
+        }
+    }
+
+    /// Seals `parts`, joined, into `buffer`.
+    pub fn seal<'a>(
+        &mut self,
+        kind: Kind,
+        piece: bool,
+        parts: &[&[u8]],
+        buffer: &'a mut [u8; MAX_SEALED],
+    ) -> &'a [u8] {
+        if self.next[kind as usize] > SEQUENCE {
+            self.renew();
+        }
+        // Control is how lives learn of each other, so any life must be able to open it.
+        let salted = !kind.is_media() || !self.is_known();
+        let bound_to = self.peer_salt().filter(|_| kind.is_media());
+        let flag = |set, bit| if set { bit } else { 0 };
+        let flags = flag(salted, SALTED) | flag(bound_to.is_some(), BOUND) | flag(piece, PIECE);
+        let head = flags | self.next[kind as usize];
+        self.next[kind as usize] += 1;
+
+        buffer[..4].copy_from_slice(&head.to_be_bytes());
+        buffer[4..12].copy_from_slice(&self.salt.to_be_bytes());
+        let start = if salted { 12 } else { 4 };
+        let mut end = start;
+        for part in parts {
+            buffer[end..end + part.len()].copy_from_slice(part);
+            end += part.len();
+        }
+        let aad = Aad::from(bound_to.unwrap_or(0).to_be_bytes());
+        let tag = self.key.seal_in_place_separate_tag(nonce(kind, head), aad, &mut buffer[start..end]);
+        buffer[end..end + TAG].copy_from_slice(tag.expect("a packet is far below GCM's limit").as_ref());
+        &buffer[..end + TAG]
+    }
+
+    /// Opens a packet, and marks its number as seen.
+    pub fn open(&mut self, kind: Kind, sealed: &[u8]) -> Option<Opened> {
+        let (head, mut rest) = sealed.split_first_chunk()?;
+        let head = u32::from_be_bytes(*head);
+        let salt = match head & SALTED {
+            0 => None,
+            _ => Some(u64::from_be_bytes(rest.split_off(..8)?.try_into().ok()?)),
+        };
+        let bound = head & BOUND != 0;
+        let aad = if bound { self.salt } else { 0 }.to_be_bytes();
+        let open_with = |key: &LessSafeKey| {
+            let mut plain = rest.to_vec();
+            let len = key.open_in_place(nonce(kind, head), Aad::from(aad), &mut plain).ok()?.len();
+            plain.truncate(len);
+            Some(plain)
+        };
+
+        let (index, plain) = match salt {
+            Some(salt) if self.forgotten.contains(&salt) => return None,
+            Some(salt) if self.lives.iter().all(|life| life.salt != salt) => {
+                let key = key_of(&self.root, self.party.other(), salt);
+                let plain = open_with(&key)?;
+                (self.meet(salt, key), plain)
+            }
+            _ => self.lives.iter().enumerate().find_map(|(at, life)| Some((at, open_with(&life.key)?)))?,
+        };
+        let (life, sequence) = (self.lives[index].salt, head & SEQUENCE);
+        let seen = self.lives[index].windows[kind as usize].mark(sequence);
+        // Lives have no order. A straggler from a dead one misleads us only until the living one speaks.
+        if seen == Seen::Never {
+            self.lives[..=index].rotate_right(1);
+        }
+        Some(Opened { plain, life, sequence, piece: head & PIECE != 0, bound, seen })
+    }
+
+    fn meet(&mut self, salt: u64, key: LessSafeKey) -> usize {
+        if self.lives.len() == LIVES_KEPT {
+            self.forgotten.extend(self.lives.pop().map(|life| life.salt));
+        }
+        self.lives.reserve_exact(1);
+        self.lives.push(PeerLife { salt, key, windows: Default::default(), knows_us: false });
+        self.lives.len() - 1
+    }
+
+    /// Out of numbers, after a month of video: carry on as a new life.
+    fn renew(&mut self) {
+        self.salt = mix(self.salt, 0);
+        self.key = key_of(&self.root, self.party, self.salt);
+        self.next = [0; 3];
+        self.lives.iter_mut().for_each(|life| life.knows_us = false);
+    }
+}
+
+fn key_of(root: &Secret, sender: Party, salt: u64) -> LessSafeKey {
+    let secret = root.derive(&[b"life".as_slice(), &[sender as u8], &salt.to_be_bytes()].concat());
+    LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &secret.0[..16]).expect("the key has 128 bits"))
+}
+
+/// The flags are part of the nonce, which authenticates them.
+fn nonce(kind: Kind, head: u32) -> Nonce {
+    Nonce::from(&[0, (kind as u32).to_be(), head.to_be()])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn life(party: Party, salt: u64) -> Seal {
+        Seal::new(Secret([7; 32]), party, salt)
+    }
+
+    fn packet(from: &mut Seal, kind: Kind) -> Vec<u8> {
+        from.seal(kind, false, &[b"hello"], &mut [0; MAX_SEALED]).to_vec()
+    }
+
+    fn acquainted() -> (Seal, Seal) {
+        let (mut a, mut b) = (life(Party::A, 1), life(Party::B, 2));
+        b.open(Kind::Control, &packet(&mut a, Kind::Control)).unwrap();
+        a.open(Kind::Control, &packet(&mut b, Kind::Control)).unwrap();
+        a.handle_echo(b.peer_salt());
+        (a, b)
+    }
+
+    #[test]
+    fn a_settled_call_pays_twenty_bytes_a_packet() {
+        let (mut a, mut b) = acquainted();
+        let sealed = packet(&mut a, Kind::Audio);
+        assert_eq!(sealed.len(), 5 + 20);
+        assert_eq!(b.open(Kind::Audio, &sealed).unwrap().plain, b"hello");
+        assert_eq!(b.open(Kind::Audio, &sealed).unwrap().seen, Seen::Before);
+    }
+
+    #[test]
+    fn nothing_altered_reflected_or_foreign_opens() {
+        let (mut a, mut b) = (life(Party::A, 1), life(Party::B, 2));
+        let sealed = packet(&mut a, Kind::Audio);
+        for bit in 0..sealed.len() * 8 {
+            let mut altered = sealed.clone();
+            altered[bit / 8] ^= 1 << (bit % 8);
+            assert!(b.open(Kind::Audio, &altered).is_none());
+            assert!(b.open(Kind::Audio, &sealed[..bit / 8]).is_none());
+        }
+        assert!(b.open(Kind::Video, &sealed).is_none());
+        assert!(a.open(Kind::Audio, &sealed).is_none());
+        assert!(Seal::new(Secret([8; 32]), Party::B, 2).open(Kind::Audio, &sealed).is_none());
+        assert!(b.open(Kind::Audio, &sealed).is_some());
+    }
+
+    #[test]
+    fn a_restarted_receiver_cannot_open_what_was_meant_for_its_last_life() {
+        let (mut a, _) = acquainted();
+        let (in_flight, mut reborn) = (packet(&mut a, Kind::Audio), life(Party::B, 3));
+        reborn.open(Kind::Control, &packet(&mut a, Kind::Control)).unwrap();
+        assert!(reborn.open(Kind::Audio, &in_flight).is_none());
+
+        a.open(Kind::Control, &packet(&mut reborn, Kind::Control)).unwrap();
+        assert!(reborn.open(Kind::Audio, &packet(&mut a, Kind::Audio)).is_some());
+    }
+
+    #[test]
+    fn a_life_that_was_pushed_out_cannot_be_replayed() {
+        let mut b = life(Party::B, 0);
+        let packets: Vec<_> = (1..9).map(|salt| packet(&mut life(Party::A, salt), Kind::Audio)).collect();
+        let mut fresh =
+            |sealed: &&Vec<u8>| b.open(Kind::Audio, sealed).is_some_and(|o| o.seen == Seen::Never);
+        assert_eq!(packets.iter().chain(&packets).filter(&mut fresh).count(), packets.len());
+    }
+
+    #[test]
+    fn running_out_of_numbers_starts_a_new_life() {
+        let (mut a, mut b) = acquainted();
+        a.next[Kind::Audio as usize] = SEQUENCE;
+        let [last, first] = [(); 2].map(|()| b.open(Kind::Audio, &packet(&mut a, Kind::Audio)).unwrap());
+        assert_eq!((last.sequence, first.sequence, first.seen), (SEQUENCE, 0, Seen::Never));
+        assert_ne!(last.life, first.life);
+    }
+}
