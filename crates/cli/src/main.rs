@@ -4,9 +4,16 @@
 
 mod bench;
 mod check;
+mod fleet;
 mod keygen;
+mod mint;
+mod relay;
+mod route;
+mod status;
 mod store;
+mod trace;
 
+mod operator;
 mod outcome;
 
 use std::process::ExitCode;
@@ -20,6 +27,18 @@ use outcome::{Exit, Outcome};
 enum Command {
     /// Judge a run again from its raw records, merging those of several machines
     Check(check::Args),
+    /// Run one relay
+    Relay(relay::Args),
+    /// Turn a list of hosts into a directory, and a folder of keys and configuration for each host
+    Fleet(fleet::Args),
+    /// Write the two parties' credentials for a new call
+    Mint(mint::Args),
+    /// Show the state of every relay; exits with 1 unless all are ready
+    Status(status::Args),
+    /// Show the path and the backup that a new call between two sites would get
+    Route(route::Args),
+    /// Follow a live call, hop by hop
+    Trace(trace::Args),
     /// Make a secret, and print the public keys that go with it
     Keygen(keygen::Args),
     /// Run one etcd node of a cell, behind the gate that makes it safe to restart with any disk
@@ -32,6 +51,12 @@ enum Command {
 fn main() -> ExitCode {
     outcome::conclude(match Command::parse() {
         Command::Check(args) => args.run(),
+        Command::Relay(args) => args.run(),
+        Command::Fleet(args) => args.run(),
+        Command::Mint(args) => args.run(),
+        Command::Status(args) => args.run(),
+        Command::Route(args) => args.run(),
+        Command::Trace(args) => args.run(),
         Command::Keygen(args) => args.run(),
         Command::Store(args) => args.run(),
         Command::Bench(args) => args.run(),

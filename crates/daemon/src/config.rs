@@ -4,9 +4,12 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
+use mailbox::{Backend, Tls};
 use serde::{Deserialize, Serialize};
+use wire::CellId;
 
-use crate::{Problem, document};
+use crate::Problem;
+use crate::document::{self, Document};
 
 /// The admin API's usual port.
 pub const ADMIN_PORT: u16 = 9400;
@@ -33,6 +36,22 @@ pub struct Config {
     /// The admin API.
     #[serde(default)]
     pub admin: AdminConfig,
+    /// How it routes and repairs.
+    #[serde(default)]
+    pub policy: relay::Policy,
+    /// The stores of the cells that it is an office of.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub mailbox: Vec<Office>,
+}
+
+/// Where one cell's control messages are stored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Office {
+    /// The cell's id in the directory.
+    pub cell: CellId,
+    /// Its store.
+    #[serde(flatten)]
+    pub store: mailbox::Config,
 }
 
 /// How log lines are written.
@@ -74,12 +93,44 @@ impl Config {
             threads: None,
             log: LogFormat::default(),
             admin: AdminConfig::default(),
+            policy: relay::Policy::default(),
+            mailbox: Vec::new(),
         }
     }
 
     /// Reads a configuration file, but none of the files that it names.
     pub fn read(path: &Path) -> Result<Self, Problem> {
-        document::Document::read(path)?.parse("docs/configuration.md")
+        Self::parse(&Document::read(path)?)
+    }
+
+    pub(crate) fn parse(document: &Document) -> Result<Self, Problem> {
+        document.parse("docs/configuration.md")
+    }
+
+    /// Makes its relative paths start at the folder of `file`.
+    pub(crate) fn anchored(mut self, file: &Path) -> Self {
+        let mut paths = vec![&mut self.key_file, &mut self.directory];
+        paths.extend(self.fleet_secret_files.iter_mut().chain(&mut self.admin.token_file));
+        for office in &mut self.mailbox {
+            match &mut office.store.backend {
+                Backend::Redb { path } => paths.push(path),
+                Backend::Etcd { tls: Some(Tls { ca, cert, key }), .. } => paths.extend([ca, cert, key]),
+                Backend::Etcd { tls: None, .. } => {}
+            }
+        }
+        for path in paths {
+            *path = file.parent().unwrap_or(file).join(&path);
+        }
+        self
+    }
+
+    /// The files that a reload reads, besides this one.
+    pub(crate) fn files(self) -> Vec<PathBuf> {
+        [self.key_file, self.directory]
+            .into_iter()
+            .chain(self.fleet_secret_files)
+            .chain(self.admin.token_file)
+            .collect()
     }
 
     /// Writes a configuration file, replacing any old one in a single step.

@@ -1,12 +1,26 @@
 //! A relay's shell: files, sockets, threads, clocks and HTTP.
+//!
+//! [`run`] is the whole of `meshline relay`. Datagrams are handled in `lanes`, on threads of their
+//! own; signals, reloads, logs and the [`admin`] API share one other thread.
 
+pub mod admin;
+mod clock;
 mod config;
 mod document;
+pub mod fleet;
+mod lanes;
 mod listing;
+mod log;
+mod node;
 mod problem;
+mod reload;
+mod run;
 pub mod secrets;
+mod settings;
 pub mod udp;
 
-pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat};
+pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat, Office};
 pub use listing::Listing;
 pub use problem::Problem;
+pub use run::run;
+pub use settings::Settings;

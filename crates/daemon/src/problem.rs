@@ -38,6 +38,17 @@ impl Problem {
         Self { file: Some(Arc::new(file)), at: Some(span.into()), ..self }
     }
 
+    /// An address, given under `key`, at which nothing can listen.
+    pub(crate) fn listening(key: &str, address: std::net::SocketAddr, error: &std::io::Error) -> Self {
+        let remedy = format!("set `{key}` to an address of this host whose port is free");
+        Self::new(format!("cannot listen at {address}: {error}"), remedy)
+    }
+
+    /// A thread or a descriptor that the system would not give.
+    pub(crate) fn exhausted(error: std::io::Error) -> Self {
+        Self::new(format!("cannot start: {error}"), "raise the limits on threads and open files")
+    }
+
     /// A file that could not be read or written.
     pub(crate) fn io(doing: &str, path: &Path, error: &std::io::Error) -> Self {
         Self::new(format!("cannot {doing} {}: {error}", path.display()), "check the path and its permissions")

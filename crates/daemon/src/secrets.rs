@@ -41,3 +41,9 @@ pub fn create(path: &Path) -> Result<Secret, Problem> {
     let secret = random();
     write(path, &secret).map(|()| secret)
 }
+
+/// Writes or replaces a file, such as a credential, that only its owner may read.
+pub fn write_private(path: &Path, text: &str) -> Result<(), Problem> {
+    let file = fs::OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path);
+    file.and_then(|mut file| writeln!(file, "{text}")).map_err(|error| Problem::io("write", path, &error))
+}

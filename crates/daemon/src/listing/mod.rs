@@ -33,6 +33,12 @@ impl Listing {
         document::write(path, &format::File::from(self))
     }
 
+    /// Whether relays would accept it.
+    pub(crate) fn check(&self) -> Result<(), Problem> {
+        let text = toml::to_string(&format::File::from(self)).expect("a directory is plain data");
+        check::listing(&Document { path: "the new directory".into(), text }).map(drop)
+    }
+
     /// The site that a person named.
     pub fn site(&self, name: &str) -> Result<SiteId, Problem> {
         let unknown =

@@ -1,0 +1,56 @@
+//! `meshline fleet`
+
+use std::path::PathBuf;
+
+use daemon::fleet::{self, Options};
+use scenario::Atlas;
+use wire::Rate;
+
+use crate::{Exit, Outcome};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// One host a line: HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N]
+    #[arg(verbatim_doc_comment)]
+    hosts: PathBuf,
+    /// Where to write. Hosts that are there already keep their names, keys and configuration
+    #[arg(long, default_value = "fleet")]
+    out: PathBuf,
+    /// What a relay may send, unless its line says otherwise [at first: 1000]
+    #[arg(long)]
+    relay_mbps: Option<f64>,
+    /// What each direction between two sites can carry [at first: 1000]
+    #[arg(long)]
+    link_mbps: Option<f64>,
+    /// How many cores, and consecutive UDP ports, each relay uses [at first: 1]
+    #[arg(long)]
+    lanes: Option<u8>,
+    /// Let other machines reach the admin API of new relays, with the token in OUT/admin.key
+    #[arg(long)]
+    open_admin: bool,
+}
+
+impl Args {
+    pub fn run(self) -> Outcome {
+        let options = Options {
+            relay_rate: self.relay_mbps.map(Rate::from_mbps),
+            link_rate: self.link_mbps.map(Rate::from_mbps),
+            lanes: self.lanes,
+            open_admin: self.open_admin,
+            atlas: Atlas::built_in()
+                .cities
+                .iter()
+                .map(|city| (city.name.clone(), (city.lat, city.lon)))
+                .collect(),
+        };
+        for relay in fleet::write(&self.hosts, &self.out, &options).map_err(miette::Report::new)? {
+            let change = if relay.is_new { "new" } else { "kept" };
+            println!("{:<20} {:<24} {change:<4} {}", relay.name, relay.address, relay.folder.display());
+        }
+        eprintln!(
+            "Copy each new folder to its host, and {} to every host.",
+            self.out.join("directory.toml").display()
+        );
+        Ok(Exit::OK)
+    }
+}

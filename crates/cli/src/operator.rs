@@ -1,0 +1,47 @@
+//! What `status`, `route` and `trace` share: finding a fleet, and showing a path.
+
+use std::path::PathBuf;
+
+use daemon::admin::Console;
+use relay::{Hop, Standing};
+
+#[derive(clap::Args)]
+pub struct Fleet {
+    /// The fleet's directory file
+    #[arg(long, value_name = "FILE", default_value = "fleet/directory.toml")]
+    directory: PathBuf,
+    /// Or the folder of a running lab
+    #[arg(long, conflicts_with = "directory")]
+    dir: Option<PathBuf>,
+    /// The admin token [default: admin.key beside the directory, if it is there]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Fleet {
+    pub fn console(&self) -> miette::Result<Console> {
+        let directory = self.dir.as_ref().map_or(self.directory.clone(), |lab| lab.join("directory.toml"));
+        Ok(Console::open(&directory, self.token_file.as_deref())?)
+    }
+}
+
+/// Prints a path, one hop a line.
+pub fn print_path(title: &str, path: Option<&[Hop]>) {
+    let Some(hops) = path else { return println!("  {title}: none") };
+    if hops.is_empty() {
+        return println!("  {title}: within the site");
+    }
+    println!("  {title}: {:.1} ms one way", hops.iter().map(|hop| hop.delay_ms).sum::<f64>());
+    for hop in hops {
+        let trouble = match (hop.standing, hop.shed) {
+            (Standing::Up, 0) => String::new(),
+            (Standing::Up, shed) => format!("  congested, shedding {shed}%"),
+            (standing, _) => format!("  {standing:?}").to_lowercase(),
+        };
+        let (link, loss, load) = (format!("{} > {}", hop.from, hop.to), hop.loss * 100.0, hop.load * 100.0);
+        println!("    {link:<32} {:>6.1} ms  {loss:>4.1}% loss  {load:>3.0}% load{trouble}", hop.delay_ms);
+    }
+}

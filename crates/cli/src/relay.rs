@@ -1,0 +1,26 @@
+//! `meshline relay`
+
+use std::path::PathBuf;
+
+use daemon::Settings;
+
+use crate::{Exit, Outcome};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The relay's configuration, as `meshline fleet` writes it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Only check it, and the files that it names
+    #[arg(long)]
+    check: bool,
+}
+
+impl Args {
+    pub fn run(self) -> Outcome {
+        let outcome =
+            if self.check { Settings::load(&self.config).map(drop) } else { daemon::run(&self.config) };
+        outcome.map_err(miette::Report::new)?;
+        Ok(Exit::OK)
+    }
+}

@@ -1,0 +1,33 @@
+//! `meshline route`
+
+use miette::Report;
+
+use crate::operator::{Fleet, print_path};
+use crate::{Exit, Outcome};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The site where the call starts
+    from: String,
+    /// The site where it ends
+    to: String,
+    #[command(flatten)]
+    fleet: Fleet,
+}
+
+impl Args {
+    pub fn run(self) -> Outcome {
+        let console = self.fleet.console()?;
+        let from = console.listing.site(&self.from).map_err(Report::new)?;
+        console.listing.site(&self.to).map_err(Report::new)?;
+        let route = console.ask_one(from, |relay| relay.route(&self.to)).map_err(Report::new)?;
+        if self.fleet.json {
+            println!("{}", serde_json::to_string_pretty(&route)?);
+        } else {
+            println!("{} to {}", self.from, self.to);
+            print_path("primary", route.primary.as_deref());
+            print_path("backup", route.backup.as_deref());
+        }
+        Ok(Exit::passed(route.primary.is_some()))
+    }
+}

@@ -1,0 +1,69 @@
+//! `meshline status`
+
+use daemon::Problem;
+use daemon::admin::{Client, Report};
+use serde_json::json;
+
+use crate::operator::Fleet;
+use crate::{Exit, Outcome};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only the relays at these sites
+    sites: Vec<String>,
+    #[command(flatten)]
+    fleet: Fleet,
+}
+
+impl Args {
+    pub fn run(self) -> Outcome {
+        let console = self.fleet.console()?;
+        let sites = self.sites.iter().map(|name| console.listing.site(name));
+        let sites = sites.collect::<Result<Vec<_>, _>>().map_err(miette::Report::new)?;
+        let answers = console.ask_all(&sites, Client::status).into_iter();
+        let answers: Vec<_> =
+            answers.map(|(id, answer)| (console.listing.directory.relay_name(id), answer)).collect();
+        let ready = answers
+            .iter()
+            .filter(|(_, answer)| answer.as_ref().is_ok_and(|report| report.status.ready))
+            .count();
+        if self.fleet.json {
+            let entry = |(name, answer): &(String, Result<Report, Problem>)| match answer {
+                Ok(report) => json!(report),
+                Err(problem) => json!({ "name": name, "ready": false, "error": problem.in_full() }),
+            };
+            println!("{:#}", answers.iter().map(entry).collect::<serde_json::Value>());
+        } else {
+            println!(
+                "{:<20} {:<9} {:>9} {:>8} {:>8} {:>8} {:>8}",
+                "RELAY", "STATE", "UP (s)", "CALLERS", "STANDBYS", "TRUNKS", "MBIT/S"
+            );
+            answers.iter().for_each(|(name, answer)| print_relay(name, answer));
+            println!("{ready} of {} relays are ready", answers.len());
+        }
+        Ok(Exit::passed(ready > 0 && ready == answers.len()))
+    }
+}
+
+fn print_relay(name: &str, answer: &Result<Report, Problem>) {
+    let Report { status, reloads, .. } = match answer {
+        Ok(report) => report,
+        Err(problem) => return println!("{name:<20} {:<9} {}", "unknown", problem.in_full()),
+    };
+    let state = match (status.ready, status.draining) {
+        (true, _) => "ready",
+        (false, true) => "draining",
+        (false, false) => "starting",
+    };
+    let good = status.trunks.iter().filter(|trunk| trunk.health == "good").count();
+    let trunks = format!("{good}/{}", status.trunks.len());
+    let mbps = status.trunks.iter().fold(0.0, |sum, trunk| sum + trunk.mbps);
+    let role = if status.steward { "  steward" } else { "" };
+    println!(
+        "{name:<20} {state:<9} {:>9.0} {:>8} {:>8} {trunks:>8} {mbps:>8.1}{role}",
+        status.uptime_s, status.callers, status.standbys
+    );
+    if let Some(problem) = &reloads.problem {
+        println!("  reload rejected: {problem}");
+    }
+}

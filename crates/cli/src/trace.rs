@@ -1,0 +1,57 @@
+//! `meshline trace`
+
+use miette::Report;
+use relay::CallStatus;
+
+use crate::operator::{Fleet, print_path};
+use crate::{Exit, Outcome};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The app's name for the call, or its id from a relay's log
+    call: String,
+    /// Look only at this site, which is quicker in a large fleet (may be repeated)
+    #[arg(long)]
+    site: Vec<String>,
+    #[command(flatten)]
+    fleet: Fleet,
+}
+
+impl Args {
+    pub fn run(self) -> Outcome {
+        let console = self.fleet.console()?;
+        let sites = self.site.iter().map(|name| console.listing.site(name));
+        let sites = sites.collect::<Result<Vec<_>, _>>().map_err(Report::new)?;
+        let mut legs = Vec::new();
+        for answer in console.ask_all(&sites, |relay| relay.call(&self.call)).into_values() {
+            answer.map_or_else(|problem| eprintln!("{}", problem.in_full()), |found| legs.extend(found));
+        }
+        legs.sort_by_key(|leg| leg.party);
+        if self.fleet.json {
+            println!("{}", serde_json::to_string_pretty(&legs)?);
+        } else {
+            legs.iter().for_each(print_leg);
+        }
+        if legs.is_empty() {
+            eprintln!(
+                "No relay that answered has this call. If it has ended, its edges have logged how it went."
+            );
+        }
+        Ok(Exit::passed(!legs.is_empty()))
+    }
+}
+
+fn print_leg(leg: &CallStatus) {
+    let or_none = |relay: &Option<String>| relay.clone().unwrap_or("none".into());
+    println!("party {:?} of call {}: {}, {:.0} s at this edge", leg.party, leg.call, leg.stage, leg.seconds);
+    println!("  edge {}, standby {}, far edge {}", leg.edge, or_none(&leg.standby), or_none(&leg.far_edge));
+    println!("  access: {:.1} ms round trip, {:.1}% loss", leg.access_rtt_ms, leg.access_loss * 100.0);
+    if leg.stage == "admitted" {
+        print_path("primary", Some(&leg.path));
+        print_path("backup", leg.backup.as_deref());
+    }
+    println!(
+        "  frames: {} up, {} down, {} over its class; {} reroutes",
+        leg.frames_up, leg.frames_down, leg.frames_policed, leg.reroutes
+    );
+}

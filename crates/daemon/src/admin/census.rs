@@ -1,0 +1,30 @@
+//! Which calls passed through a relay, written compactly: there may be 40,000.
+
+use std::collections::BTreeMap;
+
+use relay::Sighting;
+use serde::{Deserialize, Serialize};
+use wire::{CallId, SiteId};
+
+/// The calls that a relay treated alike.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Group {
+    own_caller: bool,
+    links: Vec<SiteId>,
+    calls: Vec<CallId>,
+}
+
+pub(super) fn pack(sightings: impl IntoIterator<Item = Sighting>) -> Vec<Group> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for Sighting { call, own_caller, links } in sightings {
+        groups.entry((own_caller, links)).or_default().push(call);
+    }
+    groups.into_iter().map(|((own_caller, links), calls)| Group { own_caller, links, calls }).collect()
+}
+
+pub(super) fn unpack(groups: Vec<Group>) -> Vec<Sighting> {
+    let sightings = |Group { own_caller, links, calls }| {
+        calls.into_iter().map(move |call| Sighting { call, own_caller, links: links.clone() })
+    };
+    groups.into_iter().flat_map(sightings).collect()
+}

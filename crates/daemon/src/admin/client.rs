@@ -1,0 +1,126 @@
+//! The admin API from the outside, for the command line, the lab and the dashboard.
+
+use std::time::Duration;
+
+use relay::{CallStatus, Hop, Sighting};
+use serde::de::DeserializeOwned;
+use ureq::http::{Response, StatusCode};
+use ureq::{Agent, Body, RequestBuilder};
+
+use super::{Bulletin, Report, RouteReport, census};
+use crate::Problem;
+
+/// A few round trips to the far side of the world.
+const USUAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A blocking client of one relay.
+#[derive(Clone)]
+pub struct Client {
+    agent: Agent,
+    url: String,
+    token: Option<String>,
+    timeout: Duration,
+}
+
+impl Client {
+    /// A client of the relay whose API is at `url`, such as `http://127.0.0.1:9400`.
+    pub fn new(url: &str, token: Option<&str>) -> Self {
+        // The token is for the relay alone: not for a proxy, nor for wherever a redirect leads.
+        let agent =
+            Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0).build().into();
+        Self {
+            agent,
+            url: url.trim_end_matches('/').into(),
+            token: token.map(Into::into),
+            timeout: USUAL_TIMEOUT,
+        }
+    }
+
+    /// Gives up on each request after `timeout`.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Whether the relay answers, and can place calls.
+    pub fn is_ready(&self) -> bool {
+        self.accepted(self.get("/readyz").call()).is_ok()
+    }
+
+    /// All that it knows of itself.
+    pub fn status(&self) -> Result<Report, Problem> {
+        self.read(self.get("/v1/status").call())
+    }
+
+    /// The links out of the site named `from`, or all the world's, as it knows them.
+    pub fn links(&self, from: Option<&str>) -> Result<Vec<Hop>, Problem> {
+        self.read(self.get("/v1/links").query_pairs(from.map(|from| ("from", from))).call())
+    }
+
+    /// The failures and reroutes that it saw lately, oldest first.
+    pub fn notices(&self) -> Result<Vec<Bulletin>, Problem> {
+        self.read(self.get("/v1/notices").call())
+    }
+
+    /// The route that it would give a new call to the site named `to`.
+    pub fn route(&self, to: &str) -> Result<RouteReport, Problem> {
+        self.read(self.get("/v1/route").query("to", to).call())
+    }
+
+    /// The parties of a call whose edge it is. `call` is the app's name, or the id from a log.
+    pub fn call(&self, call: &str) -> Result<Vec<CallStatus>, Problem> {
+        let call = percent_encoding::utf8_percent_encode(call, percent_encoding::NON_ALPHANUMERIC);
+        self.read(self.get(&format!("/v1/calls/{call}")).call())
+    }
+
+    /// Has it note whose media passes, from now.
+    pub fn start_census(&self) -> Result<(), Problem> {
+        self.accepted(self.post("/v1/census/start")).map(drop)
+    }
+
+    /// Ends the census, and says what it found.
+    pub fn take_census(&self) -> Result<Vec<Sighting>, Problem> {
+        self.read(self.post("/v1/census/take")).map(census::unpack)
+    }
+
+    fn get(&self, path: &str) -> RequestBuilder<ureq::typestate::WithoutBody> {
+        self.dress(self.agent.get(format!("{}{path}", self.url)))
+    }
+
+    fn post(&self, path: &str) -> Outcome {
+        self.dress(self.agent.post(format!("{}{path}", self.url))).send_empty()
+    }
+
+    fn dress<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
+        let request = request.config().timeout_global(Some(self.timeout)).build();
+        match &self.token {
+            Some(token) => request.header("authorization", format!("Bearer {token}")),
+            None => request,
+        }
+    }
+
+    fn accepted(&self, outcome: Outcome) -> Result<Body, Problem> {
+        let (head, mut body) = outcome.map_err(|error| self.unanswered(&error))?.into_parts();
+        match head.status {
+            status if status.is_success() => Ok(body),
+            StatusCode::UNAUTHORIZED => Err(Problem::new(
+                format!("{} wants its token", self.url),
+                "name the right one with --token-file",
+            )),
+            _ => {
+                let said = body.read_to_string().unwrap_or_default();
+                Err(Problem::new(format!("{} says: {}", self.url, said.trim()), "see that relay's log"))
+            }
+        }
+    }
+
+    fn read<T: DeserializeOwned>(&self, outcome: Outcome) -> Result<T, Problem> {
+        self.accepted(outcome)?.read_json().map_err(|error| self.unanswered(&error))
+    }
+
+    fn unanswered(&self, error: &ureq::Error) -> Problem {
+        let remedy = "check that the relay runs, and that this is its admin address";
+        Problem::new(format!("no answer from {}: {error}", self.url), remedy)
+    }
+}
+
+type Outcome = Result<Response<Body>, ureq::Error>;

@@ -1,0 +1,74 @@
+//! A whole fleet's admin APIs, as found in its directory.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Mutex;
+use std::thread;
+
+use wire::{RelayId, SiteId};
+
+use super::Client;
+use crate::{Listing, Problem, secrets};
+
+/// Requests under way at once. At 300 ms each, 8,400 relays take 20 s.
+const AT_ONCE: usize = 128;
+
+/// An operator's view of a fleet.
+pub struct Console {
+    /// Who is in it.
+    pub listing: Listing,
+    token: Option<String>,
+}
+
+impl Console {
+    /// For the fleet of this directory file. The token is by default in `admin.key`, beside it.
+    pub fn open(directory: &Path, token_file: Option<&Path>) -> Result<Self, Problem> {
+        let listing = Listing::read(directory)?;
+        if listing.admin.is_empty() {
+            let remedy = "give its relays `admin` URLs, as `meshline fleet --open-admin` does";
+            return Err(Problem::new(format!("{} lists no admin API", directory.display()), remedy));
+        }
+        let usual = directory.with_file_name("admin.key");
+        let token = token_file.or(usual.exists().then_some(&usual)).map(secrets::read).transpose()?;
+        Ok(Self { listing, token: token.map(String::from) })
+    }
+
+    /// A client of `relay`, if its API is listed.
+    pub fn client(&self, relay: RelayId) -> Option<Client> {
+        self.listing.admin.get(&relay).map(|url| Client::new(url, self.token.as_deref()))
+    }
+
+    /// Asks every listed relay at `sites`, or everywhere if that is empty.
+    pub fn ask_all<T: Send>(
+        &self,
+        sites: &[SiteId],
+        question: impl Fn(&Client) -> T + Sync,
+    ) -> BTreeMap<RelayId, T> {
+        let wanted = |relay: &RelayId| sites.is_empty() || sites.contains(&relay.site);
+        let relays: Vec<_> = self.listing.admin.keys().copied().filter(wanted).collect();
+        let (threads, waiting) = (relays.len().min(AT_ONCE), Mutex::new(relays));
+        let next = || waiting.lock().ok()?.pop();
+        let work = || -> Vec<_> {
+            std::iter::from_fn(next)
+                .filter_map(|relay| Some((relay, question(&self.client(relay)?))))
+                .collect()
+        };
+        thread::scope(|scope| {
+            let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
+            threads.into_iter().flat_map(|thread| thread.join().expect("questions don't panic")).collect()
+        })
+    }
+
+    /// The first answer that a relay at `site` gives.
+    pub fn ask_one<T>(
+        &self,
+        site: SiteId,
+        question: impl Fn(&Client) -> Result<T, Problem>,
+    ) -> Result<T, Problem> {
+        let directory = &self.listing.directory;
+        let what = format!("no relay at {} has its admin API listed", directory.site_name(site));
+        let unlisted = Err(Problem::new(what, "give one an `admin` URL in the directory"));
+        let clients = directory.relays_at(site).filter_map(|relay| self.client(relay));
+        clients.fold(unlisted, |answer, client| answer.or_else(|_| question(&client)))
+    }
+}

@@ -1,0 +1,108 @@
+//! Prometheus metrics, written afresh from a report, so that the packet path shares no counters.
+//!
+//! The only labels are a trunk's health, a site and a cell: never a call, a caller or a peer.
+
+use std::collections::BTreeMap;
+
+use mailbox::Mailbox;
+use prometheus::process_collector::ProcessCollector;
+use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, TextEncoder};
+use relay::{Hop, Standing};
+use wire::CellId;
+
+use super::Report;
+use super::report::{HEALTHS, counts};
+
+const VALID: &str = "names are valid and distinct";
+
+pub(super) fn render(report: &Report, links: &[Hop], mailboxes: &BTreeMap<CellId, Mailbox>) -> String {
+    let (page, status) = (Page(Registry::new()), &report.status);
+    page.0.register(Box::new(ProcessCollector::for_self())).expect(VALID);
+    page.gauges("build_info", "The program's version.", "version", [(report.version.as_str(), 1.0)]);
+    page.gauge("lanes", "How many lanes the relay runs.", report.lanes.into());
+    page.gauge("ready", "Whether calls can be placed here.", status.ready.into());
+    page.gauge("draining", "Whether it is sending its calls away.", status.draining.into());
+    page.gauge("steward", "Whether it keeps its site's ledgers.", status.steward.into());
+    page.gauge("callers", "Callers whose edge it is.", status.callers as f64);
+    page.gauge("standbys", "Callers whose standby it is.", status.standbys as f64);
+    page.gauge(
+        "reload_rejected",
+        "Whether the files on disk were refused.",
+        report.reloads.problem.is_some().into(),
+    );
+    let trunks = HEALTHS
+        .map(|health| (health, status.trunks.iter().filter(|trunk| trunk.health == health).count() as f64));
+    page.gauges("trunks", "Trunks to other relays.", "health", trunks);
+
+    page.counters("relay", &[], [(vec![], counts(&status.counters))]);
+    page.counters("trunk", &[], [(vec![], counts(&status.trunk_counters))]);
+    page.counters("socket", &[], [(vec![], counts(&report.traffic))]);
+    let cells =
+        mailboxes.iter().map(|(cell, mailbox)| (vec![cell.0.to_string()], counts(&mailbox.counters())));
+    page.counters("mailbox", &["cell"], cells);
+
+    let each_link = |name, help, value: fn(&Hop) -> f64| {
+        page.gauges(name, help, "to", links.iter().map(|link| (link.to.as_str(), value(link))));
+    };
+    each_link("link_up", "Whether the link from this site works.", |link| {
+        matches!(link.standing, Standing::Up | Standing::Unsettled).into()
+    });
+    each_link("link_delay_seconds", "Its delay, one way.", |link| link.delay_ms / 1e3);
+    each_link("link_loss_ratio", "Its loss before repair.", |link| link.loss.into());
+    each_link("link_load_ratio", "The share of its capacity in use.", |link| link.load.into());
+    let reserved = status
+        .ledgers
+        .iter()
+        .map(|room| (room.to.as_deref().unwrap_or_default(), room.peak_mbps / room.capacity_mbps));
+    let help =
+        "The share of a link that is spoken for, backups included; with no `to`, of this site's relays.";
+    page.gauges("reserved_ratio", help, "to", reserved);
+    TextEncoder::new().encode_to_string(&page.0.gather()).expect(VALID)
+}
+
+struct Page(Registry);
+
+impl Page {
+    fn gauge(&self, name: &str, help: &str, value: f64) {
+        self.family(name, help, &[]).with_label_values::<&str>(&[]).set(value);
+    }
+
+    fn gauges<'a>(
+        &self,
+        name: &str,
+        help: &str,
+        label: &str,
+        values: impl IntoIterator<Item = (&'a str, f64)>,
+    ) {
+        let family = self.family(name, help, &[label]);
+        values.into_iter().for_each(|(label, value)| family.with_label_values(&[label]).set(value));
+    }
+
+    fn family(&self, name: &str, help: &str, labels: &[&str]) -> GaugeVec {
+        let family = GaugeVec::new(Opts::new(name, help).namespace("meshline"), labels).expect(VALID);
+        self.0.register(Box::new(family.clone())).expect(VALID);
+        family
+    }
+
+    /// One counter for each of a layer's totals, with a series for each set of label values.
+    fn counters(
+        &self,
+        layer: &str,
+        labels: &[&str],
+        series: impl IntoIterator<Item = (Vec<String>, BTreeMap<String, u64>)>,
+    ) {
+        let mut families = BTreeMap::new();
+        for (values, totals) in series {
+            for (name, count) in totals {
+                let family = families.entry(name).or_insert_with_key(|name| {
+                    let help = format!("The {layer} layer's `{name}` count; see docs/runbook.md.");
+                    let options = Opts::new(format!("meshline_{layer}_{name}_total"), help);
+                    let family = IntCounterVec::new(options, labels).expect(VALID);
+                    self.0.register(Box::new(family.clone())).expect(VALID);
+                    family
+                });
+                family.with_label_values(&values).inc_by(count);
+            }
+        }
+    }
+}

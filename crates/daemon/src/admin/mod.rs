@@ -1,0 +1,13 @@
+//! The admin API: health, metrics, and what the relay knows. `openapi.json` describes it.
+
+mod census;
+mod client;
+mod console;
+mod metrics;
+mod report;
+mod server;
+
+pub use client::Client;
+pub use console::Console;
+pub use report::*;
+pub(crate) use server::router;

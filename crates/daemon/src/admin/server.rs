@@ -1,0 +1,191 @@
+//! The endpoints.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::extract::{Path, Query, Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use relay::{CallStatus, Hop, Relay};
+use serde::Deserialize;
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+use wire::{CallId, SiteId};
+
+use super::{Bulletin, Report, RouteReport, census, metrics, report};
+use crate::node::Node;
+
+/// A lane that takes this long to answer has already been given up by its peers.
+const LANE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A census costs memory for each call, so one that nobody takes is ended.
+const LONGEST_CENSUS: Duration = Duration::from_secs(60);
+
+type Shared = State<Arc<Node>>;
+type Answer<T> = Result<T, (StatusCode, String)>;
+type CensusTimer = Arc<Mutex<Option<AbortHandle>>>;
+
+pub(crate) fn router(node: Arc<Node>) -> Router {
+    Router::new()
+        .route("/metrics", get(scrape))
+        .route(
+            "/openapi.json",
+            get(([(header::CONTENT_TYPE, "application/json")], include_str!("openapi.json"))),
+        )
+        .route("/v1/status", get(status))
+        .route("/v1/links", get(links))
+        .route("/v1/notices", get(notices))
+        .route("/v1/route", get(route))
+        .route("/v1/calls/{call}", get(call))
+        .route("/v1/census/start", post(start_census).layer(Extension(CensusTimer::default())))
+        .route("/v1/census/take", post(take_census))
+        .layer(middleware::from_fn_with_state(node.clone(), guard))
+        // These two tell a stranger nothing, and load balancers carry no tokens.
+        .route("/healthz", get(health))
+        .route("/readyz", get(readiness))
+        .with_state(node)
+}
+
+async fn guard(State(node): Shared, request: Request, next: Next) -> Response {
+    let header = request.headers().get(header::AUTHORIZATION);
+    let borne = header.and_then(|value| value.as_bytes().strip_prefix(b"Bearer ")).unwrap_or_default();
+    let matches = |token| {
+        aws_lc_rs::constant_time::verify_slices_are_equal(String::from(token).as_bytes(), borne).is_ok()
+    };
+    if node.settings().admin_token.is_none_or(matches) {
+        return next.run(request).await;
+    }
+    let remedy = "send the text of this relay's admin.token_file as a bearer token\n";
+    (StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Bearer")], remedy).into_response()
+}
+
+async fn promptly<T>(asking: impl Future<Output = Option<T>>) -> Answer<T> {
+    let stuck = || (StatusCode::SERVICE_UNAVAILABLE, "a lane does not answer\n".into());
+    timeout(LANE_PATIENCE, asking).await.ok().flatten().ok_or_else(stuck)
+}
+
+fn site(node: &Node, name: &str) -> Answer<SiteId> {
+    node.settings().listing.site(name).map_err(|problem| (StatusCode::NOT_FOUND, problem.in_full()))
+}
+
+async fn health(State(node): Shared) -> Answer<&'static str> {
+    promptly(node.lanes.ask(|_, _| ())).await.map(|_| "ok\n")
+}
+
+async fn readiness(State(node): Shared) -> Answer<&'static str> {
+    if promptly(node.lanes.ask(|lane, _| lane.relay.is_ready())).await?.contains(&false) {
+        return Err((StatusCode::SERVICE_UNAVAILABLE, "starting or draining\n".into()));
+    }
+    Ok("ready\n")
+}
+
+async fn status(State(node): Shared) -> Answer<Json<Report>> {
+    let lanes = promptly(node.lanes.ask(|lane, now| (lane.relay.status(now), lane.traffic()))).await?;
+    let (lanes, traffic): (Vec<_>, Vec<_>) = lanes.into_iter().unzip();
+    Ok(Json(Report {
+        version: env!("CARGO_PKG_VERSION").into(),
+        lanes: lanes.len() as u8,
+        status: report::merge(lanes),
+        traffic: traffic.iter().fold(Default::default(), |all, lane| report::sum(&all, lane)),
+        reloads: node.reloads(),
+    }))
+}
+
+async fn scrape(State(node): Shared) -> Answer<impl IntoResponse> {
+    let Json(report) = status(State(node.clone())).await?;
+    // Only the steward tells of its site's links: from every relay they would be 3 million series.
+    let links =
+        if report.status.steward { links_from(&node, node.settings().id.site).await? } else { Vec::new() };
+    Ok((
+        [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)],
+        metrics::render(&report, &links, &node.services.mailboxes),
+    ))
+}
+
+#[derive(Deserialize)]
+struct Origin {
+    from: Option<String>,
+}
+
+async fn links(State(node): Shared, Query(Origin { from }): Query<Origin>) -> Answer<Json<Vec<Hop>>> {
+    let sites = match from {
+        Some(name) => vec![site(&node, &name)?],
+        None => node.settings().listing.directory.sites.keys().copied().collect(),
+    };
+    // A site at a time, so that media is never held up for the whole world's table.
+    let mut links = Vec::new();
+    for from in sites {
+        links.extend(links_from(&node, from).await?);
+    }
+    Ok(Json(links))
+}
+
+async fn links_from(node: &Node, from: SiteId) -> Answer<Vec<Hop>> {
+    let listing = node.settings().listing.clone();
+    promptly(node.lanes.first().ask(move |lane, _| {
+        listing
+            .directory
+            .sites
+            .keys()
+            .filter(|&&to| to != from)
+            .map(|&to| lane.relay.link(from, to))
+            .collect()
+    }))
+    .await
+}
+
+async fn notices(State(node): Shared) -> Json<Vec<Bulletin>> {
+    Json(node.notices())
+}
+
+#[derive(Deserialize)]
+struct Destination {
+    to: String,
+}
+
+async fn route(
+    State(node): Shared,
+    Query(Destination { to }): Query<Destination>,
+) -> Answer<Json<RouteReport>> {
+    let to = site(&node, &to)?;
+    promptly(node.lanes.first().ask(move |lane, _| Json(describe_route(&lane.relay, to)))).await
+}
+
+fn describe_route(relay: &Relay, to: SiteId) -> RouteReport {
+    let hops = |path: wire::Path| path.links().map(|(from, to)| relay.link(from, to)).collect();
+    let route = relay.route_to(to);
+    RouteReport {
+        primary: route.map(|route| hops(route.primary)),
+        backup: route.and_then(|route| route.backup).map(hops),
+    }
+}
+
+/// An app's name for a call may look just like an id, so both readings are tried.
+async fn call(State(node): Shared, Path(name): Path<String>) -> Answer<Json<Vec<CallStatus>>> {
+    let as_id = u64::from_str_radix(&name, 16).ok().map(CallId);
+    let mut legs = Vec::new();
+    for call in [CallId::named(&name)].into_iter().chain(as_id) {
+        legs.extend(promptly(node.lanes.of(call).ask(move |lane, now| lane.relay.call(now, call))).await?);
+    }
+    Ok(Json(legs))
+}
+
+async fn start_census(State(node): Shared, Extension(timer): Extension<CensusTimer>) -> Answer<()> {
+    let abandoned = node.clone();
+    let ending = tokio::spawn(async move {
+        sleep(LONGEST_CENSUS).await;
+        abandoned.lanes.ask(|lane, _| lane.relay.take_census()).await;
+    });
+    if let Some(earlier) = timer.lock().ok().and_then(|mut timer| timer.replace(ending.abort_handle())) {
+        earlier.abort();
+    }
+    promptly(node.lanes.ask(|lane, _| lane.relay.start_census())).await.map(drop)
+}
+
+async fn take_census(State(node): Shared) -> Answer<Json<Vec<census::Group>>> {
+    let lanes = promptly(node.lanes.ask(|lane, _| lane.relay.take_census())).await?;
+    Ok(Json(census::pack(lanes.into_iter().flatten())))
+}

@@ -1,0 +1,89 @@
+//! The plain list of hosts: `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N]` on each line.
+
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::ops::Range;
+
+use wire::Rate;
+
+use crate::Problem;
+use crate::document::Document;
+
+/// The usual port of a relay's first lane.
+pub(super) const RELAY_PORT: u16 = 7400;
+
+const SHAPE: &str = "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N]";
+
+pub(super) struct Host {
+    pub address: SocketAddr,
+    pub site: String,
+    pub position: Option<(f64, f64)>,
+    pub rate: Option<Rate>,
+    /// Where it stands in the list.
+    pub line: Range<usize>,
+}
+
+pub(super) fn parse(list: &Document) -> Result<Vec<Host>, Problem> {
+    let (mut hosts, mut start) = (Vec::<Host>::new(), 0);
+    for line in list.text.split_inclusive('\n') {
+        let words = line.split('#').next().unwrap_or_default().trim_end();
+        let span = start..start + words.len();
+        start += line.len();
+        if words.is_empty() {
+            continue;
+        }
+        let host = host(words, span.clone()).map_err(|what| list.problem_at(span.clone(), what, SHAPE))?;
+        if hosts.iter().any(|other| other.address == host.address) {
+            return Err(list.problem_at(
+                span,
+                "this host is listed twice",
+                "remove one, or give it another port",
+            ));
+        }
+        hosts.push(host);
+    }
+    if hosts.is_empty() {
+        return Err(list.problem_at(0..0, "there are no hosts", SHAPE));
+    }
+    Ok(hosts)
+}
+
+fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
+    let mut words = words.split_whitespace();
+    let (Some(host), Some(site)) = (words.next(), words.next()) else {
+        return Err("this host has no site".into());
+    };
+    if !site.chars().all(|letter| letter.is_alphanumeric() || "-_".contains(letter)) {
+        return Err(format!("`{site}` can't be a site's name: use letters, digits, `-` and `_`"));
+    }
+    let mut host = Host { address: resolve(host)?, site: site.into(), position: None, rate: None, line };
+    for word in words {
+        let wrong = || format!("cannot make sense of `{word}`");
+        match word.split_once('=') {
+            Some(("at", degrees)) => host.position = Some(position(degrees).ok_or_else(wrong)?),
+            Some(("mbps", mbps)) => {
+                host.rate = Some(
+                    mbps.parse().ok().filter(|&mbps| mbps > 0.0).map(Rate::from_mbps).ok_or_else(wrong)?,
+                );
+            }
+            _ => return Err(wrong()),
+        }
+    }
+    Ok(host)
+}
+
+fn position(degrees: &str) -> Option<(f64, f64)> {
+    let (north, east) = degrees.split_once(',')?;
+    let (north, east): (f64, f64) = (north.parse().ok()?, east.parse().ok()?);
+    (north.abs() <= 90.0 && east.abs() <= 180.0).then_some((north, east))
+}
+
+/// Names are looked up here, once, so that no relay ever depends on DNS.
+fn resolve(host: &str) -> Result<SocketAddr, String> {
+    if let Ok(ip) = host.parse::<IpAddr>() {
+        return Ok((ip, RELAY_PORT).into());
+    }
+    let found =
+        if host.contains(':') { host.to_socket_addrs() } else { (host, RELAY_PORT).to_socket_addrs() };
+    // The least, so that a name with several addresses gives the same one every time.
+    found.ok().and_then(Iterator::min).ok_or_else(|| format!("cannot find the address of `{host}`"))
+}

@@ -1,0 +1,217 @@
+//! From a list of hosts to a fleet: the directory, and a folder to copy to each host.
+
+mod hosts;
+mod numbering;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use hosts::{Host, RELAY_PORT};
+use wire::{Cell, CellId, Directory, Identity, Issuer, Member, Rate, RelayId, Secret};
+
+use crate::document::Document;
+use crate::{ADMIN_PORT, AdminConfig, Config, Listing, Office, Problem, secrets};
+
+/// A common network card, and a cautious guess at a link.
+const DEFAULT_RATE: Rate = Rate::from_kbps(1_000_000);
+
+/// Choices for the whole fleet. What is left out stays as it was on the last run.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// What a relay may send, unless its line says otherwise.
+    pub relay_rate: Option<Rate>,
+    /// What a link can carry.
+    pub link_rate: Option<Rate>,
+    /// How many lanes each relay runs.
+    pub lanes: Option<u8>,
+    /// Lets other machines reach the admin API of new relays, with a token.
+    pub open_admin: bool,
+    /// Where sites are, for those whose lines don't say.
+    pub atlas: BTreeMap<String, (f64, f64)>,
+}
+
+/// A relay of the fleet that was written.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Placed {
+    /// Its name.
+    pub name: String,
+    /// Its host.
+    pub address: SocketAddr,
+    /// The folder to copy there.
+    pub folder: PathBuf,
+    /// Whether this run added it.
+    pub is_new: bool,
+}
+
+/// Writes or updates the fleet in `out`. Hosts that were there keep their names, keys and
+/// configuration. The folder of one that has left stays too, and its name is not given to another.
+pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, Problem> {
+    let list = Document::read(list)?;
+    let hosts = hosts::parse(&list)?;
+    let path = out.join("directory.toml");
+    let is_first = !path.exists();
+    let old = if is_first { blank(out)? } else { Listing::read(&path)? };
+    let mut listing =
+        Listing { directory: numbering::sites(&list, &hosts, &old.directory, options)?, ..old.clone() };
+    let mut newcomers = Vec::new();
+    for host in &hosts {
+        let site = listing.site(&host.site)?;
+        let known = old.directory.relays_at(site).find_map(|id| {
+            old.directory
+                .member(id)
+                .filter(|member| member.address == host.address)
+                .map(|member| (id, member.clone()))
+        });
+        let (id, mut member) = match known {
+            Some(known) => known,
+            None => {
+                let is_free = |id| {
+                    let listed = |listing: &Listing| listing.directory.member(id).is_some();
+                    !listed(&old) && !listed(&listing) && !folder(out, &listing.directory, id).exists()
+                };
+                let id = (0..=u8::MAX).map(|index| RelayId { site, index }).find(|&id| is_free(id));
+                let full = || {
+                    list.problem_at(
+                        host.line.clone(),
+                        "this site has used all 256 numbers",
+                        "split it in two",
+                    )
+                };
+                let (id, key) = (id.ok_or_else(full)?, secrets::random());
+                listing.admin.extend(admin_url(host, options).map(|url| (id, url)));
+                newcomers.push((id, host, key));
+                (id, member(host, &key))
+            }
+        };
+        member.rate = host.rate.or(options.relay_rate).unwrap_or(member.rate);
+        listing.directory.sites.get_mut(&site).expect("it was found by name").relays.insert(id.index, member);
+    }
+    if is_first {
+        listing.directory.cells.insert(CellId(0), Cell { offices: vec![newcomers[0].0] });
+    }
+    forget_leavers(&mut listing, &old, &path)?;
+    listing.check()?;
+
+    for (id, host, key) in &newcomers {
+        furnish(out, &listing.directory, *id, host, key, options)?;
+    }
+    listing.write(&path)?;
+    let place = |id| {
+        let folder = folder(out, &listing.directory, id);
+        // An operator may have moved a folder, with its key, to its host for good.
+        if folder.exists() {
+            listing.write(&folder.join("directory.toml"))?;
+        }
+        let address = listing.directory.member(id).expect("it is listed").address;
+        Ok(Placed {
+            name: listing.directory.relay_name(id),
+            address,
+            folder,
+            is_new: old.directory.member(id).is_none(),
+        })
+    };
+    listing.directory.relays().map(place).collect()
+}
+
+/// A fleet with its shared keys, and no relays yet.
+fn blank(out: &Path) -> Result<Listing, Problem> {
+    make_folder(out)?;
+    shared_secret(out, "fleet.key")?;
+    let issuers = vec![Issuer::new(&shared_secret(out, "issuer.key")?).public_key()];
+    let (sites, links, cells) = Default::default();
+    let directory = Directory { sites, link_rate: DEFAULT_RATE, links, issuers, cells, lanes: 1 };
+    Ok(Listing { directory, admin: BTreeMap::new() })
+}
+
+fn shared_secret(out: &Path, name: &str) -> Result<Secret, Problem> {
+    let path = out.join(name);
+    if path.exists() { secrets::read(&path) } else { secrets::create(&path) }
+}
+
+fn member(host: &Host, key: &Secret) -> Member {
+    let identity = Identity::new(key);
+    let (exchange_key, signing_key) = (identity.exchange_key(), identity.signing_key());
+    Member { address: host.address, exchange_key, signing_key, rate: DEFAULT_RATE, packets: None }
+}
+
+/// A cell that lost its last office would strand its letters, so that is left to a person.
+fn forget_leavers(listing: &mut Listing, old: &Listing, path: &Path) -> Result<(), Problem> {
+    let mut cells = std::mem::take(&mut listing.directory.cells);
+    let directory = &mut listing.directory;
+    for (id, cell) in &mut cells {
+        let first = old.directory.relay_name(cell.offices[0]);
+        cell.offices.retain(|&office| directory.member(office).is_some());
+        if cell.offices.is_empty() {
+            let remedy =
+                format!("keep its host, or first give the cell another office in {}", path.display());
+            return Err(Problem::new(format!("{first} is the last office of cell {}", id.0), remedy));
+        }
+    }
+    directory.cells = cells;
+    listing.admin.retain(|&id, _| directory.member(id).is_some());
+    Ok(())
+}
+
+/// Writes a new relay's keys and configuration.
+fn furnish(
+    out: &Path,
+    directory: &Directory,
+    id: RelayId,
+    host: &Host,
+    key: &Secret,
+    options: &Options,
+) -> Result<(), Problem> {
+    let (folder, fleet_secret) = (folder(out, directory, id), secrets::read(&out.join("fleet.key"))?);
+    let mut config = Config::new(directory.relay_name(id), (local_ip(host), host.address.port()).into());
+    make_folder(&folder)?;
+    secrets::write(&folder.join(&config.key_file), key)?;
+    secrets::write(&folder.join(&config.fleet_secret_files[0]), &fleet_secret)?;
+    if options.open_admin || host.address.ip().is_loopback() {
+        config.admin = AdminConfig { listen: config.listen, token_file: None };
+    }
+    config.admin.listen.set_port(admin_port(host));
+    if options.open_admin {
+        secrets::write(&folder.join("admin.key"), &shared_secret(out, "admin.key")?)?;
+        config.admin.token_file = Some("admin.key".into());
+    }
+    let cells = directory.cells.iter().filter(|(_, cell)| cell.offices.contains(&id));
+    config.mailbox =
+        cells.map(|(&cell, _)| Office { cell, store: mailbox::Config::redb("mail.redb") }).collect();
+    config.write(&folder.join("relay.toml"))
+}
+
+/// A cloud host's public address is seldom on any of its own interfaces, so listen on all of them.
+fn local_ip(host: &Host) -> IpAddr {
+    match host.address.ip() {
+        ip if ip.is_loopback() => ip,
+        IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    }
+}
+
+/// Relays that share a host must not share this port. It is TCP, so it can't meet their own.
+fn admin_port(host: &Host) -> u16 {
+    if host.address.port() == RELAY_PORT { ADMIN_PORT } else { host.address.port() }
+}
+
+fn admin_url(host: &Host, options: &Options) -> Option<String> {
+    let address = SocketAddr::new(host.address.ip(), admin_port(host));
+    (options.open_admin || address.ip().is_loopback()).then(|| format!("http://{address}"))
+}
+
+fn folder(out: &Path, directory: &Directory, id: RelayId) -> PathBuf {
+    out.join(directory.relay_name(id).replace('/', "-"))
+}
+
+fn make_folder(path: &Path) -> Result<(), Problem> {
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
+        .map_err(|error| Problem::io("create", path, &error))
+}

@@ -1,0 +1,65 @@
+//! A fleet's sites: their ids, which must never change, and their neighbours.
+
+use std::collections::BTreeMap;
+
+use wire::{Directory, Site, SiteId};
+
+use super::Options;
+use super::hosts::Host;
+use crate::Problem;
+use crate::document::Document;
+
+/// A credential names edges at two neighbours. The third is for when one of those is removed by hand.
+const NEIGHBOURS: usize = 3;
+
+/// The directory that follows `old`, with the sites of `hosts` and as yet no relays.
+pub(super) fn sites(
+    list: &Document,
+    hosts: &[Host],
+    old: &Directory,
+    options: &Options,
+) -> Result<Directory, Problem> {
+    let mut directory = Directory {
+        sites: BTreeMap::new(),
+        link_rate: options.link_rate.unwrap_or(old.link_rate),
+        lanes: options.lanes.unwrap_or(old.lanes),
+        ..old.clone()
+    };
+    // Tokens and link state that name a departed site may still be about, so gaps are filled last.
+    let next = old.sites.keys().last().map_or(0, |last| last.0.wrapping_add(1));
+    let mut unused =
+        (0..=u8::MAX).map(|n| SiteId(n.wrapping_add(next))).filter(|id| !old.sites.contains_key(id));
+    for host in hosts {
+        let id =
+            directory.site_named(&host.site).or_else(|| old.site_named(&host.site)).or_else(|| unused.next());
+        let id =
+            id.ok_or_else(|| list.problem_at(host.line.clone(), "there are over 256 sites", "merge some"))?;
+        let known = old.sites.get(&id).map(|site| site.position).or(options.atlas.get(&host.site).copied());
+        let site = directory.sites.entry(id).or_insert_with(|| Site {
+            name: host.site.clone(),
+            position: known.unwrap_or_default(),
+            neighbours: Vec::new(),
+            relays: BTreeMap::new(),
+        });
+        site.position = host.position.unwrap_or(site.position);
+    }
+    let positions: BTreeMap<_, _> = directory.sites.iter().map(|(&id, site)| (id, site.position)).collect();
+    directory.links.retain(|(a, b), _| positions.contains_key(a) && positions.contains_key(b));
+    for (&id, site) in &mut directory.sites {
+        site.neighbours = nearest(id, &positions);
+    }
+    Ok(directory)
+}
+
+/// Among sites whose positions nobody gave, each turns to those after it, so that none takes them all.
+fn nearest(to: SiteId, positions: &BTreeMap<SiteId, (f64, f64)>) -> Vec<SiteId> {
+    let mut others: Vec<_> = positions.range(to..).skip(1).chain(positions.range(..to)).collect();
+    others.sort_by(|a, b| haversine(positions[&to], *a.1).total_cmp(&haversine(positions[&to], *b.1)));
+    others.into_iter().map(|(&id, _)| id).take(NEIGHBOURS).collect()
+}
+
+/// Grows with the distance between two points on a sphere.
+fn haversine(a: (f64, f64), b: (f64, f64)) -> f64 {
+    let of = |degrees: f64| (degrees.to_radians() / 2.0).sin().powi(2);
+    of(a.0 - b.0) + a.0.to_radians().cos() * b.0.to_radians().cos() * of(a.1 - b.1)
+}

@@ -1,0 +1,61 @@
+use tempfile::TempDir;
+
+use super::*;
+use crate::Settings;
+
+const THREE: &str = "
+192.0.2.1 london at=51.5,-0.1   # the first host has the mailbox
+192.0.2.2 london mbps=250
+2001:db8::3 tokyo at=35.7,139.7
+";
+
+fn run(folder: &TempDir, hosts: &str) -> Result<Listing, Problem> {
+    let (list, out) = (folder.path().join("hosts"), folder.path().join("out"));
+    fs::write(&list, hosts).unwrap();
+    for placed in write(&list, &out, &Options { lanes: Some(2), open_admin: true, ..Options::default() })? {
+        Settings::load(&placed.folder.join("relay.toml")).expect("each folder is enough to start its relay");
+    }
+    Listing::read(&out.join("directory.toml"))
+}
+
+fn names(directory: &Directory) -> Vec<String> {
+    directory.relays().map(|id| directory.relay_name(id)).collect()
+}
+
+#[test]
+fn hosts_come_and_go_while_the_rest_keep_their_names_and_keys() {
+    let folder = TempDir::new().unwrap();
+    let before = run(&folder, THREE).unwrap().directory;
+    assert_eq!(names(&before), ["london/0", "london/1", "tokyo/0"]);
+
+    let changed = "192.0.2.9 paris at=48.9,2.3\n2001:db8::3 tokyo\n192.0.2.7 london\n192.0.2.1 london\n";
+    let after = run(&folder, changed).unwrap().directory;
+    assert_eq!(names(&after), ["london/0", "london/2", "tokyo/0", "paris/0"]);
+    for stayer in ["london/0", "tokyo/0"].map(|name| before.relay_named(name).unwrap()) {
+        assert_eq!(after.member(stayer), before.member(stayer));
+    }
+    assert_eq!((&after.issuers, &after.cells), (&before.issuers, &before.cells));
+    let london = &after.sites[&after.site_named("london").unwrap()];
+    assert_eq!(
+        london.neighbours.iter().map(|&site| after.site_name(site)).collect::<Vec<_>>(),
+        ["paris", "tokyo"]
+    );
+}
+
+#[test]
+fn a_wrong_list_is_explained_and_changes_nothing() {
+    let folder = TempDir::new().unwrap();
+    let before = run(&folder, THREE).unwrap();
+    let mistakes = [
+        (format!("{THREE}192.0.2.4"), "hosts:5: this host has no site"),
+        (format!("{THREE}192.0.2.4 rome mbps=fast"), "hosts:5: cannot make sense of `mbps=fast`"),
+        (format!("{THREE}192.0.2.1 rome"), "hosts:5: this host is listed twice"),
+        (format!("{THREE}192.0.2.1:7401 rome"), "london/0 has port 7401"),
+        (THREE.replace("192.0.2.1", "192.0.2.4"), "london/0 is the last office of cell 0"),
+    ];
+    for (hosts, expected) in mistakes {
+        let said = run(&folder, &hosts).unwrap_err().to_string();
+        assert!(said.contains(expected), "{said}");
+    }
+    assert_eq!(run(&folder, THREE).unwrap(), before);
+}

@@ -1,0 +1,157 @@
+//! One lane: a socket, and the relay machine that it feeds.
+
+use std::sync::Arc;
+
+use relay::{Event, MailJob, Relay, Setup};
+use wire::{Instant, Outbox, Span};
+
+use super::{Door, Plan, Services, Traffic};
+use crate::secrets;
+use crate::udp::{Inbox, Sender, Socket};
+
+/// Past this many datagrams, a few milliseconds' work, output and timers get their turn even under a flood.
+const MOST_IN_A_TURN: usize = 2_048;
+
+/// If this long has passed since the socket was read, it is read again before timers run. Otherwise
+/// losing the processor for a moment would make peers look silent while their answers lie waiting.
+const STALE_AFTER: Span = Span::from_millis(2);
+
+/// The memory that a thread's lanes use in turn.
+#[derive(Default)]
+pub(super) struct Buffers {
+    inbox: Inbox,
+    outbox: Outbox,
+    sender: Sender,
+}
+
+pub(crate) struct Lane {
+    pub relay: Relay,
+    pub(super) socket: Arc<Socket>,
+    traffic: Traffic,
+    door: Door,
+    services: Services,
+    plan: Plan,
+    course: Course,
+}
+
+enum Course {
+    Serving,
+    /// Draining, to start again with this plan and its new key.
+    ChangingKey(Plan),
+    Stopping,
+}
+
+impl Lane {
+    pub(super) fn new(socket: Arc<Socket>, door: Door, services: Services, plan: Plan) -> Self {
+        let relay = start(&plan, &services);
+        Self { relay, socket, traffic: Traffic::default(), door, services, plan, course: Course::Serving }
+    }
+
+    /// Takes input, runs timers and sends output. Says how many datagrams came in.
+    pub(super) fn turn(&mut self, buffers: &mut Buffers) -> usize {
+        let (now, received) = self.receive(&mut buffers.inbox);
+        self.relay.advance(now, &mut buffers.outbox);
+        self.send(buffers);
+        while let Some(event) = self.relay.poll_event() {
+            match event {
+                Event::Mail(job) => self.post(job),
+                news => {
+                    self.traffic.unlogged +=
+                        u64::from(self.services.news.try_send((self.door.number, news)).is_err())
+                }
+            }
+        }
+        if let Course::ChangingKey(plan) = &self.course
+            && self.relay.is_drained()
+        {
+            (self.relay, self.plan, self.course) =
+                (start(plan, &self.services), plan.clone(), Course::Serving);
+        }
+        received
+    }
+
+    fn receive(&mut self, inbox: &mut Inbox) -> (Instant, usize) {
+        let clock = self.services.clock;
+        let (mut now, mut received) = (clock.now(), 0);
+        // Each batch counts for at least one, so that empty datagrams can't hold the lane here.
+        for batches in 1.. {
+            let asked = now;
+            self.socket.receive(inbox);
+            // Read afterwards: nothing may seem to have arrived before it did.
+            let arrived = clock.now();
+            for (from, datagram) in inbox.datagrams() {
+                received += 1;
+                self.traffic.received_bytes += datagram.len() as u64;
+                self.relay.handle_datagram(arrived, from, datagram);
+            }
+            now = clock.now();
+            let caught_up = !inbox.is_full() && now - asked < STALE_AFTER;
+            if caught_up || received + batches > MOST_IN_A_TURN {
+                break;
+            }
+        }
+        self.traffic.received += received as u64;
+        (now, received)
+    }
+
+    fn send(&mut self, Buffers { outbox, sender, .. }: &mut Buffers) {
+        let datagrams =
+            outbox.iter().inspect(|(_, datagram)| self.traffic.sent_bytes += datagram.len() as u64);
+        let refused = sender.send(&self.socket, datagrams);
+        self.traffic.sent += outbox.len() as u64;
+        self.traffic.refused += refused as u64;
+        outbox.clear();
+    }
+
+    /// Mail that goes unanswered, for want of a store or of room in a queue, is asked again by its caller.
+    fn post(&self, MailJob { cell, leg, request, reply_to }: MailJob) {
+        let Some(mailbox) = self.services.mailboxes.get(&cell) else { return };
+        let door = self.door.clone();
+        mailbox.ask(leg, request, move |replies| {
+            door.offer(move |lane, now| {
+                replies.into_iter().for_each(|reply| lane.relay.handle_mail(now, reply_to, reply))
+            });
+        });
+    }
+
+    /// Takes up reloaded files. A new key needs a new machine, so the calls are sent away first.
+    pub(super) fn follow(&mut self, now: Instant, plan: Plan) {
+        match self.course {
+            Course::Serving if plan.key == self.plan.key => {
+                self.relay.set_directory(now, plan.directory.clone());
+                self.relay.set_fleet_secrets(plan.fleet_secrets.clone());
+                self.plan = plan;
+            }
+            Course::Serving => {
+                self.relay.drain(now);
+                self.course = Course::ChangingKey(plan);
+            }
+            Course::ChangingKey(_) => self.course = Course::ChangingKey(plan),
+            Course::Stopping => {}
+        }
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        Traffic { overflows: self.socket.overflows(), ..self.traffic }
+    }
+
+    /// Sends the calls away for good.
+    pub fn stop(&mut self, now: Instant) {
+        self.relay.drain(now);
+        self.course = Course::Stopping;
+    }
+}
+
+fn start(plan: &Plan, services: &Services) -> Relay {
+    let setup = Setup {
+        id: plan.id,
+        identity: wire::Identity::new(&plan.key),
+        directory: plan.directory.clone(),
+        fleet_secrets: plan.fleet_secrets.clone(),
+        policy: plan.policy,
+        unix_time: services.clock.unix().as_secs(),
+        // Never from disk: a relay that came back with an old one would repeat its nonces.
+        seed: secrets::random().0,
+    };
+    Relay::new(services.clock.now(), setup)
+}

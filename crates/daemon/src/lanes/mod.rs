@@ -1,0 +1,182 @@
+//! The packet path, and the doors through which the rest of the process reaches it.
+//!
+//! Lanes share nothing. Whoever wants something of one sends it a closure, which it runs between
+//! two batches of datagrams; whatever it has to tell goes into a queue that it never waits for.
+
+mod lane;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::thread;
+
+use futures_util::future::{join_all, select_all};
+pub(crate) use lane::Lane;
+use mailbox::Mailbox;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use wire::{CellId, Directory, Instant, RelayId, Secret};
+use worker::Worker;
+
+use crate::clock::Clock;
+use crate::udp::{BUFFER_BYTES, Bell, Socket};
+use crate::{Problem, Settings};
+
+/// Orders that may wait for one lane: the mailbox answers a whole commit's letters at once.
+const WAITING_ORDERS: usize = 8_192;
+
+type Order = Box<dyn FnOnce(&mut Lane, Instant) + Send>;
+
+/// What has crossed a relay's sockets.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Datagrams in.
+    pub received: u64,
+    /// Their UDP payloads.
+    pub received_bytes: u64,
+    /// Datagrams out.
+    pub sent: u64,
+    /// Their UDP payloads.
+    pub sent_bytes: u64,
+    /// Those of them that the kernel would not take.
+    pub refused: u64,
+    /// Times that the kernel dropped input because a lane had fallen behind.
+    pub overflows: u64,
+    /// Notices and call records that came faster than they could be logged.
+    pub unlogged: u64,
+}
+
+/// What every lane is lent.
+#[derive(Clone)]
+pub(crate) struct Services {
+    pub clock: Clock,
+    pub mailboxes: BTreeMap<CellId, Mailbox>,
+    /// For notices and call records, each with its lane's number.
+    pub news: mpsc::Sender<(u8, relay::Event)>,
+}
+
+/// One lane's share of the settings, worked out away from the packet path.
+#[derive(Clone)]
+struct Plan {
+    id: RelayId,
+    key: Secret,
+    directory: Arc<Directory>,
+    fleet_secrets: Vec<Secret>,
+    policy: relay::Policy,
+}
+
+impl Plan {
+    fn new(settings: &Settings, lane: u8) -> Self {
+        Self {
+            id: settings.id,
+            key: settings.key,
+            directory: Arc::new(settings.listing.directory.lane(lane)),
+            fleet_secrets: settings.fleet_secrets.clone(),
+            policy: settings.config.policy,
+        }
+    }
+}
+
+/// The way to one lane.
+#[derive(Clone)]
+pub(crate) struct Door {
+    number: u8,
+    orders: mpsc::Sender<Order>,
+    bell: Arc<Bell>,
+}
+
+impl Door {
+    /// Runs `question` on the lane's thread. `None` if that thread has died.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&mut Lane, Instant) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (answer, answered) = oneshot::channel();
+        self.orders.send(Box::new(|lane, now| drop(answer.send(question(lane, now))))).await.ok()?;
+        self.bell.ring();
+        answered.await.ok()
+    }
+
+    /// Leaves an order, unless too many are waiting.
+    fn offer(&self, order: impl FnOnce(&mut Lane, Instant) + Send + 'static) {
+        if self.orders.try_send(Box::new(order)).is_ok() {
+            self.bell.ring();
+        }
+    }
+}
+
+/// All of a relay's lanes.
+pub(crate) struct Lanes(Vec<Door>);
+
+impl Lanes {
+    /// Opens the sockets and starts the threads.
+    pub fn start(settings: &Settings, services: &Services) -> Result<Self, Problem> {
+        let sockets = bind(settings.config.listen, settings.listing.directory.lanes)?;
+        let cores = settings.config.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
+        let worker =
+            |_| Ok(Worker { lanes: Vec::new(), bell: Arc::new(Bell::new()?), clock: services.clock });
+        let workers: std::io::Result<Vec<_>> = (0..cores.min(sockets.len())).map(worker).collect();
+        let (mut workers, mut doors) = (workers.map_err(Problem::exhausted)?, Vec::new());
+        for ((socket, number), turn) in sockets.into_iter().zip(0..).zip((0..workers.len()).cycle()) {
+            let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
+            let door = Door { number, orders, bell: workers[turn].bell.clone() };
+            let lane =
+                Lane::new(Arc::new(socket), door.clone(), services.clone(), Plan::new(settings, number));
+            workers[turn].lanes.push((lane, waiting));
+            doors.push(door);
+        }
+        for (number, worker) in workers.into_iter().enumerate() {
+            thread::Builder::new()
+                .name(format!("lane-{number}"))
+                .spawn(|| worker.run())
+                .map_err(Problem::exhausted)?;
+        }
+        Ok(Self(doors))
+    }
+
+    /// The lane that carries `call`.
+    pub fn of(&self, call: wire::CallId) -> &Door {
+        &self.0[usize::from(call.lane(self.0.len() as u8))]
+    }
+
+    /// The lane to ask about the world, which they all measure alike.
+    pub fn first(&self) -> &Door {
+        &self.0[0]
+    }
+
+    /// Every lane's answer, in order. `None` if one has died.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&mut Lane, Instant) -> T + Copy + Send + 'static,
+    ) -> Option<Vec<T>> {
+        join_all(self.0.iter().map(|door| door.ask(question))).await.into_iter().collect()
+    }
+
+    /// Hands each lane its share of reloaded settings.
+    pub async fn follow(&self, settings: &Settings) {
+        for door in &self.0 {
+            let plan = Plan::new(settings, door.number);
+            door.ask(|lane, now| lane.follow(now, plan)).await;
+        }
+    }
+
+    /// Returns if a lane's thread panics.
+    pub async fn died(&self) {
+        select_all(self.0.iter().map(|door| Box::pin(door.orders.closed()))).await;
+    }
+}
+
+fn bind(first: SocketAddr, lanes: u8) -> Result<Vec<Socket>, Problem> {
+    let open = |lane: u8| {
+        let address = SocketAddr::new(first.ip(), first.port() + u16::from(lane));
+        Socket::bind(address).map_err(|error| Problem::listening("listen", address, &error))
+    };
+    let sockets = (0..lanes).map(open).collect::<Result<Vec<_>, _>>()?;
+    let granted = sockets[0].receive_buffer();
+    if granted < BUFFER_BYTES {
+        tracing::info!(granted, "for heavy load, raise net.core.rmem_max and wmem_max to {BUFFER_BYTES}");
+    }
+    Ok(sockets)
+}

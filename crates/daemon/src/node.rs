@@ -1,0 +1,71 @@
+//! The running relay, as everything off the packet path sees it.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use crate::admin::{Bulletin, Reloads};
+use crate::lanes::{Lanes, Services};
+use crate::{Problem, Settings};
+
+/// How many notices are kept for the admin API. The log has them all.
+const RECENT_NOTICES: usize = 256;
+
+pub(crate) struct Node {
+    pub lanes: Lanes,
+    pub services: Services,
+    /// No lane ever takes this lock.
+    memory: Mutex<Memory>,
+}
+
+struct Memory {
+    settings: Arc<Settings>,
+    reloads: Reloads,
+    notices: VecDeque<Bulletin>,
+}
+
+impl Node {
+    pub fn new(settings: Settings, lanes: Lanes, services: Services) -> Self {
+        let memory =
+            Memory { settings: Arc::new(settings), reloads: Reloads::default(), notices: VecDeque::new() };
+        Self { lanes, services, memory: Mutex::new(memory) }
+    }
+
+    /// The settings in force.
+    pub fn settings(&self) -> Arc<Settings> {
+        self.memory().settings.clone()
+    }
+
+    pub fn accept(&self, settings: Settings) {
+        let mut memory = self.memory();
+        memory.settings = Arc::new(settings);
+        memory.reloads.accepted += 1;
+        memory.reloads.problem = None;
+    }
+
+    pub fn reject(&self, problem: &Problem) {
+        let reloads = &mut self.memory().reloads;
+        reloads.rejected += 1;
+        reloads.problem = Some(problem.in_full());
+    }
+
+    pub fn reloads(&self) -> Reloads {
+        self.memory().reloads.clone()
+    }
+
+    pub fn remember(&self, bulletin: Bulletin) {
+        let notices = &mut self.memory().notices;
+        if notices.len() == RECENT_NOTICES {
+            notices.pop_front();
+        }
+        notices.push_back(bulletin);
+    }
+
+    /// Oldest first.
+    pub fn notices(&self) -> Vec<Bulletin> {
+        self.memory().notices.iter().cloned().collect()
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().expect("nothing panics while it holds this lock")
+    }
+}

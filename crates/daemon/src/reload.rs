@@ -1,0 +1,95 @@
+//! Noticing that a relay's files have changed, and deciding whether it can follow while it runs.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use crate::{Config, Problem, Settings};
+
+/// How often the files are looked at. A change is acted on at the second look that finds it.
+pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// Reads the files again, and refuses changes that only a restart can make.
+pub(crate) fn load(path: &Path, running: &Settings) -> Result<Settings, Problem> {
+    let next = Settings::load(path)?;
+    let (old, new) = (&running.config, &next.config);
+    let fixed = [
+        ("name", running.id != next.id),
+        ("lanes", running.listing.directory.lanes != next.listing.directory.lanes),
+        ("listen", old.listen != new.listen),
+        ("threads", old.threads != new.threads),
+        ("log", old.log != new.log),
+        ("admin.listen", old.admin.listen != new.admin.listen),
+        ("policy", old.policy != new.policy),
+        ("mailbox", old.mailbox != new.mailbox),
+    ];
+    match fixed.into_iter().find(|&(_, changed)| changed) {
+        Some((key, _)) => Err(Problem::new(
+            format!("`{key}` can't change while the relay runs"),
+            "undo that, or restart it",
+        )),
+        None => Ok(next),
+    }
+}
+
+/// Enough of a file's metadata to see that it was written or replaced. `None` if it is missing.
+type Stamp = Option<(u64, u64, SystemTime)>;
+
+/// Looks at files rather than asking for notifications, which miss swapped links and remote mounts.
+pub(crate) struct Watch {
+    config: PathBuf,
+    files: Vec<PathBuf>,
+    loaded: Vec<Stamp>,
+    last_look: Vec<Stamp>,
+}
+
+impl Watch {
+    /// Call this just before loading, so that no later change is missed.
+    pub fn new(config: &Path) -> Self {
+        let named = Config::read(config).map(|named| named.anchored(config).files()).unwrap_or_default();
+        let files: Vec<_> = [config.to_owned()].into_iter().chain(named).collect();
+        let loaded = stamps(&files);
+        Self { config: config.into(), files, last_look: loaded.clone(), loaded }
+    }
+
+    /// Starts again from the files as they are now.
+    pub fn renew(&mut self) {
+        *self = Self::new(&self.config);
+    }
+
+    /// Whether something has changed and then kept still. Half a directory can be a valid one, so a
+    /// file that is still being copied must not be read.
+    pub fn has_settled_change(&mut self) -> bool {
+        let before = std::mem::replace(&mut self.last_look, stamps(&self.files));
+        self.last_look != self.loaded && self.last_look == before
+    }
+}
+
+fn stamps(files: &[PathBuf]) -> Vec<Stamp> {
+    let stamp =
+        |path| fs::metadata(path).ok().and_then(|file| Some((file.ino(), file.len(), file.modified().ok()?)));
+    files.iter().map(stamp).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_not_read_while_it_grows() {
+        let folder = tempfile::tempdir().unwrap();
+        let (config, directory) = (folder.path().join("relay.toml"), folder.path().join("directory.toml"));
+        Config::new("london/0", "127.0.0.1:7400".parse().unwrap()).write(&config).unwrap();
+        let mut watch = Watch::new(&config);
+        assert!(!watch.has_settled_change());
+
+        for part in ["half", "half, and the rest"] {
+            fs::write(&directory, part).unwrap();
+            assert!(!watch.has_settled_change());
+        }
+        assert!(watch.has_settled_change());
+        watch.renew();
+        assert!(!watch.has_settled_change());
+    }
+}

@@ -1,0 +1,137 @@
+//! A relay's life: start, follow its files, and drain when it is told to stop.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mailbox::Mailbox;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+use tracing::{error, info, warn};
+use wire::CellId;
+
+use crate::clock::Clock;
+use crate::lanes::{Lane, Lanes, Services};
+use crate::node::Node;
+use crate::reload::{self, Watch};
+use crate::{Office, Problem, Settings, admin, log};
+
+/// A relay is drained within 4 s. With [`FLUSH_LIMIT`], this keeps the promise to exit within 5.
+const DRAIN_LIMIT: Duration = Duration::from_millis(4_300);
+
+/// How long the last log lines may take, if whoever reads them is stuck.
+const FLUSH_LIMIT: Duration = Duration::from_millis(300);
+
+/// How often a draining relay is asked whether it has finished.
+const DRAIN_POLL: Duration = Duration::from_millis(20);
+
+/// Runs the relay that the file at `config` describes, until SIGTERM or SIGINT. The process should
+/// exit when this returns: the lanes forward stragglers until then.
+pub fn run(config: &Path) -> Result<(), Problem> {
+    let watch = Watch::new(config);
+    let settings = Settings::load(config)?;
+    let writer = log::start(settings.config.log);
+    let mailboxes = open_mailboxes(&settings.config.mailbox)?;
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Problem::exhausted)?;
+    let outcome = runtime.block_on(async {
+        let outcome = serve(config, watch, settings, mailboxes).await;
+        timeout(FLUSH_LIMIT, tokio::task::spawn_blocking(|| drop(writer))).await.ok();
+        outcome
+    });
+    runtime.shutdown_background();
+    outcome
+}
+
+fn open_mailboxes(offices: &[Office]) -> Result<BTreeMap<CellId, Mailbox>, Problem> {
+    let open = |Office { cell, store }: &Office| {
+        let what = |error| format!("cannot open the mailbox of cell {}: {error}", cell.0);
+        let mailbox =
+            Mailbox::open(store).map_err(|error| Problem::new(what(error), "check its [[mailbox]] table"))?;
+        Ok((*cell, mailbox))
+    };
+    offices.iter().map(open).collect()
+}
+
+async fn serve(
+    config: &Path,
+    mut watch: Watch,
+    settings: Settings,
+    mailboxes: BTreeMap<CellId, Mailbox>,
+) -> Result<(), Problem> {
+    let listen = |kind| signal(kind).map_err(Problem::exhausted);
+    let (mut terminate, mut interrupt) = (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?);
+    let mut hangup = listen(SignalKind::hangup())?;
+    let node = start(settings, mailboxes).await?;
+    let follow_files = async {
+        loop {
+            tokio::select! {
+                _ = hangup.recv() => {}
+                () = sleep(reload::LOOK_EVERY) => if !watch.has_settled_change() { continue },
+            }
+            watch.renew();
+            reload(config, &node).await;
+        }
+    };
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        () = follow_files => {}
+        // Peers deal with a dead relay at once, and badly with half of one.
+        () = node.lanes.died() => return Err(Problem::new("a lane has crashed", "restart the relay, and report the panic above")),
+    }
+    info!("draining");
+    match timeout(DRAIN_LIMIT, drain(&node.lanes)).await {
+        Ok(()) => info!("drained"),
+        Err(_) => warn!("out of time to drain; the remaining calls will fail over"),
+    }
+    Ok(())
+}
+
+async fn start(settings: Settings, mailboxes: BTreeMap<CellId, Mailbox>) -> Result<Arc<Node>, Problem> {
+    let address = settings.config.admin.listen;
+    let listener = TcpListener::bind(address)
+        .await
+        .map_err(|error| Problem::listening("admin.listen", address, &error))?;
+    let (news, to_log) = mpsc::channel(log::WAITING_NEWS);
+    let services = Services { clock: Clock::start(), mailboxes, news };
+    let lanes = Lanes::start(&settings, &services)?;
+    let config = &settings.config;
+    info!(name = config.name, listen = %config.listen, admin = %address, lanes = settings.listing.directory.lanes, "started");
+    let node = Arc::new(Node::new(settings, lanes, services));
+    tokio::spawn(log::record(node.clone(), to_log));
+    tokio::spawn(axum::serve(listener, admin::router(node.clone())).into_future());
+    Ok(node)
+}
+
+async fn reload(config: &Path, node: &Node) {
+    let (path, running) = (config.to_owned(), node.settings());
+    let had_key = running.key;
+    // A planet's directory takes a while to read, and health checks must be answered meanwhile.
+    let loaded = tokio::task::spawn_blocking(move || reload::load(&path, &running)).await;
+    match loaded.unwrap_or_else(|panic| Err(Problem::new(panic, "report this"))) {
+        Ok(settings) => {
+            node.lanes.follow(&settings).await;
+            info!(
+                relays = settings.listing.directory.relays().count(),
+                new_key = settings.key != had_key,
+                "reloaded"
+            );
+            node.accept(settings);
+        }
+        Err(problem) => {
+            error!(reason = problem.in_full(), "reload rejected; the old configuration stays");
+            node.reject(&problem);
+        }
+    }
+}
+
+async fn drain(lanes: &Lanes) {
+    lanes.ask(Lane::stop).await;
+    while lanes.ask(|lane, _| lane.relay.is_drained()).await.is_some_and(|drained| drained.contains(&false)) {
+        sleep(DRAIN_POLL).await;
+    }
+}

@@ -1,0 +1,158 @@
+//! A configuration together with every file that it names, checked against each other.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use wire::{Identity, RelayId, Secret};
+
+use crate::document::Document;
+use crate::{Config, Listing, Problem, secrets};
+
+/// All that a relay reads from disk.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The configuration, with its paths made whole.
+    pub config: Config,
+    /// The directory.
+    pub listing: Arc<Listing>,
+    /// Which of its relays this is.
+    pub id: RelayId,
+    /// Its own secret.
+    pub key: Secret,
+    /// The first seals tickets, and all open them.
+    pub fleet_secrets: Vec<Secret>,
+    /// What admin requests must bear.
+    pub admin_token: Option<Secret>,
+}
+
+impl Settings {
+    /// Reads the configuration at `path` and all that it names.
+    pub fn load(path: &Path) -> Result<Self, Problem> {
+        let document = Document::read(path)?;
+        let config = Config::parse(&document)?.anchored(path);
+        let listing = Listing::read(&config.directory)?;
+        let id = listing.directory.relay_named(&config.name).ok_or_else(|| {
+            let what = format!("{} has no relay `{}`", config.directory.display(), config.name);
+            document.problem(
+                "name",
+                what,
+                "name one of its relays, as SITE/NUMBER; to retire a relay, stop it",
+            )
+        })?;
+        let secret = |key: &str, path: &PathBuf| {
+            secrets::read(path)
+                .map_err(|problem| document.problem(key, problem, "name a file that `meshline keygen` wrote"))
+        };
+        let fleet_secrets = config.fleet_secret_files.iter().map(|path| secret("fleet_secret_files", path));
+        let settings = Self {
+            key: secret("key_file", &config.key_file)?,
+            fleet_secrets: fleet_secrets.collect::<Result<_, _>>()?,
+            admin_token: config
+                .admin
+                .token_file
+                .as_ref()
+                .map(|path| secret("admin.token_file", path))
+                .transpose()?,
+            listing: Arc::new(listing),
+            id,
+            config,
+        };
+        settings.check_keys(&document)?;
+        settings.check_addresses(&document)?;
+        settings.check_offices(&document)?;
+        Ok(settings)
+    }
+
+    fn member(&self) -> &wire::Member {
+        self.listing.directory.member(self.id).expect("the relay was found by name")
+    }
+
+    fn check_keys(&self, document: &Document) -> Result<(), Problem> {
+        let (identity, member) = (Identity::new(&self.key), self.member());
+        if (identity.exchange_key(), identity.signing_key()) != (member.exchange_key, member.signing_key) {
+            let what = format!("the directory lists other keys for {}", self.config.name);
+            let remedy =
+                format!("list what `meshline keygen --show {}` prints", self.config.key_file.display());
+            return Err(document.problem("key_file", what, remedy));
+        }
+        if self.fleet_secrets.is_empty() {
+            let remedy = "name a copy of the fleet.key that the other relays have";
+            return Err(document.problem("fleet_secret_files", "there is no fleet secret", remedy));
+        }
+        Ok(())
+    }
+
+    fn check_addresses(&self, document: &Document) -> Result<(), Problem> {
+        let Config { listen, ref admin, .. } = self.config;
+        if listen.port() == 0
+            || listen.port().checked_add(u16::from(self.listing.directory.lanes) - 1).is_none()
+        {
+            let remedy = "give a fixed port, with room above it for each lane";
+            return Err(document.problem("listen", "the lanes can't listen here", remedy));
+        }
+        if !admin.listen.ip().is_loopback() && self.admin_token.is_none() {
+            let remedy = "add a token_file (`meshline keygen --kind shared`), or listen on 127.0.0.1";
+            return Err(document.problem("admin.listen", "anyone could use the admin API here", remedy));
+        }
+        Ok(())
+    }
+
+    /// A store that the directory does not list yet is fine: that is how a new cell is brought up.
+    fn check_offices(&self, document: &Document) -> Result<(), Problem> {
+        let mut served = BTreeSet::new();
+        if let Some(twice) = self.config.mailbox.iter().position(|office| !served.insert(office.cell)) {
+            let key = format!("mailbox.{twice}.cell");
+            return Err(document.problem(
+                &key,
+                "this cell has two stores",
+                "keep one [[mailbox]] for each cell",
+            ));
+        }
+        let mut cells = self.listing.directory.cells.iter();
+        match cells.find(|(id, cell)| cell.offices.contains(&self.id) && !served.contains(id)) {
+            None => Ok(()),
+            Some((cell, _)) => {
+                let what = format!(
+                    "the directory makes this relay an office of cell {}, but it has no store",
+                    cell.0
+                );
+                Err(document.problem("name", what, format!("add a [[mailbox]] with `cell = {}`", cell.0)))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::fleet;
+
+    #[test]
+    fn each_mistake_is_named_with_its_line() {
+        let folder = tempfile::tempdir().unwrap();
+        let list = folder.path().join("hosts");
+        fs::write(&list, "192.0.2.1 london\n192.0.2.2 london").unwrap();
+        let path = fleet::write(&list, folder.path(), &fleet::Options::default()).unwrap()[0]
+            .folder
+            .join("relay.toml");
+        let sound = fs::read_to_string(&path).unwrap();
+        let mistakes = [
+            ("london/0", "london/7", "has no relay `london/7`"),
+            ("0.0.0.0:7400", "0.0.0.0:0", "the lanes can't listen here"),
+            ("\"relay.key\"", "\"../london-1/relay.key\"", "the directory lists other keys"),
+            ("\"relay.key\"", "\"lost.key\"", "cannot read"),
+            ("[\"fleet.key\"]", "[]", "there is no fleet secret"),
+            ("127.0.0.1:9400", "0.0.0.0:9400", "anyone could use the admin API"),
+            ("log = ", "logs = ", "unknown field `logs`"),
+        ];
+        for (right, wrong, expected) in mistakes {
+            let line = sound.lines().position(|line| line.contains(right)).unwrap() + 1;
+            fs::write(&path, sound.replace(right, wrong)).unwrap();
+            let said = Settings::load(&path).unwrap_err().to_string();
+            assert!(said.contains(&format!("relay.toml:{line}: ")) && said.contains(expected), "{said}");
+        }
+    }
+}

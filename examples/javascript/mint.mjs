@@ -1,0 +1,63 @@
+// Mints the two credentials of a call, as an app's backend would. Run `npm ci` first.
+//
+//     node mint.mjs DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json
+
+import { createHash, createPrivateKey, randomBytes } from "node:crypto";
+import { readFileSync, writeFileSync } from "node:fs";
+import { SignJWT } from "jose";
+import { parse } from "smol-toml";
+
+const EDGES_BY_SITE = [4, 2, 1]; // at the home site, then at each of its nearest neighbours
+const PKCS8_ED25519 = Buffer.from("302e020100300506032b657004220420", "hex"); // what precedes a bare seed
+
+// Meshline's rendezvous hash. Any ranking would work; this one agrees with `meshline mint`.
+function mix(a, b) {
+  const word = (x) => BigInt.asUintN(64, x);
+  let x = a ^ word(BigInt(b + 1) * 0x9e3779b97f4a7c15n);
+  x = word((x ^ (x >> 30n)) * 0xbf58476d1ce4e5b9n);
+  x = word((x ^ (x >> 27n)) * 0x94d049bb133111ebn);
+  return x ^ (x >> 31n);
+}
+
+const ranked = (items, callId, key) => [...items].sort((a, b) => Number(mix(callId, key(b)) - mix(callId, key(a))));
+
+function edgesNear(sites, home, callId, lane) {
+  const names = [home, ...(sites.get(home).neighbours ?? [])].slice(0, EDGES_BY_SITE.length);
+  return names.flatMap((name, place) => {
+    const site = sites.get(name);
+    const relays = ranked(site.relay ?? [], callId, (relay) => (site.id << 8) | relay.number);
+    return relays.slice(0, EDGES_BY_SITE[place]).map((relay) => ({
+      name: `${name}/${relay.number}`,
+      id: { site: site.id, index: relay.number },
+      address: relay.address.replace(/\d+$/, (port) => Number(port) + lane),
+      key: relay.exchange_key,
+    }));
+  });
+}
+
+// Returns the credentials of parties A and B. `media` is "audio" or "video".
+async function mint(directory, issuer, [siteA, siteB], media = "audio", validFor = "1h") {
+  const sites = new Map(directory.site.map((site) => [site.name, site]));
+  const [call, secret] = [randomBytes(12).toString("hex"), randomBytes(32).toString("base64url")];
+  const callId = createHash("sha256").update(call).digest().readBigUInt64BE();
+  const lane = Number(callId % BigInt(directory.lanes ?? 1));
+  const cell = ranked(directory.cell ?? [], callId, (cell) => cell.id)[0]?.id ?? null;
+
+  async function credential(party, home, peerHome) {
+    const claims = { call, party, class: media, home: sites.get(home).id, peer_home: sites.get(peerHome).id, cell };
+    const token = await new SignJWT(claims).setProtectedHeader({ alg: "EdDSA" }).setExpirationTime(validFor).sign(issuer);
+    return { call, party, token, secret, edges: edgesNear(sites, home, callId, lane) };
+  }
+
+  return [await credential("a", siteA, siteB), await credential("b", siteB, siteA)];
+}
+
+const [directoryFile, keyFile, siteA, siteB, ...outputs] = process.argv.slice(2);
+if (outputs.length !== 2) {
+  console.error("usage: node mint.mjs DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json");
+  process.exit(2);
+}
+const seed = Buffer.from(readFileSync(keyFile, "utf8").trim(), "base64url");
+const issuer = createPrivateKey({ key: Buffer.concat([PKCS8_ED25519, seed]), format: "der", type: "pkcs8" });
+const credentials = await mint(parse(readFileSync(directoryFile, "utf8")), issuer, [siteA, siteB]);
+outputs.forEach((output, party) => writeFileSync(output, JSON.stringify(credentials[party], null, 2), { mode: 0o600 }));

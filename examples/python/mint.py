@@ -1,0 +1,77 @@
+"""Mints the two credentials of a call, as an app's backend would. Needs PyJWT and cryptography.
+
+    python3 mint.py DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json
+"""
+
+import base64
+import hashlib
+import json
+import secrets
+import sys
+import time
+import tomllib
+from pathlib import Path
+
+import jwt
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+EDGES_BY_SITE = (4, 2, 1)  # at the home site, then at each of its nearest neighbours
+WORD = 2**64
+
+
+def mix(a, b):
+    """Meshline's rendezvous hash. Any ranking would work; this one agrees with `meshline mint`."""
+    x = a ^ ((b + 1) * 0x9E3779B97F4A7C15 % WORD)
+    x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 % WORD
+    x = (x ^ x >> 27) * 0x94D049BB133111EB % WORD
+    return x ^ x >> 31
+
+
+def edges_near(sites, home, call_id, lane):
+    for name, count in zip([home, *sites[home].get("neighbours", [])], EDGES_BY_SITE):
+        site = sites[name]
+        ranked = sorted(site.get("relay", []), key=lambda relay: -mix(call_id, site["id"] << 8 | relay["number"]))
+        for relay in ranked[:count]:
+            host, port = relay["address"].rsplit(":", 1)
+            yield {
+                "name": f"{name}/{relay['number']}",
+                "id": {"site": site["id"], "index": relay["number"]},
+                "address": f"{host}:{int(port) + lane}",
+                "key": relay["exchange_key"],
+            }
+
+
+def mint(directory, issuer, homes, media="audio", valid_s=3600):
+    """Returns the credentials of parties A and B. `media` is "audio" or "video"."""
+    sites = {site["name"]: site for site in directory["site"]}
+    call, secret = secrets.token_hex(12), secrets.token_urlsafe(32)
+    call_id = int.from_bytes(hashlib.sha256(call.encode()).digest()[:8], "big")
+    lane = call_id % directory.get("lanes", 1)
+    cell = max((cell["id"] for cell in directory.get("cell", [])), key=lambda id: mix(call_id, id), default=None)
+
+    def credential(party, home, peer_home):
+        claims = {
+            "call": call,
+            "party": party,
+            "class": media,
+            "exp": int(time.time()) + valid_s,
+            "home": sites[home]["id"],
+            "peer_home": sites[peer_home]["id"],
+            "cell": cell,
+        }
+        token = jwt.encode(claims, issuer, algorithm="EdDSA")
+        edges = list(edges_near(sites, home, call_id, lane))
+        return {"call": call, "party": party, "token": token, "secret": secret, "edges": edges}
+
+    return credential("a", *homes), credential("b", *reversed(homes))
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 7:
+        sys.exit(__doc__)
+    directory_file, key_file, site_a, site_b, *outputs = sys.argv[1:]
+    directory = tomllib.loads(Path(directory_file).read_text())
+    issuer = Ed25519PrivateKey.from_private_bytes(base64.urlsafe_b64decode(Path(key_file).read_text().strip() + "="))
+    for output, credential in zip(outputs, mint(directory, issuer, (site_a, site_b))):
+        Path(output).touch(mode=0o600)
+        Path(output).write_text(json.dumps(credential, indent=2))
