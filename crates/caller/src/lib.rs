@@ -268,7 +268,7 @@ impl Caller {
             self.offline_since.get_or_insert(now);
         } else if self.offline_since.take().is_some() {
             self.was_online = true;
-            self.control.expect(now);
+            self.control.online(now);
         }
         // First, so that our goodbye shares a note with the receipt for theirs.
         if self.phase == Phase::Live {

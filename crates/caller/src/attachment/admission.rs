@@ -4,7 +4,7 @@ use wire::access::{Epoch, Reason, Refusal, State, Ticket, Up};
 use wire::{Instant, Span};
 
 use super::Attachment;
-use super::edges::Standing;
+use super::edges::Edge;
 use crate::backoff::Backoff;
 use crate::event::{Event, Events, Placement};
 
@@ -37,7 +37,6 @@ pub struct Admission {
     /// Whether that status answers the present epoch, and if so whether it is final.
     answer: Option<bool>,
     ask: Backoff,
-    expired_at: Instant,
     video_shed: bool,
 }
 
@@ -53,7 +52,6 @@ impl Admission {
             latest: None,
             answer: None,
             ask: Backoff::default(),
-            expired_at: Instant::NEVER,
             video_shed: false,
         }
     }
@@ -167,9 +165,6 @@ impl Attachment {
     pub(super) fn dismiss(&mut self, now: Instant, at: usize, reason: Reason) {
         self.session_mut(at).dismissed.get_or_insert(now);
         self.edges[at].refused = Some(reason);
-        if reason == Reason::Expired {
-            self.admission.expired_at = self.admission.expired_at.min(now);
-        }
     }
 
     /// Gives up once enough edges have turned the call away.
@@ -177,19 +172,17 @@ impl Attachment {
         if !self.admission.is_open() {
             return;
         }
-        let expired = self.edges.iter().filter(|edge| edge.refused == Some(Reason::Expired)).count();
-        let mut home = self.edges.iter().filter(|edge| edge.distance == 0);
-        // One edge that finds the token expired may only have a wrong clock.
-        let reason =
-            if expired >= self.edges.len().clamp(1, 2) || now - self.admission.expired_at >= SECOND_OPINION {
-                Reason::Expired
-            } else if self.edge.is_some_and(|at| self.edges[at].standing(now) == Standing::Poor)
-                && home.all(|edge| edge.refused == Some(Reason::Capacity))
-            {
-                Reason::Capacity
-            } else {
-                return;
-            };
-        self.admission.refusal.get_or_insert(Refusal { reason, retry_after: RETRY_AFTER });
+        let Some(at) = self.edge else { return };
+        let (Some(reason), Some(since)) = (self.edges[at].refused, self.session(at).dismissed) else {
+            return;
+        };
+        let agrees = |edge: &&Edge| edge.refused == Some(reason);
+        let is_final = match reason {
+            // One edge that finds the token expired may only have a wrong clock.
+            Reason::Expired => self.edges.iter().filter(agrees).count() > 1 || now - since >= SECOND_OPINION,
+            _ => self.edges.iter().filter(|edge| edge.distance == 0).all(|edge| agrees(&edge)),
+        };
+        self.admission.refusal =
+            self.admission.refusal.or(is_final.then_some(Refusal { reason, retry_after: RETRY_AFTER }));
     }
 }

@@ -85,6 +85,7 @@ impl Attachment {
         let urgent = self.need >= Need::Successor;
         self.dial_first(now, |edge| edge.distance < reach && (urgent || edge.redial.is_due(now)));
         if self.need == Need::Anything {
+            self.dial_first(now, |edge| edge.distance == 0);
             // Siblings that fall silent together are likely to have lost their whole site.
             let tried: Vec<_> =
                 self.edges.iter().filter(|it| it.session.is_some()).map(|it| it.distance).collect();

@@ -13,8 +13,10 @@ const EDGE_PROBE: Span = Span::from_millis(50);
 /// Probes to any other relay. They keep a NAT's mapping open, and find a dead standby before it is needed.
 pub const STANDBY_PROBE: Span = Span::from_secs(1);
 
-/// On joining, the wait for a better edge than the one that answered first. Two parties at one site save a
-/// hop if both take the first-ranked, and the call's room is taken where it attaches.
+/// With no edge or standby, the wait for a nearer site than the one that answered: time for another hello.
+const WAIT_FOR_NEARER: Span = Span::from_millis(550);
+
+/// On joining, the wait for a better-ranked sibling. Two parties at one site save a hop if both take the first.
 const WAIT_FOR_BETTER: Span = Span::from_millis(200);
 
 /// On joining, the wait for the standby to answer too, which saves telling everyone about it a moment later.
@@ -66,14 +68,19 @@ impl Attachment {
             let session = self.edges[at].session.as_ref();
             session.is_some_and(|it| it.health == Health::Silent && now - it.since < STANDBY_GRACE)
         };
-        self.standby.filter(only_hesitates).or_else(|| self.runner_up(now))
+        let is_willing = |&at: &usize| self.session(at).dismissed.is_none();
+        self.standby.filter(only_hesitates).or_else(|| self.runner_up(now)).filter(is_willing)
     }
 
     fn should_move(&self, now: Instant, next: usize) -> bool {
         let (candidate, since) = (&self.edges[next], self.session(next).since);
         let Some(at) = self.edge else {
             let ringing = self.edges.iter().position(|edge| edge.is_ringing());
-            return match ringing.filter(|_| !self.admission.has_asked()) {
+            return match ringing.filter(|_| self.standby != Some(next)) {
+                Some(other) if self.edges[other].distance < candidate.distance => {
+                    now - since >= WAIT_FOR_NEARER
+                }
+                Some(_) if self.admission.has_asked() => true,
                 Some(other) if other < next => now - since >= WAIT_FOR_BETTER,
                 Some(_) => now - since >= WAIT_FOR_STANDBY,
                 None => true,
@@ -112,7 +119,8 @@ impl Attachment {
             self.trunks.set_idle_probe(now, id, STANDBY_PROBE);
             self.tell(now, old, &Up::StandBy { epoch: self.admission.epoch });
         }
-        self.standby = self.runner_up(now);
+        self.standby = None;
+        self.standby = self.choose_standby(now);
         self.ask(now);
         for (born, parcel) in unacknowledged.iter() {
             // Signals were meant for the old edge.

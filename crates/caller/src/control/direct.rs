@@ -18,6 +18,9 @@ const SLACK: Span = Span::from_millis(60);
 /// The longest pause between resends.
 const LONGEST_PAUSE: Span = Span::from_secs(2);
 
+/// Enough to draw a receipt if the way is open again, and few enough to leave the pace to the mailbox.
+const LETTERS_WHILE_STALLED: u64 = 4;
+
 /// Go-back-N. Each hop repairs its own losses, so what is lost from end to end is lost in long runs.
 pub struct Direct {
     /// Letters up to this one are on their way.
@@ -28,18 +31,24 @@ pub struct Direct {
     /// The letter that is being timed, and when it left.
     timed: Option<(u64, Instant)>,
     overdue: Backoff,
-    stalled: bool,
+    /// While a receipt is overdue: the last letter to be tried meanwhile.
+    stalled: Option<u64>,
 }
 
 impl Direct {
     pub fn new() -> Self {
         let overdue = Backoff::starting(Instant::NEVER);
-        Self { position: 0, arrived: 0, round_trip: None, timed: None, overdue, stalled: false }
+        Self { position: 0, arrived: 0, round_trip: None, timed: None, overdue, stalled: None }
     }
 
     /// Whether a receipt is overdue.
     pub fn is_stalled(&self) -> bool {
-        self.stalled
+        self.stalled.is_some()
+    }
+
+    /// The last letter that may be sent.
+    pub fn limit(&self) -> u64 {
+        self.stalled.unwrap_or(u64::MAX)
     }
 
     pub fn deadline(&self) -> Instant {
@@ -82,7 +91,7 @@ impl Direct {
             self.position = self.position.max(arrived);
             let waiting = self.position > line.delivered.number;
             self.overdue = Backoff::starting(if waiting { now + self.patience() } else { Instant::NEVER });
-            self.stalled = false;
+            self.stalled = None;
         }
     }
 
@@ -97,7 +106,7 @@ impl Direct {
             self.overdue.tried(now, [self.patience(), LONGEST_PAUSE]);
             // If all have arrived it is the receipt that was lost, and one letter will draw another.
             self.position = self.arrived.min(line.saved.saturating_sub(1));
-            self.stalled = true;
+            self.stalled = Some(self.position.max(line.first() - 1) + LETTERS_WHILE_STALLED);
         }
     }
 

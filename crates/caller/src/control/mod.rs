@@ -24,7 +24,7 @@ use self::letter::Note;
 pub use self::letter::{Envelopes, MAX_MESSAGE};
 use self::outgoing::Outgoing;
 pub use self::post::{Pace, Post};
-use self::storing::Storing;
+use self::storing::Fence;
 use crate::backoff::Backoff;
 use crate::event::{Event, Events, SendError};
 use crate::seal::Seal;
@@ -59,7 +59,7 @@ pub struct Control {
     durable: bool,
     outgoing: Outgoing,
     direct: Direct,
-    storing: Storing,
+    fence: Fence,
     incoming: Incoming,
     collecting: Collecting,
     /// The other party is taken to be there until then.
@@ -80,7 +80,7 @@ impl Control {
             durable,
             outgoing: Outgoing::new(mark, checkpoint.sent),
             direct: Direct::new(),
-            storing: Storing::default(),
+            fence: Fence::default(),
             collecting: Collecting::new(&incoming),
             incoming,
             present_until: Instant::default(),
@@ -155,9 +155,14 @@ impl Control {
     pub fn expect(&mut self, now: Instant) {
         self.present_until = self.present_until.max(now + BENEFIT_OF_DOUBT);
         self.direct.restart();
-        self.storing.hurry(&mut self.outgoing);
-        self.collecting.reset();
         (self.greeting, self.due) = (Backoff::starting(now), now);
+    }
+
+    /// There is an edge again, and whatever was sent to the last may be lost.
+    pub fn online(&mut self, now: Instant) {
+        self.fence.hurry(&mut self.outgoing);
+        self.collecting.reset();
+        self.expect(now);
     }
 
     /// Makes the next [`Self::advance`] send a note.
@@ -213,7 +218,7 @@ impl Control {
             Reply::Fetched { from, highest, expired } => {
                 self.collecting.handle_highest(now, highest, &self.incoming);
                 let was_fenced = self.is_fenced_to_the_end();
-                if !self.storing.handle_fetched(&self.outgoing, from, highest) {
+                if !self.fence.handle_fetched(&self.outgoing, from, highest) {
                     self.collecting.handle_fetched(from);
                 } else if self.is_fenced_to_the_end() && !was_fenced && highest > 0 {
                     // A line that we never heard of, from a life without its state, would start at 1.
@@ -235,9 +240,8 @@ impl Control {
     pub fn advance(&mut self, now: Instant, post: &mut Post, events: &mut Events) {
         let present = now < self.present_until;
         self.direct.advance(now, &self.outgoing);
-        let mail_due = self.use_mailbox(now, present, post, events);
         let notes_due = self.send_notes(now, present, post);
-        self.due = mail_due.min(notes_due);
+        self.due = notes_due.min(self.use_mailbox(now, present, post, events));
         if present {
             self.due = self.due.min(self.present_until).min(self.direct.deadline());
         }
@@ -256,15 +260,14 @@ impl Control {
             return due;
         }
         if self.mailbox == Mailbox::Always || !present || self.direct.is_stalled() {
-            self.storing.wanted = self.outgoing.saved;
+            due = due.min(storing::put(now, &mut self.outgoing, post));
         }
-        due = due.min(self.storing.put(now, &mut self.outgoing, post));
-        if self.incoming.is_open(self.storing.fenced.theirs) {
-            self.outgoing.ack_through(self.storing.fenced.ours, events);
+        if self.incoming.is_open(self.fence.latest.theirs) {
+            self.outgoing.ack_through(self.fence.latest.ours, events);
         }
         let safe = self.outgoing.safe();
         if safe > self.outgoing.acked.number || self.outgoing.acked.closed && !present {
-            due = due.min(self.storing.fence(now, self.outgoing.written.line, safe, post));
+            due = due.min(self.fence.ask(now, self.outgoing.written.line, safe, post));
         }
         due
     }
@@ -275,6 +278,7 @@ impl Control {
             Mailbox::Always if self.uses_mailbox() => self.outgoing.safe(),
             _ => self.outgoing.saved,
         };
+        let limit = limit.min(self.direct.limit());
         while self.direct.has_letters(&self.outgoing, limit) && post.opens_at(now) <= now {
             let letters = self.direct.take_letters(now, &self.outgoing, limit);
             self.send_note(now, letters, post);
@@ -283,11 +287,12 @@ impl Control {
             true => this.spoke + HEARTBEAT,
             false => this.greeting.at,
         };
-        if self.owes_note || now >= next_note(self, post) {
+        self.owes_note |= now >= next_note(self, post);
+        if self.owes_note && post.opens_at(now) <= now {
             self.send_note(now, Vec::new(), post);
         }
-        let waiting = self.direct.has_letters(&self.outgoing, limit);
-        next_note(self, post).min(if waiting { post.opens_at(now) } else { Instant::NEVER })
+        let waiting = self.owes_note || self.direct.has_letters(&self.outgoing, limit);
+        if waiting { post.opens_at(now) } else { next_note(self, post) }
     }
 
     fn send_note(&mut self, now: Instant, letters: Vec<letter::Letter>, post: &mut Post) {
@@ -307,7 +312,7 @@ impl Control {
     }
 
     fn is_fenced_to_the_end(&self) -> bool {
-        self.has_hung_up() && self.storing.fenced.ours == self.outgoing.written.number
+        self.has_hung_up() && self.fence.latest.ours == self.outgoing.written.number
     }
 
     /// Whether a party that has hung up may leave: it has every message that will ever be acknowledged,

@@ -9,14 +9,14 @@ use super::letter::{Envelopes, Note};
 use crate::attachment::Attachment;
 use crate::seal::Seal;
 
-/// An eighth under the 256 kbit/s that edges allow, for their own way of counting headers.
+/// An eighth under the 256 kbit/s that edges allow, which leaves room for the attachment's signals.
 const RATE: Rate = Rate::from_kbps(224);
 
 /// 42 kB at that rate, of the edges' 64 KiB: the largest message can go both ways at once.
 const BURST: Span = Span::from_millis(1_500);
 
-/// What is counted for each parcel besides its body.
-const HEADERS: usize = 32;
+/// Edges count each parcel as at least this many bytes.
+const LEAST_COST: usize = 200;
 
 /// What the post remembers between uses.
 #[derive(Default)]
@@ -36,7 +36,7 @@ pub struct Post<'a> {
 }
 
 impl Post<'_> {
-    /// When the next letter may leave. Receipts and fetches are small, and never wait.
+    /// When the next note or letter may leave. Fetches are few, and never wait.
     pub fn opens_at(&self, now: Instant) -> Instant {
         now + (self.pace.bucket.debt(now) - BURST)
     }
@@ -57,7 +57,7 @@ impl Post<'_> {
     }
 
     fn send(&mut self, now: Instant, kind: Kind, body: &[u8]) {
-        self.pace.bucket.charge(now, body.len() + HEADERS, RATE, BURST * 2);
+        self.pace.bucket.charge(now, body.len().max(LEAST_COST), RATE, BURST * 2);
         self.attachment.send(now, now, kind, body);
     }
 }

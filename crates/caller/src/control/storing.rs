@@ -37,60 +37,58 @@ pub struct Fenced {
     pub theirs: u64,
 }
 
-/// The sender's dealings with the mailbox.
+/// The latest fence, and the asking for the next.
 #[derive(Default)]
-pub struct Storing {
-    /// Letters up to this one are to be stored.
-    pub wanted: u64,
-    pub fenced: Fenced,
-    fence: Backoff,
+pub struct Fence {
+    pub latest: Fenced,
+    asking: Backoff,
 }
 
-impl Storing {
-    /// Puts the letters that are due, and returns when more will be.
-    pub fn put(&mut self, now: Instant, line: &mut Outgoing, post: &mut Post) -> Instant {
-        let (id, mut next) = (line.written.line, Instant::NEVER);
-        let wanted = line.unacked_mut().take_while(|pending| pending.letter.number <= self.wanted);
-        for pending in wanted.filter(|pending| !pending.stored).take(PUTS_IN_FLIGHT) {
-            if pending.put.is_due(now) {
-                if post.opens_at(now) > now {
-                    return post.opens_at(now);
-                }
-                let envelope = post.envelopes.seal(id, &pending.letter);
-                post.mail(now, Request::Put(envelope), pending.put.was_tried() && !pending.rejected);
-                pending.put.tried(now, MAIL_RETRY);
-            }
-            next = next.min(pending.put.at);
-        }
-        next
-    }
-
+impl Fence {
     /// Asks for a fence after the letter `safe` unless there is one, and returns when to ask again.
-    pub fn fence(&mut self, now: Instant, line: LineId, safe: u64, post: &mut Post) -> Instant {
-        if safe <= self.fenced.ours {
+    pub fn ask(&mut self, now: Instant, line: LineId, safe: u64, post: &mut Post) -> Instant {
+        if safe <= self.latest.ours {
             return Instant::NEVER;
         }
-        if self.fence.is_due(now) {
-            post.mail(now, Request::Fetch { from: fence_base(line) + safe }, self.fence.was_tried());
-            self.fence.tried(now, MAIL_RETRY);
+        if self.asking.is_due(now) {
+            post.mail(now, Request::Fetch { from: fence_base(line) + safe }, self.asking.was_tried());
+            self.asking.tried(now, MAIL_RETRY);
         }
-        self.fence.at
+        self.asking.at
     }
 
     /// Takes in the end of a fetch, and says whether it was a fence.
     pub fn handle_fetched(&mut self, line: &Outgoing, from: u64, highest: u64) -> bool {
         let ours = from.wrapping_sub(fence_base(line.written.line));
-        if (self.fenced.ours + 1..=line.safe()).contains(&ours) {
-            (self.fenced, self.fence) = (Fenced { ours, theirs: highest }, Backoff::default());
+        if (self.latest.ours + 1..=line.safe()).contains(&ours) {
+            (self.latest, self.asking) = (Fenced { ours, theirs: highest }, Backoff::default());
         }
         from >= FENCE
     }
 
     /// The mailbox can be reached again.
     pub fn hurry(&mut self, line: &mut Outgoing) {
-        self.fence = Backoff::default();
+        self.asking = Backoff::default();
         line.unacked_mut().for_each(|pending| pending.put = Backoff::default());
     }
+}
+
+/// Puts the letters that are due, and returns when more will be.
+pub fn put(now: Instant, line: &mut Outgoing, post: &mut Post) -> Instant {
+    let (id, saved, mut next) = (line.written.line, line.saved, Instant::NEVER);
+    let ready = line.unacked_mut().take_while(|pending| pending.letter.number <= saved);
+    for pending in ready.filter(|pending| !pending.stored).take(PUTS_IN_FLIGHT) {
+        if pending.put.is_due(now) {
+            if post.opens_at(now) > now {
+                return post.opens_at(now);
+            }
+            let envelope = post.envelopes.seal(id, &pending.letter);
+            post.mail(now, Request::Put(envelope), pending.put.was_tried() && !pending.rejected);
+            pending.put.tried(now, MAIL_RETRY);
+        }
+        next = next.min(pending.put.at);
+    }
+    next
 }
 
 /// Tells the sender of a rejection, once for each message.

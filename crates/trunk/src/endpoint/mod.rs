@@ -299,9 +299,11 @@ impl Endpoint {
             self.remove(slot);
             return;
         }
+        let health = trunk.health;
         trunk.report_health(now, &mut self.events);
         trunk.stranded.take_if(|_| now - trunk.began > crate::session::HORIZON);
-        if now >= trunk.expiry() {
+        // One that has just fallen silent lasts another turn, in which the owner can reclaim its parcels.
+        if now >= trunk.expiry() && health == trunk.health {
             if let Peer::Access(id) = self.remove(slot).peer {
                 self.events.push_back(Event::Closed(id));
             }

@@ -1,0 +1,145 @@
+//! The program around one caller: it talks, keeps a record, and has a disk.
+
+use std::net::SocketAddr;
+
+use meshline_caller::{Caller, Checkpoint, Event, Options, Placement, Stream, Summary};
+use wire::{Credential, Instant, Span};
+
+const PACKET_TIME: Span = Span::from_millis(20);
+const DISK_TIME: Span = Span::from_millis(15);
+
+pub struct App {
+    pub credential: Credential,
+    pub address: SocketAddr,
+    pub caller: Option<Caller>,
+    pub offline: bool,
+    pub talks: bool,
+    pub durable: bool,
+    /// Everything but media and saves, over all lives.
+    pub events: Vec<(Instant, Event)>,
+    pub media: Vec<(Instant, Vec<u8>)>,
+    pub spoken: u64,
+    pub disk: Option<Checkpoint>,
+    syncing: Option<(Instant, Checkpoint)>,
+    must_save: bool,
+    speaks_at: Instant,
+}
+
+impl App {
+    pub fn new(credential: Credential, address: SocketAddr) -> Self {
+        Self {
+            credential,
+            address,
+            caller: None,
+            offline: false,
+            talks: true,
+            durable: false,
+            events: Vec::new(),
+            media: Vec::new(),
+            spoken: 0,
+            disk: None,
+            syncing: None,
+            must_save: false,
+            speaks_at: Instant::default(),
+        }
+    }
+
+    /// Starts a new life, from what is on the disk.
+    pub fn start(&mut self, now: Instant, options: Options, seed: [u8; 32]) {
+        let options = Options { durable: self.durable, resume: self.disk.clone(), ..options };
+        self.caller = Some(Caller::new(now, &self.credential, options, seed));
+        self.address.set_port(self.address.port() + 1);
+        (self.syncing, self.must_save) = (None, false);
+    }
+
+    pub fn deadline(&self) -> Instant {
+        let Some(caller) = &self.caller else { return Instant::NEVER };
+        let synced = self.syncing.as_ref().map_or(Instant::NEVER, |(at, _)| *at);
+        caller.deadline().min(synced).min(if self.talks { self.speaks_at } else { Instant::NEVER })
+    }
+
+    pub fn give_input(&mut self, now: Instant) {
+        let Some(caller) = &mut self.caller else { return };
+        if self.talks && now >= self.speaks_at {
+            self.speaks_at = now + PACKET_TIME;
+            self.spoken +=
+                u64::from(caller.send_media(now, Stream::Audio, &self.spoken.to_be_bytes()).is_ok());
+        }
+        if let Some((_, checkpoint)) = self.syncing.take_if(|(at, _)| now >= *at) {
+            caller.saved(now, &checkpoint);
+            self.disk = Some(checkpoint);
+        }
+    }
+
+    pub fn take_output(&mut self, now: Instant) {
+        let Some(caller) = &mut self.caller else { return };
+        while let Some(event) = caller.poll_event() {
+            match event {
+                Event::Media { payload, .. } => self.media.push((now, payload)),
+                Event::Save => self.must_save = true,
+                event => {
+                    if self.durable && matches!(event, Event::Control { .. } | Event::PeerHungUp) {
+                        // The record and the cursor change as one, as in an app with a database.
+                        caller.handled();
+                        (self.disk, self.syncing, self.must_save) = (Some(caller.checkpoint()), None, true);
+                    }
+                    self.events.push((now, event));
+                }
+            }
+        }
+        if self.syncing.is_none() && std::mem::take(&mut self.must_save) {
+            self.syncing = Some((now + DISK_TIME, caller.checkpoint()));
+        }
+    }
+
+    pub fn pick<T>(&self, pick: impl Fn(&Event) -> Option<T>) -> Vec<T> {
+        self.events.iter().filter_map(|(_, event)| pick(event)).collect()
+    }
+
+    pub fn saw(&self, event: &Event) -> bool {
+        self.events.iter().any(|(_, seen)| seen == event)
+    }
+
+    pub fn placements(&self) -> Vec<Placement> {
+        self.pick(|event| match event {
+            Event::Admitted(placement) | Event::Route(placement) => Some(placement.clone()),
+            _ => None,
+        })
+    }
+
+    /// The edge and the standby, as in `site0/1 site0/2`.
+    pub fn seat(&self) -> (String, String) {
+        let placement = self.placements().pop().expect("the call was admitted");
+        (placement.edge, placement.standby.unwrap_or_default())
+    }
+
+    pub fn moves(&self) -> usize {
+        self.placements().windows(2).filter(|pair| pair[0].edge != pair[1].edge).count()
+    }
+
+    pub fn messages(&self) -> Vec<Vec<u8>> {
+        self.pick(|event| if let Event::Control { body, .. } = event { Some(body.clone()) } else { None })
+    }
+
+    pub fn acked(&self) -> u64 {
+        let acks = self.pick(|event| if let Event::Acked { seq } = event { Some(*seq) } else { None });
+        acks.into_iter().max().unwrap_or(0)
+    }
+
+    pub fn ended(&self) -> Option<Summary> {
+        self.pick(|event| if let Event::Ended(summary) = event { Some(*summary) } else { None }).pop()
+    }
+
+    pub fn longest_gap(&self) -> Span {
+        self.media.windows(2).map(|pair| pair[1].0 - pair[0].0).max().expect("media came")
+    }
+
+    /// How many of the packets up to the newest did not come. None may have come twice.
+    pub fn missed(&self) -> u64 {
+        let number = |(_, payload): &(_, Vec<u8>)| u64::from_be_bytes(payload[..].try_into().unwrap());
+        let mut numbers: Vec<_> = self.media.iter().map(number).collect();
+        numbers.sort();
+        assert!(numbers.windows(2).all(|pair| pair[0] < pair[1]), "a packet came twice");
+        numbers.last().expect("media came") + 1 - numbers.len() as u64
+    }
+}

@@ -1,0 +1,224 @@
+//! An edge with real trunks and a scripted mind, and the overlay and mailbox behind it.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use trunk::{AccessId, Endpoint, Health, Parcel, Parcels, Peer};
+use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up};
+use wire::mail::{Letter, Rejection, Reply, Request};
+use wire::{Claims, Directory, Identity, Instant, Kind, LIFETIME, Party, RelayId, Secret, Span};
+
+pub fn identity(id: RelayId) -> Identity {
+    Identity::new(&Secret([id.site.0 * 16 + id.index; 32]))
+}
+
+/// A parcel on its way across the overlay.
+#[derive(Clone)]
+pub struct Frame {
+    pub to: Party,
+    pub born: Instant,
+    pub parcel: Vec<u8>,
+}
+
+/// What all edges know at once, since there is no overlay here to spread it.
+#[derive(Default)]
+pub struct Fleet {
+    /// Each party's edge and standby.
+    pub locations: [Option<(RelayId, Option<RelayId>)>; 2],
+    pub hung_up: [bool; 2],
+    pub frames: Vec<Frame>,
+    pub requests: Vec<(Party, Request)>,
+}
+
+/// Each party's letters. A letter with no body has expired.
+#[derive(Default)]
+pub struct Store {
+    pub letters: [BTreeMap<u64, Vec<u8>>; 2],
+    pub down: bool,
+    pub rejects: Option<Rejection>,
+    pub requests: usize,
+}
+
+impl Store {
+    pub fn answer(&mut self, party: Party, request: Request) -> Vec<Reply> {
+        self.requests += 1;
+        match request {
+            _ if self.down => Vec::new(),
+            Request::Put(Letter { number, body }) => vec![match self.rejects {
+                Some(why) => Reply::Rejected(number, why),
+                None if *self.letters[party as usize].entry(number).or_insert(body.clone()) == body => {
+                    Reply::Stored(number)
+                }
+                None => Reply::Rejected(number, Rejection::Conflict),
+            }],
+            Request::Fetch { from } => {
+                let letters = &self.letters[party.other() as usize];
+                let highest = letters.keys().last().copied().unwrap_or(0);
+                let end =
+                    Reply::Fetched { from, highest, expired: letters.get(&from).is_some_and(Vec::is_empty) };
+                let found = letters.range(from..).filter(|(_, body)| !body.is_empty()).take(8);
+                let letter =
+                    |(&number, body): (_, &Vec<u8>)| Reply::Letter(Letter { number, body: body.clone() });
+                found.map(letter).chain([end]).collect()
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Mood {
+    #[default]
+    Willing,
+    /// Draining or full.
+    Elsewhere,
+    Refusing(Reason),
+}
+
+struct Guest {
+    party: Party,
+    /// Present while this is its edge.
+    epoch: Option<Epoch>,
+    admitted: bool,
+    dismissed: bool,
+}
+
+pub struct Edge {
+    pub id: RelayId,
+    pub trunks: Endpoint,
+    pub mood: Mood,
+    guests: BTreeMap<AccessId, Guest>,
+    revision: u32,
+}
+
+impl Edge {
+    pub fn new(now: Instant, id: RelayId, directory: Arc<Directory>, seed: [u8; 32]) -> Self {
+        let trunks = Endpoint::for_relay(now, id, &identity(id), directory, Default::default(), seed);
+        Self { id, trunks, mood: Mood::Willing, guests: BTreeMap::new(), revision: 0 }
+    }
+
+    pub fn guests(&self) -> usize {
+        self.guests.len()
+    }
+
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        fleet: &mut Fleet,
+    ) {
+        let mut parcels = Parcels::default();
+        let peer = self.trunks.handle_datagram(now, from, datagram, &mut parcels);
+        self.handle_events(now);
+        let Some(Peer::Access(id)) = peer else { return };
+        for (born, parcel) in parcels.iter() {
+            let Some(guest) = self.guests.get(&id) else { return };
+            if parcel[0] == Kind::Signal as u8 {
+                self.handle_signal(now, id, wire::decode(&parcel[1..]).unwrap(), fleet);
+            } else if guest.epoch.is_none() {
+                self.tell(now, id, &Down::Detached);
+            } else if guest.admitted || parcel[0] == Kind::Control as u8 {
+                fleet.frames.push(Frame { to: guest.party.other(), born, parcel: parcel.to_vec() });
+            }
+        }
+    }
+
+    fn handle_events(&mut self, now: Instant) {
+        while let Some(event) = self.trunks.poll_event() {
+            match event {
+                trunk::Event::Greeted { id, greeting } => {
+                    let party = Claims::peek(str::from_utf8(&greeting).unwrap()).unwrap().party;
+                    self.guests.insert(id, Guest { party, epoch: None, admitted: false, dismissed: false });
+                    self.trunks.accept(now, id);
+                }
+                trunk::Event::Closed(id) => drop(self.guests.remove(&id)),
+                _ => {}
+            }
+        }
+    }
+
+    fn handle_signal(&mut self, now: Instant, id: AccessId, up: Up, fleet: &mut Fleet) {
+        let guest = self.guests.get_mut(&id).unwrap();
+        match up {
+            Up::Attach { epoch, .. } | Up::StandBy { epoch }
+                if guest.epoch.is_some_and(|it| epoch.is_before(it)) => {}
+            Up::Attach { .. } if self.mood == Mood::Elsewhere && !guest.admitted => {
+                self.tell(now, id, &Down::Elsewhere)
+            }
+            Up::Attach { epoch, standby, ticket, hung_up } => {
+                (guest.epoch, guest.admitted) = (Some(epoch), guest.admitted || ticket.is_some());
+                fleet.locations[guest.party as usize] = Some((self.id, standby));
+                fleet.hung_up[guest.party as usize] = hung_up;
+                self.tell_status(now, id, fleet);
+            }
+            Up::StandBy { .. } => guest.epoch = None,
+            Up::Leave => {
+                self.guests.remove(&id);
+                self.trunks.close(id);
+            }
+            Up::Mail { request, .. } => fleet.requests.push((guest.party, request)),
+        }
+    }
+
+    /// Tells the guests what they have not asked about.
+    pub fn volunteer(&mut self, now: Instant, fleet: &Fleet) {
+        self.handle_events(now);
+        for id in self.guests.keys().copied().collect::<Vec<_>>() {
+            let connected = self.trunks.health(Peer::Access(id)) < Health::Down;
+            let guest = self.guests.get_mut(&id).unwrap();
+            if self.mood == Mood::Elsewhere && connected && !std::mem::replace(&mut guest.dismissed, true) {
+                self.tell(now, id, &Down::Elsewhere);
+            } else if self.mood == Mood::Willing
+                && guest.epoch.is_some()
+                && !guest.admitted
+                && fleet.can_admit()
+            {
+                self.tell_status(now, id, fleet);
+            }
+        }
+    }
+
+    fn tell_status(&mut self, now: Instant, id: AccessId, fleet: &Fleet) {
+        let guest = self.guests.get_mut(&id).unwrap();
+        guest.admitted |= self.mood == Mood::Willing && fleet.can_admit();
+        let state = match self.mood {
+            Mood::Refusing(reason) => State::Refused(Refusal { reason, retry_after: Span::from_secs(3) }),
+            _ if !guest.admitted || fleet.hung_up[guest.party as usize] => State::Waiting,
+            _ => {
+                let path = vec![format!("site{}", self.id.site.0)];
+                State::Admitted { ticket: Ticket(vec![1]), path, backup: None, video_shed: false }
+            }
+        };
+        self.revision += 1;
+        let status = Down::Status { epoch: guest.epoch.unwrap(), revision: self.revision, state };
+        self.tell(now, id, &status);
+    }
+
+    fn tell(&mut self, now: Instant, id: AccessId, down: &Down) {
+        self.send(now, id, now, &signal(down));
+    }
+
+    /// Hands a frame to its party, if that is a guest here.
+    pub fn deliver(&mut self, now: Instant, frame: &Frame) -> bool {
+        let heard = |id: &AccessId| self.trunks.quality(Peer::Access(*id)).map(|quality| quality.heard);
+        let sessions = self.guests.iter().filter(|(_, guest)| guest.party == frame.to).map(|(&id, _)| id);
+        sessions.max_by_key(heard).is_some_and(|id| self.send(now, id, frame.born, &frame.parcel))
+    }
+
+    fn send(&mut self, now: Instant, id: AccessId, born: Instant, body: &[u8]) -> bool {
+        // Unlike a relay it passes on what is late, to see what the caller does.
+        let parcel = Parcel { born, due: now + LIFETIME / 2, link_state: false, head: &[], body };
+        self.trunks.send(now, Peer::Access(id), parcel)
+    }
+}
+
+impl Fleet {
+    fn can_admit(&self) -> bool {
+        self.locations.iter().all(Option::is_some) && self.hung_up == [false; 2]
+    }
+}
+
+pub fn signal(down: &Down) -> Vec<u8> {
+    [&[Kind::Signal as u8], wire::encode(down).as_slice()].concat()
+}

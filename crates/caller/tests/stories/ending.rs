@@ -1,0 +1,93 @@
+//! Hanging up, and giving up.
+
+use meshline_caller::{EndReason, Event, SendError};
+
+use crate::world::{A, B, World, ms};
+
+fn reasons(world: &World) -> [Option<EndReason>; 2] {
+    [A, B].map(|party| world.apps[party].ended().map(|summary| summary.reason))
+}
+
+const A_HUNG_UP: [Option<EndReason>; 2] = [Some(EndReason::HungUp), Some(EndReason::PeerHungUp)];
+
+#[test]
+fn an_ordinary_hang_up_takes_two_round_trips_with_or_without_a_mailbox() {
+    for has_mailbox in [true, false] {
+        let mut world = World::new(2, has_mailbox, 1).joined();
+        let requests = world.store.requests;
+        world.send(A, b"bye");
+        world.send(B, b"wait");
+        world.hang_up(A);
+        world.run(ms(250));
+        assert_eq!(reasons(&world), A_HUNG_UP);
+        assert_eq!((world.apps[A].messages(), world.apps[A].acked()), (vec![b"wait".to_vec()], 1));
+        assert_eq!((world.apps[B].messages(), world.apps[B].acked()), (vec![b"bye".to_vec()], 1));
+        assert_eq!(world.apps[B].ended().unwrap().received, world.apps[A].spoken);
+        assert_eq!(world.store.requests, requests);
+        assert!(world.edges.values().all(|edge| edge.guests() == 0));
+        let now = world.now;
+        assert_eq!(world.caller(B).send_control(now, b"hello?"), Err(SendError::Ended));
+    }
+}
+
+#[test]
+fn last_words_wait_for_a_party_that_is_offline_and_its_own_are_not_acknowledged_into_the_void() {
+    let mut world = World::talking(2);
+    world.apps[B].offline = true;
+    world.send(A, b"bye");
+    world.send(B, b"unheard");
+    world.hang_up(A);
+    world.run(ms(3_500));
+    assert_eq!((reasons(&world), world.apps[A].acked()), ([Some(EndReason::HungUp), None], 1));
+
+    world.apps[B].offline = false;
+    world.run(ms(1_500));
+    assert_eq!(reasons(&world), A_HUNG_UP);
+    assert_eq!((world.apps[B].messages(), world.apps[B].acked()), (vec![b"bye".to_vec()], 0));
+    assert!(world.apps[B].saw(&Event::PeerHungUp));
+}
+
+#[test]
+fn a_party_that_hangs_up_while_offline_stays_for_what_was_acknowledged_to_the_other() {
+    let mut world = World::talking(2);
+    world.apps[A].offline = true;
+    world.hang_up(A);
+    (0..40).for_each(|n| world.send(B, &[n]));
+    world.run(ms(20_000));
+    assert_eq!(world.apps[B].acked(), 40);
+
+    (world.apps[B].caller, world.apps[A].offline, world.store.down) = (None, false, true);
+    world.run(ms(5_000));
+    assert_eq!(world.apps[A].ended(), None);
+    world.store.down = false;
+    world.run(ms(3_000));
+    assert_eq!(world.apps[A].messages().len(), 40);
+    assert!(world.apps[A].ended().unwrap().settled);
+}
+
+#[test]
+fn a_party_that_can_reach_nobody_leaves_in_the_end_and_says_that_it_is_unsure() {
+    let mut world = World::talking(2);
+    (world.apps[B].caller, world.store.down) = (None, true);
+    world.hang_up(A);
+    world.run(world.options.linger + ms(100));
+    assert!(!world.apps[A].ended().unwrap().settled);
+}
+
+#[test]
+fn a_call_is_lost_after_a_minute_without_the_other_party() {
+    let mut world = World::talking(2);
+    world.apps[B].offline = true;
+    world.run(ms(59_000));
+    assert_eq!(reasons(&world), [None, None]);
+    world.run(ms(7_000));
+    assert_eq!(reasons(&world), [Some(EndReason::Lost); 2]);
+}
+
+#[test]
+fn a_call_in_which_nobody_speaks_is_not_lost() {
+    let mut world = World::talking(2);
+    world.apps.iter_mut().for_each(|app| app.talks = false);
+    world.run(ms(90_000));
+    assert_eq!(reasons(&world), [None, None]);
+}

@@ -1,0 +1,91 @@
+//! From a credential to an admitted call, or to a refusal.
+
+use meshline_caller::{EndReason, Event, SendError, Stream};
+use wire::access::Reason;
+
+use crate::edge::Mood;
+use crate::world::{A, B, World, ms};
+
+fn refusals(world: &World) -> Vec<Reason> {
+    world.apps[A].pick(|event| if let Event::Refused(refusal) = event { Some(refusal.reason) } else { None })
+}
+
+#[test]
+fn the_first_two_edges_become_edge_and_standby_and_no_first_packet_is_lost() {
+    let world = World::talking(3);
+    assert_eq!(world.apps[A].seat(), (world.name(world.ranked(0)), world.name(world.ranked(1))));
+    assert_eq!(world.apps[A].placements().len(), 1);
+    assert_eq!([world.apps[A].missed(), world.apps[B].missed()], [0, 0]);
+    assert_eq!(world.edges.values().map(|edge| edge.guests()).sum::<usize>(), 4);
+}
+
+#[test]
+fn dead_edges_are_passed_over() {
+    for dead in 1..=4 {
+        let mut world = World::new(4, true, 1);
+        (0..dead).for_each(|rank| drop(world.edges.remove(&world.ranked(rank))));
+        world.join(A);
+        world.join(B);
+        world.run(ms(1_300));
+        assert_eq!(world.edge().site, world.ranked(dead).site, "with {dead} dead");
+    }
+}
+
+#[test]
+fn a_full_edge_passes_the_call_to_its_sibling_and_a_full_site_refuses_it_promptly() {
+    for full in 1..=3 {
+        let mut world = World::new(3, true, 1);
+        (0..full).for_each(|rank| world.relay(world.ranked(rank)).mood = Mood::Elsewhere);
+        world.join(A);
+        world.join(B);
+        world.run(ms(300));
+        if full < 3 {
+            assert_eq!(world.edge(), world.ranked(full));
+        } else {
+            assert_eq!(refusals(&world), [Reason::Capacity]);
+            assert_eq!(world.apps[A].ended().unwrap().reason, EndReason::Refused);
+        }
+    }
+}
+
+#[test]
+fn it_takes_two_edges_to_say_that_a_token_has_expired() {
+    for (wrong, expected) in [(1, vec![]), (2, vec![Reason::Expired])] {
+        let mut world = World::new(3, true, 1);
+        (0..wrong).for_each(|rank| world.relay(world.ranked(rank)).mood = Mood::Refusing(Reason::Expired));
+        world.join(A);
+        world.run(ms(4_000));
+        assert_eq!(refusals(&world), expected);
+    }
+}
+
+#[test]
+fn a_refusal_ends_the_call_and_frees_its_edges() {
+    let mut world = World::new(3, true, 1);
+    world.relay(world.ranked(0)).mood = Mood::Refusing(Reason::Capacity);
+    world.join(A);
+    world.run(ms(100));
+    assert_eq!(refusals(&world), [Reason::Capacity]);
+    assert!(world.edges.values().all(|edge| edge.guests() == 0));
+}
+
+#[test]
+fn with_no_edge_in_reach_the_call_is_refused_as_unreachable() {
+    let mut world = World::new(3, true, 1);
+    world.apps[A].offline = true;
+    world.join(A);
+    world.run(ms(26_000));
+    assert_eq!(refusals(&world), [Reason::Unreachable]);
+}
+
+#[test]
+fn a_party_waits_minutes_for_the_other() {
+    let mut world = World::new(2, true, 1);
+    world.join(A);
+    world.run(ms(120_000));
+    let now = world.now;
+    assert_eq!(world.caller(A).send_media(now, Stream::Audio, b""), Err(SendError::NotAdmitted));
+    world.join(B);
+    world.run(ms(500));
+    assert_eq!([world.apps[A].missed(), world.apps[B].missed()], [0, 0]);
+}

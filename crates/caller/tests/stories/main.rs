@@ -1,0 +1,10 @@
+//! Two callers and a few scripted edges, in virtual time.
+
+mod app;
+mod control;
+mod edge;
+mod ending;
+mod failover;
+mod joining;
+mod media;
+mod world;

@@ -1,0 +1,74 @@
+//! Whole, at most once, and in time.
+
+use meshline_caller::{MAX_PAYLOAD, SendError, Stream};
+
+use crate::world::{A, B, World, ms};
+
+#[test]
+fn payloads_of_every_size_arrive_unchanged_through_reordering_and_duplication() {
+    let mut world = World::new(2, true, 1);
+    world.apps[A].talks = false;
+    let mut world = world.joined();
+    (world.weather.jitter, world.weather.duplication) = (ms(15), 0.5);
+    let sizes = [0, 1, 1_200, 1_234, 1_235, 1_472, 2_464, 2_465, MAX_PAYLOAD];
+    let payloads = sizes.map(|size| (0..size).map(|at| (at % 251) as u8).collect::<Vec<_>>());
+    for payload in &payloads {
+        let now = world.now;
+        world.caller(A).send_media(now, Stream::Video, payload).unwrap();
+        world.run(ms(200));
+    }
+    assert!(world.apps[B].media.iter().map(|(_, payload)| payload).eq(&payloads));
+    let now = world.now;
+    assert_eq!(
+        world.caller(A).send_media(now, Stream::Video, &[0; MAX_PAYLOAD + 1]),
+        Err(SendError::TooLarge)
+    );
+}
+
+#[test]
+fn late_packets_and_copies_are_dropped_and_counted() {
+    let mut world = World::talking(2);
+    world.weather.duplication = 1.0;
+    for delay in [365, 380, 30] {
+        world.weather.delay = ms(delay);
+        world.run(ms(1_000));
+    }
+    world.apps[A].talks = false;
+    world.run(ms(1_000));
+    let summary = world.caller(B).summary();
+    assert_eq!((summary.late_dropped, world.apps[B].missed()), (50, 50));
+    // Three seconds of packets, and the one that was on its way to the edge when they began.
+    assert_eq!((summary.duplicates_dropped, summary.received), (151, world.apps[A].spoken - 50));
+}
+
+#[test]
+fn time_that_a_packet_waited_at_its_sender_counts() {
+    let mut world = World::talking(2);
+    let now = world.now;
+    world.caller(A).send_media_born(now, now - ms(350), Stream::Video, b"stale").unwrap();
+    world.run(ms(200));
+    assert_eq!(world.caller(B).summary().late_dropped, 1);
+}
+
+#[test]
+fn nothing_comes_twice_however_often_either_side_restarts() {
+    let mut world = World::talking(2);
+    (world.weather.jitter, world.weather.duplication) = (ms(300), 1.0);
+    for (party, pause) in [(B, 700), (A, 150), (B, 100), (B, 120), (A, 90), (B, 300), (A, 2_000)] {
+        world.join(party);
+        world.run(ms(pause));
+    }
+    for app in &world.apps {
+        assert!(app.missed() < 150);
+        assert!(world.now - app.media.last().unwrap().0 < ms(100));
+    }
+}
+
+#[test]
+fn a_party_that_restarts_hears_again_within_a_few_round_trips() {
+    let mut world = World::talking(2);
+    world.join(B);
+    world.run(ms(1_000));
+    assert!(world.apps[B].longest_gap() < ms(200), "{:?}", world.apps[B].longest_gap());
+    assert!(world.apps[A].longest_gap() < ms(100), "{:?}", world.apps[A].longest_gap());
+}

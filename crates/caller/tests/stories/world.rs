@@ -1,0 +1,265 @@
+//! Party A at site 0, party B at site 1, and site 2 as the neighbour of both.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use meshline_caller::{Caller, Options};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use wire::access::Down;
+use wire::mail::Request;
+use wire::{
+    Cell, CellId, Class, Directory, Instant, Invitation, Issuer, Member, Outbox, Party, Rate, RelayId,
+    Secret, Site, SiteId, Span,
+};
+
+use crate::app::App;
+use crate::edge::{Edge, Fleet, Frame, Store, identity, signal};
+
+pub const A: usize = 0;
+pub const B: usize = 1;
+
+pub fn ms(millis: u64) -> Span {
+    Span::from_millis(millis)
+}
+
+enum InFlight {
+    Datagram { from: SocketAddr, to: SocketAddr, bytes: Vec<u8> },
+    Frame(Frame),
+    Request(Party, Request),
+}
+
+/// What the overlay does to frames and to mail.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    pub delay: Span,
+    pub jitter: Span,
+    pub loss: f64,
+    pub duplication: f64,
+}
+
+pub struct World {
+    pub now: Instant,
+    pub apps: [App; 2],
+    pub edges: BTreeMap<RelayId, Edge>,
+    /// The share of their datagrams that these relays lose.
+    pub lossy: BTreeMap<RelayId, f64>,
+    pub weather: Weather,
+    pub store: Store,
+    pub options: Options,
+    directory: Arc<Directory>,
+    fleet: Fleet,
+    in_flight: BTreeMap<(Instant, u64), InFlight>,
+    sent: u64,
+    random: ChaCha8Rng,
+}
+
+fn address(id: RelayId) -> SocketAddr {
+    ([10, id.site.0, 0, id.index], 7400).into()
+}
+
+fn directory(relays_per_site: u8, has_mailbox: bool) -> Directory {
+    let rate = Rate::from_mbps(100.0);
+    let site = |number| {
+        let member = |index| {
+            let id = RelayId { site: SiteId(number), index };
+            let (exchange_key, signing_key) = (identity(id).exchange_key(), identity(id).signing_key());
+            (index, Member { address: address(id), exchange_key, signing_key, rate, packets: None })
+        };
+        let (name, relays) = (format!("site{number}"), (0..relays_per_site).map(member).collect());
+        (SiteId(number), Site { name, position: (0.0, 0.0), neighbours: vec![SiteId(2)], relays })
+    };
+    let cells = has_mailbox.then(|| (CellId(0), Cell { offices: Vec::new() })).into_iter().collect();
+    let (sites, links) = ((0..3).map(site).collect(), BTreeMap::new());
+    Directory { sites, link_rate: rate, links, issuers: Vec::new(), cells, lanes: 1 }
+}
+
+impl World {
+    /// Nobody has joined yet.
+    pub fn new(relays_per_site: u8, has_mailbox: bool, seed: u64) -> Self {
+        let directory = Arc::new(directory(relays_per_site, has_mailbox));
+        let (homes, secret) = ([SiteId(0), SiteId(1)], Secret([5; 32]));
+        let invitation = Invitation { call: "story".into(), class: Class::Video, homes, expires: 1, secret };
+        let app = |it: wire::Credential| {
+            let address = ([20, it.party as u8, 0, 1], 5_000).into();
+            App::new(it, address)
+        };
+        let mut world = Self {
+            now: Instant(1_000_000),
+            apps: Issuer::new(&Secret([6; 32])).mint(&directory, &invitation).map(app),
+            edges: BTreeMap::new(),
+            lossy: BTreeMap::new(),
+            weather: Weather { delay: ms(30), jitter: Span::ZERO, loss: 0.0, duplication: 0.0 },
+            store: Store::default(),
+            options: Options::default(),
+            directory: directory.clone(),
+            fleet: Fleet::default(),
+            in_flight: BTreeMap::new(),
+            sent: 0,
+            random: ChaCha8Rng::seed_from_u64(seed),
+        };
+        directory.relays().for_each(|id| world.start_relay(id));
+        world
+    }
+
+    /// Both parties have been talking for a while.
+    pub fn talking(relays_per_site: u8) -> Self {
+        Self::new(relays_per_site, true, 1).joined()
+    }
+
+    pub fn joined(mut self) -> Self {
+        self.join(A);
+        self.join(B);
+        self.run(ms(2_000));
+        self
+    }
+
+    /// Starts a party, or starts it again.
+    pub fn join(&mut self, party: usize) {
+        self.fleet.hung_up[party] = false;
+        self.apps[party].start(self.now, self.options.clone(), self.random.random());
+    }
+
+    pub fn caller(&mut self, party: usize) -> &mut Caller {
+        self.apps[party].caller.as_mut().expect("the party is running")
+    }
+
+    pub fn send(&mut self, party: usize, body: &[u8]) {
+        let now = self.now;
+        self.caller(party).send_control(now, body).unwrap();
+    }
+
+    pub fn hang_up(&mut self, party: usize) {
+        let now = self.now;
+        self.caller(party).hang_up(now);
+    }
+
+    pub fn start_relay(&mut self, id: RelayId) {
+        self.edges.insert(id, Edge::new(self.now, id, self.directory.clone(), self.random.random()));
+    }
+
+    /// The relay that party A's credential names in this place.
+    pub fn ranked(&self, rank: usize) -> RelayId {
+        self.apps[A].credential.edges[rank].id
+    }
+
+    pub fn name(&self, id: RelayId) -> String {
+        self.directory.relay_name(id)
+    }
+
+    /// Party A's edge, by its own account.
+    pub fn edge(&self) -> RelayId {
+        self.directory.relay_named(&self.apps[A].seat().0).unwrap()
+    }
+
+    pub fn relay(&mut self, id: RelayId) -> &mut Edge {
+        self.edges.get_mut(&id).expect("the relay is running")
+    }
+
+    pub fn run(&mut self, span: Span) {
+        let (end, mut turns_at_once) = (self.now + span, 0);
+        loop {
+            self.turn();
+            let apps = self.apps.iter().map(App::deadline);
+            let edges = self.edges.values().map(|edge| edge.trunks.deadline());
+            let next = apps.chain(edges).chain(self.in_flight.keys().next().map(|key| key.0)).min().unwrap();
+            turns_at_once = if next > self.now { 0 } else { turns_at_once + 1 };
+            assert!(turns_at_once < 20, "something keeps asking for a turn, and does nothing with it");
+            self.now = next.clamp(self.now, end);
+            if next > end {
+                return;
+            }
+        }
+    }
+
+    fn turn(&mut self) {
+        let (now, mut out) = (self.now, Outbox::default());
+        while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= now) {
+            match entry.remove() {
+                InFlight::Datagram { from, to, mut bytes } => self.arrive(from, to, &mut bytes),
+                InFlight::Frame(frame) => self.deliver(&frame),
+                InFlight::Request(to, request) => {
+                    for reply in self.store.answer(to, request) {
+                        let frame = Frame { to, born: now, parcel: signal(&Down::Mail(reply)) };
+                        self.cross_overlay(|| InFlight::Frame(frame.clone()));
+                    }
+                }
+            }
+        }
+        for party in [A, B] {
+            let app = &mut self.apps[party];
+            app.give_input(now);
+            if let Some(caller) = app.caller.as_mut().filter(|caller| caller.deadline() <= now) {
+                caller.advance(now, &mut out);
+            }
+            app.take_output(now);
+            self.transmit(self.apps[party].address, &mut out);
+        }
+        for id in self.edges.keys().copied().collect::<Vec<_>>() {
+            let edge = self.edges.get_mut(&id).unwrap();
+            edge.volunteer(now, &self.fleet);
+            edge.trunks.advance(now, &mut out);
+            self.transmit(address(id), &mut out);
+        }
+        for frame in std::mem::take(&mut self.fleet.frames) {
+            self.cross_overlay(|| InFlight::Frame(frame.clone()));
+        }
+        for (party, request) in std::mem::take(&mut self.fleet.requests) {
+            self.cross_overlay(|| InFlight::Request(party, request.clone()));
+        }
+    }
+
+    fn launch(&mut self, delay: Span, item: InFlight) {
+        self.sent += 1;
+        self.in_flight.insert((self.now + delay, self.sent), item);
+    }
+
+    fn cross_overlay(&mut self, item: impl Fn() -> InFlight) {
+        let Weather { delay, jitter, loss, duplication } = self.weather;
+        for chance in [1.0 - loss, duplication] {
+            if self.random.random_bool(chance) {
+                let delay = delay + jitter.scaled(self.random.random());
+                self.launch(delay, item());
+            }
+        }
+    }
+
+    /// The second byte of an address is its site. A caller is 10 ms from its own, and 25 ms from another.
+    fn transmit(&mut self, from: SocketAddr, out: &mut Outbox) {
+        let site = |address: SocketAddr| address.ip().to_string().split('.').nth(1).map(String::from);
+        for (to, bytes) in out.iter() {
+            let ends = [from, to];
+            let loss = self
+                .lossy
+                .iter()
+                .find(|(id, _)| ends.contains(&address(**id)))
+                .map_or(0.0, |(_, loss)| *loss);
+            let cut_off = self.apps.iter().any(|app| app.offline && ends.contains(&app.address));
+            if !cut_off && !self.random.random_bool(loss) {
+                let delay = ms(if site(from) == site(to) { 10 } else { 25 });
+                self.launch(delay, InFlight::Datagram { from, to, bytes: bytes.to_vec() });
+            }
+        }
+        out.clear();
+    }
+
+    fn arrive(&mut self, from: SocketAddr, to: SocketAddr, bytes: &mut [u8]) {
+        if let Some(edge) = self.edges.values_mut().find(|edge| address(edge.id) == to) {
+            edge.handle_datagram(self.now, from, bytes, &mut self.fleet);
+        } else if let Some(App { caller: Some(caller), .. }) =
+            self.apps.iter_mut().find(|app| app.address == to)
+        {
+            caller.handle_datagram(self.now, from, bytes);
+        }
+    }
+
+    fn deliver(&mut self, frame: &Frame) {
+        let Some((edge, standby)) = self.fleet.locations[frame.to as usize] else { return };
+        for id in [edge].into_iter().chain(standby) {
+            if self.edges.get_mut(&id).is_some_and(|edge| edge.deliver(self.now, frame)) {
+                return;
+            }
+        }
+    }
+}
