@@ -1,0 +1,149 @@
+//! Some of one site's callers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use stage::{Actor, Call, Fleet, Log, Script};
+use wire::{Instant, Outbox, Party, SiteId, Span};
+
+use crate::engine::{Alarms, Envelope, Island, Post, Sack, Tick};
+use crate::layout::{Address, Layout, Seat, v4};
+use crate::machine::unix_time;
+
+/// Tokens are good for an hour, as an app might make them.
+const TOKEN_SECONDS: u64 = 3_600;
+
+/// Ports below this are not given to applications.
+const FIRST_PORT: u16 = 1_024;
+
+/// One party of one call, by the call's number.
+pub type Who = (u32, Party);
+
+struct Place {
+    seat: Seat,
+    taken_by: Option<(Who, Box<Actor>)>,
+}
+
+/// An island of callers.
+pub struct Crowd {
+    /// Its records, and its news for the workload.
+    pub log: Log,
+    first_seat: Seat,
+    access: Span,
+    fleet: Arc<Fleet>,
+    expected: VecDeque<(Call, Party, Arc<Script>)>,
+    places: Vec<Place>,
+    free: Vec<usize>,
+    seated: BTreeMap<Who, usize>,
+    alarms: Alarms,
+    outbox: Outbox,
+}
+
+impl Crowd {
+    /// The crowd with this number at `site`, which is `access` away.
+    pub fn new(fleet: Arc<Fleet>, site: SiteId, crowd: u8, access: Span) -> Self {
+        Self {
+            log: Log::default(),
+            first_seat: Seat { site, crowd, number: 0, port: FIRST_PORT },
+            access,
+            fleet,
+            expected: VecDeque::new(),
+            places: Vec::new(),
+            free: Vec::new(),
+            seated: BTreeMap::new(),
+            alarms: Alarms::default(),
+            outbox: Outbox::default(),
+        }
+    }
+
+    /// Has a party join when its call says. Calls must be given in that order.
+    pub fn expect(&mut self, call: Call, party: Party, script: &Arc<Script>) {
+        self.expected.push_back((call, party, script.clone()));
+    }
+
+    /// Whether everyone has left.
+    pub fn is_empty(&self) -> bool {
+        self.seated.is_empty() && self.expected.is_empty()
+    }
+
+    /// Cuts a party off or lets it back, if it is here.
+    pub fn set_offline(&mut self, now: Instant, who: Who, offline: bool) {
+        if let Some((_, actor)) = self.seated.get(&who).and_then(|&place| self.places[place].taken_by.as_mut()) {
+            actor.set_offline(now, offline);
+        }
+    }
+
+    /// Moves a party to another address without telling it, if it is here.
+    pub fn roam(&mut self, now: Instant, who: Who) {
+        let Some(old) = self.seated.get(&who).copied() else { return };
+        if let Some((who, actor)) = self.places[old].taken_by.take() {
+            self.seat(Tick::not_before(now), who, actor);
+            self.free.push(old);
+        }
+    }
+
+    /// Closes the diaries of those who are still here, and sends them away.
+    pub fn finish(&mut self, now: Instant) {
+        self.seated.clear();
+        for (_, mut actor) in self.places.iter_mut().filter_map(|place| place.taken_by.take()) {
+            actor.finish(now, &mut self.log);
+        }
+    }
+
+    fn join(&mut self, now: Tick, call: Call, party: Party, script: &Arc<Script>) {
+        let expires = unix_time(now.time()) + TOKEN_SECONDS;
+        let credentials = self.fleet.mint(&call.name(), call.class, call.homes, expires);
+        let actor = Actor::new(now.time(), call, party, &credentials[party as usize], script);
+        self.seat(now, (call.number, party), Box::new(actor));
+    }
+
+    fn seat(&mut self, now: Tick, who: Who, actor: Box<Actor>) {
+        let index = self.free.pop().unwrap_or_else(|| {
+            let number = self.places.len().try_into().expect("a crowd has at most 65,536 callers at once");
+            self.places.push(Place { seat: Seat { number, ..self.first_seat }, taken_by: None });
+            self.places.len() - 1
+        });
+        let place = &mut self.places[index];
+        place.seat.port = place.seat.port.checked_add(1).unwrap_or(FIRST_PORT);
+        place.taken_by = Some((who, actor));
+        self.seated.insert(who, index);
+        self.alarms.set(index, now);
+    }
+
+    fn advance(&mut self, now: Tick, index: usize, post: &mut Post) {
+        let place = &mut self.places[index];
+        let Some((who, actor)) = &mut place.taken_by else { return };
+        actor.advance(now.time(), &mut self.outbox, &mut self.log);
+        let (from, at) = (Address::Caller(place.seat).into(), Tick::nearest(now.time() + self.access));
+        for (to, datagram) in self.outbox.iter() {
+            post.send(Layout::site(place.seat.site), Envelope { at, from, to: v4(to) }, datagram);
+        }
+        self.outbox.clear();
+        if actor.is_done() {
+            self.seated.remove(who);
+            place.taken_by = None;
+            self.free.push(index);
+        } else {
+            self.alarms.set(index, Tick::not_before(actor.deadline()).max(now.next()));
+        }
+    }
+}
+
+impl Island for Crowd {
+    fn tick(&mut self, now: Tick, arrivals: &mut Sack, post: &mut Post) {
+        while let Some((call, party, script)) = self.expected.pop_front_if(|next| next.0.join <= now.time()) {
+            self.join(now, call, party, &script);
+        }
+        arrivals.drain(|envelope, datagram| {
+            let Address::Caller(seat) = envelope.to.into() else { return };
+            let place = &mut self.places[usize::from(seat.number)];
+            if let Some((_, actor)) = place.taken_by.as_mut().filter(|_| place.seat == seat) {
+                actor.handle_datagram(now.time(), envelope.from.into(), datagram);
+                self.alarms.stir(seat.number.into());
+            }
+        });
+        while let Some(index) = self.alarms.pop(now) {
+            self.advance(now, index, post);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! How the world is split into islands, and the addresses that lead to them.
+//!
+//! Each site is an island, with its relays and all that leaves it. Its callers are in one or more crowds,
+//! which talk only to that site, and each store cell is an island too. The split follows from the scenario
+//! alone, never from the number of threads.
+
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::ops::Range;
+
+use scenario::{INSIDE_SITE, Scenario};
+use stage::{Dice, Use};
+use wire::{RelayId, SiteId};
+
+use crate::cell;
+use crate::engine::Ferry;
+
+/// A crowd sends about as much as this many parties with audio alone. Measured: smaller crowds only add
+/// overhead, because their site is then the slowest island.
+const CROWD_LOAD: f64 = 500.0;
+
+/// A party with video sends about four times the packets.
+const VIDEO_LOAD: f64 = 4.0;
+
+/// More crowds for one site would outnumber the cores.
+const MOST_CROWDS: usize = 32;
+
+/// Enough draws to find a site's share of a group's calls to within a few percent of the whole.
+const DRAWS: u32 = 1_000;
+
+/// The first bytes of addresses. A caller's is that of the first crowd, plus the number of its own.
+const CELLS: u8 = 9;
+const RELAYS: u8 = 10;
+const CROWDS: u8 = 128;
+
+const RELAY_PORT: u16 = 7_400;
+
+/// What a made-up IPv4 address stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Address {
+    /// A relay.
+    Relay(RelayId),
+    /// A store cell, by index.
+    Cell(usize),
+    /// A caller.
+    Caller(Seat),
+}
+
+/// Where a caller sits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seat {
+    /// Its home.
+    pub site: SiteId,
+    /// Which of that site's crowds.
+    pub crowd: u8,
+    /// Its place in the crowd.
+    pub number: u16,
+    /// Differs for each caller that has had the place, so that none gets another's datagrams.
+    pub port: u16,
+}
+
+impl From<Address> for SocketAddrV4 {
+    fn from(address: Address) -> Self {
+        let (first, second, rest, port) = match address {
+            Address::Relay(relay) => (RELAYS, relay.site.0, [relay.index, 1], RELAY_PORT),
+            Address::Cell(cell) => (CELLS, 0, (cell as u16).to_be_bytes(), 0),
+            Address::Caller(seat) => (CROWDS + seat.crowd, seat.site.0, seat.number.to_be_bytes(), seat.port),
+        };
+        Self::new(Ipv4Addr::new(first, second, rest[0], rest[1]), port)
+    }
+}
+
+impl From<SocketAddrV4> for Address {
+    fn from(address: SocketAddrV4) -> Self {
+        let [first, second, high, low] = address.ip().octets();
+        let (site, number) = (SiteId(second), u16::from_be_bytes([high, low]));
+        match first {
+            RELAYS => Self::Relay(RelayId { site, index: high }),
+            CELLS => Self::Cell(number.into()),
+            _ => Self::Caller(Seat { site, crowd: first - CROWDS, number, port: address.port() }),
+        }
+    }
+}
+
+/// The address that a state machine wrote, which it can only have learned from the simulator.
+pub fn v4(address: SocketAddr) -> SocketAddrV4 {
+    match address {
+        SocketAddr::V4(address) => address,
+        SocketAddr::V6(_) => unreachable!("the simulated world has only IPv4 addresses"),
+    }
+}
+
+/// The numbers of the islands: the sites, then the cells, then each site's crowds.
+#[derive(Debug)]
+pub struct Layout {
+    crowds: Vec<Range<usize>>,
+}
+
+impl Layout {
+    /// The split for `scenario`.
+    pub fn new(scenario: &Scenario) -> Self {
+        let world = &scenario.world;
+        let mut loads = vec![0.0; world.sites.len()];
+        let mut dice = Dice::new(0, Use::Calls, 0);
+        for group in &scenario.groups {
+            let load = f64::from(group.count) * (1.0 + group.video_share * (VIDEO_LOAD - 1.0));
+            for _ in 0..DRAWS {
+                for home in group.draw_sites(world, [dice.fraction(), dice.fraction()]) {
+                    loads[home.index()] += load / f64::from(DRAWS);
+                }
+            }
+        }
+        let mut next = world.sites.len() + world.stores.len();
+        let crowds = |load: f64| {
+            let count = ((load / CROWD_LOAD).ceil() as usize).clamp(1, MOST_CROWDS);
+            next += count;
+            next - count..next
+        };
+        Self { crowds: loads.into_iter().map(crowds).collect() }
+    }
+
+    /// The island of a site's relays.
+    pub fn site(site: SiteId) -> usize {
+        site.index()
+    }
+
+    /// The island of a cell.
+    pub fn cell(&self, cell: usize) -> usize {
+        self.crowds.len() + cell
+    }
+
+    /// The islands of a site's callers.
+    pub fn crowds(&self, site: SiteId) -> Range<usize> {
+        self.crowds[site.index()].clone()
+    }
+
+    /// The island where the call with this number has a party whose home is `site`.
+    pub fn crowd_of(&self, site: SiteId, call: u32) -> usize {
+        let crowds = self.crowds(site);
+        crowds.start + call as usize % crowds.len()
+    }
+
+    /// Every way between two islands.
+    pub fn ferries(&self, scenario: &Scenario) -> Vec<Ferry> {
+        let world = &scenario.world;
+        let mut ferries = Vec::new();
+        let mut join = |a, b, takes| ferries.extend([(a, b), (b, a)].map(|(from, to)| Ferry { from, to, takes }));
+        for site in world.ids() {
+            for other in world.ids().filter(|&other| other < site) {
+                join(Self::site(site), Self::site(other), world.link(site, other).delay);
+            }
+            for crowd in self.crowds(site) {
+                join(Self::site(site), crowd, world.access.max(INSIDE_SITE));
+            }
+            for (cell, _) in world.stores.iter().enumerate().filter(|(_, sites)| sites.contains(&site)) {
+                join(Self::site(site), self.cell(cell), cell::HALF_SERVICE);
+            }
+        }
+        ferries
+    }
+}

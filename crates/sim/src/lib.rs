@@ -1,0 +1,25 @@
+//! Runs a scenario in virtual time, on the shipped relay and caller.
+//!
+//! The same scenario and seed give the same records, byte for byte, on any number of threads.
+
+mod cell;
+mod crowd;
+mod engine;
+mod layout;
+mod machine;
+mod simulation;
+mod site;
+mod world;
+
+use check::{Run, Tape};
+use relay::Policy;
+use scenario::Scenario;
+use simulation::Simulation;
+pub use simulation::{Happening, Watcher};
+
+/// Runs `scenario` on up to so many `threads`, and gives the records for [`check::judge`].
+pub fn run(scenario: &Scenario, policy: Policy, threads: usize, watcher: &mut dyn Watcher) -> (Run, Vec<Tape>) {
+    let mut simulation = Simulation::start(scenario, policy, threads, watcher);
+    while simulation.step() {}
+    simulation.records()
+}

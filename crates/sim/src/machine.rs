@@ -1,0 +1,157 @@
+//! One relay's host: it does for the shipped [`Relay`] what the daemon and the operating system do.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
+use std::sync::Arc;
+
+use relay::{Event, Notice, Policy, Relay, ReplyTo, Setup};
+use stage::{Act, Clock, Dice, Fleet, Use};
+use wire::{Identity, Instant, Outbox, RelayId};
+
+use crate::cell::{Answer, Question};
+use crate::engine::{Envelope, Sack};
+use crate::layout::Address;
+
+/// What a paused process's socket holds before the kernel drops datagrams, as the daemon sizes it.
+const SOCKET_BUFFER: usize = 4 << 20;
+
+/// The wall clock when the world is switched on: the first second of 2027.
+const SWITCHED_ON: u64 = 1_798_761_600;
+
+/// The true time, in seconds since 1970.
+pub fn unix_time(now: Instant) -> u64 {
+    SWITCHED_ON + now.0 / 1_000_000
+}
+
+/// A running relay, and all that dies with it.
+struct Process {
+    relay: Relay,
+    clock: Clock,
+    paused: bool,
+    /// What came while it was paused.
+    socket: Sack,
+    /// Its questions to stores that have not been answered.
+    asked: BTreeMap<u64, ReplyTo>,
+    /// A paused process gets its SIGTERM when it wakes.
+    told_to_drain: bool,
+    draining: bool,
+}
+
+impl Process {
+    fn take_in(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
+        let reading = self.clock.read(now);
+        let Address::Cell(_) = envelope.from.into() else {
+            return self.relay.handle_datagram(reading, envelope.from.into(), datagram);
+        };
+        let Answer { id, replies } = wire::decode(datagram).expect("cells are not reached by lossy links");
+        if let Some(to) = self.asked.remove(&id) {
+            replies.into_iter().for_each(|reply| self.relay.handle_mail(reading, to, reply));
+        }
+    }
+}
+
+/// A host, whose relay may be running, paused or dead.
+pub struct Machine {
+    /// The relay that runs here.
+    pub id: RelayId,
+    /// How far its wall clock is ahead, in seconds. A relay reads it only when it starts.
+    pub wall_clock_offset: i64,
+    fleet: Arc<Fleet>,
+    policy: Policy,
+    dice: Dice,
+    process: Option<Process>,
+    /// Start the relay as soon as none is running, and whether to pause it at once.
+    start: Option<bool>,
+    questions: u64,
+}
+
+impl Machine {
+    /// A host that starts its relay when it is first advanced.
+    pub fn new(id: RelayId, fleet: Arc<Fleet>, policy: Policy, seed: u64) -> Self {
+        let dice = Dice::new(seed, Use::Clock, id.weight(0));
+        Self { id, wall_clock_offset: 0, fleet, policy, dice, process: None, start: Some(false), questions: 0 }
+    }
+
+    /// The relay and what its clock reads, unless it is dead or paused.
+    pub fn running(&mut self, now: Instant) -> Option<(&mut Relay, Instant)> {
+        let process = self.process.as_mut().filter(|process| !process.paused)?;
+        Some((&mut process.relay, process.clock.read(now)))
+    }
+
+    /// Signals or starts the relay. [`Self::advance`] must follow.
+    pub fn act(&mut self, act: Act) {
+        match (act, &mut self.process) {
+            (Act::Kill, _) => (self.process, self.start) = (None, None),
+            (Act::Start(_), _) => self.start = Some(false),
+            (Act::Terminate, process) => {
+                self.start = None;
+                process.iter_mut().for_each(|process| process.told_to_drain = true);
+            }
+            (Act::Stop | Act::Continue, Some(process)) => process.paused = act == Act::Stop,
+            (Act::Stop | Act::Continue, None) => self.start = self.start.and(Some(act == Act::Stop)),
+        }
+    }
+
+    /// A datagram reaches the host. [`Self::advance`] must follow.
+    pub fn deliver(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
+        match &mut self.process {
+            Some(process) if !process.paused && process.socket.is_empty() => {
+                process.take_in(now, envelope, datagram);
+            }
+            Some(process) if process.socket.bytes() < SOCKET_BUFFER => process.socket.push(0, envelope, datagram),
+            _ => {}
+        }
+    }
+
+    /// Lets the relay do what is due, and says when it next needs to.
+    pub fn advance(&mut self, now: Instant, out: &mut Outbox, mut notice: impl FnMut(Notice)) -> Instant {
+        if self.process.is_none() {
+            self.process = self.start.take().map(|paused| self.boot(now, paused));
+        }
+        let Some(process) = self.process.as_mut().filter(|process| !process.paused) else {
+            return Instant::NEVER;
+        };
+        let reading = process.clock.read(now);
+        if !process.socket.is_empty() {
+            std::mem::take(&mut process.socket).drain(|envelope, bytes| process.take_in(now, envelope, bytes));
+        }
+        if process.told_to_drain && !process.draining {
+            process.draining = true;
+            process.relay.drain(reading);
+        }
+        process.relay.advance(reading, out);
+        while let Some(event) = process.relay.poll_event() {
+            match event {
+                Event::Mail(job) => {
+                    self.questions += 1;
+                    process.asked.insert(self.questions, job.reply_to);
+                    let question = Question { id: self.questions, asker: job.leg, request: job.request };
+                    let cell = SocketAddrV4::from(Address::Cell(job.cell.0.into()));
+                    out.push(cell.into(), &wire::encode(&question));
+                }
+                Event::Notice(what) => notice(what),
+                Event::CallEnded(_) => {}
+            }
+        }
+        if process.draining && process.relay.is_drained() {
+            self.process = None;
+            return now;
+        }
+        process.clock.when(process.relay.deadline())
+    }
+
+    fn boot(&mut self, now: Instant, paused: bool) -> Process {
+        let clock = Clock::new(now, &mut self.dice);
+        let setup = Setup {
+            id: self.id,
+            identity: Identity::new(&self.fleet.secret(self.id)),
+            directory: self.fleet.directory.clone(),
+            fleet_secrets: vec![self.fleet.fleet_secret()],
+            policy: self.policy,
+            unix_time: unix_time(now).saturating_add_signed(self.wall_clock_offset),
+            seed: self.dice.seed(),
+        };
+        let (relay, socket, asked) = (Relay::new(clock.read(now), setup), Sack::default(), BTreeMap::new());
+        Process { relay, clock, paused, socket, asked, told_to_drain: false, draining: false }
+    }
+}

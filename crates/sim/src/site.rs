@@ -1,0 +1,114 @@
+//! One site: its relays, and the network that leaves it.
+
+use std::sync::Arc;
+
+use relay::{Notice, Policy};
+use scenario::Scenario;
+use stage::{Fleet, Host, SiteNet};
+use wire::{Instant, Outbox, RelayId, SiteId};
+
+use crate::cell::HALF_SERVICE;
+use crate::engine::{Alarms, Envelope, Island, Post, Sack, Tick};
+use crate::layout::{Address, Layout, Seat, v4};
+use crate::machine::Machine;
+
+/// Real relays are not started in the same instant, so their timers should not beat as one here.
+const START_SPREAD_TICKS: u64 = 1_000;
+
+/// An island of relays. Its callers' datagrams pass through it too, on their way to and from other sites.
+pub struct Site {
+    /// All that leaves it.
+    pub net: SiteNet,
+    /// Its relays' hosts, by number.
+    pub machines: Vec<Machine>,
+    /// What its relays have noticed since this was last emptied.
+    pub notices: Vec<(Instant, RelayId, Notice)>,
+    id: SiteId,
+    layout: Arc<Layout>,
+    alarms: Alarms,
+    outbox: Outbox,
+    /// The network may damage a datagram, so it is given a copy.
+    copy: Vec<u8>,
+}
+
+impl Site {
+    /// A site whose relays are about to start.
+    pub fn new(scenario: &Scenario, id: SiteId, layout: Arc<Layout>, fleet: &Arc<Fleet>, policy: Policy) -> Self {
+        let mut alarms = Alarms::default();
+        let machine = |relay: RelayId| {
+            alarms.set(relay.index.into(), Tick(relay.weight(scenario.seed) % START_SPREAD_TICKS));
+            Machine::new(relay, fleet.clone(), policy, scenario.seed)
+        };
+        let machines = fleet.directory.relays_at(id).map(machine).collect();
+        let (net, outbox) = (SiteNet::new(scenario, id), Outbox::default());
+        Self { net, machines, notices: Vec::new(), id, layout, alarms, outbox, copy: Vec::new() }
+    }
+
+    /// The host of one relay, which will be advanced in the next tick.
+    pub fn touch(&mut self, relay: RelayId) -> &mut Machine {
+        self.alarms.stir(relay.index.into());
+        &mut self.machines[usize::from(relay.index)]
+    }
+
+    /// Puts a datagram from one of this site's relays or callers on the network.
+    fn send(&mut self, now: Tick, from: Host, envelope: Envelope, datagram: &mut [u8], post: &mut Post) {
+        let to = match envelope.to.into() {
+            Address::Relay(relay) => Host::Relay(relay),
+            Address::Caller(seat) => Host::Caller(seat.site),
+            Address::Cell(cell) => {
+                let at = Tick::nearest(now.time() + HALF_SERVICE);
+                return post.send(self.layout.cell(cell), Envelope { at, ..envelope }, datagram);
+            }
+        };
+        for arrival in self.net.send(now.time(), from, to, datagram) {
+            let envelope = Envelope { at: Tick::nearest(arrival), ..envelope };
+            match to {
+                _ if to.site() != self.id => post.send(Layout::site(to.site()), envelope, datagram),
+                Host::Relay(_) if envelope.at > now => post.send(Layout::site(self.id), envelope, datagram),
+                _ => self.land(envelope, datagram, post),
+            }
+        }
+    }
+
+    /// A datagram is at this site, and goes to a relay or down a caller's access leg.
+    fn land(&mut self, envelope: Envelope, datagram: &mut [u8], post: &mut Post) {
+        let now = envelope.at.time();
+        match envelope.to.into() {
+            Address::Relay(relay) => self.touch(relay).deliver(now, envelope, datagram),
+            Address::Caller(Seat { site, crowd, .. }) => {
+                let at = Tick::nearest(now + self.net.access());
+                post.send(self.layout.crowds(site).start + usize::from(crowd), Envelope { at, ..envelope }, datagram);
+            }
+            Address::Cell(_) => unreachable!("a cell has an island of its own"),
+        }
+    }
+
+    fn advance(&mut self, now: Tick, index: usize, post: &mut Post) {
+        let (mut outbox, mut copy) = (std::mem::take(&mut self.outbox), std::mem::take(&mut self.copy));
+        let relay = self.machines[index].id;
+        let notice = |notice| self.notices.push((now.time(), relay, notice));
+        let deadline = self.machines[index].advance(now.time(), &mut outbox, notice);
+        self.alarms.set(index, Tick::not_before(deadline).max(now.next()));
+        for (to, datagram) in outbox.iter() {
+            datagram.clone_into(&mut copy);
+            let envelope = Envelope { at: now, from: Address::Relay(relay).into(), to: v4(to) };
+            self.send(now, Host::Relay(relay), envelope, &mut copy, post);
+        }
+        outbox.clear();
+        (self.outbox, self.copy) = (outbox, copy);
+    }
+}
+
+impl Island for Site {
+    fn tick(&mut self, now: Tick, arrivals: &mut Sack, post: &mut Post) {
+        arrivals.drain(|envelope, datagram| match envelope.from.into() {
+            Address::Caller(seat) if seat.site == self.id => {
+                self.send(now, Host::Caller(self.id), envelope, datagram, post);
+            }
+            _ => self.land(envelope, datagram, post),
+        });
+        while let Some(index) = self.alarms.pop(now) {
+            self.advance(now, index, post);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! All the islands together, as whoever stops them between two stretches of time sees them.
+
+use std::net::SocketAddrV4;
+use std::sync::Arc;
+
+use relay::{Policy, Relay, Sighting};
+use scenario::{INSIDE_SITE, Scenario};
+use stage::{Action, Call, Fleet, Script, Witness};
+use wire::{Instant, Party, RelayId, Secret, SiteId};
+
+use crate::cell::Cell;
+use crate::crowd::Crowd;
+use crate::engine::{Engine, Island, Post, Sack, Tick};
+use crate::layout::{Address, Layout};
+use crate::site::Site;
+
+/// An island of any kind.
+enum Part {
+    Site(Box<Site>),
+    Cell(Box<Cell>),
+    Crowd(Box<Crowd>),
+}
+
+impl Island for Part {
+    fn tick(&mut self, now: Tick, arrivals: &mut Sack, post: &mut Post) {
+        match self {
+            Self::Site(site) => site.tick(now, arrivals, post),
+            Self::Cell(cell) => cell.tick(now, arrivals, post),
+            Self::Crowd(crowd) => crowd.tick(now, arrivals, post),
+        }
+    }
+}
+
+/// The simulated world.
+pub struct World {
+    engine: Engine<Part>,
+    layout: Arc<Layout>,
+}
+
+impl World {
+    /// The world of `scenario`, just switched on.
+    pub fn new(scenario: &Scenario, policy: Policy, threads: usize) -> Self {
+        let world = &scenario.world;
+        let root = Secret([0; 32]).derive(&scenario.seed.to_be_bytes());
+        let address = |relay| SocketAddrV4::from(Address::Relay(relay)).into();
+        let fleet = Arc::new(Fleet::new(scenario, root, 1, address));
+        let layout = Arc::new(Layout::new(scenario));
+
+        let site = |id| Part::Site(Box::new(Site::new(scenario, id, layout.clone(), &fleet, policy)));
+        let mut parts: Vec<_> = world.ids().map(site).collect();
+        parts.extend((0..world.stores.len()).map(|cell| Part::Cell(Box::new(Cell::new(scenario, cell)))));
+        for site in world.ids() {
+            let crowd = |number| Crowd::new(fleet.clone(), site, number as u8, world.access.max(INSIDE_SITE));
+            parts.extend((0..layout.crowds(site).len()).map(|number| Part::Crowd(Box::new(crowd(number)))));
+        }
+        Self { engine: Engine::new(parts, &layout.ferries(scenario), threads), layout }
+    }
+
+    /// The observer's clock.
+    pub fn now(&self) -> Instant {
+        self.engine.now().time()
+    }
+
+    /// Lets time pass.
+    pub fn run_until(&mut self, time: Instant) {
+        self.engine.run_until(Tick::not_before(time));
+    }
+
+    /// Every site.
+    pub fn sites(&mut self) -> impl Iterator<Item = &mut Site> {
+        self.engine.islands().filter_map(|part| if let Part::Site(site) = part { Some(&mut **site) } else { None })
+    }
+
+    /// Every crowd.
+    pub fn crowds(&mut self) -> impl Iterator<Item = &mut Crowd> {
+        self.engine.islands().filter_map(|part| if let Part::Crowd(crowd) = part { Some(&mut **crowd) } else { None })
+    }
+
+    /// The relays that are neither dead nor paused, each with what its clock reads.
+    pub fn running(&mut self) -> impl Iterator<Item = (RelayId, &mut Relay, Instant)> {
+        let now = self.now();
+        self.sites().flat_map(|site| &mut site.machines).filter_map(move |machine| {
+            let id = machine.id;
+            machine.running(now).map(|(relay, reading)| (id, relay, reading))
+        })
+    }
+
+    /// Has both parties of `call` join when it says.
+    pub fn place(&mut self, call: Call, script: &Arc<Script>) {
+        for (party, home) in [Party::A, Party::B].into_iter().zip(call.homes) {
+            match self.engine.island(self.layout.crowd_of(home, call.number)) {
+                Part::Crowd(crowd) => crowd.expect(call, party, script),
+                _ => unreachable!("the layout names a crowd"),
+            }
+        }
+    }
+
+    /// Does what a fault asks, in a run whose time 0 is `zero`.
+    pub fn act(&mut self, zero: Instant, action: &Action) {
+        let now = self.now();
+        match *action {
+            Action::Network(ref change) => self.engine.islands().for_each(|part| match part {
+                Part::Site(site) => site.net.apply(now, change),
+                Part::Cell(cell) => cell.apply(now, change),
+                Part::Crowd(_) => {}
+            }),
+            Action::Relay(relay, act) => self.site(relay.site).touch(relay).act(act),
+            Action::Clock(relay, offset) => self.site(relay.site).touch(relay).wall_clock_offset = offset,
+            Action::Store(at, act) => self.cell(at.cell).act(now, zero, at.node, act),
+            Action::Offline(ref parties, offline) => {
+                self.crowds().for_each(|crowd| parties.iter().for_each(|&who| crowd.set_offline(now, who, offline)));
+            }
+            Action::Roam(ref parties) => {
+                self.crowds().for_each(|crowd| parties.iter().for_each(|&who| crowd.roam(now, who)));
+            }
+        }
+    }
+
+    fn site(&mut self, site: SiteId) -> &mut Site {
+        let Part::Site(site) = self.engine.island(Layout::site(site)) else { unreachable!("the layout names a site") };
+        site
+    }
+
+    fn cell(&mut self, cell: usize) -> &mut Cell {
+        let Part::Cell(cell) = self.engine.island(self.layout.cell(cell)) else { unreachable!("the layout names a cell") };
+        cell
+    }
+}
+
+impl Witness for World {
+    fn start_census(&mut self) {
+        self.running().for_each(|(_, relay, _)| relay.start_census());
+    }
+
+    fn take_census(&mut self) -> Vec<(RelayId, Vec<Sighting>)> {
+        self.running().map(|(id, relay, _)| (id, relay.take_census())).collect()
+    }
+
+    fn leader(&mut self, cell: usize) -> Option<usize> {
+        Some(self.cell(cell).leader())
+    }
+}

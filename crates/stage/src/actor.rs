@@ -1,0 +1,229 @@
+//! A synthetic party: a real [`Caller`], someone who talks into it, and a diary of all that happens.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use caller::{Caller, Event, Options, Placement};
+use check::{Diary, Recorder};
+use relay::Policy;
+use scenario::{Scenario, World};
+use wire::{Credential, Instant, LIFETIME, Outbox, Party, Span};
+
+use crate::pattern::Pattern;
+use crate::{Call, Clock, Dice, News, Use};
+
+/// How long parties have to collect their control messages once sending stops, from the scenario format.
+pub const COLLECTION: Span = Span::from_secs(10);
+
+/// What all the actors of a run know.
+#[derive(Debug)]
+pub struct Script {
+    /// When sending stops.
+    pub end: Instant,
+    /// How their callers are set up.
+    pub options: Options,
+    world: World,
+}
+
+impl Script {
+    /// The script of `scenario`, whose time 0 is `zero`, with callers set up to match the relays' `policy`.
+    pub fn new(scenario: &Scenario, policy: &Policy, zero: Instant) -> Arc<Self> {
+        let options = Options { trunk: policy.trunk(), ..Options::default() };
+        Arc::new(Self { end: zero + scenario.duration, options, world: scenario.world.clone() })
+    }
+}
+
+/// Where the actors of one thread write.
+#[derive(Default)]
+pub struct Log {
+    /// Their records.
+    pub recorder: Recorder,
+    /// What the workload has not been told yet.
+    pub news: Vec<News>,
+    payload: Vec<u8>,
+}
+
+impl Log {
+    /// A log that writes to `recorder`.
+    pub fn new(recorder: Recorder) -> Self {
+        Self { recorder, ..Self::default() }
+    }
+}
+
+#[derive(Debug)]
+enum Phase {
+    Joining,
+    Talking { pattern: Pattern, next_control: Instant },
+    /// It has hung up, and stays for its control messages.
+    Leaving,
+    Done,
+}
+
+/// One party of one call. Times are the observer's; its caller has a clock of its own.
+pub struct Actor {
+    call: Call,
+    script: Arc<Script>,
+    caller: Caller,
+    clock: Clock,
+    diary: Diary,
+    dice: Dice,
+    phase: Phase,
+    /// Media stops a packet's lifetime before the hang-up, so that what is in flight is not taken for loss.
+    silent_from: Instant,
+    hangs_up: Instant,
+    offline: bool,
+}
+
+impl Actor {
+    /// A party that joins `now`.
+    pub fn new(
+        now: Instant,
+        call: Call,
+        party: Party,
+        credential: &Credential,
+        script: &Arc<Script>,
+    ) -> Self {
+        let mut dice = Dice::new(call.seed, Use::Party, party as u64);
+        let clock = Clock::new(now, &mut dice);
+        let caller = Caller::new(clock.read(now), credential, script.options.clone(), dice.seed());
+        let Call { number, group, class, homes, .. } = call;
+        let mut diary = Diary::new(now, check::Call { number, group, class, homes }, party);
+        diary.measured(now, 1.0);
+        let silent_from = call.length.map_or(script.end, |length| script.end.min(call.join + length));
+        // Sometimes one party hears of the other's hang-up first, and sometimes the two cross.
+        let hangs_up = silent_from + LIFETIME + dice.within(LIFETIME / 2);
+        let (script, phase) = (script.clone(), Phase::Joining);
+        Self { call, script, caller, clock, diary, dice, phase, silent_from, hangs_up, offline: false }
+    }
+
+    /// Takes in a datagram. [`Self::advance`] must follow.
+    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
+        if !self.offline && !self.is_done() {
+            self.caller.handle_datagram(self.clock.read(now), from, datagram);
+        }
+    }
+
+    /// Does what is due, and writes out the caller's datagrams.
+    pub fn advance(&mut self, now: Instant, out: &mut Outbox, log: &mut Log) {
+        if self.is_done() {
+            return;
+        }
+        self.talk(now, log);
+        if now >= self.hangs_up && !matches!(self.phase, Phase::Leaving) {
+            self.caller.hang_up(self.clock.read(now));
+            self.diary.hung_up(now);
+            self.leave(News::Ended(self.call.number, now), log);
+        }
+        let mut lost = Outbox::default();
+        self.caller.advance(self.clock.read(now), if self.offline { &mut lost } else { out });
+        while let Some(event) = self.caller.poll_event() {
+            self.notice(now, event, log);
+        }
+        self.diary.spill(&mut log.recorder);
+    }
+
+    /// When [`Self::advance`] is next needed.
+    pub fn deadline(&self) -> Instant {
+        let own = match &self.phase {
+            Phase::Joining => self.hangs_up,
+            Phase::Talking { pattern, next_control } => {
+                let media = Some(pattern.deadline()).filter(|&due| due < self.silent_from);
+                self.hangs_up.min(*next_control).min(media.unwrap_or(Instant::NEVER))
+            }
+            Phase::Leaving => Instant::NEVER,
+            Phase::Done => return Instant::NEVER,
+        };
+        own.min(self.clock.when(self.caller.deadline()))
+    }
+
+    /// Whether its call is over and its diary is closed.
+    pub fn is_done(&self) -> bool {
+        matches!(self.phase, Phase::Done)
+    }
+
+    /// Cuts it off in both directions, or lets it back. Its caller is not told.
+    pub fn set_offline(&mut self, now: Instant, offline: bool) {
+        if !self.is_done() && self.offline != offline {
+            self.offline = offline;
+            self.diary.offline(now, offline);
+        }
+    }
+
+    /// Closes its diary, whether or not its call is over.
+    pub fn finish(&mut self, now: Instant, log: &mut Log) {
+        if !self.is_done() {
+            self.phase = Phase::Done;
+            self.diary.late_dropped(now, self.caller.summary().late_dropped);
+            self.diary.close(&mut log.recorder);
+        }
+    }
+
+    fn talk(&mut self, now: Instant, log: &mut Log) {
+        let Phase::Talking { pattern, next_control } = &mut self.phase else { return };
+        let reading = self.clock.read(now);
+        while let Some((stream, bytes)) = pattern.pop(now.min(self.silent_from - Span(1))) {
+            self.diary.send(now, stream, bytes, &mut log.payload);
+            let stream = if stream == check::Stream::Audio { caller::Stream::Audio } else { caller::Stream::Video };
+            // A packet that the caller will not take is lost like any other, and the diaries will show it.
+            self.caller.send_media(reading, stream, &log.payload).ok();
+        }
+        while *next_control <= now {
+            self.diary.offer_control(now, |body: &[u8]| self.caller.send_control(reading, body).ok());
+            *next_control = control_after(*next_control, &self.call, &self.script, &mut self.dice);
+        }
+    }
+
+    fn notice(&mut self, now: Instant, event: Event, log: &mut Log) {
+        let number = self.call.number;
+        match event {
+            Event::Admitted(placement) => {
+                self.diary.admitted(now);
+                self.route(now, &placement);
+                if matches!(self.phase, Phase::Joining) {
+                    let pattern = Pattern::new(now, self.call.class, &mut self.dice);
+                    let next_control = control_after(now, &self.call, &self.script, &mut self.dice);
+                    self.phase = Phase::Talking { pattern, next_control };
+                    log.news.push(News::Admitted(number));
+                }
+            }
+            Event::Route(placement) => self.route(now, &placement),
+            Event::Refused(_) if matches!(self.phase, Phase::Joining) => {
+                self.diary.refused(now);
+                self.leave(News::Refused(number, now), log);
+            }
+            Event::Media { stream, payload, .. } => {
+                let stream = if stream == caller::Stream::Audio { check::Stream::Audio } else { check::Stream::Video };
+                self.diary.receive(now, stream, &payload);
+            }
+            Event::Acked { seq } => self.diary.control_acked(now, seq),
+            Event::Control { seq, body } => self.diary.control_received(now, seq, &body),
+            Event::PeerHungUp => self.leave(News::Ended(number, now), log),
+            Event::Ended(_) => {
+                if !matches!(self.phase, Phase::Leaving) {
+                    self.diary.dropped(now);
+                    let admitted = matches!(self.phase, Phase::Talking { .. });
+                    log.news.push(if admitted { News::Ended(number, now) } else { News::Refused(number, now) });
+                }
+                self.finish(now, log);
+            }
+            _ => {}
+        }
+    }
+
+    fn leave(&mut self, news: News, log: &mut Log) {
+        self.phase = Phase::Leaving;
+        log.news.push(news);
+    }
+
+    fn route(&mut self, now: Instant, placement: &Placement) {
+        let world = &self.script.world;
+        let path: Vec<_> = placement.path.iter().filter_map(|site| world.find(site)).collect();
+        self.diary.route(now, world.find_relay(&placement.edge), &path);
+    }
+}
+
+/// Control messages come at random, and go on up to a hang-up in mid-run so that some race with it.
+fn control_after(last: Instant, call: &Call, script: &Script, dice: &mut Dice) -> Instant {
+    let next = last + dice.wait(Span::from_secs(1).scaled(1.0 / call.control_per_s));
+    if next < script.end { next } else { Instant::NEVER }
+}

@@ -1,0 +1,73 @@
+//! Which calls each relay and link is carrying, from what the relays saw pass.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use relay::Sighting;
+use rustc_hash::FxHashMap;
+use wire::{CallId, RelayId, SiteId};
+
+use crate::Workload;
+
+/// Every running relay's sightings over the same short time.
+#[derive(Debug, Default)]
+pub(super) struct Census {
+    relays: Vec<(RelayId, Vec<Sighting>)>,
+    /// The calls on each direction of each link.
+    links: BTreeMap<[SiteId; 2], Vec<CallId>>,
+}
+
+impl Census {
+    pub fn new(relays: Vec<(RelayId, Vec<Sighting>)>, workload: &Workload) -> Self {
+        let mut links: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut edges: FxHashMap<CallId, Vec<SiteId>> = FxHashMap::default();
+        for (relay, sightings) in &relays {
+            for sighting in sightings {
+                for &to in sighting.links.iter().filter(|&&to| to != relay.site) {
+                    links.entry([relay.site, to]).or_default().push(sighting.call);
+                }
+                if sighting.own_caller {
+                    edges.entry(sighting.call).or_default().push(relay.site);
+                }
+            }
+        }
+        // A caller whose edge is at another site crosses a link to get there, which no relay reports.
+        for (id, call) in workload.by_id() {
+            let Some(edges) = edges.get(&id) else { continue };
+            for home in call.homes.into_iter().filter(|home| !edges.contains(home)) {
+                for &away in edges.iter().filter(|edge| !call.homes.contains(edge)) {
+                    links.entry([home, away]).or_default().push(id);
+                    links.entry([away, home]).or_default().push(id);
+                }
+            }
+        }
+        Self { relays, links }
+    }
+
+    /// The calls on the relays that are `chosen`.
+    pub fn on_relays(&self, chosen: impl Fn(RelayId) -> bool) -> BTreeSet<CallId> {
+        let relays = self.relays.iter().filter(|(relay, _)| chosen(*relay));
+        relays.flat_map(|(_, sightings)| sightings).map(|sighting| sighting.call).collect()
+    }
+
+    /// The calls on the links that are `chosen`, each given as (from, to).
+    pub fn on_links(&self, chosen: impl Fn(SiteId, SiteId) -> bool) -> BTreeSet<CallId> {
+        let links = self.links.iter().filter(|([from, to], _)| chosen(*from, *to));
+        links.flat_map(|(_, calls)| calls).copied().collect()
+    }
+
+    /// Each relay with how many calls it carries for its own callers, or else for others.
+    pub fn relay_loads(&self, own_callers: bool) -> impl Iterator<Item = (RelayId, usize)> {
+        let load = move |seen: &[Sighting]| seen.iter().filter(|seen| seen.own_caller == own_callers).count();
+        self.relays.iter().map(move |(relay, sightings)| (*relay, load(sightings)))
+    }
+
+    /// Each direction of a link that carries calls, with how many.
+    pub fn link_loads(&self) -> impl Iterator<Item = ([SiteId; 2], usize)> {
+        self.links.iter().map(|(&link, calls)| (link, calls.iter().collect::<BTreeSet<_>>().len()))
+    }
+}
+
+/// The first of those with the highest load, unless none has any.
+pub(super) fn busiest<T>(loads: impl Iterator<Item = (T, usize)>) -> Option<T> {
+    loads.filter(|(_, load)| *load > 0).min_by_key(|(_, load)| std::cmp::Reverse(*load)).map(|(item, _)| item)
+}

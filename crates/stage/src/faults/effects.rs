@@ -1,0 +1,178 @@
+//! What a shell must do when a fault begins or is undone, given the others that are in force.
+
+use std::collections::BTreeMap;
+
+use scenario::{CallerHarm, Disk, RelayHarm, StoreHarm, World};
+use wire::{Party, RelayId};
+
+use super::target::Target;
+use crate::{Change, Harm};
+
+/// One node of one store cell, both by index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StoreNode {
+    /// The cell.
+    pub cell: usize,
+    /// The node.
+    pub node: usize,
+}
+
+/// Something for the lab or the simulator to do now.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// Tell every part of the network.
+    Network(Change),
+    /// To a relay's process.
+    Relay(RelayId, Act),
+    /// To a store node's.
+    Store(StoreNode, Act),
+    /// A relay's wall clock is from now on so many seconds ahead of the true time.
+    Clock(RelayId, i64),
+    /// These parties, by the number of their call, go offline or come back.
+    Offline(Vec<(u32, Party)>, bool),
+    /// These parties change address.
+    Roam(Vec<(u32, Party)>),
+}
+
+/// Something done to a process. A signal to one that is not running does nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Act {
+    /// SIGKILL.
+    Kill,
+    /// SIGTERM.
+    Terminate,
+    /// Start it with this disk, as soon as it has exited.
+    Start(Disk),
+    /// SIGSTOP.
+    Stop,
+    /// SIGCONT.
+    Continue,
+}
+
+/// How a fault holds a process.
+#[derive(Clone, Copy, Debug)]
+enum Hold {
+    Crash(Disk),
+    Drain,
+    Pause,
+}
+
+/// How many faults hold one process, in each way.
+#[derive(Debug, Default)]
+struct Holds {
+    down: u32,
+    paused: u32,
+    /// The worst that a crash has done to its disk since it last ran.
+    disk: Option<Disk>,
+}
+
+impl Holds {
+    fn begin(&mut self, hold: Hold) -> Vec<Act> {
+        *(if matches!(hold, Hold::Pause) { &mut self.paused } else { &mut self.down }) += 1;
+        vec![match hold {
+            Hold::Crash(disk) => {
+                if disk != Disk::Kept && self.disk != Some(Disk::Empty) {
+                    self.disk = Some(disk);
+                }
+                Act::Kill
+            }
+            Hold::Drain => Act::Terminate,
+            Hold::Pause => Act::Stop,
+        }]
+    }
+
+    fn undo(&mut self, hold: Hold) -> Vec<Act> {
+        if matches!(hold, Hold::Pause) {
+            self.paused -= 1;
+            return if self.paused == 0 { vec![Act::Continue] } else { vec![] };
+        }
+        self.down -= 1;
+        if self.down > 0 {
+            return vec![];
+        }
+        let start = Act::Start(self.disk.take().unwrap_or(Disk::Kept));
+        if self.paused == 0 { vec![start] } else { vec![start, Act::Stop] }
+    }
+
+    fn turn(&mut self, hold: Hold, begins: bool) -> Vec<Act> {
+        if begins { self.begin(hold) } else { self.undo(hold) }
+    }
+}
+
+/// The faults in force on each process, clock and party, so that undoing one leaves the others.
+#[derive(Debug, Default)]
+pub(super) struct Effects {
+    relays: BTreeMap<RelayId, Holds>,
+    stores: BTreeMap<StoreNode, Holds>,
+    clocks: BTreeMap<RelayId, i64>,
+    offline: BTreeMap<(u32, Party), u32>,
+}
+
+impl Effects {
+    /// The relays that are down or paused.
+    pub fn out(&self) -> impl Iterator<Item = RelayId> {
+        self.relays.iter().filter(|(_, holds)| holds.down + holds.paused > 0).map(|(&relay, _)| relay)
+    }
+
+    /// Begins or undoes the fault numbered `fault`.
+    pub fn turn(
+        &mut self,
+        world: &World,
+        fault: usize,
+        (action, target): (&scenario::Action, &Target),
+        begins: bool,
+    ) -> Vec<Action> {
+        use scenario::Action::{Callers, Link, Outage, Partition, Relay, Store};
+        let network =
+            |harm| vec![Action::Network(if begins { Change::Begin(fault, harm) } else { Change::Undo(fault) })];
+        match (action, target) {
+            (&Relay(_, harm), &Target::Relay(relay)) => match harm {
+                RelayHarm::Crash(disk) => self.hold(relay, Hold::Crash(disk), begins),
+                RelayHarm::Drain => self.hold(relay, Hold::Drain, begins),
+                RelayHarm::Pause => self.hold(relay, Hold::Pause, begins),
+                RelayHarm::Isolate => network(Harm::Relay(relay, 1.0)),
+                RelayHarm::Lossy(share) => network(Harm::Relay(relay, share)),
+                RelayHarm::Clock(seconds) => {
+                    let offset = self.clocks.entry(relay).or_default();
+                    *offset += seconds.round() as i64 * if begins { 1 } else { -1 };
+                    vec![Action::Clock(relay, *offset)]
+                }
+            },
+            (&Link(_, harm), &Target::Link(ends)) => network(Harm::Link(ends, harm)),
+            (Partition(_), Target::Sides(sides)) => network(Harm::Partition(sides.clone())),
+            (Outage(_), &Target::Site(site)) => {
+                let relays = world.relays().filter(|relay| relay.site == site);
+                relays.flat_map(|relay| self.hold(relay, Hold::Crash(Disk::Kept), begins)).collect()
+            }
+            (&Store(_, harm), Target::Stores(nodes)) => {
+                let hold = if let StoreHarm::Crash(disk) = harm { Hold::Crash(disk) } else { Hold::Pause };
+                nodes.iter().flat_map(|&node| self.hold_store(node, hold, begins)).collect()
+            }
+            (&Callers { harm, .. }, Target::Callers(parties)) => match harm {
+                CallerHarm::Offline => vec![self.cut_off(parties, begins)],
+                CallerHarm::Roam if begins => vec![Action::Roam(parties.clone())],
+                CallerHarm::Roam => vec![],
+            },
+            _ => unreachable!("a target is resolved from its own action, or from a repeat of it"),
+        }
+    }
+
+    fn hold(&mut self, relay: RelayId, hold: Hold, begins: bool) -> Vec<Action> {
+        let acts = self.relays.entry(relay).or_default().turn(hold, begins);
+        acts.into_iter().map(|act| Action::Relay(relay, act)).collect()
+    }
+
+    fn hold_store(&mut self, node: StoreNode, hold: Hold, begins: bool) -> Vec<Action> {
+        let acts = self.stores.entry(node).or_default().turn(hold, begins);
+        acts.into_iter().map(|act| Action::Store(node, act)).collect()
+    }
+
+    fn cut_off(&mut self, parties: &[(u32, Party)], begins: bool) -> Action {
+        let changes = |party: &(u32, Party)| {
+            let faults = self.offline.entry(*party).or_default();
+            *faults = if begins { *faults + 1 } else { *faults - 1 };
+            *faults == u32::from(begins)
+        };
+        Action::Offline(parties.iter().copied().filter(changes).collect(), begins)
+    }
+}

@@ -1,0 +1,114 @@
+//! A scenario's relays as they would be deployed: a directory, keys, and an issuer of credentials.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use scenario::{Scenario, World};
+use wire::{
+    Cell, CellId, Class, Credential, Directory, Identity, Invitation, Issuer, Member, RelayId, Secret, Site,
+    SiteId,
+};
+
+/// With two offices at each of its sites, a cell is still reached there after one relay dies.
+const OFFICES_PER_SITE: usize = 2;
+
+/// A credential names edges at two other sites; one more is listed for those who mint their own.
+const NEIGHBOURS: usize = 3;
+
+/// The relays of one run.
+pub struct Fleet {
+    /// What every relay is told.
+    pub directory: Arc<Directory>,
+    /// For each cell, the sites of its store nodes.
+    pub cells: Vec<Vec<SiteId>>,
+    root: Secret,
+    issuer: Issuer,
+}
+
+impl Fleet {
+    /// The fleet of `scenario`, with every key derived from `root` and each relay at its `address`.
+    pub fn new(
+        scenario: &Scenario,
+        root: Secret,
+        lanes: u8,
+        mut address: impl FnMut(RelayId) -> SocketAddr,
+    ) -> Self {
+        let world = &scenario.world;
+        let issuer = Issuer::new(&root.derive(b"issuer"));
+        let mut member = |id: RelayId| {
+            let identity = Identity::new(&relay_secret(&root, id));
+            let (exchange_key, signing_key) = (identity.exchange_key(), identity.signing_key());
+            let rate = world.site(id.site).relay_rate;
+            Member { address: address(id), exchange_key, signing_key, rate, packets: None }
+        };
+        let site = |site: SiteId| {
+            let scenario::Site { city, relays, .. } = world.site(site);
+            let relays = (0..*relays).map(|index| (index, member(RelayId { site, index }))).collect();
+            let (name, position) = (city.name.clone(), (city.lat, city.lon));
+            (site, Site { name, position, neighbours: neighbours(world, site), relays })
+        };
+        let pairs = || world.ids().flat_map(|a| world.ids().filter(move |&b| a < b).map(move |b| (a, b)));
+        let rates = || pairs().map(|(a, b)| ((a, b), world.link(a, b).rate));
+        let link_rate = median(rates().map(|(_, rate)| rate).collect()).unwrap_or(world.sites[0].relay_rate);
+        let directory = Directory {
+            sites: world.ids().map(site).collect(),
+            link_rate,
+            links: rates().filter(|&(_, rate)| rate != link_rate).collect(),
+            issuers: vec![issuer.public_key()],
+            cells: (0..).map(CellId).zip(world.stores.iter().map(|sites| cell(world, sites))).collect(),
+            lanes,
+        };
+        Self { directory: Arc::new(directory), cells: world.stores.clone(), root, issuer }
+    }
+
+    /// The same fleet with other offices for one cell. A store embedded in a relay has only that one.
+    pub fn with_offices(mut self, cell: CellId, offices: Vec<RelayId>) -> Self {
+        Arc::make_mut(&mut self.directory).cells.insert(cell, Cell { offices });
+        self
+    }
+
+    /// What is in a relay's key file.
+    pub fn secret(&self, relay: RelayId) -> Secret {
+        relay_secret(&self.root, relay)
+    }
+
+    /// The secret that seals tickets.
+    pub fn fleet_secret(&self) -> Secret {
+        self.root.derive(b"fleet")
+    }
+
+    /// The key of the app's backend.
+    pub fn issuer_secret(&self) -> Secret {
+        self.root.derive(b"issuer")
+    }
+
+    /// The credentials of parties A and B, good until `expires` seconds after 1970.
+    pub fn mint(&self, call: &str, class: Class, homes: [SiteId; 2], expires: u64) -> [Credential; 2] {
+        let secret = self.root.derive(format!("call {call}").as_bytes());
+        self.issuer.mint(&self.directory, &Invitation { call: call.into(), class, homes, expires, secret })
+    }
+}
+
+fn relay_secret(root: &Secret, relay: RelayId) -> Secret {
+    root.derive(&[b'r', relay.site.0, relay.index])
+}
+
+fn neighbours(world: &World, site: SiteId) -> Vec<SiteId> {
+    let mut others: Vec<_> = world.ids().filter(|&other| other != site).collect();
+    others.sort_by_key(|&other| world.link(site, other).delay);
+    others.truncate(NEIGHBOURS);
+    others
+}
+
+/// One relay from each site comes before any site's second, so that a retry goes to another site.
+fn cell(world: &World, sites: &[SiteId]) -> Cell {
+    let is_office = |relay: &RelayId| sites.contains(&relay.site) && usize::from(relay.index) < OFFICES_PER_SITE;
+    let mut offices: Vec<_> = world.relays().filter(is_office).collect();
+    offices.sort_by_key(|relay| relay.index);
+    Cell { offices }
+}
+
+fn median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
+}

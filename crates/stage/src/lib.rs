@@ -1,0 +1,26 @@
+//! What the lab and the simulator share: the fleet, the network, the calls and the faults of a scenario.
+//!
+//! Nothing here has a socket, a clock or a thread. Times are [`wire::Instant`]s on the one clock of the
+//! observer, which is real in the lab and virtual in the simulator.
+
+mod actor;
+mod clock;
+mod dice;
+mod faults;
+mod fleet;
+mod network;
+mod pattern;
+mod workload;
+
+pub use actor::{Actor, COLLECTION, Log, Script};
+pub use clock::Clock;
+pub use dice::{Dice, Use};
+pub use faults::{Act, Action, CENSUS, Faults, StoreNode, Unresolved, Witness};
+pub use fleet::Fleet;
+pub use network::{Arrivals, Change, Harm, Host, Link, LossyRelays, Port, Queue, SiteNet};
+pub use workload::{Call, News, Workload};
+
+/// The relays' settings in a scenario's `[policy]`.
+pub fn policy(scenario: &scenario::Scenario) -> Result<relay::Policy, toml::de::Error> {
+    scenario.policy.clone().try_into()
+}

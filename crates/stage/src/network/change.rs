@@ -1,0 +1,41 @@
+//! What faults do to the network, and how each part of it remembers the ones that concern it.
+
+use scenario::LinkHarm;
+use wire::{RelayId, SiteId};
+
+/// A fault on the network begins or is undone. Every part is told, and ignores what is not its business.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Change {
+    /// The fault with this number begins.
+    Begin(usize, Harm),
+    /// It is undone. Other faults on the same link or relay go on.
+    Undo(usize),
+}
+
+/// What one fault does to the network.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Harm {
+    /// To the link between two sites.
+    Link([SiteId; 2], LinkHarm),
+    /// Every link between the two sides is cut.
+    Partition([Vec<SiteId>; 2]),
+    /// A relay loses this share of what it sends and receives. At 1 it is isolated.
+    Relay(RelayId, f64),
+}
+
+impl Harm {
+    /// What it does to the link from one site to another.
+    pub fn to_link(&self, from: SiteId, to: SiteId) -> Option<LinkHarm> {
+        match *self {
+            Self::Link(ends, harm) => {
+                let both_ways = harm != LinkHarm::Cut { one_way: true };
+                (ends == [from, to] || (both_ways && ends == [to, from])).then_some(harm)
+            }
+            Self::Partition([ref one, ref other]) => {
+                let parts = |a, b| one.contains(&a) && other.contains(&b);
+                (parts(from, to) || parts(to, from)).then_some(LinkHarm::Cut { one_way: false })
+            }
+            Self::Relay(..) => None,
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! One direction between two sites.
+
+use check::Meter;
+use scenario::{Degradation, LinkHarm, Scenario};
+use wire::{IP_UDP_OVERHEAD, Instant, Rate, SiteId, Span};
+
+use super::gauge::{Gauge, Load};
+use super::{Change, Queue};
+use crate::{Dice, Use};
+
+/// How long a reordered datagram is held, which lets others pass it even on a link with few calls.
+const HELD_BACK: Span = Span::from_millis(10);
+
+/// When a datagram arrives: never, once or twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Arrivals {
+    at: Instant,
+    copies: u8,
+}
+
+impl Arrivals {
+    /// It was lost.
+    pub const NEVER: Self = Self { at: Instant(0), copies: 0 };
+
+    /// It arrives once.
+    pub fn once(at: Instant) -> Self {
+        Self { at, copies: 1 }
+    }
+
+    /// The same, after a further `delay`.
+    pub fn later(self, delay: Span) -> Self {
+        Self { at: self.at + delay, ..self }
+    }
+}
+
+impl Iterator for Arrivals {
+    type Item = Instant;
+    fn next(&mut self) -> Option<Instant> {
+        self.copies = self.copies.checked_sub(1)?;
+        Some(self.at)
+    }
+}
+
+/// A fault in force on a link.
+#[derive(Debug)]
+struct Trouble {
+    fault: usize,
+    /// Congestion to a share of the load was turned into a rate when it began.
+    harm: LinkHarm,
+    /// Whether a burst of loss is going on, and when that next changes.
+    burst: (bool, Instant),
+}
+
+/// A queue, then a wire that delays, loses and damages what it carries.
+#[derive(Debug)]
+pub struct Link {
+    ends: [SiteId; 2],
+    unharmed: scenario::Link,
+    troubles: Vec<Trouble>,
+    queue: Queue,
+    jitter: Jitter,
+    dice: Dice,
+    gauge: Gauge,
+    load: Load,
+    /// What each `congest` fault left of its capacity.
+    fell_to: Vec<(usize, Rate)>,
+}
+
+impl Link {
+    /// The link from one site to another, unharmed.
+    pub fn new(scenario: &Scenario, from: SiteId, to: SiteId) -> Self {
+        let unharmed = *scenario.world.link(from, to);
+        Self {
+            ends: [from, to],
+            unharmed,
+            troubles: Vec::new(),
+            queue: Queue::new(unharmed.rate),
+            jitter: Jitter::default(),
+            dice: Dice::new(scenario.seed, Use::Link, u64::from(from.0) << 8 | u64::from(to.0)),
+            gauge: Gauge::default(),
+            load: Load::default(),
+            fell_to: Vec::new(),
+        }
+    }
+
+    /// Says when time 0 is. Nothing before it is counted.
+    pub fn begin(&mut self, zero: Instant) {
+        self.gauge.begin(zero);
+    }
+
+    /// What it has carried.
+    pub fn meter(&self) -> &Meter {
+        &self.gauge.meter
+    }
+
+    /// The capacity that the fault with this number left it, if that fault congested it.
+    pub fn fell_to(&self, fault: usize) -> Option<Rate> {
+        self.fell_to.iter().find(|fell| fell.0 == fault).map(|fell| fell.1)
+    }
+
+    /// Begins or undoes a fault, if it is on this link.
+    pub fn apply(&mut self, now: Instant, change: &Change) {
+        match *change {
+            Change::Begin(fault, ref harm) => {
+                let harm = match harm.to_link(self.ends[0], self.ends[1]) {
+                    Some(LinkHarm::CongestToShare(share)) => {
+                        LinkHarm::CongestTo(self.load.rate(now).scaled(share))
+                    }
+                    Some(harm) => harm,
+                    None => return,
+                };
+                if let LinkHarm::CongestTo(rate) = harm {
+                    self.fell_to.push((fault, rate));
+                }
+                self.troubles.push(Trouble { fault, harm, burst: (true, now) });
+            }
+            Change::Undo(fault) => self.troubles.retain(|trouble| trouble.fault != fault),
+        }
+        let rates = self.troubles.iter().filter_map(|trouble| match trouble.harm {
+            LinkHarm::CongestTo(rate) => Some(rate),
+            _ => None,
+        });
+        self.queue.set_rate(rates.fold(self.unharmed.rate, Ord::min));
+    }
+
+    /// Sends a datagram across, and perhaps damages it on the way.
+    pub fn carry(&mut self, now: Instant, datagram: &mut [u8]) -> Arrivals {
+        let bytes = (datagram.len() + IP_UDP_OVERHEAD) as u64;
+        if self.is_cut() {
+            self.gauge.blocked(now, bytes);
+            return Arrivals::NEVER;
+        }
+        let Some(wait) = self.gauge.count(now, bytes, self.queue.pass(now, bytes)) else {
+            return Arrivals::NEVER;
+        };
+        self.load.add(now, bytes);
+
+        let leaves = now + wait;
+        let mut lost = self.dice.chance(self.unharmed.loss);
+        let (mut delay, mut jitter, mut copies) = (self.unharmed.delay, self.unharmed.jitter, 1);
+        for trouble in &mut self.troubles {
+            let LinkHarm::Degrade(worse) = &trouble.harm else { continue };
+            lost |= loses(worse, &mut trouble.burst, leaves, &mut self.dice);
+            jitter = jitter.max(worse.jitter);
+            delay += worse.add_delay + HELD_BACK * self.dice.chance(worse.reorder).into();
+            copies = copies.max(1 + u8::from(self.dice.chance(worse.duplicate)));
+            if self.dice.chance(worse.corrupt) && !datagram.is_empty() {
+                datagram[self.dice.below(datagram.len())] ^= 1 << self.dice.below(8);
+            }
+        }
+        let at = self.jitter.shake(leaves, jitter, &mut self.dice) + delay;
+        if lost { Arrivals::NEVER } else { Arrivals { at, copies } }
+    }
+
+    /// How long a crossing takes now, for traffic that repairs its own losses. `None` while it is cut.
+    pub fn delay(&self, now: Instant) -> Option<Span> {
+        let added = self.troubles.iter().map(|trouble| match trouble.harm {
+            LinkHarm::Degrade(worse) => worse.add_delay,
+            _ => Span::ZERO,
+        });
+        (!self.is_cut()).then(|| self.unharmed.delay + self.queue.backlog(now) + added.sum())
+    }
+
+    fn is_cut(&self) -> bool {
+        self.troubles.iter().any(|trouble| matches!(trouble.harm, LinkHarm::Cut { .. }))
+    }
+}
+
+/// Bursts are spells of time, not runs of datagrams, so sending more does not shorten them.
+fn loses(worse: &Degradation, (bursting, until): &mut (bool, Instant), now: Instant, dice: &mut Dice) -> bool {
+    if worse.burst == Span::ZERO || worse.loss <= 0.0 || worse.loss >= 1.0 {
+        return dice.chance(worse.loss);
+    }
+    while *until <= now {
+        *bursting = !*bursting;
+        let mean = if *bursting { worse.burst } else { worse.burst.scaled((1.0 - worse.loss) / worse.loss) };
+        *until += dice.wait(mean).max(Span(1));
+    }
+    *bursting
+}
+
+/// A delay that wanders, as cross traffic makes it do, without changing the order of datagrams.
+///
+/// It is drawn afresh as time passes rather than for each datagram: on a busy link, independent draws
+/// that keep their order would all end up at the maximum, which is no jitter at all.
+#[derive(Debug, Default)]
+struct Jitter {
+    extra: Span,
+    redraw_at: Instant,
+    latest: Instant,
+}
+
+impl Jitter {
+    fn shake(&mut self, leaves: Instant, most: Span, dice: &mut Dice) -> Instant {
+        if most == Span::ZERO {
+            return leaves;
+        }
+        if leaves >= self.redraw_at {
+            (self.extra, self.redraw_at) = (dice.within(most), leaves + most);
+        }
+        self.latest = self.latest.max(leaves + self.extra);
+        self.latest
+    }
+}

@@ -1,0 +1,67 @@
+//! Where one relay meets the network.
+
+use check::Meter;
+use scenario::Scenario;
+use wire::{IP_UDP_OVERHEAD, Instant, RelayId, Span};
+
+use super::gauge::Gauge;
+use super::{Change, Harm, Queue};
+use crate::{Dice, Use};
+
+/// The relays that faults have made lossy or have isolated.
+#[derive(Debug)]
+pub struct LossyRelays {
+    troubles: Vec<(usize, RelayId, f64)>,
+    dice: Dice,
+}
+
+impl LossyRelays {
+    /// None so far. Each `owner` gets dice of its own.
+    pub fn new(scenario: &Scenario, owner: u64) -> Self {
+        Self { troubles: Vec::new(), dice: Dice::new(scenario.seed, Use::Ports, owner) }
+    }
+
+    /// Begins or undoes a fault, if it is on a relay.
+    pub fn apply(&mut self, change: &Change) {
+        match *change {
+            Change::Begin(fault, Harm::Relay(relay, share)) => self.troubles.push((fault, relay, share)),
+            Change::Begin(..) => {}
+            Change::Undo(fault) => self.troubles.retain(|trouble| trouble.0 != fault),
+        }
+    }
+
+    /// Whether a datagram to or from `relay` is lost.
+    pub fn loses(&mut self, relay: RelayId) -> bool {
+        self.troubles.iter().any(|&(_, lossy, share)| lossy == relay && self.dice.chance(share))
+    }
+}
+
+/// One relay's way out.
+#[derive(Debug)]
+pub struct Port {
+    queue: Queue,
+    gauge: Gauge,
+}
+
+impl Port {
+    /// The port of `relay`.
+    pub fn new(scenario: &Scenario, relay: RelayId) -> Self {
+        Self { queue: Queue::new(scenario.world.site(relay.site).relay_rate), gauge: Gauge::default() }
+    }
+
+    /// Says when time 0 is. Nothing before it is counted.
+    pub fn begin(&mut self, zero: Instant) {
+        self.gauge.begin(zero);
+    }
+
+    /// How long a datagram takes to get out, unless the queue is full.
+    pub fn send(&mut self, now: Instant, datagram: &[u8]) -> Option<Span> {
+        let bytes = (datagram.len() + IP_UDP_OVERHEAD) as u64;
+        self.gauge.count(now, bytes, self.queue.pass(now, bytes))
+    }
+
+    /// What it has carried.
+    pub fn meter(&self) -> &Meter {
+        &self.gauge.meter
+    }
+}

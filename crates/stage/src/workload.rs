@@ -1,0 +1,135 @@
+//! Who calls whom, and when.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use scenario::{Group, Scenario, World};
+use wire::{CallId, Class, Instant, SiteId, Span};
+
+use crate::{Dice, Use};
+
+/// How long after a refusal a new call is tried, from the scenario format.
+const RETRY: Span = Span::from_secs(5);
+
+/// One call, as it is planned.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Call {
+    /// Calls are numbered from 0, in the order in which they join.
+    pub number: u32,
+    /// The index of its group.
+    pub group: usize,
+    /// What it sends.
+    pub class: Class,
+    /// Where parties A and B are.
+    pub homes: [SiteId; 2],
+    /// When both parties join.
+    pub join: Instant,
+    /// How long after that they hang up. Without a length it lasts to the end.
+    pub length: Option<Span>,
+    /// Control messages a second from each party.
+    pub control_per_s: f64,
+    /// Fixes its parties' random choices.
+    pub seed: u64,
+}
+
+impl Call {
+    /// The name under which its credentials are minted.
+    pub fn name(&self) -> String {
+        format!("call-{}-{:016x}", self.number, self.seed)
+    }
+
+    /// What relays know it as.
+    pub fn id(&self) -> CallId {
+        CallId::named(&self.name())
+    }
+}
+
+/// What a party has to tell the workload about the call with this number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum News {
+    /// It was admitted.
+    Admitted(u32),
+    /// It was refused, at this time.
+    Refused(u32, Instant),
+    /// It was hung up or dropped, at this time.
+    Ended(u32, Instant),
+}
+
+#[derive(Debug)]
+struct Placed {
+    call: Call,
+    id: CallId,
+    admitted: bool,
+}
+
+/// Each group has `count` seats, and tries to keep a call in every one.
+#[derive(Debug)]
+pub struct Workload {
+    world: World,
+    groups: Vec<(Group, Dice)>,
+    end: Instant,
+    /// When each empty seat is next filled, and its group.
+    vacancies: BinaryHeap<Reverse<(Instant, usize)>>,
+    placed: BTreeMap<u32, Placed>,
+    next_number: u32,
+}
+
+impl Workload {
+    /// The calls of `scenario`, whose time 0 is `zero`.
+    pub fn new(scenario: &Scenario, zero: Instant) -> Self {
+        let (mut groups, mut vacancies) = (Vec::new(), BinaryHeap::new());
+        for (index, group) in scenario.groups.iter().enumerate() {
+            let mut dice = Dice::new(scenario.seed, Use::Calls, index as u64);
+            let arrival = |_| Reverse((zero + group.start + dice.within(group.ramp), index));
+            vacancies.extend((0..group.count).map(arrival));
+            groups.push((group.clone(), dice));
+        }
+        let (world, end) = (scenario.world.clone(), zero + scenario.duration);
+        Self { world, groups, end, vacancies, placed: BTreeMap::new(), next_number: 0 }
+    }
+
+    /// The next call that joins before `until`.
+    pub fn next_call(&mut self, until: Instant) -> Option<Call> {
+        self.vacancies.peek().filter(|next| next.0.0 < until.min(self.end))?;
+        let Reverse((join, index)) = self.vacancies.pop()?;
+        let (group, dice) = &mut self.groups[index];
+        let call = Call {
+            number: self.next_number,
+            group: index,
+            class: if dice.chance(group.video_share) { Class::Video } else { Class::Audio },
+            homes: group.draw_sites(&self.world, [dice.fraction(), dice.fraction()]),
+            join,
+            length: group.mean_length.map(|mean| dice.wait(mean)),
+            control_per_s: group.control_per_s,
+            seed: dice.bits(),
+        };
+        self.next_number += 1;
+        self.placed.insert(call.number, Placed { call, id: call.id(), admitted: false });
+        Some(call)
+    }
+
+    /// Takes in what a party found. Both parties may tell of the same end, and the first one counts.
+    pub fn note(&mut self, now: Instant, news: News) {
+        let (number, refill) = match news {
+            News::Admitted(number) => {
+                self.placed.entry(number).and_modify(|placed| placed.admitted = true);
+                return;
+            }
+            News::Refused(number, at) => (number, at + RETRY),
+            News::Ended(number, at) => (number, at),
+        };
+        if let Some(placed) = self.placed.remove(&number) {
+            self.vacancies.push(Reverse((refill.max(now), placed.call.group)));
+        }
+    }
+
+    /// The calls that have been admitted and have not ended.
+    pub fn live(&self) -> impl Iterator<Item = &Call> {
+        self.placed.values().filter(|placed| placed.admitted).map(|placed| &placed.call)
+    }
+
+    /// The calls that have joined and have not ended, under the names that relays know.
+    pub(crate) fn by_id(&self) -> impl Iterator<Item = (CallId, &Call)> {
+        self.placed.values().map(|placed| (placed.id, &placed.call))
+    }
+}
