@@ -9,6 +9,7 @@ mod layout;
 mod machine;
 mod simulation;
 mod site;
+pub mod sweep;
 mod world;
 
 use check::{Run, Tape};

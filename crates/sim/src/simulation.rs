@@ -47,7 +47,7 @@ impl Watcher for () {}
 /// A scenario being run.
 pub(crate) struct Simulation<'a> {
     pub world: World,
-    run: Run,
+    pub run: Run,
     script: Arc<Script>,
     workload: Workload,
     faults: Faults,
@@ -74,6 +74,11 @@ impl<'a> Simulation<'a> {
         }));
         let (workload, faults) = (Workload::new(scenario, zero), Faults::new(scenario, zero));
         Self { world, run, script: Script::new(scenario, &policy, zero), workload, faults, watcher }
+    }
+
+    /// The scenario's time.
+    pub fn since_zero(&self) -> Span {
+        self.world.now() - self.run.zero
     }
 
     /// Runs the next stretch, unless every party has left or has had its time to collect.
@@ -108,7 +113,7 @@ impl<'a> Simulation<'a> {
             self.workload.note(now, news);
         }
         tell_notices(&mut self.world, self.run.zero, self.watcher);
-        self.watcher.progress(now - self.run.zero);
+        self.watcher.progress(self.since_zero());
     }
 
     /// What the checker needs.

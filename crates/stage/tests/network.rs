@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use scenario::{Atlas, Degradation, LinkHarm, Scenario};
-use stage::{Change, Harm, Host, SiteNet};
+use meshline_stage::{Change, Harm, Host, SiteNet};
 use wire::{Instant, Rate, RelayId, SiteId, Span};
 
 const LONDON: SiteId = SiteId(0);

@@ -34,6 +34,26 @@ pub enum Action {
     Roam(Vec<(u32, Party)>),
 }
 
+impl Action {
+    /// One line for a log.
+    pub fn describe(&self, world: &World) -> String {
+        match self {
+            Self::Network(Change::Begin(fault, harm)) => match *harm {
+                Harm::Link([a, b], harm) => format!("{fault} begins: {}-{} {harm:?}", world.name(a), world.name(b)),
+                Harm::Partition(_) => format!("{fault} begins: partition"),
+                Harm::Relay(relay, share) => format!("{fault} begins: {} loses {share}", world.relay_name(relay)),
+            },
+            Self::Network(Change::Undo(fault)) => format!("{fault} is undone"),
+            Self::Relay(relay, act) => format!("{act:?} {}", world.relay_name(*relay)),
+            Self::Store(at, act) => format!("{act:?} the store at {}", world.name(world.stores[at.cell][at.node])),
+            Self::Clock(relay, offset) => format!("the clock of {} is {offset:+} s out", world.relay_name(*relay)),
+            Self::Offline(parties, true) => format!("{} parties go offline", parties.len()),
+            Self::Offline(parties, false) => format!("{} parties come back", parties.len()),
+            Self::Roam(parties) => format!("{} parties change address", parties.len()),
+        }
+    }
+}
+
 /// Something done to a process. A signal to one that is not running does nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Act {

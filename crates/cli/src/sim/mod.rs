@@ -1,0 +1,66 @@
+//! `meshline sim`
+
+mod run;
+mod sweep;
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::outcome::Outcome;
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Run a scenario, and write its report
+    Run(run::Args),
+    /// Look for broken promises in many small random scenarios
+    Sweep(sweep::Args),
+}
+
+impl Args {
+    pub fn run(self) -> Outcome {
+        match self {
+            Self::Run(args) => args.run(),
+            Self::Sweep(args) => args.run(),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+struct Common {
+    /// A folder with sites.csv and rtt.csv [default: the built-in world]
+    #[arg(long, value_name = "DIR")]
+    world: Option<PathBuf>,
+    /// Change one of the relays' settings, as under [policy]; may be repeated
+    #[arg(long, value_name = "KEY=VALUE", value_parser = setting)]
+    policy: Vec<toml::Table>,
+    /// How many cores to use, which never changes a result [default: all]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
+
+impl Common {
+    fn threads(&self) -> usize {
+        self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get)
+    }
+
+    /// Writes the command line's settings over `table`, and gives what it then means.
+    fn policy(&self, table: &mut toml::Table) -> Result<relay::Policy, String> {
+        table.extend(self.policy.iter().cloned().flatten());
+        table.clone().try_into().map_err(|error| format!("in [policy] or --policy: {error}"))
+    }
+}
+
+/// A value is read as TOML, or else as a word, so that words need no quotes.
+fn setting(text: &str) -> Result<toml::Table, String> {
+    let (key, value) = text.split_once('=').ok_or("write it as key=value")?;
+    let parsed = value.trim().parse().unwrap_or_else(|_| toml::Value::from(value.trim()));
+    Ok([(key.trim().to_owned(), parsed)].into_iter().collect())
+}
+
+/// It draws only on a terminal.
+fn progress_bar(length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{wide_bar} {msg}, {eta} to go").expect("the template is valid");
+    ProgressBar::new(length).with_style(style)
+}

@@ -1,0 +1,72 @@
+//! `meshline sim run`
+
+use std::path::PathBuf;
+
+use indicatif::ProgressBar;
+use scenario::Scenario;
+use sim::{Happening, Watcher};
+use wire::Span;
+
+use super::{Common, progress_bar};
+use crate::outcome::{Exit, Outcome};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scenario's file
+    scenario: PathBuf,
+    /// Where to write report.json, report.html and the records
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Use this instead of the scenario's seed
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Print faults and what relays notice to standard error: all, or the lines that contain TEXT
+    #[arg(long, value_name = "TEXT", num_args = 0..=1, default_missing_value = "")]
+    notices: Option<String>,
+    #[command(flatten)]
+    common: Common,
+}
+
+impl Args {
+    pub fn run(self) -> Outcome {
+        let mut scenario = Scenario::load(&self.scenario, self.common.world.as_deref()).map_err(miette::Report::new)?;
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        let policy = self.common.policy(&mut scenario.policy)?;
+        check::clear(&self.out).map_err(|error| format!("can't write to {}: {error}", self.out.display()))?;
+
+        let bar = progress_bar(scenario.duration.0).with_message("starting the relays");
+        let mut screen = Screen { world: &scenario.world, bar, notices: self.notices };
+        let (run, tapes) = sim::run(&scenario, policy, self.common.threads(), &mut screen);
+        let report = check::conclude(&self.out, &run, &tapes);
+        screen.bar.finish_and_clear();
+
+        let report = report?;
+        print!("{report}");
+        Ok(Exit::with(report.exit_status()))
+    }
+}
+
+struct Screen<'a> {
+    world: &'a scenario::World,
+    bar: ProgressBar,
+    notices: Option<String>,
+}
+
+impl Watcher for Screen<'_> {
+    fn progress(&mut self, since_zero: Span) {
+        self.bar.set_position(since_zero.0);
+        self.bar.set_message(format!("{:.1} s simulated", since_zero.as_millis_f64() / 1e3));
+    }
+
+    fn happened(&mut self, since_zero: Option<Span>, what: Happening<'_>) {
+        let Some(wanted) = &self.notices else { return };
+        let when = since_zero.map_or("starting".into(), |since| format!("{:.4}", since.as_millis_f64() / 1e3));
+        let line = match what {
+            Happening::Notice(relay, notice) => format!("{when:>9} {:<18} {notice}", self.world.relay_name(relay)),
+            Happening::Fault(action) => format!("{when:>9} {:<18} {}", "FAULT", action.describe(self.world)),
+        };
+        if line.contains(wanted) || matches!(what, Happening::Fault(_)) {
+            self.bar.suspend(|| eprintln!("{line}"));
+        }
+    }
+}
