@@ -10,6 +10,7 @@ mod mint;
 mod relay;
 mod route;
 mod status;
+mod sim;
 mod store;
 mod trace;
 
@@ -41,6 +42,9 @@ enum Command {
     Trace(trace::Args),
     /// Make a secret, and print the public keys that go with it
     Keygen(keygen::Args),
+    /// Run scenarios in virtual time
+    #[command(subcommand)]
+    Sim(sim::Args),
     /// Run one etcd node of a cell, behind the gate that makes it safe to restart with any disk
     Store(store::Args),
     /// Measure one part of Meshline on this machine
@@ -58,6 +62,7 @@ fn main() -> ExitCode {
         Command::Route(args) => args.run(),
         Command::Trace(args) => args.run(),
         Command::Keygen(args) => args.run(),
+        Command::Sim(args) => args.run(),
         Command::Store(args) => args.run(),
         Command::Bench(args) => args.run(),
     })

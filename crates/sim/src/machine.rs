@@ -13,7 +13,7 @@ use crate::engine::{Envelope, Sack};
 use crate::layout::Address;
 
 /// What a paused process's socket holds before the kernel drops datagrams, as the daemon sizes it.
-const SOCKET_BUFFER: usize = 4 << 20;
+const SOCKET_BUFFER: usize = 8 << 20;
 
 /// The wall clock when the world is switched on: the first second of 2027.
 const SWITCHED_ON: u64 = 1_798_761_600;

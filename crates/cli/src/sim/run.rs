@@ -40,9 +40,7 @@ impl Args {
         let report = check::conclude(&self.out, &run, &tapes);
         screen.bar.finish_and_clear();
 
-        let report = report?;
-        print!("{report}");
-        Ok(Exit::with(report.exit_status()))
+        Ok(Exit::with_summary(&report?))
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use routing::{Balance, Resource};
+use relay::Ledger;
 use scenario::Scenario;
-use wire::{Rate, RelayId, Span};
+use wire::{RelayId, Span};
 
 use crate::simulation::Simulation;
 use crate::world::World;
@@ -15,7 +15,7 @@ const LONGEST_RETURN: Span = Span::from_secs(45);
 /// Follows the ledgers of one run.
 pub struct Audit<'a> {
     scenario: &'a Scenario,
-    last_seen: BTreeMap<(RelayId, Resource), Rate>,
+    last_seen: BTreeMap<(RelayId, Option<String>), f64>,
     /// What was wrong.
     pub findings: Vec<String>,
 }
@@ -34,10 +34,10 @@ impl<'a> Audit<'a> {
         if !self.findings.is_empty() || self.scenario.faults.first().is_some_and(|fault| now > fault.at) {
             return;
         }
-        for (steward, balance) in balances(&mut simulation.world) {
-            let before = self.last_seen.insert((steward, balance.resource), balance.peak).unwrap_or_default();
-            if balance.peak > balance.capacity.max(before) {
-                let (at, ledger) = (now.as_millis_f64() / 1e3, self.describe(steward, &balance));
+        for (steward, ledger) in ledgers(&mut simulation.world) {
+            let before = self.last_seen.insert((steward, ledger.to.clone()), ledger.peak_mbps).unwrap_or_default();
+            if ledger.peak_mbps > ledger.capacity_mbps.max(before) {
+                let (at, ledger) = (now.as_millis_f64() / 1e3, self.describe(steward, &ledger));
                 self.findings.push(format!("ledgers: overbooked at {at:.1} s: {ledger}"));
             }
         }
@@ -46,31 +46,27 @@ impl<'a> Audit<'a> {
     /// Once every call has ended, all room comes back.
     pub fn check_return(&mut self, simulation: &mut Simulation) {
         let patience = simulation.world.now() + LONGEST_RETURN;
-        while let Some((steward, balance)) = balances(&mut simulation.world).first() {
+        while let Some((steward, ledger)) = ledgers(&mut simulation.world).first() {
             let now = simulation.world.now();
             if now >= patience {
-                let ledger = self.describe(*steward, balance);
+                let ledger = self.describe(*steward, ledger);
                 return self.findings.push(format!("ledgers: room never came back: {ledger}"));
             }
             simulation.run_until(now + Span::from_millis(500));
         }
     }
 
-    fn describe(&self, steward: RelayId, balance: &Balance) -> String {
-        let world = &self.scenario.world;
-        let resource = match balance.resource {
-            Resource::Site(site) => world.name(site).to_owned(),
-            Resource::Link(from, to) => format!("{} to {}", world.name(from), world.name(to)),
-        };
-        let (steward, held, capacity) = (world.relay_name(steward), balance.peak.as_mbps(), balance.capacity.as_mbps());
-        format!("{steward} holds {held:.2} of {capacity:.2} Mbit/s for {resource}")
+    fn describe(&self, steward: RelayId, ledger: &Ledger) -> String {
+        let (steward, Ledger { peak_mbps, capacity_mbps, to, .. }) = (self.scenario.world.relay_name(steward), ledger);
+        let resource = to.as_ref().map_or("its site's relays".into(), |to| format!("the link to {to}"));
+        format!("{steward} holds {peak_mbps:.2} of {capacity_mbps:.2} Mbit/s on {resource}")
     }
 }
 
-/// The ledgers that hold anything.
-fn balances(world: &mut World) -> Vec<(RelayId, Balance)> {
+/// The ledgers that hold anything, with their stewards.
+fn ledgers(world: &mut World) -> Vec<(RelayId, Ledger)> {
     let ledgers = world.running().flat_map(|(id, relay, reading)| {
-        relay.status(reading).ledgers.into_iter().map(move |balance| (id, balance))
+        relay.status(reading).ledgers.into_iter().map(move |ledger| (id, ledger))
     });
-    ledgers.filter(|(_, balance)| balance.peak > Rate::ZERO).collect()
+    ledgers.filter(|(_, ledger)| ledger.peak_mbps > 0.0).collect()
 }
