@@ -16,7 +16,6 @@ use crate::{Call, Clock, Dice, News, Use};
 pub const COLLECTION: Span = Span::from_secs(10);
 
 /// What all the actors of a run know.
-#[derive(Debug)]
 pub struct Script {
     /// When sending stops.
     pub end: Instant,

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use relay::Sighting;
 use scenario::{Atlas, Disk, Scenario};
-use meshline_stage::{Act, Action, Call, Faults, News, Witness, Workload};
+use meshline_stage::{Act, Action, Call, Faults, News, Unresolved, Witness, Workload};
 use wire::{Instant, RelayId, SiteId, Span};
 
 const ZERO: Instant = Instant(1_000_000);
@@ -50,7 +50,9 @@ impl Witness for Seen {
 }
 
 /// What is done in which second, and which calls each fault hit.
-fn play(count: u32, faults: &str) -> Result<(Vec<(u64, Action)>, Vec<Vec<u32>>), meshline_stage::Unresolved> {
+type Played = (Vec<(u64, Action)>, Vec<Vec<u32>>);
+
+fn play(count: u32, faults: &str) -> Result<Played, Unresolved> {
     let scenario = scenario(count, faults);
     let (mut workload, mut faults) = (Workload::new(&scenario, ZERO), Faults::new(&scenario, ZERO));
     let mut seen = Seen(calls(&mut workload, at(5)));

@@ -29,7 +29,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let mut scenario = Scenario::load(&self.scenario, self.common.world.as_deref()).map_err(miette::Report::new)?;
+        let mut scenario = Scenario::load(&self.scenario, self.common.world.as_deref())?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         let policy = self.common.policy(&mut scenario.policy)?;
         check::clear(&self.out).map_err(|error| format!("can't write to {}: {error}", self.out.display()))?;

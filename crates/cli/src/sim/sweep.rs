@@ -26,7 +26,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let atlas = Atlas::open(self.common.world.as_deref()).map_err(miette::Report::new)?;
+        let atlas = Atlas::open(self.common.world.as_deref())?;
         let mut settings = toml::Table::new();
         let policy = self.common.policy(&mut settings)?;
         let seeds = u64::from(self.first)..u64::from(self.first) + u64::from(self.seeds);
