@@ -68,7 +68,9 @@ impl Crowd {
 
     /// Cuts a party off or lets it back, if it is here.
     pub fn set_offline(&mut self, now: Instant, who: Who, offline: bool) {
-        if let Some((_, actor)) = self.seated.get(&who).and_then(|&place| self.places[place].taken_by.as_mut()) {
+        if let Some((_, actor)) =
+            self.seated.get(&who).and_then(|&place| self.places[place].taken_by.as_mut())
+        {
             actor.set_offline(now, offline);
         }
     }

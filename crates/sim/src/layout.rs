@@ -143,7 +143,8 @@ impl Layout {
     pub fn ferries(&self, scenario: &Scenario) -> Vec<Ferry> {
         let world = &scenario.world;
         let mut ferries = Vec::new();
-        let mut join = |a, b, takes| ferries.extend([(a, b), (b, a)].map(|(from, to)| Ferry { from, to, takes }));
+        let mut join =
+            |a, b, takes| ferries.extend([(a, b), (b, a)].map(|(from, to)| Ferry { from, to, takes }));
         for site in world.ids() {
             for other in world.ids().filter(|&other| other < site) {
                 join(Self::site(site), Self::site(other), world.link(site, other).delay);

@@ -19,7 +19,12 @@ use simulation::Simulation;
 pub use simulation::{Happening, Watcher};
 
 /// Runs `scenario` on up to so many `threads`, and gives the records for [`check::judge`].
-pub fn run(scenario: &Scenario, policy: Policy, threads: usize, watcher: &mut dyn Watcher) -> (Run, Vec<Tape>) {
+pub fn run(
+    scenario: &Scenario,
+    policy: Policy,
+    threads: usize,
+    watcher: &mut dyn Watcher,
+) -> (Run, Vec<Tape>) {
     let mut simulation = Simulation::start(scenario, policy, threads, watcher);
     while simulation.step() {}
     simulation.records()

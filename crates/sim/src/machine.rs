@@ -69,7 +69,16 @@ impl Machine {
     /// A host that starts its relay when it is first advanced.
     pub fn new(id: RelayId, fleet: Arc<Fleet>, policy: Policy, seed: u64) -> Self {
         let dice = Dice::new(seed, Use::Clock, id.weight(0));
-        Self { id, wall_clock_offset: 0, fleet, policy, dice, process: None, start: Some(false), questions: 0 }
+        Self {
+            id,
+            wall_clock_offset: 0,
+            fleet,
+            policy,
+            dice,
+            process: None,
+            start: Some(false),
+            questions: 0,
+        }
     }
 
     /// The relay and what its clock reads, unless it is dead or paused.
@@ -98,7 +107,9 @@ impl Machine {
             Some(process) if !process.paused && process.socket.is_empty() => {
                 process.take_in(now, envelope, datagram);
             }
-            Some(process) if process.socket.bytes() < SOCKET_BUFFER => process.socket.push(0, envelope, datagram),
+            Some(process) if process.socket.bytes() < SOCKET_BUFFER => {
+                process.socket.push(0, envelope, datagram)
+            }
             _ => {}
         }
     }
@@ -113,7 +124,8 @@ impl Machine {
         };
         let reading = process.clock.read(now);
         if !process.socket.is_empty() {
-            std::mem::take(&mut process.socket).drain(|envelope, bytes| process.take_in(now, envelope, bytes));
+            std::mem::take(&mut process.socket)
+                .drain(|envelope, bytes| process.take_in(now, envelope, bytes));
         }
         if process.told_to_drain && !process.draining {
             process.draining = true;

@@ -70,7 +70,11 @@ impl<'a> Simulation<'a> {
         let mut run = Run::new(scenario.clone(), Mode::Sim, zero);
         run.modelled.extend(MODELLED.map(String::from));
         run.invalid.extend(unready.first().map(|&relay| {
-            format!("{} relays never became ready, such as {}", unready.len(), scenario.world.relay_name(relay))
+            format!(
+                "{} relays never became ready, such as {}",
+                unready.len(),
+                scenario.world.relay_name(relay)
+            )
         }));
         let (workload, faults) = (Workload::new(scenario, zero), Faults::new(scenario, zero));
         Self { world, run, script: Script::new(scenario, &policy, zero), workload, faults, watcher }

@@ -33,7 +33,13 @@ pub struct Site {
 
 impl Site {
     /// A site whose relays are about to start.
-    pub fn new(scenario: &Scenario, id: SiteId, layout: Arc<Layout>, fleet: &Arc<Fleet>, policy: Policy) -> Self {
+    pub fn new(
+        scenario: &Scenario,
+        id: SiteId,
+        layout: Arc<Layout>,
+        fleet: &Arc<Fleet>,
+        policy: Policy,
+    ) -> Self {
         let mut alarms = Alarms::default();
         let machine = |relay: RelayId| {
             alarms.set(relay.index.into(), Tick(relay.weight(scenario.seed) % START_SPREAD_TICKS));
@@ -77,7 +83,11 @@ impl Site {
             Address::Relay(relay) => self.touch(relay).deliver(now, envelope, datagram),
             Address::Caller(Seat { site, crowd, .. }) => {
                 let at = Tick::nearest(now + self.net.access());
-                post.send(self.layout.crowds(site).start + usize::from(crowd), Envelope { at, ..envelope }, datagram);
+                post.send(
+                    self.layout.crowds(site).start + usize::from(crowd),
+                    Envelope { at, ..envelope },
+                    datagram,
+                );
             }
             Address::Cell(_) => unreachable!("a cell has an island of its own"),
         }

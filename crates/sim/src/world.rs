@@ -68,12 +68,16 @@ impl World {
 
     /// Every site.
     pub fn sites(&mut self) -> impl Iterator<Item = &mut Site> {
-        self.engine.islands().filter_map(|part| if let Part::Site(site) = part { Some(&mut **site) } else { None })
+        self.engine
+            .islands()
+            .filter_map(|part| if let Part::Site(site) = part { Some(&mut **site) } else { None })
     }
 
     /// Every crowd.
     pub fn crowds(&mut self) -> impl Iterator<Item = &mut Crowd> {
-        self.engine.islands().filter_map(|part| if let Part::Crowd(crowd) = part { Some(&mut **crowd) } else { None })
+        self.engine
+            .islands()
+            .filter_map(|part| if let Part::Crowd(crowd) = part { Some(&mut **crowd) } else { None })
     }
 
     /// The relays that are neither dead nor paused, each with what its clock reads.
@@ -108,7 +112,8 @@ impl World {
             Action::Clock(relay, offset) => self.site(relay.site).touch(relay).wall_clock_offset = offset,
             Action::Store(at, act) => self.cell(at.cell).act(now, zero, at.node, act),
             Action::Offline(ref parties, offline) => {
-                self.crowds().for_each(|crowd| parties.iter().for_each(|&who| crowd.set_offline(now, who, offline)));
+                self.crowds()
+                    .for_each(|crowd| parties.iter().for_each(|&who| crowd.set_offline(now, who, offline)));
             }
             Action::Roam(ref parties) => {
                 self.crowds().for_each(|crowd| parties.iter().for_each(|&who| crowd.roam(now, who)));
@@ -117,12 +122,16 @@ impl World {
     }
 
     fn site(&mut self, site: SiteId) -> &mut Site {
-        let Part::Site(site) = self.engine.island(Layout::site(site)) else { unreachable!("the layout names a site") };
+        let Part::Site(site) = self.engine.island(Layout::site(site)) else {
+            unreachable!("the layout names a site")
+        };
         site
     }
 
     fn cell(&mut self, cell: usize) -> &mut Cell {
-        let Part::Cell(cell) = self.engine.island(self.layout.cell(cell)) else { unreachable!("the layout names a cell") };
+        let Part::Cell(cell) = self.engine.island(self.layout.cell(cell)) else {
+            unreachable!("the layout names a cell")
+        };
         cell
     }
 }

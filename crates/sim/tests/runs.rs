@@ -43,7 +43,10 @@ fn a_seed_gives_the_same_report_on_any_number_of_threads() {
     let alone = run(EVERYTHING, Some(1), 1);
     assert!(alone.get("media.delivered").unwrap().as_u64().unwrap() > 10_000, "{alone}");
     for threads in [2, 5] {
-        assert!(run(EVERYTHING, Some(1), threads).to_json() == alone.to_json(), "it differs on {threads} threads");
+        assert!(
+            run(EVERYTHING, Some(1), threads).to_json() == alone.to_json(),
+            "it differs on {threads} threads"
+        );
     }
     assert_ne!(run(EVERYTHING, Some(2), 1).get("media.sent"), alone.get("media.sent"));
 }

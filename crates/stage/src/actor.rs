@@ -52,7 +52,10 @@ impl Log {
 #[derive(Debug)]
 enum Phase {
     Joining,
-    Talking { pattern: Pattern, next_control: Instant },
+    Talking {
+        pattern: Pattern,
+        next_control: Instant,
+    },
     /// It has hung up, and stays for its control messages.
     Leaving,
     Done,
@@ -162,7 +165,8 @@ impl Actor {
         let reading = self.clock.read(now);
         while let Some((stream, bytes)) = pattern.pop(now.min(self.silent_from - Span(1))) {
             self.diary.send(now, stream, bytes, &mut log.payload);
-            let stream = if stream == check::Stream::Audio { caller::Stream::Audio } else { caller::Stream::Video };
+            let stream =
+                if stream == check::Stream::Audio { caller::Stream::Audio } else { caller::Stream::Video };
             // A packet that the caller will not take is lost like any other, and the diaries will show it.
             self.caller.send_media(reading, stream, &log.payload).ok();
         }
@@ -191,7 +195,8 @@ impl Actor {
                 self.leave(News::Refused(number, now), log);
             }
             Event::Media { stream, payload, .. } => {
-                let stream = if stream == caller::Stream::Audio { check::Stream::Audio } else { check::Stream::Video };
+                let stream =
+                    if stream == caller::Stream::Audio { check::Stream::Audio } else { check::Stream::Video };
                 self.diary.receive(now, stream, &payload);
             }
             Event::Acked { seq } => self.diary.control_acked(now, seq),
@@ -201,7 +206,11 @@ impl Actor {
                 if !matches!(self.phase, Phase::Leaving) {
                     self.diary.dropped(now);
                     let admitted = matches!(self.phase, Phase::Talking { .. });
-                    log.news.push(if admitted { News::Ended(number, now) } else { News::Refused(number, now) });
+                    log.news.push(if admitted {
+                        News::Ended(number, now)
+                    } else {
+                        News::Refused(number, now)
+                    });
                 }
                 self.finish(now, log);
             }

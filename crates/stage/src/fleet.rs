@@ -102,7 +102,8 @@ fn neighbours(world: &World, site: SiteId) -> Vec<SiteId> {
 
 /// One relay from each site comes before any site's second, so that a retry goes to another site.
 fn cell(world: &World, sites: &[SiteId]) -> Cell {
-    let is_office = |relay: &RelayId| sites.contains(&relay.site) && usize::from(relay.index) < OFFICES_PER_SITE;
+    let is_office =
+        |relay: &RelayId| sites.contains(&relay.site) && usize::from(relay.index) < OFFICES_PER_SITE;
     let mut offices: Vec<_> = world.relays().filter(is_office).collect();
     offices.sort_by_key(|relay| relay.index);
     Cell { offices }

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use scenario::{Atlas, Degradation, LinkHarm, Scenario};
 use meshline_stage::{Change, Harm, Host, SiteNet};
+use scenario::{Atlas, Degradation, LinkHarm, Scenario};
 use wire::{Instant, Rate, RelayId, SiteId, Span};
 
 const LONDON: SiteId = SiteId(0);
@@ -80,7 +80,8 @@ fn loss_is_on_links_and_not_inside_a_site() {
 
 #[test]
 fn bursts_keep_the_share_lost_and_have_the_mean_length_asked_for() {
-    let fates = stream(&mut degraded(Degradation { loss: 0.2, burst: Span::from_millis(20), ..<_>::default() }));
+    let fates =
+        stream(&mut degraded(Degradation { loss: 0.2, burst: Span::from_millis(20), ..<_>::default() }));
     let lost = fates.iter().filter(|fate| fate.is_empty()).count();
     let bursts = fates.windows(2).filter(|pair| !pair[0].is_empty() && pair[1].is_empty()).count();
     assert_near(lost, 10_000, 10);

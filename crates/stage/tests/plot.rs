@@ -2,9 +2,9 @@
 
 use std::path::Path;
 
+use meshline_stage::{Act, Action, Call, Faults, News, Unresolved, Witness, Workload};
 use relay::Sighting;
 use scenario::{Atlas, Disk, Scenario};
-use meshline_stage::{Act, Action, Call, Faults, News, Unresolved, Witness, Workload};
 use wire::{Instant, RelayId, SiteId, Span};
 
 const ZERO: Instant = Instant(1_000_000);
@@ -35,7 +35,11 @@ impl Witness for Seen {
     fn start_census(&mut self) {}
 
     fn take_census(&mut self) -> Vec<(RelayId, Vec<Sighting>)> {
-        let seen = |call: &Call, own_caller, to: RelayId| Sighting { call: call.id(), own_caller, links: vec![to.site] };
+        let seen = |call: &Call, own_caller, to: RelayId| Sighting {
+            call: call.id(),
+            own_caller,
+            links: vec![to.site],
+        };
         let next = |call: &Call, direct| if call.number < 2 { PARIS } else { direct };
         vec![
             (LONDON, self.0.iter().map(|call| seen(call, true, next(call, TOKYO))).collect()),
@@ -60,7 +64,9 @@ fn play(count: u32, faults: &str) -> Result<Played, Unresolved> {
     let mut done = Vec::new();
     while faults.deadline() < Instant::NEVER {
         let now = faults.deadline();
-        done.extend(faults.step(now, &mut seen, &workload)?.into_iter().map(|act| ((now - ZERO).0 / 1_000_000, act)));
+        done.extend(
+            faults.step(now, &mut seen, &workload)?.into_iter().map(|act| ((now - ZERO).0 / 1_000_000, act)),
+        );
     }
     Ok((done, faults.records(|_| None).into_iter().map(|struck| struck.hit).collect()))
 }
@@ -72,7 +78,9 @@ fn arrivals_fill_the_ramp_and_a_seat_is_refilled_at_once_or_five_seconds_after_a
     assert!((160..240).contains(&first), "{first}");
     assert_eq!(calls(&mut workload, at(5)).len(), 1_000 - first);
 
-    for news in [News::Refused(0, at(6)), News::Refused(0, at(6)), News::Ended(1, at(7)), News::Refused(2, at(16))] {
+    for news in
+        [News::Refused(0, at(6)), News::Refused(0, at(6)), News::Ended(1, at(7)), News::Refused(2, at(16))]
+    {
         workload.note(at(6), news);
     }
     let later: Vec<_> = calls(&mut workload, at(99)).iter().map(|call| (call.number, call.join)).collect();
@@ -107,8 +115,11 @@ fn a_relay_held_down_by_two_faults_starts_when_the_last_ends_with_the_worse_disk
 
 #[test]
 fn one_party_of_the_share_of_calls_goes_offline_and_the_same_ones_come_back() {
-    let (done, hit) = play(50, "{ at_s = 6, kind = 'caller-offline', target = 'a', share = 0.4, for_s = 2 }").unwrap();
-    let [(6, Action::Offline(gone, true)), (8, Action::Offline(back, false))] = &done[..] else { panic!("{done:?}") };
+    let (done, hit) =
+        play(50, "{ at_s = 6, kind = 'caller-offline', target = 'a', share = 0.4, for_s = 2 }").unwrap();
+    let [(6, Action::Offline(gone, true)), (8, Action::Offline(back, false))] = &done[..] else {
+        panic!("{done:?}")
+    };
     assert_eq!((gone.len(), gone), (20, back));
     assert_eq!(hit, [gone.iter().map(|party| party.0).collect::<Vec<_>>()]);
 }

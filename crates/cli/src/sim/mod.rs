@@ -34,7 +34,7 @@ struct Common {
     world: Option<PathBuf>,
     /// Change one of the relays' settings, as under [policy]; may be repeated
     #[arg(long, value_name = "KEY=VALUE", value_parser = setting)]
-    policy: Vec<toml::Table>,
+    policy: Vec<(String, toml::Value)>,
     /// How many cores to use, which never changes a result [default: all]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -47,16 +47,16 @@ impl Common {
 
     /// Writes the command line's settings over `table`, and gives what it then means.
     fn policy(&self, table: &mut toml::Table) -> Result<relay::Policy, String> {
-        table.extend(self.policy.iter().cloned().flatten());
+        table.extend(self.policy.iter().cloned());
         table.clone().try_into().map_err(|error| format!("in [policy] or --policy: {error}"))
     }
 }
 
 /// A value is read as TOML, or else as a word, so that words need no quotes.
-fn setting(text: &str) -> Result<toml::Table, String> {
+fn setting(text: &str) -> Result<(String, toml::Value), String> {
     let (key, value) = text.split_once('=').ok_or("write it as key=value")?;
     let parsed = value.trim().parse().unwrap_or_else(|_| toml::Value::from(value.trim()));
-    Ok([(key.trim().to_owned(), parsed)].into_iter().collect())
+    Ok((key.trim().to_owned(), parsed))
 }
 
 /// It draws only on a terminal.

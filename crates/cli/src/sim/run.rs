@@ -58,9 +58,12 @@ impl Watcher for Screen<'_> {
 
     fn happened(&mut self, since_zero: Option<Span>, what: Happening<'_>) {
         let Some(wanted) = &self.notices else { return };
-        let when = since_zero.map_or("starting".into(), |since| format!("{:.4}", since.as_millis_f64() / 1e3));
+        let when =
+            since_zero.map_or("starting".into(), |since| format!("{:.4}", since.as_millis_f64() / 1e3));
         let line = match what {
-            Happening::Notice(relay, notice) => format!("{when:>9} {:<18} {notice}", self.world.relay_name(relay)),
+            Happening::Notice(relay, notice) => {
+                format!("{when:>9} {:<18} {notice}", self.world.relay_name(relay))
+            }
             Happening::Fault(action) => format!("{when:>9} {:<18} {}", "FAULT", action.describe(self.world)),
         };
         if line.contains(wanted) || matches!(what, Happening::Fault(_)) {

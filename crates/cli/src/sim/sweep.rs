@@ -65,7 +65,8 @@ impl Args {
         let kinds: Vec<_> = scenario.faults.iter().map(|fault| fault.kind.as_str()).collect();
         println!("seed {} ({})", trial.seed, kinds.join(", "));
         trial.failures.iter().for_each(|failure| println!("  {failure}"));
-        let world = self.common.world.as_ref().map_or(String::new(), |dir| format!(" --world {}", dir.display()));
+        let world =
+            self.common.world.as_ref().map_or(String::new(), |dir| format!(" --world {}", dir.display()));
         println!("  replay: meshline sim run {} --out {}{world} --notices", path.display(), stem.display());
         if trial.failures.iter().any(|failure| failure.starts_with("ledgers")) {
             println!("  audit:  meshline sim sweep --first {} --seeds 1{world}", trial.seed);

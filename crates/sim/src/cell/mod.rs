@@ -84,7 +84,10 @@ impl Cell {
         let mut dice = Dice::new(scenario.seed, Use::Cell, index as u64);
         let links = |&from| sites.iter().map(|&to| Link::new(scenario, from, to)).collect();
         Self {
-            nodes: sites.iter().map(|&site| Node { site, standing: Standing::Voting, paused: false, has: 0 }).collect(),
+            nodes: sites
+                .iter()
+                .map(|&site| Node { site, standing: Standing::Voting, paused: false, has: 0 })
+                .collect(),
             links: sites.iter().map(links).collect(),
             leader: dice.below(sites.len()),
             electing_since: None,
@@ -124,10 +127,17 @@ impl Cell {
     }
 
     /// The replies to an office at `site`, and how long links make them take. Nothing without a quorum.
-    pub fn ask(&mut self, now: Instant, site: SiteId, asker: Leg, request: Request) -> Option<(Vec<Reply>, Span)> {
+    pub fn ask(
+        &mut self,
+        now: Instant,
+        site: SiteId,
+        asker: Leg,
+        request: Request,
+    ) -> Option<(Vec<Reply>, Span)> {
         let commit = self.commit_time(now)?;
         let office = self.nodes.iter().position(|node| node.site == site)?;
-        let by_way_of = |node| Some(self.round_trip(now, office, node)? + self.round_trip(now, node, self.leader)?);
+        let by_way_of =
+            |node| Some(self.round_trip(now, office, node)? + self.round_trip(now, node, self.leader)?);
         let reach = self.voters().filter_map(by_way_of).min()?;
         let replies = self.store.handle(now, asker, request.clone());
         if matches!(replies[..], [Reply::Stored(_)]) {
@@ -140,7 +150,8 @@ impl Cell {
     /// Opens gates and holds elections.
     pub fn heartbeat(&mut self, now: Instant) {
         let all = 0..self.nodes.len();
-        let ready = |node: &Node| !node.paused && matches!(node.standing, Standing::Gated(at) if now - at >= GATE);
+        let ready =
+            |node: &Node| !node.paused && matches!(node.standing, Standing::Gated(at) if now - at >= GATE);
         let led = self.commit_time(now).is_some();
         let gathered = all.clone().all(|node| {
             (self.votes(node) || ready(&self.nodes[node])) && self.round_trip(now, 0, node).is_some()
@@ -160,7 +171,8 @@ impl Cell {
 
     /// The longest log among those that can gather a quorum wins, and what is not in it is gone.
     fn elect(&mut self, now: Instant) {
-        let candidates: Vec<_> = self.voters().filter(|&node| self.quorum_time(now, node).is_some()).collect();
+        let candidates: Vec<_> =
+            self.voters().filter(|&node| self.quorum_time(now, node).is_some()).collect();
         let winner = candidates.into_iter().max_by_key(|&node| (self.nodes[node].has, self.dice.bits()));
         self.electing_since = winner.and(self.electing_since.or(Some(now)));
         let (Some(winner), Some(since)) = (winner, self.electing_since) else { return };
@@ -189,7 +201,8 @@ impl Cell {
     /// How long the leader needs to commit, if it still leads.
     fn commit_time(&self, now: Instant) -> Option<Span> {
         let leader = self.leader;
-        self.quorum_time(now, leader).filter(|_| self.electing_since.is_none() && self.nodes[leader].has == self.log.len())
+        self.quorum_time(now, leader)
+            .filter(|_| self.electing_since.is_none() && self.nodes[leader].has == self.log.len())
     }
 
     /// How long `node` needs to hear from a majority, itself included, of those no further on than it is.

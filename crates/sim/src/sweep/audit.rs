@@ -35,7 +35,8 @@ impl<'a> Audit<'a> {
             return;
         }
         for (steward, ledger) in ledgers(&mut simulation.world) {
-            let before = self.last_seen.insert((steward, ledger.to.clone()), ledger.peak_mbps).unwrap_or_default();
+            let before =
+                self.last_seen.insert((steward, ledger.to.clone()), ledger.peak_mbps).unwrap_or_default();
             if ledger.peak_mbps > ledger.capacity_mbps.max(before) {
                 let (at, ledger) = (now.as_millis_f64() / 1e3, self.describe(steward, &ledger));
                 self.findings.push(format!("ledgers: overbooked at {at:.1} s: {ledger}"));
@@ -57,7 +58,8 @@ impl<'a> Audit<'a> {
     }
 
     fn describe(&self, steward: RelayId, ledger: &Ledger) -> String {
-        let (steward, Ledger { peak_mbps, capacity_mbps, to, .. }) = (self.scenario.world.relay_name(steward), ledger);
+        let (steward, Ledger { peak_mbps, capacity_mbps, to, .. }) =
+            (self.scenario.world.relay_name(steward), ledger);
         let resource = to.as_ref().map_or("its site's relays".into(), |to| format!("the link to {to}"));
         format!("{steward} holds {peak_mbps:.2} of {capacity_mbps:.2} Mbit/s on {resource}")
     }

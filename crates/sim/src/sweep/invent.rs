@@ -1,13 +1,28 @@
 //! Small random scenarios, each fixed by one number.
 
-use scenario::file::{Calls, Fault, File, Link, Names, World};
 use scenario::Atlas;
+use scenario::file::{Calls, Fault, File, Link, Names, World};
 use stage::{Dice, Use};
 
 /// Every `kind` of the format. Those that the first promise is about come twice.
 const KINDS: [&str; 17] = [
-    "crash", "crash", "pause", "drain", "isolate", "lossy", "clock", "cut", "cut", "degrade", "congest", "outage",
-    "partition", "store-crash", "store-pause", "caller-offline", "caller-roam",
+    "crash",
+    "crash",
+    "pause",
+    "drain",
+    "isolate",
+    "lossy",
+    "clock",
+    "cut",
+    "cut",
+    "degrade",
+    "congest",
+    "outage",
+    "partition",
+    "store-crash",
+    "store-pause",
+    "caller-offline",
+    "caller-roam",
 ];
 
 /// Calls have arrived by then, and relays that were new at time 0 have come to be trusted.
@@ -15,7 +30,8 @@ const FIRST_FAULT_S: f64 = 4.0;
 
 /// The scenario for `seed`, among the cities of `atlas`. It takes a second or so to simulate.
 pub fn invent(seed: u64, atlas: &Atlas) -> File {
-    let mut inventor = Inventor { dice: Dice::new(seed, Use::Sweep, 0), sites: Vec::new(), disk_harmed: false };
+    let mut inventor =
+        Inventor { dice: Dice::new(seed, Use::Sweep, 0), sites: Vec::new(), disk_harmed: false };
     inventor.choose_sites(atlas);
     let tight = inventor.dice.chance(0.3);
     let world = inventor.world(tight);
@@ -44,7 +60,8 @@ impl Inventor {
     fn choose_sites(&mut self, atlas: &Atlas) {
         let home = &atlas.cities[self.dice.below(atlas.cities.len())].continent;
         let anywhere = self.dice.chance(0.5);
-        let mut cities: Vec<_> = atlas.cities.iter().filter(|city| anywhere || city.continent == *home).collect();
+        let mut cities: Vec<_> =
+            atlas.cities.iter().filter(|city| anywhere || city.continent == *home).collect();
         for _ in 0..self.pick(&[2, 3, 3, 4, 4, 5, 6]).min(cities.len()) {
             self.sites.push(cities.swap_remove(self.dice.below(cities.len())).name.clone());
         }
@@ -131,12 +148,14 @@ impl Inventor {
     }
 
     fn on_link(&mut self, fault: &mut Fault) {
-        fault.target = Some(if self.dice.chance(0.2) { self.pair() } else { self.pick(&["any", "busiest"]).into() });
+        fault.target =
+            Some(if self.dice.chance(0.2) { self.pair() } else { self.pick(&["any", "busiest"]).into() });
         match fault.kind.as_str() {
             "cut" => {
                 fault.one_way = Some(self.dice.chance(0.3));
                 if self.dice.chance(0.2) {
-                    (fault.for_s, fault.every_s) = (Some(self.between(0.2, 1.0)), Some(self.between(1.1, 2.0)));
+                    (fault.for_s, fault.every_s) =
+                        (Some(self.between(0.2, 1.0)), Some(self.between(1.1, 2.0)));
                     (fault.repeat, fault.same_target) = (Some(3), Some(true));
                 }
             }

@@ -30,13 +30,20 @@ pub struct Trial {
 }
 
 /// Tries the scenario that [`invent`] makes of each seed, and hands over each trial as it ends.
-pub fn sweep(seeds: Range<u64>, atlas: &Atlas, policy: Policy, threads: usize, tell: impl FnMut(Trial) + Send) {
+pub fn sweep(
+    seeds: Range<u64>,
+    atlas: &Atlas,
+    policy: Policy,
+    threads: usize,
+    tell: impl FnMut(Trial) + Send,
+) {
     let (seeds, tell) = (Mutex::new(seeds), Mutex::new(tell));
     let next = || seeds.lock().expect("counting does not panic").next();
     let work = || {
         while let Some(seed) = next() {
             let text = invent(seed, atlas).to_string();
-            let scenario = Scenario::parse(&text, Path::new("sweep"), atlas).expect("it is invented to be valid");
+            let scenario =
+                Scenario::parse(&text, Path::new("sweep"), atlas).expect("it is invented to be valid");
             let trial = trial(&scenario, policy);
             tell.lock().expect("the sweep's owner panicked")(trial);
         }
@@ -47,7 +54,8 @@ pub fn sweep(seeds: Range<u64>, atlas: &Atlas, policy: Policy, threads: usize, t
 /// Runs one scenario on this thread, and checks the four promises and the ledgers.
 pub fn trial(scenario: &Scenario, policy: Policy) -> Trial {
     catch_unwind(AssertUnwindSafe(|| examine(scenario, policy))).unwrap_or_else(|panic| {
-        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        let message =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         let failures = vec![format!("panic: {}", message.unwrap_or("no message"))];
         Trial { seed: scenario.seed, failures, ..Trial::default() }
     })

@@ -39,14 +39,22 @@ impl Action {
     pub fn describe(&self, world: &World) -> String {
         match self {
             Self::Network(Change::Begin(fault, harm)) => match *harm {
-                Harm::Link([a, b], harm) => format!("{fault} begins: {}-{} {harm:?}", world.name(a), world.name(b)),
+                Harm::Link([a, b], harm) => {
+                    format!("{fault} begins: {}-{} {harm:?}", world.name(a), world.name(b))
+                }
                 Harm::Partition(_) => format!("{fault} begins: partition"),
-                Harm::Relay(relay, share) => format!("{fault} begins: {} loses {share}", world.relay_name(relay)),
+                Harm::Relay(relay, share) => {
+                    format!("{fault} begins: {} loses {share}", world.relay_name(relay))
+                }
             },
             Self::Network(Change::Undo(fault)) => format!("{fault} is undone"),
             Self::Relay(relay, act) => format!("{act:?} {}", world.relay_name(*relay)),
-            Self::Store(at, act) => format!("{act:?} the store at {}", world.name(world.stores[at.cell][at.node])),
-            Self::Clock(relay, offset) => format!("the clock of {} is {offset:+} s out", world.relay_name(*relay)),
+            Self::Store(at, act) => {
+                format!("{act:?} the store at {}", world.name(world.stores[at.cell][at.node]))
+            }
+            Self::Clock(relay, offset) => {
+                format!("the clock of {} is {offset:+} s out", world.relay_name(*relay))
+            }
             Self::Offline(parties, true) => format!("{} parties go offline", parties.len()),
             Self::Offline(parties, false) => format!("{} parties come back", parties.len()),
             Self::Roam(parties) => format!("{} parties change address", parties.len()),
@@ -143,8 +151,9 @@ impl Effects {
         begins: bool,
     ) -> Vec<Action> {
         use scenario::Action::{Callers, Link, Outage, Partition, Relay, Store};
-        let network =
-            |harm| vec![Action::Network(if begins { Change::Begin(fault, harm) } else { Change::Undo(fault) })];
+        let network = |harm| {
+            vec![Action::Network(if begins { Change::Begin(fault, harm) } else { Change::Undo(fault) })]
+        };
         match (action, target) {
             (&Relay(_, harm), &Target::Relay(relay)) => match harm {
                 RelayHarm::Crash(disk) => self.hold(relay, Hold::Crash(disk), begins),

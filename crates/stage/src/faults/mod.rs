@@ -142,9 +142,9 @@ impl Faults {
                 Target::Relay(relay) => check::Target::Relay(*relay),
                 Target::Link(ends) => check::Target::Link(*ends),
                 Target::Site(site) => check::Target::Site(*site),
-                Target::Stores(nodes) => {
-                    check::Target::Stores(nodes.iter().map(|at| self.world.stores[at.cell][at.node]).collect())
-                }
+                Target::Stores(nodes) => check::Target::Stores(
+                    nodes.iter().map(|at| self.world.stores[at.cell][at.node]).collect(),
+                ),
                 Target::Sides(_) | Target::Callers(_) => check::Target::AsWritten,
             },
             start: begun.start,

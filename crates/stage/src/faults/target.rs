@@ -79,7 +79,9 @@ impl<W: Witness> Aim<'_, W> {
         match target {
             RelayTarget::Named(relay) => Some(relay),
             RelayTarget::Any => self.dice.pick(&running.collect::<Vec<_>>()),
-            RelayTarget::AnyAt(site) => self.dice.pick(&running.filter(|r| r.site == site).collect::<Vec<_>>()),
+            RelayTarget::AnyAt(site) => {
+                self.dice.pick(&running.filter(|r| r.site == site).collect::<Vec<_>>())
+            }
             RelayTarget::BusiestEdge => busiest(loads(true)),
             RelayTarget::BusiestTransit => busiest(loads(false)),
         }
@@ -88,7 +90,9 @@ impl<W: Witness> Aim<'_, W> {
     fn link(&mut self, target: LinkTarget) -> Option<[SiteId; 2]> {
         match target {
             LinkTarget::Between(ends) => Some(ends),
-            LinkTarget::Any => self.dice.pick(&self.census.link_loads().map(|load| load.0).collect::<Vec<_>>()),
+            LinkTarget::Any => {
+                self.dice.pick(&self.census.link_loads().map(|load| load.0).collect::<Vec<_>>())
+            }
             LinkTarget::Busiest => busiest(self.census.link_loads()),
         }
     }

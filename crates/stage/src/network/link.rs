@@ -167,7 +167,12 @@ impl Link {
 }
 
 /// Bursts are spells of time, not runs of datagrams, so sending more does not shorten them.
-fn loses(worse: &Degradation, (bursting, until): &mut (bool, Instant), now: Instant, dice: &mut Dice) -> bool {
+fn loses(
+    worse: &Degradation,
+    (bursting, until): &mut (bool, Instant),
+    now: Instant,
+    dice: &mut Dice,
+) -> bool {
     if worse.burst == Span::ZERO || worse.loss <= 0.0 || worse.loss >= 1.0 {
         return dice.chance(worse.loss);
     }

@@ -57,7 +57,9 @@ impl SiteNet {
         Self {
             site,
             access: world.access.max(INSIDE_SITE),
-            ports: (0..world.site(site).relays).map(|index| Port::new(scenario, RelayId { site, index })).collect(),
+            ports: (0..world.site(site).relays)
+                .map(|index| Port::new(scenario, RelayId { site, index }))
+                .collect(),
             links: world.ids().map(|to| Link::new(scenario, site, to)).collect(),
             lossy: LossyRelays::new(scenario, site.0.into()),
             zero: Zero::default(),
