@@ -9,8 +9,8 @@ mod keygen;
 mod mint;
 mod relay;
 mod route;
-mod status;
 mod sim;
+mod status;
 mod store;
 mod trace;
 
