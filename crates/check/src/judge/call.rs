@@ -7,7 +7,7 @@ use super::census::Head;
 use super::queues::Place;
 use super::story::{PARTIES, Story};
 use super::stream::{AUDIBLE_GAP, Findings, Gap, SLOW, Terms, Trace};
-use super::time::{MS, Period, Periods, Time, millis, time};
+use super::time::{MS, Period, Periods, Time, millis, seconds, time};
 use crate::{Case, Stream};
 
 /// A queue is taken to be on a call's way if a path through it is within this of the best, whatever the
@@ -104,12 +104,11 @@ impl<'a> Examination<'a> {
         let flow = worst.expect("a call has four streams");
         let (gap, findings) = (gap_of(flow), &flow.findings);
         let why = [
-            self.story.dropped().map(|when| format!("dropped at {:.3} s", millis(when) / 1e3)),
-            (gap.len >= AUDIBLE_GAP).then(|| format!("a gap of {:.0} ms", millis(gap.len))),
+            self.story.dropped().map(|when| format!("dropped at {}", seconds(when))),
+            (gap.len >= AUDIBLE_GAP).then(|| gap.to_string()),
             findings.lost_too_many().then(|| {
-                let [first, last] =
-                    [0, findings.lost.len() - 1].map(|index| millis(findings.lost[index]) / 1e3);
-                format!("lost {} of {}, from {first:.2} to {last:.2} s", findings.lost.len(), findings.owed)
+                let [first, last] = [0, findings.lost.len() - 1].map(|index| seconds(findings.lost[index]));
+                format!("lost {} of {}, from {first} to {last}", findings.lost.len(), findings.owed)
             }),
             findings.too_slow().then(|| format!("{} of {} took 300 ms", findings.slow, findings.delivered)),
         ];

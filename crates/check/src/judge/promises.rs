@@ -3,7 +3,7 @@
 use super::Setting;
 use super::census::Head;
 use super::outcome::{Counts, Outcome};
-use super::time::{Time, millis};
+use super::time::seconds;
 use crate::{Promises, Verdict};
 
 /// Enough to see a pattern, and few enough to read.
@@ -35,7 +35,7 @@ pub fn judge(setting: &Setting, heads: &[Head], outcomes: &[Outcome]) -> (Promis
         recovery: verdict(
             "recovery",
             strikes.iter().any(|strike| !strike.struck.hit.is_empty()),
-            drops.chain(breaches(&long_gap)).collect(),
+            drops.chain(breaches(&|outcome| outcome.unrecovered.map(|gap| gap.to_string()))).collect(),
         ),
         at_most_once: verdict(
             "at_most_once",
@@ -57,16 +57,6 @@ pub fn judge(setting: &Setting, heads: &[Head], outcomes: &[Outcome]) -> (Promis
         ),
     };
     (promises, evidence)
-}
-
-fn seconds(time: Time) -> String {
-    format!("{:.3} s", millis(time) / 1e3)
-}
-
-fn long_gap(outcome: &Outcome) -> Option<String> {
-    outcome
-        .unrecovered
-        .map(|gap| format!("a gap of {:.0} ms from {}", millis(gap.len), seconds(gap.period.start)))
 }
 
 fn unexcused_drop(setting: &Setting, head: &Head) -> Option<String> {

@@ -1,7 +1,9 @@
 //! One stream: what became of each packet, and whether that was good enough to talk over.
 
+use std::fmt;
+
 use super::faults::LEAD;
-use super::time::{LIFETIME, MS, Period, Periods, Time};
+use super::time::{LIFETIME, MS, Period, Periods, Time, seconds};
 use crate::records::packets::Packets;
 
 /// A usable stream has no gap this long...
@@ -38,6 +40,12 @@ pub struct Gap {
     pub period: Period,
     /// Without the time that is left out.
     pub len: Time,
+}
+
+impl fmt::Display for Gap {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a gap of {} ms from {}", self.len / MS, seconds(self.period.start))
+    }
 }
 
 /// What a stream's time is judged against.

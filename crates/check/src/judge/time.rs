@@ -20,6 +20,11 @@ pub fn millis(time: Time) -> f64 {
     time as f64 / MS as f64
 }
 
+/// A moment, for people.
+pub fn seconds(time: Time) -> String {
+    format!("{:.3} s", time as f64 / SECOND as f64)
+}
+
 /// From `start`, up to but not including `end`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Period {

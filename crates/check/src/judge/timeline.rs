@@ -15,8 +15,8 @@ use crate::{Load, Timeline, WINDOW};
 /// More points than this would be finer than a plot's pixels can show.
 const MOST_STEPS: u64 = 300;
 
-/// A page of plots. A small world's links all fit; of a large one's, the most eventful do.
-const MOST_LOADS: usize = 24;
+/// Every link of a world of eight sites. Of a larger one's, the most eventful are kept.
+const MOST_LOADS: usize = 56;
 
 /// Packets by when they were sent, and gaps by when they began.
 pub struct Course {

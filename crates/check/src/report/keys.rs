@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use serde_json::Value;
 use wire::{Class, Party};
 
@@ -213,11 +213,17 @@ pub struct Expected {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Timeline {
     pub step_ms: f64,
+    #[serde(serialize_with = "on_one_line")]
     pub calls: Vec<u64>,
+    #[serde(serialize_with = "on_one_line")]
     pub longest_gap_ms: Vec<f64>,
+    #[serde(serialize_with = "on_one_line")]
     pub delay_p50_ms: Vec<Option<f64>>,
+    #[serde(serialize_with = "on_one_line")]
     pub delay_p99_ms: Vec<Option<f64>>,
+    #[serde(serialize_with = "on_one_line")]
     pub delay_max_ms: Vec<Option<f64>>,
+    #[serde(serialize_with = "on_one_line")]
     pub loss_percent: Vec<Option<f64>>,
     pub loads: Vec<Load>,
     pub loads_left_out: u64,
@@ -227,7 +233,15 @@ pub struct Timeline {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Load {
     pub name: String,
+    #[serde(serialize_with = "on_one_line")]
     pub mbps: Vec<f64>,
+    #[serde(serialize_with = "on_one_line")]
     pub capacity_mbps: Vec<f64>,
+    #[serde(serialize_with = "on_one_line")]
     pub drops: Vec<u64>,
+}
+
+/// A line for each of these numbers would bury the rest of the report.
+fn on_one_line<S: Serializer>(list: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
+    serde_json::value::to_raw_value(list).map_err(serde::ser::Error::custom)?.serialize(serializer)
 }

@@ -1,6 +1,8 @@
 //! The report, and the three forms that it takes: JSON, a summary and a page.
 
 mod keys;
+mod page;
+mod plot;
 mod summary;
 mod words;
 
@@ -9,7 +11,7 @@ use std::path::Path;
 use scenario::{Expectation, Wanted};
 use serde_json::Value;
 
-use crate::records::folder::{REPORT_JSON, write};
+use crate::records::folder::{REPORT_HTML, REPORT_JSON, write};
 use crate::{Error, Mode};
 pub use keys::*;
 
@@ -32,7 +34,8 @@ impl Report {
 
     /// Writes `report.json` and `report.html` in `dir`.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
-        write(&dir.join(REPORT_JSON), self.to_json().as_bytes())
+        write(&dir.join(REPORT_JSON), self.to_json().as_bytes())?;
+        write(&dir.join(REPORT_HTML), page::Page(self).to_string().as_bytes())
     }
 
     /// The report with a verdict on each of `expectations`.

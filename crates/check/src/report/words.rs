@@ -53,6 +53,15 @@ pub fn value(value: &Value) -> String {
     }
 }
 
+/// Text that is safe inside HTML, and inside its attributes.
+pub struct Escaped<'a>(pub &'a str);
+
+impl fmt::Display for Escaped<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0.replace('&', "&amp;").replace('<', "&lt;").replace('"', "&quot;"))
+    }
+}
+
 impl Report {
     pub(super) fn setting(&self) -> String {
         let mode = match self.mode {
@@ -150,10 +159,13 @@ impl Case {
     }
 
     pub(super) fn trouble(&self) -> String {
-        let gap = format!("longest gap {:.0} ms at {:.3} s", self.gap_ms, self.gap_at_ms / 1e3);
         match self.unusable_because.as_slice() {
-            [] => format!("usable; {gap}"),
-            why => format!("{}; {gap}", why.join("; ")),
+            [] => format!(
+                "usable; its longest gap was {:.0} ms from {:.3} s",
+                self.gap_ms,
+                self.gap_at_ms / 1e3
+            ),
+            why => why.join("; "),
         }
     }
 

@@ -1,0 +1,96 @@
+//! Queues, overhead, and the promise that admitted calls are left alone.
+
+use meshline_check::{Meter, Report, Verdict};
+use wire::{Purpose, RelayId, Span};
+
+use crate::play::*;
+
+fn overflowing_at(millis: u64) -> Meter {
+    let mut meter = Meter::default();
+    meter.carried(Span::from_millis(millis), 1_000_000);
+    meter.overflowed(Span::from_millis(millis), 7, 7_000);
+    meter
+}
+
+/// A call that loses 300 ms at 5 s, in a world that `arrange` prepares.
+fn spoiled(arrange: impl FnOnce(&mut Play)) -> Report {
+    let mut play = Play::new();
+    play.call(lost_in(5_000..5_300));
+    arrange(&mut play);
+    play.report()
+}
+
+fn overfill_link(play: &mut Play, millis: u64) {
+    play.run.network.links.insert([LONDON, NEW_YORK], overflowing_at(millis));
+}
+
+#[test]
+fn a_call_spoiled_by_an_overfilled_link_or_relay_breaks_the_promise() {
+    let report = spoiled(|play| overfill_link(play, 5_100));
+    assert_eq!(
+        (report.promises.admission, report.links.queue_drops, report.exit_status()),
+        (Verdict::Broken, 7, 1)
+    );
+    let relay = RelayId { site: LONDON, index: 0 };
+    let report = spoiled(|play| drop(play.run.network.relays.insert(relay, overflowing_at(5_100))));
+    assert_eq!((report.promises.admission, report.relays.queue_drops), (Verdict::Broken, 7));
+}
+
+#[test]
+fn a_call_that_was_spoiled_at_another_time_or_by_a_fault_does_not() {
+    assert_eq!(spoiled(|play| overfill_link(play, 20_000)).promises.admission, Verdict::NotExercised);
+    let report = spoiled(|play| {
+        overfill_link(play, 5_100);
+        play.strike(5_000, "kind = 'congest', target = ['new-york', 'london'], mbps = 1, for_s = 2", &[0]);
+    });
+    assert_eq!((report.promises.admission, report.links.queue_drops), (Verdict::Held, 0));
+}
+
+#[test]
+fn a_refusal_exercises_the_promise() {
+    let mut play = Play::new();
+    play.call(prompt);
+    play.join()[1].refused(at(START));
+    play.join()[0].admitted(at(START));
+    let report = play.report();
+    let calls = report.all.calls;
+    assert_eq!([calls.offered, calls.admitted, calls.refused, calls.unanswered], [3, 1, 1, 1]);
+    assert_eq!(report.promises.admission, Verdict::Held);
+}
+
+#[test]
+fn overhead_is_counted_until_sending_stops() {
+    let mut play = Play::new();
+    play.call(prompt);
+    let (network, second) = (&mut play.run.network, Span::from_secs);
+    let link = network.links.entry([LONDON, NEW_YORK]).or_default();
+    link.carried(Span::from_millis(1_900), 299_000);
+    link.carried(Span::from_millis(2_100), 101_000);
+    link.blocked(second(9), 48_500);
+    link.carried(second(31), 9_000_000);
+    network.totals.sent(second(1), 897_000);
+    for (since, purpose, datagrams) in [
+        (1, Purpose::Probe, 600),
+        (31, Purpose::Probe, 5),
+        (1, Purpose::LinkState, 50),
+        (2, Purpose::LinkState, 40),
+    ] {
+        network.totals.between_relays(second(since), purpose, datagrams);
+    }
+    let Report { overhead: cost, links, .. } = play.report();
+    assert_eq!([cost.wire_ratio, cost.bytes_per_payload_byte], [1.5, 3.0].map(Some));
+    assert_eq!([cost.probe_pps, cost.link_state_pps, cost.link_state_peak_pps], [20.0, 3.0, 500.0].map(Some));
+    assert_eq!(links.peak_utilisation, 0.04);
+}
+
+#[test]
+fn cpu_is_taken_at_the_plateau() {
+    let mut play = Play::new();
+    play.admit();
+    play.admit()[0].hung_up(at(10_500));
+    play.run.cpu = [(0, 0), (1_000, 900), (9_000, 2_900), (20_000, 2_901)]
+        .map(|(t, ms)| (at(t), Span::from_millis(ms)))
+        .into();
+    let cpu = play.report().cpu;
+    assert_eq!([cpu.relay_cores, cpu.calls_per_core], [0.25, 8.0].map(Some));
+}

@@ -1,0 +1,61 @@
+//! Control messages.
+
+use meshline_check::{Report, Verdict};
+
+use crate::play::*;
+
+/// A offers three messages, a second apart. Those `acked` are so after 120 ms, and B is handed `delivered`,
+/// each a `seq` and the number of the body that comes with it. B is away for the second.
+fn exchange(acked: &[u64], delivered: &[(u64, usize)]) -> Report {
+    let mut play = Play::new();
+    let [a, b] = play.call(prompt);
+    let mut bodies = Vec::new();
+    for seq in 1..=3 {
+        a.offer_control(at(seq * 1_000), |body| {
+            bodies.push(body.to_vec());
+            Some(seq)
+        });
+    }
+    acked.iter().for_each(|&seq| a.control_acked(at(seq * 1_000 + 120), seq));
+    b.offline(at(1_500), true);
+    b.offline(at(2_500), false);
+    // A hang-up excuses nothing that was acknowledged before it.
+    b.hung_up(at(4_000));
+    delivered.iter().for_each(|&(seq, body)| b.control_received(at(END + 5_000), seq, &bodies[body - 1]));
+    play.report()
+}
+
+fn assert_caught(delivered: &[(u64, usize)], counts: [u64; 4]) {
+    let report = exchange(&[1, 2, 3], delivered);
+    let control = report.control;
+    assert_eq!([control.lost, control.duplicates, control.out_of_order, control.corrupt], counts);
+    assert_eq!((report.promises.control, report.exit_status()), (Verdict::Broken, 1));
+}
+
+#[test]
+fn messages_that_arrive_once_and_in_order_pass_and_an_unacknowledged_one_may_be_missing() {
+    let Report { control, promises, .. } = exchange(&[1, 2], &[(1, 1), (2, 2)]);
+    assert_eq!(promises.control, Verdict::Held);
+    assert_eq!([control.offered, control.acked, control.acked_while_away], [3, 2, 1]);
+    assert_eq!([control.ack_ms.p99, control.acked_share], [Some(120.0), Some(2.0 / 3.0)]);
+}
+
+#[test]
+fn a_lost_message_is_caught() {
+    assert_caught(&[(1, 1), (2, 2)], [1, 0, 0, 0]);
+}
+
+#[test]
+fn a_repeated_message_is_caught() {
+    assert_caught(&[(1, 1), (2, 2), (1, 1), (3, 3)], [0, 1, 0, 0]);
+}
+
+#[test]
+fn a_reordered_message_is_caught() {
+    assert_caught(&[(1, 1), (3, 3), (2, 2)], [0, 0, 1, 0]);
+}
+
+#[test]
+fn a_message_under_another_number_is_caught() {
+    assert_caught(&[(1, 1), (2, 2), (3, 2)], [1, 0, 0, 1]);
+}

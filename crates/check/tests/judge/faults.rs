@@ -1,0 +1,99 @@
+//! Faults: their windows, what they excuse, and the time that is left out.
+
+use meshline_check::{Report, Verdict};
+use serde_json::json;
+
+use crate::play::*;
+
+const CRASH: &str = "kind = 'crash', target = 'london/1'";
+const CUT: &str = "kind = 'cut', target = ['london', 'new-york'], for_s = 2";
+
+/// The report of one call that loses what it sends in `silence`, and that all these faults hit.
+fn struck(faults: &[(u64, &str)], silence: std::ops::Range<u64>) -> Report {
+    let mut play = Play::new();
+    play.call(lost_in(silence));
+    for (start, line) in faults {
+        play.strike(*start, line, &[0]);
+    }
+    play.report()
+}
+
+#[test]
+fn a_fault_is_judged_by_the_calls_that_it_hit_and_the_rest_are_bystanders() {
+    let mut play = Play::new();
+    play.call(lost_in(5_000..5_060));
+    play.call(lost_in(5_000..5_240));
+    play.call(prompt);
+    play.call(prompt)[0].hung_up(at(4_000));
+    play.call(lost_in(9_500..9_700));
+    play.call(lost_in(10_500..10_700));
+    play.strike(5_000, CUT, &[0, 1]);
+    let report = play.report();
+    let fault = &report.faults[0];
+    assert_eq!((fault.kind, &fault.target, fault.calls_hit), ("cut", &json!(["london", "new-york"]), 2));
+    assert_eq!([fault.gap_ms.p50, fault.gap_ms.max, fault.lost_per_call.max], [80.0, 260.0, 12.0].map(Some));
+    assert_eq!([fault.usable_share, fault.bystanders_usable_share], [Some(0.5), Some(2.0 / 3.0)]);
+    assert_eq!([fault.worst_calls[0].call, fault.worst_bystanders[0].call], [1, 4]);
+    assert_eq!([report.promises.recovery, report.promises.admission], [Verdict::Held; 2]);
+}
+
+#[test]
+fn a_fault_that_is_never_undone_answers_for_gaps_until_the_next() {
+    let shares = |silence| {
+        let report = struck(&[(5_000, CRASH), (12_000, CUT)], silence);
+        [0, 1].map(|index| report.faults[index].usable_share.unwrap())
+    };
+    assert_eq!(shares(11_000..11_200), [0.0, 1.0]);
+    assert_eq!(shares(11_940..12_140), [1.0, 0.0], "it begins 25 ms before the cut, which caused it");
+    assert_eq!(shares(20_000..20_400), [0.0, 0.0], "loss is judged over the whole call");
+}
+
+#[test]
+fn only_several_failures_within_three_seconds_excuse_a_long_gap() {
+    let verdict = |faults: &[(u64, &str)]| struck(faults, 8_000..9_500).promises.recovery;
+    let outage = "kind = 'outage', target = 'toronto'";
+    assert_eq!(verdict(&[(5_000, CRASH), (8_000, CUT)]), Verdict::Held);
+    assert_eq!(verdict(&[(8_000, outage)]), Verdict::Held);
+    assert_eq!(verdict(&[(4_900, CRASH), (8_000, CUT)]), Verdict::Broken);
+    assert_eq!(verdict(&[(5_500, CUT), (8_000, CUT)]), Verdict::Broken, "one link that flaps");
+    assert_eq!(verdict(&[(1_000, outage), (8_000, CRASH)]), Verdict::Broken);
+    assert_eq!(verdict(&[(15_000, CRASH), (15_000, CUT)]), Verdict::Broken, "they came later");
+    assert_eq!(verdict(&[(7_000, "kind = 'store-pause', target = 'all'"), (8_000, CUT)]), Verdict::Broken);
+}
+
+#[test]
+fn time_offline_is_left_out_but_a_slow_return_is_not() {
+    let back_after = |millis: u64| {
+        let mut play = Play::new();
+        let [_, b] = play.call(lost_in(4_960..13_000 + millis));
+        b.offline(at(5_000), true);
+        b.offline(at(13_000), false);
+        play.report()
+    };
+    let report = back_after(100);
+    assert_eq!((report.all.calls.usable_share, report.all.media.lost), (Some(1.0), 5));
+    assert_eq!((report.left_out.calls, report.left_out.offline_ms), (1, 8_000.0));
+    assert_eq!(back_after(1_000).promises.recovery, Verdict::Broken);
+}
+
+#[test]
+fn time_is_left_out_only_while_no_path_under_400_ms_exists() {
+    let left_out = |faults: &[&str]| {
+        let faults: Vec<_> = faults.iter().map(|&line| (5_000, line)).collect();
+        struck(&faults, 5_000..7_000).left_out.no_path_ms
+    };
+    let slower = |ms| format!("kind = 'degrade', target = ['toronto', 'new-york'], add_delay_ms = {ms}");
+    let [one, other] = ["0", "1"].map(|n| format!("kind = 'pause', target = 'toronto/{n}', for_s = 1"));
+    assert_eq!(left_out(&[CUT]), 0.0);
+    assert_eq!(
+        left_out(&["kind = 'partition', sides = [['europe'], ['north-america']], for_s = 2"]),
+        2_000.0
+    );
+    assert_eq!([left_out(&[CUT, &slower(329)]), left_out(&[CUT, &slower(330)])], [0.0, 2_000.0]);
+    assert_eq!([left_out(&[CUT, &one]), left_out(&[CUT, &one, &other])], [0.0, 1_000.0]);
+
+    let [london, new_york, toronto] = ["london", "new-york", "toronto"]
+        .map(|site| format!("kind = 'outage', target = '{site}', for_s = 2"));
+    assert_eq!(left_out(&[&london, &new_york]), 0.0, "both callers can reach Toronto");
+    assert_eq!(left_out(&[&london, &new_york, &toronto]), 2_000.0);
+}

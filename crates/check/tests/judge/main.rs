@@ -1,0 +1,9 @@
+//! The checker is fed records that were made up to be right, or wrong in exactly one way.
+
+mod admission;
+mod control;
+mod faults;
+mod folders;
+mod media;
+mod play;
+mod sampling;
