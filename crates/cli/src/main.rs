@@ -4,6 +4,7 @@
 
 mod bench;
 mod check;
+mod connect;
 mod fleet;
 mod keygen;
 mod mint;
@@ -34,6 +35,8 @@ enum Command {
     Fleet(fleet::Args),
     /// Write the two parties' credentials for a new call
     Mint(mint::Args),
+    /// Join a call, and carry datagrams between local ports and the other party
+    Connect(connect::Args),
     /// Show the state of every relay; exits with 1 unless all are ready
     Status(status::Args),
     /// Show the path and the backup that a new call between two sites would get
@@ -58,6 +61,7 @@ fn main() -> ExitCode {
         Command::Relay(args) => args.run(),
         Command::Fleet(args) => args.run(),
         Command::Mint(args) => args.run(),
+        Command::Connect(args) => args.run(),
         Command::Status(args) => args.run(),
         Command::Route(args) => args.run(),
         Command::Trace(args) => args.run(),

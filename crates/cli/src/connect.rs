@@ -1,0 +1,186 @@
+//! `meshline connect`
+
+use std::io::{self, BufRead, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use sdk::{Bridge, Call, Config, EndReason, Event, Placement, Ports, Stream};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use crate::{Exit, Outcome};
+
+#[derive(clap::Args)]
+#[command(after_help = "Reads one JSON object a line: {\"send\": \"text\"} or {\"hangup\": true}. \
+    The end of input hangs up too. Prints one event a line; see docs/clients.md.")]
+pub struct Args {
+    /// This party's credential, a JSON file
+    credential: PathBuf,
+    /// Datagrams sent to this port at 127.0.0.1 are carried as audio
+    #[arg(long, value_name = "PORT")]
+    audio_in: u16,
+    /// The other party's audio is sent to this port at 127.0.0.1
+    #[arg(long, value_name = "PORT")]
+    audio_out: u16,
+    /// Likewise for video
+    #[arg(long, value_name = "PORT", requires = "video_out")]
+    video_in: Option<u16>,
+    /// Likewise for video
+    #[arg(long, value_name = "PORT", requires = "video_in")]
+    video_out: Option<u16>,
+    /// Keep state here, so that the same command resumes the call after a crash or a SIGTERM
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
+    /// After a hang-up, how long to try to settle messages while neither the other party nor the mailbox answers
+    #[arg(long, value_name = "SECONDS", default_value_t = Config::default().linger.as_secs())]
+    linger: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Command {
+    send: Option<String>,
+    #[serde(default)]
+    hangup: bool,
+}
+
+struct Session {
+    call: Call,
+    bridge: Bridge,
+}
+
+impl Args {
+    pub fn run(self) -> Outcome {
+        let credential = sdk::read_credential(&self.credential)?;
+        let audio = Ports { stream: Stream::Audio, input: self.audio_in, output: self.audio_out };
+        let video = self.video_in.zip(self.video_out);
+        let video = video.map(|(input, output)| Ports { stream: Stream::Video, input, output });
+        let bridge = Bridge::bind([audio].into_iter().chain(video))?;
+        // With state, SIGTERM is left to end the process and not the call, so that it can be restarted.
+        let signals = Signals::new([SIGINT].into_iter().chain(self.state.is_none().then_some(SIGTERM)))?;
+        let config = Config { state_file: self.state, linger: Duration::from_secs(self.linger) };
+        let session = Arc::new(Session { call: Call::join(&credential, config)?, bridge });
+        if let Some(saved) = session.call.resumed_from() {
+            let (sent, acked, received) = (saved.sent(), saved.acked(), saved.received());
+            print(&json!({"event": "resumed", "sent": sent, "acked": acked, "received": received}))?;
+        }
+
+        // These two can't be interrupted, so they end with the process.
+        let (for_input, for_signals) = (session.clone(), session.clone());
+        thread::spawn(move || for_input.obey_input());
+        thread::spawn(move || for_signals.obey_signals(signals));
+        let Session { call, bridge } = &*session;
+        thread::scope(|scope| {
+            scope.spawn(|| bridge.carry_input(call));
+            scope.spawn(|| bridge.carry_output(call));
+            session.report_events();
+        });
+
+        let summary = call.summary();
+        let mut ended = tagged("ended", json!(summary));
+        ended["stale_input"] = bridge.stale_input().into();
+        print(&ended)?;
+        Ok(Exit::passed(matches!(summary.reason, EndReason::HungUp | EndReason::PeerHungUp)))
+    }
+}
+
+impl Session {
+    fn obey_input(&self) {
+        for line in io::stdin().lock().split(b'\n').map_while(Result::ok) {
+            match serde_json::from_slice::<Command>(&line) {
+                Ok(Command { send, hangup }) => {
+                    if let Some(Err(error)) = send.map(|text| self.call.send_message(text.as_bytes())) {
+                        complain(&format!("the message was not sent: {error}"));
+                    }
+                    if hangup {
+                        break;
+                    }
+                }
+                Err(_) if line.trim_ascii().is_empty() => {}
+                Err(error) => {
+                    complain(&format!("{error}; write {{\"send\": \"text\"}} or {{\"hangup\": true}}"))
+                }
+            }
+        }
+        self.hang_up();
+    }
+
+    /// The first signal hangs up, and the second does not wait for that.
+    fn obey_signals(&self, mut signals: Signals) {
+        let mut signals = signals.forever();
+        signals.next();
+        self.hang_up();
+        std::process::exit(128 + signals.next().unwrap_or(SIGINT));
+    }
+
+    fn hang_up(&self) {
+        self.bridge.flush(&self.call);
+        self.call.hang_up();
+    }
+
+    /// Prints events until the call is over.
+    fn report_events(&self) {
+        while let Some(event) = self.call.next_event(None) {
+            if matches!(event, Event::Admitted(_)) {
+                self.bridge.open();
+            }
+            // Asking for another event would count this one as delivered.
+            if let Some(Err(error)) = describe(event).as_ref().map(print) {
+                eprintln!(
+                    "meshline: cannot write to standard output ({error}); keep reading it until `ended`"
+                );
+                std::process::exit(2);
+            }
+        }
+        self.bridge.close();
+    }
+}
+
+fn describe(event: Event) -> Option<Value> {
+    let placed = |name, placement: Placement| tagged(name, json!(placement));
+    Some(match event {
+        Event::Admitted(placement) => placed("admitted", placement),
+        Event::Route(placement) => placed("route", placement),
+        Event::Refused(refusal) => {
+            json!({"event": "refused", "reason": refusal.reason, "retry_after_ms": refusal.retry_after.0 / 1_000})
+        }
+        Event::VideoShed(shed) => json!({"event": "video_shed", "shed": shed}),
+        Event::Acked(seq) => json!({"event": "acked", "seq": seq}),
+        Event::Delivered(seq) => json!({"event": "delivered", "seq": seq}),
+        Event::Message { seq, body } => {
+            json!({"event": "control", "seq": seq, "body": String::from_utf8_lossy(&body)})
+        }
+        Event::ControlFailed(error) => complaint(&error.to_string()),
+        Event::SaveFailed(error) => {
+            complaint(&format!("cannot save the state ({error}); messages wait until it can be"))
+        }
+        Event::PeerHungUp => json!({"event": "peer_hung_up"}),
+        // It is printed last, when the media has been counted.
+        Event::Ended(_) => return None,
+    })
+}
+
+fn tagged(name: &str, mut fields: Value) -> Value {
+    fields["event"] = name.into();
+    fields
+}
+
+/// Errors go to standard error for people, and are events for programs.
+fn complaint(message: &str) -> Value {
+    eprintln!("meshline: {message}");
+    json!({"event": "error", "message": message})
+}
+
+fn complain(message: &str) {
+    // Standard output that is broken is noticed at the next event.
+    print(&complaint(message)).ok();
+}
+
+/// In one write, so that a reader never sees half a line of a process that was killed.
+fn print(event: &Value) -> io::Result<()> {
+    io::stdout().write_all(format!("{event}\n").as_bytes())
+}

@@ -1,0 +1,157 @@
+//! A call, as the app holds it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use caller::{Caller, Options};
+
+use crate::network::Network;
+use crate::saver::Saver;
+use crate::shared::{START, Shared};
+use crate::{Checkpoint, Credential, Error, Event, Packet, SendError, Stream, Summary};
+
+/// How to join.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Where to keep what a restart needs. Joining again with the same file resumes the call, with no control
+    /// message repeated or skipped.
+    pub state_file: Option<PathBuf>,
+    /// After a hang-up, how long to go on trying to settle messages when neither the other party nor the
+    /// mailbox can be reached. The default outlasts 20 s without a network.
+    pub linger: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { state_file: None, linger: Duration::from_secs(25) }
+    }
+}
+
+/// One party's end of a call.
+///
+/// Dropping it is like a crash: the other party is not told, and the call can be resumed. To end the call,
+/// [`hang_up`](Self::hang_up) and take events until there are no more.
+pub struct Call {
+    shared: Arc<Shared>,
+    saver: Option<Arc<Saver>>,
+    resumed: Option<Checkpoint>,
+    /// The last event handed out is one that must not be handed out again after a restart.
+    in_hand: AtomicBool,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Call {
+    /// Starts to join, and returns at once. [`Event::Admitted`] comes when both parties have.
+    pub fn join(credential: &Credential, config: Config) -> Result<Self, Error> {
+        let opened = config.state_file.map(|path| Saver::open(&path, credential)).transpose()?;
+        let (saver, resumed) = opened.map_or((None, None), |(saver, saved)| (Some(Arc::new(saver)), saved));
+        let (network, waker) = Network::open(credential).map_err(Error::System)?;
+        let mut seed = [0; 32];
+        aws_lc_rs::rand::fill(&mut seed).expect("the system has a source of randomness");
+        let (durable, resume) = (saver.is_some(), resumed.clone());
+        let options = Options { linger: config.linger.into(), durable, resume, ..Options::default() };
+        let shared = Arc::new(Shared::new(Caller::new(START, credential, options, seed), waker));
+
+        let mut call = Self { shared, saver, resumed, in_hand: false.into(), threads: Vec::new() };
+        call.spawn("meshline-call", |shared| network.run(shared))?;
+        if let Some(saver) = call.saver.clone() {
+            call.spawn("meshline-state", move |shared| saver.run(shared))?;
+        }
+        Ok(call)
+    }
+
+    fn spawn(&mut self, name: &str, run: impl FnOnce(&Shared) + Send + 'static) -> Result<(), Error> {
+        let shared = self.shared.clone();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || run(&shared));
+        self.threads.push(thread.map_err(Error::System)?);
+        Ok(())
+    }
+
+    /// What the state file held, if this is not the party's first life.
+    pub fn resumed_from(&self) -> Option<&Checkpoint> {
+        self.resumed.as_ref()
+    }
+
+    /// Sends a media packet. It never blocks.
+    pub fn send_media(&self, stream: Stream, payload: &[u8]) -> Result<(), SendError> {
+        self.send_aged_media(stream, payload, Duration::ZERO)
+    }
+
+    /// Sends a media packet that has already waited for `age`, which counts against its 400 ms.
+    pub fn send_aged_media(&self, stream: Stream, payload: &[u8], age: Duration) -> Result<(), SendError> {
+        let born = self.shared.now() - wire::Span::from(age);
+        self.shared.feed(|caller, now| caller.send_media_born(now, born, stream, payload))
+    }
+
+    /// Sends a control message and returns its number, waiting while too many are unacknowledged.
+    pub fn send_message(&self, body: &[u8]) -> Result<u64, SendError> {
+        let sent = self.shared.wait_for(&self.shared.news_came, None, |inner| {
+            Some(inner.caller.send_control(self.shared.now(), body))
+                .filter(|sent| *sent != Err(SendError::Full))
+        });
+        self.shared.wake();
+        sent.unwrap_or(Err(SendError::Ended))
+    }
+
+    /// The same, but fails with [`SendError::Full`] instead of waiting.
+    pub fn try_send_message(&self, body: &[u8]) -> Result<u64, SendError> {
+        self.shared.feed(|caller, now| caller.send_control(now, body))
+    }
+
+    /// The next media packet. `None` means that the `timeout` has passed or the call is over.
+    pub fn next_media(&self, timeout: Option<Duration>) -> Option<Packet> {
+        self.shared.wait_for(&self.shared.media_came, timeout, |inner| {
+            inner.expire_media();
+            inner.media.pop_front()
+        })
+    }
+
+    /// The next event. `None` means that the `timeout` has passed, or that [`Event::Ended`] was taken.
+    ///
+    /// Asking says that the last event has been dealt with. With a state file, that is when a message counts
+    /// as delivered: one that was in hand at a crash comes again, with the same number. So take events on
+    /// one thread, and ask again soon.
+    pub fn next_event(&self, timeout: Option<Duration>) -> Option<Event> {
+        if let Some(saver) = self.saver.as_ref().filter(|_| self.in_hand.swap(false, Ordering::Relaxed)) {
+            saver.handled(&self.shared);
+        }
+        match self.shared.wait_for(&self.shared.news_came, timeout, |inner| inner.events.pop_front())? {
+            Event::Ended(_) => Some(Event::Ended(self.summary())),
+            event => {
+                self.in_hand
+                    .store(matches!(event, Event::Message { .. } | Event::PeerHungUp), Ordering::Relaxed);
+                Some(event)
+            }
+        }
+    }
+
+    /// Stops sending. Messages are still settled both ways, and then [`Event::Ended`] comes.
+    pub fn hang_up(&self) {
+        self.shared.feed(Caller::hang_up);
+    }
+
+    /// Whether the call has ended. Events and media may still be waiting.
+    pub fn is_over(&self) -> bool {
+        self.shared.lock().over
+    }
+
+    /// The figures so far.
+    pub fn summary(&self) -> Summary {
+        self.shared.lock().summary()
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.shared.lock().over = true;
+        self.shared.wake();
+        self.shared.news_came.notify_all();
+        for thread in self.threads.drain(..) {
+            // A thread that panicked has said so already.
+            thread.join().ok();
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! What a call hands to the app.
+
+use std::time::Instant;
+
+use crate::{ControlError, Placement, Refusal, Stream, Summary};
+
+/// A media packet from the other party.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Packet {
+    /// Its stream.
+    pub stream: Stream,
+    /// What was sent.
+    pub payload: Vec<u8>,
+    /// When it was sent, by this machine's clock. It is handed over within 400 ms of that, or not at all.
+    pub sent: Instant,
+}
+
+/// Something that happened to the call, other than media.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Media can be sent from now on.
+    Admitted(Placement),
+    /// The edge, the standby or a path changed.
+    Route(Placement),
+    /// The call was not admitted. [`Event::Ended`] follows.
+    Refused(Refusal),
+    /// Whether our video is being dropped for lack of room. Lower its rate, or stop it, while it is.
+    VideoShed(bool),
+    /// Our message with this number is safe: with the other party, or on a quorum of disks.
+    Acked(u64),
+    /// The other party has our message with this number.
+    Delivered(u64),
+    /// The other party's next message.
+    Message {
+        /// Its number, from 1.
+        seq: u64,
+        /// What was sent.
+        body: Vec<u8>,
+    },
+    /// Call control is in trouble. Media is not affected.
+    ControlFailed(ControlError),
+    /// The state file can't be written. No message is sent or receipted until it can.
+    SaveFailed(String),
+    /// The other party hung up, and all of its messages came before this.
+    PeerHungUp,
+    /// The last event.
+    Ended(Summary),
+}

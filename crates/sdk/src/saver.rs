@@ -1,0 +1,77 @@
+//! Saving checkpoints, on a thread of their own so that media never waits for a disk.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use crate::shared::Shared;
+use crate::state_file::StateFile;
+use crate::{Checkpoint, Credential, Error, Event};
+
+/// The pause before a disk that failed is tried again.
+const AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+pub struct Saver(Mutex<StateFile>);
+
+impl Saver {
+    /// Opens the state file, and reads what there is to resume from.
+    pub fn open(path: &Path, credential: &Credential) -> Result<(Self, Option<Checkpoint>), Error> {
+        let wrong = |what: &dyn ToString| Error::State { path: path.into(), what: what.to_string() };
+        let mut file = StateFile::open(path).map_err(|error| wrong(&error))?;
+        let saved = file.last().map(wire::decode::<Checkpoint>).transpose();
+        let saved = saved.map_err(|_| wrong(&"it was written by another version of Meshline"))?;
+        if let Some(checkpoint) = &saved {
+            if !checkpoint.belongs_to(credential) {
+                return Err(wrong(&"it belongs to another call or party"));
+            }
+            // The last life may have died before syncing it, and this one is about to rely on it.
+            file.append(wire::encode(checkpoint)).map_err(|error| wrong(&error))?;
+        }
+        Ok((Self(Mutex::new(file)), saved))
+    }
+
+    /// The app has dealt with a message. That is written down at once, and synced soon.
+    pub fn handled(&self, shared: &Shared) {
+        shared.lock().caller.handled();
+        // If this fails so will the thread's own try, which reports it.
+        self.write(shared).ok();
+        shared.lock().must_save = true;
+        shared.news_came.notify_all();
+    }
+
+    /// Returns when the call is over.
+    pub fn run(&self, shared: &Shared) {
+        let mut failing = false;
+        loop {
+            let asked = |inner: &mut crate::shared::Inner| std::mem::take(&mut inner.must_save).then_some(());
+            shared.wait_for(&shared.news_came, failing.then_some(AFTER_FAILURE), asked);
+            if shared.lock().over {
+                return;
+            }
+            let synced =
+                self.write(shared).and_then(|(checkpoint, file)| file.sync_data().map(|()| checkpoint));
+            let was_failing = std::mem::replace(&mut failing, synced.is_err());
+            match synced {
+                Ok(checkpoint) => shared.feed(|caller, now| caller.saved(now, &checkpoint)),
+                Err(error) => {
+                    self.file().distrust();
+                    shared.lock().events.extend((!was_failing).then(|| Event::SaveFailed(error.to_string())));
+                    shared.news_came.notify_all();
+                }
+            }
+        }
+    }
+
+    fn write(&self, shared: &Shared) -> io::Result<(Checkpoint, Arc<File>)> {
+        // The file is locked first, so that checkpoints enter it in the order in which they were made.
+        let mut file = self.file();
+        let checkpoint = shared.lock().caller.checkpoint();
+        file.append(wire::encode(&checkpoint)).map(|file| (checkpoint, file))
+    }
+
+    fn file(&self) -> MutexGuard<'_, StateFile> {
+        self.0.lock().expect("no thread panics while saving")
+    }
+}

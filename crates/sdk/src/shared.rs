@@ -1,0 +1,140 @@
+//! What the app's threads and the call's own have in common.
+
+use std::collections::VecDeque;
+use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use caller::{Caller, MAX_AGE};
+
+use crate::{Event, Packet, Summary};
+
+/// The state machine, and what it has produced that nobody has taken.
+pub struct Inner {
+    pub caller: Caller,
+    pub media: VecDeque<Packet>,
+    pub events: VecDeque<Event>,
+    /// Packets that grew too old in `media`.
+    expired: u64,
+    pub must_save: bool,
+    /// The call has ended, or was dropped.
+    pub over: bool,
+}
+
+impl Inner {
+    /// Drops the packets at the front that can no longer be handed over in time.
+    pub fn expire_media(&mut self) {
+        while self.media.pop_front_if(|packet| packet.sent.elapsed() > MAX_AGE.into()).is_some() {
+            self.expired += 1;
+        }
+    }
+
+    /// The machine's figures, corrected for what happened after it.
+    pub fn summary(&self) -> Summary {
+        let summary = self.caller.summary();
+        let (received, late_dropped) = (summary.received - self.expired, summary.late_dropped + self.expired);
+        Summary { received, late_dropped, ..summary }
+    }
+}
+
+pub struct Shared {
+    inner: Mutex<Inner>,
+    origin: Instant,
+    /// Notified when there is media,
+    pub media_came: Condvar,
+    /// and when there is anything else.
+    pub news_came: Condvar,
+    /// Ends the network thread's sleep.
+    pub waker: mio::Waker,
+}
+
+/// The machine's clock starts here, so that a packet can have been born before the call was joined.
+pub const START: wire::Instant = wire::Instant(3_600_000_000);
+
+impl Shared {
+    /// Wraps a caller that was made at [`START`].
+    pub fn new(caller: Caller, waker: mio::Waker) -> Self {
+        let (media, events) = Default::default();
+        let inner = Mutex::new(Inner { caller, media, events, expired: 0, must_save: false, over: false });
+        Self { inner, origin: Instant::now(), media_came: Condvar::new(), news_came: Condvar::new(), waker }
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Inner> {
+        self.inner.lock().expect("no thread panics inside the call")
+    }
+
+    /// The time, for the machine. Read it with the lock held, so that the machine never sees it go back.
+    pub fn now(&self) -> wire::Instant {
+        START + self.origin.elapsed().into()
+    }
+
+    /// Gives the machine some input, and has the network thread act on it.
+    pub fn feed<T>(&self, input: impl FnOnce(&mut Caller, wire::Instant) -> T) -> T {
+        let mut inner = self.lock();
+        let result = input(&mut inner.caller, self.now());
+        drop(inner);
+        self.wake();
+        result
+    }
+
+    pub fn wake(&self) {
+        // It fails only if the thread is gone, with nothing left to do.
+        self.waker.wake().ok();
+    }
+
+    /// Waits until `take` gives something, the call is over, or the `timeout` has passed.
+    pub fn wait_for<T>(
+        &self,
+        signal: &Condvar,
+        timeout: Option<Duration>,
+        mut take: impl FnMut(&mut Inner) -> Option<T>,
+    ) -> Option<T> {
+        let mut taken = None;
+        let lacking = |inner: &mut Inner| {
+            taken = take(inner);
+            taken.is_none() && !inner.over
+        };
+        drop(signal.wait_timeout_while(self.lock(), timeout.unwrap_or(Duration::MAX), lacking));
+        taken
+    }
+
+    /// Moves the machine's events to where they are awaited.
+    pub fn publish(&self, inner: &mut Inner) {
+        let (mut media, mut news) = (false, false);
+        while let Some(event) = inner.caller.poll_event() {
+            if let caller::Event::Media { stream, payload, born } = event {
+                let sent = self.origin + Duration::from(born - START) - Duration::from(START - born);
+                inner.media.push_back(Packet { stream, payload, sent });
+                media = true;
+            } else {
+                inner.must_save |= event == caller::Event::Save;
+                inner.over |= matches!(event, caller::Event::Ended(_));
+                inner.events.extend(for_the_app(event));
+                news = true;
+            }
+        }
+        if media || inner.over {
+            // This bounds the queue of an app that takes no media.
+            inner.expire_media();
+            self.media_came.notify_all();
+        }
+        if news || inner.over {
+            self.news_came.notify_all();
+        }
+    }
+}
+
+fn for_the_app(event: caller::Event) -> Option<Event> {
+    Some(match event {
+        caller::Event::Admitted(placement) => Event::Admitted(placement),
+        caller::Event::Route(placement) => Event::Route(placement),
+        caller::Event::Refused(refusal) => Event::Refused(refusal),
+        caller::Event::VideoShed(shed) => Event::VideoShed(shed),
+        caller::Event::Acked { seq } => Event::Acked(seq),
+        caller::Event::Delivered { seq } => Event::Delivered(seq),
+        caller::Event::Control { seq, body } => Event::Message { seq, body },
+        caller::Event::ControlFailed(error) => Event::ControlFailed(error),
+        caller::Event::PeerHungUp => Event::PeerHungUp,
+        caller::Event::Ended(summary) => Event::Ended(summary),
+        caller::Event::Media { .. } | caller::Event::Save => return None,
+    })
+}

@@ -1,0 +1,158 @@
+//! The state file: a log of records, of which the last whole one counts.
+//!
+//! Appending takes microseconds and survives the death of the process at once, before any sync. That keeps
+//! the moment between dealing with a message and remembering it as short as it can be.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use aws_lc_rs::digest::{SHA256, digest};
+
+const MAGIC: &[u8] = b"meshline call state\n";
+
+/// The log is started afresh at this size: sixteen times the largest record.
+const MAX_BYTES: usize = 4 << 20;
+
+/// A process that was just killed may hold its lock a little longer: so many tries, so far apart.
+const LOCK_TRIES: (u32, Duration) = (50, Duration::from_millis(20));
+
+pub struct StateFile {
+    path: PathBuf,
+    file: Arc<File>,
+    len: usize,
+    last: Vec<u8>,
+}
+
+impl StateFile {
+    /// Opens or creates the file, for this process alone. Nothing is written until the first append.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let (mut file, mut bytes) = (open_locked(path)?, Vec::new());
+        file.read_to_end(&mut bytes)?;
+        let last = match bytes.strip_prefix(MAGIC) {
+            Some(log) => last_record(log).ok_or_else(|| io::Error::other("it is damaged"))?,
+            None if bytes.is_empty() => &[],
+            None => return Err(io::Error::other("it is not a state file")),
+        };
+        Ok(Self { path: path.into(), file: file.into(), len: MAX_BYTES, last: last.to_vec() })
+    }
+
+    /// The record that counts, if there is one.
+    pub fn last(&self) -> Option<&[u8]> {
+        (!self.last.is_empty()).then_some(&self.last)
+    }
+
+    /// Adds a record, and returns the file, which is yet to be synced.
+    pub fn append(&mut self, record: Vec<u8>) -> io::Result<Arc<File>> {
+        // Nothing may follow a torn record, so after any failure the log is started afresh.
+        let len = std::mem::replace(&mut self.len, MAX_BYTES);
+        let framed = [&(record.len() as u32).to_le_bytes()[..], &checksum(&record), &record].concat();
+        if len >= MAX_BYTES {
+            self.restart(&framed)?;
+            self.len = framed.len();
+        } else if record != self.last {
+            (&*self.file).write_all(&framed)?;
+            self.len = len + framed.len();
+        } else {
+            self.len = len;
+        }
+        self.last = record;
+        Ok(self.file.clone())
+    }
+
+    /// A sync has failed, after which the system may have dropped what was written.
+    pub fn distrust(&mut self) {
+        self.len = MAX_BYTES;
+    }
+
+    fn restart(&mut self, framed: &[u8]) -> io::Result<()> {
+        let draft = self.path.with_added_extension("new");
+        let mut file = open_locked(&draft)?;
+        file.set_len(0)?;
+        file.write_all(&[MAGIC, framed].concat())?;
+        file.sync_all()?;
+        fs::rename(&draft, &self.path)?;
+        self.file = file.into();
+        let folder = self.path.parent().filter(|folder| !folder.as_os_str().is_empty());
+        File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
+    }
+}
+
+fn open_locked(path: &Path) -> io::Result<File> {
+    for _ in 0..LOCK_TRIES.0 {
+        // Opened anew each time, since the holder may have put another file in its place.
+        let file = OpenOptions::new().read(true).append(true).create(true).mode(0o600).open(path)?;
+        if file.try_lock().is_ok() {
+            return Ok(file);
+        }
+        sleep(LOCK_TRIES.1);
+    }
+    Err(io::Error::other("another process is using it"))
+}
+
+fn checksum(record: &[u8]) -> [u8; 8] {
+    *digest(&SHA256, record).as_ref().first_chunk().expect("a digest has 32 bytes")
+}
+
+fn last_record(mut log: &[u8]) -> Option<&[u8]> {
+    let next = || {
+        let (len, rest) = log.split_first_chunk()?;
+        let (sum, rest) = rest.split_first_chunk()?;
+        let (record, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
+        log = rest;
+        (checksum(record) == *sum).then_some(record)
+    };
+    std::iter::from_fn(next).last()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_torn_anywhere_leaves_the_record_before_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("state");
+        let mut state = StateFile::open(&path).unwrap();
+        assert_eq!(state.last(), None);
+        state.append(b"first".into()).unwrap();
+        let first = fs::read(&path).unwrap().len();
+        state.append(b"second".into()).unwrap();
+        drop(state);
+
+        let whole = fs::read(&path).unwrap();
+        assert_eq!(StateFile::open(&path).unwrap().last(), Some(&b"second"[..]));
+        for len in first..whole.len() {
+            fs::write(&path, &whole[..len]).unwrap();
+            let mut state = StateFile::open(&path).unwrap();
+            assert_eq!(state.last(), Some(&b"first"[..]));
+            state.append(b"third".into()).unwrap();
+            drop(state);
+            assert_eq!(StateFile::open(&path).unwrap().last(), Some(&b"third"[..]));
+        }
+    }
+
+    #[test]
+    fn the_log_stays_small_and_has_one_user() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("state");
+        let mut state = StateFile::open(&path).unwrap();
+        (0..50).for_each(|round| drop(state.append(vec![round; 250_000]).unwrap()));
+        assert!(fs::metadata(&path).unwrap().len() < MAX_BYTES as u64 + 300_000);
+        assert!(StateFile::open(&path).is_err());
+        drop(state);
+        assert_eq!(StateFile::open(&path).unwrap().last().unwrap()[0], 49);
+    }
+
+    #[test]
+    fn some_other_file_is_left_alone() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "a credential, say").unwrap();
+        assert!(StateFile::open(file.path()).is_err());
+        assert_eq!(fs::read_to_string(&file).unwrap(), "a credential, say");
+    }
+}
