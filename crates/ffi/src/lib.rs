@@ -1,0 +1,163 @@
+//! The caller library's C interface. `include/meshline.h` is generated from this crate.
+
+mod types;
+
+use std::cell::RefCell;
+use std::ffi::{CStr, CString, OsStr, c_char};
+use std::os::unix::ffi::OsStrExt;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use types::Lent;
+pub use types::{EndReason, Event, EventKind, Packet, Status, Stream, Summary};
+
+/// One party's end of a call. Any thread may use it; media and events are each taken by one at a time.
+pub struct Call {
+    call: sdk::Call,
+    /// What the last packet and the last event point to.
+    payload: Mutex<Vec<u8>>,
+    lent: Mutex<Lent>,
+}
+
+thread_local! {
+    static LAST_ERROR: RefCell<CString> = RefCell::default();
+}
+
+/// Why this thread's last `meshline_join` failed, and what to do. It is valid until the thread's next.
+#[unsafe(no_mangle)]
+pub extern "C" fn meshline_last_error() -> *const c_char {
+    LAST_ERROR.with_borrow(|error| error.as_ptr())
+}
+
+/// Starts to join a call, and returns at once; NULL on failure. With a `state_file`, joining again after a
+/// crash resumes the call with no control message repeated or skipped.
+///
+/// # Safety
+/// `credential` is the JSON from the app's backend, as a C string. `state_file` is a C string or NULL.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meshline_join(
+    credential: *const c_char,
+    state_file: *const c_char,
+) -> Option<Box<Call>> {
+    // SAFETY: each is NULL or a C string, as the caller promised.
+    let text = |text: *const c_char| (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) });
+    let state_file = text(state_file).map(|path| OsStr::from_bytes(path.to_bytes()).into());
+    let config = sdk::Config { state_file, ..sdk::Config::default() };
+    let credential = sdk::parse_credential(&text(credential).unwrap_or_default().to_string_lossy());
+    let joined = credential.and_then(|credential| sdk::Call::join(&credential, config));
+    let call = joined.map_err(|error| LAST_ERROR.set(types::c_string(&error))).ok()?;
+    Some(Box::new(Call { call, payload: Mutex::default(), lent: Mutex::default() }))
+}
+
+/// Sends a media packet. It never blocks.
+///
+/// # Safety
+/// `data` points to `len` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meshline_send_media(
+    call: &Call,
+    stream: Stream,
+    data: *const u8,
+    len: usize,
+) -> Status {
+    // SAFETY: as the caller promised.
+    let payload = unsafe { bytes(data, len) };
+    call.call.send_media(stream.into(), payload).map_or_else(Status::from, |()| Status::Ok)
+}
+
+/// Sends a control message of up to 16 KiB, and writes its number to `seq` unless that is NULL.
+/// It never blocks: after `MESHLINE_STATUS_FULL`, try again at the next acknowledgement.
+///
+/// # Safety
+/// `data` points to `len` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meshline_send_message(
+    call: &Call,
+    data: *const u8,
+    len: usize,
+    seq: Option<&mut u64>,
+) -> Status {
+    // SAFETY: as the caller promised.
+    let body = unsafe { bytes(data, len) };
+    call.call.try_send_message(body).map_or_else(Status::from, |number| {
+        seq.into_iter().for_each(|seq| *seq = number);
+        Status::Ok
+    })
+}
+
+/// Waits for the next media packet, for ever if `timeout_ms` is negative.
+/// Its data is valid until this is called again.
+///
+/// # Safety
+/// `packet` points to room for one.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meshline_next_media(call: &Call, timeout_ms: i32, packet: *mut Packet) -> Status {
+    let (mut payload, was_over) = (call.payload.lock().expect("a panic aborts"), call.call.is_over());
+    let Some(next) = call.call.next_media(timeout(timeout_ms)) else { return nothing(was_over, timeout_ms) };
+    let age_us = next.sent.elapsed().as_micros() as u32;
+    *payload = next.payload;
+    // SAFETY: there is room, as the caller promised.
+    unsafe {
+        packet.write(Packet {
+            stream: next.stream.into(),
+            data: payload.as_ptr(),
+            len: payload.len(),
+            age_us,
+        })
+    };
+    Status::Ok
+}
+
+/// Waits for the next event, for ever if `timeout_ms` is negative. What it points to is valid until this is
+/// called again, which also says that the event has been dealt with.
+///
+/// # Safety
+/// `event` points to room for one.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meshline_next_event(call: &Call, timeout_ms: i32, event: *mut Event) -> Status {
+    let (mut lent, was_over) = (call.lent.lock().expect("a panic aborts"), call.call.is_over());
+    let Some(next) = call.call.next_event(timeout(timeout_ms)) else { return nothing(was_over, timeout_ms) };
+    // SAFETY: there is room, as the caller promised.
+    unsafe { event.write(lent.lend(next)) };
+    Status::Ok
+}
+
+/// How many messages the party had sent before it restarted, by its state file. It sends later ones again.
+#[unsafe(no_mangle)]
+pub extern "C" fn meshline_sent_before(call: &Call) -> u64 {
+    call.call.resumed_from().map_or(0, sdk::Checkpoint::sent)
+}
+
+/// The call's figures so far.
+#[unsafe(no_mangle)]
+pub extern "C" fn meshline_summary(call: &Call) -> Summary {
+    call.call.summary().into()
+}
+
+/// Stops sending. Keep taking events until `MESHLINE_EVENT_KIND_ENDED`, while messages are settled.
+#[unsafe(no_mangle)]
+pub extern "C" fn meshline_hang_up(call: &Call) {
+    call.call.hang_up();
+}
+
+/// Frees a call that no other thread is using. If it has not ended, that is like a crash. NULL is ignored.
+#[unsafe(no_mangle)]
+pub extern "C" fn meshline_free(call: Option<Box<Call>>) {
+    drop(call);
+}
+
+fn timeout(millis: i32) -> Option<Duration> {
+    u64::try_from(millis).ok().map(Duration::from_millis)
+}
+
+/// Why a wait gave nothing. A call that ended only during the wait may have left something for the next.
+fn nothing(was_over: bool, timeout_ms: i32) -> Status {
+    if was_over || timeout_ms < 0 { Status::Ended } else { Status::TimedOut }
+}
+
+/// # Safety
+/// `data` points to `len` bytes that outlive the result, or `len` is 0.
+unsafe fn bytes<'a>(data: *const u8, len: usize) -> &'a [u8] {
+    // SAFETY: as promised. C allows NULL for nothing, and Rust does not.
+    if len == 0 { &[] } else { unsafe { std::slice::from_raw_parts(data, len) } }
+}

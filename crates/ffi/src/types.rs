@@ -1,0 +1,193 @@
+//! The library's words, in shapes that C can read.
+
+use std::ffi::{CString, c_char};
+
+use sdk::SendError;
+
+/// How a function fared.
+#[repr(C)]
+pub enum Status {
+    /// It did what was asked.
+    Ok,
+    /// Nothing came in time.
+    TimedOut,
+    /// The call is over.
+    Ended,
+    /// Media can't be sent before admission.
+    NotAdmitted,
+    /// A message holds 16,384 bytes, and a media packet 65,535.
+    TooLarge,
+    /// Too many messages are waiting to be acknowledged.
+    Full,
+    /// The state file was out of date, so no message can be sent. Join again without it.
+    StaleState,
+}
+
+impl From<SendError> for Status {
+    fn from(error: SendError) -> Self {
+        match error {
+            SendError::NotAdmitted => Self::NotAdmitted,
+            SendError::TooLarge => Self::TooLarge,
+            SendError::Full => Self::Full,
+            SendError::StaleState => Self::StaleState,
+            SendError::Ended => Self::Ended,
+        }
+    }
+}
+
+/// One of a party's two flows of media.
+#[repr(C)]
+pub enum Stream {
+    /// It is shed last.
+    Audio,
+    /// It is shed first.
+    Video,
+}
+
+impl From<Stream> for sdk::Stream {
+    fn from(stream: Stream) -> Self {
+        if matches!(stream, Stream::Audio) { Self::Audio } else { Self::Video }
+    }
+}
+
+impl From<sdk::Stream> for Stream {
+    fn from(stream: sdk::Stream) -> Self {
+        if stream == sdk::Stream::Audio { Self::Audio } else { Self::Video }
+    }
+}
+
+/// A media packet from the other party.
+#[repr(C)]
+pub struct Packet {
+    /// Its stream.
+    pub stream: Stream,
+    /// What was sent.
+    pub data: *const u8,
+    /// Its length.
+    pub len: usize,
+    /// How long ago it was sent, in microseconds: under 400 ms.
+    pub age_us: u32,
+}
+
+/// What happened.
+#[repr(C)]
+pub enum EventKind {
+    /// Media can be sent from now on. `text` is the edge and the path.
+    Admitted,
+    /// The edge, the standby or a path changed. `text` is as above.
+    Route,
+    /// The call was not admitted. `text` says why, and `number` is the milliseconds to wait before another.
+    Refused,
+    /// Our video is being dropped for lack of room.
+    VideoShed,
+    /// It no longer is.
+    VideoRestored,
+    /// Our message `number` is safe: with the other party, or on a quorum of disks.
+    Acked,
+    /// The other party has our message `number`.
+    Delivered,
+    /// The other party's message `number` is in `data`.
+    Message,
+    /// Call control is in trouble, as `text` explains. Media is not affected.
+    Error,
+    /// The other party hung up, and all of its messages came before this.
+    PeerHungUp,
+    /// The last event. `meshline_summary` says why.
+    Ended,
+}
+
+/// Something that happened to the call, other than media. Fields that its kind does not mention are empty.
+#[repr(C)]
+pub struct Event {
+    /// What happened.
+    pub kind: EventKind,
+    /// See the kind.
+    pub number: u64,
+    /// A message's bytes.
+    pub data: *const u8,
+    /// Their length.
+    pub len: usize,
+    /// A C string for people, never NULL.
+    pub text: *const c_char,
+}
+
+/// The memory that an [`Event`] points into.
+#[derive(Default)]
+pub(crate) struct Lent {
+    body: Vec<u8>,
+    text: CString,
+}
+
+impl Lent {
+    pub fn lend(&mut self, event: sdk::Event) -> Event {
+        let describe = |at: sdk::Placement| format!("{}: {}", at.edge, at.path.join(" > "));
+        let bare = |kind, number| (kind, number, String::new());
+        self.body.clear();
+        let (kind, number, text) = match event {
+            sdk::Event::Admitted(placement) => (EventKind::Admitted, 0, describe(placement)),
+            sdk::Event::Route(placement) => (EventKind::Route, 0, describe(placement)),
+            sdk::Event::Refused(it) => {
+                (EventKind::Refused, it.retry_after.0 / 1_000, format!("{:?}", it.reason).to_lowercase())
+            }
+            sdk::Event::VideoShed(true) => bare(EventKind::VideoShed, 0),
+            sdk::Event::VideoShed(false) => bare(EventKind::VideoRestored, 0),
+            sdk::Event::Acked(seq) => bare(EventKind::Acked, seq),
+            sdk::Event::Delivered(seq) => bare(EventKind::Delivered, seq),
+            sdk::Event::Message { seq, body } => {
+                self.body = body;
+                bare(EventKind::Message, seq)
+            }
+            sdk::Event::ControlFailed(error) => (EventKind::Error, 0, error.to_string()),
+            sdk::Event::SaveFailed(error) => (EventKind::Error, 0, format!("cannot save the state: {error}")),
+            sdk::Event::PeerHungUp => bare(EventKind::PeerHungUp, 0),
+            sdk::Event::Ended(_) => bare(EventKind::Ended, 0),
+        };
+        self.text = c_string(&text);
+        Event { kind, number, data: self.body.as_ptr(), len: self.body.len(), text: self.text.as_ptr() }
+    }
+}
+
+pub(crate) fn c_string(text: &impl ToString) -> CString {
+    CString::new(text.to_string().replace('\0', " ")).expect("every NUL was replaced")
+}
+
+/// Why a call ended.
+#[repr(C)]
+pub enum EndReason {
+    /// This party hung up first.
+    HungUp,
+    /// The other one did.
+    PeerHungUp,
+    /// It was never admitted.
+    Refused,
+    /// No edge, or no other party, could be reached for too long.
+    Lost,
+}
+
+/// A call's figures, at the receiving end.
+#[repr(C)]
+pub struct Summary {
+    /// Why it ended, once it has.
+    pub reason: EndReason,
+    /// Media packets delivered.
+    pub received: u64,
+    /// Media packets that came too late.
+    pub late_dropped: u64,
+    /// Further copies of a packet. Each failover makes a few.
+    pub duplicates_dropped: u64,
+    /// Whether it ended sure to have every message that the other party saw acknowledged.
+    pub settled: bool,
+}
+
+impl From<sdk::Summary> for Summary {
+    fn from(summary: sdk::Summary) -> Self {
+        let sdk::Summary { reason, received, late_dropped, duplicates_dropped, settled, .. } = summary;
+        let reason = match reason {
+            sdk::EndReason::HungUp => EndReason::HungUp,
+            sdk::EndReason::PeerHungUp => EndReason::PeerHungUp,
+            sdk::EndReason::Refused => EndReason::Refused,
+            sdk::EndReason::Lost => EndReason::Lost,
+        };
+        Self { reason, received, late_dropped, duplicates_dropped, settled }
+    }
+}

@@ -1,0 +1,77 @@
+//! The library, on real sockets and a real disk.
+
+mod fleet;
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use fleet::Fleet;
+use meshline_sdk::{Call, Config, EndReason, Event, MAX_MESSAGE, SendError, Stream};
+
+/// Far longer than anything takes, even on a busy machine.
+const PATIENCE: Option<Duration> = Some(Duration::from_secs(30));
+
+fn until<T>(call: &Call, pick: impl Fn(Event) -> Option<T>) -> T {
+    std::iter::from_fn(|| call.next_event(PATIENCE)).find_map(pick).expect("the event came")
+}
+
+fn next_message(call: &Call) -> (u64, Vec<u8>) {
+    until(call, |event| if let Event::Message { seq, body } = event { Some((seq, body)) } else { None })
+}
+
+fn admitted(fleet: &Fleet) -> [Call; 2] {
+    let calls = fleet.call("call").map(|credential| Call::join(&credential, Config::default()).unwrap());
+    calls.iter().for_each(|call| until(call, |event| matches!(event, Event::Admitted(_)).then_some(())));
+    calls
+}
+
+#[test]
+fn a_call_carries_media_and_messages_and_ends_at_both_ends() {
+    let fleet = Fleet::start();
+    let [a, b] = admitted(&fleet);
+    a.send_media(Stream::Video, &[3; 1_472]).unwrap();
+    let packet = b.next_media(PATIENCE).unwrap();
+    assert_eq!((packet.stream, packet.payload), (Stream::Video, vec![3; 1_472]));
+
+    // More than the window, so that sending has to wait.
+    (1..=10).for_each(|seq| assert_eq!(a.send_message(&[seq as u8; MAX_MESSAGE]), Ok(seq)));
+    a.hang_up();
+    (1..=10).for_each(|seq| assert_eq!(next_message(&b), (seq, vec![seq as u8; MAX_MESSAGE])));
+    let ending =
+        |call| until(call, |event| if let Event::Ended(it) = event { Some(it.reason) } else { None });
+    assert_eq!([ending(&a), ending(&b)], [EndReason::HungUp, EndReason::PeerHungUp]);
+    assert_eq!((a.next_event(None), b.next_media(None)), (None, None));
+    assert_eq!(b.send_message(b"late"), Err(SendError::Ended));
+}
+
+#[test]
+fn media_that_the_app_leaves_waiting_is_dropped_as_late() {
+    let fleet = Fleet::start();
+    let [a, b] = admitted(&fleet);
+    a.send_media(Stream::Audio, b"stale").unwrap();
+    sleep(Duration::from_millis(600));
+    a.send_media(Stream::Audio, b"fresh").unwrap();
+    assert_eq!(b.next_media(PATIENCE).unwrap().payload, b"fresh");
+    assert_eq!((b.summary().received, b.summary().late_dropped), (1, 1));
+}
+
+#[test]
+fn after_a_restart_only_the_message_in_hand_comes_again() {
+    let (fleet, folder) = (Fleet::start(), tempfile::tempdir().unwrap());
+    let [for_a, for_b] = fleet.call("call");
+    let config = Config { state_file: Some(folder.path().join("b")), ..Config::default() };
+    let (a, b) =
+        (Call::join(&for_a, Config::default()).unwrap(), Call::join(&for_b, config.clone()).unwrap());
+    (1..=3).for_each(|seq| assert_eq!(a.send_message(b"hello"), Ok(seq)));
+    b.send_message(b"before").unwrap();
+    assert_eq!(next_message(&a), (1, b"before".to_vec()));
+    assert_eq!([next_message(&b).0, next_message(&b).0], [1, 2]);
+    drop(b);
+
+    let error = Call::join(&for_a, config.clone()).err().unwrap();
+    assert!(error.to_string().contains("another call or party"), "{error}");
+    let b = Call::join(&for_b, config).unwrap();
+    assert_eq!([next_message(&b).0, next_message(&b).0], [2, 3]);
+    b.send_message(b"after").unwrap();
+    assert_eq!(next_message(&a), (2, b"after".to_vec()));
+}

@@ -1,0 +1,76 @@
+//! The smallest fleet there is: one real relay on a loopback socket, on a thread of the test.
+
+use std::net::UdpSocket;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use relay::{Relay, Setup};
+use wire::{
+    Class, Credential, Directory, Identity, Instant, Invitation, Issuer, MAX_DATAGRAM, Member, Outbox, Rate,
+    RelayId, Secret, Site, SiteId, Span,
+};
+
+/// The relay runs for as long as it shares the directory with this.
+pub struct Fleet {
+    directory: Arc<Directory>,
+    issuer: Issuer,
+}
+
+impl Fleet {
+    pub fn start() -> Self {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (identity, issuer) = (Identity::new(&Secret([1; 32])), Issuer::new(&Secret([2; 32])));
+        let (address, rate) = (socket.local_addr().unwrap(), Rate::from_mbps(100.0));
+        let (exchange_key, signing_key) = (identity.exchange_key(), identity.signing_key());
+        let relays = [(0, Member { address, exchange_key, signing_key, rate, packets: None })].into();
+        let site = Site { name: "here".into(), position: (0.0, 0.0), neighbours: Vec::new(), relays };
+        let directory = Arc::new(Directory {
+            sites: [(SiteId(0), site)].into(),
+            link_rate: rate,
+            links: [].into(),
+            issuers: vec![issuer.public_key()],
+            cells: [].into(),
+            lanes: 1,
+        });
+        let setup = Setup {
+            id: RelayId::default(),
+            identity,
+            directory: Arc::new(Directory::clone(&directory)),
+            fleet_secrets: vec![Secret([3; 32])],
+            policy: Default::default(),
+            unix_time: 0,
+            seed: [4; 32],
+        };
+        let wanted = Arc::downgrade(&directory);
+        thread::spawn(move || serve(&socket, setup, || wanted.strong_count() > 0));
+        Self { directory, issuer }
+    }
+
+    pub fn call(&self, name: &str) -> [Credential; 2] {
+        let (homes, secret) = ([SiteId(0); 2], Secret([5; 32]));
+        let invitation = Invitation { call: name.into(), class: Class::Video, homes, expires: 3_600, secret };
+        self.issuer.mint(&self.directory, &invitation)
+    }
+}
+
+fn serve(socket: &UdpSocket, setup: Setup, is_wanted: impl Fn() -> bool) {
+    let (mut relay, mut out) = (Relay::new(Instant(0), setup), Outbox::default());
+    // Its first seconds, in which it admits nothing, pass in virtual time.
+    let mut ready = Instant(0);
+    while !relay.is_ready() || ready < Instant(10_000_000) {
+        ready += Span::from_millis(10);
+        relay.advance(ready, &mut out);
+    }
+    let (started, mut buffer) = (std::time::Instant::now(), [0; MAX_DATAGRAM]);
+    let now = || ready + started.elapsed().into();
+    socket.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
+    while is_wanted() {
+        if let Ok((len, from)) = socket.recv_from(&mut buffer) {
+            relay.handle_datagram(now(), from, &mut buffer[..len]);
+        }
+        relay.advance(now(), &mut out);
+        out.iter().for_each(|(to, datagram)| drop(socket.send_to(datagram, to)));
+        out.clear();
+    }
+}
