@@ -66,6 +66,11 @@ impl Client {
         self.call("/etcdserverpb.KV/Txn", txn).await
     }
 
+    /// Has every node drop its history before `revision`, and waits until this one has.
+    pub async fn compact(&self, revision: i64) -> Result<Nothing, Status> {
+        self.call("/etcdserverpb.KV/Compact", Compact { revision, physical: true }).await
+    }
+
     pub async fn grant(&self, life: Duration) -> Result<i64, Status> {
         let grant = Grant { ttl_s: life.as_secs_f64().ceil() as i64 };
         self.call("/etcdserverpb.Lease/LeaseGrant", grant).await.map(|granted: Granted| granted.lease)

@@ -35,6 +35,9 @@ pub const CLERKS: usize = 8;
 const BATCH: usize = 60;
 /// A clerk starts a batch that is not full at most this often: etcd's cost is mostly per request.
 const PACE: Duration = Duration::from_millis(20);
+/// An attempt gets this long even if its jobs fall due sooner. Behind a long queue they all do, and
+/// etcd would do the work of every batch while none was acknowledged.
+const FAIR_CHANCE: Duration = Duration::from_secs(1);
 
 /// Works through `queues`, with one clerk for each.
 pub async fn serve(endpoints: Vec<Endpoint>, limits: Limits, queues: Vec<mpsc::Receiver<Job>>) {
@@ -83,7 +86,8 @@ impl Office {
     async fn persevere(&self, mut jobs: Vec<Job>) {
         loop {
             jobs.retain(Job::is_open);
-            let Some(due) = jobs.iter().map(|job| job.due).min() else { return };
+            let Some(due) = jobs.iter().map(|job| job.due).max() else { return };
+            let due = due.max(Instant::now() + FAIR_CHANCE);
             let jobs = &mut jobs[..];
             let attempt = self.contact.with_best(|client| async move {
                 if jobs[0].put().is_some() {

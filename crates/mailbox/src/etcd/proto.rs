@@ -11,6 +11,8 @@ pub struct Nothing {}
 pub struct Header {
     #[prost(uint64, tag = "2")]
     pub member: u64,
+    #[prost(int64, tag = "3")]
+    pub revision: i64,
 }
 
 #[derive(Clone, Message)]
@@ -123,6 +125,15 @@ pub struct Outcome {
 }
 
 #[derive(Clone, Message)]
+pub struct Compact {
+    #[prost(int64, tag = "1")]
+    pub revision: i64,
+    /// Answer only when the work is done.
+    #[prost(bool, tag = "2")]
+    pub physical: bool,
+}
+
+#[derive(Clone, Message)]
 pub struct Grant {
     #[prost(int64, tag = "1")]
     pub ttl_s: i64,
@@ -147,8 +158,6 @@ pub struct NodeStatus {
     pub committed: u64,
     #[prost(uint64, tag = "6")]
     pub term: u64,
-    #[prost(uint64, tag = "7")]
-    pub applied: u64,
     #[prost(string, repeated, tag = "8")]
     pub complaints: Vec<String>,
     #[prost(uint64, tag = "9")]
@@ -158,6 +167,10 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    pub fn is_leader(&self) -> bool {
+        self.leader == self.header.member
+    }
+
     /// Whether the node takes requests.
     pub fn is_serving(&self) -> bool {
         self.leader != 0 && !self.learner

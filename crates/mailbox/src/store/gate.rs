@@ -190,6 +190,11 @@ impl Gate {
         };
         info!(role, ?start, "starting etcd");
         self.etcd.start(&self.config, self.place, start)?;
+        let mut promotion = JoinSet::new();
+        if let Entry::Learner(learner) = entry {
+            promotion
+                .spawn(learner.earn_vote(self.config.member_dir(), self.clients[self.others[0]].clone()));
+        }
         let mut give_up =
             Some(Instant::now() + self.config.election() * (ELECTIONS_TO_START << self.failures.min(6)));
         self.failures += 1;
@@ -198,13 +203,8 @@ impl Gate {
             let status =
                 timeout(GLANCE * 2, self.clients[self.place].status()).await.ok().and_then(Result::ok);
             self.note(status.as_ref())?;
-            if let Some(status) = status.as_ref().filter(|status| status.leader != 0) {
+            if status.as_ref().is_some_and(|status| status.leader != 0) {
                 (give_up, self.failures, self.failures_as_host) = (None, 0, 0);
-                if let Entry::Learner(learner) = entry
-                    && status.learner
-                {
-                    learner.seek_promotion(status, &self.clients[self.others[0]]).await;
-                }
             } else {
                 let deadline =
                     *give_up.get_or_insert(Instant::now() + self.config.election() * ELECTIONS_TO_GIVE_UP);
@@ -239,7 +239,7 @@ impl Gate {
     fn note(&self, status: Option<&NodeStatus>) -> Result<(), Error> {
         let standing = status.map_or_else(Standing::default, |status| Standing {
             serving: status.is_serving(),
-            leader: status.leader == status.header.member,
+            leader: status.is_leader(),
             bytes: status.file_bytes,
             used_bytes: status.used_bytes,
         });

@@ -1,24 +1,48 @@
-//! Reopens a cell that was full, once letters have expired. etcd never does so by itself.
+//! Keeps a cell's size level, and reopens one that was full once letters have expired.
 
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use tracing::info;
 
 use crate::etcd::Client;
 use crate::etcd::proto::{Alarm, AlarmRequest};
 
-/// Space comes back at each compaction, every few seconds.
-const ROUND: Duration = Duration::from_secs(1);
-/// Long enough to rewrite a file of the largest size.
-const LONGEST_ROUND: Duration = Duration::from_secs(300);
+/// The least time between two rounds of either chore.
+const REST: Duration = Duration::from_secs(2);
+/// Long enough to walk or rewrite a file of the largest size.
+const LONGEST_CHORE: Duration = Duration::from_secs(600);
+/// A compaction is followed by a rest this many times as long, so followers keep up even if slower.
+const REST_PER_COMPACTION: u32 = 3;
 
 /// Looks after the node behind `own`, for ever.
 pub async fn tend(own: Client, quota: u64) {
+    let reopening = async {
+        loop {
+            sleep(REST).await;
+            _ = timeout(LONGEST_CHORE, reopen(&own, quota)).await;
+        }
+    };
+    tokio::join!(compact(&own), reopening);
+}
+
+/// Drops old revisions, which nobody reads, while this node leads. etcd's own timer won't do: each
+/// compaction visits every live key, and on a timer they queue up without end once the cell is large.
+async fn compact(own: &Client) {
+    let mut compacted = 0;
     loop {
-        sleep(ROUND).await;
-        _ = timeout(LONGEST_ROUND, reopen(&own, quota)).await;
+        sleep(REST).await;
+        if let Ok(Ok(status)) = timeout(REST, own.status()).await
+            && status.is_leader()
+            && status.header.revision != compacted
+        {
+            let began = Instant::now();
+            if let Ok(Ok(_)) = timeout(LONGEST_CHORE, own.compact(status.header.revision)).await {
+                compacted = status.header.revision;
+                sleep(began.elapsed() * REST_PER_COMPACTION).await;
+            }
+        }
     }
 }
 

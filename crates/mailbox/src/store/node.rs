@@ -1,7 +1,9 @@
 //! The etcd process: its settings, and its tie to the gate's life.
 
-use std::fs::{self, File};
+use std::fmt::Display;
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -17,6 +19,18 @@ use crate::Error;
 
 /// How long etcd is given to hand over its leadership and exit, or to finish dying.
 const LAST_WORDS: Duration = Duration::from_secs(3);
+
+/// These go in the environment, where a version that doesn't know them passes over them.
+const SETTINGS_OF_SOME_VERSIONS: [(&str, &str); 4] = [
+    // Entries are whole batches and stay in memory until a snapshot: the default of 100,000 is gigabytes.
+    ("ETCD_SNAPSHOT_COUNT", "5000"),
+    // Without this, versions before 3.6 start every lease afresh at each election.
+    ("ETCD_EXPERIMENTAL_ENABLE_LEASE_CHECKPOINT", "true"),
+    // A compaction visits every live key, with a sync and a 10 ms nap after each batch of them.
+    ("ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT", "5000"),
+    // Mail frees pages as fast as it fills them, and the default list of free pages is searched end to end.
+    ("ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE", "map"),
+];
 
 /// With what etcd starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +57,11 @@ pub struct Etcd {
 impl Etcd {
     pub async fn claim(config: &Config) -> Result<Self, Error> {
         let path = config.data_dir.join("lock");
-        let lock = fs::create_dir_all(&config.data_dir).and_then(|()| File::create(&path));
+        let lock = DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&config.data_dir)
+            .and_then(|()| File::create(&path));
         let lock = lock.map_err(Error::file(&path))?;
         let deadline = Instant::now() + LAST_WORDS;
         while lock.try_lock().is_err() {
@@ -62,10 +80,7 @@ impl Etcd {
             wipe(config).map_err(Error::file(&config.data_dir))?;
         }
         let mut command = Command::new(&config.etcd);
-        // In the environment and not as flags, because a version that lacks a setting then ignores it.
-        command.envs(
-            settings(config, place, start).into_iter().map(|(name, value)| (format!("ETCD_{name}"), value)),
-        );
+        command.args(flags(config, place, start)).envs(SETTINGS_OF_SOME_VERSIONS);
         command.stdin(self.lock.try_clone().map_err(Error::file(&config.data_dir))?).stdout(Stdio::null());
         let gate = getpid();
         let die_with_gate = move || {
@@ -118,46 +133,37 @@ fn wipe(config: &Config) -> io::Result<()> {
     fs::remove_dir_all(&discarded).or_else(unless_missing)
 }
 
-fn settings(config: &Config, place: usize, start: Start) -> Vec<(String, String)> {
+fn flags(config: &Config, place: usize, start: Start) -> Vec<String> {
     let seated =
         config.nodes.iter().enumerate().filter(|&(other, _)| start != Start::Blank { without: Some(other) });
     let cell: Vec<_> = seated.map(|(_, node)| format!("{}={}", node.name, config.url(&node.peer))).collect();
-    let mut settings = Vec::new();
-    let mut set =
-        |name: &str, value: &dyn std::fmt::Display| settings.push((name.to_owned(), value.to_string()));
-    set("NAME", &config.name);
-    set("DATA_DIR", &config.data_dir.display());
-    set("LISTEN_PEER_URLS", &config.url(config.listen.peer));
-    set("LISTEN_CLIENT_URLS", &config.url(config.listen.client));
-    set("INITIAL_ADVERTISE_PEER_URLS", &config.url(&config.nodes[place].peer));
-    set("ADVERTISE_CLIENT_URLS", &config.url(&config.nodes[place].client));
-    set("INITIAL_CLUSTER", &cell.join(","));
-    set("INITIAL_CLUSTER_TOKEN", &config.cell);
-    set("INITIAL_CLUSTER_STATE", &if start == Start::Found { "new" } else { "existing" });
-    set("ELECTION_TIMEOUT", &config.election_ms);
-    set("HEARTBEAT_INTERVAL", &(config.election_ms / 10));
+    let mut flags = Vec::new();
+    let mut set = |name: &str, value: &dyn Display| flags.push(format!("--{name}={value}"));
+    set("name", &config.name);
+    set("data-dir", &config.data_dir.display());
+    set("listen-peer-urls", &config.url(config.listen.peer));
+    set("listen-client-urls", &config.url(config.listen.client));
+    set("initial-advertise-peer-urls", &config.url(&config.nodes[place].peer));
+    set("advertise-client-urls", &config.url(&config.nodes[place].client));
+    set("initial-cluster", &cell.join(","));
+    set("initial-cluster-token", &config.cell);
+    set("initial-cluster-state", &if start == Start::Found { "new" } else { "existing" });
+    set("election-timeout", &config.election_ms);
+    set("heartbeat-interval", &(config.election_ms / 10));
     // A node that wakes from a pause must not unseat a sound leader.
-    set("PRE_VOTE", &true);
+    set("pre-vote", &true);
     // This check holds up every rejoin for 5 s or more. The gate makes a stricter one: a committed write.
-    set("STRICT_RECONFIG_CHECK", &false);
-    set("QUOTA_BACKEND_BYTES", &config.quota_bytes());
-    // Nobody reads old revisions.
-    set("AUTO_COMPACTION_MODE", &"periodic");
-    set("AUTO_COMPACTION_RETENTION", &"5s");
-    // Entries are whole batches and stay in memory until a snapshot: the default of 100,000 is gigabytes.
-    set("SNAPSHOT_COUNT", &5_000);
-    // Without this, versions before 3.6 start every lease afresh at each election.
-    set("EXPERIMENTAL_ENABLE_LEASE_CHECKPOINT", &true);
-    set("EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE", &"map");
-    set("LOGGER", &"zap");
-    set("LOG_LEVEL", &"error");
+    set("strict-reconfig-check", &false);
+    set("quota-backend-bytes", &config.quota_bytes());
+    set("logger", &"zap");
+    set("log-level", &"error");
     if let Some(tls) = &config.tls {
-        for port in ["", "PEER_"] {
-            set(&format!("{port}TRUSTED_CA_FILE"), &tls.ca.display());
-            set(&format!("{port}CERT_FILE"), &tls.cert.display());
-            set(&format!("{port}KEY_FILE"), &tls.key.display());
-            set(&format!("{port}CLIENT_CERT_AUTH"), &true);
+        for port in ["", "peer-"] {
+            set(&format!("{port}trusted-ca-file"), &tls.ca.display());
+            set(&format!("{port}cert-file"), &tls.cert.display());
+            set(&format!("{port}key-file"), &tls.key.display());
+            set(&format!("{port}client-cert-auth"), &true);
         }
     }
-    settings
+    flags
 }

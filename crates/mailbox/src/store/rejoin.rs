@@ -1,17 +1,22 @@
 //! How a node gets a seat while the other two carry on without it.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
+use super::wal::Wal;
 use crate::etcd::Client;
-use crate::etcd::proto::{AlarmRequest, NodeStatus};
+use crate::etcd::proto::AlarmRequest;
 
 /// Several commits across an ocean. A step that takes longer was lost with a leader.
 const SLOWEST_STEP: Duration = Duration::from_secs(2);
+/// How often progress is checked: a small part of the half second that a rejoin takes.
+const CHECK: Duration = Duration::from_millis(50);
 
 /// A seat without a vote.
+#[derive(Clone, Copy)]
 pub struct Learner {
     id: u64,
     /// The cell had committed this much when the seat was made.
@@ -34,7 +39,7 @@ pub async fn enrol(others: [&Client; 2], peer_url: &str) -> Result<Learner, Stat
     // etcd asks either of the others which seat is its own, so both must know.
     step(async {
         while !others[1].members().await?.iter().any(|member| member.id == id) {
-            sleep(Duration::from_millis(10)).await;
+            sleep(CHECK).await;
         }
         Ok(())
     })
@@ -43,10 +48,20 @@ pub async fn enrol(others: [&Client; 2], peer_url: &str) -> Result<Learner, Stat
 }
 
 impl Learner {
-    /// Asks for a vote, if the node has caught up. The leader makes its own check as well.
-    pub async fn seek_promotion(&self, own: &NodeStatus, cell: &Client) {
-        if own.applied >= self.catch_up_to {
-            _ = step(cell.promote(self.id)).await;
+    /// Asks for a vote once the node's disk has caught up, and returns when it has one.
+    ///
+    /// The disk is asked, and not etcd: when a snapshot swallows the entry in which etcd announces
+    /// itself, it takes no questions for 7 s, and the cell would have no node to spare meanwhile.
+    pub async fn earn_vote(self, member_dir: PathBuf, cell: Client) {
+        loop {
+            sleep(CHECK).await;
+            let log = Wal::read(&member_dir).ok().flatten().map(|wal| wal.log).unwrap_or_default();
+            // The leader makes a check of its own, and refuses a learner that has fallen behind again.
+            if log.voters.contains(&self.id)
+                || log.index >= self.catch_up_to && step(cell.promote(self.id)).await.is_ok()
+            {
+                return;
+            }
         }
     }
 }

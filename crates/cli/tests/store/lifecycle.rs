@@ -1,0 +1,51 @@
+//! A store's first start, its last, and the worst that can happen in between.
+
+use std::net::TcpStream;
+use std::process::Stdio;
+use std::thread::sleep;
+
+use super::*;
+
+#[test]
+fn etcd_dies_with_its_gate() {
+    let mut rig = Rig::serving(|config| config);
+    rig.crash(0, Disk::Kept);
+    let config = rig.cell.config(0);
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meshline"));
+    command.args(["store", "--config"]).arg(config.data_dir.with_extension("toml")).stderr(Stdio::null());
+    let mut gate = command.spawn().unwrap();
+    let settled = rig.cell.settle(AGES);
+    gate.kill().unwrap();
+    gate.wait().unwrap();
+    settled.unwrap();
+
+    let killed = Instant::now();
+    while TcpStream::connect(config.listen.client).is_ok() {
+        assert!(killed.elapsed() < AGES, "etcd outlived its gate");
+        sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn one_disk_of_three_is_enough_if_it_has_everything() {
+    let (mut rig, letters) = (Rig::serving(|config| config), (0..500).map(|call| (call, 1)).collect());
+    let leader = rig.settle();
+    store(&rig.office(leader, 1), &letters);
+    (0..3).for_each(|place| rig.crash(place, if place == leader { Disk::Kept } else { Disk::Empty }));
+    (0..3).for_each(|place| rig.start(place));
+    rig.settle();
+    assert_eq!(count_lost(&rig.office(0, 3), &letters), 0);
+}
+
+#[test]
+fn a_witness_tells_three_lost_disks_from_a_new_cell() {
+    let mut rig =
+        Rig::serving(|config| Config { witness: Some(config.data_dir.with_extension("served")), ..config });
+    (0..3).for_each(|place| rig.crash(place, Disk::Empty));
+    (0..3).for_each(|place| rig.start(place));
+    let refusal = rig.cell.settle(Duration::from_secs(6)).unwrap_err();
+    assert!(refusal.to_string().contains("delete the witness files"), "{refusal}");
+
+    (0..3).for_each(|place| std::fs::remove_file(rig.cell.config(place).witness.as_ref().unwrap()).unwrap());
+    rig.settle();
+}

@@ -1,0 +1,168 @@
+//! `meshline store` under faults, with real etcd processes.
+
+mod forgetful_quorum;
+mod lifecycle;
+mod random_faults;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::{Mutex, MutexGuard, mpsc};
+use std::time::{Duration, Instant};
+
+use mailbox::Mailbox;
+use mailbox::store::{Config, LocalCell};
+use tempfile::TempDir;
+use wire::mail::{Letter, Reply, Request};
+use wire::{CallId, Leg, Party, mix};
+
+/// No step of a test takes this long, even on a busy machine.
+const AGES: Duration = Duration::from_secs(60);
+
+/// The disk that a store comes back with.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Disk {
+    Kept,
+    Empty,
+    Old,
+}
+
+/// A cell, and the folder that it lives in.
+struct Rig {
+    cell: LocalCell,
+    dir: TempDir,
+    _turn: MutexGuard<'static, ()>,
+}
+
+impl Rig {
+    fn new(program: &str, adjust: impl Fn(Config) -> Config) -> Self {
+        // One cell at a time, since a small machine has only so much disk to sync.
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = TURN.lock().unwrap_or_else(|failed| failed.into_inner());
+        let dir = tempfile::tempdir().unwrap();
+        Self { cell: LocalCell::new(program, Config::local(dir.path()).map(adjust)), dir, _turn }
+    }
+
+    /// Three gated stores, all serving.
+    fn serving(adjust: impl Fn(Config) -> Config) -> Self {
+        let mut rig = Self::new(env!("CARGO_BIN_EXE_meshline"), adjust);
+        (0..3).for_each(|place| rig.start(place));
+        rig.settle();
+        rig
+    }
+
+    fn start(&mut self, place: usize) {
+        self.cell.start(place).unwrap();
+    }
+
+    /// Waits until all three serve, and gives the leader.
+    fn settle(&self) -> usize {
+        self.cell.settle(AGES).unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    /// An office that knows the first `nodes` stores, counted from `place`.
+    fn office(&self, place: usize, nodes: usize) -> Mailbox {
+        Mailbox::open(&mailbox::Config::etcd(self.cell.endpoints(place)[..nodes].to_vec())).unwrap()
+    }
+
+    fn old_disk(&self, place: usize) -> PathBuf {
+        self.dir.path().join(format!("old-{place}"))
+    }
+
+    /// Copies a running store's disk, to come back with as [`Disk::Old`].
+    fn back_up(&self, place: usize) {
+        _ = std::fs::remove_dir_all(self.old_disk(place));
+        self.cell.pause(place);
+        run(Command::new("cp").arg("-a").args([&self.cell.config(place).data_dir, &self.old_disk(place)]));
+        self.cell.resume(place);
+    }
+
+    fn crash(&mut self, place: usize, disk: Disk) {
+        self.cell.crash(place);
+        let data_dir = &self.cell.config(place).data_dir;
+        if disk != Disk::Kept {
+            std::fs::remove_dir_all(data_dir).unwrap();
+        }
+        if disk == Disk::Old {
+            run(Command::new("cp").arg("-a").args([&self.old_disk(place), data_dir]));
+        }
+    }
+}
+
+fn run(command: &mut Command) {
+    assert!(command.status().unwrap().success(), "{command:?} failed");
+}
+
+fn sender(call: u64) -> Leg {
+    Leg { call: CallId(call), party: Party::A }
+}
+
+/// The letter that `call` sends under `number`.
+fn letter(call: u64, number: u64) -> Letter {
+    Letter { number, body: mix(call, number).to_le_bytes().repeat(128) }
+}
+
+/// Asks everything at once, and gives the answers in order.
+fn ask_all(office: &Mailbox, requests: impl IntoIterator<Item = (Leg, Request)>) -> Vec<Vec<Reply>> {
+    let ask = |(asker, request)| {
+        let (sender, answer) = mpsc::channel();
+        office.ask(asker, request, move |replies| _ = sender.send(replies));
+        answer
+    };
+    let pending: Vec<_> = requests.into_iter().map(ask).collect();
+    pending.into_iter().map(|answer| answer.recv().unwrap()).collect()
+}
+
+/// Letters, as call and number.
+type Letters = BTreeSet<(u64, u64)>;
+
+/// Tries to store `letters`, and gives those that were acknowledged.
+fn put(office: &Mailbox, letters: &Letters) -> Letters {
+    let puts = letters.iter().map(|&(call, number)| (sender(call), Request::Put(letter(call, number))));
+    let answered = letters.iter().zip(ask_all(office, puts)).filter(|(_, replies)| !replies.is_empty());
+    answered
+        .inspect(|((_, number), replies)| assert_eq!(*replies, [Reply::Stored(*number)]))
+        .map(|(&key, _)| key)
+        .collect()
+}
+
+/// Fetches each of `letters`, and gives those that were found intact and those that were denied.
+/// The rest got no answer.
+fn fetch(office: &Mailbox, letters: &Letters) -> (Letters, Letters) {
+    let fetches = letters.iter().map(|&(call, from)| (sender(call).other(), Request::Fetch { from }));
+    let (mut found, mut denied) = (Letters::new(), Letters::new());
+    for (&(call, number), replies) in letters.iter().zip(ask_all(office, fetches)) {
+        if let Some(first) = replies.first() {
+            let is_intact = *first == Reply::Letter(letter(call, number));
+            if is_intact { &mut found } else { &mut denied }.insert((call, number));
+        }
+    }
+    (found, denied)
+}
+
+/// Calls `attempt` on `letters` in portions, until it has returned each one as dealt with.
+fn work_through(letters: &Letters, mut attempt: impl FnMut(&Letters) -> Letters) {
+    let (mut left, mut last_progress) = (letters.clone(), Instant::now());
+    while !left.is_empty() {
+        for done in attempt(&left.iter().copied().take(200).collect()) {
+            left.remove(&done);
+            last_progress = Instant::now();
+        }
+        assert!(last_progress.elapsed() < AGES, "the cell stopped answering");
+    }
+}
+
+fn store(office: &Mailbox, letters: &Letters) {
+    work_through(letters, |some| put(office, some));
+}
+
+/// How many of `letters` the cell denies having.
+fn count_lost(office: &Mailbox, letters: &Letters) -> usize {
+    let mut lost = 0;
+    work_through(letters, |some| {
+        let (found, denied) = fetch(office, some);
+        lost += denied.len();
+        &found | &denied
+    });
+    lost
+}

@@ -1,0 +1,281 @@
+//! One set of rules, on every backend. The etcd cells are real, and run behind their gates.
+
+mod common;
+
+use std::cell::{Cell, RefCell};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use common::*;
+use meshline_mailbox::{Backend, Config, FETCH_LIMIT, Limits, Mailbox, MemoryStore, Tls, store};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use wire::mail::{Letter, MAX_LETTER, Rejection, Reply, Request};
+use wire::{Leg, Span};
+
+const ROOMY: Limits = Limits { retention_s: 600, memory_s: 600, quota: 40 };
+const BRIEF: Limits = Limits { retention_s: 2, memory_s: 10, quota: 3 };
+
+enum Subject {
+    Memory(RefCell<MemoryStore>, Cell<wire::Instant>),
+    Real(Mailbox, Instant),
+}
+
+impl Subject {
+    fn memory(limits: Limits) -> Self {
+        Self::Memory(MemoryStore::new(limits).into(), Cell::default())
+    }
+
+    fn real(config: &Config, limits: Limits) -> Self {
+        Self::Real(Mailbox::open(&Config { limits, ..config.clone() }).unwrap(), Instant::now())
+    }
+
+    async fn ask(&self, asker: Leg, request: Request) -> Vec<Reply> {
+        match self {
+            Self::Memory(store, now) => store.borrow_mut().handle(now.get(), asker, request),
+            Self::Real(mailbox, _) => insist(mailbox, asker, request).await,
+        }
+    }
+
+    async fn put(&self, sender: Leg, letter: Letter) -> Result<(), Rejection> {
+        match self.ask(sender, Request::Put(letter.clone())).await[..] {
+            [Reply::Stored(number)] if number == letter.number => Ok(()),
+            [Reply::Rejected(number, why)] if number == letter.number => Err(why),
+            ref other => panic!("a put was answered with {other:?}"),
+        }
+    }
+
+    /// The letters of `sender`, the highest number, and whether `from` has expired.
+    async fn fetch(&self, sender: Leg, from: u64) -> (Vec<Letter>, u64, bool) {
+        let mut replies = self.ask(sender.other(), Request::Fetch { from }).await;
+        let Some(Reply::Fetched { from: echo, highest, expired }) = replies.pop() else {
+            panic!("not closed")
+        };
+        assert_eq!(echo, from);
+        let unwrap = |reply| if let Reply::Letter(letter) = reply { letter } else { panic!("{reply:?}") };
+        (replies.into_iter().map(unwrap).collect(), highest, expired)
+    }
+
+    /// Lets a tenth of a second pass, and gives the time.
+    async fn tick(&self) -> Duration {
+        match self {
+            Self::Memory(_, now) => {
+                now.set(now.get() + Span::from_millis(100));
+                Duration::from_micros(now.get().0)
+            }
+            Self::Real(_, start) => {
+                sleep(Duration::from_millis(100)).await;
+                start.elapsed()
+            }
+        }
+    }
+}
+
+async fn keeps_the_rules(roomy: Subject, brief: Subject) {
+    tokio::join!(
+        a_number_is_written_once(&roomy, sender(1)),
+        each_party_fetches_only_the_others_letters(&roomy, sender(2)),
+        a_fetch_is_bounded_and_skips_holes(&roomy, sender(3)),
+        size_and_quota_are_enforced(&roomy, sender(4)),
+    );
+    expiry_is_told_and_frees_the_quota(&brief, sender(5)).await;
+}
+
+async fn a_number_is_written_once(store: &Subject, a: Leg) {
+    assert_eq!(store.put(a, letter(1, "offer")).await, Ok(()));
+    assert_eq!(store.put(a, letter(1, "offer")).await, Ok(()));
+    assert_eq!(store.put(a, letter(1, "forged")).await, Err(Rejection::Conflict));
+    assert_eq!(store.put(a, letter(2, "")).await, Ok(()));
+    assert_eq!(store.put(a, letter(2, "x")).await, Err(Rejection::Conflict));
+    assert_eq!(store.fetch(a, 1).await, (vec![letter(1, "offer"), letter(2, "")], 2, false));
+}
+
+async fn each_party_fetches_only_the_others_letters(store: &Subject, a: Leg) {
+    assert_eq!(store.put(a, letter(u64::MAX, "from a")).await, Ok(()));
+    assert_eq!(store.fetch(a.other(), 0).await, (vec![], 0, false));
+    assert_eq!(store.put(a.other(), letter(1, "from b")).await, Ok(()));
+    assert_eq!(store.fetch(a, 0).await, (vec![letter(u64::MAX, "from a")], u64::MAX, false));
+    assert_eq!(store.fetch(a.other(), 1).await, (vec![letter(1, "from b")], 1, false));
+}
+
+async fn a_fetch_is_bounded_and_skips_holes(store: &Subject, a: Leg) {
+    let letters: Vec<_> = (1..=36).map(|n| largest(10 * n)).collect();
+    for letter in letters.iter().rev() {
+        assert_eq!(store.put(a, letter.clone()).await, Ok(()));
+    }
+    assert_eq!(store.fetch(a, 1).await, (letters[..FETCH_LIMIT].to_vec(), 360, false));
+    assert_eq!(store.fetch(a, 341).await, (letters[34..].to_vec(), 360, false));
+    assert_eq!(store.fetch(a, 361).await, (vec![], 360, false));
+}
+
+async fn size_and_quota_are_enforced(store: &Subject, a: Leg) {
+    let oversized = Letter { number: 1, body: vec![0; MAX_LETTER + 1] };
+    assert_eq!(store.put(a, oversized).await, Err(Rejection::TooLarge));
+    for number in 1..=ROOMY.quota {
+        assert_eq!(store.put(a, letter(number, "fits")).await, Ok(()));
+    }
+    assert_eq!(store.put(a, letter(99, "one too many")).await, Err(Rejection::MailboxFull));
+    assert_eq!(store.put(a, letter(1, "fits")).await, Ok(()), "a repeat takes no room");
+    assert_eq!(store.put(a.other(), letter(1, "has its own quota")).await, Ok(()));
+    assert_eq!(store.fetch(a, 41).await, (vec![], 40, false));
+}
+
+async fn expiry_is_told_and_frees_the_quota(store: &Subject, a: Leg) {
+    let began = store.tick().await;
+    for number in [1, 2, 4] {
+        assert_eq!(store.put(a, letter(number, "unread")).await, Ok(()));
+    }
+    while store.fetch(a, 1).await != (vec![], 4, true) {
+        assert!(store.tick().await < began + AGES, "letters never expired");
+    }
+    assert!(store.tick().await >= began + Duration::from_secs(BRIEF.retention_s));
+    assert_eq!(store.fetch(a, 3).await, (vec![], 4, false), "3 was never stored, so it may yet come");
+
+    let began = store.tick().await;
+    assert_eq!(store.put(a, letter(5, "later")).await, Ok(()));
+    assert_eq!(store.fetch(a, 4).await, (vec![letter(5, "later")], 5, true));
+    while store.fetch(a, 4).await != (vec![], 0, false) {
+        assert!(store.tick().await < began + AGES, "the ledger never expired");
+    }
+    assert!(store.tick().await >= began + Duration::from_secs(BRIEF.retention_s + BRIEF.memory_s));
+}
+
+/// Six rivals for each number, and twice the quota of numbers.
+async fn racing_puts_have_one_winner_and_keep_the_quota(offices: &[Mailbox]) {
+    let rivals = |number| (0..6).map(move |rival| (rival, letter(number, &rival.to_string())));
+    let puts: Vec<_> = (1..=2 * ROOMY.quota).flat_map(rivals).collect();
+    let ask = |(rival, letter): &(usize, Letter)| {
+        (offices[rival % offices.len()].clone(), sender(9), Request::Put(letter.clone()))
+    };
+    let answers = insist_on_all(puts.iter().map(ask)).await;
+    let won = puts
+        .into_iter()
+        .zip(answers)
+        .filter(|((_, letter), answer)| *answer == [Reply::Stored(letter.number)]);
+    let winners: Vec<_> = won.map(|((_, letter), _)| letter).collect();
+    assert_eq!(winners.len() as u64, ROOMY.quota);
+    let reader = Subject::Real(offices[0].clone(), Instant::now());
+    assert_eq!(reader.fetch(sender(9), 1).await.0, winners[..FETCH_LIMIT]);
+    assert_eq!(reader.fetch(sender(9), winners[FETCH_LIMIT].number).await.0, winners[FETCH_LIMIT..]);
+}
+
+/// Runs the three stores until the set is dropped, and gives an office's configuration.
+fn start(stores: &[store::Config; 3]) -> (JoinSet<()>, Config) {
+    let serve = |store| async { panic!("{}", store::serve(store).await.unwrap_err()) };
+    let endpoints = stores[0].nodes.iter().map(|node| node.client.clone()).collect();
+    let backend = Backend::Etcd { endpoints, tls: stores[0].tls.clone() };
+    (stores.iter().cloned().map(serve).collect(), Config { backend, limits: ROOMY })
+}
+
+/// An office for each node of the cell that `config` names.
+fn offices(config: &Config) -> Vec<Mailbox> {
+    let Backend::Etcd { endpoints, tls } = &config.backend else { panic!("not a cell") };
+    let backend = |node: &String| Backend::Etcd { endpoints: vec![node.clone()], tls: tls.clone() };
+    endpoints
+        .iter()
+        .map(|node| Mailbox::open(&Config { backend: backend(node), ..*config }).unwrap())
+        .collect()
+}
+
+/// A new authority, and a certificate from it for `host`.
+fn certify(dir: &Path, name: &str, host: String) -> Tls {
+    let mut authority = CertificateParams::default();
+    authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    authority.distinguished_name.push(DnType::CommonName, name);
+    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+    let key = KeyPair::generate().unwrap();
+    // etcd also holds a peer's source address against its certificate.
+    let cert =
+        CertificateParams::new([host, "127.0.0.1".into()]).unwrap().signed_by(&key, &authority).unwrap();
+    let [ca, cert, key] =
+        [("ca", authority.pem()), ("cert", cert.pem()), ("key", key.serialize_pem())].map(|(part, pem)| {
+            let path = dir.join(format!("{name}.{part}"));
+            std::fs::write(&path, pem).unwrap();
+            path
+        });
+    Tls { ca, cert, key }
+}
+
+#[tokio::test]
+async fn memory_keeps_the_rules() {
+    keeps_the_rules(Subject::memory(ROOMY), Subject::memory(BRIEF)).await;
+}
+
+#[tokio::test]
+async fn redb_keeps_the_rules() {
+    let dir = tempfile::tempdir().unwrap();
+    let [roomy, brief] = ["roomy", "brief"].map(|name| Config::redb(dir.path().join(name)));
+    keeps_the_rules(Subject::real(&roomy, ROOMY), Subject::real(&brief, BRIEF)).await;
+
+    let reopened = Mailbox::open(&Config { limits: ROOMY, ..roomy }).unwrap();
+    assert_eq!(
+        insist(&reopened, sender(1).other(), Request::Fetch { from: 1 }).await[0],
+        Reply::Letter(letter(1, "offer"))
+    );
+    racing_puts_have_one_winner_and_keep_the_quota(&[reopened]).await;
+}
+
+#[tokio::test]
+async fn etcd_keeps_the_rules() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_cell, config) = start(&store::Config::local(dir.path()));
+    keeps_the_rules(Subject::real(&config, ROOMY), Subject::real(&config, BRIEF)).await;
+    racing_puts_have_one_winner_and_keep_the_quota(&offices(&config)).await;
+}
+
+#[tokio::test]
+async fn a_cell_with_mutual_tls_serves_its_own_and_no_stranger() {
+    let dir = tempfile::tempdir().unwrap();
+    let stores = store::Config::local(dir.path());
+    let [ours, theirs] =
+        ["ours", "theirs"].map(|name| certify(dir.path(), name, stores[0].listen.gate.ip().to_string()));
+    let (_cell, mut config) = start(&stores.map(|store| store::Config { tls: Some(ours.clone()), ..store }));
+    for office in offices(&config) {
+        assert_eq!(insist(&office, sender(1), Request::Put(letter(1, "hello"))).await, [Reply::Stored(1)]);
+    }
+
+    let Backend::Etcd { tls, .. } = &mut config.backend else { panic!("not a cell") };
+    *tls = Some(Tls { ca: ours.ca, ..theirs });
+    let stranger = Mailbox::open(&config).unwrap();
+    assert_eq!(stranger.answer(sender(1).other(), Request::Fetch { from: 1 }).await, []);
+    assert_eq!(stranger.counters().unanswered, 1);
+}
+
+#[tokio::test]
+async fn a_full_cell_says_so_keeps_what_it_has_and_reopens_as_letters_expire() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_cell, config) =
+        start(&store::Config::local(dir.path()).map(|store| store::Config { quota_mib: 2, ..store }));
+    let (lasting, brief) =
+        (Subject::real(&config, ROOMY), Mailbox::open(&Config { limits: BRIEF, ..config }).unwrap());
+    assert_eq!(lasting.put(sender(0), letter(1, "safe")).await, Ok(()));
+
+    let began = lasting.tick().await;
+    for wave in 1.. {
+        let puts = (0..400).map(|n| (brief.clone(), sender(400 * wave + n), Request::Put(largest(1))));
+        if insist_on_all(puts).await.contains(&vec![Reply::Rejected(1, Rejection::DiskFull)]) {
+            break;
+        }
+        assert!(lasting.tick().await < began + AGES, "the cell never filled");
+    }
+    assert_eq!(lasting.put(sender(0), letter(1, "safe")).await, Ok(()));
+    while lasting.put(sender(0), letter(2, "after")).await == Err(Rejection::DiskFull) {
+        assert!(lasting.tick().await < began + 2 * AGES, "the cell never reopened");
+    }
+    assert_eq!(lasting.fetch(sender(0), 1).await, (vec![letter(1, "safe"), letter(2, "after")], 2, false));
+}
+
+#[tokio::test]
+async fn a_store_that_is_down_answers_nothing_and_queues_only_so_much() {
+    let mailbox = Mailbox::open(&Config::etcd(vec!["127.0.0.1:1".into()])).unwrap();
+    for call in 0..20_000 {
+        mailbox.ask(sender(call), Request::Fetch { from: 1 }, |replies| assert_eq!(replies, []));
+    }
+    assert!(mailbox.counters().unanswered >= 3_000, "the overflow is turned away at once");
+    let began = Instant::now();
+    while mailbox.counters().unanswered < 20_000 {
+        assert!(began.elapsed() < AGES, "requests were left hanging");
+        sleep(Duration::from_millis(100)).await;
+    }
+}
