@@ -1,0 +1,195 @@
+//! Who is where in 127/8.
+//!
+//! Every lab uses the same IP addresses, and a block of ports of its own:
+//!
+//! | address | at the relays' ports | at the emulator's ports |
+//! |---|---|---|
+//! | 127.1.site.n | where relay n-1 really listens | what it advertises |
+//! | 127.2.x.y | | a caller from outside, as relays see it |
+//! | 127.(3+home).site.n | | the relay, as callers from `home` are told of it |
+//!
+//! Store nodes follow the same plan over TCP, with cell and node in place of site and relay.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::sync::Arc;
+
+use stage::StoreNode;
+use wire::{RelayId, SiteId};
+
+/// Linux gives out ports below this for outgoing connections, so few programs meet a lab up here.
+const FIRST_PORT: u16 = 61_056;
+const BLOCK: u16 = 64;
+const BLOCKS: u16 = (u16::MAX - FIRST_PORT) / BLOCK;
+
+// Places in a block.
+const DASHBOARD: u16 = 0;
+const ADMIN: u16 = 1;
+const TURN: u16 = 2;
+const STORES: u16 = 8;
+const TUNNELS: u16 = 12;
+const SWITCHES: u16 = 16;
+const RELAYS: u16 = 40;
+
+// Second bytes.
+const HOSTS: u8 = 1;
+const GUESTS: u8 = 2;
+const ALIASES: u8 = 3;
+
+/// A block has room for this many lanes.
+pub const MAX_LANES: u8 = (RELAYS - SWITCHES) as u8;
+
+/// And 127/8 for this many sites.
+pub const MAX_SITES: usize = (u8::MAX - ALIASES) as usize;
+
+/// What a store node listens for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    Peer,
+    Client,
+    Gate,
+}
+
+impl Service {
+    pub const ALL: [Self; 3] = [Self::Peer, Self::Client, Self::Gate];
+}
+
+/// What an address at the emulator's ports stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Name {
+    /// A relay, and the home of the callers who know it by this address, if it is an alias.
+    Relay(RelayId, Option<SiteId>),
+    Guest(u16),
+}
+
+/// One lab's block of ports, which is its own for as long as a copy of this lasts.
+#[derive(Clone, Debug)]
+pub struct Addresses {
+    first: u16,
+    _claim: Arc<UdpSocket>,
+}
+
+impl Addresses {
+    pub fn claim() -> io::Result<Self> {
+        // Starting anywhere keeps clear of the last packets and processes of a lab that has just died.
+        let start = (std::process::id() % u32::from(BLOCKS)) as u16;
+        let claim = |first| {
+            let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, first)).ok()?;
+            Some(Self { first, _claim: Arc::new(socket) })
+        };
+        let mut blocks = (start..start + BLOCKS).map(|block| FIRST_PORT + block % BLOCKS * BLOCK);
+        blocks.find_map(claim).ok_or_else(|| io::Error::other("every block of ports is taken: stop another lab"))
+    }
+
+    pub fn dashboard(&self) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.first + DASHBOARD).into()
+    }
+
+    pub fn admin(&self, relay: RelayId) -> SocketAddr {
+        (relay_ip(relay, None), self.first + ADMIN).into()
+    }
+
+    pub fn admin_url(&self, relay: RelayId) -> String {
+        format!("http://{}", self.admin(relay))
+    }
+
+    pub fn turn(&self, relay: RelayId) -> SocketAddr {
+        (relay_ip(relay, None), self.first + TURN).into()
+    }
+
+    /// Where one lane of a relay really listens.
+    pub fn private(&self, relay: RelayId, lane: u8) -> SocketAddrV4 {
+        SocketAddrV4::new(relay_ip(relay, None), self.first + RELAYS + u16::from(lane))
+    }
+
+    /// The relay and lane that really listen at `address`, if that is one of this lab's.
+    pub fn private_owner(&self, address: SocketAddrV4) -> Option<(RelayId, u8)> {
+        let lane = address.port().checked_sub(self.first + RELAYS).filter(|&lane| lane < MAX_LANES.into())?;
+        let Name::Relay(relay, None) = Name::of(*address.ip())? else { return None };
+        Some((relay, lane as u8))
+    }
+
+    /// The emulator's port for one lane.
+    pub fn switch_port(&self, lane: u8) -> u16 {
+        self.first + SWITCHES + u16::from(lane)
+    }
+
+    /// What one lane of a relay advertises.
+    pub fn advertised(&self, relay: RelayId, lane: u8) -> SocketAddr {
+        (relay_ip(relay, None), self.switch_port(lane)).into()
+    }
+
+    /// The relay and lane that advertise `address`.
+    pub fn advertiser(&self, address: SocketAddr) -> Option<(RelayId, u8)> {
+        let SocketAddr::V4(address) = address else { return None };
+        self.private_owner(SocketAddrV4::new(*address.ip(), address.port().checked_add(RELAYS - SWITCHES)?))
+    }
+
+    /// Where a store node really listens.
+    pub fn store(&self, node: StoreNode, service: Service) -> SocketAddr {
+        (store_ip(node, None), self.first + STORES + service as u16).into()
+    }
+
+    /// The emulator's port for every store node's `service`.
+    pub fn tunnel_port(&self, service: Service) -> u16 {
+        self.first + TUNNELS + service as u16
+    }
+
+    /// A store node, as programs at `home` are told of it.
+    pub fn tunnel(&self, node: StoreNode, service: Service, home: Option<SiteId>) -> SocketAddr {
+        (store_ip(node, home), self.tunnel_port(service)).into()
+    }
+}
+
+impl Name {
+    pub fn of(ip: Ipv4Addr) -> Option<Self> {
+        match ip.octets() {
+            [127, GUESTS, high, low] => Some(Self::Guest(u16::from_be_bytes([high, low]))),
+            [127, kind @ HOSTS.., site, n @ 1..] => {
+                let relay = RelayId { site: SiteId(site), index: n - 1 };
+                Some(Self::Relay(relay, kind.checked_sub(ALIASES).map(SiteId)))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// A relay's IP address, or its alias for callers from `home`.
+pub fn relay_ip(relay: RelayId, home: Option<SiteId>) -> Ipv4Addr {
+    Ipv4Addr::new(127, home.map_or(HOSTS, |home| ALIASES + home.0), relay.site.0, relay.index + 1)
+}
+
+pub fn guest_ip(guest: u16) -> Ipv4Addr {
+    Ipv4Addr::new(127, GUESTS, (guest >> 8) as u8, guest as u8)
+}
+
+fn store_ip(node: StoreNode, home: Option<SiteId>) -> Ipv4Addr {
+    relay_ip(RelayId { site: SiteId(node.cell as u8), index: node.node as u8 }, home)
+}
+
+/// The store node that `ip` names, and the site of those who know it by that.
+pub fn store_at(ip: Ipv4Addr) -> Option<(StoreNode, Option<SiteId>)> {
+    let Name::Relay(RelayId { site, index }, home) = Name::of(ip)? else { return None };
+    Some((StoreNode { cell: site.index(), node: index.into() }, home))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_tells_whom_it_is_for_and_in_which_lab() {
+        let (ours, theirs) = (Addresses::claim().unwrap(), Addresses::claim().unwrap());
+        let (last, lane) = (SiteId(MAX_SITES as u8 - 1), MAX_LANES - 1);
+        for relay in [RelayId::default(), RelayId { site: last, index: 254 }] {
+            assert_eq!(ours.private_owner(ours.private(relay, lane)), Some((relay, lane)));
+            assert_eq!(ours.advertiser(ours.advertised(relay, lane)), Some((relay, lane)));
+            assert_eq!(ours.private_owner(theirs.private(relay, 0)), None);
+            for home in [None, Some(SiteId(0)), Some(last)] {
+                assert_eq!(Name::of(relay_ip(relay, home)), Some(Name::Relay(relay, home)));
+            }
+        }
+        assert_eq!(Name::of(guest_ip(0x1200)), Some(Name::Guest(0x1200)));
+        assert_eq!(Name::of(Ipv4Addr::LOCALHOST), None);
+    }
+}

@@ -1,0 +1,194 @@
+//! The load generator. A crowd is one thread that runs both parties of many calls, and their access legs.
+
+mod access;
+mod seats;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+use check::{Recorder, Tape};
+use parking_lot::Mutex;
+use stage::{Actor, Call, Log, News, Script};
+use wire::{Party, Span};
+
+use crate::net::Pace;
+use crate::threads::{Stop, Threads, be_punctual};
+use crate::time;
+use crate::world::World;
+use access::Access;
+use seats::Seats;
+
+/// Datagrams leave and arrive within half of this of their time.
+const TICK: Span = Span::from_micros(500);
+
+/// A call's handshakes cost as much as hundreds of packets, so calls that arrive all at once queue for this
+/// long before the generator counts as late. Their set-up is timed from when they really join.
+const JOINING_GRACE: Span = Span::from_secs(3);
+
+/// A crowd with no callers looks for new ones this often.
+const IDLE: Span = Span::from_millis(5);
+
+enum Order {
+    Place(Call),
+    Offline((u32, Party), bool),
+    Roam((u32, Party)),
+}
+
+/// What becomes of what the parties experience.
+#[derive(Clone)]
+pub enum Audience {
+    /// It is written to the records in the lab's folder.
+    Records,
+    /// Some of it is passed on as it happens, and none is kept.
+    Live(Sender<Vec<stage::Glimpse>>),
+}
+
+/// What one crowd has to tell.
+#[derive(Default)]
+struct Bulletin {
+    news: Vec<News>,
+    pace: Pace,
+    parties: usize,
+}
+
+/// All the crowds. A call belongs to one of them by its number.
+pub struct Crowds {
+    crowds: Vec<(Sender<Order>, Arc<Mutex<Bulletin>>)>,
+    threads: Threads<io::Result<Tape>>,
+}
+
+impl Crowds {
+    pub fn start(world: &Arc<World>, script: &Arc<Script>, audience: &Audience) -> io::Result<Self> {
+        let (mut crowds, mut threads) = (Vec::new(), Threads::new());
+        let count = if world.scenario.groups.is_empty() { 0 } else { world.sizing.crowds };
+        for number in 0..count {
+            let ((order, orders), bulletin) = (channel(), Arc::<Mutex<Bulletin>>::default());
+            let log = match audience {
+                Audience::Records => Log::new(Recorder::create(&world.options.dir, &format!("crowd-{number}"))?),
+                Audience::Live(_) => Log::watched(),
+            };
+            let crowd = Crowd {
+                access: Access::bind(world.network.clone(), world.sizing.shared_addresses)?,
+                seats: Seats::new(world.sizing.shared_addresses),
+                arriving: VecDeque::new(),
+                world: world.clone(),
+                script: script.clone(),
+                audience: audience.clone(),
+                bulletin: bulletin.clone(),
+                orders,
+                log,
+            };
+            threads.spawn("crowd", |stop| crowd.run(stop))?;
+            crowds.push((order, bulletin));
+        }
+        Ok(Self { crowds, threads })
+    }
+
+    /// Has a call join at its time. Calls must come in the order of their times.
+    pub fn place(&self, call: Call) {
+        self.order(call.number, Order::Place(call));
+    }
+
+    pub fn set_offline(&self, legs: &[(u32, Party)], offline: bool) {
+        legs.iter().for_each(|&leg| self.order(leg.0, Order::Offline(leg, offline)));
+    }
+
+    pub fn roam(&self, legs: &[(u32, Party)]) {
+        legs.iter().for_each(|&leg| self.order(leg.0, Order::Roam(leg)));
+    }
+
+    pub fn take_news(&self) -> Vec<News> {
+        self.crowds.iter().flat_map(|(_, bulletin)| std::mem::take(&mut bulletin.lock().news)).collect()
+    }
+
+    pub fn pace(&self) -> Pace {
+        let mut pace = Pace::default();
+        self.crowds.iter().for_each(|(_, bulletin)| pace.merge(bulletin.lock().pace));
+        pace
+    }
+
+    /// How many parties have joined and are not done.
+    pub fn parties(&self) -> usize {
+        self.crowds.iter().map(|(_, bulletin)| bulletin.lock().parties).sum()
+    }
+
+    /// Ends every call where it stands, and gives the records.
+    pub fn finish(self) -> io::Result<Vec<Tape>> {
+        self.threads.finish().into_iter().collect()
+    }
+
+    fn order(&self, call: u32, order: Order) {
+        // A crowd stops listening only by panicking, which `finish` passes on.
+        let _ = self.crowds[call as usize % self.crowds.len()].0.send(order);
+    }
+}
+
+struct Crowd {
+    world: Arc<World>,
+    script: Arc<Script>,
+    audience: Audience,
+    orders: Receiver<Order>,
+    bulletin: Arc<Mutex<Bulletin>>,
+    arriving: VecDeque<Call>,
+    seats: Seats,
+    access: Access,
+    log: Log,
+}
+
+impl Crowd {
+    fn run(mut self, stop: &Stop) -> io::Result<Tape> {
+        be_punctual();
+        while !stop.is_asked() {
+            let mut pace = Pace::default();
+            self.take_orders();
+            self.let_one_join(&mut pace);
+            // Input comes before timers, or a late round would look to the callers like a silent edge.
+            self.access.let_in(&mut pace, |ends, from, datagram| self.seats.deliver(ends, from, datagram));
+            self.seats.advance(&mut self.access, &mut self.log, &mut pace);
+            self.access.let_out(&mut pace);
+            self.publish(pace);
+            let is_idle = self.seats.taken() == 0 && self.arriving.is_empty() && !self.access.is_sending();
+            time::sleep_until(if is_idle { time::now() + IDLE } else { self.seats.next_tick() });
+        }
+        self.seats.finish(&mut self.log);
+        self.log.recorder.finish()
+    }
+
+    fn take_orders(&mut self) {
+        for order in self.orders.try_iter() {
+            match order {
+                Order::Place(call) => self.arriving.push_back(call),
+                Order::Offline(leg, offline) => self.seats.set_offline(leg, offline),
+                Order::Roam(leg) => self.seats.roam(leg),
+            }
+        }
+    }
+
+    /// One call in each round, so that a surge of new calls does not hold up the packets of the old.
+    fn let_one_join(&mut self, pace: &mut Pace) {
+        let now = time::now();
+        let Some(call) = self.arriving.pop_front_if(|call| call.join <= now) else { return };
+        pace.note(1, now - (call.join + JOINING_GRACE));
+        let credentials = self.world.mint(&call.name(), call.class, call.homes);
+        for credential in &credentials {
+            let actor = Actor::new(time::now(), call, credential.party, credential, &self.script);
+            self.seats.seat(&call, credential.party, actor);
+        }
+    }
+
+    fn publish(&mut self, pace: Pace) {
+        if let Audience::Live(audience) = &self.audience {
+            self.log.recorder = Recorder::default();
+            if let Some(glimpses) = self.log.glimpses.as_mut().filter(|glimpses| !glimpses.is_empty()) {
+                // The show goes on if nobody is watching.
+                let _ = audience.send(std::mem::take(glimpses));
+            }
+        }
+        let mut bulletin = self.bulletin.lock();
+        bulletin.news.append(&mut self.log.news);
+        bulletin.pace.merge(pace);
+        bulletin.parties = self.seats.taken();
+    }
+}

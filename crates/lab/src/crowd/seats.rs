@@ -1,0 +1,175 @@
+//! The parties in one crowd: where each is, which datagrams are its own, and when it must be woken.
+
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+
+use rustc_hash::FxHashMap;
+use stage::{Actor, Call, Log};
+use wire::{Instant, Outbox, Party, Purpose, SiteId, Span};
+
+use super::TICK;
+use super::access::{Access, caller_ip};
+use crate::net::{Ends, Pace, Wheel};
+use crate::time;
+
+/// A party with nothing to do is still woken this often, which keeps the wheel short.
+const LONGEST_SLEEP: Span = Span::from_secs(1);
+
+/// A trunk's session, with the relay at its far end. Parties that share an address are told apart by it.
+type Session = (SocketAddrV4, u32);
+
+struct Seat {
+    actor: Actor,
+    leg: (u32, Party),
+    home: SiteId,
+    ip: Ipv4Addr,
+    sessions: Vec<Session>,
+}
+
+pub struct Seats {
+    seats: Vec<Option<Seat>>,
+    vacant: Vec<usize>,
+    by_leg: FxHashMap<(u32, Party), usize>,
+    by_session: FxHashMap<Session, usize>,
+    /// When each is next due. Entries in the wheel that disagree with it have been overtaken.
+    alarms: Vec<Instant>,
+    wheel: Wheel<Vec<usize>>,
+    /// Those that have had input since they last ran.
+    stirred: Vec<usize>,
+    shared_addresses: bool,
+    addresses_given: u16,
+    outbox: Outbox,
+}
+
+/// In `alarms`: the seat is among the stirred.
+const STIRRED: Instant = Instant(0);
+
+impl Seats {
+    pub fn new(shared_addresses: bool) -> Self {
+        Self {
+            seats: Vec::new(),
+            vacant: Vec::new(),
+            by_leg: FxHashMap::default(),
+            by_session: FxHashMap::default(),
+            alarms: Vec::new(),
+            wheel: Wheel::new(time::now(), TICK),
+            stirred: Vec::new(),
+            shared_addresses,
+            addresses_given: 0,
+            outbox: Outbox::default(),
+        }
+    }
+
+    pub fn taken(&self) -> usize {
+        self.by_leg.len()
+    }
+
+    pub fn next_tick(&self) -> Instant {
+        self.wheel.next_tick()
+    }
+
+    pub fn seat(&mut self, call: &Call, party: Party, actor: Actor) {
+        let index = self.vacant.pop().unwrap_or_else(|| {
+            self.seats.push(None);
+            self.alarms.push(Instant::NEVER);
+            self.seats.len() - 1
+        });
+        let (leg, home) = ((call.number, party), call.homes[party as usize]);
+        let ip = if self.shared_addresses { caller_ip(home, 0) } else { self.fresh_ip(home) };
+        self.seats[index] = Some(Seat { actor, leg, home, ip, sessions: Vec::new() });
+        self.by_leg.insert(leg, index);
+        self.stir(index);
+    }
+
+    pub fn set_offline(&mut self, leg: (u32, Party), offline: bool) {
+        if let Some(seat) = self.by_leg.get(&leg).and_then(|&index| self.seats[index].as_mut()) {
+            seat.actor.set_offline(time::now(), offline);
+        }
+    }
+
+    /// What is sent to the party's old address is lost from now on.
+    pub fn roam(&mut self, leg: (u32, Party)) {
+        let Some(&index) = self.by_leg.get(&leg) else { return };
+        if let Some(seat) = self.seats[index].take() {
+            self.seats[index] = Some(Seat { ip: self.fresh_ip(seat.home), ..seat });
+        }
+    }
+
+    pub fn deliver(&mut self, ends: Ends, from: SocketAddr, datagram: &mut [u8]) {
+        let owner = trunk::session_of(datagram).and_then(|session| self.by_session.get(&(ends.remote, session)));
+        if let Some(&index) = owner
+            && let Some(seat) = self.seats[index].as_mut().filter(|seat| seat.ip == ends.local)
+        {
+            seat.actor.handle_datagram(time::now(), from, datagram);
+            self.stir(index);
+        }
+    }
+
+    /// Runs every party that has had input or is due.
+    pub fn advance(&mut self, access: &mut Access, log: &mut Log, pace: &mut Pace) {
+        let mut stirred = std::mem::take(&mut self.stirred);
+        stirred.drain(..).for_each(|index| self.run(index, access, log));
+        self.stirred = stirred;
+
+        let now = time::now();
+        while let Some((due, mut sleepers)) = self.wheel.take(now) {
+            sleepers.retain(|&index| {
+                let is_due = self.alarms[index] <= due;
+                if is_due {
+                    self.run(index, access, log);
+                }
+                is_due
+            });
+            pace.note(sleepers.len(), time::now() - due);
+            self.wheel.hand_back(sleepers);
+        }
+    }
+
+    pub fn finish(self, log: &mut Log) {
+        self.seats.into_iter().flatten().for_each(|mut seat| seat.actor.finish(time::now(), log));
+    }
+
+    fn run(&mut self, index: usize, access: &mut Access, log: &mut Log) {
+        let Some(seat) = &mut self.seats[index] else { return };
+        let now = time::now();
+        seat.actor.advance(now, &mut self.outbox, log);
+        for (to, datagram) in self.outbox.iter() {
+            if let Some(ends) = access.send(now, seat.ip, to, datagram)
+                && Purpose::of(datagram) == Purpose::Handshake
+                && let Some(session) = trunk::session_of(datagram).map(|session| (ends.remote, session))
+                && !self.by_session.contains_key(&session)
+            {
+                self.by_session.insert(session, index);
+                seat.sessions.push(session);
+            }
+        }
+        self.outbox.clear();
+
+        if seat.actor.is_done() {
+            self.vacate(index);
+        } else {
+            self.alarms[index] = seat.actor.deadline().clamp(now + Span(1), now + LONGEST_SLEEP);
+            self.wheel.at(self.alarms[index]).push(index);
+        }
+    }
+
+    fn stir(&mut self, index: usize) {
+        if std::mem::replace(&mut self.alarms[index], STIRRED) != STIRRED {
+            self.stirred.push(index);
+        }
+    }
+
+    fn vacate(&mut self, index: usize) {
+        let Some(seat) = self.seats[index].take() else { return };
+        for session in &seat.sessions {
+            self.by_session.remove(session);
+        }
+        self.by_leg.remove(&seat.leg);
+        self.alarms[index] = Instant::NEVER;
+        self.vacant.push(index);
+    }
+
+    fn fresh_ip(&mut self, home: SiteId) -> Ipv4Addr {
+        self.addresses_given = self.addresses_given.wrapping_add(1);
+        caller_ip(home, self.addresses_given)
+    }
+}

@@ -1,0 +1,160 @@
+//! Plays a scenario in a running world: places its calls, and starts and undoes its faults on time.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use relay::Sighting;
+use scenario::{Disk, Fault, RelayHarm, StoreHarm};
+use stage::{Act, Action, Faults, Script, StoreNode, Unresolved, Witness, Workload};
+use wire::{CellId, Instant, RelayId, Span};
+
+use crate::crowd::{Audience, Crowds};
+use crate::hosts::Hosts;
+use crate::threads::in_parallel;
+use crate::world::{Machinery, World};
+use crate::{Store, time};
+
+/// How often processes are looked after. A restart waits for this at most.
+const ROUND: Span = Span::from_millis(10);
+
+/// Calls are handed to the crowds so far ahead that a census does not make them late.
+const LOOKAHEAD: Span = Span::from_millis(250);
+
+/// A cell that has no leader just now should have one within three election timeouts.
+const ELECTION: Span = Span::from_secs(3);
+
+/// Something that the scenario did not foresee.
+pub enum Mishap {
+    Unresolved(Unresolved),
+    /// A process ended although no fault asked it to.
+    Death(String),
+}
+
+pub struct Director {
+    pub world: Arc<World>,
+    pub zero: Instant,
+    pub faults: Faults,
+    pub workload: Workload,
+    // Before the machinery, so that the callers stop before their relays do.
+    pub crowds: Crowds,
+    pub machinery: Machinery,
+    /// When disks are to be copied, latest first.
+    copies: Vec<Span>,
+}
+
+impl Director {
+    /// Time 0 is now. Disks are copied at each of `copies`, for faults that bring back an old one.
+    pub fn begin(
+        (world, machinery): (Arc<World>, Machinery),
+        audience: &Audience,
+        copies: impl Iterator<Item = Span>,
+    ) -> Result<Self> {
+        let (scenario, zero) = (&world.scenario, time::now());
+        world.network.begin(zero);
+        let script = Script::new(scenario, &stage::policy(scenario)?, zero);
+        let crowds = Crowds::start(&world, &script, audience).context("starting the load generator")?;
+        let (faults, workload) = (Faults::new(scenario, zero), Workload::new(scenario, zero));
+        let mut copies: Vec<_> = copies.collect();
+        copies.sort_unstable_by(|a, b| b.cmp(a));
+        Ok(Self { world, zero, faults, workload, crowds, machinery, copies })
+    }
+
+    /// Sleeps until there may be something to do, and does all that was due by the time that it returns.
+    pub fn round(&mut self, mut tell: impl FnMut(Mishap)) -> Result<Instant> {
+        time::sleep_until(self.faults.deadline().min(time::now() + ROUND));
+        let now = time::now();
+        self.crowds.take_news().into_iter().for_each(|news| self.workload.note(now, news));
+        while let Some(call) = self.workload.next_call(now + LOOKAHEAD) {
+            self.crowds.place(call);
+        }
+        while self.faults.deadline() <= now {
+            let mut inquiry = Inquiry { world: &self.world, hosts: &self.machinery.hosts };
+            match self.faults.step(time::now(), &mut inquiry, &self.workload) {
+                Ok(actions) => actions.into_iter().try_for_each(|action| self.perform(action))?,
+                Err(unresolved) => tell(Mishap::Unresolved(unresolved)),
+            }
+        }
+        if let Some(at) = self.copies.pop_if(|at| self.zero + *at <= now) {
+            self.machinery.hosts.all().try_for_each(|host| host.keep_copy(at))?;
+        }
+        self.machinery.hosts.tend()?.into_iter().for_each(|death| tell(Mishap::Death(death)));
+        Ok(now)
+    }
+
+    fn perform(&mut self, action: Action) -> Result<()> {
+        let (now, hosts) = (time::now(), &mut self.machinery.hosts);
+        match action {
+            Action::Network(change) => self.world.network.apply(now, &change),
+            Action::Relay(relay, act) => hosts.relay(relay).act(now - self.zero, act),
+            Action::Clock(relay, seconds) => hosts.relay(relay).clock.set(seconds)?,
+            Action::Store(node, act) => self.act_on_store(node, act),
+            Action::Offline(legs, offline) => self.crowds.set_offline(&legs, offline),
+            Action::Roam(legs) => self.crowds.roam(&legs),
+        }
+        Ok(())
+    }
+
+    fn act_on_store(&mut self, node: StoreNode, act: Act) {
+        let (at, hosts) = (time::now() - self.zero, &mut self.machinery.hosts);
+        let Some(host) = hosts.stores.get_mut(&node) else {
+            // An embedded store lives and dies with its office. Its file is the only copy, and is kept.
+            let office = self.world.fleet.directory.cells[&CellId(node.cell as u16)].offices[0];
+            return hosts.relay(office).act(at, if let Act::Start(_) = act { Act::Start(Disk::Kept) } else { act });
+        };
+        match act {
+            Act::Kill => drop(self.world.network.dark.lock().insert(node)),
+            Act::Start(_) => drop(self.world.network.dark.lock().remove(&node)),
+            Act::Terminate | Act::Stop | Act::Continue => {}
+        }
+        host.act(at, act);
+    }
+}
+
+/// Whether undoing `fault` needs a copy of a disk.
+pub fn wants_old_disk(fault: &Fault) -> bool {
+    use scenario::Action::{Relay, Store};
+    matches!(fault.action, Relay(_, RelayHarm::Crash(Disk::Old)) | Store(_, StoreHarm::Crash(Disk::Old)))
+}
+
+/// Asks the processes themselves, directly, so that the answers pass whatever the network's state.
+struct Inquiry<'a> {
+    world: &'a World,
+    hosts: &'a Hosts,
+}
+
+impl Inquiry<'_> {
+    fn awake_relays(&self) -> impl Iterator<Item = RelayId> {
+        self.hosts.relays.iter().filter(|(_, host)| host.is_awake()).map(|(&relay, _)| relay)
+    }
+
+    fn present_leader(&self, cell: usize) -> Option<usize> {
+        let nodes = self.hosts.stores.iter().filter(|(node, host)| node.cell == cell && host.is_awake());
+        let mut nodes = nodes.map(|(&node, _)| node);
+        nodes.find(|&node| self.world.standing(node).is_some_and(|is| is.leader)).map(|node| node.node)
+    }
+}
+
+impl Witness for Inquiry<'_> {
+    fn start_census(&mut self) {
+        // A relay that is just starting or leaving may not answer, and carries nothing.
+        in_parallel(self.awake_relays(), |relay| self.world.admin(relay).start_census().ok());
+    }
+
+    fn take_census(&mut self) -> Vec<(RelayId, Vec<Sighting>)> {
+        let take = |relay| Some((relay, self.world.admin(relay).take_census().ok()?));
+        in_parallel(self.awake_relays(), take).into_iter().flatten().collect()
+    }
+
+    fn leader(&mut self, cell: usize) -> Option<usize> {
+        if self.world.options.store == Store::Redb {
+            return Some(0);
+        }
+        let limit = time::now() + ELECTION;
+        loop {
+            match self.present_leader(cell) {
+                None if time::now() < limit => std::thread::sleep((ROUND * 10).into()),
+                leader => return leader,
+            }
+        }
+    }
+}

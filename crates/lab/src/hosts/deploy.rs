@@ -1,0 +1,121 @@
+//! The files that an operator would write for a fleet, and the start of its programs.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use anyhow::{Context, Result};
+use daemon::{Config, Listing, Office, secrets};
+use mailbox::store::{self, Listen, Node};
+use scenario::Scenario;
+use stage::{Fleet, StoreNode};
+use wire::{CellId, RelayId, Secret, SiteId};
+
+use super::clock::Shim;
+use super::host::{Host, Recipe};
+use crate::addresses::{Addresses, Service};
+use crate::{Options, Store};
+
+pub struct Deployment<'a> {
+    pub scenario: &'a Scenario,
+    pub fleet: &'a Fleet,
+    pub addresses: &'a Addresses,
+    pub options: &'a Options,
+}
+
+impl Deployment<'_> {
+    pub fn start_relays(&self) -> Result<BTreeMap<RelayId, Host>> {
+        let (world, dir) = (&self.scenario.world, &self.options.dir);
+        let admin = world.relays().map(|relay| (relay, self.addresses.admin_url(relay))).collect();
+        Listing { directory: (*self.fleet.directory).clone(), admin }.write(&dir.join("directory.toml"))?;
+        replace_secret(&dir.join("hosts/fleet.key"), &self.fleet.fleet_secret())?;
+        replace_secret(&dir.join("hosts/issuer.key"), &self.fleet.issuer_secret())?;
+
+        let shim = Arc::new(Shim::new()?);
+        let start = |relay| {
+            let name = world.relay_name(relay);
+            let recipe = Recipe { shim: Some(shim.clone()), ..self.recipe("relay", &name)? };
+            let config = self.relay_config(relay, &recipe)?;
+            secrets::write(&recipe.folder.join(&config.key_file), &self.fleet.secret(relay))?;
+            config.write(&recipe.config())?;
+            Ok((relay, Host::start(name, recipe)?))
+        };
+        world.relays().map(start).collect()
+    }
+
+    /// With redb there are none: each cell is inside its one office.
+    pub fn start_stores(&self) -> Result<BTreeMap<StoreNode, Host>> {
+        let cells = self.fleet.cells.iter().enumerate().filter(|_| self.options.store == Store::Etcd);
+        let nodes = cells.flat_map(|(cell, sites)| (0..sites.len()).map(move |node| StoreNode { cell, node }));
+        let start = |node| {
+            let recipe = self.recipe("store", &self.store_name(node))?;
+            fs::write(recipe.config(), toml::to_string(&self.store_config(node, recipe.disk()))?)?;
+            Ok((node, Host::start(self.store_name(node), recipe)?))
+        };
+        nodes.map(start).collect()
+    }
+
+    /// It clears away what an earlier lab left of the host called `name`.
+    fn recipe(&self, command: &'static str, name: &str) -> Result<Recipe> {
+        let (dir, name) = (&self.options.dir, name.replace('/', "-"));
+        let (folder, log) = (dir.join("hosts").join(&name), dir.join(format!("logs/{name}.log")));
+        let prepared = absent(fs::remove_dir_all(&folder)).and_then(|()| fs::create_dir(&folder));
+        prepared.and_then(|()| fs::write(&log, "")).with_context(|| format!("preparing {}", folder.display()))?;
+        Ok(Recipe { program: self.options.program.clone(), command, folder, log, shim: None })
+    }
+
+    fn relay_config(&self, relay: RelayId, recipe: &Recipe) -> Result<Config> {
+        let name = self.scenario.world.relay_name(relay);
+        let mut config = Config::new(name, self.addresses.private(relay, 0).into());
+        config.directory = "../../directory.toml".into();
+        config.fleet_secret_files = vec!["../fleet.key".into()];
+        config.admin.listen = self.addresses.admin(relay);
+        config.policy = stage::policy(self.scenario).context("in the scenario's [policy]")?;
+        let cells = self.fleet.directory.cells.iter().filter(|(_, cell)| cell.offices.contains(&relay));
+        config.mailbox = cells.map(|(&cell, _)| self.office(cell, relay.site, recipe)).collect();
+        Ok(config)
+    }
+
+    fn office(&self, cell: CellId, site: SiteId, recipe: &Recipe) -> Office {
+        let store = match self.options.store {
+            // Beside the relay's disk, not on it: a relay's faults are not the store's.
+            Store::Redb => mailbox::Config::redb(recipe.folder.join(format!("cell-{}.redb", cell.0))),
+            Store::Etcd => {
+                let mut nodes: Vec<_> = self.fleet.cells[usize::from(cell.0)].iter().enumerate().collect();
+                nodes.sort_by_key(|&(_, &at)| self.scenario.world.link(site, at).delay);
+                let nodes = nodes.into_iter().map(|(node, _)| StoreNode { cell: cell.0.into(), node });
+                let endpoint = |node| self.addresses.tunnel(node, Service::Client, Some(site)).to_string();
+                mailbox::Config::etcd(nodes.map(endpoint).collect())
+            }
+        };
+        Office { cell, store }
+    }
+
+    fn store_name(&self, StoreNode { cell, node }: StoreNode) -> String {
+        format!("store-{cell}-{node}-{}", self.scenario.world.name(self.fleet.cells[cell][node]))
+    }
+
+    fn store_config(&self, me: StoreNode, data: PathBuf) -> store::Config {
+        let [peer, client, gate] = Service::ALL.map(|service| self.addresses.store(me, service));
+        let home = Some(self.fleet.cells[me.cell][me.node]);
+        let nodes = std::array::from_fn(|node| {
+            let node = StoreNode { cell: me.cell, node };
+            let told = |service, home| self.addresses.tunnel(node, service, home).to_string();
+            let (peer, client) = (told(Service::Peer, None), told(Service::Client, home));
+            Node { name: self.store_name(node), peer, client, gate: told(Service::Gate, home) }
+        });
+        let cell = format!("cell-{}", me.cell);
+        store::Config::new(cell, self.store_name(me), data, Listen { peer, client, gate }, nodes)
+    }
+}
+
+fn replace_secret(path: &Path, secret: &Secret) -> Result<()> {
+    absent(fs::remove_file(path))?;
+    Ok(secrets::write(path, secret)?)
+}
+
+/// The outcome of removing something that need not have been there.
+fn absent(removed: io::Result<()>) -> io::Result<()> {
+    removed.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

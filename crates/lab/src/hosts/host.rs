@@ -1,0 +1,160 @@
+//! One emulated machine: a program, its disk and its wall clock, through crashes and restarts.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use nix::sys::signal::Signal;
+use scenario::Disk;
+use stage::Act;
+use wire::Span;
+
+use super::clock::{Shim, WallClock};
+use super::disk::Volume;
+use super::process::Process;
+
+/// How a host's program is started.
+pub struct Recipe {
+    /// The `meshline` program.
+    pub program: PathBuf,
+    /// Its command: `relay` or `store`.
+    pub command: &'static str,
+    /// The folder that has the host's configuration and disk.
+    pub folder: PathBuf,
+    pub log: PathBuf,
+    /// With this, the host's wall clock can be moved.
+    pub shim: Option<Arc<Shim>>,
+}
+
+impl Recipe {
+    pub fn config(&self) -> PathBuf {
+        self.folder.join(format!("{}.toml", self.command))
+    }
+
+    /// The program's working folder. Its configuration and keys are taken to be provisioned, and are not here.
+    pub fn disk(&self) -> PathBuf {
+        self.folder.join("disk")
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Life {
+    Running,
+    /// It has been told to go, and may be wanted back with this disk once it has.
+    Leaving(Option<Disk>),
+    Gone,
+}
+
+pub struct Host {
+    pub name: String,
+    pub clock: WallClock,
+    // Before the volume, so that the process is gone when its files are deleted.
+    process: Process,
+    volume: Volume,
+    recipe: Recipe,
+    life: Life,
+    paused: bool,
+    /// When it last crashed, since time 0.
+    crashed: Span,
+    /// The CPU time of its earlier lives.
+    spent: Span,
+}
+
+impl Host {
+    pub fn start(name: String, recipe: Recipe) -> Result<Self> {
+        let (volume, clock) = (Volume::create(recipe.disk())?, WallClock::new()?);
+        let process = launch(&recipe, &clock)?;
+        let (crashed, spent) = (Span::ZERO, Span::ZERO);
+        Ok(Self { name, clock, process, volume, recipe, life: Life::Running, paused: false, crashed, spent })
+    }
+
+    /// That of its latest life.
+    pub fn pid(&self) -> u32 {
+        self.process.pid()
+    }
+
+    pub fn log(&self) -> &Path {
+        &self.recipe.log
+    }
+
+    /// Whether it has a process, even a paused or a draining one.
+    pub fn is_up(&self) -> bool {
+        self.life != Life::Gone
+    }
+
+    /// Whether it can be expected to answer a question.
+    pub fn is_awake(&self) -> bool {
+        self.is_up() && !self.process.is_stopped()
+    }
+
+    pub fn cpu(&mut self) -> Span {
+        self.spent + self.process.cpu()
+    }
+
+    /// Does `act` at time `at`. What has to wait for the process to exit is left to [`Self::tend`].
+    pub fn act(&mut self, at: Span, act: Act) {
+        match act {
+            Act::Kill | Act::Terminate => {
+                self.process.signal(if act == Act::Kill { Signal::SIGKILL } else { Signal::SIGTERM });
+                self.life = if self.is_up() { Life::Leaving(None) } else { Life::Gone };
+                self.crashed = at;
+            }
+            Act::Start(_) if self.life == Life::Running => {}
+            Act::Start(disk) => self.life = Life::Leaving(Some(disk)),
+            Act::Stop | Act::Continue => {
+                self.paused = act == Act::Stop;
+                self.process.signal(if self.paused { Signal::SIGSTOP } else { Signal::SIGCONT });
+            }
+        }
+    }
+
+    /// Notices an exit, and restarts the program if that is wanted. It tells of an exit that no fault caused.
+    pub fn tend(&mut self) -> Result<Option<ExitStatus>> {
+        let Some(status) = self.process.exit() else { return Ok(None) };
+        match std::mem::replace(&mut self.life, Life::Gone) {
+            Life::Running => return Ok(Some(status)),
+            Life::Leaving(Some(disk)) => self.restart(disk).with_context(|| format!("restarting {}", self.name))?,
+            Life::Leaving(None) | Life::Gone => {}
+        }
+        Ok(None)
+    }
+
+    /// Keeps a copy of the disk, as a power cut at time `at` would leave it.
+    pub fn keep_copy(&mut self, at: Span) -> Result<()> {
+        if self.volume.is_blank() {
+            return Ok(());
+        }
+        let was_awake = self.is_awake();
+        self.process.freeze();
+        let copied = self.volume.keep_copy(at);
+        if was_awake {
+            self.process.signal(Signal::SIGCONT);
+        }
+        copied.with_context(|| format!("copying the disk of {}", self.name))
+    }
+
+    fn restart(&mut self, disk: Disk) -> Result<()> {
+        match disk {
+            Disk::Kept => {}
+            Disk::Empty => self.volume.empty()?,
+            Disk::Old => self.volume.take_back(self.crashed / 2)?,
+        }
+        self.spent += self.process.cpu();
+        self.process = launch(&self.recipe, &self.clock)?;
+        self.life = Life::Running;
+        if self.paused {
+            self.process.signal(Signal::SIGSTOP);
+        }
+        Ok(())
+    }
+}
+
+fn launch(recipe: &Recipe, clock: &WallClock) -> Result<Process> {
+    let mut command = Command::new(&recipe.program);
+    command.args([recipe.command, "--config"]).arg(recipe.config()).current_dir(recipe.disk());
+    if let Some(shim) = &recipe.shim {
+        clock.impose(shim, &mut command);
+    }
+    Process::start(command, &recipe.log).with_context(|| format!("starting {}", recipe.program.display()))
+}

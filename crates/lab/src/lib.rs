@@ -1,0 +1,59 @@
+//! Runs a scenario on real processes and sockets, over a wide-area network that is emulated outside them.
+//!
+//! ```text
+//!  crowd threads            relay processes           switch threads          outside callers
+//!  callers + access legs ─── meshline relay ─────────── links, queues ──────── meshline connect
+//!                                  │
+//!                               tunnels ─── meshline store (etcd)
+//! ```
+//!
+//! [`run`] plays a scenario and gives its report. [`Lab`] keeps a world up. `docs/lab.md` tells the rest.
+
+mod addresses;
+mod crowd;
+mod director;
+mod hosts;
+mod net;
+mod run;
+mod sizing;
+mod threads;
+mod time;
+mod up;
+mod world;
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+pub use run::{Progress, run};
+pub use threads::Stop;
+pub use up::{Cluster, Handle, Lab, RelayEntry, Remote, StoreEntry};
+
+/// Where and with what a lab runs.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `meshline` program, which is started for each relay and store node.
+    pub program: PathBuf,
+    /// The folder for configurations, disks, logs and results.
+    pub dir: PathBuf,
+    /// What stores control messages.
+    pub store: Store,
+}
+
+/// What stores control messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Store {
+    /// Three etcd nodes for each cell, each behind `meshline store`.
+    Etcd,
+    /// A file in one relay for each cell, which needs nothing installed.
+    Redb,
+}
+
+impl Store {
+    /// etcd if it is installed, and otherwise redb.
+    pub fn best_installed() -> Self {
+        let path = std::env::var_os("PATH").unwrap_or_default();
+        if std::env::split_paths(&path).any(|dir| dir.join("etcd").is_file()) { Self::Etcd } else { Self::Redb }
+    }
+}

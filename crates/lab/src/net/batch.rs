@@ -1,0 +1,67 @@
+//! Datagrams that are held together, with the addresses at both their ends.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::Range;
+
+use super::wheel::Slot;
+
+/// The two ends of a datagram. The lab's own port goes without saying: each of its sockets has one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ends {
+    /// The lab's end.
+    pub local: Ipv4Addr,
+    /// The other process's.
+    pub remote: SocketAddrV4,
+}
+
+/// Datagrams end to end in one buffer, each with a label.
+pub struct Batch<L = Ends> {
+    bytes: Vec<u8>,
+    entries: Vec<(L, Range<u32>)>,
+}
+
+impl<L> Default for Batch<L> {
+    fn default() -> Self {
+        Self { bytes: Vec::new(), entries: Vec::new() }
+    }
+}
+
+impl<L: Copy> Batch<L> {
+    /// Adds a copy of `datagram`, and returns the copy.
+    pub fn push(&mut self, label: L, datagram: &[u8]) -> &mut [u8] {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(datagram);
+        self.entries.push((label, start as u32..self.bytes.len() as u32));
+        &mut self.bytes[start..]
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn get(&self, index: usize) -> (L, &[u8]) {
+        let (label, ref range) = self.entries[index];
+        (label, &self.bytes[range.start as usize..range.end as usize])
+    }
+
+    pub fn get_mut(&mut self, index: usize) -> (L, &mut [u8]) {
+        let (label, ref range) = self.entries[index];
+        (label, &mut self.bytes[range.start as usize..range.end as usize])
+    }
+
+    /// Sorts by `key`, which is given each datagram's label and length. Ties keep their order.
+    pub fn sort_by_key<K: Ord>(&mut self, key: impl Fn(L, usize) -> K) {
+        self.entries.sort_unstable_by_key(|(label, range)| (key(*label, range.len()), range.start));
+    }
+}
+
+impl<L> Slot for Batch<L> {
+    fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    fn clear(&mut self) {
+        self.bytes.clear();
+        self.entries.clear();
+    }
+}

@@ -1,0 +1,99 @@
+//! A thread that carries one lane's datagrams between relays, and between relays and outside callers.
+
+use std::sync::Arc;
+
+use stage::Host;
+use wire::{Instant, Span};
+
+use super::guests::Guest;
+use super::{Arrival, Batch, Ends, Network, Pace, Socket, Wheel};
+use crate::addresses::{Name, guest_ip, relay_ip};
+use crate::threads::Stop;
+use crate::time;
+
+/// Each datagram leaves within half of this of its time. A busy switch wakes once a tick and not once a
+/// datagram, which also spares the sending relay the cost of waking it.
+const TICK: Span = Span::from_micros(250);
+
+/// An idle switch looks this often whether it should stop.
+const IDLE: Span = Span::from_millis(50);
+
+pub struct Switch {
+    network: Arc<Network>,
+    lane: u8,
+    socket: Socket,
+    held: Wheel<Batch>,
+}
+
+impl Switch {
+    pub fn bind(network: Arc<Network>, lane: u8) -> std::io::Result<Self> {
+        let socket = Socket::bind(network.addresses.switch_port(lane))?;
+        Ok(Self { network, lane, socket, held: Wheel::new(time::now(), TICK) })
+    }
+
+    pub fn run(mut self, stop: &Stop) {
+        while !stop.is_asked() {
+            let busy = self.take_in();
+            let pace = self.let_out();
+            self.network.switches_pace.lock().merge(pace);
+            if busy {
+                time::sleep_until(self.held.next_tick());
+            } else {
+                self.socket.wait(self.held.deadline().min(time::now() + IDLE));
+            }
+        }
+    }
+
+    /// Puts what is waiting into the wheel, and says whether there was any.
+    fn take_in(&mut self) -> bool {
+        let Self { network, lane, socket, held } = self;
+        let mut any = false;
+        socket.drain(|Arrival { ends, sent, datagrams }| {
+            any = true;
+            let Some((from, to, onward)) = route(network, *lane, ends) else { return };
+            let mut way = network.way_out(from.site());
+            for datagram in datagrams {
+                for due in way.send(sent, from, to, datagram) {
+                    held.near(due).push(onward, datagram);
+                }
+            }
+        });
+        any
+    }
+
+    fn let_out(&mut self) -> Pace {
+        let mut pace = Pace::default();
+        let now: Instant = time::now();
+        while let Some((due, mut batch)) = self.held.take(now) {
+            batch.sort_by_key(|ends, _| ends);
+            self.socket.send(&batch);
+            pace.note(batch.len(), time::now() - due);
+            self.held.hand_back(batch);
+        }
+        Pace { lost: self.socket.take_losses(), ..pace }
+    }
+}
+
+/// Who sent a datagram that came with these `ends`, whom it is for, and the ends with which it goes on.
+fn route(network: &Network, lane: u8, ends: Ends) -> Option<(Host, Host, Ends)> {
+    let addresses = &network.addresses;
+    let sender = addresses.private_owner(ends.remote).map(|(relay, _)| relay).filter(|&relay| network.has(relay));
+    match (sender, Name::of(ends.local)?) {
+        (_, Name::Relay(to, home)) if !network.has(to) || home.is_some_and(|home| !network.has_site(home)) => None,
+        (Some(from), Name::Relay(to, _)) => {
+            let onward = Ends { local: relay_ip(from, None), remote: addresses.private(to, lane) };
+            Some((Host::Relay(from), Host::Relay(to), onward))
+        }
+        (Some(from), Name::Guest(number)) => {
+            let Guest { address, home } = network.guests.lock().get(number)?;
+            let onward = Ends { local: relay_ip(from, home), remote: address };
+            Some((Host::Relay(from), Host::Caller(home.unwrap_or(from.site)), onward))
+        }
+        (None, Name::Relay(to, home)) => {
+            let number = network.guests.lock().number(Guest { address: ends.remote, home });
+            let onward = Ends { local: guest_ip(number), remote: addresses.private(to, lane) };
+            Some((Host::Caller(home.unwrap_or(to.site)), Host::Relay(to), onward))
+        }
+        (None, Name::Guest(_)) => None,
+    }
+}

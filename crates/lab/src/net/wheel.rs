@@ -1,0 +1,103 @@
+//! A timing wheel: things to do, gathered by the tick at which they fall due.
+
+use std::collections::VecDeque;
+
+use wire::{Instant, Span};
+
+/// What a wheel holds for one tick. Its memory is used again once it has been emptied.
+pub trait Slot: Default {
+    fn is_empty(&self) -> bool;
+    fn clear(&mut self);
+}
+
+impl<T> Slot for Vec<T> {
+    fn is_empty(&self) -> bool {
+        self.is_empty()
+    }
+
+    fn clear(&mut self) {
+        self.clear();
+    }
+}
+
+/// It grows to reach the farthest time asked for, so no delay is too long for it.
+pub struct Wheel<S> {
+    tick: Span,
+    /// The number of the tick at the front of `slots`.
+    first: u64,
+    slots: VecDeque<S>,
+    spare: Vec<S>,
+}
+
+impl<S: Slot> Wheel<S> {
+    pub fn new(now: Instant, tick: Span) -> Self {
+        Self { tick, first: now.0 / tick.0, slots: VecDeque::new(), spare: Vec::new() }
+    }
+
+    /// The slot of the first tick at or after `due` that has not been taken yet.
+    pub fn at(&mut self, due: Instant) -> &mut S {
+        let index = due.0.div_ceil(self.tick.0).saturating_sub(self.first) as usize;
+        while self.slots.len() <= index {
+            self.slots.push_back(self.spare.pop().unwrap_or_default());
+        }
+        &mut self.slots[index]
+    }
+
+    /// The slot of the tick nearest to `due`, so that delays are right on average.
+    pub fn near(&mut self, due: Instant) -> &mut S {
+        self.at(due - self.tick / 2)
+    }
+
+    /// Takes the earliest slot that is due and holds something, with its time. Hand it back when done.
+    pub fn take(&mut self, now: Instant) -> Option<(Instant, S)> {
+        while self.first * self.tick.0 <= now.0 {
+            let due = Instant(self.first * self.tick.0);
+            let Some(slot) = self.slots.pop_front() else {
+                self.first = now.0 / self.tick.0 + 1;
+                break;
+            };
+            self.first += 1;
+            if !slot.is_empty() {
+                return Some((due, slot));
+            }
+            self.spare.push(slot);
+        }
+        None
+    }
+
+    pub fn hand_back(&mut self, mut slot: S) {
+        slot.clear();
+        self.spare.push(slot);
+    }
+
+    /// The next tick, whether or not anything is due then.
+    pub fn next_tick(&self) -> Instant {
+        Instant(self.first * self.tick.0)
+    }
+
+    /// The next tick at which something is due.
+    pub fn deadline(&self) -> Instant {
+        let ahead = self.slots.iter().position(|slot| !slot.is_empty());
+        ahead.map_or(Instant::NEVER, |ticks| self.next_tick() + self.tick * ticks as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_early_or_lost_however_near_far_or_overdue() {
+        let mut wheel = Wheel::<Vec<u64>>::new(Instant(1_000), Span(250));
+        for due in [9_000_001, 1_251, 10, 1_500, 1_250] {
+            wheel.at(Instant(due)).push(due);
+        }
+        let mut take = |now| wheel.take(Instant(now)).map(|(due, slot)| (due.0, slot));
+        assert_eq!(take(1_499), Some((1_000, vec![10])));
+        assert_eq!(take(1_499), Some((1_250, vec![1_250])));
+        assert_eq!(take(1_499), None);
+        assert_eq!(take(9_000_100), Some((1_500, vec![1_251, 1_500])));
+        assert_eq!(take(9_000_100), None);
+        assert_eq!(wheel.deadline(), Instant(9_000_250));
+    }
+}

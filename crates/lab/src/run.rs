@@ -1,0 +1,95 @@
+//! One scenario from start to report.
+
+use anyhow::{Context, Result, ensure};
+use check::{Mode, Report, Run};
+use scenario::Scenario;
+use stage::COLLECTION;
+use wire::{Instant, Span};
+
+use crate::crowd::Audience;
+use crate::director::{Director, Mishap, wants_old_disk};
+use crate::net::Pace;
+use crate::world::World;
+use crate::{Options, Stop, Store, time};
+
+/// How often the CPU time of the relays and stores is read.
+const SAMPLE: Span = Span::from_secs(1);
+
+/// How far a run has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// The time since time 0.
+    pub at: Span,
+    /// The calls that are up.
+    pub calls: usize,
+}
+
+/// Runs `scenario` on real processes, and leaves its records, logs and report in the options' folder.
+pub fn run(scenario: &Scenario, options: &Options, stop: &Stop, mut show: impl FnMut(Progress)) -> Result<Report> {
+    let started = World::start(scenario, options, stop, check::clear)?;
+    let copies = scenario.faults.iter().filter(|fault| wants_old_disk(fault)).map(|fault| fault.at / 2);
+    let mut director = Director::begin(started, &Audience::Records, copies)?;
+    let (world, zero) = (director.world.clone(), director.zero);
+    let mut run = Run::new(world.scenario.clone(), Mode::Lab, zero);
+    run.modelled.extend(remarks(&world));
+
+    let end = zero + scenario.duration;
+    while round(&mut director, &mut run, stop)? < end {
+        let now = time::now();
+        if now >= zero + SAMPLE * run.cpu.len() as u64 {
+            run.cpu.push((now, director.machinery.hosts.cpu()));
+            show(Progress { at: now - zero, calls: director.workload.live().count() });
+        }
+    }
+    run.cpu.push((time::now(), director.machinery.hosts.cpu()));
+    judge_pace(&mut run, "the emulated network", *world.network.switches_pace.lock());
+    judge_pace(&mut run, "the load generator", director.crowds.pace());
+    while round(&mut director, &mut run, stop)? < end + COLLECTION && director.crowds.parties() > 0 {}
+
+    let Director { crowds, machinery, faults, .. } = director;
+    let tapes = crowds.finish().context("writing the callers' records")?;
+    drop(machinery);
+    run.faults = faults.records(|fault| world.network.sites().find_map(|site| site.fell_to(fault)));
+    world.network.sites().for_each(|site| site.report(&mut run.network));
+    Ok(check::conclude(&world.options.dir, &run, &tapes)?)
+}
+
+fn round(director: &mut Director, run: &mut Run, stop: &Stop) -> Result<Instant> {
+    ensure!(!stop.is_asked(), "interrupted, so there is no report");
+    director.round(|mishap| match mishap {
+        Mishap::Unresolved(unresolved) => run.invalid.push(unresolved.to_string()),
+        Mishap::Death(death) => run.modelled.push(format!("Though no fault asked it to, {death}.")),
+    })
+}
+
+fn judge_pace(run: &mut Run, part: &str, pace: Pace) {
+    if pace.fell_behind() {
+        run.invalid.push(format!("{part} fell behind: {pace}. Use fewer calls, or a machine with more free cores"));
+    } else {
+        run.modelled.push(format!("Timing of {part}: {pace}."));
+    }
+}
+
+/// What a reader of the report should know about how the world was set up.
+fn remarks(world: &World) -> Vec<String> {
+    let sizing = world.sizing;
+    let store = match world.options.store {
+        Store::Etcd => "Control messages were stored in etcd, whose traffic crossed the emulated network.",
+        Store::Redb => {
+            "Control messages were stored in redb, inside one relay for each cell. Store faults struck that \
+             relay, and kept its file whatever their `disk`, since there is no other copy to catch up from."
+        }
+    };
+    let addresses = if sizing.shared_addresses {
+        "Callers shared addresses, so edges sent and received in longer batches than real callers allow."
+    } else {
+        "Each caller had an address of its own."
+    };
+    let threads = format!(
+        "Lanes in each relay: {}. Threads for the emulated network: {}, and for the callers: {}.",
+        sizing.lanes,
+        usize::from(sizing.lanes) * sizing.switches_per_lane,
+        sizing.crowds,
+    );
+    vec![store.into(), addresses.into(), threads]
+}

@@ -1,0 +1,59 @@
+//! How many threads and lanes a scenario needs, of the cores that this machine has.
+
+use scenario::{Group, Scenario};
+use wire::Class;
+
+use crate::addresses::MAX_LANES;
+
+/// Callers' packets a second that keep one thread of each kind about half busy.
+const PER_LANE: f64 = 120_000.0;
+const PER_CROWD: f64 = 50_000.0;
+const PER_SWITCH: f64 = 100_000.0;
+
+/// Up to this many packets a second, each caller has its own address and costs its edge what a real one
+/// would. Beyond it, one kernel can't carry them one by one, and a crowd's callers share an address.
+const MOST_UNSHARED: f64 = 600_000.0;
+
+/// The sides of the grid of draws from which each site's share of a group is estimated.
+const DRAWS: u32 = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sizing {
+    pub lanes: u8,
+    pub switches_per_lane: usize,
+    pub crowds: usize,
+    pub shared_addresses: bool,
+}
+
+impl Sizing {
+    pub fn of(scenario: &Scenario, cores: usize) -> Self {
+        let world = &scenario.world;
+        let mut by_site = vec![0.0; world.sites.len()];
+        for group in &scenario.groups {
+            let middle = |step| (f64::from(step) + 0.5) / f64::from(DRAWS);
+            let draws = (0..DRAWS * DRAWS).map(|n| [middle(n / DRAWS), middle(n % DRAWS)]);
+            for site in draws.flat_map(|draw| group.draw_sites(world, draw)) {
+                by_site[site.index()] += packets_each_way(group) / f64::from(DRAWS * DRAWS);
+            }
+        }
+        let total: f64 = by_site.iter().sum();
+        let busiest_edge = by_site.iter().zip(&world.sites).map(|(load, site)| load / f64::from(site.relays));
+        let busiest_edge = busiest_edge.fold(0.0, f64::max);
+
+        // Callers cost about as much as the relays that serve them, and the wires between far less.
+        let threads = |load: f64, each: f64, most: usize| ((load / each).ceil() as usize).clamp(1, most.max(1));
+        let lanes = threads(busiest_edge, PER_LANE, (cores / 8).min(MAX_LANES.into())) as u8;
+        let lanes = world.lanes.unwrap_or(lanes);
+        Self {
+            lanes,
+            switches_per_lane: threads(total, PER_SWITCH, cores / 8).div_ceil(lanes.into()),
+            crowds: threads(total, PER_CROWD, cores / 2),
+            shared_addresses: total > MOST_UNSHARED,
+        }
+    }
+}
+
+fn packets_each_way(group: &Group) -> f64 {
+    let (audio, video) = (Class::Audio.packets() as f64, Class::Video.packets() as f64);
+    f64::from(group.count) * (audio + group.video_share * (video - audio))
+}

@@ -1,0 +1,85 @@
+//! Threads that end when their owner does.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+
+/// Enough for a thread that stands for a wire to win the processor from a relay, about three times in four.
+const PUNCTUAL_NICENESS: i32 = -5;
+
+/// A request to stop, shared by those who make it and those who heed it.
+#[derive(Clone, Debug, Default)]
+pub struct Stop(Arc<AtomicBool>);
+
+impl Stop {
+    /// One that SIGINT and SIGTERM make, in place of ending the process.
+    pub fn on_signals() -> std::io::Result<Self> {
+        let stop = Self::default();
+        for signal in [libc::SIGINT, libc::SIGTERM] {
+            signal_hook::flag::register(signal, stop.0.clone())?;
+        }
+        Ok(stop)
+    }
+
+    /// Makes the request.
+    pub fn ask(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether it has been made.
+    pub fn is_asked(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+/// Dropping them asks them to stop, and waits.
+pub struct Threads<T = ()> {
+    stop: Stop,
+    running: Vec<JoinHandle<T>>,
+}
+
+impl<T: Send + 'static> Threads<T> {
+    pub fn new() -> Self {
+        Self { stop: Stop::default(), running: Vec::new() }
+    }
+
+    pub fn spawn(&mut self, name: &str, work: impl FnOnce(&Stop) -> T + Send + 'static) -> std::io::Result<()> {
+        let stop = self.stop.clone();
+        self.running.push(std::thread::Builder::new().name(name.into()).spawn(move || work(&stop))?);
+        Ok(())
+    }
+
+    pub fn any_has_ended(&self) -> bool {
+        self.running.iter().any(JoinHandle::is_finished)
+    }
+
+    /// Stops them, and gives what each returned.
+    pub fn finish(mut self) -> Vec<T> {
+        self.stop.ask();
+        let join = |thread: JoinHandle<T>| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        std::mem::take(&mut self.running).into_iter().map(join).collect()
+    }
+}
+
+impl<T> Drop for Threads<T> {
+    fn drop(&mut self) {
+        self.stop.ask();
+        // A thread that panicked has said so already.
+        self.running.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+/// Asks the kernel to wake this thread on time, and ahead of others where the user may ask that.
+pub fn be_punctual() {
+    let _ = nix::sys::prctl::set_timerslack(1_000);
+    // SAFETY: the call takes only numbers. On Linux, 0 means this thread alone.
+    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, PUNCTUAL_NICENESS) };
+}
+
+/// Does `work` for every item at once, for work that mostly waits.
+pub fn in_parallel<I: Send, T: Send>(items: impl IntoIterator<Item = I>, work: impl Fn(I) -> T + Sync) -> Vec<T> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("the work does not panic")).collect()
+    })
+}

@@ -1,0 +1,141 @@
+//! A scenario's world, brought up: its network, its processes, and the keys that let callers in.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use daemon::admin::Client;
+use scenario::Scenario;
+use stage::{Fleet, StoreNode};
+use wire::{CellId, Class, Credential, RelayId, Secret, SiteId, Span};
+
+use crate::addresses::{Addresses, MAX_LANES, MAX_SITES, Service};
+use crate::hosts::{Deployment, Hosts};
+use crate::net::{Network, Switch, Tunnels};
+use crate::sizing::Sizing;
+use crate::threads::{Stop, Threads, be_punctual};
+use crate::{Options, Store, time};
+
+/// A world is ready in a few seconds, unless hundreds of relays share a few cores.
+const START_LIMIT: Span = Span::from_secs(120);
+
+/// Longer than anyone keeps a lab up. An edge whose clock has jumped by more refuses new calls.
+const CREDENTIAL_LIFE: Span = Span::from_secs(30 * 24 * 3_600);
+
+/// The nodes of an etcd cell.
+const CELL_NODES: usize = 3;
+
+/// The parts of a world that any thread may use.
+pub struct World {
+    /// With one entry in `stores` for each store node that really runs.
+    pub scenario: Scenario,
+    pub options: Options,
+    pub sizing: Sizing,
+    pub fleet: Fleet,
+    pub turn_secret: Secret,
+    pub network: Arc<Network>,
+}
+
+/// The parts that run. Dropping them stops everything.
+pub struct Machinery {
+    pub hosts: Hosts,
+    _tunnels: Tunnels,
+    _switches: Threads,
+    _folder_lock: File,
+}
+
+impl World {
+    /// Starts the world, and returns once calls can be placed in it.
+    ///
+    /// `tidy` is given the folder as soon as no other lab can be using it.
+    pub fn start(scenario: &Scenario, options: &Options, stop: &Stop, tidy: impl FnOnce(&Path) -> io::Result<()>) -> Result<(Arc<Self>, Machinery)> {
+        let (options, _folder_lock) = claim_folder(options)?;
+        tidy(&options.dir).with_context(|| format!("clearing {}", options.dir.display()))?;
+        let world = Self::plan(scenario, options)?;
+        let (scenario, network) = (&world.scenario, &world.network);
+
+        let mut _switches = Threads::new();
+        for lane in (0..world.sizing.lanes).flat_map(|lane| vec![lane; world.sizing.switches_per_lane]) {
+            let switch = Switch::bind(network.clone(), lane).context("opening the emulator's socket")?;
+            _switches.spawn("switch", |stop| {
+                be_punctual();
+                switch.run(stop);
+            })?;
+        }
+        let _tunnels = Tunnels::open(network).context("opening the emulator's ports for the stores")?;
+        let (fleet, addresses, options) = (&world.fleet, &network.addresses, &world.options);
+        let mut hosts = Hosts::start(&Deployment { scenario, fleet, addresses, options })?;
+        world.await_readiness(&mut hosts, stop)?;
+        Ok((Arc::new(world), Machinery { hosts, _tunnels, _switches, _folder_lock }))
+    }
+
+    /// The credentials of parties A and B. They name the addresses that relays advertise.
+    pub fn mint(&self, call: &str, class: Class, homes: [SiteId; 2]) -> [Credential; 2] {
+        let expires = Duration::from(time::wall() + CREDENTIAL_LIFE).as_secs();
+        self.fleet.mint(call, class, homes, expires)
+    }
+
+    pub fn admin(&self, relay: RelayId) -> Client {
+        Client::new(self.network.addresses.admin_url(relay), None)
+    }
+
+    /// What a store node says of itself, if it answers.
+    pub fn standing(&self, node: StoreNode) -> Option<mailbox::store::Standing> {
+        mailbox::store::inquire(&self.network.addresses.store(node, Service::Gate).to_string()).ok()
+    }
+
+    fn plan(scenario: &Scenario, options: Options) -> Result<Self> {
+        let mut scenario = scenario.clone();
+        let sizing = Sizing::of(&scenario, std::thread::available_parallelism().map_or(1, usize::from));
+        ensure!(sizing.lanes <= MAX_LANES, "the lab has room for {MAX_LANES} lanes: lower world.lanes");
+        ensure!(scenario.world.sites.len() <= MAX_SITES, "the lab has room for {MAX_SITES} sites: list fewer");
+        let nodes = if options.store == Store::Etcd { CELL_NODES } else { 1 };
+        for sites in &mut scenario.world.stores {
+            *sites = sites.iter().copied().cycle().take(nodes).collect();
+        }
+
+        let addresses = Addresses::claim()?;
+        let root = daemon::secrets::random();
+        let mut fleet = Fleet::new(&scenario, root, sizing.lanes, |relay| addresses.advertised(relay, 0));
+        if options.store == Store::Redb {
+            for (cell, sites) in (0..).map(CellId).zip(&scenario.world.stores) {
+                let last = scenario.world.site(sites[0]).relays - 1;
+                fleet = fleet.with_offices(cell, vec![RelayId { site: sites[0], index: last }]);
+            }
+        }
+        let network = Arc::new(Network::new(&scenario, addresses));
+        Ok(Self { scenario, options, sizing, fleet, turn_secret: root.derive(b"turn"), network })
+    }
+
+    fn await_readiness(&self, hosts: &mut Hosts, stop: &Stop) -> Result<()> {
+        let limit = time::now() + START_LIMIT;
+        let mut relays: Vec<_> = hosts.relays.keys().copied().collect();
+        let mut stores: Vec<_> = hosts.stores.keys().copied().collect();
+        loop {
+            while relays.pop_if(|relay| self.admin(*relay).is_ready()).is_some() {}
+            while stores.pop_if(|node| self.standing(*node).is_some_and(|is| is.serving)).is_some() {}
+            let laggard = relays.last().map(|relay| &hosts.relays[relay]);
+            let Some(laggard) = laggard.or(stores.last().map(|node| &hosts.stores[node])) else { return Ok(()) };
+            let (name, log) = (&laggard.name, laggard.log().display());
+            ensure!(time::now() < limit, "{name} did not become ready; see {log}");
+            ensure!(!stop.is_asked(), "interrupted");
+            if let Some(surprise) = hosts.tend()?.first() {
+                bail!("while the world was starting, {surprise}");
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}
+
+/// Makes the lab's folder and locks it. The options come back with paths that hold in any working folder.
+fn claim_folder(options: &Options) -> Result<(Options, File)> {
+    let dir = std::path::absolute(&options.dir)?;
+    let made = ["hosts", "logs"].iter().try_for_each(|part| fs::create_dir_all(dir.join(part)));
+    made.with_context(|| format!("{} can't be made; name a folder that you may write to", dir.display()))?;
+    let lock = File::open(dir.join("hosts"))?;
+    ensure!(lock.try_lock().is_ok(), "another lab is running in {}: stop it, or use another folder", dir.display());
+    Ok((Options { dir, program: std::path::absolute(&options.program)?, store: options.store }, lock))
+}
