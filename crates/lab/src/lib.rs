@@ -11,6 +11,7 @@
 
 mod addresses;
 mod crowd;
+mod demo;
 mod director;
 mod hosts;
 mod net;
@@ -25,9 +26,10 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+pub use demo::Demo;
 pub use run::{Progress, run};
 pub use threads::Stop;
-pub use up::{Cluster, Handle, Lab, RelayEntry, Remote, StoreEntry};
+pub use up::{Blow, Cluster, Handle, Lab, RelayEntry, Remote, StoreEntry};
 
 /// Where and with what a lab runs.
 #[derive(Clone, Debug)]

@@ -1,23 +1,23 @@
 //! A world that stays up, for people and outside programs to place calls in and to harm.
 
 mod cluster;
+mod handle;
 mod remote;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::mpsc::{Receiver, channel};
 
-use anyhow::{Context, Result, anyhow};
-use check::Target;
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use scenario::{Fault, Scenario};
+use scenario::Scenario;
 use stage::{CENSUS, Glimpse};
-use wire::{Class, Credential, Directory, Instant, SiteId, Span};
+use wire::{Instant, Span};
 
 pub use cluster::{Cluster, RelayEntry, StoreEntry};
+use handle::Wish;
+pub use handle::{Blow, Handle};
 pub use remote::Remote;
 
-use crate::addresses::relay_ip;
 use crate::crowd::Audience;
 use crate::director::{Director, Mishap};
 use crate::threads::Threads;
@@ -35,17 +35,6 @@ pub struct Lab {
     handle: Handle,
     threads: Threads<Result<()>>,
 }
-
-/// The means to use a running world, from any thread.
-#[derive(Clone)]
-pub struct Handle {
-    world: Arc<World>,
-    cluster: Arc<Mutex<Cluster>>,
-    wishes: Sender<Wish>,
-}
-
-/// A fault with its repeats, and where to say what the first of them struck.
-struct Wish(Vec<Fault>, Sender<Option<Target>>);
 
 impl Lab {
     /// Starts the scenario's world, without its calls or faults, and writes `cluster.json`.
@@ -95,62 +84,6 @@ impl Lab {
     }
 }
 
-impl Handle {
-    /// The relays as they are now, and the world's addresses and TURN secret.
-    pub fn cluster(&self) -> Cluster {
-        self.cluster.lock().clone()
-    }
-
-    /// What the relays were told of each other.
-    pub fn directory(&self) -> &Arc<Directory> {
-        &self.world.fleet.directory
-    }
-
-    /// The address that is kept for a dashboard.
-    pub fn dashboard_address(&self) -> SocketAddr {
-        self.world.network.addresses.dashboard()
-    }
-
-    /// Starts a fault, written as `kind = "cut", target = ["a", "b"], for_s = 2`. It returns once the fault
-    /// has begun, with what it struck.
-    pub fn fault(&self, line: &str) -> Result<String> {
-        let scenario = &self.world.scenario;
-        let starts = scenario.parse_fault(line)?;
-        let kind = starts.first().context("the fault never starts: make `repeat` at least 1")?.action.kind();
-        let (reply, struck) = channel();
-        let struck = self.wishes.send(Wish(starts, reply)).ok().and_then(|()| struck.recv().ok());
-        let name = |site| scenario.world.name(site);
-        Ok(match struck.context("the lab has stopped")? {
-            Some(Target::Relay(relay)) => format!("{kind} {}", scenario.world.relay_name(relay)),
-            Some(Target::Link([a, b])) => format!("{kind} {} {}", name(a), name(b)),
-            Some(Target::Site(site)) => format!("{kind} {}", name(site)),
-            Some(Target::Stores(sites)) => sites.iter().fold(kind.into(), |text, &site| text + " " + name(site)),
-            Some(Target::AsWritten) => kind.into(),
-            None => Err(anyhow!("the {kind}'s target resolved to nothing: place calls first, or name a target"))?,
-        })
-    }
-
-    /// The credentials of a new call's parties, whose traffic will come from the two sites.
-    pub fn call(&self, from: &str, to: &str, class: Class) -> Result<[Credential; 2]> {
-        let homes = [self.site(from)?, self.site(to)?];
-        let random = daemon::secrets::random().0;
-        let name = format!("lab-{:016x}", u64::from_be_bytes(std::array::from_fn(|index| random[index])));
-        let mut credentials = self.world.mint(&name, class, homes);
-        for (credential, home) in credentials.iter_mut().zip(homes) {
-            for edge in &mut credential.edges {
-                edge.address.set_ip(relay_ip(edge.id, Some(home)).into());
-            }
-        }
-        Ok(credentials)
-    }
-
-    fn site(&self, name: &str) -> Result<SiteId> {
-        let world = &self.world.scenario.world;
-        let known = || world.ids().map(|site| world.name(site)).collect::<Vec<_>>().join(", ");
-        world.find(name).with_context(|| format!("this world has no site \"{name}\"; use one of {}", known()))
-    }
-}
-
 /// The thread that looks after the world.
 struct Keeper {
     director: Director,
@@ -188,7 +121,7 @@ impl Keeper {
             let mut struck = self.director.faults.records(|_| None).into_iter();
             let struck = struck.find(|struck| struck.start >= start && struck.action == starts[0].action);
             // Whoever asked need not have waited.
-            let _ = reply.send(struck.map(|struck| struck.target));
+            let _ = reply.send(struck);
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use wire::{Class, Credential};
 
-use super::Handle;
+use super::{Blow, Handle};
 use crate::Stop;
 
 const SOCKET: &str = "hosts/lab.sock";
@@ -37,7 +37,7 @@ impl Remote {
     }
 
     /// As [`Handle::fault`].
-    pub fn fault(&self, line: &str) -> Result<String> {
+    pub fn fault(&self, line: &str) -> Result<Blow> {
         self.ask(&Request::Fault(line.into()))
     }
 
