@@ -1,0 +1,182 @@
+//! Labs and callers as an outside program sees them.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::UdpSocket;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::mpsc::{Receiver, channel};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Three sites, with round trips of their own so that tests know what delays to expect.
+pub const WORLD: &str = r#"
+    [world]
+    sites = ["london", "paris", "new-york"]
+    relays_per_site = 2
+    relay_mbps = 1000
+    link_mbps = 100
+    access_ms = 15
+    link = [
+      { between = ["london", "new-york"], rtt_ms = 60 },
+      { between = ["london", "paris"], rtt_ms = 40 },
+      { between = ["paris", "new-york"], rtt_ms = 120 },
+    ]
+"#;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Held by each test, since two cores can't keep time for several worlds under load.
+pub fn take_turn() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    TURN.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub fn meshline() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_meshline"))
+}
+
+#[track_caller]
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Some(found) => return found,
+            None => assert!(began.elapsed() < PATIENCE, "gave up waiting for {what}"),
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn read_json(path: &Path) -> Option<Value> {
+    serde_json::from_slice(&std::fs::read(path).ok()?).ok()
+}
+
+pub fn signal(name: &str, pid: u64) {
+    assert!(Command::new("sh").args(["-c", &format!("kill -{name} {pid}")]).status().unwrap().success());
+}
+
+/// The processes that work in `dir` or below, as all that a lab starts do.
+pub fn processes_in(dir: &Path) -> usize {
+    let folders = std::fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path().join("cwd").read_link());
+    folders.flatten().filter(|folder| folder.starts_with(dir)).count()
+}
+
+/// A process that is killed if its test fails.
+pub struct Running(pub Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// `meshline lab up`.
+pub struct Lab {
+    pub process: Running,
+    pub dir: PathBuf,
+    _folder: TempDir,
+}
+
+impl Lab {
+    /// Returns at once. [`Self::cluster`] waits until it is up.
+    pub fn start(flags: &[&str]) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let scenario = folder.path().join("world.toml");
+        std::fs::write(&scenario, format!("seed = 1\nduration_s = 1\n{WORLD}")).unwrap();
+        // Too long for a Unix socket's path, and with a space in it.
+        let dir = folder.path().canonicalize().unwrap().join("a lab ".repeat(20).trim());
+        let mut command = meshline();
+        command.args(["lab", "up"]).arg(scenario).arg("--dir").arg(&dir).args(flags).stdout(Stdio::null());
+        Self { process: Running(command.spawn().unwrap()), dir, _folder: folder }
+    }
+
+    pub fn cluster(&self) -> Value {
+        eventually("cluster.json", || read_json(&self.dir.join("cluster.json")))
+    }
+
+    pub fn relay(&self, name: &Value) -> Value {
+        self.cluster()["relays"].as_array().unwrap().iter().find(|relay| relay["name"] == *name).unwrap().clone()
+    }
+
+    pub fn try_fault(&self, line: &str) -> Output {
+        meshline().args(["lab", "fault", "--dir"]).arg(&self.dir).arg(line).output().unwrap()
+    }
+
+    /// Gives what the fault struck.
+    #[track_caller]
+    pub fn fault(&self, line: &str) -> String {
+        let output = self.try_fault(line);
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap().trim().into()
+    }
+
+    /// Joins both parties to a new call.
+    pub fn call(&self, from: &str, to: &str) -> [Party; 2] {
+        self.cluster();
+        let files = ["a.json", "b.json"].map(|name| self.dir.join(format!("{from}-{to}-{name}")));
+        let mut command = meshline();
+        command.args(["lab", "call", "--from", from, "--to", to, "--dir"]).arg(&self.dir).args(&files);
+        assert!(command.status().unwrap().success());
+        files.map(|credential| Party::connect(&credential))
+    }
+}
+
+/// `meshline connect`, and the app behind it.
+pub struct Party {
+    process: Running,
+    events: Receiver<Value>,
+    socket: UdpSocket,
+    audio_in: u16,
+}
+
+impl Party {
+    fn connect(credential: &Path) -> Self {
+        let bind = || UdpSocket::bind("127.0.0.1:0").unwrap();
+        let port = |socket: &UdpSocket| socket.local_addr().unwrap().port();
+        let socket = bind();
+        socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+        let audio_in = port(&bind());
+        let mut command = meshline();
+        command.arg("connect").arg(credential).stdin(Stdio::piped()).stdout(Stdio::piped());
+        command.args(["--audio-in", &audio_in.to_string(), "--audio-out", &port(&socket).to_string()]);
+        let mut process = command.spawn().unwrap();
+        let ((tell, events), lines) = (channel(), BufReader::new(process.stdout.take().unwrap()).lines());
+        std::thread::spawn(move || {
+            lines.map_while(Result::ok).try_for_each(|line| tell.send(serde_json::from_str(&line).unwrap()))
+        });
+        Self { process: Running(process), events, socket, audio_in }
+    }
+
+    /// The next event of this kind.
+    #[track_caller]
+    pub fn event(&self, kind: &str) -> Value {
+        eventually(kind, || self.events.try_iter().find(|event| event["event"] == kind))
+    }
+
+    pub fn command(&mut self, line: &str) {
+        writeln!(self.process.0.stdin.as_mut().unwrap(), "{line}").unwrap();
+    }
+
+    /// How long a packet of audio takes to reach `other`, unless it is lost.
+    pub fn ping(&self, other: &Self) -> Option<Duration> {
+        let sent = Instant::now();
+        let (packet, mut buffer) = (format!("{sent:?}"), [0; 100]);
+        self.socket.send_to(packet.as_bytes(), ("127.0.0.1", self.audio_in)).unwrap();
+        loop {
+            let length = other.socket.recv(&mut buffer).ok()?;
+            if buffer[..length] == *packet.as_bytes() {
+                return Some(sent.elapsed());
+            }
+        }
+    }
+
+    /// Waits for a packet to take between so many milliseconds. Noise can make it slower, but never faster.
+    #[track_caller]
+    pub fn reaches(&self, other: &Self, millis: std::ops::Range<u128>) {
+        let what = format!("audio to arrive in {millis:?} ms");
+        eventually(&what, || self.ping(other).filter(|delay| millis.contains(&delay.as_millis())));
+    }
+}

@@ -1,0 +1,8 @@
+//! The lab, driven from outside through the `meshline` program.
+//!
+//! These tests use real time on what may be a small, busy machine. So they check what happens, and give it
+//! seconds to happen in; how fast it happens is checked in virtual time.
+
+mod harness;
+mod run;
+mod up;

@@ -1,0 +1,114 @@
+//! `meshline lab run` and `meshline demo`.
+
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::harness::{Running, WORLD, eventually, meshline, processes_in, read_json, signal, take_turn};
+
+const CALLS: &str = r#"
+    [[calls]]
+    name = "atlantic"
+    count = 20
+    from = "london"
+    to = "new-york"
+    video_share = 0.1
+    ramp_s = 1
+    control_per_s = 2
+"#;
+
+fn lab_run(dir: &Path, seconds: u32, faults: &str) -> Command {
+    let scenario = dir.join("scenario.toml");
+    std::fs::write(&scenario, format!("seed = 1\nduration_s = {seconds}\nfault = [{faults}]\n{WORLD}{CALLS}")).unwrap();
+    let mut command = meshline();
+    command.args(["lab", "run"]).arg(scenario).arg("--out").arg(dir).stdout(Stdio::null());
+    command
+}
+
+/// The report of a run that is left to itself. A busy machine may make it invalid, but may not make it wrong.
+fn report_of(seconds: u32, faults: &str) -> Value {
+    let dir = tempfile::tempdir().unwrap();
+    lab_run(dir.path(), seconds, faults).status().unwrap();
+    assert_eq!(processes_in(dir.path()), 0);
+    assert!(dir.path().join("report.html").exists() && dir.path().join("logs/london-0.log").exists());
+    let report = read_json(&dir.path().join("report.json")).expect("there is a report");
+    assert_eq!(report["promises"]["control"], "held", "{report:#}");
+    for never in ["duplicates", "foreign", "corrupt"] {
+        assert_eq!(report["media"][never], 0, "{report:#}");
+    }
+    assert!(!report.to_string().contains("no fault asked"), "{report:#}");
+    report
+}
+
+fn number(report: &Value, pointer: &str) -> f64 {
+    report.pointer(pointer).and_then(Value::as_f64).unwrap_or_else(|| panic!("no {pointer} in {report:#}"))
+}
+
+#[test]
+fn calls_go_on_through_a_crash_and_a_cut() {
+    let _turn = take_turn();
+    let faults = r#"{ at_s = 4, kind = "crash", target = "busiest-edge", for_s = 2 },
+                    { at_s = 8, kind = "cut", target = ["london", "new-york"], for_s = 3 }"#;
+    let report = report_of(12, faults);
+    let number = |pointer| number(&report, pointer);
+
+    assert_eq!([number("/calls/admitted"), number("/calls/dropped")], [20.0, 0.0]);
+    assert!(number("/faults/0/calls_hit") >= 10.0 && number("/faults/1/calls_hit") >= 10.0, "{report:#}");
+    // Calls that waited for either fault to be undone would have had gaps of 2 s or more.
+    assert!(number("/gap_ms/p50") < 1_500.0, "{report:#}");
+    // The direct path takes 60 ms, and the one through Paris 110.
+    assert!(number("/delay_ms/p50") >= 59.0 && number("/delay_ms/p99") >= 109.0, "{report:#}");
+    assert!(number("/cpu/relay_cores") > 0.0);
+}
+
+#[test]
+fn every_other_kind_of_fault_strikes_and_is_undone() {
+    let _turn = take_turn();
+    let faults = [
+        r#"kind = "clock", target = "london/0", offset_s = -7200"#,
+        r#"kind = "caller-roam", target = "atlantic", share = 0.5"#,
+        r#"kind = "store-crash", target = "leader", disk = "old""#,
+        r#"kind = "caller-offline", target = "atlantic", share = 0.5"#,
+        r#"kind = "pause", target = "any:london""#,
+        r#"kind = "lossy", target = "any", loss_percent = 30"#,
+        r#"kind = "degrade", target = "any", corrupt_percent = 5, duplicate_percent = 5, reorder_percent = 5"#,
+        r#"kind = "drain", target = "new-york/0""#,
+        r#"kind = "congest", target = ["london", "new-york"], load_share = 0.5"#,
+        r#"kind = "isolate", target = "london/1""#,
+        r#"kind = "outage", target = "paris""#,
+        r#"kind = "store-pause", target = "all""#,
+        r#"kind = "partition", sides = [["europe"], ["north-america"]]"#,
+    ];
+    let timed = (3..).zip(faults).map(|(at, fault)| format!("{{ at_s = {at}, for_s = 0.8, {fault} }},"));
+    let report = report_of(19, &timed.collect::<String>());
+
+    assert_eq!(report["faults"].as_array().unwrap().len(), faults.len(), "{report:#}");
+    assert_eq!(number(&report, "/calls/dropped"), 0.0);
+    assert!(number(&report, "/media/loss_percent") < 50.0, "{report:#}");
+}
+
+#[test]
+fn a_run_in_which_the_lab_stalled_is_invalid() {
+    let _turn = take_turn();
+    let dir = tempfile::tempdir().unwrap();
+    let mut lab = Running(lab_run(dir.path(), 5, "").arg("--redb").spawn().unwrap());
+    eventually("time 0", || dir.path().join("records").read_dir().ok()?.next());
+    std::thread::sleep(Duration::from_millis(1_500));
+    signal("STOP", lab.0.id().into());
+    std::thread::sleep(Duration::from_millis(500));
+    signal("CONT", lab.0.id().into());
+
+    assert_eq!(lab.0.wait().unwrap().code(), Some(2));
+    assert!(read_json(&dir.path().join("report.json")).unwrap().to_string().contains("fell behind"));
+}
+
+#[test]
+fn the_demo_tells_its_story_and_ends() {
+    let _turn = take_turn();
+    let output = meshline().args(["demo", "--for", "11"]).output().unwrap();
+    let story = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(["40 calls", "Killed", "What they felt"].iter().all(|words| story.contains(words)), "{story}");
+}
