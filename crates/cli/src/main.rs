@@ -5,8 +5,10 @@
 mod bench;
 mod check;
 mod connect;
+mod demo;
 mod fleet;
 mod keygen;
+mod lab;
 mod mint;
 mod relay;
 mod route;
@@ -27,6 +29,8 @@ use outcome::{Exit, Outcome};
 #[derive(Parser)]
 #[command(name = "meshline", version)]
 enum Command {
+    /// Start a small world with calls on it, kill a relay, and show what the calls felt
+    Demo(demo::Args),
     /// Judge a run again from its raw records, merging those of several machines
     Check(check::Args),
     /// Run one relay
@@ -45,6 +49,9 @@ enum Command {
     Trace(trace::Args),
     /// Make a secret, and print the public keys that go with it
     Keygen(keygen::Args),
+    /// Run scenarios on real processes, over an emulated network
+    #[command(subcommand)]
+    Lab(lab::Args),
     /// Run scenarios in virtual time
     #[command(subcommand)]
     Sim(sim::Args),
@@ -57,6 +64,7 @@ enum Command {
 
 fn main() -> ExitCode {
     outcome::conclude(match Command::parse() {
+        Command::Demo(args) => args.run(),
         Command::Check(args) => args.run(),
         Command::Relay(args) => args.run(),
         Command::Fleet(args) => args.run(),
@@ -66,6 +74,7 @@ fn main() -> ExitCode {
         Command::Route(args) => args.run(),
         Command::Trace(args) => args.run(),
         Command::Keygen(args) => args.run(),
+        Command::Lab(args) => args.run(),
         Command::Sim(args) => args.run(),
         Command::Store(args) => args.run(),
         Command::Bench(args) => args.run(),

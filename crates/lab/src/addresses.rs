@@ -78,7 +78,9 @@ impl Addresses {
             Some(Self { first, _claim: Arc::new(socket) })
         };
         let mut blocks = (start..start + BLOCKS).map(|block| FIRST_PORT + block % BLOCKS * BLOCK);
-        blocks.find_map(claim).ok_or_else(|| io::Error::other("every block of ports is taken: stop another lab"))
+        blocks
+            .find_map(claim)
+            .ok_or_else(|| io::Error::other("every block of ports is taken: stop another lab"))
     }
 
     pub fn dashboard(&self) -> SocketAddr {
@@ -145,7 +147,7 @@ impl Name {
     pub fn of(ip: Ipv4Addr) -> Option<Self> {
         match ip.octets() {
             [127, GUESTS, high, low] => Some(Self::Guest(u16::from_be_bytes([high, low]))),
-            [127, kind @ HOSTS.., site, n @ 1..] => {
+            [127, kind @ (HOSTS..), site, n @ (1..)] => {
                 let relay = RelayId { site: SiteId(site), index: n - 1 };
                 Some(Self::Relay(relay, kind.checked_sub(ALIASES).map(SiteId)))
             }

@@ -99,7 +99,9 @@ impl Director {
         let Some(host) = hosts.stores.get_mut(&node) else {
             // An embedded store lives and dies with its office. Its file is the only copy, and is kept.
             let office = self.world.fleet.directory.cells[&CellId(node.cell as u16)].offices[0];
-            return hosts.relay(office).act(at, if let Act::Start(_) = act { Act::Start(Disk::Kept) } else { act });
+            return hosts
+                .relay(office)
+                .act(at, if let Act::Start(_) = act { Act::Start(Disk::Kept) } else { act });
         };
         match act {
             Act::Kill => drop(self.world.network.dark.lock().insert(node)),

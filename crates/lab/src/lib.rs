@@ -56,6 +56,10 @@ impl Store {
     /// etcd if it is installed, and otherwise redb.
     pub fn best_installed() -> Self {
         let path = std::env::var_os("PATH").unwrap_or_default();
-        if std::env::split_paths(&path).any(|dir| dir.join("etcd").is_file()) { Self::Etcd } else { Self::Redb }
+        if std::env::split_paths(&path).any(|dir| dir.join("etcd").is_file()) {
+            Self::Etcd
+        } else {
+            Self::Redb
+        }
     }
 }

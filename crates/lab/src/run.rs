@@ -25,7 +25,12 @@ pub struct Progress {
 }
 
 /// Runs `scenario` on real processes, and leaves its records, logs and report in the options' folder.
-pub fn run(scenario: &Scenario, options: &Options, stop: &Stop, mut show: impl FnMut(Progress)) -> Result<Report> {
+pub fn run(
+    scenario: &Scenario,
+    options: &Options,
+    stop: &Stop,
+    mut show: impl FnMut(Progress),
+) -> Result<Report> {
     let started = World::start(scenario, options, stop, check::clear)?;
     let copies = scenario.faults.iter().filter(|fault| wants_old_disk(fault)).map(|fault| fault.at / 2);
     let mut director = Director::begin(started, &Audience::Records, copies)?;
@@ -64,7 +69,8 @@ fn round(director: &mut Director, run: &mut Run, stop: &Stop) -> Result<Instant>
 
 fn judge_pace(run: &mut Run, part: &str, pace: Pace) {
     if pace.fell_behind() {
-        run.invalid.push(format!("{part} fell behind: {pace}. Use fewer calls, or a machine with more free cores"));
+        run.invalid
+            .push(format!("{part} fell behind: {pace}. Use fewer calls, or a machine with more free cores"));
     } else {
         run.modelled.push(format!("Timing of {part}: {pace}."));
     }

@@ -41,7 +41,8 @@ impl Sizing {
         let busiest_edge = busiest_edge.fold(0.0, f64::max);
 
         // Callers cost about as much as the relays that serve them, and the wires between far less.
-        let threads = |load: f64, each: f64, most: usize| ((load / each).ceil() as usize).clamp(1, most.max(1));
+        let threads =
+            |load: f64, each: f64, most: usize| ((load / each).ceil() as usize).clamp(1, most.max(1));
         let lanes = threads(busiest_edge, PER_LANE, (cores / 8).min(MAX_LANES.into())) as u8;
         let lanes = world.lanes.unwrap_or(lanes);
         Self {

@@ -43,7 +43,11 @@ impl<T: Send + 'static> Threads<T> {
         Self { stop: Stop::default(), running: Vec::new() }
     }
 
-    pub fn spawn(&mut self, name: &str, work: impl FnOnce(&Stop) -> T + Send + 'static) -> std::io::Result<()> {
+    pub fn spawn(
+        &mut self,
+        name: &str,
+        work: impl FnOnce(&Stop) -> T + Send + 'static,
+    ) -> std::io::Result<()> {
         let stop = self.stop.clone();
         self.running.push(std::thread::Builder::new().name(name.into()).spawn(move || work(&stop))?);
         Ok(())
@@ -56,7 +60,8 @@ impl<T: Send + 'static> Threads<T> {
     /// Stops them, and gives what each returned.
     pub fn finish(mut self) -> Vec<T> {
         self.stop.ask();
-        let join = |thread: JoinHandle<T>| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        let join =
+            |thread: JoinHandle<T>| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         std::mem::take(&mut self.running).into_iter().map(join).collect()
     }
 }
@@ -77,7 +82,10 @@ pub fn be_punctual() {
 }
 
 /// Does `work` for every item at once, for work that mostly waits.
-pub fn in_parallel<I: Send, T: Send>(items: impl IntoIterator<Item = I>, work: impl Fn(I) -> T + Sync) -> Vec<T> {
+pub fn in_parallel<I: Send, T: Send>(
+    items: impl IntoIterator<Item = I>,
+    work: impl Fn(I) -> T + Sync,
+) -> Vec<T> {
     std::thread::scope(|scope| {
         let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
         threads.into_iter().map(|thread| thread.join().expect("the work does not panic")).collect()

@@ -51,7 +51,12 @@ impl World {
     /// Starts the world, and returns once calls can be placed in it.
     ///
     /// `tidy` is given the folder as soon as no other lab can be using it.
-    pub fn start(scenario: &Scenario, options: &Options, stop: &Stop, tidy: impl FnOnce(&Path) -> io::Result<()>) -> Result<(Arc<Self>, Machinery)> {
+    pub fn start(
+        scenario: &Scenario,
+        options: &Options,
+        stop: &Stop,
+        tidy: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> Result<(Arc<Self>, Machinery)> {
         let (options, _folder_lock) = claim_folder(options)?;
         tidy(&options.dir).with_context(|| format!("clearing {}", options.dir.display()))?;
         let world = Self::plan(scenario, options)?;
@@ -79,7 +84,7 @@ impl World {
     }
 
     pub fn admin(&self, relay: RelayId) -> Client {
-        Client::new(self.network.addresses.admin_url(relay), None)
+        Client::new(&self.network.addresses.admin_url(relay), None)
     }
 
     /// What a store node says of itself, if it answers.
@@ -91,7 +96,10 @@ impl World {
         let mut scenario = scenario.clone();
         let sizing = Sizing::of(&scenario, std::thread::available_parallelism().map_or(1, usize::from));
         ensure!(sizing.lanes <= MAX_LANES, "the lab has room for {MAX_LANES} lanes: lower world.lanes");
-        ensure!(scenario.world.sites.len() <= MAX_SITES, "the lab has room for {MAX_SITES} sites: list fewer");
+        ensure!(
+            scenario.world.sites.len() <= MAX_SITES,
+            "the lab has room for {MAX_SITES} sites: list fewer"
+        );
         let nodes = if options.store == Store::Etcd { CELL_NODES } else { 1 };
         for sites in &mut scenario.world.stores {
             *sites = sites.iter().copied().cycle().take(nodes).collect();
@@ -118,7 +126,9 @@ impl World {
             while relays.pop_if(|relay| self.admin(*relay).is_ready()).is_some() {}
             while stores.pop_if(|node| self.standing(*node).is_some_and(|is| is.serving)).is_some() {}
             let laggard = relays.last().map(|relay| &hosts.relays[relay]);
-            let Some(laggard) = laggard.or(stores.last().map(|node| &hosts.stores[node])) else { return Ok(()) };
+            let Some(laggard) = laggard.or(stores.last().map(|node| &hosts.stores[node])) else {
+                return Ok(());
+            };
             let (name, log) = (&laggard.name, laggard.log().display());
             ensure!(time::now() < limit, "{name} did not become ready; see {log}");
             ensure!(!stop.is_asked(), "interrupted");
@@ -136,6 +146,10 @@ fn claim_folder(options: &Options) -> Result<(Options, File)> {
     let made = ["hosts", "logs"].iter().try_for_each(|part| fs::create_dir_all(dir.join(part)));
     made.with_context(|| format!("{} can't be made; name a folder that you may write to", dir.display()))?;
     let lock = File::open(dir.join("hosts"))?;
-    ensure!(lock.try_lock().is_ok(), "another lab is running in {}: stop it, or use another folder", dir.display());
+    ensure!(
+        lock.try_lock().is_ok(),
+        "another lab is running in {}: stop it, or use another folder",
+        dir.display()
+    );
     Ok((Options { dir, program: std::path::absolute(&options.program)?, store: options.store }, lock))
 }

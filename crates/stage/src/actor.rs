@@ -10,7 +10,7 @@ use scenario::{Scenario, World};
 use wire::{Credential, Instant, LIFETIME, Outbox, Party, Span};
 
 use crate::pattern::Pattern;
-use crate::{Call, Clock, Dice, News, Use};
+use crate::{Call, Clock, Dice, Glimpse, News, Sight, Use};
 
 /// How long parties have to collect their control messages once sending stops, from the scenario format.
 pub const COLLECTION: Span = Span::from_secs(10);
@@ -39,6 +39,8 @@ pub struct Log {
     pub recorder: Recorder,
     /// What the workload has not been told yet.
     pub news: Vec<News>,
+    /// What its watcher has not been shown yet, if it has one.
+    pub glimpses: Option<Vec<Glimpse>>,
     payload: Vec<u8>,
 }
 
@@ -46,6 +48,11 @@ impl Log {
     /// A log that writes to `recorder`.
     pub fn new(recorder: Recorder) -> Self {
         Self { recorder, ..Self::default() }
+    }
+
+    /// A log that also gathers glimpses.
+    pub fn watched() -> Self {
+        Self { glimpses: Some(Vec::new()), ..Self::default() }
     }
 }
 
@@ -64,6 +71,7 @@ enum Phase {
 /// One party of one call. Times are the observer's; its caller has a clock of its own.
 pub struct Actor {
     call: Call,
+    party: Party,
     script: Arc<Script>,
     caller: Caller,
     clock: Clock,
@@ -95,7 +103,7 @@ impl Actor {
         // Sometimes one party hears of the other's hang-up first, and sometimes the two cross.
         let hangs_up = silent_from + LIFETIME + dice.within(LIFETIME / 2);
         let (script, phase) = (script.clone(), Phase::Joining);
-        Self { call, script, caller, clock, diary, dice, phase, silent_from, hangs_up, offline: false }
+        Self { call, party, script, caller, clock, diary, dice, phase, silent_from, hangs_up, offline: false }
     }
 
     /// Takes in a datagram. [`Self::advance`] must follow.
@@ -178,6 +186,10 @@ impl Actor {
 
     fn notice(&mut self, now: Instant, event: Event, log: &mut Log) {
         let number = self.call.number;
+        if let Some(glimpses) = &mut log.glimpses {
+            let sight = Sight::of(&event, self.clock.read(now));
+            glimpses.extend(sight.map(|sight| Glimpse { call: number, party: self.party, at: now, sight }));
+        }
         match event {
             Event::Admitted(placement) => {
                 self.diary.admitted(now);

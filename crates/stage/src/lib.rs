@@ -8,6 +8,7 @@ mod clock;
 mod dice;
 mod faults;
 mod fleet;
+mod glimpse;
 mod network;
 mod pattern;
 mod workload;
@@ -17,6 +18,7 @@ pub use clock::Clock;
 pub use dice::{Dice, Use};
 pub use faults::{Act, Action, CENSUS, Faults, StoreNode, Unresolved, Witness};
 pub use fleet::Fleet;
+pub use glimpse::{Glimpse, Sight};
 pub use network::{Arrivals, Change, Harm, Host, Link, LossyRelays, Port, Queue, SiteNet};
 pub use workload::{Call, News, Workload};
 

@@ -60,7 +60,8 @@ pub fn signal(name: &str, pid: u64) {
 
 /// The processes that work in `dir` or below, as all that a lab starts do.
 pub fn processes_in(dir: &Path) -> usize {
-    let folders = std::fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path().join("cwd").read_link());
+    let folders =
+        std::fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path().join("cwd").read_link());
     folders.flatten().filter(|folder| folder.starts_with(dir)).count()
 }
 
@@ -98,7 +99,13 @@ impl Lab {
     }
 
     pub fn relay(&self, name: &Value) -> Value {
-        self.cluster()["relays"].as_array().unwrap().iter().find(|relay| relay["name"] == *name).unwrap().clone()
+        self.cluster()["relays"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|relay| relay["name"] == *name)
+            .unwrap()
+            .clone()
     }
 
     pub fn try_fault(&self, line: &str) -> Output {

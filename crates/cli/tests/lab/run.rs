@@ -21,7 +21,11 @@ const CALLS: &str = r#"
 
 fn lab_run(dir: &Path, seconds: u32, faults: &str) -> Command {
     let scenario = dir.join("scenario.toml");
-    std::fs::write(&scenario, format!("seed = 1\nduration_s = {seconds}\nfault = [{faults}]\n{WORLD}{CALLS}")).unwrap();
+    std::fs::write(
+        &scenario,
+        format!("seed = 1\nduration_s = {seconds}\nfault = [{faults}]\n{WORLD}{CALLS}"),
+    )
+    .unwrap();
     let mut command = meshline();
     command.args(["lab", "run"]).arg(scenario).arg("--out").arg(dir).stdout(Stdio::null());
     command
@@ -94,7 +98,7 @@ fn a_run_in_which_the_lab_stalled_is_invalid() {
     let _turn = take_turn();
     let dir = tempfile::tempdir().unwrap();
     let mut lab = Running(lab_run(dir.path(), 5, "").arg("--redb").spawn().unwrap());
-    eventually("time 0", || dir.path().join("records").read_dir().ok()?.next());
+    eventually("time 0", || dir.path().join("records").read_dir().ok()?.next()?.ok());
     std::thread::sleep(Duration::from_millis(1_500));
     signal("STOP", lab.0.id().into());
     std::thread::sleep(Duration::from_millis(500));

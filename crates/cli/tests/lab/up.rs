@@ -76,7 +76,9 @@ fn nothing_is_left_running_however_the_lab_ends() {
         signal("STOP", cluster["relays"][0]["pid"].as_u64().unwrap());
         signal("KILL", cluster["relays"][1]["pid"].as_u64().unwrap());
         lab.fault(r#"kind = "store-pause", target = "any""#);
-        eventually("the death to be listed", || (lab.cluster()["relays"][1]["running"] == false).then_some(()));
+        eventually("the death to be listed", || {
+            (lab.cluster()["relays"][1]["running"] == false).then_some(())
+        });
         assert!(processes_in(&lab.dir) >= 5);
 
         signal(ending, lab.process.0.id().into());

@@ -105,7 +105,8 @@ impl Access {
         while let Some((due, mut batch)) = down.take(now) {
             for index in 0..batch.len() {
                 let (ends, datagram) = batch.get_mut(index);
-                let (relay, lane) = network.addresses.private_owner(ends.remote).expect("it was checked above");
+                let (relay, lane) =
+                    network.addresses.private_owner(ends.remote).expect("it was checked above");
                 deliver(ends, network.addresses.advertised(relay, lane), datagram);
             }
             pace.note(batch.len(), time::now() - due);

@@ -66,7 +66,9 @@ impl Crowds {
         for number in 0..count {
             let ((order, orders), bulletin) = (channel(), Arc::<Mutex<Bulletin>>::default());
             let log = match audience {
-                Audience::Records => Log::new(Recorder::create(&world.options.dir, &format!("crowd-{number}"))?),
+                Audience::Records => {
+                    Log::new(Recorder::create(&world.options.dir, &format!("crowd-{number}"))?)
+                }
                 Audience::Live(_) => Log::watched(),
             };
             let crowd = Crowd {

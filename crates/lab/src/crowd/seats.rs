@@ -95,7 +95,8 @@ impl Seats {
     }
 
     pub fn deliver(&mut self, ends: Ends, from: SocketAddr, datagram: &mut [u8]) {
-        let owner = trunk::session_of(datagram).and_then(|session| self.by_session.get(&(ends.remote, session)));
+        let owner =
+            trunk::session_of(datagram).and_then(|session| self.by_session.get(&(ends.remote, session)));
         if let Some(&index) = owner
             && let Some(seat) = self.seats[index].as_mut().filter(|seat| seat.ip == ends.local)
         {

@@ -66,13 +66,17 @@ impl Board {
     }
 
     pub fn table(&self, calls: impl Iterator<Item = u32>, now: Instant) -> String {
-        let mut table = format!("  {:>4}  {:>6}  {:>11}  edge > transit sites > edge\n", "call", "delay", "longest gap");
+        let mut table =
+            format!("  {:>4}  {:>6}  {:>11}  edge > transit sites > edge\n", "call", "delay", "longest gap");
         for (call, row) in calls.filter_map(|call| Some((call, self.rows.get(&call)?))) {
             let [Some(near), Some(far)] = &row.placements else { continue };
             let transit = near.path.iter().skip(1).take(near.path.len().saturating_sub(2));
-            let way: Vec<&str> = [&near.edge].into_iter().chain(transit).chain([&far.edge]).map(|name| &**name).collect();
-            let (delay, gap) = (median(row.delays.clone()).as_millis_f64(), self.longest_gap(call, now).as_millis_f64());
-            writeln!(table, "  {call:>4}  {delay:>3.0} ms  {gap:>8.0} ms  {}", way.join(" > ")).expect("a string takes all");
+            let way: Vec<&str> =
+                [&near.edge].into_iter().chain(transit).chain([&far.edge]).map(|name| &**name).collect();
+            let (delay, gap) =
+                (median(row.delays.clone()).as_millis_f64(), self.longest_gap(call, now).as_millis_f64());
+            writeln!(table, "  {call:>4}  {delay:>3.0} ms  {gap:>8.0} ms  {}", way.join(" > "))
+                .expect("a string takes all");
         }
         table
     }

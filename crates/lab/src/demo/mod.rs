@@ -36,7 +36,9 @@ impl Demo {
     pub fn start(options: &Options, length: Option<Span>, stop: &Stop) -> Result<Self> {
         let scenario = Scenario::parse(include_str!("demo.toml"), Path::new("demo.toml"), Atlas::built_in())?;
         let (relays, sites) = (scenario.world.relays().count(), scenario.world.sites.len());
-        println!("Starting {relays} relay processes at {sites} sites, with an emulated network between them.");
+        println!(
+            "Starting {relays} relay processes at {sites} sites, with an emulated network between them."
+        );
         let (lab, glimpses) = Lab::with_calls(&scenario, options, stop)?;
         let end = length.map_or(Instant::NEVER, |length| time::now() + length);
         Ok(Self { lab, glimpses, board: Board::default(), stop: stop.clone(), end })
@@ -71,7 +73,10 @@ impl Demo {
         println!("\nKilled {} with SIGKILL. It was carrying {} calls.", blow.target, hit.len());
         let Some(now) = self.watch(SECOND * 3) else { return Ok(None) };
         hit.sort_by_key(|&call| std::cmp::Reverse(self.board.longest_gap(call, now)));
-        print!("What they felt, worst first, and where they are now:\n{}", self.board.table(hit.iter().copied().take(ROWS), now));
+        print!(
+            "What they felt, worst first, and where they are now:\n{}",
+            self.board.table(hit.iter().copied().take(ROWS), now)
+        );
         let unnoticed = hit.iter().filter(|&&call| self.board.longest_gap(call, now) < NOTICED).count();
         println!("{unnoticed} of the {} had no gap of 200 ms, the least that people notice.", hit.len());
         Ok(Some(()))
@@ -79,12 +84,15 @@ impl Demo {
 
     fn carry_on(&mut self) {
         let dir = self.lab.handle().dir().display();
-        println!("\nThe relay restarts shortly, and the calls go on until Ctrl-C. From another terminal, try:");
+        println!(
+            "\nThe relay restarts shortly, and the calls go on until Ctrl-C. From another terminal, try:"
+        );
         println!("  meshline status --dir {dir}");
         println!(r#"  meshline lab fault --dir {dir} 'kind = "cut", target = "busiest", for_s = 5'"#);
         println!();
         // A terminal gets one line that is kept up to date, and a file gets a line now and then.
-        let (period, ending) = if std::io::stdout().is_terminal() { (SECOND * 2, "\x1b[K\r") } else { (SECOND * 10, "\n") };
+        let (period, ending) =
+            if std::io::stdout().is_terminal() { (SECOND * 2, "\x1b[K\r") } else { (SECOND * 10, "\n") };
         while let Some(now) = self.watch(period) {
             print!("  {}{ending}", self.board.summary(period, now));
             let _ = std::io::stdout().flush();

@@ -47,7 +47,8 @@ impl Deployment<'_> {
     /// With redb there are none: each cell is inside its one office.
     pub fn start_stores(&self) -> Result<BTreeMap<StoreNode, Host>> {
         let cells = self.fleet.cells.iter().enumerate().filter(|_| self.options.store == Store::Etcd);
-        let nodes = cells.flat_map(|(cell, sites)| (0..sites.len()).map(move |node| StoreNode { cell, node }));
+        let nodes =
+            cells.flat_map(|(cell, sites)| (0..sites.len()).map(move |node| StoreNode { cell, node }));
         let start = |node| {
             let recipe = self.recipe("store", &self.store_name(node))?;
             fs::write(recipe.config(), toml::to_string(&self.store_config(node, recipe.disk()))?)?;
@@ -61,7 +62,9 @@ impl Deployment<'_> {
         let (dir, name) = (&self.options.dir, name.replace('/', "-"));
         let (folder, log) = (dir.join("hosts").join(&name), dir.join(format!("logs/{name}.log")));
         let prepared = absent(fs::remove_dir_all(&folder)).and_then(|()| fs::create_dir(&folder));
-        prepared.and_then(|()| fs::write(&log, "")).with_context(|| format!("preparing {}", folder.display()))?;
+        prepared
+            .and_then(|()| fs::write(&log, ""))
+            .with_context(|| format!("preparing {}", folder.display()))?;
         Ok(Recipe { program: self.options.program.clone(), command, folder, log, shim: None })
     }
 

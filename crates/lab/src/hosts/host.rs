@@ -114,7 +114,9 @@ impl Host {
         let Some(status) = self.process.exit() else { return Ok(None) };
         match std::mem::replace(&mut self.life, Life::Gone) {
             Life::Running => return Ok(Some(status)),
-            Life::Leaving(Some(disk)) => self.restart(disk).with_context(|| format!("restarting {}", self.name))?,
+            Life::Leaving(Some(disk)) => {
+                self.restart(disk).with_context(|| format!("restarting {}", self.name))?
+            }
             Life::Leaving(None) | Life::Gone => {}
         }
         Ok(None)

@@ -127,7 +127,8 @@ fn family_cpu(pid: u32) -> Span {
 
 fn own_cpu(pid: u32) -> Span {
     // These are utime, stime, cutime and cstime, in hundredths of a second.
-    Span::from_millis(10) * stat(pid).iter().skip(11).take(4).filter_map(|ticks| ticks.parse::<u64>().ok()).sum()
+    Span::from_millis(10)
+        * stat(pid).iter().skip(11).take(4).filter_map(|ticks| ticks.parse::<u64>().ok()).sum()
 }
 
 /// The fields that follow the process's name in proc_pid_stat(5).

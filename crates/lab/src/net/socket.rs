@@ -122,7 +122,11 @@ impl Socket {
             }
             sent = now - facts.stamp.map_or(Span::ZERO, |stamp| wall - stamp);
             let ends = Ends { local: facts.local.unwrap_or(Ipv4Addr::UNSPECIFIED), remote };
-            take(Arrival { ends, sent, datagrams: bytes.chunks_mut(facts.segment.unwrap_or(MESSAGE).max(1)) });
+            take(Arrival {
+                ends,
+                sent,
+                datagrams: bytes.chunks_mut(facts.segment.unwrap_or(MESSAGE).max(1)),
+            });
         }
         (count == BATCH).then_some(sent)
     }
@@ -152,7 +156,8 @@ impl Socket {
         let mut left = &mut self.headers[..];
         while !left.is_empty() {
             // SAFETY: each header points at parts of `self` and `batch`; the kernel only reads the latter.
-            let sent = unsafe { libc::sendmmsg(self.socket.as_raw_fd(), left.as_mut_ptr(), left.len() as _, 0) };
+            let sent =
+                unsafe { libc::sendmmsg(self.socket.as_raw_fd(), left.as_mut_ptr(), left.len() as _, 0) };
             self.losses += u64::from(sent <= 0);
             left = &mut left[sent.max(1) as usize..];
         }
@@ -202,10 +207,15 @@ impl Facts {
                     }
                     (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
                         let stamp = data.cast::<libc::timespec>().read();
-                        facts.stamp = Some(Span(stamp.tv_sec as u64 * 1_000_000 + stamp.tv_nsec as u64 / 1_000));
+                        facts.stamp =
+                            Some(Span(stamp.tv_sec as u64 * 1_000_000 + stamp.tv_nsec as u64 / 1_000));
                     }
-                    (libc::SOL_UDP, libc::UDP_GRO) => facts.segment = Some(data.cast::<c_int>().read() as usize),
-                    (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => facts.overflowed = Some(data.cast::<u32>().read()),
+                    (libc::SOL_UDP, libc::UDP_GRO) => {
+                        facts.segment = Some(data.cast::<c_int>().read() as usize)
+                    }
+                    (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => {
+                        facts.overflowed = Some(data.cast::<u32>().read())
+                    }
                     _ => {}
                 }
                 next = libc::CMSG_NXTHDR(header, next);

@@ -70,7 +70,8 @@ impl Cluster {
             turn: addresses.turn(relay),
         });
         let stores = hosts.stores.values();
-        let stores = stores.map(|host| StoreEntry { name: host.name.clone(), pid: host.pid(), running: host.is_up() });
+        let stores =
+            stores.map(|host| StoreEntry { name: host.name.clone(), pid: host.pid(), running: host.is_up() });
         Self {
             dashboard: format!("http://{}", addresses.dashboard()),
             relays: relays.collect(),

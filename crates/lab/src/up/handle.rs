@@ -77,7 +77,9 @@ impl Handle {
         let Struck { target, hit, .. } = struck.context("the lab has stopped")?.with_context(|| {
             format!("the target of the {kind} resolved to nothing; place calls first, or name a target")
         })?;
-        let names = |sites: &[SiteId]| sites.iter().map(|&site| scenario.world.name(site)).collect::<Vec<_>>().join(" ");
+        let names = |sites: &[SiteId]| {
+            sites.iter().map(|&site| scenario.world.name(site)).collect::<Vec<_>>().join(" ")
+        };
         let target = match target {
             Target::Relay(relay) => scenario.world.relay_name(relay),
             Target::Link(ends) => names(&ends),
@@ -108,4 +110,3 @@ impl Handle {
         world.find(name).with_context(|| format!("this world has no site \"{name}\"; use one of {}", known()))
     }
 }
-

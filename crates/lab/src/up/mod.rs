@@ -44,7 +44,11 @@ impl Lab {
     }
 
     /// The same, but the scenario's calls are kept up, and what their parties experience is passed on.
-    pub fn with_calls(scenario: &Scenario, options: &Options, stop: &Stop) -> Result<(Self, Receiver<Vec<Glimpse>>)> {
+    pub fn with_calls(
+        scenario: &Scenario,
+        options: &Options,
+        stop: &Stop,
+    ) -> Result<(Self, Receiver<Vec<Glimpse>>)> {
         let endless = Scenario { faults: Vec::new(), duration: Span(u64::MAX), ..scenario.clone() };
         let started = World::start(&endless, options, stop, |dir| {
             // That of a lab that was killed would say that this one is ready.
@@ -53,7 +57,8 @@ impl Lab {
         })?;
         let ((audience, glimpses), (wish, wishes)) = (channel(), channel());
         let director = Director::begin(started, &Audience::Live(audience), copy_times())?;
-        let (world, cluster) = (director.world.clone(), Cluster::of(&director.world, &director.machinery.hosts));
+        let (world, cluster) =
+            (director.world.clone(), Cluster::of(&director.world, &director.machinery.hosts));
         let listener = remote::listen(&world.options.dir).context("opening the lab's control socket")?;
         cluster.write(&world.options.dir).context("writing cluster.json")?;
 

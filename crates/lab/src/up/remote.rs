@@ -48,7 +48,10 @@ impl Remote {
 
     fn ask<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
         let stream = with_socket_path(&self.0, UnixStream::connect).with_context(|| {
-            format!("no lab is up in {0}; start one with `meshline lab up SCENARIO --dir {0}`", self.0.display())
+            format!(
+                "no lab is up in {0}; start one with `meshline lab up SCENARIO --dir {0}`",
+                self.0.display()
+            )
         })?;
         let answer = say(&stream, request).and_then(|()| hear::<Result<T, String>>(&stream));
         answer.context("the lab stopped before it answered")?.map_err(|problem| anyhow!(problem))
