@@ -36,12 +36,16 @@ pub struct Config {
     /// The admin API.
     #[serde(default)]
     pub admin: AdminConfig,
-    /// How it routes and repairs.
-    #[serde(default)]
+    /// How it routes and repairs. The default is not written out, so that an upgrade can improve it.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub policy: relay::Policy,
     /// The stores of the cells that it is an office of.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mailbox: Vec<Office>,
+}
+
+fn is_default(policy: &relay::Policy) -> bool {
+    *policy == relay::Policy::default()
 }
 
 /// Where one cell's control messages are stored.

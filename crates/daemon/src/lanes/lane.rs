@@ -118,8 +118,12 @@ impl Lane {
     pub(super) fn follow(&mut self, now: Instant, plan: Plan) {
         match self.course {
             Course::Serving if plan.key == self.plan.key => {
-                self.relay.set_directory(now, plan.directory.clone());
-                self.relay.set_fleet_secrets(plan.fleet_secrets.clone());
+                if plan.directory != self.plan.directory {
+                    self.relay.set_directory(now, plan.directory.clone());
+                }
+                if plan.fleet_secrets != self.plan.fleet_secrets {
+                    self.relay.set_fleet_secrets(plan.fleet_secrets.clone());
+                }
                 self.plan = plan;
             }
             Course::Serving => {

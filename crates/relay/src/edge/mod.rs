@@ -94,8 +94,12 @@ impl Edge {
         Self { guests: Vec::new(), alarms: BinaryHeap::new(), desk, ticks: dice >> 8, noticed: (0, 0) }
     }
 
+    /// Each caller gets a fresh ticket at its next review, so that an old secret can soon be retired.
     pub fn set_fleet_secrets(&mut self, secrets: &[Secret]) {
         self.desk.seal = Seal::new(secrets);
+        for host in self.guests.iter_mut().flatten().filter_map(|guest| guest.host.as_mut()) {
+            host.has_news = true;
+        }
     }
 
     /// A caller has shown its token.

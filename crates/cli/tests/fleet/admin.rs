@@ -1,0 +1,127 @@
+//! What operators see.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::process::Command;
+
+use daemon::LogFormat;
+use daemon::admin::Client;
+use nix::sys::signal::Signal::SIGKILL;
+use serde_json::Value;
+use wire::CallId;
+
+use crate::conversation::Conversation;
+use crate::deployment::{Deployment, eventually, ipv4, repository, succeed};
+
+fn url(fleet: &Deployment) -> String {
+    fleet.listing().admin.into_values().next().unwrap()
+}
+
+fn fetch(method: &str, url: &str) -> String {
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let request = ureq::http::Request::builder().method(method).uri(url).body("").unwrap();
+    agent.run(request).unwrap_or_else(|error| panic!("{url}: {error}")).body_mut().read_to_string().unwrap()
+}
+
+fn json(text: &str) -> Value {
+    serde_json::from_str(text).unwrap()
+}
+
+#[test]
+fn a_call_can_be_followed_while_it_lasts_and_leaves_a_record() {
+    let mut fleet = Deployment::plan(&["london", "paris", "toronto"], ipv4, "--lanes 2");
+    fleet.configure("london/0", |config| config.log = LogFormat::Json);
+    fleet.start();
+    assert!(fleet.run("status").contains("3 of 3 relays are ready"));
+    assert!(fleet.run("route london paris").contains("london > "));
+    let route = json(&fleet.run("route london paris --json"));
+    let hops = |path: &str| route[path].as_array().unwrap().len();
+    assert_eq!(hops("primary") + hops("backup"), 3, "one goes direct, and the other by Toronto");
+
+    let call = Conversation::start(fleet.mint("london", "paris"));
+    let id = CallId::named(&call.call);
+    assert!(fleet.run(&format!("trace {}", call.call)).contains("edge paris/0"));
+    let legs = json(&fleet.run(&format!("trace {id} --json --dir fleet")));
+    assert_eq!([&legs[0]["edge"], &legs[1]["edge"]], ["london/0", "paris/0"]);
+
+    let london = fleet.admin("london/0");
+    london.start_census().unwrap();
+    call.finish();
+    let sightings = london.take_census().unwrap();
+    assert!(matches!(&sightings[..], [seen] if seen.call == id && seen.own_caller && !seen.links.is_empty()));
+
+    eventually("the record is logged", || fleet.log("london/0").contains("call ended"));
+    let record = fleet.log("london/0").lines().map(json).find(|line| line["target"] == "call").unwrap();
+    assert_eq!([&record["call"], &record["ending"]], [&id.to_string(), "hung-up"]);
+    assert!(record["frames_up"].as_u64().unwrap() > 0);
+
+    fleet.stop("toronto/0", SIGKILL);
+    assert_eq!(fleet.attempt("status").status.code(), Some(1));
+    let is_alarm = |text: &str| text.contains("toronto/0") && !text.contains("good");
+    eventually("it is noticed", || london.notices().unwrap().iter().any(|notice| is_alarm(&notice.text)));
+}
+
+#[test]
+fn promtool_accepts_the_metrics_and_the_alerts_which_name_only_real_ones() {
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
+    fleet.start();
+    let _call = Conversation::start(fleet.mint("london", "paris"));
+    let (metrics, file) = (fetch("GET", &format!("{}/metrics", url(&fleet))), fleet.shared("metrics"));
+    fs::write(&file, &metrics).unwrap();
+    succeed(Command::new("promtool").args(["check", "metrics"]).stdin(File::open(file).unwrap()));
+    assert!(metrics.contains("\nmeshline_callers 1\n"));
+
+    succeed(Command::new("promtool").args(["check", "rules"]).arg(repository("deploy/alerts.yml")));
+    let alerts = fs::read_to_string(repository("deploy/alerts.yml")).unwrap();
+    let runbook = fs::read_to_string(repository("docs/runbook.md")).unwrap();
+    for word in alerts.split(|letter: char| !letter.is_alphanumeric() && letter != '_') {
+        assert!(!word.starts_with("meshline_") || metrics.contains(&format!("# TYPE {word} ")), "no metric {word}");
+        assert!(!word.starts_with("Meshline") || runbook.contains(word), "the runbook lacks {word}");
+    }
+}
+
+#[test]
+fn the_openapi_description_matches_the_answers() {
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
+    fleet.start();
+    let (call, url) = (Conversation::start(fleet.mint("london", "paris")), url(&fleet));
+    let description = json(&fetch("GET", &format!("{url}/openapi.json")));
+    let keys = |object: &Value| object.as_object().unwrap().keys().cloned().collect::<BTreeSet<_>>();
+    for (path, operations) in description["paths"].as_object().unwrap() {
+        let (method, operation) = operations.as_object().unwrap().iter().next().unwrap();
+        let answer = fetch(&method.to_uppercase(), &format!("{url}{}?to=paris", path.replace("{call}", &call.call)));
+        let schema = &operation["responses"]["200"]["content"]["application/json"]["schema"];
+        let (reference, example) = match (&schema["$ref"], &schema["items"]["$ref"]) {
+            (Value::String(reference), _) => (reference, json(&answer)),
+            (_, Value::String(reference)) => (reference, json(&answer)[0].clone()),
+            _ => continue,
+        };
+        let described = keys(&description.pointer(&reference[1..]).unwrap()["properties"]);
+        assert!(described.is_subset(&keys(&example)), "{path} gave {example}");
+    }
+}
+
+#[test]
+fn with_a_token_only_health_is_open_to_strangers() {
+    let mut fleet = Deployment::plan(&["london"], ipv4, "--open-admin");
+    fleet.start();
+    assert_eq!(fetch("GET", &format!("{}/healthz", url(&fleet))), "ok\n");
+    let wrong = String::from(daemon::secrets::random());
+    for token in [None, Some(""), Some(&wrong)] {
+        let stranger = Client::new(&url(&fleet), token);
+        assert!(stranger.is_ready());
+        assert!(stranger.status().unwrap_err().to_string().contains("wants its token"));
+        assert!(stranger.start_census().is_err());
+    }
+    fleet.run("status");
+}
+
+#[test]
+fn a_relay_that_cannot_start_says_where_and_what_to_do() {
+    let fleet = Deployment::plan(&["london"], ipv4, "");
+    fleet.configure("london/0", |config| config.name = "london/9".into());
+    let output = fleet.attempt("relay --config fleet/london-0/relay.toml");
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(said.contains("relay.toml:1") && said.contains("help: "), "{said}");
+}

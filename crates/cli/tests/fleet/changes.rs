@@ -1,0 +1,146 @@
+//! The changes of docs/runbook.md, made while a call goes on.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::thread::sleep;
+use std::time::Duration;
+
+use daemon::{Listing, secrets};
+use nix::sys::signal::Signal::{SIGHUP, SIGKILL, SIGTERM};
+use wire::{Identity, Issuer};
+
+use crate::conversation::Conversation;
+use crate::deployment::{Deployment, eventually, ipv4};
+
+const SITES: [&str; 4] = ["paris", "london", "london", "london"];
+
+/// Makes a change on each relay's host, and waits until that relay has taken it up.
+fn everywhere(fleet: &Deployment, change: impl Fn(&str)) {
+    for name in fleet.names() {
+        let before = fleet.report(&name).reloads.accepted;
+        change(&name);
+        fleet.signal(&name, SIGHUP);
+        eventually("the reload is accepted", || fleet.report(&name).reloads.accepted > before);
+    }
+}
+
+fn publish(fleet: &Deployment, listing: &Listing) {
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    everywhere(fleet, |name| listing.write(&fleet.file(name, "directory.toml")).unwrap());
+}
+
+#[test]
+fn a_site_joins_and_leaves_with_no_signal_and_no_loss() {
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
+    fleet.start();
+    let call = Conversation::start(fleet.mint("london", "paris"));
+    let hosts = fleet.folder.path().join("hosts");
+    let before = fs::read_to_string(&hosts).unwrap();
+    let knows_toronto = |fleet: &Deployment| ["london/0", "paris/0"].map(|name| fleet.admin(name).route("toronto").is_ok());
+
+    writeln!(File::options().append(true).open(&hosts).unwrap(), "{} toronto", ipv4()).unwrap();
+    fleet.run("fleet hosts");
+    eventually("the others know the new site", || knows_toronto(&fleet) == [true; 2]);
+    fleet.start();
+    assert_eq!(Conversation::start(fleet.mint("toronto", "london")).finish().lost, 0);
+
+    assert!(fleet.stop("toronto/0", SIGTERM));
+    fs::write(&hosts, before).unwrap();
+    fleet.run("fleet hosts");
+    eventually("they have forgotten it", || knows_toronto(&fleet) == [false; 2]);
+    assert_eq!(call.finish().lost, 0);
+}
+
+#[test]
+fn a_bad_reload_is_rejected_with_its_reason_and_the_old_files_stay_in_force() {
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
+    fleet.start();
+    let call = Conversation::start(fleet.mint("london", "paris"));
+    let directory = fleet.file("london/0", "directory.toml");
+    let sound = fs::read_to_string(&directory).unwrap();
+    let problem = || fleet.report("london/0").reloads.problem;
+
+    for (wrong, reason) in [("lanes = many", "directory.toml:3: "), ("lanes = 2", "`lanes` can't change")] {
+        fs::write(&directory, sound.replace("lanes = 1", wrong)).unwrap();
+        eventually("it is rejected", || problem().is_some_and(|said| said.contains(reason)));
+        eventually("that is logged", || fleet.log("london/0").contains(reason));
+        assert!(fleet.run("status").contains(reason));
+    }
+    assert_eq!(Conversation::start(fleet.mint("london", "paris")).finish().lost, 0);
+
+    fs::write(&directory, sound).unwrap();
+    eventually("the mended file is accepted", || problem().is_none());
+    assert_eq!(call.finish().lost, 0);
+}
+
+#[test]
+fn a_call_from_before_the_fleet_secret_changed_still_resumes_from_its_ticket() {
+    let mut fleet = Deployment::plan(&SITES, ipv4, "");
+    fleet.start();
+    let call = Conversation::start(fleet.mint("london", "paris"));
+    let next = fleet.shared("next.key");
+    secrets::create(&next).unwrap();
+    let list = |files: &[&std::path::Path]| {
+        everywhere(&fleet, |name| fleet.configure(name, |config| config.fleet_secret_files = files.iter().map(Into::into).collect()));
+    };
+    list(&["fleet.key".as_ref(), &next]);
+    list(&[&next, "fleet.key".as_ref()]);
+    // An edge reviews each call at least every 1.5 s.
+    sleep(Duration::from_secs(3));
+    list(&[&next]);
+
+    let killed = call.edge();
+    fleet.stop(&killed, SIGKILL);
+    eventually("the call has moved", || call.edge() != killed);
+    let edge = call.edge();
+    assert!(call.finish().longest_gap < Duration::from_secs(1));
+    let counters = fleet.report(&edge).status.counters;
+    assert_eq!((counters.bad_tickets, counters.resumed > 0), (0, true));
+}
+
+#[test]
+fn one_issuer_replaces_another() {
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
+    fleet.start();
+    let old_call = Conversation::start(fleet.mint("london", "paris"));
+    let [unused, _] = fleet.mint("london", "paris");
+
+    let (mut listing, key_file) = (fleet.listing(), fleet.shared("issuer.key"));
+    fs::remove_file(&key_file).unwrap();
+    listing.directory.issuers.push(Issuer::new(&secrets::create(&key_file).unwrap()).public_key());
+    publish(&fleet, &listing);
+    let new_call = Conversation::start(fleet.mint("london", "paris"));
+    assert_eq!(old_call.finish().lost, 0);
+
+    listing.directory.issuers.remove(0);
+    publish(&fleet, &listing);
+    assert_eq!(fleet.report("london/0").status.counters.bad_tokens, 0);
+    let _latecomer = sdk::Call::join(&unused, sdk::Config::default()).unwrap();
+    eventually("the old token is turned away", || fleet.report("london/0").status.counters.bad_tokens > 0);
+    assert_eq!(new_call.finish().lost, 0);
+}
+
+#[test]
+fn an_edge_changes_its_key_without_loss_and_then_takes_calls_again() {
+    let mut fleet = Deployment::plan(&SITES, ipv4, "--lanes 2");
+    fleet.start();
+    let call = Conversation::start(fleet.mint("london", "paris"));
+    let (edge, mut listing) = (call.edge(), fleet.listing());
+
+    let identity = Identity::new(&secrets::create(&fleet.file(&edge, "next.key")).unwrap());
+    let id = listing.directory.relay_named(&edge).unwrap();
+    let member = listing.directory.sites.get_mut(&id.site).unwrap().relays.get_mut(&id.index).unwrap();
+    (member.exchange_key, member.signing_key) = (identity.exchange_key(), identity.signing_key());
+    listing.write(&fleet.file(&edge, "directory.toml")).unwrap();
+    fleet.configure(&edge, |config| config.key_file = "next.key".into());
+    eventually("it drains", || fleet.log(&edge).contains("is draining"));
+    eventually("it has started again", || !fleet.report(&edge).status.draining);
+    publish(&fleet, &listing);
+    fleet.wait_until_ready();
+    assert_eq!(call.finish().lost, 0);
+
+    let mut calls = std::iter::repeat_with(|| fleet.mint("london", "paris"));
+    let call = Conversation::start(calls.find(|[a, _]| a.edges[0].name == edge).unwrap());
+    assert_eq!(call.edge(), edge);
+    assert_eq!(call.finish().lost, 0);
+}

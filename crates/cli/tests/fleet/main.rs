@@ -1,0 +1,8 @@
+//! Real relay processes on loopback, set up and run as docs/deploy.md says, with real calls on them.
+
+mod admin;
+mod backends;
+mod calls;
+mod changes;
+mod conversation;
+mod deployment;

@@ -1,0 +1,64 @@
+# Prometheus alert rules, for a scrape job named `meshline`. Each has a section in docs/runbook.md.
+# One relay or link down is only a warning, since calls route round it; what callers feel is a page.
+groups:
+  - name: meshline
+    rules:
+      - alert: MeshlineRelayDown
+        expr: up{job="meshline"} == 0 or meshline_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} takes no calls" }
+
+      - alert: MeshlineLinkDown
+        expr: meshline_link_up == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The link from {{ $labels.instance }} to {{ $labels.to }} is down" }
+
+      - alert: MeshlineNearlyFull
+        expr: meshline_reserved_ratio > 0.85
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value | humanizePercentage }} of the room at {{ $labels.instance }} is reserved" }
+
+      - alert: MeshlineRefusingCalls
+        expr: >
+          rate(meshline_relay_refused_total[5m])
+            / (rate(meshline_relay_refused_total[5m]) + rate(meshline_relay_admitted_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of new calls" }
+
+      - alert: MeshlineDroppingMedia
+        expr: >
+          (rate(meshline_relay_late_total[2m]) + rate(meshline_relay_stranded_total[2m]))
+            / (rate(meshline_relay_forwarded_total[2m]) + rate(meshline_relay_delivered_total[2m]) + 1) > 0.005
+        for: 3m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} drops {{ $value | humanizePercentage }} of its media" }
+
+      - alert: MeshlineRelayOverloaded
+        expr: rate(meshline_socket_overflows_total[2m]) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} does not read its sockets in time" }
+
+      - alert: MeshlineMailboxFailing
+        expr: >
+          rate(meshline_mailbox_unanswered_total[2m]) + rate(meshline_mailbox_rejected_total[2m])
+            > 0.05 * (rate(meshline_mailbox_stored_total[2m]) + rate(meshline_mailbox_fetches_total[2m]))
+        for: 3m
+        labels: { severity: page }
+        annotations: { summary: "Cell {{ $labels.cell }} fails requests from {{ $labels.instance }}" }
+
+      - alert: MeshlineReloadRejected
+        expr: meshline_reload_rejected == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} refuses its files, and may not start again with them" }
+
+      - alert: MeshlineSecretsDisagree
+        expr: rate(meshline_relay_bad_tickets_total[10m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} can't open the tickets of other relays" }
