@@ -75,7 +75,10 @@ fn promtool_accepts_the_metrics_and_the_alerts_which_name_only_real_ones() {
     let alerts = fs::read_to_string(repository("deploy/alerts.yml")).unwrap();
     let runbook = fs::read_to_string(repository("docs/runbook.md")).unwrap();
     for word in alerts.split(|letter: char| !letter.is_alphanumeric() && letter != '_') {
-        assert!(!word.starts_with("meshline_") || metrics.contains(&format!("# TYPE {word} ")), "no metric {word}");
+        assert!(
+            !word.starts_with("meshline_") || metrics.contains(&format!("# TYPE {word} ")),
+            "no metric {word}"
+        );
         assert!(!word.starts_with("Meshline") || runbook.contains(word), "the runbook lacks {word}");
     }
 }
@@ -89,7 +92,8 @@ fn the_openapi_description_matches_the_answers() {
     let keys = |object: &Value| object.as_object().unwrap().keys().cloned().collect::<BTreeSet<_>>();
     for (path, operations) in description["paths"].as_object().unwrap() {
         let (method, operation) = operations.as_object().unwrap().iter().next().unwrap();
-        let answer = fetch(&method.to_uppercase(), &format!("{url}{}?to=paris", path.replace("{call}", &call.call)));
+        let answer =
+            fetch(&method.to_uppercase(), &format!("{url}{}?to=paris", path.replace("{call}", &call.call)));
         let schema = &operation["responses"]["200"]["content"]["application/json"]["schema"];
         let (reference, example) = match (&schema["$ref"], &schema["items"]["$ref"]) {
             (Value::String(reference), _) => (reference, json(&answer)),

@@ -17,7 +17,8 @@ fn assert_mints_working_credentials(program: &str, script: &str) {
     let Claims { call, class, exp, .. } = claims(&theirs[0].token);
     let homes = ["paris", "london"].map(|site| directory.site_named(site).unwrap());
     let invitation = Invitation { call, class, homes, expires: exp, secret: theirs[0].secret };
-    let ours = Issuer::new(&daemon::secrets::read(&fleet.shared("issuer.key")).unwrap()).mint(&directory, &invitation);
+    let ours = Issuer::new(&daemon::secrets::read(&fleet.shared("issuer.key")).unwrap())
+        .mint(&directory, &invitation);
     for (theirs, ours) in theirs.iter().zip(&ours) {
         assert_eq!(theirs.edges, ours.edges);
         assert_eq!(Claims { exp, ..claims(&theirs.token) }, claims(&ours.token));

@@ -20,7 +20,8 @@ fn a_call_crosses_a_fleet_on_ipv6() {
 
 #[test]
 fn a_relay_may_listen_elsewhere_than_it_advertises() {
-    let mut fleet = Deployment::plan(&["london", "paris"], || (Ipv4Addr::LOCALHOST, ipv6().port()).into(), "");
+    let mut fleet =
+        Deployment::plan(&["london", "paris"], || (Ipv4Addr::LOCALHOST, ipv6().port()).into(), "");
     fleet.configure("london/0", |config| config.listen.set_ip(Ipv6Addr::UNSPECIFIED.into()));
     fleet.configure("paris/0", |config| config.listen.set_ip(Ipv4Addr::UNSPECIFIED.into()));
     fleet.start();
@@ -78,7 +79,9 @@ fn a_message_waits_in_the_mailbox_while_its_office_is_killed() {
     let mut fleet = Deployment::plan(&["paris", "london"], ipv4, "--lanes 2");
     fleet.start();
     let [a, b] = fleet.mint("london", "london");
-    let awaits = |call: &Call, wanted: Event| std::iter::from_fn(|| call.next_event(Some(PATIENCE))).any(|got| got == wanted);
+    let awaits = |call: &Call, wanted: Event| {
+        std::iter::from_fn(|| call.next_event(Some(PATIENCE))).any(|got| got == wanted)
+    };
 
     let sender = Call::join(&a, Config::default()).unwrap();
     sender.send_message(b"ring").unwrap();

@@ -36,7 +36,8 @@ fn a_site_joins_and_leaves_with_no_signal_and_no_loss() {
     let call = Conversation::start(fleet.mint("london", "paris"));
     let hosts = fleet.folder.path().join("hosts");
     let before = fs::read_to_string(&hosts).unwrap();
-    let knows_toronto = |fleet: &Deployment| ["london/0", "paris/0"].map(|name| fleet.admin(name).route("toronto").is_ok());
+    let knows_toronto =
+        |fleet: &Deployment| ["london/0", "paris/0"].map(|name| fleet.admin(name).route("toronto").is_ok());
 
     writeln!(File::options().append(true).open(&hosts).unwrap(), "{} toronto", ipv4()).unwrap();
     fleet.run("fleet hosts");
@@ -81,7 +82,9 @@ fn a_call_from_before_the_fleet_secret_changed_still_resumes_from_its_ticket() {
     let next = fleet.shared("next.key");
     secrets::create(&next).unwrap();
     let list = |files: &[&std::path::Path]| {
-        everywhere(&fleet, |name| fleet.configure(name, |config| config.fleet_secret_files = files.iter().map(Into::into).collect()));
+        everywhere(&fleet, |name| {
+            fleet.configure(name, |config| config.fleet_secret_files = files.iter().map(Into::into).collect())
+        });
     };
     list(&["fleet.key".as_ref(), &next]);
     list(&[&next, "fleet.key".as_ref()]);

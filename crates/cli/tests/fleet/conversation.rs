@@ -46,7 +46,8 @@ impl Conversation {
         let shared = Shared { placements: Mutex::default(), over: false.into(), both_quiet: Barrier::new(2) };
         let shared = Arc::new(shared);
         let parties = [0, 1].map(|party| {
-            let (call, shared) = (Call::join(&credentials[party], Config::default()).unwrap(), shared.clone());
+            let (call, shared) =
+                (Call::join(&credentials[party], Config::default()).unwrap(), shared.clone());
             thread::spawn(move || talk(&call, party, &shared))
         });
         let this = Self { call: credentials[0].call.clone(), shared, parties };
@@ -55,8 +56,11 @@ impl Conversation {
     }
 
     pub fn wait_for_standbys(&self) {
-        let has_standby = |placement: &Option<Placement>| placement.as_ref().is_some_and(|at| at.standby.is_some());
-        eventually("both parties have standbys", || self.shared.placements.lock().unwrap().iter().all(has_standby));
+        let has_standby =
+            |placement: &Option<Placement>| placement.as_ref().is_some_and(|at| at.standby.is_some());
+        eventually("both parties have standbys", || {
+            self.shared.placements.lock().unwrap().iter().all(has_standby)
+        });
     }
 
     /// Party A's edge.
@@ -71,16 +75,21 @@ impl Conversation {
         let [a, b] = self.parties.map(|party| party.join().unwrap());
         let mut worst = Outcome::default();
         for (speaker, listener) in [(&a, &b), (&b, &a)] {
-            let messages: Vec<_> = (0..speaker.frames_sent).step_by(FRAMES_FOR_EACH_MESSAGE as usize).collect();
+            let messages: Vec<_> =
+                (0..speaker.frames_sent).step_by(FRAMES_FOR_EACH_MESSAGE as usize).collect();
             assert_eq!(listener.messages_heard, messages);
 
             let (mut frames, mut times): (Vec<_>, Vec<_>) = listener.frames_heard.iter().copied().unzip();
             frames.sort_unstable();
             assert!(frames.is_sorted_by(|a, b| a < b), "a frame came twice");
-            assert!(frames.last().is_some_and(|&last| last < speaker.frames_sent), "heard nothing, or too much");
+            assert!(
+                frames.last().is_some_and(|&last| last < speaker.frames_sent),
+                "heard nothing, or too much"
+            );
             worst.lost = worst.lost.max(speaker.frames_sent as usize - frames.len());
             times.extend(speaker.fell_quiet);
-            worst.longest_gap = times.windows(2).map(|pair| pair[1] - pair[0]).fold(worst.longest_gap, Ord::max);
+            worst.longest_gap =
+                times.windows(2).map(|pair| pair[1] - pair[0]).fold(worst.longest_gap, Ord::max);
         }
         worst
     }

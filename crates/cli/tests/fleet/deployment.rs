@@ -65,7 +65,9 @@ impl Deployment {
     }
 
     pub fn wait_until_ready(&self) {
-        self.names().iter().for_each(|name| eventually("the relays are ready", || self.admin(name).is_ready()));
+        self.names()
+            .iter()
+            .for_each(|name| eventually("the relays are ready", || self.admin(name).is_ready()));
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -155,8 +157,9 @@ impl Drop for Deployment {
 }
 
 pub fn succeed(command: &mut Command) -> String {
-
-    let Output { status, stdout, stderr } = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}; run scripts/install-test-tools"));
+    let Output { status, stdout, stderr } = command
+        .output()
+        .unwrap_or_else(|error| panic!("{command:?}: {error}; run scripts/install-test-tools"));
     let [stdout, stderr] = [stdout, stderr].map(|text| String::from_utf8(text).unwrap());
     assert!(status.success(), "{command:?} failed:\n{stdout}{stderr}");
     stdout
