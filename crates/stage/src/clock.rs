@@ -4,7 +4,8 @@ use wire::{Instant, Span};
 
 use crate::Dice;
 
-/// Machines have been up for anything to a month.
+/// Machines have been up for anything from a minute to a month.
+const LEAST_UPTIME: Span = Span::from_secs(60);
 const MOST_UPTIME: Span = Span::from_secs(30 * 86_400);
 
 /// Common quartz crystals are sold as good to 50 parts in a million.
@@ -21,7 +22,7 @@ pub struct Clock {
 impl Clock {
     /// A clock that is first read at `now`.
     pub fn new(now: Instant, dice: &mut Dice) -> Self {
-        let origin = Instant(0) + dice.within(MOST_UPTIME);
+        let origin = Instant(0) + LEAST_UPTIME + dice.within(MOST_UPTIME);
         let drift_ppm = dice.below(2 * MOST_DRIFT_PPM as usize + 1) as i64 - MOST_DRIFT_PPM;
         Self { born: now, origin, drift_ppm }
     }
