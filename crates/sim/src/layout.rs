@@ -14,8 +14,8 @@ use wire::{RelayId, SiteId};
 use crate::cell;
 use crate::engine::Ferry;
 
-/// A crowd sends about as much as this many parties with audio alone. Measured: smaller crowds only add
-/// overhead, because their site is then the slowest island.
+/// A crowd sends about as much as this many parties with audio alone. Smaller crowds would gain nothing,
+/// because their site carries all of its crowds and is the slower island.
 const CROWD_LOAD: f64 = 500.0;
 
 /// A party with video sends about four times the packets.

@@ -69,14 +69,16 @@ impl World {
     /// Every site.
     pub fn sites(&mut self) -> impl Iterator<Item = &mut Site> {
         self.engine
-            .islands()
+            .islands
+            .iter_mut()
             .filter_map(|part| if let Part::Site(site) = part { Some(&mut **site) } else { None })
     }
 
     /// Every crowd.
     pub fn crowds(&mut self) -> impl Iterator<Item = &mut Crowd> {
         self.engine
-            .islands()
+            .islands
+            .iter_mut()
             .filter_map(|part| if let Part::Crowd(crowd) = part { Some(&mut **crowd) } else { None })
     }
 
@@ -92,7 +94,7 @@ impl World {
     /// Has both parties of `call` join when it says.
     pub fn place(&mut self, call: Call, script: &Arc<Script>) {
         for (party, home) in [Party::A, Party::B].into_iter().zip(call.homes) {
-            match self.engine.island(self.layout.crowd_of(home, call.number)) {
+            match &mut self.engine.islands[self.layout.crowd_of(home, call.number)] {
                 Part::Crowd(crowd) => crowd.expect(call, party, script),
                 _ => unreachable!("the layout names a crowd"),
             }
@@ -103,7 +105,7 @@ impl World {
     pub fn act(&mut self, zero: Instant, action: &Action) {
         let now = self.now();
         match *action {
-            Action::Network(ref change) => self.engine.islands().for_each(|part| match part {
+            Action::Network(ref change) => self.engine.islands.iter_mut().for_each(|part| match part {
                 Part::Site(site) => site.net.apply(now, change),
                 Part::Cell(cell) => cell.apply(now, change),
                 Part::Crowd(_) => {}
@@ -122,14 +124,14 @@ impl World {
     }
 
     fn site(&mut self, site: SiteId) -> &mut Site {
-        let Part::Site(site) = self.engine.island(Layout::site(site)) else {
+        let Part::Site(site) = &mut self.engine.islands[Layout::site(site)] else {
             unreachable!("the layout names a site")
         };
         site
     }
 
     fn cell(&mut self, cell: usize) -> &mut Cell {
-        let Part::Cell(cell) = self.engine.island(self.layout.cell(cell)) else {
+        let Part::Cell(cell) = &mut self.engine.islands[self.layout.cell(cell)] else {
             unreachable!("the layout names a cell")
         };
         cell
