@@ -20,6 +20,8 @@ pub struct Policy {
     pub long_hop_cost_ms: f64,
     /// Whether a long hop sends each call to two far gateways by turns, so that losing one leaves no gap.
     pub braid: bool,
+    /// For a scenario's callers: store each control message, instead of only those that get no receipt.
+    pub always_store: bool,
 }
 
 /// How paths are chosen.
@@ -55,6 +57,7 @@ impl Default for Policy {
             margin_ms: None,
             long_hop_cost_ms: 20.0,
             braid: true,
+            always_store: false,
         }
     }
 }

@@ -122,32 +122,37 @@ impl Lab {
 
     /// Joins both parties to a new call.
     pub fn call(&self, from: &str, to: &str) -> [Party; 2] {
+        self.credentials(from, to).map(|credential| Party::connect(&credential, &[]))
+    }
+
+    /// The files with which the parties can join a new call.
+    pub fn credentials(&self, from: &str, to: &str) -> [PathBuf; 2] {
         self.cluster();
         let files = ["a.json", "b.json"].map(|name| self.dir.join(format!("{from}-{to}-{name}")));
         let mut command = meshline();
         command.args(["lab", "call", "--from", from, "--to", to, "--dir"]).arg(&self.dir).args(&files);
         assert!(command.status().unwrap().success());
-        files.map(|credential| Party::connect(&credential))
+        files
     }
 }
 
 /// `meshline connect`, and the app behind it.
 pub struct Party {
-    process: Running,
-    events: Receiver<Value>,
-    socket: UdpSocket,
-    audio_in: u16,
+    pub process: Running,
+    pub events: Receiver<Value>,
+    pub socket: UdpSocket,
+    pub audio_in: u16,
 }
 
 impl Party {
-    fn connect(credential: &Path) -> Self {
+    pub fn connect(credential: &Path, flags: &[&str]) -> Self {
         let bind = || UdpSocket::bind("127.0.0.1:0").unwrap();
         let port = |socket: &UdpSocket| socket.local_addr().unwrap().port();
         let socket = bind();
         socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
         let audio_in = port(&bind());
         let mut command = meshline();
-        command.arg("connect").arg(credential).stdin(Stdio::piped()).stdout(Stdio::piped());
+        command.arg("connect").arg(credential).args(flags).stdin(Stdio::piped()).stdout(Stdio::piped());
         command.args(["--audio-in", &audio_in.to_string(), "--audio-out", &port(&socket).to_string()]);
         let mut process = command.spawn().unwrap();
         let ((tell, events), lines) = (channel(), BufReader::new(process.stdout.take().unwrap()).lines());

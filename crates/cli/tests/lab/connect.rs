@@ -1,0 +1,162 @@
+//! `meshline connect`, as an app would use it.
+
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Lab, Party, Running, eventually, signal, take_turn};
+
+fn admitted(lab: &Lab) -> [Party; 2] {
+    let parties = lab.call("london", "new-york");
+    parties.iter().for_each(|party| drop(party.event("admitted")));
+    parties
+}
+
+fn say(party: &mut Party, text: &str) {
+    party.command(&json!({"send": text}).to_string());
+}
+
+#[test]
+fn a_ring_outlives_its_sender_and_bad_input_is_explained() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let [for_a, for_b] = lab.credentials("london", "paris");
+    let (mut a, offer) = (Party::connect(&for_a, &[]), "é".repeat(8_192));
+    a.command("ring");
+    assert!(a.event("error")["message"].as_str().unwrap().contains("{\"send\": \"text\"}"));
+    say(&mut a, &format!("{offer}!"));
+    assert!(a.event("error")["message"].as_str().unwrap().contains("16384 bytes"));
+    say(&mut a, &offer);
+    drop(a.process.0.stdin.take());
+    assert_eq!(a.event("acked")["seq"], 1);
+    assert_eq!(a.event("ended")["reason"], "hung_up");
+    assert!(a.process.0.wait().unwrap().success());
+
+    let b = Party::connect(&for_b, &[]);
+    assert_eq!(b.event("control"), json!({"event": "control", "seq": 1, "body": offer}));
+    assert_eq!(b.event("ended")["reason"], "peer_hung_up");
+}
+
+/// A party with a state file, and all that it printed in all its lives.
+struct Survivor<'a> {
+    credential: &'a Path,
+    party: Party,
+    sent: u64,
+    printed: Vec<Value>,
+}
+
+impl<'a> Survivor<'a> {
+    fn start(credential: &Path) -> Party {
+        Party::connect(credential, &["--state", credential.with_extension("state").to_str().unwrap()])
+    }
+
+    fn new(credential: &'a Path) -> Self {
+        let party = Self::start(credential);
+        Self { credential, party, sent: 0, printed: Vec::new() }
+    }
+
+    fn send(&mut self) {
+        self.sent += 1;
+        say(&mut self.party, &format!("{} {}", self.sent, "padding ".repeat(self.sent as usize % 7 * 40)));
+    }
+
+    fn crash(&mut self) {
+        self.party.process.0.kill().unwrap();
+        self.printed.extend(self.party.events.iter());
+        self.party = Self::start(self.credential);
+        let resumed = self.party.events.recv().unwrap();
+        self.sent = resumed["sent"].as_u64().unwrap();
+        // Printing a message and remembering that are two steps, so a crash may fall between them.
+        let last = self.printed.iter().rposition(|event| event["event"] == "control");
+        if let Some(last) =
+            last.filter(|&at| self.printed[at]["seq"] == resumed["received"].as_u64().unwrap() + 1)
+        {
+            self.printed.remove(last);
+        }
+    }
+
+    /// The number of each message, which its text repeats.
+    fn received(&mut self) -> Vec<u64> {
+        self.printed.extend(self.party.events.try_iter());
+        let number = |event: &Value| {
+            assert!(event["body"].as_str().unwrap().starts_with(&format!("{} ", event["seq"])), "{event}");
+            event["seq"].as_u64().unwrap()
+        };
+        self.printed.iter().filter(|event| event["event"] == "control").map(number).collect()
+    }
+}
+
+#[test]
+fn parties_that_are_killed_again_and_again_resume_with_nothing_repeated_or_skipped() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let credentials = lab.credentials("london", "new-york");
+    let mut parties = credentials.each_ref().map(|credential| Survivor::new(credential));
+    // Admission is saved, so from here on there is state to resume from.
+    for survivor in &parties {
+        survivor.party.event("admitted");
+        let state = survivor.credential.with_extension("state");
+        eventually("the state file", || (state.metadata().unwrap().len() > 0).then_some(()));
+    }
+    for round in 0..12 {
+        for _ in 0..10 + round * 3 {
+            parties.iter_mut().for_each(Survivor::send);
+            sleep(Duration::from_millis(9));
+        }
+        parties[round % 3 % 2].crash();
+    }
+    for (sender, receiver) in [(0, 1), (1, 0)] {
+        let sent = parties[sender].sent;
+        eventually("the last message", || parties[receiver].received().contains(&sent).then_some(()));
+        assert_eq!(parties[receiver].received(), (1..=sent).collect::<Vec<_>>());
+        parties[sender].party.reaches(&parties[receiver].party, 0..400);
+    }
+}
+
+#[test]
+fn what_waited_in_a_paused_party_is_dropped_and_counted() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let [mut a, b] = admitted(&lab);
+    for paused in [&a, &b] {
+        a.reaches(&b, 0..400);
+        signal("STOP", paused.process.0.id().into());
+        assert_eq!(a.ping(&b), None);
+        signal("CONT", paused.process.0.id().into());
+        assert!(b.socket.recv(&mut [0; 100]).is_err(), "a late packet came out");
+    }
+    a.reaches(&b, 0..400);
+    a.command(r#"{"hangup": true}"#);
+    assert_eq!(a.event("ended")["stale_input"], 1);
+    assert!(b.event("ended")["late_dropped"].as_u64() >= Some(1));
+}
+
+#[test]
+fn opus_over_rtp_from_ffmpeg_is_decoded_at_the_far_end() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let [a, b] = admitted(&lab);
+    let (port, sdp) = (b.socket.local_addr().unwrap().port(), lab.dir.join("opus.sdp"));
+    drop(b.socket);
+    let session = format!("v=0\nc=IN IP4 127.0.0.1\nm=audio {port} RTP/AVP 96\na=rtpmap:96 opus/48000/2\n");
+    std::fs::write(&sdp, session).unwrap();
+    let ffmpeg = |args: &str| {
+        let mut command = Command::new("ffmpeg");
+        command.args(["-nostdin", "-loglevel", "error"]).args(args.split(' ')).current_dir(&lab.dir);
+        command
+    };
+    let mut listen = ffmpeg("-protocol_whitelist file,udp,rtp -i opus.sdp -t 3 -ac 1 -ar 48000 -f s16le -");
+    let listener = thread::spawn(move || listen.stderr(Stdio::inherit()).output().unwrap());
+    let speak = "-re -f lavfi -i sine=440 -c:a libopus -b:a 32k -payload_type 96 -f rtp";
+    let speaker = ffmpeg(&format!("{speak} rtp://127.0.0.1:{}", a.audio_in)).stdout(Stdio::null()).spawn();
+    let _speaker = Running(speaker.unwrap());
+
+    let pcm = listener.join().unwrap().stdout;
+    let samples: Vec<_> = pcm.as_chunks().0.iter().map(|&sample| i16::from_le_bytes(sample)).collect();
+    let cycles = samples.windows(2).filter(|pair| pair[0] < 0 && pair[1] >= 0).count();
+    let hertz = cycles * 48_000 / samples.len().max(1);
+    assert!(
+        samples.len() > 2 * 48_000 && (430..450).contains(&hertz),
+        "{} samples at {hertz} Hz",
+        samples.len()
+    );
+}
