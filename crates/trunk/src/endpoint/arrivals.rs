@@ -103,11 +103,13 @@ impl Endpoint {
         let trunk = &mut self.trunks[slot];
         session.set_idle_probe(trunk.idle_probe);
         (trunk.began, trunk.since, trunk.offer) = (now, now, None);
-        if let Some(mut old) = trunk.session.replace(session) {
+        if let Some(mut old) = trunk.session.take() {
+            session.inherit(&old);
             self.sessions.remove(&old.id);
             trunk.stranded = old.store().map(|store| Box::new(std::mem::take(store)));
             self.events.push_back(Event::Restarted(trunk.peer));
         }
+        trunk.session = Some(session);
         trunk.report_health(now, &mut self.events);
         self.schedule(now, slot);
     }

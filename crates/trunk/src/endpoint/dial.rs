@@ -54,7 +54,7 @@ impl Endpoint {
     /// Starts, repeats or ends the trunk's handshake, as its state calls for.
     pub(super) fn run_dial(&mut self, now: Instant, slot: u32, out: &mut Outbox) {
         let trunk = &mut self.trunks[slot];
-        let Some((address, key)) = trunk.target.filter(|_| trunk.wants_dial()) else {
+        let Some((address, key)) = trunk.target.filter(|_| trunk.wants_dial(now)) else {
             return self.end_dial(slot);
         };
         let (longest_wait, life) = pace(trunk.side, if trunk.linked { trunk.idle_probe } else { Span::ZERO });

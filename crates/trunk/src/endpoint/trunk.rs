@@ -6,11 +6,13 @@ use std::net::SocketAddr;
 use wire::{Instant, PublicKey, Span};
 
 use super::dial::Dial;
-use crate::session::{Session, Side, Store};
+use crate::session::{DOWN_AFTER, Session, Side, Store};
 use crate::{Event, Health, Peer};
 
 /// A trunk that nobody linked is dropped after this long without a word: longer than a caller may be offline.
 const ABANDON_AFTER: Span = Span::from_secs(30);
+/// A relay that has restarted says so, so dialling one that is merely silent is a last resort.
+const REDIAL_AFTER: Span = Span::from_secs(10);
 /// An edge stops sending to a caller that is down and has not been heard for this long.
 const OFFLINE_AFTER: Span = Span::from_secs(2);
 
@@ -85,12 +87,17 @@ impl Trunk {
     }
 
     /// Whether a handshake is called for. A relay keeps its old session meanwhile, in case that recovers.
-    pub fn wants_dial(&self) -> bool {
+    pub fn wants_dial(&self, now: Instant) -> bool {
         match (self.side, &self.session) {
             (Side::Edge, _) | (Side::Caller, Some(_)) => false,
             (_, None) => true,
-            (_, Some(session)) => self.health == Health::Down || session.is_disowned(),
+            (_, Some(session)) => self.is_forgotten() || now >= session.silent_since() + REDIAL_AFTER,
         }
+    }
+
+    /// Whether the peer has lost the session. Word of that could be forged, so it counts only with silence.
+    fn is_forgotten(&self) -> bool {
+        self.health >= Health::Silent && self.session.as_ref().is_some_and(Session::is_disowned)
     }
 
     /// When it will be given up, as things stand.
@@ -98,12 +105,7 @@ impl Trunk {
         match &self.session {
             _ if self.linked => Instant::NEVER,
             None => self.began + ABANDON_AFTER,
-            // Word that the edge has forgotten us could be forged, so it counts only with silence.
-            Some(session)
-                if self.side == Side::Caller && self.health >= Health::Silent && session.is_disowned() =>
-            {
-                session.heard
-            }
+            Some(session) if self.side == Side::Caller && self.is_forgotten() => session.heard,
             Some(_) if self.side != Side::Edge && self.health != Health::Down => Instant::NEVER,
             Some(session) => session.heard + ABANDON_AFTER,
         }
@@ -111,12 +113,16 @@ impl Trunk {
 
     pub fn deadline(&self, now: Instant) -> Instant {
         let dial = match &self.dial {
-            _ if self.closing || self.wants_dial() != self.dial.is_some() => now,
+            _ if self.closing || self.wants_dial(now) != self.dial.is_some() => now,
             Some(dial) => dial.next,
             None => Instant::NEVER,
         };
         let session = self.session.as_ref().map_or(Instant::NEVER, |session| {
-            let down = if self.health == Health::Down { Instant::NEVER } else { session.down_at() };
+            let down = if self.health == Health::Down {
+                Instant::NEVER
+            } else {
+                session.silent_since() + DOWN_AFTER
+            };
             session.deadline(now).min(down)
         });
         dial.min(session).min(self.expiry())

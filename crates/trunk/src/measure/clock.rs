@@ -13,8 +13,50 @@ const MOST_ROUNDS: u8 = 5;
 /// No real path has a longer round trip; if none was shorter, something was paused.
 const LONGEST_ROUND_TRIP: i64 = 800_000;
 
+/// A session may begin while a queue stands on the way in, and then its least delay includes the queue.
+/// Half of the longest queue, in µs, is the most that this can take off an age.
+const HIDDEN_QUEUE: i64 = 50_000;
+/// A queue that never drains overflows, so one spell this long, of so many datagrams, with fewer than
+/// one in so many missing, rules it out for good.
+const CLEAN_SPELL: Span = Span::from_secs(2);
+const CLEAN_DATAGRAMS: u64 = 200;
+/// A datagram that is missing for longer than this was not merely overtaken.
+const STRAGGLING: Span = Span::from_millis(50);
+
+/// Looks for signs that the least delay on the way in is that of a full queue.
+#[derive(Default)]
+struct Inflow {
+    /// When the present spell began, and how many datagrams had by then been sent and gone missing.
+    spell: Option<(Instant, u64, u64)>,
+    /// When none was last missing.
+    whole: Instant,
+    has_lost: bool,
+    has_been_clean: bool,
+}
+
+impl Inflow {
+    fn count(&mut self, now: Instant, sent: u64, missing: u64) {
+        if missing == 0 {
+            self.whole = now;
+        }
+        self.has_lost = now - self.whole > STRAGGLING;
+        let (began, sent_before, missing_before) = *self.spell.get_or_insert((now, sent, missing));
+        if now - began >= CLEAN_SPELL && sent - sent_before >= CLEAN_DATAGRAMS {
+            self.has_been_clean |=
+                missing.saturating_sub(missing_before) * CLEAN_DATAGRAMS < sent - sent_before;
+            self.spell = None;
+        }
+    }
+
+    /// How much of the way out, in µs, may really be a queue on the way in.
+    fn doubt(&self) -> i64 {
+        if self.has_lost && !self.has_been_clean { HIDDEN_QUEUE } else { 0 }
+    }
+}
+
 #[derive(Default)]
 pub struct Clock {
+    inflow: Inflow,
     /// The peer's latest stamp, with the bits that the wire leaves out.
     newest: Option<i64>,
     inward: Option<i64>,
@@ -43,6 +85,11 @@ impl Clock {
         (stamp, Span((newest - stamp).max(0) as u64))
     }
 
+    /// Notes how many datagrams the peer has `sent` so far, and how many of them are `missing`.
+    pub fn counted(&mut self, now: Instant, sent: u64, missing: u64) {
+        self.inflow.count(now, sent, missing);
+    }
+
     /// Notes that what was `sent` by our clock `arrived` by the peer's, and took `rtt` there and back.
     pub fn answered(&mut self, now: Instant, sent: Instant, arrived: i64, rtt: Span) {
         lower(&mut self.outward, arrived - sent.0 as i64);
@@ -64,7 +111,7 @@ impl Clock {
         let Some((inward, outward)) = self.inward.zip(self.outward) else { return Instant(0) };
         let round_trip = inward + outward;
         let way_out = if self.is_settled() && round_trip < LONGEST_ROUND_TRIP { round_trip / 2 } else { 0 };
-        Instant((stamp - outward + way_out).max(0) as u64)
+        Instant((stamp - outward + way_out - self.inflow.doubt().min(way_out.max(0))).max(0) as u64)
     }
 }
 

@@ -8,14 +8,20 @@ use wire::{Instant, Rate, Span};
 
 /// Lengths of stretch, in µs. A 100 ms queue fills in 0.1 s when capacity falls to a tenth and in 5 s
 /// under 2% of overload; for any pace between, five stretches of one of these lengths fit in the ramp.
-const STRETCHES: [i64; 4] = [11_000, 28_000, 70_000, 170_000];
+const STRETCHES: [i64; 5] = [8_000, 20_000, 50_000, 100_000, 170_000];
 const POINTS: usize = 5;
+/// On a thin trunk a stretch is drawn out until it has this many samples.
+const FEWEST_SAMPLES: u32 = 2;
 /// What the three lesser rises must add up to, in µs, and in mean falls. Uniform jitter has a mean
 /// fall of a sixth of its range, so it can never reach eight.
 const LEAST_CLIMB: i64 = 9_000;
 const FALLS_PER_CLIMB: i64 = 8;
 /// A shorter queue, in µs, harms nobody; under half of it, congestion is over.
 const LEAST_QUEUE: i64 = 20_000;
+/// The least delays of long stretches lag behind the queue, so their rise need not be as much.
+const LEAST_CREEP: i64 = 16_000;
+/// A rise of this many µs in each longest stretch is forgiven: an overload of a thousandth.
+const DRIFT: i64 = 170;
 /// After so long without a sample, in µs, the delays before and after can't be compared.
 const LONGEST_GAP: i64 = 300_000;
 /// Beyond a round trip, the time for the owner's remedy to reach this hop.
@@ -53,43 +59,57 @@ impl Passage {
     }
 }
 
+/// How far the delay usually falls from one sample to the next, which it does only by jitter.
+#[derive(Default)]
+struct Falls {
+    mean: i64,
+}
+
+impl Falls {
+    fn note(&mut self, earlier: &Passage, later: &Passage) {
+        let fall = (earlier.delay() - later.delay()).clamp(0, LEAST_QUEUE);
+        self.mean += (fall - self.mean) / if fall > self.mean { 8 } else { 16 };
+    }
+}
+
 /// The quickest passage in each of the last few stretches of one length.
 #[derive(Default)]
 struct Series {
     points: [Passage; POINTS],
     filled: usize,
     open: Option<(i64, Passage)>,
-    mean_fall: i64,
+    samples: u32,
+    falls: Falls,
 }
 
 impl Series {
     /// Says whether a stretch has just ended.
     fn add(&mut self, passage: Passage, stretch: i64, learn_jitter: bool) -> bool {
         let (began, best) = self.open.get_or_insert((passage.arrived, passage));
-        if passage.arrived - *began < stretch {
+        self.samples += 1;
+        if passage.arrived - *began < stretch || self.samples <= FEWEST_SAMPLES {
             if passage.delay() < best.delay() {
                 *best = passage;
             }
             return false;
         }
         if self.filled > 0 && learn_jitter {
-            let fall = (self.points[POINTS - 1].delay() - best.delay()).clamp(0, LEAST_QUEUE);
-            self.mean_fall += (fall - self.mean_fall) / if fall > self.mean_fall { 8 } else { 16 };
+            self.falls.note(&self.points[POINTS - 1], best);
         }
         self.points.rotate_left(1);
         self.points[POINTS - 1] = *best;
         self.filled = POINTS.min(self.filled + 1);
-        self.open = Some((passage.arrived, passage));
+        (self.open, self.samples) = (Some((passage.arrived, passage)), 1);
         true
     }
 
-    fn is_ramp(&self) -> bool {
+    fn is_ramp(&self, jitter: &Falls) -> bool {
         let mut rises: [i64; POINTS - 1] =
             std::array::from_fn(|i| self.points[i + 1].delay() - self.points[i].delay());
         rises.sort_unstable();
         let climb: i64 = rises[..POINTS - 2].iter().sum();
         self.filled == POINTS
-            && climb >= LEAST_CLIMB.max(FALLS_PER_CLIMB * self.mean_fall)
+            && climb >= LEAST_CLIMB.max(FALLS_PER_CLIMB * self.falls.mean.max(jitter.mean))
             && rises[0] >= climb / 12
     }
 
@@ -102,7 +122,7 @@ impl Series {
     fn is_burst(&self, usual: Rate) -> bool {
         let (first, last) = (&self.points[1], &self.points[POINTS - 1]);
         let bytes = u64::from(last.bytes.wrapping_sub(first.bytes));
-        bytes > 4 * usual.bytes_in(last.sent - first.sent + Span::from_millis(2))
+        2 * bytes > 3 * usual.bytes_in(last.sent - first.sent + Span::from_millis(2))
     }
 }
 
@@ -120,7 +140,10 @@ pub struct Congestion {
     series: [Series; STRETCHES.len()],
     /// The delay with no queue.
     empty: Option<i64>,
+    /// How far it has risen by small degrees.
+    creep: i64,
     latest: Passage,
+    falls: Falls,
     standing: Option<Standing>,
 }
 
@@ -135,22 +158,26 @@ impl Congestion {
         rate: Rate,
     ) -> Option<f32> {
         if passage.arrived - self.latest.arrived > LONGEST_GAP && self.standing.is_none() {
-            *self = Self::default();
+            self.start_afresh();
+        }
+        if self.empty.is_some() && self.standing.is_none() {
+            self.falls.note(&self.latest, &passage);
         }
         self.latest = passage;
-        let empty = self.empty.insert(self.empty.map_or(passage.delay(), |empty| empty.min(passage.delay())));
-        let (calm, mut ramp) = (self.standing.is_none(), None);
+        let empty =
+            *self.empty.insert(self.empty.map_or(passage.delay(), |empty| empty.min(passage.delay())));
+        let (calm, mut ramp, mut ended) = (self.standing.is_none(), None, false);
         for (series, stretch) in self.series.iter_mut().zip(STRETCHES) {
-            if !series.add(passage, stretch, calm) || !calm {
-                continue;
-            }
+            ended = series.add(passage, stretch, calm) && calm;
             let (early, last) = (&series.points[1], &series.points[POINTS - 1]);
-            let queue = last.delay().min(passage.delay()) - *empty;
-            if series.is_ramp() && queue >= LEAST_QUEUE && !series.is_burst(rate) {
+            let queue = last.delay().min(passage.delay()) - empty;
+            if ended && queue >= LEAST_QUEUE && series.is_ramp(&self.falls) && !series.is_burst(rate) {
                 ramp = ramp.or(Some(last.delivered_since(early, loss)));
-            } else if stretch == STRETCHES[STRETCHES.len() - 1] && series.is_level() {
-                *empty = last.delay();
             }
+        }
+        // The last series is the one with the longest stretches.
+        if ended && ramp.is_none() {
+            ramp = self.follow_creep(loss);
         }
         if ramp.is_some() {
             self.standing = Some(Standing { background: loss, reported: now, mark: None });
@@ -158,11 +185,27 @@ impl Congestion {
         ramp.or_else(|| self.look_again(now, rtt))
     }
 
+    /// A slight overload is a ragged ramp, since the load itself varies. So the rises of the longest
+    /// stretches are summed too, each capped so that no step can count for much.
+    fn follow_creep(&mut self, loss: f32) -> Option<f32> {
+        let series = self.series.last().filter(|series| series.filled > 1)?;
+        let (last, first) = (series.points[POINTS - 1], series.points[POINTS - series.filled]);
+        let rise = last.delay() - series.points[POINTS - 2].delay();
+        self.creep = (self.creep + rise.min(LEAST_QUEUE / 3) - DRIFT).max(0);
+        if self.creep >= LEAST_CREEP.max(FALLS_PER_CLIMB * self.falls.mean) {
+            return Some(last.delivered_since(&first, loss).min(0.99));
+        }
+        if series.is_level() {
+            self.empty = Some(self.latest.delay().min(last.delay() - self.creep));
+        }
+        None
+    }
+
     fn look_again(&mut self, now: Instant, rtt: Span) -> Option<f32> {
         let (queue, passage) = (self.queue().0 as i64, self.latest);
         let standing = self.standing.as_mut()?;
         if queue < LEAST_QUEUE / 2 || now - standing.reported > LONGEST_CALM + rtt {
-            *self = Self { latest: passage, ..Self::default() };
+            self.start_afresh();
             return None;
         }
         if passage.sent < standing.reported + rtt + REACTION {
@@ -177,6 +220,12 @@ impl Congestion {
             (standing.reported, standing.mark) = (now, None);
         }
         worse.then_some(delivered)
+    }
+
+    /// Forgets the delays, but not how they jitter.
+    fn start_afresh(&mut self) {
+        (self.empty, self.creep, self.standing) = (None, 0, None);
+        self.series.iter_mut().for_each(|series| (series.filled, series.open, series.samples) = (0, None, 0));
     }
 
     /// The queue, if one has been reported and has not drained.

@@ -8,6 +8,10 @@ const SLOT: Span = Span::from_millis(30);
 const MEMORY: Span = Span::from_secs(1);
 const MEMORY_DATAGRAMS: f32 = 400.0;
 
+/// A new trunk is taken to have lost this share of so many datagrams, a belief that fades like any other.
+const PRIOR_LOSS: f32 = 0.05;
+const PRIOR_DATAGRAMS: f32 = 20.0;
+
 /// Log-likelihood ratios of 25% loss against 8%, for a datagram lost and for one that came. Their
 /// running sum (Page's test) grows when loss is above 15%.
 const IF_LOST: f32 = 1.14;
@@ -24,9 +28,14 @@ pub struct Loss {
     began: Instant,
     sent_before: u64,
     count_before: u16,
+    fewest_missing: Option<f32>,
+    /// Of those missing at the end of the last slot, how many may only have been overtaken.
+    stragglers: f32,
     /// Fading totals. Reordering makes `lost` step back as well as forth.
     sent: f32,
     lost: f32,
+    /// How far the prior has faded, from 0 to 1.
+    experience: f32,
     evidence: f32,
     lossy: bool,
 }
@@ -34,26 +43,35 @@ pub struct Loss {
 impl Loss {
     /// Notes that of the first `sent` datagrams, `count` have come.
     pub fn sample(&mut self, now: Instant, sent: u64, count: u16) {
-        if now - self.began < SLOT {
-            return;
-        }
-        let in_slot = sent - self.sent_before;
+        let (in_slot, arrived) = (sent - self.sent_before, f32::from(count.wrapping_sub(self.count_before)));
         // Beyond this the count may have wrapped.
-        if in_slot < 1 << 15 {
-            let arrived = f32::from(count.wrapping_sub(self.count_before));
-            self.add_slot(now - self.began, in_slot as f32, arrived.min(2.0 * in_slot as f32 + 64.0));
+        if in_slot >= 1 << 15 {
+            return self.skip(now, sent, count);
         }
-        self.skip(now, sent, count);
+        let missing = in_slot as f32 - arrived;
+        let fewest =
+            *self.fewest_missing.insert(self.fewest_missing.map_or(missing, |fewest| fewest.min(missing)));
+        if now - self.began >= SLOT {
+            self.add_slot(now - self.began, in_slot as f32, arrived);
+            self.stragglers = missing - fewest;
+            self.begin_slot(now, sent, count);
+        }
     }
 
     /// Leaves out all since the last sample: an outage says nothing of the path that came back.
     pub fn skip(&mut self, now: Instant, sent: u64, count: u16) {
-        (self.began, self.sent_before, self.count_before) = (now, sent, count);
+        self.lost -= std::mem::take(&mut self.stragglers);
+        self.begin_slot(now, sent, count);
+    }
+
+    fn begin_slot(&mut self, now: Instant, sent: u64, count: u16) {
+        (self.began, self.sent_before, self.count_before, self.fewest_missing) = (now, sent, count, None);
     }
 
     fn add_slot(&mut self, length: Span, sent: f32, arrived: f32) {
         let lost = sent - arrived;
         let fade = (length.0 as f32 / MEMORY.0 as f32).min(sent / MEMORY_DATAGRAMS).min(1.0);
+        self.experience += (1.0 - self.experience) * fade;
         self.sent = self.sent * (1.0 - fade) + sent;
         self.lost = self.lost * (1.0 - fade) + lost;
 
@@ -64,13 +82,15 @@ impl Loss {
 
     /// The share lost. One loss among a trunk's first few probes is not taken for a large share.
     pub fn share(&self) -> f32 {
-        (self.lost / self.sent.max(20.0)).clamp(0.0, 1.0)
+        ((self.lost - self.stragglers) / self.sent.max(20.0)).clamp(0.0, 1.0)
     }
 
     /// The share to prepare for: 5% on a trunk that nothing is known of, and the truth as it is learned.
     pub fn feared(&self) -> f32 {
-        let share = ((self.lost.max(0.0) + 0.25) / (self.sent + 5.0)).min(1.0);
-        if self.lossy { share.max(0.15) } else { share }
+        let prior = PRIOR_DATAGRAMS * (1.0 - self.experience);
+        let share =
+            ((self.lost - self.stragglers).max(0.0) + PRIOR_LOSS * prior) / (self.sent + prior).max(1.0);
+        share.clamp(if self.lossy { 0.15 } else { 0.0 }, 1.0)
     }
 
     pub fn is_lossy(&self) -> bool {

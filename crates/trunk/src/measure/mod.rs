@@ -55,9 +55,10 @@ pub struct Peak {
 }
 
 impl Peak {
-    /// It is at half height after this, and gone after twice this. Long enough to remember the
-    /// worst of some twenty bursts, short enough that one hiccup does not slow detection for long.
-    const HALF_LIFE: Span = Span::from_secs(5);
+    /// It holds for the first and fades over the second: long enough to remember the worst of some
+    /// thirty bursts, short enough that one hiccup does not slow detection for long.
+    const HOLD: Span = Span::from_secs(4);
+    const FADE: Span = Span::from_secs(6);
 
     pub fn note(&mut self, now: Instant, height: Span) {
         if height > self.get(now) {
@@ -66,7 +67,7 @@ impl Peak {
     }
 
     pub fn get(&self, now: Instant) -> Span {
-        let life = Self::HALF_LIFE * 2;
-        self.height * (life - (now - self.at)).0 / life.0
+        let faded = now - self.at - Self::HOLD;
+        self.height * (Self::FADE - faded).0 / Self::FADE.0
     }
 }

@@ -18,6 +18,8 @@ pub struct RoundTrip {
     pub usual: Span,
     /// The mean distance from that.
     pub spread: Span,
+    /// What `path` was when it last held steady.
+    before_queue: Span,
     rise: Option<Rise>,
 }
 
@@ -31,17 +33,18 @@ struct Rise {
 
 impl RoundTrip {
     pub fn at_most(bound: Span) -> Self {
-        Self { path: bound, usual: bound, spread: Span::ZERO, rise: None }
+        Self { path: bound, usual: bound, spread: Span::ZERO, before_queue: bound, rise: None }
     }
 
-    /// Takes a sample, and says whether it was a timely one. While a queue is known to stand
-    /// (`queued`), it is not mistaken for a longer path.
+    /// Takes a sample, and says whether it was a timely one. A queue that is known of (`queued`) is not
+    /// mistaken for a longer path.
     pub fn sample(&mut self, now: Instant, sent: Instant, rtt: Span, queued: bool) -> bool {
         if rtt <= self.path {
             self.usual -= self.path - rtt;
-            (self.path, self.rise) = (rtt, None);
+            (self.path, self.before_queue, self.rise) = (rtt, self.before_queue.min(rtt), None);
         } else if queued && rtt <= self.path + STALE {
-            self.rise = None;
+            // Its beginning may have been mistaken so, before it was known. That is taken back.
+            (self.path, self.rise) = (self.before_queue, None);
         } else {
             self.rise(now, sent, rtt);
         }
@@ -60,17 +63,18 @@ impl RoundTrip {
     }
 
     fn rise(&mut self, now: Instant, sent: Instant, rtt: Span) {
-        // After a gap in the samples, those from before it must not hold the estimate down.
-        if rtt > self.path + NOTABLE {
-            let low = self.path + NOTABLE;
-            self.rise.take_if(|rise| rise.least <= low);
-        }
+        // Samples from before a further step must not hold the estimate down.
+        self.rise.take_if(|rise| rtt > rise.least + NOTABLE);
         let rise =
             self.rise.get_or_insert(Rise { first_sent: sent, first_answered: now, least: rtt, samples: 0 });
         rise.least = rise.least.min(rtt);
         rise.samples += 1;
         let lasted = (sent - rise.first_sent).min(now - rise.first_answered);
         if lasted >= PERSISTENCE && rise.samples >= PERSISTENT_SAMPLES {
+            // Under a millisecond is steady, and more than a queue can hold is no queue.
+            if rise.least < self.path + Span::from_millis(1) || rise.least > self.path + STALE {
+                self.before_queue = rise.least;
+            }
             self.path = rise.least;
             self.usual = self.usual.max(self.path);
             self.rise = None;

@@ -60,6 +60,8 @@ impl Need {
 /// The bytes that resends and parity may use. They are earned by sending fresh ones.
 pub struct Budget {
     bytes: i64,
+    /// The most that may be saved, and that resends may borrow.
+    limit: i64,
     topped_up: Instant,
     congested: Option<Instant>,
 }
@@ -67,7 +69,7 @@ pub struct Budget {
 impl Budget {
     /// Per hundred fresh bytes: enough for a third of all datagrams to be lost; a trickle while a queue
     /// stands; and little more just after, so that the backlog does not fill the queue again.
-    const PERCENT: usize = 60;
+    const PERCENT: usize = 55;
     const PERCENT_CONGESTED: usize = 3;
     const PERCENT_RECOVERING: usize = 15;
     const RECOVERY: Span = Span::from_secs(1);
@@ -78,7 +80,8 @@ impl Budget {
     const LEAST_SAVINGS: u64 = 12_000;
 
     pub fn new(now: Instant) -> Self {
-        Self { bytes: Self::LEAST_SAVINGS as i64, topped_up: now, congested: None }
+        let limit = Self::LEAST_SAVINGS as i64;
+        Self { bytes: limit, limit, topped_up: now, congested: None }
     }
 
     pub fn earn(&mut self, now: Instant, fresh: usize) {
@@ -94,7 +97,8 @@ impl Budget {
     pub fn top_up(&mut self, now: Instant, rate: Rate) {
         let most = if self.is_tight(now) { 0 } else { rate.bytes_in(Self::SAVINGS) };
         let allowance = Self::ALLOWANCE.bytes_in(now - self.topped_up);
-        self.bytes = (self.bytes + allowance as i64).min(most.max(Self::LEAST_SAVINGS) as i64);
+        self.limit = most.max(Self::LEAST_SAVINGS) as i64;
+        self.bytes = (self.bytes + allowance as i64).min(self.limit);
         if allowance > 0 {
             self.topped_up = now;
         }
@@ -109,8 +113,13 @@ impl Budget {
         self.congested.is_some_and(|at| now - at < Self::RECOVERY)
     }
 
-    pub fn is_spent(&self) -> bool {
-        self.bytes <= 0
+    pub fn allows_parity(&self) -> bool {
+        self.bytes > 0
+    }
+
+    /// A resend is known to be needed, so it may borrow, and parity waits until that is paid back.
+    pub fn allows_resend(&self) -> bool {
+        self.bytes > -self.limit
     }
 
     pub fn spend(&mut self, bytes: usize) {

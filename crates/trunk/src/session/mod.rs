@@ -13,8 +13,8 @@ use std::net::SocketAddr;
 use flight::{Answer, Flight};
 use receipts::Receipts;
 pub use receive::Rejected;
-pub use silence::Stall;
-use silence::{DOWN_AFTER, Outlook, Watch};
+pub use silence::{DOWN_AFTER, Stall};
+use silence::{Outlook, Watch};
 pub use store::{HORIZON, Store};
 use wire::{Instant, Purpose, Span};
 
@@ -220,9 +220,14 @@ impl Session {
         }
     }
 
-    /// When silence will become [`Health::Down`].
-    pub fn down_at(&self) -> Instant {
-        self.watch.silent_since.map_or(Instant::NEVER, |since| since + DOWN_AFTER)
+    /// When it fell silent; never, if it is not.
+    pub fn silent_since(&self) -> Instant {
+        self.watch.silent_since.unwrap_or(Instant::NEVER)
+    }
+
+    /// Takes the path to be no longer than the last session found it: a handshake may have been kept waiting.
+    pub fn inherit(&mut self, old: &Self) {
+        self.rtt = RoundTrip::at_most(self.rtt.path.min(old.rtt.path));
     }
 
     pub fn quality(&self, now: Instant, health: Health, since: Instant) -> Quality {
@@ -264,5 +269,5 @@ impl Session {
 
 /// Takes the parts, not the session, so that the watch can be changed while it is held.
 fn outlook<'a>(side: Side, flight: &'a Flight, rtt: &RoundTrip, loss: &Loss) -> Outlook<'a> {
-    Outlook { side, flight, rtt: rtt.usual, loss: loss.feared() }
+    Outlook { side, flight, rtt: rtt.usual, loss: loss.share() }
 }

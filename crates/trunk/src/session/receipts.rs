@@ -31,7 +31,7 @@ pub struct Receipts {
     most_words: usize,
     newest: u64,
     newest_at: Instant,
-    count: u16,
+    count: u64,
     reordering: Peak,
     /// Something has come since the last acknowledgement.
     news: bool,
@@ -61,12 +61,17 @@ impl Receipts {
         self.newest
     }
 
+    /// How many of the datagrams before the newest have not come.
+    pub fn missing(&self) -> u64 {
+        self.newest + 1 - self.count
+    }
+
     /// Notes an authentic datagram. Says no if it has come before, or is too old to tell.
     pub fn see(&mut self, now: Instant, number: u64) -> bool {
         self.reach(now, number / 64);
         let Some(word) = self.word(number).filter(|word| word.seen & bit(number) == 0) else { return false };
         word.seen |= bit(number);
-        self.count = self.count.wrapping_add(1);
+        self.count += 1;
         self.news = true;
         if number >= self.newest {
             (self.newest, self.newest_at) = (number, now);
@@ -115,7 +120,7 @@ impl Receipts {
         runs.clear();
         self.write_runs(now, runs);
         let (held, reordering) = (now - self.newest_at, self.reordering.get(now));
-        Ack { newest: self.newest as u32, held, count: self.count, reordering, runs }.write(out);
+        Ack { newest: self.newest as u32, held, count: self.count as u16, reordering, runs }.write(out);
         (self.news, self.owed, self.acked_at) = (false, None, now);
     }
 

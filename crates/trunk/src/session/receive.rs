@@ -52,12 +52,16 @@ impl Session {
         self.heard = now;
         self.credit(size);
         let (stamp, overtaken) = self.clock.heard(now, label.stamp);
+        self.clock.counted(now, self.receipts.newest() + 1, self.receipts.missing());
         self.receipts.note_overtaken(now, overtaken);
         self.note_requests(now, &label);
 
         // The acknowledgement goes first, since it may be what sets the clock for these very parcels.
-        let ack = Ack::read(&mut Reader(label.ack)).ok();
+        let (ack, answered) = (Ack::read(&mut Reader(label.ack)).ok(), self.flight.unanswered().start);
         let congested = ack.and_then(|ack| self.take_ack(now, &ack, stamp, number == newest + 1, shared));
+        if self.flight.unanswered().start > answered && (label.urgent || label.cargo != Cargo::Nothing) {
+            self.watch.defer(now, self.side);
+        }
         let sent = self.clock.local(stamp).min(now);
         let deliver = |bundle: &[u8]| {
             unbundle(bundle, label.stamp).for_each(|(age, parcel)| into.push(sent - age, parcel));
@@ -159,14 +163,17 @@ impl Session {
         }
 
         let queued = self.congestion().is_some_and(|congestion| congestion.is_standing());
-        let timely = self.rtt.sample(now, sent.at, rtt, queued);
+        // An answer that was kept all through an outage does not show that the way out is open again.
+        let kept = sent.at < self.silent_since() && ack.held > self.side.ack_delay() * 2;
+        let timely =
+            self.rtt.sample(now, sent.at, rtt, queued) && !(kept && self.watch.silent_since.is_some());
         if self.watch.silent_since.is_some() || !timely || sent.at < shared.stall.woke {
             self.loss.skip(now, newest + 1, ack.count);
         } else {
             self.loss.sample(now, newest + 1, ack.count);
         }
         if timely {
-            self.watch.note_answer(now, &sent, self.side, self.rtt.spread);
+            self.watch.note_answer(now, &sent, self.rtt.spread);
         } else {
             self.flight.awaited = awaited;
         }
@@ -186,5 +193,45 @@ impl Session {
             outflow.budget.note_congestion(now);
         }
         delivered.map(|delivered| delivered.clamp(0.0, 1.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use wire::{LIFETIME, Outbox, Secret};
+
+    use super::*;
+    use crate::Parcel;
+    use crate::cipher::Cipher;
+    use crate::noise::Keys;
+
+    /// Small numbers make lengths, counts and distances that get past the first checks.
+    fn field() -> impl Strategy<Value = u8> {
+        prop_oneof![6 => Just(0), 6 => 0..4_u8, 1 => any::<u8>()]
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(2_000))]
+
+        /// Any caller with a token has keys, and can seal whatever it likes.
+        #[test]
+        fn no_authentic_nonsense_panics_a_session(
+            datagrams in vec((any::<u8>(), prop_oneof![0..60_u32, any::<u32>()], vec(field(), 0..60), 0..40_000_u64), 1..60),
+        ) {
+            let (mut now, key, mut shared) = (Instant(0), Secret([1; 32]), Shared::default());
+            let keys = Keys { sending: Secret([2; 32]), receiving: key };
+            let mut session = Session::new(now, 0, Side::Relay { leads: true }, ([0; 4], 0).into(), keys, Span(0));
+            for (first, number, plain, wait) in datagrams {
+                now += Span(wait);
+                session.send(now, &Parcel { born: now, due: now + LIFETIME, link_state: false, head: &[], body: &plain });
+                session.advance(now, false, &mut Outbox::default(), &mut shared);
+                let mut datagram = [&[first, 0, 0, 0, 0], &number.to_le_bytes()[..], &plain].concat();
+                Cipher::new(key).seal(widen(number, session.receipts.newest()), &mut datagram, 0);
+                let outcome = session.receive(now, &mut datagram, &mut Parcels::default(), &mut shared);
+                prop_assert!(!matches!(outcome, Err(Rejected::Forged)));
+            }
+        }
     }
 }

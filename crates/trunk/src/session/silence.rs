@@ -11,7 +11,10 @@ use crate::measure::Peak;
 
 /// Silent for this long is down.
 pub const DOWN_AFTER: Span = Span::from_secs(2);
-/// The margin grows to twice the worst lateness of late, up to this: any more and the gap is heard anyway.
+/// The margin grows to so many times the worst lateness of late. The lengths of bursts have a long tail.
+const AFTER_DELAY: f64 = 1.5;
+const AFTER_LOSS: f64 = 3.0;
+/// With any more, the gap is heard anyway.
 const WIDEST_MARGIN: Span = Span::from_millis(130);
 /// Anything later was an outage, not a habit of the path or the peer.
 const LONGEST_HICCUP: Span = Span::from_millis(160);
@@ -91,7 +94,7 @@ pub struct Watch {
     pub silent_since: Option<Instant>,
     least_margin: Span,
     margin: Span,
-    lateness: Peak,
+    allowance: Peak,
     answered_at: Instant,
     /// When anything that asks for an answer was last sent, and when a probe was.
     asked_at: Instant,
@@ -112,7 +115,7 @@ impl Watch {
             silent_since: None,
             least_margin: margin,
             margin,
-            lateness: Peak::default(),
+            allowance: Peak::default(),
             answered_at: now,
             asked_at: now,
             probed_at: Instant(0),
@@ -148,23 +151,25 @@ impl Watch {
     pub fn note_lateness(&mut self, now: Instant, awaited: &Sent, outlook: &Outlook, nothing_lost: bool) {
         let late = now - outlook.expected(awaited).max(self.answered_at);
         if late <= LONGEST_HICCUP && (nothing_lost || !self.followed_up) {
-            self.lateness.note(now, late);
+            self.allowance.note(now, late.scaled(if nothing_lost { AFTER_DELAY } else { AFTER_LOSS }));
         }
     }
 
     /// Notes a timely answer to `sent`.
-    pub fn note_answer(&mut self, now: Instant, sent: &Sent, side: Side, spread: Span) {
+    pub fn note_answer(&mut self, now: Instant, sent: &Sent, spread: Span) {
         (self.silent_since, self.suspicion, self.followed_up, self.answered_at) = (None, None, false, now);
-        self.margin = (self.lateness.get(now) * 2).max(spread * 4).min(WIDEST_MARGIN).max(self.least_margin);
+
+        self.margin = self.allowance.get(now).max(spread * 4).min(WIDEST_MARGIN).max(self.least_margin);
         if sent.at >= self.run.0 {
             self.run.1 = 0;
         }
-        // The peer's probes measure for both ends. One end waits longer, so that they don't both probe.
-        if sent.answer == Answer::Never {
-            let deference =
-                if side == (Side::Relay { leads: true }) { Span::ZERO } else { self.idle_probe / 4 };
-            self.idle_since = now + deference;
-        }
+    }
+
+    /// Puts off the idle probe, since the peer's own has just measured the way for both ends. One end
+    /// waits longer than the other, so that they don't both go on probing.
+    pub fn defer(&mut self, now: Instant, side: Side) {
+        let leads = side == Side::Relay { leads: true };
+        self.idle_since = now + if leads { Span::ZERO } else { self.idle_probe / 4 };
     }
 
     /// Looks at what is unanswered. Says whether the trunk has just fallen silent.

@@ -3,7 +3,7 @@
 use wire::{IP_UDP_OVERHEAD, Instant, MAX_DATAGRAM, Outbox, Purpose, Span};
 
 use super::flight::Answer;
-use super::{Outflow, REST_AFTER, Session, Shared, outlook};
+use super::{Outflow, REST_AFTER, Session, Shared, Side, outlook};
 use crate::Repair;
 use crate::format::{Cargo, FRAME, Label, MAX_BUNDLE};
 use crate::repair::{Encoder, Need};
@@ -74,7 +74,7 @@ impl Session {
 
     fn probe_at(&self) -> Instant {
         // A new session makes round trips back to back until its clock can be believed.
-        if !self.clock.is_settled() && self.flight.awaited.is_none() && self.side != super::Side::Edge {
+        if !self.clock.is_settled() && self.flight.awaited.is_none() && self.side != Side::Edge {
             return self.heard;
         }
         self.watch.probe_at(self.side, self.loss.is_in_doubt() || self.rtt.is_in_doubt())
@@ -161,7 +161,7 @@ impl Session {
                 outflow.lost.pop_front();
                 continue;
             };
-            if is_silent || !may_send || outflow.budget.is_spent() {
+            if is_silent || !may_send || !outflow.budget.allows_resend() {
                 break;
             }
             outflow.budget.spend(usize::from(bundle.len) + FRAME);
@@ -177,7 +177,7 @@ impl Session {
                 outflow.encoder.as_mut().and_then(|encoder| encoder.poll(now, self.loss.feared()))
         {
             shared.scratch.clear();
-            let may_send = self.challenge.is_none() && !outflow.budget.is_spent();
+            let may_send = self.challenge.is_none() && outflow.budget.allows_parity();
             if may_send && row.write(&outflow.store, &mut shared.scratch).is_some() {
                 outflow.budget.spend(shared.scratch.len() + FRAME);
                 shared.counters.parity += 1;

@@ -1,5 +1,16 @@
 //! Stories of one trunk over a seeded network, in virtual time.
 
+mod attacks;
+mod clocks;
+mod congestion;
+mod handshakes;
 mod repair;
-#[allow(dead_code)]
 mod rig;
+mod silence;
+
+/// Each story is told with these seeds, or with as many as `TRUNK_SEEDS` says.
+fn seeds() -> impl Iterator<Item = u64> {
+    let count =
+        std::env::var("TRUNK_SEEDS").map_or(4, |count| count.parse().expect("TRUNK_SEEDS is a number"));
+    (1..=count).inspect(|seed| println!("seed {seed}"))
+}

@@ -1,0 +1,92 @@
+//! A parcel's age is told truly, or else too high. The rig fails any story in which it is too low.
+
+use wire::{Instant, Span};
+
+use crate::rig::*;
+use crate::seeds;
+
+/// The most by which anything sent from `since` on was said to be older than it was.
+fn worst_excess(rig: &Rig, since: Instant) -> Span {
+    let ages = rig.packets.iter().filter(|packet| packet.born >= since).filter_map(|packet| packet.ages);
+    ages.map(|(age, told)| told - age).max().expect("something arrived")
+}
+
+#[test]
+fn ages_stay_true_for_ten_minutes_between_clocks_that_drift() {
+    for fast in [NEAR, FAR] {
+        let mut rig = Rig::strangers(path(72), Default::default(), 1);
+        rig.ends[fast].drift = 80;
+        rig.link(NEAR);
+        rig.run(ms(2_000));
+        rig.start_calls(1, 0);
+        rig.run(Span::from_secs(600));
+        assert!(worst_excess(&rig, Instant(0)) < ms(2));
+    }
+}
+
+#[test]
+fn a_delay_in_one_direction_does_not_move_the_clocks() {
+    let mut rig = Rig::relays(path(72), 1);
+    rig.start_calls(5, 0);
+    rig.ends[NEAR].wire.conditions.delay += ms(300);
+    rig.run(ms(30_000));
+    assert!(worst_excess(&rig, Instant(0)) < ms(3));
+}
+
+#[test]
+fn time_spent_waiting_for_a_paused_process_counts_however_long() {
+    // The last is when a stamp of 32 bits has come round again.
+    for pause in [ms(500), ms(4_200), ms(300_000), Span(1 << 32)] {
+        let mut rig = Rig::relays(path(20), 1);
+        rig.pause(FAR, pause);
+        rig.send(NEAR, 100);
+        rig.run(pause + ms(10));
+        // Clocks may drift apart by 100 ppm meanwhile.
+        assert!(rig.packets[0].ages.is_some_and(|(age, told)| told + pause / 10_000 + ms(1) >= age));
+    }
+}
+
+#[test]
+fn a_pause_at_any_point_of_the_handshake_flatters_nothing_and_is_soon_forgotten() {
+    for (seed, paused, at) in seeds().flat_map(|seed| (0..24).map(move |i| (seed, i as usize % 2, i / 2 * 7)))
+    {
+        let mut rig = Rig::dialling(path(20), seed);
+        rig.start_calls(3, 0);
+        rig.run(ms(at));
+        rig.pause(paused, ms(200 * seed.min(9)));
+        rig.run(ms(200 * seed.min(9) + 700));
+        let since = rig.now;
+        rig.run(ms(500));
+        assert!(worst_excess(&rig, since) < ms(2), "end {paused} paused at {at} ms");
+    }
+}
+
+#[test]
+fn the_very_first_parcels_of_a_long_trunk_are_in_time() {
+    let mut rig = Rig::strangers(path(290), Default::default(), 1);
+    rig.link(NEAR);
+    rig.run_until(|rig| rig.health(NEAR) == meshline_trunk::Health::Good);
+    rig.start_calls(1, 0);
+    rig.run(ms(2_000));
+    assert!(worst_excess(&rig, Instant(0)) < ms(150));
+}
+
+#[test]
+fn a_session_that_begins_behind_a_full_queue_flatters_nothing_once_it_has_seen_loss() {
+    for seed in seeds() {
+        let mut rig = Rig::strangers(path(72), Default::default(), seed);
+        rig.ends[NEAR].wire.conditions = Conditions { delay: ms(36 + 100), loss: 0.1, ..path(72) };
+        rig.link(NEAR);
+        rig.start_calls(10, 0);
+        rig.flattery = ms(51);
+        rig.run(ms(2_000));
+        rig.flattery = ms(3);
+        rig.run(ms(10_000));
+
+        rig.set_path(path(72));
+        rig.run(ms(5_000));
+        let since = rig.now;
+        rig.run(ms(1_000));
+        assert!(worst_excess(&rig, since) < ms(2));
+    }
+}
