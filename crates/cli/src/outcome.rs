@@ -1,5 +1,6 @@
 //! How a command ends: its exit status, and its error on standard error.
 
+use std::io::Write;
 use std::process::ExitCode;
 
 /// What a command returns. An error means that it could not do its job, and exits with 2.
@@ -20,7 +21,8 @@ impl Exit {
 
     /// Prints a run's summary. The status is 1 if the run failed, and 2 if it was invalid.
     pub fn with_summary(report: &check::Report) -> Self {
-        print!("{report}");
+        // A reader that has seen enough, such as `head`, must not change the verdict.
+        let _ = write!(std::io::stdout(), "{report}");
         Self(report.exit_status())
     }
 }
