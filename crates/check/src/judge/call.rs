@@ -59,13 +59,13 @@ impl<'a> Examination<'a> {
     /// Of one kind of stream, or of all.
     pub fn longest_gap(&self, only: Option<Stream>, window: Option<Period>) -> Time {
         let flows = self.flows.iter().filter(|flow| only.is_none_or(|stream| stream == flow.stream));
-        flows.filter_map(|flow| flow.findings.longest_gap(window)).map(|gap| gap.len).max().unwrap_or(0)
+        flows.filter_map(|flow| flow.findings.longest_gap(window)).map(|gap| gap.len()).max().unwrap_or(0)
     }
 
     /// The longest gap that no fault excuses.
     pub fn unexcused_gap(&self, at_least: Time) -> Option<Gap> {
-        let gaps = self.flows.iter().flat_map(|flow| &flow.findings.gaps).filter(|gap| gap.len >= at_least);
-        gaps.filter(|gap| !self.setting.faults.excuse(gap.period.start)).copied().max_by_key(|gap| gap.len)
+        let gaps = self.flows.iter().flat_map(|flow| &flow.findings.gaps).filter(|gap| gap.len() >= at_least);
+        gaps.filter(|gap| !self.setting.faults.excuse(gap.0.start)).copied().max_by_key(|gap| gap.len())
     }
 
     /// An overfilled queue on the call's way, if the call is unusable but would not be without the time
@@ -100,12 +100,13 @@ impl<'a> Examination<'a> {
     pub fn case(&self, window: Option<Period>) -> Case {
         let (scenario, call) = (self.setting.scenario, self.story.call);
         let gap_of = |flow: &Flow| flow.findings.longest_gap(window).unwrap_or_default();
-        let worst = self.flows.iter().max_by_key(|flow| (!flow.findings.is_usable(window), gap_of(flow).len));
+        let worst =
+            self.flows.iter().max_by_key(|flow| (!flow.findings.is_usable(window), gap_of(flow).len()));
         let flow = worst.expect("a call has four streams");
         let (gap, findings) = (gap_of(flow), &flow.findings);
         let why = [
             self.story.dropped().map(|when| format!("dropped at {}", seconds(when))),
-            (gap.len >= AUDIBLE_GAP).then(|| gap.to_string()),
+            (gap.len() >= AUDIBLE_GAP).then(|| gap.to_string()),
             findings.lost_too_many().then(|| {
                 let [first, last] = [0, findings.lost.len() - 1].map(|index| seconds(findings.lost[index]));
                 format!("lost {} of {}, from {first} to {last}", findings.lost.len(), findings.owed)
@@ -116,7 +117,7 @@ impl<'a> Examination<'a> {
         let route = |party: Party, when| self.story.sides[party as usize].route_at(when);
         let path =
             |when| route(flow.sender, when).iter().flat_map(|r| &r.path).map(|&site| name(site)).collect();
-        let edge = |party| Some(scenario.world.relay_name(route(party, gap.period.start)?.edge?));
+        let edge = |party| Some(scenario.world.relay_name(route(party, gap.0.start)?.edge?));
         Case {
             call: call.number,
             group: scenario.groups[call.group].name.clone(),
@@ -125,13 +126,13 @@ impl<'a> Examination<'a> {
             sender: flow.sender,
             stream: flow.stream,
             unusable_because: why.into_iter().flatten().collect(),
-            gap_ms: millis(gap.len),
-            gap_at_ms: millis(gap.period.start),
+            gap_ms: millis(gap.len()),
+            gap_at_ms: millis(gap.0.start),
             lost: findings.lost.len() as u64,
             best_path_ms: millis(self.terms.best),
             edges: [flow.sender, flow.sender.other()].map(edge),
-            path: path(gap.period.start),
-            path_after: path(gap.period.end + AUDIBLE_GAP),
+            path: path(gap.0.start),
+            path_after: path(gap.0.end + AUDIBLE_GAP),
         }
     }
 }

@@ -34,17 +34,19 @@ pub struct Trace {
     pub unsent: u64,
 }
 
-/// A silence.
+/// A silence, none of which is left out.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Gap {
-    pub period: Period,
-    /// Without the time that is left out.
-    pub len: Time,
+pub struct Gap(pub Period);
+
+impl Gap {
+    pub fn len(&self) -> Time {
+        self.0.len()
+    }
 }
 
 impl fmt::Display for Gap {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "a gap of {} ms from {}", self.len / MS, seconds(self.period.start))
+        write!(f, "a gap of {} ms from {}", self.len() / MS, seconds(self.0.start))
     }
 }
 
@@ -131,12 +133,12 @@ impl Trace {
         let (start, end) =
             (first + terms.best, terms.life.end.min(sent.next_back().unwrap_or(first) + terms.best));
         let deliveries = self.deliveries.iter().copied().filter(|&now| start < now && now < end);
-        let mut previous = start;
-        let gap = |now| {
-            let period = Period { start: std::mem::replace(&mut previous, now), end: now };
-            Gap { period, len: period.len() - terms.unfair_to_expect.overlap(period) }
-        };
-        deliveries.chain([end.max(start)]).map(gap).collect()
+        let (mut gaps, mut previous) = (Vec::with_capacity(self.deliveries.len() + 1), start);
+        for now in deliveries.chain([end]) {
+            let silence = Period { start: std::mem::replace(&mut previous, now), end: now };
+            terms.unfair_to_expect.cut_from(silence, |rest| gaps.push(Gap(rest)));
+        }
+        gaps
     }
 }
 
@@ -151,11 +153,11 @@ impl Findings {
 
     /// The longest gap, of the whole call or of those that reach into a fault's window, at its full length.
     pub fn longest_gap(&self, window: Option<Period>) -> Option<Gap> {
-        let Some(window) = window else { return self.gaps.iter().copied().max_by_key(|gap| gap.len) };
-        let from = self.gaps.partition_point(|gap| gap.period.end <= window.start);
+        let Some(window) = window else { return self.gaps.iter().copied().max_by_key(|gap| gap.len()) };
+        let from = self.gaps.partition_point(|gap| gap.0.end <= window.start);
         // One that begins in the window's last moment and outlasts it is the next fault's doing.
-        let inside = |gap: &Gap| gap.period.start < window.end - LEAD || gap.period.end <= window.end;
-        self.gaps[from..].iter().copied().take_while(inside).max_by_key(|gap| gap.len)
+        let inside = |gap: &Gap| gap.0.start < window.end - LEAD || gap.0.end <= window.end;
+        self.gaps[from..].iter().copied().take_while(inside).max_by_key(|gap| gap.len())
     }
 
     /// The packets lost that were sent in `window`, or could have been in flight when it began.
@@ -164,7 +166,7 @@ impl Findings {
     }
 
     pub fn is_usable(&self, window: Option<Period>) -> bool {
-        let smooth = self.longest_gap(window).is_none_or(|gap| gap.len < AUDIBLE_GAP);
+        let smooth = self.longest_gap(window).is_none_or(|gap| gap.len() < AUDIBLE_GAP);
         smooth && !self.lost_too_many() && !self.too_slow()
     }
 }

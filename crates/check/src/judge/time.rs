@@ -74,6 +74,18 @@ impl Periods {
         near.map(|period| period.overlap(other)).sum()
     }
 
+    /// Gives `keep` each part of `whole` that they don't cover.
+    pub fn cut_from(&self, whole: Period, mut keep: impl FnMut(Period)) {
+        let mut start = whole.start;
+        let holes = self.from(start).iter().copied().take_while(|hole| hole.start < whole.end);
+        for hole in holes.chain([Period { start: whole.end, end: whole.end }]) {
+            if start < hole.start {
+                keep(Period { start, end: hole.start });
+            }
+            start = hole.end;
+        }
+    }
+
     pub fn widened(&self, before: Time, after: Time) -> Self {
         self.iter().map(|period| period.widened(before, after)).collect()
     }

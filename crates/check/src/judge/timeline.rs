@@ -48,8 +48,8 @@ impl Course {
     }
 
     pub fn gap(&mut self, gap: &Gap) {
-        let step = self.at(gap.period.start);
-        step.longest_gap = step.longest_gap.max(gap.len);
+        let step = self.at(gap.0.start);
+        step.longest_gap = step.longest_gap.max(gap.len());
     }
 
     pub fn merge(&mut self, other: &Self) {

@@ -26,7 +26,8 @@ pub struct Plot<'a> {
     /// [`WIDE`] or [`SMALL`].
     pub size: [f64; 2],
     pub series: Vec<Series>,
-    /// Limits to mark: a value, its meaning and its colour. Those far above the series are left out.
+    /// Limits to mark: a value, its meaning and its colour. The first is part of the scale; any that
+    /// is off the scale, or too near zero for its label, is left out.
     pub limits: &'a [(f64, &'a str, &'a str)],
 }
 
@@ -108,7 +109,9 @@ impl Display for Plot<'_> {
         self.axes(f, &frame)?;
         self.faults(f, &frame)?;
         self.series.iter().try_for_each(|series| draw(f, &frame, series))?;
-        for (limit, meaning, colour) in self.limits.iter().filter(|limit| limit.0 <= frame.top) {
+        for (limit, meaning, colour) in
+            self.limits.iter().filter(|limit| (frame.top / 8.0..=frame.top).contains(&limit.0))
+        {
             let (y, right) = (frame.y(*limit), width - RIGHT);
             write!(f, r#"<g class="{colour}"><path class="dashed" d="M{LEFT} {y:.1}H{right}"/>"#)?;
             write!(f, r#"<text x="{}" y="{:.1}">{meaning}</text></g>"#, LEFT + 4.0, y + 13.0)?;

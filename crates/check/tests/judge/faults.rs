@@ -77,6 +77,18 @@ fn time_offline_is_left_out_but_a_slow_return_is_not() {
 }
 
 #[test]
+fn a_slow_return_is_not_blamed_on_a_fault_that_was_over_by_then() {
+    let mut play = Play::new();
+    let [_, b] = play.call(lost_in(4_960..13_200));
+    b.offline(at(5_000), true);
+    b.offline(at(13_000), false);
+    play.strike(4_000, CUT, &[0]);
+    play.strike(5_000, "kind = 'caller-offline', target = 'atlantic', for_s = 8", &[0]);
+    let faults = play.report().faults;
+    assert_eq!([faults[0].gap_ms.max, faults[1].gap_ms.max], [20.0, 200.0].map(Some));
+}
+
+#[test]
 fn time_is_left_out_only_while_no_path_under_400_ms_exists() {
     let left_out = |faults: &[&str]| {
         let faults: Vec<_> = faults.iter().map(|&line| (5_000, line)).collect();
