@@ -33,12 +33,11 @@ impl Gateway {
 
     /// A queue is building on the trunk to `far`.
     pub fn on_congestion(&mut self, now: Instant, switch: &mut Switch, far: RelayId, delivered: f32) {
-        let already = switch.table.said(switch.me.site, far.site).shed;
         if switch.policy.steering == Steering::Reserved
             && let Some(trunk) = switch.neighbours.quality(far)
             && let Some(link) = switch.links.get_mut(far.site.index()).filter(|link| link.is_served)
         {
-            link.relief.congested(now, delivered, already, trunk.rtt);
+            link.on_congestion(now, delivered, trunk.rtt);
         }
         self.report(now, switch, Some(far.site));
     }
@@ -81,7 +80,7 @@ impl Gateway {
         let read = |trunk: Quality| {
             let queue = if switch.policy.steering == Steering::Naive { trunk.queue } else { Span::ZERO };
             let mut condition = Condition::up(trunk.rtt / 2 + queue, trunk.loss, 0.0);
-            condition.shed = link.relief.shed(now);
+            condition.shed = link.relief.own(now);
             Reading { far, condition, sent: trunk.sent }
         };
         Reading::median(&mut trunks().filter(|trunk| trunk.health == best).map(read).collect::<Vec<_>>())

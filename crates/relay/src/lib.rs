@@ -229,12 +229,14 @@ impl Relay {
         }
         self.edge.on_changes(now, &changes);
         for routing::Change { link: (from, to), was, is } in changes {
-            if from == self.switch.me.site
-                && self.steward.is_in_office()
-                && (was.standing, was.shed) != (is.standing, is.shed)
-            {
+            let Some(link) = self.switch.links.get_mut(to.index()).filter(|_| from == self.switch.me.site)
+            else {
+                continue;
+            };
+            link.relief.follow(now, is.shed);
+            if self.steward.is_in_office() && (was.standing, was.shed) != (is.standing, is.shed) {
                 let to = self.switch.directory.site_name(to).to_owned();
-                self.switch.notice(Notice::Link { to, standing: is.standing, shed: is.shed });
+                self.switch.notice(Notice::Link { to, standing: is.standing, shed: is.shed.percent });
             }
         }
     }

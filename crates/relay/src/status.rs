@@ -99,6 +99,6 @@ pub(crate) fn hop(switch: &Switch, from: SiteId, to: SiteId) -> Hop {
         delay_ms: link.delay().as_millis_f64(),
         loss: link.loss(),
         load: link.load(),
-        shed: link.shed,
+        shed: link.shed.percent,
     }
 }

@@ -23,6 +23,6 @@ pub use gateways::Gateways;
 pub use holdings::{Claims, Holdings, REFRESH};
 pub use paths::Tree;
 pub use planner::{Planner, Trip};
-pub use relief::Relief;
+pub use relief::{Relief, Shed, Sign};
 pub use survey::{Reading, Survey};
 pub use table::{Change, Delta, Row, Table};

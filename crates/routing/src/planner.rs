@@ -58,8 +58,16 @@ impl Planner<'_> {
     pub fn cost_of_staying(&self, path: &Path, call: CallId) -> Option<Span> {
         let links = path.links().map(|(from, to)| self.table.link(from, to));
         links
-            .map(|link| (link.standing != Standing::Down && link.shed <= call.lot()).then(|| self.cost(link)))
+            .map(|link| {
+                (link.standing != Standing::Down && link.shed.percent <= call.lot()).then(|| self.cost(link))
+            })
             .sum()
+    }
+
+    /// Whether `call` must give up its video if it stays on `path`.
+    pub fn sheds_video(&self, path: &Path, call: CallId) -> bool {
+        let mut demands = path.links().map(|(from, to)| self.table.said(from, to).shed);
+        demands.any(|shed| shed.is_dire && call.lot() < shed.percent)
     }
 
     /// Whether some link of `path` is down.
@@ -154,9 +162,12 @@ impl Planner<'_> {
     }
 
     fn has_room(&self, trip: Trip, from: SiteId, to: SiteId, full: impl Fn(Resource) -> bool) -> bool {
-        let shed = self.table.said(from, to).shed;
-        let uncongested =
-            if trip.admitted { shed <= trip.call.lot() } else { shed + self.table.said(to, from).shed == 0 };
+        let shed = self.table.said(from, to).shed.percent;
+        let uncongested = if trip.admitted {
+            shed <= trip.call.lot()
+        } else {
+            shed + self.table.said(to, from).shed.percent == 0
+        };
         uncongested && !full(Resource::Link(from, to)) && !full(Resource::Site(to))
     }
 

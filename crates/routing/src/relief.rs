@@ -2,52 +2,124 @@
 //!
 //! The gateway names a threshold, and each call compares it with its own lot. So only the excess
 //! moves, the same calls move whoever is asked, and nobody has to count or to coordinate them.
+//!
+//! The remedies are tried from the cheapest up, and each needs a fresh sign of congestion: stop spare
+//! frames; move calls that have somewhere to go; and only then drop the video of those that don't.
 
+use serde::{Deserialize, Serialize};
 use wire::{Instant, Span};
 
 /// What stays is held this far under what was delivered, so that the queue drains and repair has room.
 const UNDERSHOOT: f32 = 0.92;
 
-/// A cut shows in the acknowledgements after a round trip and about this much measuring.
+/// A remedy shows in the acknowledgements after a round trip and about this much measuring.
 const REACTION: Span = Span::from_millis(80);
 
-/// How long calls stay away at first. Each relapse doubles it.
+/// Spare frames are stopped for this long. A second sign in that time means that they were not the cause.
+const CAUTION: Span = Span::from_secs(2);
+
+/// How long calls stay away at first. Each relapse doubles it, unless video is being dropped meanwhile.
 const FIRST_HOLD: Span = Span::from_secs(5);
-const LONGEST_HOLD: Span = Span::from_secs(80);
+const LONGEST_HOLD: Span = Span::from_secs(40);
 
 /// Then a tenth comes back each second: slowly enough for a relapse to show as delay, before any loss.
 const STEP: u8 = 5;
 const STEP_EVERY: Span = Span::from_millis(500);
 
+/// What a congested link demands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shed {
+    /// Calls whose lot is below this must leave if they can.
+    pub percent: u8,
+    /// Those that can't must give up their video.
+    pub is_dire: bool,
+}
+
+impl Shed {
+    /// The stricter of two demands.
+    pub fn or(self, other: Self) -> Self {
+        Self { percent: self.percent.max(other.percent), is_dire: self.is_dire || other.is_dire }
+    }
+}
+
+/// A sign of congestion, and what the gateway was doing when it came.
+#[derive(Clone, Copy, Debug)]
+pub struct Sign {
+    /// The share of what was sent that the link delivered.
+    pub delivered: f32,
+    /// The link's round trip.
+    pub rtt: Span,
+    /// A burst of spare frames was sent lately, which may be all there is to it.
+    pub after_burst: bool,
+    /// Calls that were told to leave are still being sent, for want of another path.
+    pub is_stuck: bool,
+}
+
 /// One gateway's verdict on one link.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Relief {
-    shed: u8,
+    shed: Shed,
+    /// What the site as a whole demands, which includes the other gateways' verdicts.
+    published: Shed,
+    /// When the demand last rose, here or there.
+    raised: Option<Instant>,
+    cautious_until: Instant,
     hold: Span,
-    deaf_until: Instant,
     held_until: Instant,
 }
 
 impl Relief {
-    /// The percentage of calls that must stay off the link.
-    pub fn shed(&self, now: Instant) -> u8 {
+    /// This gateway's own demand.
+    pub fn own(&self, now: Instant) -> Shed {
+        if self.shed.percent == 0 {
+            return Shed::default();
+        }
         let steps = (now - self.held_until).0 / STEP_EVERY.0;
-        u64::from(self.shed).saturating_sub(steps * u64::from(STEP)) as u8
+        let percent = u64::from(self.shed.percent).saturating_sub(steps * u64::from(STEP)) as u8;
+        Shed { percent, is_dire: self.shed.is_dire && percent > 0 }
     }
 
-    /// The link `delivered` only this share of what was sent, although `already` percent had left.
-    pub fn congested(&mut self, now: Instant, delivered: f32, already: u8, rtt: Span) {
-        if now < self.deaf_until {
+    /// The demand in force.
+    pub fn shed(&self, now: Instant) -> Shed {
+        self.own(now).or(self.published)
+    }
+
+    /// Whether spare frames must stay off the link.
+    pub fn is_cautious(&self, now: Instant) -> bool {
+        now < self.cautious_until || self.shed(now).percent > 0
+    }
+
+    /// Notes the site's demand.
+    pub fn follow(&mut self, now: Instant, published: Shed) {
+        let before = self.shed(now);
+        if published.or(before) != before {
+            self.raised = Some(now);
+        }
+        self.published = published;
+    }
+
+    /// Applies the next remedy, unless the last has not had time to work.
+    pub fn congested(&mut self, now: Instant, sign: Sign) {
+        if self.raised.is_some_and(|raised| now < raised + sign.rtt + REACTION) {
             return;
         }
-        let staying = f32::from(100 - self.shed(now).max(already).min(100));
-        self.shed = 100 - (staying * delivered.clamp(0.0, 1.0) * UNDERSHOOT).round() as u8;
-        if self.hold == Span::ZERO || now > self.held_until + LONGEST_HOLD {
+        let (before, was_cautious) = (self.shed(now), self.is_cautious(now));
+        (self.raised, self.cautious_until) = (Some(now), now + CAUTION);
+        if sign.after_burst && !was_cautious {
+            return;
+        }
+        // If those who were told to leave could not, the link was measured with them still on it.
+        let turns_dire = sign.is_stuck && before.percent > 0 && !before.is_dire;
+        let staying = if turns_dire { 100.0 } else { f32::from(100 - before.percent.min(100)) };
+        let percent = 100 - (staying * sign.delivered.clamp(0.0, 1.0) * UNDERSHOOT).round() as u8;
+        self.shed = Shed { percent: percent.max(before.percent), is_dire: before.is_dire || turns_dire };
+
+        if self.shed.is_dire || self.hold == Span::ZERO || now > self.held_until + LONGEST_HOLD {
             self.hold = FIRST_HOLD;
         } else if now > self.held_until {
             self.hold = LONGEST_HOLD.min(self.hold * 2);
         }
-        (self.deaf_until, self.held_until) = (now + rtt + REACTION, now + self.hold);
+        self.held_until = now + self.hold;
     }
 }
 
@@ -55,15 +127,41 @@ impl Relief {
 mod tests {
     use super::*;
 
+    const HALVED: Sign =
+        Sign { delivered: 0.5, rtt: Span::from_millis(60), after_burst: false, is_stuck: false };
+
+    fn at(millis: u64) -> Instant {
+        Instant(millis * 1_000)
+    }
+
     #[test]
     fn the_excess_leaves_once_and_returns_more_slowly_after_a_relapse() {
-        let (at, rtt) = (|ms: u64| Instant(ms * 1_000), Span::from_millis(60));
         let mut relief = Relief::default();
-        relief.congested(at(1_000), 0.5, 0, rtt);
-        relief.congested(at(1_020), 0.5, 0, rtt);
-        assert_eq!([1_020, 6_000, 7_000].map(|ms| relief.shed(at(ms))), [54, 54, 44]);
+        relief.congested(at(1_000), HALVED);
+        relief.congested(at(1_020), HALVED);
+        assert_eq!([1_020, 6_000, 7_000].map(|ms| relief.shed(at(ms)).percent), [54, 54, 44]);
 
-        relief.congested(at(7_000), 0.9, 44, rtt);
-        assert_eq!([7_000, 17_000, 18_000, 23_000].map(|ms| relief.shed(at(ms))), [54, 54, 44, 0]);
+        relief.congested(at(7_000), Sign { delivered: 0.9, ..HALVED });
+        assert_eq!([7_000, 17_000, 18_000, 23_000].map(|ms| relief.shed(at(ms)).percent), [54, 54, 44, 0]);
+    }
+
+    #[test]
+    fn a_gateway_does_not_cut_again_what_its_sibling_has_just_cut() {
+        let mut relief = Relief::default();
+        relief.follow(at(1_000), Shed { percent: 54, is_dire: false });
+        relief.congested(at(1_015), HALVED);
+        assert_eq!(relief.shed(at(1_015)).percent, 54);
+    }
+
+    #[test]
+    fn video_is_dropped_only_when_the_cheaper_remedies_have_failed() {
+        let mut relief = Relief::default();
+        let sign = Sign { after_burst: true, is_stuck: true, ..HALVED };
+        let remedies = [1_000, 1_200, 1_400].map(|ms| {
+            relief.congested(at(ms), sign);
+            let Shed { percent, is_dire } = relief.shed(at(ms));
+            (relief.is_cautious(at(ms)), percent, is_dire)
+        });
+        assert_eq!(remedies, [(true, 0, false), (true, 54, false), (true, 54, true)]);
     }
 }

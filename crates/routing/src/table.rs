@@ -130,7 +130,7 @@ impl Table {
             let was = std::mem::replace(&mut row.links[far.index()], is);
             if was.with_load_of(is) != is {
                 self.version += 1;
-                if was.standing != Standing::Unknown || !is.works() {
+                if was.standing != Standing::Unknown || !is.works() || is.shed.percent > 0 {
                     self.changes.push(Change { link: (delta.site, far), was, is });
                 }
             }
@@ -147,7 +147,9 @@ impl Table {
 impl Change {
     /// Whether calls on the link may now be better off elsewhere.
     pub fn is_for_the_worse(&self) -> bool {
-        !self.is.works() || self.is.shed > self.was.shed || self.is.badness() > self.was.badness()
+        !self.is.works()
+            || self.is.shed.or(self.was.shed) != self.was.shed
+            || self.is.badness() > self.was.badness()
     }
 }
 

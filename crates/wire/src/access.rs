@@ -71,7 +71,7 @@ pub enum State {
         path: Vec<String>,
         /// Its backup.
         backup: Option<Vec<String>>,
-        /// No path has room for this party's video, which is being dropped.
+        /// No path has room for this party's video: all but about 60 kbit/s of it is being dropped.
         video_shed: bool,
     },
     /// The call was not admitted.

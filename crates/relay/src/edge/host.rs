@@ -26,6 +26,10 @@ const BURST: Span = Span::from_millis(600);
 /// Beyond its class, a leg may send this much as spare frames: enough for the richest audio codecs.
 const EXCESS: Rate = Rate::from_kbps(384);
 
+/// What is still carried of a leg's video when it is shed, so that a caller that lowers its rate gets through.
+const TRICKLE: Rate = Rate::from_kbps(64);
+const TRICKLE_BURST: Span = Span::from_millis(300);
+
 /// What a frame costs a link beyond its body, as the classes' rates count it.
 const FRAME_OVERHEAD: usize = 85;
 
@@ -58,6 +62,7 @@ pub(super) struct Host {
     stage_since: Instant,
     allowance: Bucket,
     excess: Bucket,
+    trickle: Bucket,
     frames: u64,
     policed: u64,
 }
@@ -89,6 +94,7 @@ impl Host {
             stage_since: cx.now,
             allowance: Bucket::default(),
             excess: Bucket::default(),
+            trickle: Bucket::default(),
             frames: 0,
             policed: 0,
         };
@@ -176,8 +182,12 @@ impl Host {
         if kind.is_media() {
             let Some(is_excess) = self.police(cx, body.len()) else { return };
             if kind == Kind::Video && course.is_video_shed {
-                cx.switch.counters.shed += 1;
-                return;
+                if !self.trickle.take(cx.now, body.len() + FRAME_OVERHEAD, TRICKLE, TRICKLE_BURST) {
+                    cx.switch.counters.shed += 1;
+                    return;
+                }
+                // It has been thinned already, so no gateway may turn it away.
+                header.detours = Header::MAX_DETOURS;
             }
             header.spare = is_excess || (kind == Kind::Video && !course.is_reserved);
             cx.switch.census.saw(&header, true, None);

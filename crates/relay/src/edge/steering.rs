@@ -159,7 +159,7 @@ impl Host {
             }
         } else {
             let route = Route { primary, backup: backup.filter(|backup| !planner.is_broken(backup)) };
-            let is_video_shed = staying.is_none() && self.pass.class == Class::Video;
+            let is_video_shed = self.pass.class == Class::Video && planner.sheds_video(&primary, trip.call);
             self.set_course(cx, Some(Course { route, is_video_shed, ..course }));
         }
     }

@@ -96,10 +96,12 @@ impl Switch {
             if self.detour(now, frame, next) {
                 return true;
             }
-            if frame.header.kind == Kind::Video {
+            let link = &mut self.links[next.index()];
+            if frame.header.kind == Kind::Video && link.relief.shed(now).is_dire {
                 self.counters.shed += 1;
                 return false;
             }
+            link.last_stuck = now;
         }
         match self.links[next.index()].trust(now, &self.neighbours) {
             Trust::Clear => self.send_across(now, frame, next, true),
@@ -118,9 +120,8 @@ impl Switch {
     /// Whether congestion on the link to `next` turns this frame away.
     pub(super) fn is_shed(&self, now: Instant, header: &Header, next: SiteId) -> bool {
         let Address::Caller(leg, _) = header.to else { return false };
-        let own = self.links.get(next.index()).map_or(0, |link| link.relief.shed(now));
-        let shed = own.max(self.table.said(self.me.site, next).shed);
-        shed > 0 && header.kind.is_media() && (header.spare || leg.call.lot() < shed)
+        let shed = self.links.get(next.index()).map_or(0, |link| link.relief.shed(now).percent);
+        leg.call.lot() < shed && header.kind.is_media() && header.detours < Header::MAX_DETOURS
     }
 
     fn pass_to_gateway(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {

@@ -1,6 +1,6 @@
 //! One link out of this site: which gateways to use at each end, and whether it can be trusted.
 
-use routing::{Gateways, Relief};
+use routing::{Gateways, Relief, Sign};
 use trunk::Peer;
 use wire::{Address, Bucket, Directory, Header, Instant, Kind, Rate, RelayId, SiteId, Span};
 
@@ -24,11 +24,15 @@ pub(crate) const LONG_HOP: Span = Span::from_millis(115);
 /// A braid changes strand with each audio packet.
 const STRAND: Span = Span::from_millis(20);
 
-/// Spare frames may fill a link to this share, and queue on it this long. Audio is the last to yield.
+/// Spare frames may fill a link to this share, and queue on it this long: too little to be taken for
+/// congestion. Audio is the last to yield.
 const SPARE_FILL: f64 = 0.97;
-const SPARE_VIDEO_QUEUE: Span = Span::from_millis(40);
-const SPARE_AUDIO_QUEUE: Span = Span::from_millis(55);
-const QUEUE_MEMORY: Span = Span::from_millis(60);
+const SPARE_VIDEO_QUEUE: Span = Span::from_millis(12);
+const SPARE_AUDIO_QUEUE: Span = Span::from_millis(25);
+const QUEUE_MEMORY: Span = Span::from_millis(30);
+
+/// A sign of congestion tells of what was sent up to a round trip and this long ago.
+const SIGN_AGE: Span = Span::from_millis(200);
 
 /// How many different detours a link's traffic is spread over.
 pub(super) const DETOURS: usize = 4;
@@ -57,6 +61,9 @@ pub(crate) struct Link {
     doubted_since: Option<Instant>,
     resting_until: Instant,
     bucket: Bucket,
+    /// When it was last sent a frame that a failure had driven here, and one that it had turned away.
+    last_burst: Instant,
+    pub(super) last_stuck: Instant,
     pub(super) detours: Option<Box<[Cached; DETOURS]>>,
 }
 
@@ -175,11 +182,21 @@ impl Link {
         if second_strand { others.find(|&other| other != first).unwrap_or(first) } else { first }
     }
 
+    /// A queue is building on the link, which delivers only this share of what it is sent.
+    pub fn on_congestion(&mut self, now: Instant, delivered: f32, rtt: Span) {
+        let is_recent = |at: Instant| now < at + rtt + SIGN_AGE;
+        let (after_burst, is_stuck) = (is_recent(self.last_burst), is_recent(self.last_stuck));
+        self.relief.congested(now, Sign { delivered, rtt, after_burst, is_stuck });
+    }
+
     /// Counts a frame against this gateway's share of the link, unless it is spare and there is no room.
     pub(super) fn has_room(&mut self, now: Instant, header: &Header, bytes: usize) -> bool {
         let allowed = if header.kind == Kind::Video { SPARE_VIDEO_QUEUE } else { SPARE_AUDIO_QUEUE };
-        let fits = !header.spare || self.bucket.debt(now) < allowed;
+        let fits = !header.spare || (self.bucket.debt(now) < allowed && !self.relief.is_cautious(now));
         if fits {
+            if header.spare && header.kind == Kind::Video {
+                self.last_burst = now;
+            }
             self.bucket.charge(now, bytes, self.choice.share, QUEUE_MEMORY);
         }
         fits

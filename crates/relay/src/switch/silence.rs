@@ -91,8 +91,14 @@ impl Switch {
                 && (header.kind.is_media() || now - born < super::SIGNAL_PATIENCE * 2)
             {
                 header.spare = header.kind.is_media();
-                self.counters.replayed += 1;
-                self.forward(now, Frame { header, born, body, via: self.me });
+                let shed = self.counters.shed;
+                if self.forward(now, Frame { header, born, body, via: self.me }) {
+                    self.counters.replayed += 1;
+                } else if self.counters.shed > shed {
+                    // There may be room for it before it is too late.
+                    self.counters.shed = shed;
+                    self.backlog.frames.push_back((born, bytes));
+                }
             }
         }
     }

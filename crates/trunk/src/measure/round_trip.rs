@@ -6,8 +6,8 @@ use wire::{Instant, Span};
 /// The acknowledgements of a peer that wakes from a pause come all at once, so they never do.
 const PERSISTENCE: Span = Span::from_millis(250);
 const PERSISTENT_SAMPLES: u32 = 3;
-/// More than a full queue adds (100 ms). An answer later than this says nothing of the present.
-const STALE: Span = Span::from_millis(150);
+/// More than a full queue each way adds (200 ms). An answer later than this says nothing of the present.
+const STALE: Span = Span::from_millis(240);
 /// A rise worth a few extra probes, since it could change a route.
 const NOTABLE: Span = Span::from_millis(20);
 
