@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wire::{Class, Directory, Instant, Leg, Path, Rate, RelayId, Route, SiteId, Span};
+use wire::{Class, Directory, Instant, Leg, Rate, RelayId, Route, SiteId, Span};
 
 use crate::demand::resources;
 use crate::{Claims, Demand, Load, REFRESH, Resource, Role, Table};
@@ -37,9 +37,9 @@ pub struct Ask {
     pub class: Class,
     /// Where.
     pub route: Route,
-    /// The primary that the leg holds already, which need not be asked for again. A new call holds
-    /// nothing, and asks for both of its directions at once, so that it gets both or neither.
-    pub held: Option<Path>,
+    /// The route that the leg holds already, and will give up for this one. A new call holds nothing,
+    /// and asks for both of its directions at once, so that it gets both or neither.
+    pub held: Option<Route>,
 }
 
 /// What an ask could not have.
@@ -85,10 +85,17 @@ impl Ask {
         [(self.leg, self.route)].into_iter().chain(back)
     }
 
+    /// What `route` needs beyond the primary that is held.
     fn needs(&self, route: &Route) -> impl Iterator<Item = (Resource, Role, Demand)> {
-        let held = self.held.unwrap_or_default();
+        let held = self.held.map(|held| held.primary).unwrap_or_default();
         Demand::of(route, self.class)
             .filter(move |(resource, ..)| !resources(&held).any(|had| had == *resource))
+    }
+
+    /// What the backup that is held will give back of `resource`. Without this credit, calls that had
+    /// fled a full link could never return to it, for it would be full of their own backups.
+    fn gives_back(&self, resource: Resource) -> Option<Demand> {
+        Demand::of(&self.held?, self.class).find(|&(held, ..)| held == resource).map(|(.., demand)| demand)
     }
 
     /// The sites whose stewards must agree.
@@ -118,7 +125,9 @@ impl Books {
                 ask.needs(&route).filter(|(resource, ..)| resource.owner() == site)
             {
                 let total = self.totals.entry(resource).or_default();
-                total.adjust(&demand, 1);
+                let mut net = demand.clone();
+                ask.gives_back(resource).inspect(|back| net.adjust(back, -1));
+                total.adjust(&net, 1);
                 if !Tariff::of(resource, directory, table).allows(total, &demand) {
                     let resource = match resource {
                         Resource::Link(from, to) if leg != ask.leg => Resource::Link(to, from),
@@ -126,7 +135,7 @@ impl Books {
                     };
                     short.push(Shortage { resource, role });
                 }
-                demands.push((resource, demand));
+                demands.push((resource, net));
             }
             self.grants.insert(leg, Grant { attempt: ask.attempt, until: now + GRANT_LIFE, demands });
         }
@@ -237,7 +246,7 @@ impl Tariff {
 
     /// What `load` takes.
     pub fn price(&self, load: Load) -> Rate {
-        self.audio * load.audio.into() + self.video * load.video.into()
+        self.audio * load.audio.max(0) as u64 + self.video * load.video.max(0) as u64
     }
 
     fn worst<'a>(&self, loads: impl Iterator<Item = &'a Load>) -> Rate {
@@ -257,7 +266,7 @@ impl Tariff {
 
 #[cfg(test)]
 mod tests {
-    use wire::{CallId, Member, Party, PublicKey, Site};
+    use wire::{CallId, Member, Party, Path, PublicKey, Site};
 
     use super::*;
     use crate::Holdings;
@@ -344,6 +353,21 @@ mod tests {
 
         steward.0.expire(Instant(0) + CLAIM_LIFE);
         assert_eq!(steward.0.balances(&steward.1, &Table::new(4)), []);
+    }
+
+    #[test]
+    fn calls_may_return_to_a_link_that_is_full_of_their_own_backups() {
+        let (mut steward, mut edge) = (Steward::new(), Holdings::default());
+        let (away, home) = (route(&[0, 2, 1], &[0, 1]), route(&[0, 1], &[0, 2, 1]));
+        (0..10).for_each(|call| edge.hold(ask(call, away).leg, Class::Video, &away));
+        edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), EDGE, claims));
+        assert_eq!(steward.admits(10..11, home), 0);
+
+        for call in 0..10 {
+            let back = Ask { held: Some(away), ..ask(call, home) };
+            assert_eq!(steward.0.ask(Instant(0), &back, HERE, &steward.1, &Table::new(4)), Ok(()));
+        }
+        assert_eq!(steward.held(1), 10);
     }
 
     #[test]

@@ -44,9 +44,9 @@ pub enum Role {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     /// Of audio calls.
-    pub audio: u32,
+    pub audio: i32,
     /// Of video calls.
-    pub video: u32,
+    pub video: i32,
 }
 
 impl Load {
@@ -57,8 +57,7 @@ impl Load {
 
     /// Adds `other` if `sign` is 1, and takes it away if it is -1.
     pub fn adjust(&mut self, other: Self, sign: i32) {
-        let step =
-            |count: u32, by: u32| if sign > 0 { count.saturating_add(by) } else { count.saturating_sub(by) };
+        let step = |count: i32, by: i32| count.wrapping_add(by.wrapping_mul(sign));
         *self = Self { audio: step(self.audio, other.audio), video: step(self.video, other.video) };
     }
 }

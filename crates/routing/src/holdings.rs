@@ -10,7 +10,7 @@ use crate::{Demand, Load, Resource};
 /// How often each claim is repeated.
 pub const REFRESH: Span = Span::from_secs(1);
 
-/// Entries in one message. None takes over eleven bytes, so this many fit in a frame.
+/// Entries in one message. None takes over eleven bytes at any real load, so this many fit in a frame.
 const PAGE: usize = 100;
 
 /// What one edge holds at one site. Each claim replaces the last one for its resource.

@@ -95,7 +95,7 @@ impl Planner<'_> {
     }
 
     /// The quickest ways from `root` round its link to `beyond`, and round the others that it knows
-    /// to be `closed`. Each `variant` favours other sites.
+    /// to be `closed`. Variant 0 is the quickest, and each later one is more willing to go out of its way.
     pub fn detours(
         &self,
         root: SiteId,
@@ -107,7 +107,9 @@ impl Planner<'_> {
             let link = self.table.link(from, to);
             let open = link.works() && !(from == root && (to == beyond || closed(to)));
             let suspicion = if to == beyond { SUSPECT_SITE } else { Span::ZERO };
-            open.then(|| link.badness() + TRANSIT + suspicion + wariness(link) / 4 + taste(variant, from) / 2)
+            open.then(|| {
+                link.badness() + TRANSIT + suspicion + wariness(link) / 4 + taste(variant, from) * variant
+            })
         })
     }
 

@@ -102,6 +102,15 @@ impl Asking {
         self.open.is_none() && cx.now >= self.not_before
     }
 
+    /// Whether anything was denied since the last grant, or since it was last [forgiven](Self::forgive).
+    pub fn was_denied(&self) -> bool {
+        self.denials > 0
+    }
+
+    pub fn forgive(&mut self) {
+        self.denials = 0;
+    }
+
     pub fn abandon(&mut self, cx: &mut Context) {
         if let Some(Open { ask, .. }) = self.open.take() {
             ask.sites()
@@ -158,7 +167,7 @@ impl Host {
     }
 
     /// Asks for `route`, but for what is `held` already.
-    pub fn ask(&mut self, cx: &mut Context, route: Route, held: Option<Path>) {
+    pub fn ask(&mut self, cx: &mut Context, route: Route, held: Option<Route>) {
         let asking = &mut self.asking;
         asking.attempt = asking.attempt.wrapping_add(1);
         let ask = Ask { leg: self.pass.leg, attempt: asking.attempt, class: self.pass.class, route, held };

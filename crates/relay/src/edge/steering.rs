@@ -187,10 +187,11 @@ impl Host {
         let Route { primary, backup } = course.route;
         let here = Route { primary, backup: None };
         let is_full = |resource| cx.desk.shortages.of(self.pass.class)(resource, None);
+        let nothing = Route { primary: Path::at(trip.from), backup: None };
+        let held = Some(if course.is_reserved { course.route } else { nothing });
         if !course.is_reserved && !routing::resources(&primary).any(is_full) {
-            return self.ask(cx, here, Some(Path::at(trip.from)));
+            return self.ask(cx, here, held);
         }
-        let held = Some(if course.is_reserved { primary } else { Path::at(trip.from) });
         if let Some(route) = self.better_route(cx, course, trip) {
             return self.ask(cx, route, held);
         }
@@ -220,11 +221,23 @@ impl Host {
         let best = cx.desk.best_paths.get(planner.table, || planner.best(trip.from));
         best.cost_to(trip.to).filter(|&cost| pays(cost))?;
 
-        let route = planner.route(trip, cx.desk.shortages.of(self.pass.class)).ok();
+        // What is full for a new call need not be for this one, if it is where its own room is.
+        let is_own = |resource| {
+            [primary, course.route.backup.unwrap_or_default()]
+                .iter()
+                .flat_map(routing::resources)
+                .any(|own| own == resource)
+                && !self.asking.was_denied()
+        };
+        let is_full = |resource, backup_of: Option<&Path>| {
+            cx.desk.shortages.of(self.pass.class)(resource, backup_of) && !is_own(resource)
+        };
+        let route = planner.route(trip, is_full).ok();
         let route = route.filter(|route| {
             route.primary != primary && planner.cost_of_moving(&route.primary).is_some_and(pays)
         });
         let Some(mut route) = route else {
+            self.asking.forgive();
             self.asking.not_before = cx.in_about(LOOK_AGAIN);
             return None;
         };

@@ -20,17 +20,26 @@ impl Switch {
             && self.turn(now, frame);
 
         let Some(mut frame) = frame.diverted() else { return turned };
+        frame.via = self.me;
         let own = frame.header.backup.take().filter(|backup| self.is_open(now, &frame.header, backup));
-        let Some(path) = own.or_else(|| self.way_round(&frame, next)) else { return turned };
-        if frame.header.kind.is_media() {
-            if now + self.table.delay(&path) >= frame.born + LIFETIME {
-                return turned;
-            }
-            frame.header.spare |= own.is_none();
+        if own.is_some_and(|backup| self.send_round(now, frame, backup)) {
+            return true;
         }
-        (frame.header.path, frame.via) = (path, self.me);
-        self.counters.detoured += 1;
-        self.forward(now, frame) || turned
+        frame.header.spare = frame.header.kind.is_media();
+        let first = frame.flow() as usize / 7 % 2;
+        [first, 1 - first].into_iter().chain(2..DETOURS).any(|variant| {
+            self.way_round(&frame, next, variant).is_some_and(|path| self.send_round(now, frame, path))
+        }) || turned
+    }
+
+    fn send_round(&mut self, now: Instant, mut frame: Frame, path: Path) -> bool {
+        if frame.header.kind.is_media() && now + self.table.delay(&path) >= frame.born + LIFETIME {
+            return false;
+        }
+        frame.header.path = path;
+        let sent = self.forward(now, frame);
+        self.counters.detoured += u64::from(sent);
+        sent
     }
 
     /// Sends a frame to its caller's standby instead of its edge.
@@ -56,9 +65,8 @@ impl Switch {
         })
     }
 
-    fn way_round(&mut self, frame: &Frame, next: SiteId) -> Option<Path> {
+    fn way_round(&mut self, frame: &Frame, next: SiteId, variant: usize) -> Option<Path> {
         let mut detours = self.links.get_mut(next.index())?.detours.take().unwrap_or_default();
-        let variant = frame.flow() as usize / 7 % DETOURS;
         let closed = |site: SiteId| self.links.get(site.index()).is_none_or(Link::is_cut);
         let grow = || planner(&self.table, &self.policy).detours(self.me.site, next, variant as u64, closed);
         let path = detours[variant].get(&self.table, grow).path_to(*frame.header.path.sites().last()?);
