@@ -36,6 +36,10 @@ pub struct Claims {
 pub struct TokenError;
 
 impl Claims {
+    /// Calls whose names start so are the fleet's own, between TURN allocations. Only
+    /// [`Issuer::of_fleet`] may sign for them, and it may sign for no others.
+    pub const FLEET_CALLS: &str = "meshline-turn/";
+
     /// The claims of a token that one of `issuers` signed. Expiry is left to the reader, who has a clock.
     pub fn verify(token: &[u8], issuers: &[PublicKey]) -> Result<Self, TokenError> {
         let mut validation = Validation::new(Algorithm::EdDSA);
@@ -86,6 +90,16 @@ pub struct EdgeHint {
     pub key: PublicKey,
 }
 
+impl EdgeHint {
+    /// How `call` reaches the relay `id`, if the directory lists it.
+    pub fn new(directory: &Directory, id: RelayId, call: CallId) -> Option<Self> {
+        let member = directory.member(id)?;
+        let port = member.address.port() + u16::from(call.lane(directory.lanes));
+        let address = SocketAddr::new(member.address.ip(), port);
+        Some(Self { name: directory.relay_name(id), id, address, key: member.exchange_key })
+    }
+}
+
 /// A call to be placed.
 #[derive(Clone, Debug)]
 pub struct Invitation {
@@ -114,6 +128,11 @@ impl Issuer {
         let signer = secret.signer();
         let der = signer.to_pkcs8v1().expect("a key can be written out");
         Self { key: EncodingKey::from_ed_der(der.as_ref()), public: PublicKey::of_signer(&signer) }
+    }
+
+    /// The issuer that relays are to each other. It is listed nowhere: each works it out.
+    pub fn of_fleet(fleet_secret: &Secret) -> Self {
+        Self::new(&fleet_secret.derive(b"meshline issuer"))
     }
 
     /// The key to list in the directory.
@@ -149,13 +168,7 @@ fn edges_near(directory: &Directory, home: SiteId, call: CallId) -> Vec<EdgeHint
         relays.sort_by_key(|relay| Reverse(relay.weight(call.0)));
         relays.into_iter().take(count)
     });
-    let hint = |id| {
-        let member = directory.member(id)?;
-        let port = member.address.port() + u16::from(call.lane(directory.lanes));
-        let address = SocketAddr::new(member.address.ip(), port);
-        Some(EdgeHint { name: directory.relay_name(id), id, address, key: member.exchange_key })
-    };
-    ranked.filter_map(hint).collect()
+    ranked.filter_map(|id| EdgeHint::new(directory, id, call)).collect()
 }
 
 #[cfg(test)]

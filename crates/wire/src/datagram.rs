@@ -60,8 +60,14 @@ impl Outbox {
 
     /// The datagrams, in the order written.
     pub fn iter(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
-        let mut start = 0;
-        self.ends.iter().map(move |&(to, end)| (to, &self.bytes[std::mem::replace(&mut start, end)..end]))
+        self.since(0)
+    }
+
+    /// Those written since there were `count`.
+    pub fn since(&self, count: usize) -> impl Iterator<Item = (SocketAddr, &[u8])> {
+        let (earlier, later) = self.ends.split_at(count);
+        let mut start = earlier.last().map_or(0, |&(_, end)| end);
+        later.iter().map(move |&(to, end)| (to, &self.bytes[std::mem::replace(&mut start, end)..end]))
     }
 
     /// How many there are.

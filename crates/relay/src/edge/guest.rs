@@ -4,7 +4,7 @@
 use trunk::AccessId;
 use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up};
 use wire::{
-    Bucket, CellId, Claims, Class, Instant, Kind, Leg, MAX_SEALED, Rate, RelayId, SiteId, Span, mail,
+    Bucket, CellId, Claims, Class, Instant, Kind, Leg, MAX_SEALED, PublicKey, Rate, RelayId, SiteId, Span, mail,
 };
 
 use super::{Context, Hello, Host};
@@ -54,8 +54,10 @@ pub(super) enum Stay {
 }
 
 impl Guest {
-    pub fn greet(switch: &mut Switch, id: AccessId, token: &[u8]) -> Option<Self> {
-        let claims = Claims::verify(token, &switch.directory.issuers);
+    pub fn greet(switch: &mut Switch, id: AccessId, token: &[u8], fleet: &[PublicKey]) -> Option<Self> {
+        let unverified = str::from_utf8(token).ok().and_then(|token| Claims::peek(token).ok());
+        let is_fleets = unverified.is_some_and(|claims| claims.call.starts_with(Claims::FLEET_CALLS));
+        let claims = Claims::verify(token, if is_fleets { fleet } else { &switch.directory.issuers });
         let Claims { class, home, peer_home, cell, exp, .. } =
             *claims.as_ref().inspect_err(|_| switch.counters.bad_tokens += 1).ok()?;
         Some(Self {

@@ -20,7 +20,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use routing::{Ask, Change, Holdings, Shortage};
 use trunk::AccessId;
 use wire::access::Down;
-use wire::{CallId, Instant, Leg, Party, Secret, Span, mix};
+use wire::{CallId, Instant, Issuer, Leg, Party, PublicKey, Secret, Span, mix};
 
 use self::admission::Shortages;
 pub(crate) use self::contact::Hello;
@@ -50,6 +50,8 @@ struct Desk {
     shortages: Shortages,
     best_paths: Cached,
     seal: Seal,
+    /// Who may sign for calls between TURN allocations.
+    fleet_issuers: Vec<PublicKey>,
     /// The wall clock, read once: seconds since 1970, and when. A later jump can't expire anyone's token.
     wall_clock: (u64, Instant),
     dice: u64,
@@ -87,6 +89,7 @@ impl Edge {
             shortages: Shortages::default(),
             best_paths: Cached::default(),
             seal: Seal::new(fleet_secrets),
+            fleet_issuers: fleet_issuers(fleet_secrets),
             wall_clock: (unix_time, now),
             dice,
             is_draining: false,
@@ -100,11 +103,13 @@ impl Edge {
         for host in self.guests.iter_mut().flatten().filter_map(|guest| guest.host.as_mut()) {
             host.has_news = true;
         }
+        self.desk.fleet_issuers = fleet_issuers(secrets);
     }
 
     /// A caller has shown its token.
     pub fn on_greeting(&mut self, now: Instant, switch: &mut Switch, id: AccessId, token: &[u8]) {
-        let Some(guest) = Guest::greet(switch, id, token).filter(|_| !self.desk.is_draining) else {
+        let guest = Guest::greet(switch, id, token, &self.desk.fleet_issuers);
+        let Some(guest) = guest.filter(|_| !self.desk.is_draining) else {
             return switch.endpoint().close(id);
         };
         switch.endpoint().accept(now, id);
@@ -290,4 +295,8 @@ impl Edge {
         }
         Some(outcome)
     }
+}
+
+fn fleet_issuers(secrets: &[Secret]) -> Vec<PublicKey> {
+    secrets.iter().map(|secret| Issuer::of_fleet(secret).public_key()).collect()
 }

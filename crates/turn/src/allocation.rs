@@ -1,0 +1,186 @@
+//! What the server holds for each client: a port, permissions and channels.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+
+use rustc_hash::FxHashMap;
+use stun_types::attribute::ErrorCode;
+use stun_types::message::TransactionId;
+use wire::{Bucket, Instant, Span};
+
+use crate::Client;
+use crate::gate::Login;
+use crate::message::{Code, Question};
+use crate::ports::Grant;
+
+/// RFC 8656, sections 9 and 12.
+const PERMISSION_LIFE: Span = Span::from_secs(300);
+const CHANNEL_LIFE: Span = Span::from_secs(600);
+
+/// A channel that has lapsed is not given to another peer for this long (section 12).
+const CHANNEL_REST: Span = Span::from_secs(300);
+
+/// The most permissions, and channels, for one allocation. ICE checks at most 100 pairs in all, over several.
+pub const MOST_PEERS: usize = 64;
+
+pub struct Allocation {
+    pub client: Client,
+    pub login: Login,
+    pub grant: Grant,
+    /// The request that made it, whose repeats get the same answer.
+    pub made_by: TransactionId,
+    /// Tells it from every other owner of its port.
+    pub life: u64,
+    pub expires: Instant,
+    /// Its traffic with peers outside the fleet.
+    pub direct: Bucket,
+    pub held: Vec<Held>,
+    permissions: Vec<(IpAddr, Instant)>,
+    channels: Vec<Channel>,
+    alarm: Instant,
+}
+
+/// A request whose answer waits for the overlay to admit or refuse a call.
+pub struct Held {
+    pub question: Question,
+    pub peers: Vec<SocketAddr>,
+    /// The channel that it bound, which a refusal takes back.
+    pub channel: Option<u16>,
+    pub until: Instant,
+}
+
+struct Channel {
+    number: u16,
+    peer: SocketAddr,
+    expires: Instant,
+}
+
+impl Allocation {
+    pub fn new(client: Client, login: Login, grant: Grant, made_by: TransactionId, life: u64, expires: Instant) -> Self {
+        Self {
+            client,
+            login,
+            grant,
+            made_by,
+            life,
+            expires,
+            direct: Bucket::default(),
+            held: Vec::new(),
+            permissions: Vec::new(),
+            channels: Vec::new(),
+            alarm: Instant::NEVER,
+        }
+    }
+
+    pub fn permits(&self, now: Instant, peer: SocketAddr) -> bool {
+        self.permissions.iter().any(|&(ip, expires)| ip == peer.ip() && now < expires)
+    }
+
+    /// Permits all of `peers`, or none.
+    pub fn permit(&mut self, now: Instant, peers: &[SocketAddr]) -> Result<(), Code> {
+        let named: BTreeSet<_> = peers.iter().map(SocketAddr::ip).collect();
+        let others = self.permissions.iter().copied().filter(|(ip, expires)| now < *expires && !named.contains(ip));
+        let all: Vec<_> = named.iter().map(|&ip| (ip, now + PERMISSION_LIFE)).chain(others).collect();
+        if all.len() > MOST_PEERS {
+            return Err(ErrorCode::INSUFFICIENT_CAPACITY);
+        }
+        self.permissions = all;
+        Ok(())
+    }
+
+    /// Binds a channel or renews it, and permits its peer.
+    pub fn bind(&mut self, now: Instant, number: u16, peer: SocketAddr) -> Result<(), Code> {
+        self.channels.retain(|channel| now < channel.expires + CHANNEL_REST);
+        if self.channels.iter().any(|channel| (channel.number == number) != (channel.peer == peer)) {
+            return Err(ErrorCode::BAD_REQUEST);
+        } else if self.channels.iter().filter(|channel| channel.number != number).count() == MOST_PEERS {
+            return Err(ErrorCode::INSUFFICIENT_CAPACITY);
+        }
+        self.permit(now, &[peer])?;
+        self.unbind(number);
+        self.channels.insert(0, Channel { number, peer, expires: now + CHANNEL_LIFE });
+        Ok(())
+    }
+
+    pub fn unbind(&mut self, number: u16) {
+        self.channels.retain(|channel| channel.number != number);
+    }
+
+    pub fn peer_of(&self, now: Instant, number: u16) -> Option<SocketAddr> {
+        self.live_channels(now).find(|channel| channel.number == number).map(|channel| channel.peer)
+    }
+
+    pub fn channel_of(&self, now: Instant, peer: SocketAddr) -> Option<u16> {
+        self.live_channels(now).find(|channel| channel.peer == peer).map(|channel| channel.number)
+    }
+
+    fn live_channels(&self, now: Instant) -> impl Iterator<Item = &Channel> {
+        self.channels.iter().filter(move |channel| now < channel.expires)
+    }
+}
+
+/// Every allocation, found by its port or by its client.
+#[derive(Default)]
+pub struct Allocations {
+    by_port: FxHashMap<u16, Allocation>,
+    ports: FxHashMap<Client, u16>,
+    per_user: BTreeMap<String, usize>,
+    alarms: BTreeSet<(Instant, u16)>,
+}
+
+impl Allocations {
+    pub fn len(&self) -> usize {
+        self.by_port.len()
+    }
+
+    pub fn held_by(&self, user: &str) -> usize {
+        self.per_user.get(user).copied().unwrap_or(0)
+    }
+
+    pub fn port_of(&self, client: Client) -> Option<u16> {
+        self.ports.get(&client).copied()
+    }
+
+    pub fn at(&mut self, port: u16) -> Option<&mut Allocation> {
+        self.by_port.get_mut(&port)
+    }
+
+    pub fn of(&mut self, client: Client) -> Option<&mut Allocation> {
+        self.at(self.port_of(client)?)
+    }
+
+    pub fn insert(&mut self, allocation: Allocation) {
+        let port = allocation.grant.port;
+        *self.per_user.entry(allocation.login.user().into()).or_default() += 1;
+        self.ports.insert(allocation.client, port);
+        self.by_port.insert(port, allocation);
+        self.set_alarm(port);
+    }
+
+    pub fn remove(&mut self, port: u16) {
+        let Some(Allocation { client, login, alarm, .. }) = self.by_port.remove(&port) else { return };
+        self.ports.remove(&client);
+        self.alarms.remove(&(alarm, port));
+        match self.per_user.get_mut(login.user()) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(self.per_user.remove(login.user())),
+        }
+    }
+
+    /// Call this after changing an allocation's expiry or its held requests.
+    pub fn set_alarm(&mut self, port: u16) {
+        let Some(allocation) = self.by_port.get_mut(&port) else { return };
+        self.alarms.remove(&(allocation.alarm, port));
+        allocation.alarm = allocation.held.iter().map(|held| held.until).fold(allocation.expires, Instant::min);
+        self.alarms.insert((allocation.alarm, port));
+    }
+
+    /// An allocation whose alarm has gone off, and keeps ringing until it is set again.
+    pub fn next_due(&self, now: Instant) -> Option<u16> {
+        self.alarms.first().filter(|(at, _)| *at <= now).map(|&(_, port)| port)
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.alarms.first().map_or(Instant::NEVER, |&(at, _)| at)
+    }
+}

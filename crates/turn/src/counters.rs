@@ -1,0 +1,53 @@
+//! What a server tells its operator.
+
+use serde::{Deserialize, Serialize};
+
+/// Totals since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Binding requests answered.
+    pub bindings: u64,
+    /// Challenges sent.
+    pub challenges: u64,
+    /// Replies to unproved addresses that were withheld, because too many were asked for.
+    pub rationed: u64,
+    /// Requests whose credential was wrong or had expired.
+    pub bad_credentials: u64,
+    /// Messages that were not STUN or TURN, or held too much.
+    pub malformed: u64,
+    /// Allocations made.
+    pub allocated: u64,
+    /// Requests refused with 486 or 508.
+    pub refused: u64,
+    /// Requests and packets for a peer that is not allowed.
+    pub forbidden: u64,
+    /// Packets for which there was no allocation, permission or channel.
+    pub unpermitted: u64,
+    /// Packets handed to clients.
+    pub delivered: u64,
+    /// Packets sent to peers outside the fleet.
+    pub sent_direct: u64,
+    /// Packets sent over the overlay.
+    pub sent_overlay: u64,
+    /// Packets dropped for being beyond a rate.
+    pub policed: u64,
+    /// Packets dropped because no call was admitted for them in time.
+    pub unadmitted: u64,
+    /// Overlay calls admitted. Both ends count each.
+    pub calls_admitted: u64,
+    /// Overlay calls refused.
+    pub calls_refused: u64,
+    /// Packets that the overlay brought too late. They are counted when their call ends.
+    pub late_dropped: u64,
+    /// Further copies of a packet, likewise.
+    pub duplicates_dropped: u64,
+}
+
+/// What a server holds at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Population {
+    /// Allocations.
+    pub allocations: u64,
+    /// Its ends of overlay calls.
+    pub calls: u64,
+}

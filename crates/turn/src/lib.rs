@@ -1,0 +1,187 @@
+//! STUN and TURN (RFC 8489, RFC 8656) as a state machine: no sockets, clocks or threads.
+//!
+//! Feed a [`Server`] what arrives from clients, from peers and from relays. Then, and at its deadline,
+//! call [`Server::advance`]. It acts through the [`Sockets`] that it is lent.
+//!
+//! - `gate` lets in those who have a credential, and rations what is said to the rest.
+//! - `requests` makes and keeps each `allocation`, on a port from `ports`.
+//! - `relaying` moves data, by whichever way `peers` says that an address is reached.
+//! - `overlay` turns two allocations of the fleet into the two parties of a call.
+
+mod allocation;
+mod counters;
+mod gate;
+mod message;
+mod overlay;
+mod peers;
+mod ports;
+mod relaying;
+mod requests;
+mod settings;
+
+use std::net::SocketAddr;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use stun_types::message::{Message, MessageClass};
+use turn_types::channel::ChannelData;
+use turn_types::message::SEND;
+use wire::{Bucket, Instant, Outbox, Span};
+
+use crate::allocation::Allocations;
+pub use crate::counters::{Counters, Population};
+pub use crate::gate::password;
+use crate::gate::Gate;
+pub use crate::message::{MAX_PAYLOAD, framed_length};
+use crate::overlay::{News, Overlay};
+use crate::peers::Peers;
+use crate::ports::Ports;
+pub use crate::settings::{Rules, Settings};
+
+/// The far end of one conversation with the server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Client {
+    /// Its address, as the server sees it.
+    pub address: SocketAddr,
+    /// The shell's number for its TCP or TLS connection, never used twice. There is none over UDP.
+    pub connection: Option<u64>,
+}
+
+/// What the server asks of its shell. None of it may block, and whatever can't be sent is dropped.
+pub trait Sockets {
+    /// Starts to listen at a relayed port, unless another program has it.
+    fn open(&mut self, port: u16) -> bool;
+    /// Stops.
+    fn close(&mut self, port: u16);
+    /// Sends one whole message to a client.
+    fn send_to_client(&mut self, client: Client, message: &[u8]);
+    /// Sends a datagram from a relayed port.
+    fn send_to_peer(&mut self, port: u16, peer: SocketAddr, datagram: &[u8]);
+}
+
+/// One relay's TURN server.
+pub struct Server {
+    rules: Rules,
+    gate: Gate,
+    peers: Peers,
+    ports: Ports,
+    allocations: Allocations,
+    overlay: Overlay,
+    /// All traffic with peers outside the fleet, for which no room is reserved.
+    direct: Bucket,
+    wall_clock: (u64, Instant),
+    dice: ChaCha20Rng,
+    is_draining: bool,
+    counters: Counters,
+    scratch: Vec<u8>,
+}
+
+impl Server {
+    /// A server with no allocations. `unix_time` is the wall clock at `now`, in seconds; `seed` must be secret.
+    pub fn new(now: Instant, unix_time: u64, settings: Settings, seed: [u8; 32]) -> Self {
+        let mut dice = ChaCha20Rng::from_seed(seed);
+        let peers = Peers::new(&settings);
+        Self {
+            gate: Gate::new(&settings, dice.random()),
+            ports: Ports::new(settings.rules.ports),
+            allocations: Allocations::default(),
+            overlay: Overlay::new(&settings, peers.own, dice.random()),
+            peers,
+            rules: settings.rules,
+            direct: Bucket::default(),
+            wall_clock: (unix_time, now),
+            dice,
+            is_draining: false,
+            counters: Counters::default(),
+            scratch: Vec::new(),
+        }
+    }
+
+    /// Takes up reloaded settings, in which this relay's IP address and `ports` must be as before.
+    /// Allocations outlive the secret that let them in.
+    pub fn follow(&mut self, settings: Settings) {
+        self.gate.follow(&settings);
+        self.overlay.follow(&settings);
+        self.peers = Peers::new(&settings);
+        self.rules = settings.rules;
+    }
+
+    /// Takes a datagram from a client, or one message cut from its stream by [`framed_length`].
+    pub fn handle_client(&mut self, now: Instant, client: Client, bytes: &[u8], sockets: &mut dyn Sockets) {
+        if let Ok(data) = ChannelData::parse(bytes) {
+            return self.handle_channel_data(now, client, &data, sockets);
+        }
+        let whole = bytes.first_chunk().and_then(|&head| framed_length(head)) == Some(bytes.len());
+        match whole.then(|| Message::from_bytes(bytes)) {
+            Some(Ok(message)) => match message.class() {
+                MessageClass::Request => self.handle_request(now, client, &message, sockets),
+                MessageClass::Indication if message.has_method(SEND) => {
+                    self.handle_send(now, client, &message, sockets);
+                }
+                // A binding indication only keeps a NAT open, and this server asks no questions.
+                _ => {}
+            },
+            _ => self.counters.malformed += 1,
+        }
+    }
+
+    /// A client's connection has closed, and its allocation goes with it.
+    pub fn handle_closed(&mut self, now: Instant, client: Client, sockets: &mut dyn Sockets) {
+        if let Some(port) = self.allocations.port_of(client) {
+            self.release(now, port, sockets);
+        }
+    }
+
+    /// Takes a datagram that came to the socket from which [`Self::advance`]'s outbox is sent.
+    pub fn handle_relay(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
+        self.overlay.handle_datagram(now, from, datagram);
+    }
+
+    /// Runs the timers that are due, hands over what the overlay brought, and writes datagrams for relays.
+    pub fn advance(&mut self, now: Instant, sockets: &mut dyn Sockets, to_relays: &mut Outbox) {
+        while let Some(port) = self.allocations.next_due(now) {
+            self.attend(now, port, sockets);
+        }
+        self.overlay.advance(now, self.unix_time(now), to_relays, &mut self.counters);
+        while let Some((port, peer, news)) = self.overlay.poll_news() {
+            match news {
+                News::Data(payload) => self.deliver(now, port, peer, &payload, sockets),
+                News::Verdict => self.attend(now, port, sockets),
+                News::Knock(knock) => self.knock(now, port, peer, &knock, sockets),
+            }
+        }
+        while let Some(port) = self.ports.next_lapsed(now) {
+            sockets.close(port);
+        }
+    }
+
+    /// When [`Self::advance`] is next needed.
+    pub fn deadline(&self) -> Instant {
+        self.allocations.deadline().min(self.overlay.deadline()).min(self.ports.deadline())
+    }
+
+    /// Makes no more allocations, so that new clients go to their next server.
+    pub fn drain(&mut self) {
+        self.is_draining = true;
+    }
+
+    /// Whether `client` has an allocation.
+    pub fn serves(&self, client: Client) -> bool {
+        self.allocations.port_of(client).is_some()
+    }
+
+    /// What has happened so far.
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// What it holds now.
+    pub fn population(&self) -> Population {
+        Population { allocations: self.allocations.len() as u64, calls: self.overlay.calls() as u64 }
+    }
+
+    fn unix_time(&self, now: Instant) -> u64 {
+        let (seconds, read_at) = self.wall_clock;
+        seconds + (now - read_at).0 / Span::from_secs(1).0
+    }
+}

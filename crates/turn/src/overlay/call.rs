@@ -1,0 +1,154 @@
+//! One end of one overlay call. All of a server's callers share a socket.
+
+use std::collections::VecDeque;
+
+use caller::{Caller, Event, Options, Stream};
+use rand::Rng;
+use wire::{Bucket, Class, Credential, Instant, Rate, Span};
+
+use super::{Context, PairId};
+use crate::Counters;
+
+/// Admission gives up by itself within 6 s once both have joined, so after this the other is not coming.
+const PATIENCE: Span = Span::from_secs(10);
+
+/// No message needs settling, so a hang-up that goes unanswered is soon given up.
+const LINGER: Span = Span::from_secs(2);
+
+/// A caller has a session with each of two edges, and takes a new one each time that it dials.
+const MOST_SESSIONS: usize = 4;
+
+/// What an edge charges for a packet beyond its payload (the seal and the headers), and the most under one seal.
+pub const OVERHEAD: usize = 105;
+const PIECE: usize = 1_232;
+
+/// An edge lets a leg run 600 ms ahead of its class. Video stops short of that, so the rest is audio's.
+const VIDEO_BURST: Span = Span::from_millis(540);
+const EDGE_BURST: Span = Span::from_millis(600);
+
+/// What an edge carries beyond a leg's class as spare frames, on which video starts out.
+const SPARE: Rate = Rate::from_kbps(384);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Opening { until: Instant },
+    Admitted,
+    Leaving,
+    Ended,
+}
+
+pub struct Call {
+    pub caller: Caller,
+    pub stage: Stage,
+    pair: PairId,
+    rate: Rate,
+    sent: Bucket,
+    /// The one that it last sent on comes first.
+    sessions: VecDeque<u32>,
+}
+
+impl Call {
+    /// None if the server has all the calls that it may.
+    pub fn open(cx: &mut Context, pair: PairId, class: Class, credential: &Credential) -> Option<Box<Self>> {
+        if cx.desk.calls >= cx.desk.most_calls {
+            return None;
+        }
+        cx.desk.calls += 1;
+        let options = Options { trunk: cx.desk.papers.trunk, linger: LINGER, ..Options::default() };
+        Some(Box::new(Self {
+            caller: Caller::new(cx.now, credential, options, cx.desk.dice.random()),
+            stage: Stage::Opening { until: cx.now + PATIENCE },
+            pair,
+            rate: if class == Class::Audio { class.rate() + SPARE } else { class.rate() },
+            sent: Bucket::default(),
+            sessions: VecDeque::new(),
+        }))
+    }
+
+    pub fn is_opening(&self) -> bool {
+        matches!(self.stage, Stage::Opening { .. })
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.stage == Stage::Admitted
+    }
+
+    pub fn owns(&self, session: u32) -> bool {
+        self.sessions.contains(&session)
+    }
+
+    /// A browser raises its video's rate until it meets loss. The edge would take that loss from both
+    /// streams, so it is taken here, from video alone.
+    pub fn send(&mut self, now: Instant, born: Instant, stream: Stream, payload: &[u8], counters: &mut Counters) {
+        let cost = payload.len() + OVERHEAD * payload.len().div_ceil(PIECE);
+        if stream == Stream::Video && self.sent.debt(now) >= VIDEO_BURST {
+            counters.policed += 1;
+        } else if self.caller.send_media_born(now, born, stream, payload).is_ok() {
+            self.sent.charge(now, cost, self.rate, EDGE_BURST);
+            counters.sent_overlay += 1;
+        } else {
+            counters.unadmitted += 1;
+        }
+    }
+
+    pub fn hang_up(&mut self, now: Instant) {
+        if self.stage != Stage::Ended {
+            self.caller.hang_up(now);
+            self.stage = Stage::Leaving;
+        }
+    }
+
+    /// Writes out its datagrams, and notes their sessions so that the answers find it.
+    pub fn advance(&mut self, cx: &mut Context) {
+        if matches!(self.stage, Stage::Opening { until } if cx.now >= until) {
+            self.hang_up(cx.now);
+        }
+        let before = cx.out.len();
+        self.caller.advance(cx.now, cx.out);
+        for session in cx.out.since(before).filter_map(|(_, datagram)| trunk::session_of(datagram)) {
+            if let Some(at) = self.sessions.iter().position(|&known| known == session) {
+                self.sessions.remove(at);
+            } else if *cx.desk.sessions.entry(session).or_insert(self.pair) != self.pair {
+                // Two drew the same number. The later gets no answer, and soon dials with another.
+                continue;
+            }
+            self.sessions.push_front(session);
+        }
+        self.forget_sessions(cx, MOST_SESSIONS);
+    }
+
+    /// The next thing that happened. A call at [`Stage::Ended`] holds nothing, and may be dropped.
+    pub fn poll_event(&mut self, cx: &mut Context) -> Option<Event> {
+        let event = self.caller.poll_event()?;
+        match &event {
+            Event::Admitted(_) if self.is_opening() => {
+                self.stage = Stage::Admitted;
+                cx.counters.calls_admitted += 1;
+            }
+            Event::Refused(_) => cx.counters.calls_refused += 1,
+            Event::PeerHungUp => self.stage = Stage::Leaving,
+            Event::Ended(summary) => {
+                self.stage = Stage::Ended;
+                cx.counters.late_dropped += summary.late_dropped;
+                cx.counters.duplicates_dropped += summary.duplicates_dropped;
+                cx.desk.calls -= 1;
+                self.forget_sessions(cx, 0);
+            }
+            _ => {}
+        }
+        Some(event)
+    }
+
+    pub fn deadline(&self) -> Instant {
+        match self.stage {
+            Stage::Opening { until } => self.caller.deadline().min(until),
+            _ => self.caller.deadline(),
+        }
+    }
+
+    fn forget_sessions(&mut self, cx: &mut Context, keep: usize) {
+        for session in self.sessions.drain(keep.min(self.sessions.len())..) {
+            cx.desk.sessions.remove(&session);
+        }
+    }
+}

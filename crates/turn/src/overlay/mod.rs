@@ -1,0 +1,211 @@
+//! Two allocations of the fleet are the two parties of a call. Each server runs an ordinary
+//! [`caller::Caller`] for its own, so the relays treat the call like any other.
+//!
+//! - `pair`: one allocation's dealings with one other: when to open a call, which to send on, when to hang up
+//! - `slot` and `call`: one caller's comings and goings, and how its datagrams find it
+//! - `papers`: the call's name and token, and the knock that tells the far server to join
+//! - `sorter`: telling audio from video without reading either
+
+mod call;
+mod pair;
+mod papers;
+mod slot;
+mod sorter;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use rustc_hash::FxHashMap;
+use wire::{Instant, Outbox, SiteId};
+
+use self::pair::Pair;
+use self::papers::Papers;
+use crate::{Counters, Settings};
+
+/// The most pairs for one allocation. Three URLs and two networks at the far end make six.
+const MOST_PAIRS: usize = 32;
+
+/// Of those, the most that others may open by knocking, so that they can't crowd out the client's own.
+const MOST_KNOCKED: usize = MOST_PAIRS / 2;
+
+/// The most calls, for each allocation that the server may have: one for audio and one for video, and as
+/// many again for the pairs that ICE tries and does not choose.
+const CALLS_PER_ALLOCATION: usize = 4;
+
+/// An allocation of this server: its port and its life.
+pub type Near = (u16, u64);
+
+/// A relayed address of the fleet, and the site that it is at.
+pub type Far = (SocketAddr, SiteId);
+
+/// A pair, by its port here and its address there.
+type PairId = (u16, SocketAddr);
+
+/// Whether the overlay will carry a pair's traffic. Of several, the greatest decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    Admitted,
+    Pending,
+    Refused,
+}
+
+/// What a pair has for the server.
+pub enum News {
+    /// A packet from the far allocation.
+    Data(Vec<u8>),
+    /// Its [`Verdict`] has changed.
+    Verdict,
+    /// A datagram to send from the relayed port to the far one.
+    Knock(Vec<u8>),
+}
+
+pub struct Overlay {
+    pairs: FxHashMap<u16, Vec<Pair>>,
+    alarms: BTreeSet<(Instant, PairId)>,
+    /// The pairs that have had input since they were last advanced.
+    stirred: Vec<PairId>,
+    desk: Desk,
+}
+
+/// What all pairs share.
+struct Desk {
+    papers: Papers,
+    /// Whose datagrams bear each trunk session's number.
+    sessions: FxHashMap<u32, PairId>,
+    news: VecDeque<(u16, SocketAddr, News)>,
+    calls: usize,
+    most_calls: usize,
+    dice: ChaCha20Rng,
+}
+
+/// All that a pair may touch while it advances.
+struct Context<'a> {
+    now: Instant,
+    unix_time: u64,
+    desk: &'a mut Desk,
+    out: &'a mut Outbox,
+    counters: &'a mut Counters,
+}
+
+impl Overlay {
+    pub fn new(settings: &Settings, own: IpAddr, seed: [u8; 32]) -> Self {
+        let desk = Desk {
+            papers: Papers::new(settings, own),
+            sessions: FxHashMap::default(),
+            news: VecDeque::new(),
+            calls: 0,
+            most_calls: most_calls(settings),
+            dice: ChaCha20Rng::from_seed(seed),
+        };
+        Self { pairs: FxHashMap::default(), alarms: BTreeSet::new(), stirred: Vec::new(), desk }
+    }
+
+    pub fn follow(&mut self, settings: &Settings) {
+        self.desk.papers = Papers::new(settings, self.desk.papers.own);
+        self.desk.most_calls = most_calls(settings);
+    }
+
+    pub fn calls(&self) -> usize {
+        self.desk.calls
+    }
+
+    /// The client has named `far` in a request, so traffic is likely to follow.
+    pub fn expect(&mut self, now: Instant, near: Near, far: Far) {
+        if let Some(pair) = self.stir_or_make(near, far, MOST_PAIRS) {
+            pair.expect(now);
+        }
+    }
+
+    pub fn verdict(&self, port: u16, peer: SocketAddr) -> Verdict {
+        let pair = self.pairs.get(&port).and_then(|pairs| pairs.iter().find(|pair| pair.id().1 == peer));
+        pair.map_or(Verdict::Refused, Pair::verdict)
+    }
+
+    pub fn send(&mut self, now: Instant, near: Near, far: Far, payload: &[u8], counters: &mut Counters) {
+        match self.stir_or_make(near, far, MOST_PAIRS) {
+            Some(pair) => pair.send(now, payload, counters),
+            None => counters.unadmitted += 1,
+        }
+    }
+
+    /// Joins the call that `far` has opened. False if `datagram` is no knock for this very allocation.
+    pub fn handle_knock(&mut self, now: Instant, near: Near, far: Far, datagram: &[u8]) -> bool {
+        let is_knock = self.desk.papers.is_knock(near, far.0, datagram);
+        if is_knock && let Some(pair) = self.stir_or_make(near, far, MOST_KNOCKED) {
+            pair.want(now);
+        }
+        is_knock
+    }
+
+    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
+        let Some(session) = trunk::session_of(datagram) else { return };
+        if let Some(pair) = self.desk.sessions.get(&session).copied().and_then(|id| self.stir(id)) {
+            pair.handle_datagram(now, session, from, datagram);
+        }
+    }
+
+    /// The allocation at `port` has ended.
+    pub fn release(&mut self, now: Instant, port: u16) {
+        for pair in self.pairs.get_mut(&port).into_iter().flatten() {
+            pair.release(now);
+            self.stirred.push(pair.id());
+        }
+    }
+
+    pub fn advance(&mut self, now: Instant, unix_time: u64, out: &mut Outbox, counters: &mut Counters) {
+        self.stirred.extend(self.alarms.iter().take_while(|(at, _)| *at <= now).map(|&(_, id)| id));
+        self.stirred.sort_unstable();
+        self.stirred.dedup();
+        let mut cx = Context { now, unix_time, desk: &mut self.desk, out, counters };
+        for id in self.stirred.drain(..) {
+            let Some(pairs) = self.pairs.get_mut(&id.0) else { continue };
+            let Some(at) = pairs.iter().position(|pair| pair.id() == id) else { continue };
+            let pair = &mut pairs[at];
+            self.alarms.remove(&(pair.alarm, id));
+            pair.advance(&mut cx);
+            if pair.alarm != Instant::NEVER {
+                self.alarms.insert((pair.alarm, id));
+            } else if pair.is_released() {
+                pairs.remove(at);
+            }
+            if pairs.is_empty() {
+                self.pairs.remove(&id.0);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        let alarm = self.alarms.first().map_or(Instant::NEVER, |&(at, _)| at);
+        if self.stirred.is_empty() { alarm } else { Instant::default() }
+    }
+
+    pub fn poll_news(&mut self) -> Option<(u16, SocketAddr, News)> {
+        self.desk.news.pop_front()
+    }
+
+    /// Finds a pair, and has it advanced at the next turn.
+    fn stir(&mut self, id: PairId) -> Option<&mut Pair> {
+        let pair = self.pairs.get_mut(&id.0)?.iter_mut().find(|pair| pair.id() == id)?;
+        self.stirred.push(id);
+        Some(pair)
+    }
+
+    /// A new pair is made if the allocation has fewer than `most` at work. The oldest idle one makes way.
+    fn stir_or_make(&mut self, near: Near, far: Far, most: usize) -> Option<&mut Pair> {
+        let (id, pairs) = ((near.0, far.0), self.pairs.entry(near.0).or_default());
+        if !pairs.iter().any(|pair| pair.id() == id) && pairs.iter().filter(|it| !it.is_idle()).count() < most {
+            if pairs.len() == MOST_PAIRS {
+                pairs.remove(pairs.iter().position(Pair::is_idle)?);
+            }
+            pairs.push(Pair::new(near, far));
+        }
+        // After a long pause of the process, the port's last owner may still be hanging up.
+        self.stir(id).filter(|pair| !pair.is_released())
+    }
+}
+
+fn most_calls(settings: &Settings) -> usize {
+    settings.rules.allocations.saturating_mul(CALLS_PER_ALLOCATION)
+}

@@ -1,0 +1,258 @@
+//! One allocation's dealings with one other.
+//!
+//! TURN does not say what a client will send, and ICE tries many pairs to use one. So a pair opens an
+//! *audio* call, which is cheap. When it sees video it opens a *video* call as well, and once that is
+//! admitted sends everything there, so that one path keeps the packets in order.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use caller::{Event, MAX_AGE, Stream};
+use serde::{Deserialize, Serialize};
+use wire::{Class, Instant, Span};
+
+use super::call::{Call, Stage};
+use super::slot::Slot;
+use super::sorter::{self, Sorter};
+use super::{Context, Far, Near, News, PairId, Verdict};
+use crate::Counters;
+
+/// A pair gives back its room after this long without a packet. ICE checks a backup pair every 25 s.
+const IDLE: Span = Span::from_secs(60);
+
+/// Between knocks, one of which may be lost.
+const KNOCK_EVERY: Span = Span::from_millis(250);
+
+/// What may wait for admission: no more than an edge then takes in one burst.
+const MOST_WAITING_BYTES: usize = 24_000;
+const MOST_WAITING: usize = 64;
+
+/// What the two servers say to each other, as control messages of the audio call.
+#[derive(Serialize, Deserialize)]
+enum Note {
+    /// "This is the life of my allocation."
+    Life(u64),
+    /// "Join the video call of this number." If both ask at once, the higher wins.
+    Video(u64),
+}
+
+pub struct Pair {
+    near: Near,
+    far: Far,
+    /// The life of the allocation that it has met at the far address. Later knocks are for that one alone,
+    /// so a client that goes on sending can't reach the port's next owner.
+    met: Option<u64>,
+    audio: Slot,
+    video: Slot,
+    video_number: u64,
+    /// Video calls that were replaced, while they hang up.
+    replaced: Vec<Call>,
+    waiting: VecDeque<(Instant, Stream, Vec<u8>)>,
+    sorter: Sorter,
+    knock_at: Instant,
+    was_admitted: bool,
+    is_released: bool,
+    pub alarm: Instant,
+}
+
+impl Pair {
+    pub fn new(near: Near, far: Far) -> Self {
+        Self {
+            near,
+            far,
+            met: None,
+            audio: Slot::default(),
+            video: Slot::default(),
+            video_number: 0,
+            replaced: Vec::new(),
+            waiting: VecDeque::new(),
+            sorter: Sorter::default(),
+            knock_at: Instant::NEVER,
+            was_admitted: false,
+            is_released: false,
+            alarm: Instant::NEVER,
+        }
+    }
+
+    pub fn id(&self) -> PairId {
+        (self.near.0, self.far.0)
+    }
+
+    /// A pair that was once admitted is never refused a request, since that would only be a refresh.
+    pub fn verdict(&self) -> Verdict {
+        if self.was_admitted {
+            Verdict::Admitted
+        } else if self.audio.is_refused && self.audio.call.is_none() && !self.audio.is_wanted {
+            Verdict::Refused
+        } else {
+            Verdict::Pending
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.alarm == Instant::NEVER && !self.audio.is_wanted
+    }
+
+    pub fn is_released(&self) -> bool {
+        self.is_released
+    }
+
+    /// Clients refresh permissions for pairs that they have long stopped using, which opens nothing.
+    pub fn expect(&mut self, now: Instant) {
+        if !self.was_admitted {
+            self.want(now);
+        }
+    }
+
+    pub fn want(&mut self, now: Instant) {
+        self.audio.want(now);
+    }
+
+    pub fn release(&mut self, now: Instant) {
+        self.is_released = true;
+        self.audio.hang_up(now);
+        self.video.hang_up(now);
+    }
+
+    pub fn send(&mut self, now: Instant, payload: &[u8], counters: &mut Counters) {
+        let stream = self.sorter.sort(now, payload);
+        self.audio.want(now);
+        if stream == Stream::Video {
+            self.video.want(now);
+        }
+        if let Some(call) = self.call_for(stream) {
+            return call.send(now, now, stream, payload, counters);
+        } else if self.audio.admitted().is_some() {
+            counters.unadmitted += 1;
+            return;
+        }
+        self.waiting.push_back((now, stream, payload.to_vec()));
+        while self.waiting.len() > MOST_WAITING
+            || self.waiting.iter().map(|(_, _, payload)| payload.len()).sum::<usize>() > MOST_WAITING_BYTES
+        {
+            self.waiting.pop_front();
+            counters.unadmitted += 1;
+        }
+    }
+
+    /// Video borrows the audio call while its own opens. Once refused it is dropped, to keep audio's room.
+    fn call_for(&mut self, stream: Stream) -> Option<&mut Call> {
+        let may_borrow = stream == Stream::Audio || !self.video.is_refused;
+        self.video.admitted().or(self.audio.admitted().filter(|_| may_borrow))
+    }
+
+    pub fn handle_datagram(&mut self, now: Instant, session: u32, from: SocketAddr, datagram: &mut [u8]) {
+        let mut calls = self.video.call.iter_mut().chain(&mut self.audio.call).map(Box::as_mut).chain(&mut self.replaced);
+        if let Some(call) = calls.find(|call| call.owns(session)) {
+            call.caller.handle_datagram(now, from, datagram);
+        }
+    }
+
+    /// Does whatever is due, and sets the alarm.
+    pub fn advance(&mut self, cx: &mut Context) {
+        let verdict = self.verdict();
+        self.take_events(cx);
+        self.open_calls(cx);
+        self.send_waiting(cx);
+        self.knock(cx);
+        self.audio.advance(cx, IDLE);
+        self.video.advance(cx, sorter::MEMORY);
+        self.replaced.iter_mut().for_each(|call| call.advance(cx));
+        self.take_events(cx);
+        if verdict != self.verdict() {
+            self.tell(cx, News::Verdict);
+        }
+        let calls = self.audio.call.iter().chain(&self.video.call).map(Box::as_ref).chain(&self.replaced);
+        let stale_at = self.waiting.front().map_or(Instant::NEVER, |(born, ..)| *born + MAX_AGE);
+        let timers = [self.knock_at, stale_at, self.audio.idle_at(IDLE), self.video.idle_at(sorter::MEMORY)];
+        self.alarm = calls.map(|call| call.deadline()).chain(timers).fold(Instant::NEVER, Instant::min);
+    }
+
+    fn open_calls(&mut self, cx: &mut Context) {
+        if self.audio.is_wanted {
+            let call = self.open(cx, None);
+            self.audio.fill(cx.now, call);
+            self.knock_at = cx.now;
+            self.say(cx.now, &Note::Life(self.near.1));
+        }
+        if self.video.is_wanted && self.audio.admitted().is_some() {
+            // By the clock, so that it is higher than any that the far end remembers and this one has forgotten.
+            self.join_video(cx, cx.unix_time.max(self.video_number + 1));
+            if self.video.call.is_some() {
+                self.say(cx.now, &Note::Video(self.video_number));
+            }
+        }
+    }
+
+    fn join_video(&mut self, cx: &mut Context, number: u64) {
+        self.video.hang_up(cx.now);
+        self.replaced.extend(self.video.call.take().map(|call| *call));
+        let call = self.open(cx, Some(number));
+        self.video.fill(cx.now, call);
+        self.video_number = number;
+    }
+
+    fn open(&self, cx: &mut Context, video: Option<u64>) -> Option<Box<Call>> {
+        let credential = cx.desk.papers.credential(cx.unix_time, self.near.0, self.far, video);
+        Call::open(cx, self.id(), video.map_or(Class::Audio, |_| Class::Video), &credential)
+    }
+
+    fn send_waiting(&mut self, cx: &mut Context) {
+        while let Some((born, stream, payload)) = self.waiting.pop_front() {
+            match self.call_for(stream) {
+                _ if cx.now >= born + MAX_AGE => cx.counters.unadmitted += 1,
+                Some(call) => call.send(cx.now, born, stream, &payload, cx.counters),
+                None => return self.waiting.push_front((born, stream, payload)),
+            }
+        }
+    }
+
+    fn knock(&mut self, cx: &mut Context) {
+        if !self.audio.call.as_ref().is_some_and(|call| call.is_opening()) {
+            self.knock_at = Instant::NEVER;
+        } else if cx.now >= self.knock_at {
+            self.knock_at = cx.now + KNOCK_EVERY;
+            let knock = cx.desk.papers.knock(self.near.0, self.far.0, self.met);
+            self.tell(cx, News::Knock(knock));
+        }
+    }
+
+    fn take_events(&mut self, cx: &mut Context) {
+        while let Some(event) = self.audio.poll_event(cx).or_else(|| self.video.poll_event(cx)).or_else(|| {
+            self.replaced.iter_mut().find_map(|call| call.poll_event(cx))
+        }) {
+            match event {
+                Event::Admitted(_) => self.was_admitted = true,
+                Event::Media { stream, payload, .. } => {
+                    self.audio.used = cx.now;
+                    if stream == Stream::Video {
+                        self.video.used = cx.now;
+                    }
+                    self.tell(cx, News::Data(payload));
+                }
+                Event::Control { body, .. } => match wire::decode(&body) {
+                    Ok(Note::Life(life)) => self.met = Some(life),
+                    Ok(Note::Video(number)) if number > self.video_number && !self.is_released => {
+                        self.join_video(cx, number);
+                    }
+                    _ => {}
+                },
+                _ => {}
+            }
+        }
+        self.replaced.retain(|call| call.stage != Stage::Ended);
+    }
+
+    /// A note that can't be sent belongs to a call that is ending, and the next call repeats it.
+    fn say(&mut self, now: Instant, note: &Note) {
+        if let Some(call) = &mut self.audio.call {
+            call.caller.send_control(now, &wire::encode(note)).ok();
+        }
+    }
+
+    fn tell(&self, cx: &mut Context, news: News) {
+        if !self.is_released {
+            cx.desk.news.push_back((self.near.0, self.far.0, news));
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! What two servers need to join one call without having spoken: a name that both can work out, and a token.
+
+use std::cmp::Reverse;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use aws_lc_rs::constant_time;
+use wire::{CallId, Claims, Class, Credential, Directory, EdgeHint, Issuer, Party, RelayId, Secret};
+
+use super::{Far, Near};
+use crate::Settings;
+
+/// The token never leaves the fleet. It is made to last an hour so that no clock is wrong by enough to matter.
+const TOKEN_LIFE_S: u64 = 3_600;
+
+/// Every such call has this for its secret. Keys are drawn from the secret *and the name*, so no packet opens
+/// in another call; hiding media from relays is beyond a server that is itself a relay, and is DTLS-SRTP's job.
+/// A secret drawn from the fleet's would differ between two servers while that is being replaced.
+const CALL_SECRET: Secret = Secret([0; 32]);
+
+pub struct Papers {
+    pub own: IpAddr,
+    pub trunk: trunk::Settings,
+    relay: RelayId,
+    own_edge: SocketAddr,
+    directory: Arc<Directory>,
+    issuer: Issuer,
+    knock_secrets: Vec<Secret>,
+}
+
+impl Papers {
+    pub fn new(settings: &Settings, own: IpAddr) -> Self {
+        let fleet_secrets = &settings.fleet_secrets;
+        Self {
+            own,
+            trunk: settings.trunk,
+            relay: settings.relay,
+            own_edge: settings.own_edge,
+            directory: settings.directory.clone(),
+            issuer: Issuer::of_fleet(fleet_secrets.first().expect("a relay has a fleet secret")),
+            knock_secrets: fleet_secrets.iter().map(|secret| secret.derive(b"meshline turn knock")).collect(),
+        }
+    }
+
+    /// For a pair's audio call, or else for its `video` call of that number.
+    pub fn credential(&self, unix_time: u64, port: u16, (peer, peer_home): Far, video: Option<u64>) -> Credential {
+        let near = SocketAddr::new(self.own, port);
+        let party = if near < peer { Party::A } else { Party::B };
+        let pair = format!("{}{}/{}", Claims::FLEET_CALLS, near.min(peer), near.max(peer));
+        let (call, class) = match video {
+            None => (pair, Class::Audio),
+            Some(number) => (format!("{pair}/{number}"), Class::Video),
+        };
+        let (exp, home) = (unix_time + TOKEN_LIFE_S, self.relay.site);
+        let token = self.issuer.sign(&Claims { call: call.clone(), party, class, exp, home, peer_home, cell: None });
+        Credential { edges: self.edges(CallId::named(&call)), call, party, token, secret: CALL_SECRET }
+    }
+
+    /// Its own relay, and a sibling to carry the call while that one drains to change its key.
+    fn edges(&self, call: CallId) -> Vec<EdgeHint> {
+        let siblings = self.directory.relays_at(self.relay.site).filter(|&relay| relay != self.relay);
+        let sibling = siblings.min_by_key(|relay| Reverse(relay.weight(call.0)));
+        let hints = [self.relay].into_iter().chain(sibling).filter_map(|id| EdgeHint::new(&self.directory, id, call));
+        let mut edges: Vec<_> = hints.collect();
+        let lane = u16::from(call.lane(self.directory.lanes));
+        edges[0].address = SocketAddr::new(self.own_edge.ip(), self.own_edge.port() + lane);
+        edges
+    }
+
+    /// "Join our call", for the allocation at `peer` that has the life `meant`, or for whichever is there.
+    pub fn knock(&self, port: u16, peer: SocketAddr, meant: Option<u64>) -> Vec<u8> {
+        tag(&self.knock_secrets[0], SocketAddr::new(self.own, port), peer, meant).to_vec()
+    }
+
+    pub fn is_knock(&self, (port, life): Near, peer: SocketAddr, datagram: &[u8]) -> bool {
+        let near = SocketAddr::new(self.own, port);
+        let mut ways = self.knock_secrets.iter().flat_map(|secret| [(secret, None), (secret, Some(life))]);
+        datagram.len() == size_of::<Secret>()
+            && ways.any(|(secret, meant)| {
+                constant_time::verify_slices_are_equal(&tag(secret, peer, near, meant), datagram).is_ok()
+            })
+    }
+}
+
+fn tag(secret: &Secret, from: SocketAddr, to: SocketAddr, meant: Option<u64>) -> [u8; 32] {
+    secret.derive(&wire::encode(&(from, to, meant))).0
+}

@@ -1,0 +1,128 @@
+//! Relayed ports. They are drawn at random, so that they can't be guessed, and rest between owners.
+
+use std::collections::VecDeque;
+
+use rand::Rng;
+use wire::{Instant, Span};
+
+use crate::Sockets;
+
+/// The rest that a port is given: first the two minutes that RFC 8656 advises, and when ports are short,
+/// long enough for its last owner's calls to have ended.
+const RESTS: [Span; 2] = [Span::from_secs(120), Span::from_secs(10)];
+
+/// With a quarter of the ports in use, this many draws miss once in 10^19 times.
+const DRAWS: usize = 32;
+
+/// How long the port above an even one is kept for its RTCP (RFC 8656, section 7.2).
+const RESERVED_FOR: Span = Span::from_secs(30);
+
+/// The port that a client wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wish {
+    Any,
+    Even,
+    /// An even one, with the next kept for later.
+    EvenAndNext,
+    /// The one that was kept under this token.
+    Reserved(u64),
+}
+
+/// A port that is open, and the token for the next if that was kept.
+#[derive(Clone, Copy)]
+pub struct Grant {
+    pub port: u16,
+    pub token: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Fresh,
+    Taken,
+    Kept { token: u64 },
+    Freed(Instant),
+}
+
+pub struct Ports {
+    first: u16,
+    states: Vec<State>,
+    /// The tokens given out, and when they lapse, oldest first.
+    tokens: VecDeque<(Instant, u64)>,
+}
+
+impl Ports {
+    pub fn new((first, last): (u16, u16)) -> Self {
+        Self { first, states: vec![State::Fresh; (first..=last).len()], tokens: VecDeque::new() }
+    }
+
+    pub fn take(&mut self, now: Instant, wish: Wish, dice: &mut impl Rng, sockets: &mut dyn Sockets) -> Option<Grant> {
+        if let Wish::Reserved(token) = wish {
+            return self.redeem(token, State::Taken).map(|port| Grant { port, token: None });
+        }
+        for rest in RESTS.into_iter().flat_map(|rest| [rest; DRAWS]) {
+            let drawn = self.first + dice.random_range(0..self.states.len()) as u16;
+            let port = if wish == Wish::Any { drawn } else { drawn & !1 };
+            if !self.open(now, port, rest, sockets) {
+                continue;
+            } else if wish != Wish::EvenAndNext {
+                return Some(Grant { port, token: None });
+            } else if self.open(now, port + 1, rest, sockets) {
+                // The token's low bits are its port, so that it needs no table.
+                let token = dice.random::<u64>() << 16 | u64::from(port + 1);
+                self.set(port + 1, State::Kept { token });
+                self.tokens.push_back((now + RESERVED_FOR, token));
+                return Some(Grant { port, token: Some(token) });
+            }
+            self.free(now, port, sockets);
+        }
+        None
+    }
+
+    pub fn free(&mut self, now: Instant, port: u16, sockets: &mut dyn Sockets) {
+        sockets.close(port);
+        self.set(port, State::Freed(now));
+    }
+
+    /// A port that was kept and never asked for, which is now to be closed.
+    pub fn next_lapsed(&mut self, now: Instant) -> Option<u16> {
+        loop {
+            let (_, token) = self.tokens.pop_front_if(|(lapses, _)| *lapses <= now)?;
+            if let Some(port) = self.redeem(token, State::Freed(now)) {
+                return Some(port);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.tokens.front().map_or(Instant::NEVER, |&(lapses, _)| lapses)
+    }
+
+    fn open(&mut self, now: Instant, port: u16, rest: Span, sockets: &mut dyn Sockets) -> bool {
+        let is_rested = match self.state(port) {
+            Some(State::Fresh) => true,
+            Some(State::Freed(since)) => now - since >= rest,
+            _ => false,
+        };
+        let is_open = is_rested && sockets.open(port);
+        if is_open {
+            self.set(port, State::Taken);
+        }
+        is_open
+    }
+
+    fn redeem(&mut self, token: u64, next: State) -> Option<u16> {
+        let port = token as u16;
+        (self.state(port)? == State::Kept { token }).then(|| {
+            self.set(port, next);
+            port
+        })
+    }
+
+    fn state(&self, port: u16) -> Option<State> {
+        self.states.get(usize::from(port.checked_sub(self.first)?)).copied()
+    }
+
+    fn set(&mut self, port: u16, state: State) {
+        self.states[usize::from(port - self.first)] = state;
+    }
+}

@@ -1,0 +1,112 @@
+//! The packet path, from a client to its peer and back.
+
+use std::net::SocketAddr;
+
+use rand::Rng;
+use stun_types::message::Message;
+use turn_types::attribute::Data;
+use turn_types::channel::ChannelData;
+use wire::{IP_UDP_OVERHEAD, Instant, Rate, Span};
+
+use crate::message::{self, MAX_PAYLOAD};
+use crate::peers::Way;
+use crate::{Client, Server, Sockets};
+
+/// Direct traffic may run this far ahead of its rates: a key frame.
+const BURST: Span = Span::from_millis(500);
+
+impl Server {
+    pub(crate) fn handle_channel_data(&mut self, now: Instant, client: Client, data: &ChannelData, sockets: &mut dyn Sockets) {
+        match self.allocations.of(client).and_then(|allocation| allocation.peer_of(now, data.id())) {
+            Some(peer) => self.forward(now, client, peer, data.data(), sockets),
+            None => self.counters.unpermitted += 1,
+        }
+    }
+
+    pub(crate) fn handle_send(&mut self, now: Instant, client: Client, send: &Message, sockets: &mut dyn Sockets) {
+        match (message::peers(send).next(), send.attribute::<Data>(), message::not_understood(send).next()) {
+            (Some(Ok(peer)), Ok(data), None) => self.forward(now, client, peer, data.data(), sockets),
+            _ => self.counters.malformed += 1,
+        }
+    }
+
+    fn forward(&mut self, now: Instant, client: Client, peer: SocketAddr, payload: &[u8], sockets: &mut dyn Sockets) {
+        let Some(allocation) = self.allocations.of(client).filter(|it| it.permits(now, peer)) else {
+            self.counters.unpermitted += 1;
+            return;
+        };
+        let (port, life) = (allocation.grant.port, allocation.life);
+        match self.peers.way_to(peer) {
+            _ if payload.len() > MAX_PAYLOAD => self.counters.malformed += 1,
+            Way::Forbidden => self.counters.forbidden += 1,
+            Way::Overlay(_) if peer == (self.peers.own, port).into() => self.deliver(now, port, peer, payload, sockets),
+            Way::Overlay(site) => self.overlay.send(now, (port, life), (peer, site), payload, &mut self.counters),
+            Way::Direct => {
+                if self.police(now, port, payload) {
+                    self.counters.sent_direct += 1;
+                    sockets.send_to_peer(port, peer, payload);
+                }
+            }
+        }
+    }
+
+    /// Takes a datagram that came to a relayed port.
+    pub fn handle_peer(&mut self, now: Instant, port: u16, peer: SocketAddr, datagram: &[u8], sockets: &mut dyn Sockets) {
+        let Some(allocation) = self.allocations.at(port) else { return };
+        match self.peers.way_to(peer) {
+            // Data from the fleet comes only by the overlay, so a forged source address gets nothing in.
+            Way::Overlay(site) => {
+                if !self.overlay.handle_knock(now, (port, allocation.life), (peer, site), datagram) {
+                    self.counters.unpermitted += 1;
+                }
+            }
+            Way::Forbidden => self.counters.forbidden += 1,
+            Way::Direct if !allocation.permits(now, peer) => self.counters.unpermitted += 1,
+            Way::Direct if datagram.len() > MAX_PAYLOAD => self.counters.malformed += 1,
+            Way::Direct => {
+                if self.police(now, port, datagram) {
+                    self.deliver(now, port, peer, datagram, sockets);
+                }
+            }
+        }
+    }
+
+    /// Hands a peer's packet to the client at `port`, if it has permitted that peer.
+    pub(crate) fn deliver(&mut self, now: Instant, port: u16, peer: SocketAddr, payload: &[u8], sockets: &mut dyn Sockets) {
+        let Some(allocation) = self.allocations.at(port).filter(|it| it.permits(now, peer)) else {
+            self.counters.unpermitted += 1;
+            return;
+        };
+        let (client, out) = (allocation.client, &mut self.scratch);
+        match allocation.channel_of(now, peer) {
+            Some(channel) => message::write_channel_data(out, channel, payload, client.connection.is_some()),
+            None => message::write_data_indication(out, self.dice.random::<u128>().into(), peer, payload),
+        }
+        self.counters.delivered += 1;
+        sockets.send_to_client(client, out);
+    }
+
+    /// A host behind a NAT may be unable to send to its own public address, so a local knock stays inside.
+    pub(crate) fn knock(&mut self, now: Instant, port: u16, peer: SocketAddr, knock: &[u8], sockets: &mut dyn Sockets) {
+        if peer.ip() == self.peers.own && self.allocations.at(peer.port()).is_some() {
+            self.handle_peer(now, peer.port(), (self.peers.own, port).into(), knock, sockets);
+        } else {
+            sockets.send_to_peer(port, peer, knock);
+        }
+    }
+
+    /// Whether direct traffic is so near its limit that one more client would harm those who are here.
+    pub(crate) fn is_saturated(&self, now: Instant) -> bool {
+        self.direct.debt(now) > BURST / 10
+    }
+
+    /// Whether a direct packet is within its allocation's rate and the server's.
+    fn police(&mut self, now: Instant, port: u16, payload: &[u8]) -> bool {
+        let bytes = payload.len() + IP_UDP_OVERHEAD;
+        let [each, all] = [self.rules.allocation_mbps, self.rules.direct_mbps].map(Rate::from_mbps);
+        let fits = self.allocations.at(port).is_some_and(|it| it.direct.take(now, bytes, each, BURST))
+            && self.direct.take(now, bytes, all, BURST);
+        self.counters.policed += u64::from(!fits);
+        fits
+    }
+}

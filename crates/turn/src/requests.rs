@@ -1,0 +1,248 @@
+//! The five requests: Binding, Allocate, Refresh, CreatePermission and ChannelBind.
+
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+use rand::Rng;
+use stun_types::AddressFamily;
+use stun_types::attribute::{ErrorCode, UnknownAttributes, XorMappedAddress};
+use stun_types::message::{BINDING, Message};
+use turn_types::attribute::{
+    ChannelNumber, EvenPort, Lifetime, RequestedAddressFamily, RequestedTransport, ReservationToken,
+    XorRelayedAddress,
+};
+use turn_types::message::{ALLOCATE, CHANNEL_BIND, CREATE_PERMISSION, REFRESH};
+use wire::{Instant, Span};
+
+use crate::allocation::{Allocation, Held, MOST_PEERS};
+use crate::gate::{Denial, Login};
+use crate::message::{self, Answer, Code, Question, optional, required};
+use crate::overlay::Verdict;
+use crate::peers::Way;
+use crate::ports::Wish;
+use crate::{Client, Server, Sockets};
+
+/// An allocation's life in seconds: the default, which is also the least, and the most (RFC 8656, section 7.2).
+const LIFETIMES: RangeInclusive<u32> = 600..=3_600;
+
+/// RFC 8656 narrowed this to 0x4FFF, but clients written to RFC 5766 use all of it.
+const CHANNELS: RangeInclusive<u16> = 0x4000..=0x7FFF;
+
+/// The longest that an answer waits for admission, which takes two and a half round trips between the edges.
+/// After that the client is told yes, and its packets wait instead.
+const HOLD: Span = Span::from_millis(1_500);
+
+/// An answer names no more unknown attributes than this, to stay short.
+const MOST_UNKNOWN: usize = 8;
+
+/// A request that bears a good credential.
+struct Request<'a> {
+    now: Instant,
+    client: Client,
+    login: Login,
+    message: &'a Message<'a>,
+    question: Question,
+}
+
+impl Server {
+    pub(crate) fn handle_request(&mut self, now: Instant, client: Client, message: &Message, sockets: &mut dyn Sockets) {
+        let question = Question::of(message);
+        if message.has_method(BINDING) {
+            if self.may_answer(now, client) {
+                self.counters.bindings += 1;
+                let seen = XorMappedAddress::new(client.address, question.transaction);
+                let answer = object(message).unwrap_or_else(|| question.success().with(&seen));
+                sockets.send_to_client(client, &answer.finish(None));
+            }
+            return;
+        }
+        let time = (now, self.unix_time(now));
+        let held = self.allocations.of(client).map(|allocation| &allocation.login);
+        match self.gate.admit(time, client.address, message, held) {
+            Ok(login) => self.serve(&Request { now, client, login, message, question }, sockets),
+            Err(denial) => {
+                self.counters.bad_credentials += u64::from(matches!(denial, Denial::BadCredential));
+                if self.may_answer(now, client) {
+                    self.counters.challenges += 1;
+                    let challenge = self.gate.challenge(now, client.address, question, &denial);
+                    sockets.send_to_client(client, &challenge.finish(None));
+                }
+            }
+        }
+    }
+
+    /// An address is proved by a connection or an allocation. Any other is rationed.
+    fn may_answer(&mut self, now: Instant, client: Client) -> bool {
+        let may = client.connection.is_some() || self.serves(client) || self.gate.may_answer(now, client.address.ip());
+        self.counters.rationed += u64::from(!may);
+        may
+    }
+
+    fn serve(&mut self, request: &Request, sockets: &mut dyn Sockets) {
+        let outcome = match (object(request.message), request.message.method()) {
+            (Some(objection), _) => Ok(Some(objection)),
+            (None, ALLOCATE) => self.allocate(request, sockets).map(Some),
+            (None, REFRESH) => self.refresh(request, sockets).map(Some),
+            (None, CREATE_PERMISSION) => self.introduce(request, None, sockets).map(|()| None),
+            (None, CHANNEL_BIND) => required::<ChannelNumber>(request.message)
+                .and_then(|number| self.introduce(request, Some(number.channel()), sockets))
+                .map(|()| None),
+            (None, _) => Err(ErrorCode::BAD_REQUEST),
+        };
+        match outcome {
+            Err(ErrorCode::ALLOCATION_QUOTA_REACHED | ErrorCode::INSUFFICIENT_CAPACITY) => self.counters.refused += 1,
+            Err(ErrorCode::FORBIDDEN) => self.counters.forbidden += 1,
+            _ => {}
+        }
+        if let Some(answer) = outcome.unwrap_or_else(|code| Some(request.question.failure(code))) {
+            sockets.send_to_client(request.client, &answer.finish(Some(&request.login.key)));
+        }
+    }
+
+    fn allocate(&mut self, request: &Request, sockets: &mut dyn Sockets) -> Result<Answer, Code> {
+        let &Request { now, client, ref login, message, question } = request;
+        let lifetime = lifetime(message)?.max(*LIFETIMES.start());
+        if !self.serves(client) {
+            let wish = self.wish(message)?;
+            if self.allocations.held_by(login.user()) >= self.rules.allocations_per_user {
+                return Err(ErrorCode::ALLOCATION_QUOTA_REACHED);
+            } else if self.is_draining || self.allocations.len() >= self.rules.allocations || self.is_saturated(now) {
+                return Err(ErrorCode::INSUFFICIENT_CAPACITY);
+            }
+            let grant = self.ports.take(now, wish, &mut self.dice, sockets).ok_or(ErrorCode::INSUFFICIENT_CAPACITY)?;
+            let (life, expires) = (self.dice.random(), now + Span::from_secs(lifetime.into()));
+            self.allocations.insert(Allocation::new(client, login.clone(), grant, question.transaction, life, expires));
+            self.counters.allocated += 1;
+        }
+        let made = self.allocations.of(client).filter(|allocation| allocation.made_by == question.transaction);
+        let grant = made.ok_or(ErrorCode::ALLOCATION_MISMATCH)?.grant;
+        let answer = question
+            .success()
+            .with(&XorRelayedAddress::new((self.peers.own, grant.port).into(), question.transaction))
+            .with(&XorMappedAddress::new(client.address, question.transaction))
+            .with(&Lifetime::new(lifetime));
+        Ok(grant.token.into_iter().fold(answer, |answer, token| answer.with(&ReservationToken::new(token))))
+    }
+
+    fn wish(&self, message: &Message) -> Result<Wish, Code> {
+        if required::<RequestedTransport>(message)?.protocol() != RequestedTransport::UDP {
+            return Err(ErrorCode::UNSUPPORTED_TRANSPORT_PROTOCOL);
+        }
+        let family = optional::<RequestedAddressFamily>(message)?.map(|asked| asked.family());
+        match (optional::<ReservationToken>(message)?, optional::<EvenPort>(message)?) {
+            (Some(token), None) if family.is_none() => Ok(Wish::Reserved(token.token())),
+            (Some(_), _) => Err(ErrorCode::BAD_REQUEST),
+            _ if family.unwrap_or(AddressFamily::IPV4) != self.family() => Err(ErrorCode::ADDRESS_FAMILY_NOT_SUPPORTED),
+            (None, Some(even)) => Ok(if even.requested() { Wish::EvenAndNext } else { Wish::Even }),
+            (None, None) => Ok(Wish::Any),
+        }
+    }
+
+    fn refresh(&mut self, request: &Request, sockets: &mut dyn Sockets) -> Result<Answer, Code> {
+        let family = self.family();
+        let allocation = self.allocation_for(request)?;
+        let (port, lifetime) = (allocation.grant.port, lifetime(request.message)?);
+        if optional::<RequestedAddressFamily>(request.message)?.is_some_and(|asked| asked.family() != family) {
+            return Err(ErrorCode::PEER_ADDRESS_FAMILY_MISMATCH);
+        }
+        allocation.expires = request.now + Span::from_secs(lifetime.into());
+        self.attend(request.now, port, sockets);
+        Ok(request.question.success().with(&Lifetime::new(lifetime)))
+    }
+
+    /// Permits the peers of a request, binds its `channel` if it has one, and asks the overlay for a call with
+    /// each peer that is the fleet's own. The answer follows when the overlay has decided.
+    fn introduce(&mut self, request: &Request, channel: Option<u16>, sockets: &mut dyn Sockets) -> Result<(), Code> {
+        let &Request { now, question, message, .. } = request;
+        self.allocation_for(request)?;
+        let mut peers: Vec<_> = message::peers(message).take(MOST_PEERS + 1).collect::<Result<_, _>>()?;
+        peers.iter().try_for_each(|&peer| self.vet(peer))?;
+        let allocation = self.allocations.of(request.client).ok_or(ErrorCode::ALLOCATION_MISMATCH)?;
+        if allocation.held.iter().any(|held| held.question == question) {
+            return Ok(());
+        } else if allocation.held.len() == MOST_PEERS || peers.len() > MOST_PEERS {
+            return Err(ErrorCode::INSUFFICIENT_CAPACITY);
+        }
+        match (channel, &peers[..]) {
+            (None, [_, ..]) => allocation.permit(now, &peers)?,
+            (Some(number), &[peer]) if CHANNELS.contains(&number) => allocation.bind(now, number, peer)?,
+            _ => return Err(ErrorCode::BAD_REQUEST),
+        }
+        let (port, life) = (allocation.grant.port, allocation.life);
+        peers.retain(|&peer| match self.peers.way_to(peer) {
+            Way::Overlay(site) if peer != (self.peers.own, port).into() => {
+                self.overlay.expect(now, (port, life), (peer, site));
+                true
+            }
+            _ => false,
+        });
+        allocation.held.push(Held { question, peers, channel, until: now + HOLD });
+        self.attend(now, port, sockets);
+        Ok(())
+    }
+
+    fn vet(&self, peer: SocketAddr) -> Result<(), Code> {
+        if !self.peers.may_permit(peer) {
+            Err(ErrorCode::FORBIDDEN)
+        } else if peer.is_ipv4() != self.peers.own.is_ipv4() {
+            Err(ErrorCode::PEER_ADDRESS_FAMILY_MISMATCH)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Ends an allocation that has expired, or answers those of its held requests that need wait no longer.
+    pub(crate) fn attend(&mut self, now: Instant, port: u16, sockets: &mut dyn Sockets) {
+        let Some(allocation) = self.allocations.at(port) else { return };
+        if now >= allocation.expires {
+            return self.release(now, port, sockets);
+        }
+        for held in std::mem::take(&mut allocation.held) {
+            let answer = match held.peers.iter().map(|&peer| self.overlay.verdict(port, peer)).max() {
+                Some(Verdict::Pending) if now < held.until => {
+                    allocation.held.push(held);
+                    continue;
+                }
+                Some(Verdict::Refused) => {
+                    held.channel.into_iter().for_each(|number| allocation.unbind(number));
+                    self.counters.refused += 1;
+                    held.question.failure(ErrorCode::INSUFFICIENT_CAPACITY)
+                }
+                _ => held.question.success(),
+            };
+            sockets.send_to_client(allocation.client, &answer.finish(Some(&allocation.login.key)));
+        }
+        self.allocations.set_alarm(port);
+    }
+
+    pub(crate) fn release(&mut self, now: Instant, port: u16, sockets: &mut dyn Sockets) {
+        self.allocations.remove(port);
+        self.overlay.release(now, port);
+        self.ports.free(now, port, sockets);
+    }
+
+    fn allocation_for(&mut self, request: &Request) -> Result<&mut Allocation, Code> {
+        let allocation = self.allocations.of(request.client).ok_or(ErrorCode::ALLOCATION_MISMATCH)?;
+        let is_owner = allocation.login.username == request.login.username;
+        is_owner.then_some(allocation).ok_or(ErrorCode::WRONG_CREDENTIALS)
+    }
+
+    fn family(&self) -> AddressFamily {
+        if self.peers.own.is_ipv4() { AddressFamily::IPV4 } else { AddressFamily::IPV6 }
+    }
+}
+
+/// The answer to a request that insists on something unknown.
+fn object(message: &Message) -> Option<Answer> {
+    let unknown: Vec<_> = message::not_understood(message).take(MOST_UNKNOWN).collect();
+    let objection = || Question::of(message).failure(ErrorCode::UNKNOWN_ATTRIBUTE);
+    (!unknown.is_empty()).then(|| objection().with(&UnknownAttributes::new(&unknown)))
+}
+
+/// The seconds to grant. Zero asks for the allocation to end.
+fn lifetime(message: &Message) -> Result<u32, Code> {
+    Ok(match optional::<Lifetime>(message)?.map(|asked| asked.seconds()) {
+        Some(0) => 0,
+        asked => asked.unwrap_or(0).clamp(*LIFETIMES.start(), *LIFETIMES.end()),
+    })
+}

@@ -1,0 +1,69 @@
+//! What a server is told, at its start and at each reload.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use wire::{Directory, RelayId, Secret};
+
+/// All that a server needs to know.
+#[derive(Clone)]
+pub struct Settings {
+    /// The relay that it belongs to. Its IP address in the directory is that of every allocation.
+    pub relay: RelayId,
+    /// The whole fleet, with all its lanes.
+    pub directory: Arc<Directory>,
+    /// Where that relay's first lane is reached from its own host.
+    pub own_edge: SocketAddr,
+    /// The relay's fleet secrets. The first signs, and all verify.
+    pub fleet_secrets: Vec<Secret>,
+    /// The secrets from which the app's backend makes credentials. There are two while one replaces the other.
+    pub shared_secrets: Vec<String>,
+    /// For the trunks to its edges.
+    pub trunk: trunk::Settings,
+    /// The operator's choices.
+    pub rules: Rules,
+}
+
+/// Whom a server serves, and how much.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Rules {
+    /// The name given in challenges.
+    pub realm: String,
+    /// The first and last relayed port. They must be the same on every relay, which is how one knows
+    /// another's allocations.
+    pub ports: (u16, u16),
+    /// Networks that may be peers although they are private.
+    pub allow_peers: Vec<IpNet>,
+    /// Networks that may not be although they are public.
+    pub deny_peers: Vec<IpNet>,
+    /// The most allocations at once.
+    pub allocations: usize,
+    /// The most for one user name.
+    pub allocations_per_user: usize,
+    /// What one allocation may exchange with peers outside the fleet, both ways together.
+    pub allocation_mbps: f64,
+    /// What all of them may. It is on top of the relay's capacity in the directory.
+    pub direct_mbps: f64,
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Self {
+            realm: "meshline".into(),
+            // RFC 8656, section 7.2.
+            ports: (49_152, 65_535),
+            allow_peers: Vec::new(),
+            deny_peers: Vec::new(),
+            // A quarter of the ports, so that a free and rested one is soon drawn.
+            allocations: 4_096,
+            // A browser takes one for each URL, network and connection, and takes more to restart ICE.
+            allocations_per_user: 64,
+            // A gallery of video from a conference server.
+            allocation_mbps: 20.0,
+            direct_mbps: 200.0,
+        }
+    }
+}
