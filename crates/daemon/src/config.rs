@@ -8,8 +8,8 @@ use mailbox::{Backend, Tls};
 use serde::{Deserialize, Serialize};
 use wire::CellId;
 
-use crate::Problem;
 use crate::document::{self, Document};
+use crate::{Problem, TurnConfig};
 
 /// The admin API's usual port.
 pub const ADMIN_PORT: u16 = 9400;
@@ -42,6 +42,8 @@ pub struct Config {
     /// The stores of the cells that it is an office of.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mailbox: Vec<Office>,
+    /// How it serves STUN and TURN, if it does.
+    pub turn: Option<TurnConfig>,
 }
 
 fn is_default(policy: &relay::Policy) -> bool {
@@ -99,6 +101,7 @@ impl Config {
             admin: AdminConfig::default(),
             policy: relay::Policy::default(),
             mailbox: Vec::new(),
+            turn: None,
         }
     }
 
@@ -115,6 +118,7 @@ impl Config {
     pub(crate) fn anchored(mut self, file: &Path) -> Self {
         let mut paths = vec![&mut self.key_file, &mut self.directory];
         paths.extend(self.fleet_secret_files.iter_mut().chain(&mut self.admin.token_file));
+        paths.extend(self.turn.iter_mut().flat_map(TurnConfig::paths));
         for office in &mut self.mailbox {
             match &mut office.store.backend {
                 Backend::Redb { path } => paths.push(path),
@@ -129,11 +133,12 @@ impl Config {
     }
 
     /// The files that a reload reads, besides this one.
-    pub(crate) fn files(self) -> Vec<PathBuf> {
+    pub(crate) fn files(mut self) -> Vec<PathBuf> {
         [self.key_file, self.directory]
             .into_iter()
             .chain(self.fleet_secret_files)
             .chain(self.admin.token_file)
+            .chain(self.turn.iter_mut().flat_map(TurnConfig::paths).map(std::mem::take))
             .collect()
     }
 

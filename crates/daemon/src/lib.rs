@@ -1,7 +1,8 @@
 //! A relay's shell: files, sockets, threads, clocks and HTTP.
 //!
 //! [`run`] is the whole of `meshline relay`. Datagrams are handled in `lanes`, on threads of their
-//! own; signals, reloads, logs and the [`admin`] API share one other thread.
+//! own; signals, reloads, logs and the [`admin`] API share one other thread. Stock WebRTC clients are
+//! served in `turn`.
 
 pub mod admin;
 mod clock;
@@ -17,6 +18,7 @@ mod reload;
 mod run;
 pub mod secrets;
 mod settings;
+mod turn;
 pub mod udp;
 
 pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat, Office};
@@ -24,3 +26,5 @@ pub use listing::Listing;
 pub use problem::Problem;
 pub use run::run;
 pub use settings::Settings;
+
+pub use crate::turn::{Certificate, TurnConfig};

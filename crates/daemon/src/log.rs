@@ -22,7 +22,9 @@ pub(crate) fn start(format: LogFormat) -> WorkerGuard {
     let (writer, guard) = NonBlockingBuilder::default().buffered_lines_limit(WAITING_NEWS).finish(stderr());
     let filter =
         EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).with_env_var("MESHLINE_LOG");
-    let logger = tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_writer(writer);
+    // The STUN codec warns of each bad packet, which would let anyone fill the log. They are counted instead.
+    let filter = filter.from_env_lossy().add_directive("stun_types=off".parse().expect("a directive"));
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     // A program that embeds a relay may have a logger of its own, and then keeps it.
     match format {
         LogFormat::Text => logger.with_ansi(stderr().is_terminal()).try_init().ok(),

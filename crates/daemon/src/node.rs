@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::admin::{Bulletin, Reloads};
 use crate::lanes::{Lanes, Services};
+use crate::turn::Turn;
 use crate::{Problem, Settings};
 
 /// How many notices are kept for the admin API. The log has them all.
@@ -12,6 +13,7 @@ const RECENT_NOTICES: usize = 256;
 
 pub(crate) struct Node {
     pub lanes: Lanes,
+    pub turn: Option<Turn>,
     pub services: Services,
     /// No lane ever takes this lock.
     memory: Mutex<Memory>,
@@ -24,10 +26,10 @@ struct Memory {
 }
 
 impl Node {
-    pub fn new(settings: Settings, lanes: Lanes, services: Services) -> Self {
+    pub fn new(settings: Settings, lanes: Lanes, turn: Option<Turn>, services: Services) -> Self {
         let memory =
             Memory { settings: Arc::new(settings), reloads: Reloads::default(), notices: VecDeque::new() };
-        Self { lanes, services, memory: Mutex::new(memory) }
+        Self { lanes, turn, services, memory: Mutex::new(memory) }
     }
 
     /// The settings in force.

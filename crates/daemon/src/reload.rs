@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use crate::{Config, Problem, Settings};
+use crate::{Config, Problem, Settings, TurnConfig};
 
 /// How often the files are looked at. A change is acted on at the second look that finds it.
 pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -23,6 +23,12 @@ pub(crate) fn load(path: &Path, running: &Settings) -> Result<Settings, Problem>
         ("admin.listen", old.admin.listen != new.admin.listen),
         ("policy", old.policy != new.policy),
         ("mailbox", old.mailbox != new.mailbox),
+        (
+            "turn.listen, also_listen or ports",
+            old.turn.as_ref().map(TurnConfig::sockets) != new.turn.as_ref().map(TurnConfig::sockets),
+        ),
+        // Its allocations are known by it.
+        ("address", old.turn.is_some() && running.member().address.ip() != next.member().address.ip()),
     ];
     match fixed.into_iter().find(|&(_, changed)| changed) {
         Some((key, _)) => Err(Problem::new(

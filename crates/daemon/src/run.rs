@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use mailbox::Mailbox;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -17,6 +18,7 @@ use crate::clock::Clock;
 use crate::lanes::{Lane, Lanes, Services};
 use crate::node::Node;
 use crate::reload::{self, Watch};
+use crate::turn::Turn;
 use crate::{Office, Problem, Settings, admin, log};
 
 /// A relay is drained within 4 s. With [`FLUSH_LIMIT`], this keeps the promise to exit within 5.
@@ -81,14 +83,20 @@ async fn serve(
         _ = interrupt.recv() => {}
         () = follow_files => {}
         // Peers deal with a dead relay at once, and badly with half of one.
-        () = node.lanes.died() => return Err(Problem::new("a lane has crashed", "restart the relay, and report the panic above")),
+        () = node.lanes.died() => return Err(crashed("a lane")),
+        Some(()) = OptionFuture::from(node.turn.as_ref().map(Turn::died)) => return Err(crashed("the TURN server")),
     }
     info!("draining");
+    OptionFuture::from(node.turn.as_ref().map(Turn::drain)).await;
     match timeout(DRAIN_LIMIT, drain(&node.lanes)).await {
         Ok(()) => info!("drained"),
         Err(_) => warn!("out of time to drain; the remaining calls will fail over"),
     }
     Ok(())
+}
+
+fn crashed(part: &str) -> Problem {
+    Problem::new(format!("{part} has crashed"), "restart the relay, and report the panic above")
 }
 
 async fn start(settings: Settings, mailboxes: BTreeMap<CellId, Mailbox>) -> Result<Arc<Node>, Problem> {
@@ -99,9 +107,10 @@ async fn start(settings: Settings, mailboxes: BTreeMap<CellId, Mailbox>) -> Resu
     let (news, to_log) = mpsc::channel(log::WAITING_NEWS);
     let services = Services { clock: Clock::start(), mailboxes, news };
     let lanes = Lanes::start(&settings, &services)?;
+    let turn = Turn::start(&settings, services.clock)?;
     let config = &settings.config;
     info!(name = config.name, listen = %config.listen, admin = %address, lanes = settings.listing.directory.lanes, "started");
-    let node = Arc::new(Node::new(settings, lanes, services));
+    let node = Arc::new(Node::new(settings, lanes, turn, services));
     tokio::spawn(log::record(node.clone(), to_log));
     tokio::spawn(axum::serve(listener, admin::router(node.clone())).into_future());
     Ok(node)
@@ -115,6 +124,7 @@ async fn reload(config: &Path, node: &Node) {
     match loaded.unwrap_or_else(|panic| Err(Problem::new(panic, "report this"))) {
         Ok(settings) => {
             node.lanes.follow(&settings).await;
+            OptionFuture::from(node.turn.as_ref().map(|turn| turn.follow(&settings))).await;
             info!(
                 relays = settings.listing.directory.relays().count(),
                 new_key = settings.key != had_key,

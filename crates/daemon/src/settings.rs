@@ -7,7 +7,8 @@ use std::sync::Arc;
 use wire::{Identity, RelayId, Secret};
 
 use crate::document::Document;
-use crate::{Config, Listing, Problem, secrets};
+use crate::turn::Keys;
+use crate::{Config, Listing, Problem, TurnConfig, secrets};
 
 /// All that a relay reads from disk.
 #[derive(Clone, Debug)]
@@ -24,6 +25,7 @@ pub struct Settings {
     pub fleet_secrets: Vec<Secret>,
     /// What admin requests must bear.
     pub admin_token: Option<Secret>,
+    turn_keys: Option<Keys>,
 }
 
 impl Settings {
@@ -54,6 +56,7 @@ impl Settings {
                 .as_ref()
                 .map(|path| secret("admin.token_file", path))
                 .transpose()?,
+            turn_keys: config.turn.as_ref().map(|turn| turn.load(&document)).transpose()?,
             listing: Arc::new(listing),
             id,
             config,
@@ -64,7 +67,12 @@ impl Settings {
         Ok(settings)
     }
 
-    fn member(&self) -> &wire::Member {
+    /// The `[turn]` table, and what its files held.
+    pub(crate) fn turn(&self) -> Option<(&TurnConfig, &Keys)> {
+        self.config.turn.as_ref().zip(self.turn_keys.as_ref())
+    }
+
+    pub(crate) fn member(&self) -> &wire::Member {
         self.listing.directory.member(self.id).expect("the relay was found by name")
     }
 

@@ -72,7 +72,8 @@ impl World {
         }
         let _tunnels = Tunnels::open(network).context("opening the emulator's ports for the stores")?;
         let (fleet, addresses, options) = (&world.fleet, &network.addresses, &world.options);
-        let mut hosts = Hosts::start(&Deployment { scenario, fleet, addresses, options })?;
+        let turn_secret = &world.turn_secret;
+        let mut hosts = Hosts::start(&Deployment { scenario, fleet, addresses, options, turn_secret })?;
         world.await_readiness(&mut hosts, stop)?;
         Ok((Arc::new(world), Machinery { hosts, _tunnels, _switches, _folder_lock }))
     }

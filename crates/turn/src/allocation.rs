@@ -56,7 +56,14 @@ struct Channel {
 }
 
 impl Allocation {
-    pub fn new(client: Client, login: Login, grant: Grant, made_by: TransactionId, life: u64, expires: Instant) -> Self {
+    pub fn new(
+        client: Client,
+        login: Login,
+        grant: Grant,
+        made_by: TransactionId,
+        life: u64,
+        expires: Instant,
+    ) -> Self {
         Self {
             client,
             login,
@@ -79,7 +86,8 @@ impl Allocation {
     /// Permits all of `peers`, or none.
     pub fn permit(&mut self, now: Instant, peers: &[SocketAddr]) -> Result<(), Code> {
         let named: BTreeSet<_> = peers.iter().map(SocketAddr::ip).collect();
-        let others = self.permissions.iter().copied().filter(|(ip, expires)| now < *expires && !named.contains(ip));
+        let others =
+            self.permissions.iter().copied().filter(|(ip, expires)| now < *expires && !named.contains(ip));
         let all: Vec<_> = named.iter().map(|&ip| (ip, now + PERMISSION_LIFE)).chain(others).collect();
         if all.len() > MOST_PEERS {
             return Err(ErrorCode::INSUFFICIENT_CAPACITY);
@@ -171,7 +179,8 @@ impl Allocations {
     pub fn set_alarm(&mut self, port: u16) {
         let Some(allocation) = self.by_port.get_mut(&port) else { return };
         self.alarms.remove(&(allocation.alarm, port));
-        allocation.alarm = allocation.held.iter().map(|held| held.until).fold(allocation.expires, Instant::min);
+        allocation.alarm =
+            allocation.held.iter().map(|held| held.until).fold(allocation.expires, Instant::min);
         self.alarms.insert((allocation.alarm, port));
     }
 

@@ -30,8 +30,8 @@ use wire::{Bucket, Instant, Outbox, Span};
 
 use crate::allocation::Allocations;
 pub use crate::counters::{Counters, Population};
-pub use crate::gate::password;
 use crate::gate::Gate;
+pub use crate::gate::password;
 pub use crate::message::{MAX_PAYLOAD, framed_length};
 use crate::overlay::{News, Overlay};
 use crate::peers::Peers;

@@ -63,7 +63,9 @@ pub fn not_understood(message: &Message) -> impl Iterator<Item = AttributeType> 
 }
 
 /// An attribute that may be absent, but not garbled.
-pub fn optional<'a, A: AttributeFromRaw<'a> + AttributeStaticType>(message: &'a Message) -> Result<Option<A>, Code> {
+pub fn optional<'a, A: AttributeFromRaw<'a> + AttributeStaticType>(
+    message: &'a Message,
+) -> Result<Option<A>, Code> {
     message.raw_attribute(A::TYPE).map(A::from_raw).transpose().or(Err(ErrorCode::BAD_REQUEST))
 }
 
@@ -74,7 +76,8 @@ pub fn required<'a, A: AttributeFromRaw<'a> + AttributeStaticType>(message: &'a 
 
 /// Every peer that `message` names.
 pub fn peers(message: &Message) -> impl Iterator<Item = Result<SocketAddr, Code>> {
-    let named = message.iter_attributes().filter(|(_, attribute)| attribute.get_type() == XorPeerAddress::TYPE);
+    let named =
+        message.iter_attributes().filter(|(_, attribute)| attribute.get_type() == XorPeerAddress::TYPE);
     named.map(|(_, attribute)| match XorPeerAddress::from_raw(attribute) {
         Ok(peer) => Ok(peer.addr(message.transaction_id())),
         Err(_) => Err(ErrorCode::BAD_REQUEST),
@@ -146,7 +149,12 @@ pub fn write_channel_data(out: &mut Vec<u8>, channel: u16, payload: &[u8], padde
 }
 
 /// Replaces `out` with a payload from a peer that has no channel.
-pub fn write_data_indication(out: &mut Vec<u8>, transaction: TransactionId, peer: SocketAddr, payload: &[u8]) {
+pub fn write_data_indication(
+    out: &mut Vec<u8>,
+    transaction: TransactionId,
+    peer: SocketAddr,
+    payload: &[u8],
+) {
     out.clear();
     out.resize(payload.len() + WRAPPING, 0);
     let kind = MessageType::from_class_method(MessageClass::Indication, DATA);

@@ -55,7 +55,13 @@ impl Ports {
         Self { first, states: vec![State::Fresh; (first..=last).len()], tokens: VecDeque::new() }
     }
 
-    pub fn take(&mut self, now: Instant, wish: Wish, dice: &mut impl Rng, sockets: &mut dyn Sockets) -> Option<Grant> {
+    pub fn take(
+        &mut self,
+        now: Instant,
+        wish: Wish,
+        dice: &mut impl Rng,
+        sockets: &mut dyn Sockets,
+    ) -> Option<Grant> {
         if let Wish::Reserved(token) = wish {
             return self.redeem(token, State::Taken).map(|port| Grant { port, token: None });
         }

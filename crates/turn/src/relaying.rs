@@ -16,21 +16,40 @@ use crate::{Client, Server, Sockets};
 const BURST: Span = Span::from_millis(500);
 
 impl Server {
-    pub(crate) fn handle_channel_data(&mut self, now: Instant, client: Client, data: &ChannelData, sockets: &mut dyn Sockets) {
+    pub(crate) fn handle_channel_data(
+        &mut self,
+        now: Instant,
+        client: Client,
+        data: &ChannelData,
+        sockets: &mut dyn Sockets,
+    ) {
         match self.allocations.of(client).and_then(|allocation| allocation.peer_of(now, data.id())) {
             Some(peer) => self.forward(now, client, peer, data.data(), sockets),
             None => self.counters.unpermitted += 1,
         }
     }
 
-    pub(crate) fn handle_send(&mut self, now: Instant, client: Client, send: &Message, sockets: &mut dyn Sockets) {
+    pub(crate) fn handle_send(
+        &mut self,
+        now: Instant,
+        client: Client,
+        send: &Message,
+        sockets: &mut dyn Sockets,
+    ) {
         match (message::peers(send).next(), send.attribute::<Data>(), message::not_understood(send).next()) {
             (Some(Ok(peer)), Ok(data), None) => self.forward(now, client, peer, data.data(), sockets),
             _ => self.counters.malformed += 1,
         }
     }
 
-    fn forward(&mut self, now: Instant, client: Client, peer: SocketAddr, payload: &[u8], sockets: &mut dyn Sockets) {
+    fn forward(
+        &mut self,
+        now: Instant,
+        client: Client,
+        peer: SocketAddr,
+        payload: &[u8],
+        sockets: &mut dyn Sockets,
+    ) {
         let Some(allocation) = self.allocations.of(client).filter(|it| it.permits(now, peer)) else {
             self.counters.unpermitted += 1;
             return;
@@ -39,8 +58,12 @@ impl Server {
         match self.peers.way_to(peer) {
             _ if payload.len() > MAX_PAYLOAD => self.counters.malformed += 1,
             Way::Forbidden => self.counters.forbidden += 1,
-            Way::Overlay(_) if peer == (self.peers.own, port).into() => self.deliver(now, port, peer, payload, sockets),
-            Way::Overlay(site) => self.overlay.send(now, (port, life), (peer, site), payload, &mut self.counters),
+            Way::Overlay(_) if peer == (self.peers.own, port).into() => {
+                self.deliver(now, port, peer, payload, sockets)
+            }
+            Way::Overlay(site) => {
+                self.overlay.send(now, (port, life), (peer, site), payload, &mut self.counters)
+            }
             Way::Direct => {
                 if self.police(now, port, payload) {
                     self.counters.sent_direct += 1;
@@ -51,7 +74,14 @@ impl Server {
     }
 
     /// Takes a datagram that came to a relayed port.
-    pub fn handle_peer(&mut self, now: Instant, port: u16, peer: SocketAddr, datagram: &[u8], sockets: &mut dyn Sockets) {
+    pub fn handle_peer(
+        &mut self,
+        now: Instant,
+        port: u16,
+        peer: SocketAddr,
+        datagram: &[u8],
+        sockets: &mut dyn Sockets,
+    ) {
         let Some(allocation) = self.allocations.at(port) else { return };
         match self.peers.way_to(peer) {
             // Data from the fleet comes only by the overlay, so a forged source address gets nothing in.
@@ -72,7 +102,14 @@ impl Server {
     }
 
     /// Hands a peer's packet to the client at `port`, if it has permitted that peer.
-    pub(crate) fn deliver(&mut self, now: Instant, port: u16, peer: SocketAddr, payload: &[u8], sockets: &mut dyn Sockets) {
+    pub(crate) fn deliver(
+        &mut self,
+        now: Instant,
+        port: u16,
+        peer: SocketAddr,
+        payload: &[u8],
+        sockets: &mut dyn Sockets,
+    ) {
         let Some(allocation) = self.allocations.at(port).filter(|it| it.permits(now, peer)) else {
             self.counters.unpermitted += 1;
             return;
@@ -87,7 +124,14 @@ impl Server {
     }
 
     /// A host behind a NAT may be unable to send to its own public address, so a local knock stays inside.
-    pub(crate) fn knock(&mut self, now: Instant, port: u16, peer: SocketAddr, knock: &[u8], sockets: &mut dyn Sockets) {
+    pub(crate) fn knock(
+        &mut self,
+        now: Instant,
+        port: u16,
+        peer: SocketAddr,
+        knock: &[u8],
+        sockets: &mut dyn Sockets,
+    ) {
         if peer.ip() == self.peers.own && self.allocations.at(peer.port()).is_some() {
             self.handle_peer(now, peer.port(), (self.peers.own, port).into(), knock, sockets);
         } else {

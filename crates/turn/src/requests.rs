@@ -45,7 +45,13 @@ struct Request<'a> {
 }
 
 impl Server {
-    pub(crate) fn handle_request(&mut self, now: Instant, client: Client, message: &Message, sockets: &mut dyn Sockets) {
+    pub(crate) fn handle_request(
+        &mut self,
+        now: Instant,
+        client: Client,
+        message: &Message,
+        sockets: &mut dyn Sockets,
+    ) {
         let question = Question::of(message);
         if message.has_method(BINDING) {
             if self.may_answer(now, client) {
@@ -73,7 +79,9 @@ impl Server {
 
     /// An address is proved by a connection or an allocation. Any other is rationed.
     fn may_answer(&mut self, now: Instant, client: Client) -> bool {
-        let may = client.connection.is_some() || self.serves(client) || self.gate.may_answer(now, client.address.ip());
+        let may = client.connection.is_some()
+            || self.serves(client)
+            || self.gate.may_answer(now, client.address.ip());
         self.counters.rationed += u64::from(!may);
         may
     }
@@ -90,7 +98,9 @@ impl Server {
             (None, _) => Err(ErrorCode::BAD_REQUEST),
         };
         match outcome {
-            Err(ErrorCode::ALLOCATION_QUOTA_REACHED | ErrorCode::INSUFFICIENT_CAPACITY) => self.counters.refused += 1,
+            Err(ErrorCode::ALLOCATION_QUOTA_REACHED | ErrorCode::INSUFFICIENT_CAPACITY) => {
+                self.counters.refused += 1
+            }
             Err(ErrorCode::FORBIDDEN) => self.counters.forbidden += 1,
             _ => {}
         }
@@ -106,15 +116,29 @@ impl Server {
             let wish = self.wish(message)?;
             if self.allocations.held_by(login.user()) >= self.rules.allocations_per_user {
                 return Err(ErrorCode::ALLOCATION_QUOTA_REACHED);
-            } else if self.is_draining || self.allocations.len() >= self.rules.allocations || self.is_saturated(now) {
+            } else if self.is_draining
+                || self.allocations.len() >= self.rules.allocations
+                || self.is_saturated(now)
+            {
                 return Err(ErrorCode::INSUFFICIENT_CAPACITY);
             }
-            let grant = self.ports.take(now, wish, &mut self.dice, sockets).ok_or(ErrorCode::INSUFFICIENT_CAPACITY)?;
+            let grant = self
+                .ports
+                .take(now, wish, &mut self.dice, sockets)
+                .ok_or(ErrorCode::INSUFFICIENT_CAPACITY)?;
             let (life, expires) = (self.dice.random(), now + Span::from_secs(lifetime.into()));
-            self.allocations.insert(Allocation::new(client, login.clone(), grant, question.transaction, life, expires));
+            self.allocations.insert(Allocation::new(
+                client,
+                login.clone(),
+                grant,
+                question.transaction,
+                life,
+                expires,
+            ));
             self.counters.allocated += 1;
         }
-        let made = self.allocations.of(client).filter(|allocation| allocation.made_by == question.transaction);
+        let made =
+            self.allocations.of(client).filter(|allocation| allocation.made_by == question.transaction);
         let grant = made.ok_or(ErrorCode::ALLOCATION_MISMATCH)?.grant;
         let answer = question
             .success()
@@ -132,7 +156,9 @@ impl Server {
         match (optional::<ReservationToken>(message)?, optional::<EvenPort>(message)?) {
             (Some(token), None) if family.is_none() => Ok(Wish::Reserved(token.token())),
             (Some(_), _) => Err(ErrorCode::BAD_REQUEST),
-            _ if family.unwrap_or(AddressFamily::IPV4) != self.family() => Err(ErrorCode::ADDRESS_FAMILY_NOT_SUPPORTED),
+            _ if family.unwrap_or(AddressFamily::IPV4) != self.family() => {
+                Err(ErrorCode::ADDRESS_FAMILY_NOT_SUPPORTED)
+            }
             (None, Some(even)) => Ok(if even.requested() { Wish::EvenAndNext } else { Wish::Even }),
             (None, None) => Ok(Wish::Any),
         }
@@ -142,7 +168,8 @@ impl Server {
         let family = self.family();
         let allocation = self.allocation_for(request)?;
         let (port, lifetime) = (allocation.grant.port, lifetime(request.message)?);
-        if optional::<RequestedAddressFamily>(request.message)?.is_some_and(|asked| asked.family() != family) {
+        if optional::<RequestedAddressFamily>(request.message)?.is_some_and(|asked| asked.family() != family)
+        {
             return Err(ErrorCode::PEER_ADDRESS_FAMILY_MISMATCH);
         }
         allocation.expires = request.now + Span::from_secs(lifetime.into());
@@ -152,7 +179,12 @@ impl Server {
 
     /// Permits the peers of a request, binds its `channel` if it has one, and asks the overlay for a call with
     /// each peer that is the fleet's own. The answer follows when the overlay has decided.
-    fn introduce(&mut self, request: &Request, channel: Option<u16>, sockets: &mut dyn Sockets) -> Result<(), Code> {
+    fn introduce(
+        &mut self,
+        request: &Request,
+        channel: Option<u16>,
+        sockets: &mut dyn Sockets,
+    ) -> Result<(), Code> {
         let &Request { now, question, message, .. } = request;
         self.allocation_for(request)?;
         let mut peers: Vec<_> = message::peers(message).take(MOST_PEERS + 1).collect::<Result<_, _>>()?;

@@ -17,7 +17,7 @@ fn url(fleet: &Deployment) -> String {
     fleet.listing().admin.into_values().next().unwrap()
 }
 
-fn fetch(method: &str, url: &str) -> String {
+pub fn fetch(method: &str, url: &str) -> String {
     let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
     let request = ureq::http::Request::builder().method(method).uri(url).body("").unwrap();
     agent.run(request).unwrap_or_else(|error| panic!("{url}: {error}")).body_mut().read_to_string().unwrap()

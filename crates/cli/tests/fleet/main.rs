@@ -6,3 +6,4 @@ mod calls;
 mod changes;
 mod conversation;
 mod deployment;
+mod turn;

@@ -84,9 +84,13 @@ pub struct Lab {
 impl Lab {
     /// Returns at once. [`Self::cluster`] waits until it is up.
     pub fn start(flags: &[&str]) -> Self {
+        Self::start_world(WORLD, flags)
+    }
+
+    pub fn start_world(world: &str, flags: &[&str]) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let scenario = folder.path().join("world.toml");
-        std::fs::write(&scenario, format!("seed = 1\nduration_s = 1\n{WORLD}")).unwrap();
+        std::fs::write(&scenario, format!("seed = 1\nduration_s = 1\n{world}")).unwrap();
         // Too long for a Unix socket's path, and with a space in it.
         let dir = folder.path().canonicalize().unwrap().join("a lab ".repeat(20).trim());
         let mut command = meshline();

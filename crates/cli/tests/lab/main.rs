@@ -3,6 +3,7 @@
 //! These tests use real time on what may be a small, busy machine. So they check what happens, and give it
 //! seconds to happen in; how fast it happens is checked in virtual time.
 
+mod browsers;
 mod connect;
 mod harness;
 mod run;

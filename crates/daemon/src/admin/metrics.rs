@@ -15,7 +15,12 @@ use super::report::{HEALTHS, counts};
 
 const VALID: &str = "names are valid and distinct";
 
-pub(super) fn render(report: &Report, links: &[Hop], mailboxes: &BTreeMap<CellId, Mailbox>) -> String {
+pub(super) fn render(
+    report: &Report,
+    links: &[Hop],
+    mailboxes: &BTreeMap<CellId, Mailbox>,
+    turn: Option<(turn::Counters, turn::Population)>,
+) -> String {
     let (page, status) = (Page(Registry::new()), &report.status);
     page.0.register(Box::new(ProcessCollector::for_self())).expect(VALID);
     page.gauges("build_info", "The program's version.", "version", [(report.version.as_str(), 1.0)]);
@@ -40,6 +45,11 @@ pub(super) fn render(report: &Report, links: &[Hop], mailboxes: &BTreeMap<CellId
     let cells =
         mailboxes.iter().map(|(cell, mailbox)| (vec![cell.0.to_string()], counts(&mailbox.counters())));
     page.counters("mailbox", &["cell"], cells);
+    if let Some((counters, population)) = turn {
+        page.counters("turn", &[], [(vec![], counts(&counters))]);
+        page.gauge("turn_allocations", "TURN allocations.", population.allocations as f64);
+        page.gauge("turn_calls", "Overlay calls that they are a party of.", population.calls as f64);
+    }
 
     let each_link = |name, help, value: fn(&Hop) -> f64| {
         page.gauges(name, help, "to", links.iter().map(|link| (link.to.as_str(), value(link))));

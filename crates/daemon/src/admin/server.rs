@@ -99,9 +99,13 @@ async fn scrape(State(node): Shared) -> Answer<impl IntoResponse> {
     // Only the steward tells of its site's links: from every relay they would be 3 million series.
     let links =
         if report.status.steward { links_from(&node, node.settings().id.site).await? } else { Vec::new() };
+    let turn = match &node.turn {
+        Some(turn) => turn.figures().await,
+        None => None,
+    };
     Ok((
         [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)],
-        metrics::render(&report, &links, &node.services.mailboxes),
+        metrics::render(&report, &links, &node.services.mailboxes, turn),
     ))
 }
 

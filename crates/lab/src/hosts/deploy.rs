@@ -14,6 +14,7 @@ use wire::{CellId, RelayId, Secret, SiteId};
 
 use super::clock::Shim;
 use super::host::{Host, Recipe};
+use super::turn;
 use crate::addresses::{Addresses, Service};
 use crate::{Options, Store};
 
@@ -22,6 +23,7 @@ pub struct Deployment<'a> {
     pub fleet: &'a Fleet,
     pub addresses: &'a Addresses,
     pub options: &'a Options,
+    pub turn_secret: &'a Secret,
 }
 
 impl Deployment<'_> {
@@ -31,6 +33,7 @@ impl Deployment<'_> {
         Listing { directory: (*self.fleet.directory).clone(), admin }.write(&dir.join("directory.toml"))?;
         replace_secret(&dir.join("hosts/fleet.key"), &self.fleet.fleet_secret())?;
         replace_secret(&dir.join("hosts/issuer.key"), &self.fleet.issuer_secret())?;
+        turn::write_files(&dir.join("hosts"), self.turn_secret)?;
 
         let shim = Arc::new(Shim::new()?);
         let start = |relay| {
@@ -74,6 +77,7 @@ impl Deployment<'_> {
         config.directory = "../../directory.toml".into();
         config.fleet_secret_files = vec!["../fleet.key".into()];
         config.admin.listen = self.addresses.admin(relay);
+        config.turn = Some(turn::config(self.addresses.turn(relay)));
         config.policy = stage::policy(self.scenario).context("in the scenario's [policy]")?;
         let cells = self.fleet.directory.cells.iter().filter(|(_, cell)| cell.offices.contains(&relay));
         config.mailbox = cells.map(|(&cell, _)| self.office(cell, relay.site, recipe)).collect();

@@ -5,6 +5,7 @@ mod deploy;
 mod disk;
 mod host;
 mod process;
+mod turn;
 
 use std::collections::BTreeMap;
 

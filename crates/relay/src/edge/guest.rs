@@ -4,7 +4,8 @@
 use trunk::AccessId;
 use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up};
 use wire::{
-    Bucket, CellId, Claims, Class, Instant, Kind, Leg, MAX_SEALED, PublicKey, Rate, RelayId, SiteId, Span, mail,
+    Bucket, CellId, Claims, Class, Instant, Kind, Leg, MAX_SEALED, PublicKey, Rate, RelayId, SiteId, Span,
+    mail,
 };
 
 use super::{Context, Hello, Host};

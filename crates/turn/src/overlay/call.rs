@@ -79,7 +79,14 @@ impl Call {
 
     /// A browser raises its video's rate until it meets loss. The edge would take that loss from both
     /// streams, so it is taken here, from video alone.
-    pub fn send(&mut self, now: Instant, born: Instant, stream: Stream, payload: &[u8], counters: &mut Counters) {
+    pub fn send(
+        &mut self,
+        now: Instant,
+        born: Instant,
+        stream: Stream,
+        payload: &[u8],
+        counters: &mut Counters,
+    ) {
         let cost = payload.len() + OVERHEAD * payload.len().div_ceil(PIECE);
         if stream == Stream::Video && self.sent.debt(now) >= VIDEO_BURST {
             counters.policed += 1;

@@ -195,7 +195,8 @@ impl Overlay {
     /// A new pair is made if the allocation has fewer than `most` at work. The oldest idle one makes way.
     fn stir_or_make(&mut self, near: Near, far: Far, most: usize) -> Option<&mut Pair> {
         let (id, pairs) = ((near.0, far.0), self.pairs.entry(near.0).or_default());
-        if !pairs.iter().any(|pair| pair.id() == id) && pairs.iter().filter(|it| !it.is_idle()).count() < most {
+        if !pairs.iter().any(|pair| pair.id() == id) && pairs.iter().filter(|it| !it.is_idle()).count() < most
+        {
             if pairs.len() == MOST_PAIRS {
                 pairs.remove(pairs.iter().position(Pair::is_idle)?);
             }

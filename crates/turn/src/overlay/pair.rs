@@ -142,7 +142,8 @@ impl Pair {
     }
 
     pub fn handle_datagram(&mut self, now: Instant, session: u32, from: SocketAddr, datagram: &mut [u8]) {
-        let mut calls = self.video.call.iter_mut().chain(&mut self.audio.call).map(Box::as_mut).chain(&mut self.replaced);
+        let mut calls =
+            self.video.call.iter_mut().chain(&mut self.audio.call).map(Box::as_mut).chain(&mut self.replaced);
         if let Some(call) = calls.find(|call| call.owns(session)) {
             call.caller.handle_datagram(now, from, datagram);
         }
@@ -218,9 +219,12 @@ impl Pair {
     }
 
     fn take_events(&mut self, cx: &mut Context) {
-        while let Some(event) = self.audio.poll_event(cx).or_else(|| self.video.poll_event(cx)).or_else(|| {
-            self.replaced.iter_mut().find_map(|call| call.poll_event(cx))
-        }) {
+        while let Some(event) = self
+            .audio
+            .poll_event(cx)
+            .or_else(|| self.video.poll_event(cx))
+            .or_else(|| self.replaced.iter_mut().find_map(|call| call.poll_event(cx)))
+        {
             match event {
                 Event::Admitted(_) => self.was_admitted = true,
                 Event::Media { stream, payload, .. } => {

@@ -43,7 +43,13 @@ impl Papers {
     }
 
     /// For a pair's audio call, or else for its `video` call of that number.
-    pub fn credential(&self, unix_time: u64, port: u16, (peer, peer_home): Far, video: Option<u64>) -> Credential {
+    pub fn credential(
+        &self,
+        unix_time: u64,
+        port: u16,
+        (peer, peer_home): Far,
+        video: Option<u64>,
+    ) -> Credential {
         let near = SocketAddr::new(self.own, port);
         let party = if near < peer { Party::A } else { Party::B };
         let pair = format!("{}{}/{}", Claims::FLEET_CALLS, near.min(peer), near.max(peer));
@@ -52,7 +58,8 @@ impl Papers {
             Some(number) => (format!("{pair}/{number}"), Class::Video),
         };
         let (exp, home) = (unix_time + TOKEN_LIFE_S, self.relay.site);
-        let token = self.issuer.sign(&Claims { call: call.clone(), party, class, exp, home, peer_home, cell: None });
+        let token =
+            self.issuer.sign(&Claims { call: call.clone(), party, class, exp, home, peer_home, cell: None });
         Credential { edges: self.edges(CallId::named(&call)), call, party, token, secret: CALL_SECRET }
     }
 
@@ -60,7 +67,8 @@ impl Papers {
     fn edges(&self, call: CallId) -> Vec<EdgeHint> {
         let siblings = self.directory.relays_at(self.relay.site).filter(|&relay| relay != self.relay);
         let sibling = siblings.min_by_key(|relay| Reverse(relay.weight(call.0)));
-        let hints = [self.relay].into_iter().chain(sibling).filter_map(|id| EdgeHint::new(&self.directory, id, call));
+        let hints =
+            [self.relay].into_iter().chain(sibling).filter_map(|id| EdgeHint::new(&self.directory, id, call));
         let mut edges: Vec<_> = hints.collect();
         let lane = u16::from(call.lane(self.directory.lanes));
         edges[0].address = SocketAddr::new(self.own_edge.ip(), self.own_edge.port() + lane);

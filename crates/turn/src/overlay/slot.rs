@@ -57,7 +57,9 @@ impl Slot {
         let event = self.call.as_mut()?.poll_event(cx)?;
         match event {
             Event::Admitted(_) => self.is_refused = false,
-            Event::Refused(refusal) => (self.is_refused, self.not_before) = (true, cx.now + refusal.retry_after),
+            Event::Refused(refusal) => {
+                (self.is_refused, self.not_before) = (true, cx.now + refusal.retry_after)
+            }
             Event::Ended(_) => (self.call, self.not_before) = (None, self.not_before.max(cx.now + PAUSE)),
             _ => {}
         }
@@ -68,4 +70,3 @@ impl Slot {
         self.call.as_ref().filter(|call| call.is_admitted()).map_or(Instant::NEVER, |_| self.used + idle)
     }
 }
-

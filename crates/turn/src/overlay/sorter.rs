@@ -22,7 +22,9 @@ const MOST_FLOWS: usize = 12;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Name {
-    Rtp { ssrc: u32 },
+    Rtp {
+        ssrc: u32,
+    },
     /// RTCP and ICE's checks. They are apart from the rest so that a busy data channel can't get them shed.
     Upkeep,
     Other,
@@ -33,7 +35,9 @@ impl Name {
     fn of(packet: &[u8]) -> Self {
         match *packet {
             [128..=191, 192..=223, ..] => Self::Upkeep,
-            [128..=191, _, _, _, _, _, _, _, a, b, c, d, ..] => Self::Rtp { ssrc: u32::from_be_bytes([a, b, c, d]) },
+            [128..=191, _, _, _, _, _, _, _, a, b, c, d, ..] => {
+                Self::Rtp { ssrc: u32::from_be_bytes([a, b, c, d]) }
+            }
             [0..=3, ..] if MessageHeader::from_bytes(packet).is_ok() => Self::Upkeep,
             _ => Self::Other,
         }

@@ -1,0 +1,128 @@
+//! TURN, as coturn's own client finds it.
+
+use std::fs;
+use std::net::{SocketAddr, UdpSocket};
+use std::process::Command;
+
+use daemon::{Certificate, TurnConfig};
+use nix::sys::signal::Signal::SIGHUP;
+
+use crate::deployment::{Deployment, eventually, ipv4};
+
+const RELAY: &str = "london/0";
+
+/// From each client: about a second of audio.
+const PACKETS: usize = 40;
+
+struct Site {
+    fleet: Deployment,
+    server: SocketAddr,
+}
+
+impl Site {
+    fn start(allow_peers: &[&str]) -> Self {
+        let mut fleet = Deployment::plan(&["london", "london"], ipv4, "--lanes 2");
+        let directory = fleet.listing().directory;
+        let ip = directory.member(directory.relay_named(RELAY).unwrap()).unwrap().address.ip();
+        let server = SocketAddr::new(ip, 3478);
+        let mut turn = TurnConfig::new(server, "turn.secret");
+        turn.also_listen.push((ip, 5349).into());
+        turn.tls = Some(Certificate { cert: "turn.crt".into(), key: "turn.key".into() });
+        turn.rules.allow_peers = allow_peers.iter().map(|network| network.parse().unwrap()).collect();
+        fleet.configure(RELAY, |config| config.turn = Some(turn));
+        write_keys(&fleet, "first");
+        fleet.start();
+        Self { fleet, server }
+    }
+
+    /// What `turnutils_uclient` printed. It is trusted to judge the server, but its exit status says little.
+    fn uclient(&self, secret: &str, flags: &str) -> String {
+        let mut command = Command::new("timeout");
+        command.args(["30", "turnutils_uclient", "-u", "ada", "-W", secret, "-n", &PACKETS.to_string()]);
+        command.args(flags.split_whitespace()).arg(self.server.ip().to_string());
+        let output = command.current_dir(self.fleet.file(RELAY, "")).output().unwrap();
+        assert_ne!(output.status.code(), Some(127), "run scripts/install-test-tools");
+        String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into()
+    }
+
+    #[track_caller]
+    fn passes(&self, secret: &str, flags: &str) {
+        let said = self.uclient(secret, flags);
+        let total =
+            |name| said.rsplit_once(name)?.1.split(|c: char| !c.is_ascii_digit()).next()?.parse().ok();
+        let (sent, received): (Option<usize>, _) = (total("tot_send_msgs="), total("tot_recv_msgs="));
+        assert!(sent >= Some(PACKETS) && sent == received, "with {flags}:\n{said}");
+    }
+
+    fn metric(&self, name: &str) -> u64 {
+        let url = self.fleet.listing().admin.into_values().next().unwrap();
+        let page = crate::admin::fetch("GET", &format!("{url}/metrics"));
+        page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+    }
+}
+
+/// A new shared secret and certificate. The certificate is also kept under the secret's name.
+fn write_keys(fleet: &Deployment, secret: &str) {
+    let mut parameters = rcgen::CertificateParams::new(["localhost".to_owned()]).unwrap();
+    parameters.distinguished_name.push(rcgen::DnType::CommonName, secret);
+    let key = rcgen::KeyPair::generate().unwrap();
+    let cert = parameters.self_signed(&key).unwrap().pem();
+    let kept = format!("{secret}.crt");
+    for (file, text) in
+        [("turn.secret", secret), ("turn.key", &key.serialize_pem()), ("turn.crt", &cert), (&kept, &cert)]
+    {
+        fs::write(fleet.file(RELAY, file), text).unwrap();
+    }
+}
+
+/// A peer outside the fleet that returns whatever it is sent. Gives the flags that name it.
+fn echo() -> String {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let port = socket.local_addr().unwrap().port();
+    std::thread::spawn(move || {
+        let mut buffer = [0; 2_000];
+        while let Ok((length, from)) = socket.recv_from(&mut buffer) {
+            socket.send_to(&buffer[..length], from).ok();
+        }
+    });
+    format!("-c -e 127.0.0.1 -r {port}")
+}
+
+#[test]
+fn coturns_client_loses_nothing_over_udp_tcp_and_tls() {
+    let site = Site::start(&["127.0.0.1/32"]);
+    let (site, echo) = (&site, echo());
+    std::thread::scope(|scope| {
+        for transport in ["", "-t", "-t -S -p 5349", "-t -S -p 3478"] {
+            // To an outside peer by a channel and by Send, and then between allocations, with RTCP beside.
+            for manner in [&echo, &format!("{echo} -s -l 1001"), "-y", "-y -c -s -l 101"] {
+                let flags = format!("{transport} {manner}");
+                scope.spawn(move || site.passes("first", &flags));
+            }
+        }
+    });
+    assert!(site.metric("meshline_turn_sent_direct_total") >= 8 * PACKETS as u64);
+    assert!(site.metric("meshline_turn_sent_overlay_total") >= 16 * PACKETS as u64);
+    assert!(site.fleet.report(RELAY).status.counters.admitted > 0);
+}
+
+#[test]
+fn a_reload_replaces_the_secret_and_the_certificate_under_a_running_call() {
+    let site = Site::start(&[]);
+    assert!(site.uclient("first", &echo()).contains("403"));
+    std::thread::scope(|scope| {
+        scope.spawn(|| site.passes("first", "-y -c -t -S -E first.crt -z 150"));
+        eventually("the call has begun", || site.metric("meshline_turn_sent_overlay_total") > 0);
+        write_keys(&site.fleet, "second");
+        site.fleet.signal(RELAY, SIGHUP);
+        eventually("the files are taken up", || site.fleet.report(RELAY).reloads.accepted > 0);
+        scope.spawn(|| site.passes("second", "-y -c -t -S -E second.crt"));
+        assert!(!site.uclient("first", "-y -c").contains("tot_recv_msgs"));
+    });
+    assert!(site.metric("meshline_turn_bad_credentials_total") > 0);
+
+    fs::write(site.fleet.file(RELAY, "turn.key"), "not a key").unwrap();
+    eventually("the key is rejected", || {
+        site.fleet.report(RELAY).reloads.problem.is_some_and(|why| why.contains("TLS"))
+    });
+}

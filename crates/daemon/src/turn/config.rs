@@ -1,0 +1,134 @@
+//! The `[turn]` table, and the files that it names.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use turn::Rules;
+
+use crate::Problem;
+use crate::document::Document;
+
+/// RFC 8489, section 14.9, in bytes so that challenges stay small.
+const LONGEST_REALM: usize = 127;
+
+/// Lower ports belong to system services (RFC 8656, section 7.2).
+const LOWEST_PORT: u16 = 1_024;
+
+/// How a relay serves STUN and TURN.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TurnConfig {
+    /// For UDP and TCP, and for TLS if there is a certificate. Relayed ports listen at its IP address too.
+    pub listen: SocketAddr,
+    /// Further addresses for TCP and TLS, such as ports 5349 and 443.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub also_listen: Vec<SocketAddr>,
+    /// Each holds one shared secret, as text. A credential made from any of them is good.
+    pub secret_files: Vec<PathBuf>,
+    /// What TLS clients are shown.
+    pub tls: Option<Certificate>,
+    /// Whom it serves, and how much.
+    #[serde(default)]
+    pub rules: Rules,
+}
+
+/// Two PEM files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Certificate {
+    /// The certificate, followed by its chain.
+    pub cert: PathBuf,
+    /// Its private key.
+    pub key: PathBuf,
+}
+
+/// What the files held.
+#[derive(Clone)]
+pub struct Keys {
+    pub(super) shared_secrets: Vec<String>,
+    pub(super) tls: Option<Arc<ServerConfig>>,
+}
+
+impl std::fmt::Debug for Keys {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Keys(..)")
+    }
+}
+
+impl TurnConfig {
+    /// A server with one secret, no TLS and the usual rules.
+    pub fn new(listen: SocketAddr, secret_file: impl Into<PathBuf>) -> Self {
+        let secret_files = vec![secret_file.into()];
+        Self { listen, also_listen: Vec::new(), secret_files, tls: None, rules: Rules::default() }
+    }
+
+    pub(crate) fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let tls = self.tls.iter_mut().flat_map(|tls| [&mut tls.cert, &mut tls.key]);
+        self.secret_files.iter_mut().chain(tls)
+    }
+
+    /// What only a restart can change.
+    pub(crate) fn sockets(&self) -> impl PartialEq {
+        (self.listen, &self.also_listen, self.rules.ports)
+    }
+
+    /// Checks the table, and reads its files.
+    pub(crate) fn load(&self, document: &Document) -> Result<Keys, Problem> {
+        self.check(document)?;
+        let secret = |path: &PathBuf| {
+            let remedy =
+                "name a file with the app's secret, or make one with `meshline keygen --kind shared`";
+            read_secret(path).map_err(|what| document.problem("turn.secret_files", what, remedy))
+        };
+        let tls = |files: &Certificate| {
+            let remedy = "name a certificate and its own private key, both in PEM";
+            let what = |error| format!("cannot serve TLS with {}: {error}", files.cert.display());
+            files.read().map(Arc::new).map_err(|error| document.problem("turn.tls", what(error), remedy))
+        };
+        Ok(Keys {
+            shared_secrets: self.secret_files.iter().map(secret).collect::<Result<_, _>>()?,
+            tls: self.tls.as_ref().map(tls).transpose()?,
+        })
+    }
+
+    fn check(&self, document: &Document) -> Result<(), Problem> {
+        let Rules { ref realm, ports: (first, last), allocation_mbps, direct_mbps, .. } = self.rules;
+        let demands = [
+            ("secret_files", !self.secret_files.is_empty(), "name at least one file"),
+            ("rules.realm", (1..=LONGEST_REALM).contains(&realm.len()), "give a name of 1 to 127 bytes"),
+            ("rules.ports", (LOWEST_PORT..=last).contains(&first), "give [first, last], from 1024 up"),
+            ("rules.allocation_mbps", allocation_mbps > 0.0, "give a rate above zero"),
+            ("rules.direct_mbps", direct_mbps > 0.0, "give a rate above zero"),
+        ];
+        demands.into_iter().find(|&(_, is_met, _)| !is_met).map_or(Ok(()), |(key, _, remedy)| {
+            Err(document.problem(
+                &format!("turn.{key}"),
+                format!("TURN can't work with this `{key}`"),
+                remedy,
+            ))
+        })
+    }
+}
+
+impl Certificate {
+    fn read(&self) -> Result<ServerConfig, Box<dyn std::error::Error>> {
+        let chain = CertificateDer::pem_file_iter(&self.cert)?.collect::<Result<_, _>>()?;
+        let builder = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
+        let builder = builder.with_safe_default_protocol_versions()?.with_no_client_auth();
+        Ok(builder.with_single_cert(chain, PrivateKeyDer::from_pem_file(&self.key)?)?)
+    }
+}
+
+fn read_secret(path: &Path) -> Result<String, Problem> {
+    match fs::read_to_string(path).map_err(|error| Problem::io("read", path, &error))?.trim() {
+        "" => Err(Problem::new(format!("{} is empty", path.display()), "put the secret in it")),
+        secret => Ok(secret.into()),
+    }
+}

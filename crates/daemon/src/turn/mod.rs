@@ -1,0 +1,114 @@
+//! The TURN server's shell. It has two threads of its own, so that nothing a stock client does holds up a lane.
+//!
+//! - `worker` runs the server and its UDP sockets
+//! - `streams` reads and writes TCP and TLS connections, whose handshakes take milliseconds
+
+mod config;
+mod sockets;
+mod streams;
+mod worker;
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio_rustls::rustls::ServerConfig;
+use turn::{Counters, Population, Server};
+use wire::Instant;
+
+pub use self::config::{Certificate, Keys, TurnConfig};
+use self::sockets::Sockets;
+use self::worker::Worker;
+use crate::clock::Clock;
+use crate::udp::Bell;
+use crate::{Problem, Settings, secrets};
+
+/// How many orders may wait. Most are messages from connections, which stop reading when it is full.
+const WAITING_ORDERS: usize = 1_024;
+
+type Order = Box<dyn FnOnce(&mut Worker, Instant) + Send>;
+
+/// The way to the worker's thread.
+#[derive(Clone)]
+struct Door {
+    orders: mpsc::Sender<Order>,
+    bell: Arc<Bell>,
+}
+
+impl Door {
+    async fn tell(&self, order: impl FnOnce(&mut Worker, Instant) + Send + 'static) {
+        self.orders.send(Box::new(order)).await.ok();
+        self.bell.ring();
+    }
+}
+
+/// A running TURN server.
+pub(crate) struct Turn {
+    door: Door,
+    tls: watch::Sender<Option<Arc<ServerConfig>>>,
+}
+
+impl Turn {
+    /// Starts one, if the configuration has a `[turn]` table.
+    pub fn start(settings: &Settings, clock: Clock) -> Result<Option<Self>, Problem> {
+        let Some((config, keys)) = settings.turn() else { return Ok(None) };
+        // Each allocation is a descriptor, and the usual soft limit is 1,024.
+        getrlimit(Resource::RLIMIT_NOFILE)
+            .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard))
+            .ok();
+        let (orders, to_obey) = mpsc::channel(WAITING_ORDERS);
+        let door = Door { orders, bell: Arc::new(Bell::new().map_err(Problem::exhausted)?) };
+        let (tls, certificates) = watch::channel(keys.tls.clone());
+
+        let sockets = Sockets::bind(config.listen, settings.member().address.ip())?;
+        let plan = plan(settings, config, keys);
+        let server = Server::new(clock.now(), clock.unix().as_secs(), plan, secrets::random().0);
+        Worker::start(server, sockets, settings.config.listen.ip(), clock, door.bell.clone(), to_obey)?;
+        streams::start(config, door.clone(), certificates)?;
+        Ok(Some(Self { door, tls }))
+    }
+
+    /// Takes up reloaded files. Connections keep the certificate that they began with.
+    pub async fn follow(&self, settings: &Settings) {
+        let Some((config, keys)) = settings.turn() else { return };
+        self.tls.send_replace(keys.tls.clone());
+        let plan = plan(settings, config, keys);
+        self.door.tell(|worker, _| worker.server.follow(plan)).await;
+    }
+
+    pub async fn drain(&self) {
+        self.door.tell(|worker, _| worker.server.drain()).await;
+    }
+
+    pub async fn figures(&self) -> Option<(Counters, Population)> {
+        let (reply, answer) = oneshot::channel();
+        self.door
+            .tell(|worker, _| _ = reply.send((worker.server.counters(), worker.server.population())))
+            .await;
+        answer.await.ok()
+    }
+
+    /// Returns if its thread panics.
+    pub async fn died(&self) {
+        self.door.orders.closed().await;
+    }
+}
+
+fn plan(settings: &Settings, config: &TurnConfig, keys: &Keys) -> turn::Settings {
+    let lanes = settings.config.listen;
+    let own_ip = match lanes.ip() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
+        ip => ip,
+    };
+    turn::Settings {
+        relay: settings.id,
+        directory: Arc::new(settings.listing.directory.clone()),
+        own_edge: SocketAddr::new(own_ip, lanes.port()),
+        fleet_secrets: settings.fleet_secrets.clone(),
+        shared_secrets: keys.shared_secrets.clone(),
+        trunk: settings.config.policy.trunk_settings(),
+        rules: config.rules.clone(),
+    }
+}

@@ -1,0 +1,81 @@
+//! The sockets that the server is lent: its listener, its connections, and one for each relayed port.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+use turn::Client;
+use wire::Outbox;
+
+use super::streams::Connection;
+use crate::Problem;
+use crate::udp::Socket;
+
+pub(super) struct Sockets {
+    pub listener: Arc<Socket>,
+    /// What is to be sent from it.
+    pub to_clients: Outbox,
+    pub connections: HashMap<Client, Connection>,
+    pub relayed: HashMap<u16, UdpSocket>,
+    /// Says which relayed ports have input.
+    pub epoll: Arc<Epoll>,
+    relayed_ip: IpAddr,
+}
+
+impl Sockets {
+    /// Listens at `listen`, for allocations that are to be known by the address `advertised`.
+    pub fn bind(listen: SocketAddr, advertised: IpAddr) -> Result<Self, Problem> {
+        let listener =
+            Socket::bind(listen).map_err(|error| Problem::listening("turn.listen", listen, &error))?;
+        let relayed_ip = match (listen.ip(), advertised) {
+            (ip, _) if ip.is_ipv4() == advertised.is_ipv4() => ip,
+            (ip, IpAddr::V4(_)) if ip.is_unspecified() => Ipv4Addr::UNSPECIFIED.into(),
+            _ => {
+                let what = format!("relayed ports at {advertised} can't listen at {}", listen.ip());
+                return Err(Problem::new(
+                    what,
+                    "set `turn.listen` to an address of the same family, or [::]",
+                ));
+            }
+        };
+        let epoll =
+            Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC).map_err(|errno| Problem::exhausted(errno.into()))?;
+        Ok(Self {
+            listener: Arc::new(listener),
+            to_clients: Outbox::default(),
+            connections: HashMap::new(),
+            relayed: HashMap::new(),
+            epoll: Arc::new(epoll),
+            relayed_ip,
+        })
+    }
+}
+
+impl turn::Sockets for Sockets {
+    fn open(&mut self, port: u16) -> bool {
+        let Ok(socket) = UdpSocket::bind((self.relayed_ip, port)) else { return false };
+        let input = EpollEvent::new(EpollFlags::EPOLLIN, port.into());
+        let is_open = socket.set_nonblocking(true).is_ok() && self.epoll.add(&socket, input).is_ok();
+        self.relayed.extend(is_open.then_some((port, socket)));
+        is_open
+    }
+
+    fn close(&mut self, port: u16) {
+        self.relayed.remove(&port);
+    }
+
+    fn send_to_client(&mut self, client: Client, message: &[u8]) {
+        if client.connection.is_none() {
+            self.to_clients.push(client.address, message);
+        } else if let Some(connection) = self.connections.get(&client) {
+            connection.send(message);
+        }
+    }
+
+    fn send_to_peer(&mut self, port: u16, peer: SocketAddr, datagram: &[u8]) {
+        if let Some(socket) = self.relayed.get(&port) {
+            socket.send_to(datagram, peer).ok();
+        }
+    }
+}

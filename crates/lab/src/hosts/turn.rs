@@ -1,0 +1,29 @@
+//! The TURN servers of a lab, set up so that tools on the same machine can use them.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::Result;
+use daemon::{Certificate, TurnConfig, secrets};
+use wire::Secret;
+
+/// Below the ports that Linux gives to programs that ask for any, and below every lab's block.
+const RELAYED_PORTS: (u16, u16) = (16_384, 32_767);
+
+/// Writes the shared secret, and a certificate that nobody signed, into the folder of all `hosts`.
+pub fn write_files(hosts: &Path, secret: &Secret) -> Result<()> {
+    let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()])?;
+    secrets::write_private(&hosts.join("turn.secret"), &String::from(*secret))?;
+    secrets::write_private(&hosts.join("turn.crt"), &identity.cert.pem())?;
+    Ok(secrets::write_private(&hosts.join("turn.key"), &identity.signing_key.serialize_pem())?)
+}
+
+pub fn config(listen: SocketAddr) -> TurnConfig {
+    let mut config = TurnConfig::new(listen, "../turn.secret");
+    config.tls = Some(Certificate { cert: "../turn.crt".into(), key: "../turn.key".into() });
+    config.rules.ports = RELAYED_PORTS;
+    config.rules.allow_peers = vec!["127.0.0.0/8".parse().expect("a network")];
+    // A load generator makes all of its allocations under one name.
+    config.rules.allocations_per_user = config.rules.allocations;
+    config
+}
