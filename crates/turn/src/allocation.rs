@@ -32,8 +32,7 @@ pub struct Allocation {
     /// Tells it from every other owner of its port.
     pub life: u64,
     pub expires: Instant,
-    /// Its traffic with peers outside the fleet.
-    pub direct: Bucket,
+    pub traffic: Bucket,
     pub held: Vec<Held>,
     permissions: Vec<(IpAddr, Instant)>,
     channels: Vec<Channel>,
@@ -71,7 +70,7 @@ impl Allocation {
             made_by,
             life,
             expires,
-            direct: Bucket::default(),
+            traffic: Bucket::default(),
             held: Vec::new(),
             permissions: Vec::new(),
             channels: Vec::new(),

@@ -13,7 +13,7 @@ pub struct Counters {
     pub rationed: u64,
     /// Requests whose credential was wrong or had expired.
     pub bad_credentials: u64,
-    /// Messages that were not STUN or TURN, or held too much.
+    /// Messages that were not STUN or TURN.
     pub malformed: u64,
     /// Allocations made.
     pub allocated: u64,
@@ -29,7 +29,7 @@ pub struct Counters {
     pub sent_direct: u64,
     /// Packets sent over the overlay.
     pub sent_overlay: u64,
-    /// Packets dropped for being beyond a rate.
+    /// Packets dropped for being too large, or beyond a rate.
     pub policed: u64,
     /// Packets dropped because no call was admitted for them in time.
     pub unadmitted: u64,

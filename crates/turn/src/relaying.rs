@@ -12,7 +12,7 @@ use crate::message::{self, MAX_PAYLOAD};
 use crate::peers::Way;
 use crate::{Client, Server, Sockets};
 
-/// Direct traffic may run this far ahead of its rates: a key frame.
+/// Traffic may run this far ahead of its rates: a key frame.
 const BURST: Span = Span::from_millis(500);
 
 impl Server {
@@ -55,8 +55,11 @@ impl Server {
             return;
         };
         let (port, life) = (allocation.grant.port, allocation.life);
-        match self.peers.way_to(peer) {
-            _ if payload.len() > MAX_PAYLOAD => self.counters.malformed += 1,
+        let way = self.peers.way_to(peer);
+        if !self.police(now, port, way, payload) {
+            return;
+        }
+        match way {
             Way::Forbidden => self.counters.forbidden += 1,
             Way::Overlay(_) if peer == (self.peers.own, port).into() => {
                 self.deliver(now, port, peer, payload, sockets)
@@ -65,10 +68,8 @@ impl Server {
                 self.overlay.send(now, (port, life), (peer, site), payload, &mut self.counters)
             }
             Way::Direct => {
-                if self.police(now, port, payload) {
-                    self.counters.sent_direct += 1;
-                    sockets.send_to_peer(port, peer, payload);
-                }
+                self.counters.sent_direct += 1;
+                sockets.send_to_peer(port, peer, payload);
             }
         }
     }
@@ -92,9 +93,8 @@ impl Server {
             }
             Way::Forbidden => self.counters.forbidden += 1,
             Way::Direct if !allocation.permits(now, peer) => self.counters.unpermitted += 1,
-            Way::Direct if datagram.len() > MAX_PAYLOAD => self.counters.malformed += 1,
             Way::Direct => {
-                if self.police(now, port, datagram) {
+                if self.police(now, port, Way::Direct, datagram) {
                     self.deliver(now, port, peer, datagram, sockets);
                 }
             }
@@ -144,12 +144,14 @@ impl Server {
         self.direct.debt(now) > BURST / 10
     }
 
-    /// Whether a direct packet is within its allocation's rate and the server's.
-    fn police(&mut self, now: Instant, port: u16, payload: &[u8]) -> bool {
+    /// Whether a packet is within its allocation's rate and, if it goes direct, the server's. On the overlay
+    /// the edge has a stricter limit, but a flood should not get as far as a lane.
+    fn police(&mut self, now: Instant, port: u16, way: Way, payload: &[u8]) -> bool {
         let bytes = payload.len() + IP_UDP_OVERHEAD;
         let [each, all] = [self.rules.allocation_mbps, self.rules.direct_mbps].map(Rate::from_mbps);
-        let fits = self.allocations.at(port).is_some_and(|it| it.direct.take(now, bytes, each, BURST))
-            && self.direct.take(now, bytes, all, BURST);
+        let fits = payload.len() <= MAX_PAYLOAD
+            && self.allocations.at(port).is_some_and(|it| it.traffic.take(now, bytes, each, BURST))
+            && (way != Way::Direct || self.direct.take(now, bytes, all, BURST));
         self.counters.policed += u64::from(!fits);
         fits
     }

@@ -43,9 +43,9 @@ pub struct Rules {
     pub allocations: usize,
     /// The most for one user name.
     pub allocations_per_user: usize,
-    /// What one allocation may exchange with peers outside the fleet, both ways together.
+    /// What one allocation may send, and take from peers outside the fleet, in all.
     pub allocation_mbps: f64,
-    /// What all of them may. It is on top of the relay's capacity in the directory.
+    /// What all may exchange with peers outside the fleet. It is on top of the relay's capacity in the directory.
     pub direct_mbps: f64,
 }
 

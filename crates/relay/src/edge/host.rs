@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use trunk::{AccessId, Peer};
 use wire::access::{Epoch, Refusal, State};
-use wire::{Address, Bucket, Header, Instant, Kind, Location, Path, Rate, RelayId, Route, SiteId, Span};
+use wire::{
+    Address, Bucket, Class, Header, Instant, Kind, Location, Path, Rate, RelayId, Route, SiteId, Span,
+};
 
 use super::Context;
 use super::admission::Asking;
@@ -22,6 +24,9 @@ const REFUSAL_LIFE: Span = Span::from_secs(2);
 
 /// A leg may run this far ahead of its class: a key frame, and a replay from its last edge on top.
 const BURST: Span = Span::from_millis(600);
+
+/// Audio may run this much further, so that a leg which sends too much video loses only video.
+const AUDIO_HEADROOM: Span = Span::from_millis(100);
 
 /// Beyond its class, a leg may send this much as spare frames: enough for the richest audio codecs.
 const EXCESS: Rate = Rate::from_kbps(384);
@@ -180,7 +185,7 @@ impl Host {
         let mut header =
             Header { backup: course.route.backup, ..Header::new(kind, to, course.route.primary) };
         if kind.is_media() {
-            let Some(is_excess) = self.police(cx, body.len()) else { return };
+            let Some(is_excess) = self.police(cx, kind, body.len()) else { return };
             if kind == Kind::Video && course.is_video_shed {
                 if !self.trickle.take(cx.now, body.len() + FRAME_OVERHEAD, TRICKLE, TRICKLE_BURST) {
                     cx.switch.counters.shed += 1;
@@ -201,15 +206,17 @@ impl Host {
     }
 
     /// Whether a media frame is beyond the leg's class, or nothing if it is too far beyond to carry.
-    fn police(&mut self, cx: &mut Context, bytes: usize) -> Option<bool> {
+    fn police(&mut self, cx: &mut Context, kind: Kind, bytes: usize) -> Option<bool> {
         self.frames += 1;
         let cost = bytes + FRAME_OVERHEAD;
-        if self.allowance.take(cx.now, cost, self.pass.class.rate(), BURST) {
+        let depth = if kind == Kind::Audio { BURST + AUDIO_HEADROOM } else { BURST };
+        let has_claim = kind == Kind::Audio || self.pass.class == Class::Video;
+        if has_claim && self.allowance.take(cx.now, cost, self.pass.class.rate(), depth) {
             return Some(false);
         }
         self.policed += 1;
         cx.switch.counters.policed += 1;
-        self.excess.take(cx.now, cost, EXCESS, BURST).then_some(true)
+        self.excess.take(cx.now, cost, EXCESS, depth).then_some(true)
     }
 
     pub fn crosses(&self, is_meant: impl Fn((SiteId, SiteId)) -> bool) -> bool {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use caller::{Caller, Event, Options, Stream};
 use rand::Rng;
-use wire::{Bucket, Class, Credential, Instant, Rate, Span};
+use wire::{Credential, Instant, Span};
 
 use super::{Context, PairId};
 use crate::Counters;
@@ -18,17 +18,6 @@ const LINGER: Span = Span::from_secs(2);
 /// A caller has a session with each of two edges, and takes a new one each time that it dials.
 const MOST_SESSIONS: usize = 4;
 
-/// What an edge charges for a packet beyond its payload (the seal and the headers), and the most under one seal.
-pub const OVERHEAD: usize = 105;
-const PIECE: usize = 1_232;
-
-/// An edge lets a leg run 600 ms ahead of its class. Video stops short of that, so the rest is audio's.
-const VIDEO_BURST: Span = Span::from_millis(540);
-const EDGE_BURST: Span = Span::from_millis(600);
-
-/// What an edge carries beyond a leg's class as spare frames, on which video starts out.
-const SPARE: Rate = Rate::from_kbps(384);
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     Opening { until: Instant },
@@ -41,15 +30,13 @@ pub struct Call {
     pub caller: Caller,
     pub stage: Stage,
     pair: PairId,
-    rate: Rate,
-    sent: Bucket,
     /// The one that it last sent on comes first.
     sessions: VecDeque<u32>,
 }
 
 impl Call {
     /// None if the server has all the calls that it may.
-    pub fn open(cx: &mut Context, pair: PairId, class: Class, credential: &Credential) -> Option<Box<Self>> {
+    pub fn open(cx: &mut Context, pair: PairId, credential: &Credential) -> Option<Box<Self>> {
         if cx.desk.calls >= cx.desk.most_calls {
             return None;
         }
@@ -59,8 +46,6 @@ impl Call {
             caller: Caller::new(cx.now, credential, options, cx.desk.dice.random()),
             stage: Stage::Opening { until: cx.now + PATIENCE },
             pair,
-            rate: if class == Class::Audio { class.rate() + SPARE } else { class.rate() },
-            sent: Bucket::default(),
             sessions: VecDeque::new(),
         }))
     }
@@ -77,8 +62,6 @@ impl Call {
         self.sessions.contains(&session)
     }
 
-    /// A browser raises its video's rate until it meets loss. The edge would take that loss from both
-    /// streams, so it is taken here, from video alone.
     pub fn send(
         &mut self,
         now: Instant,
@@ -87,14 +70,9 @@ impl Call {
         payload: &[u8],
         counters: &mut Counters,
     ) {
-        let cost = payload.len() + OVERHEAD * payload.len().div_ceil(PIECE);
-        if stream == Stream::Video && self.sent.debt(now) >= VIDEO_BURST {
-            counters.policed += 1;
-        } else if self.caller.send_media_born(now, born, stream, payload).is_ok() {
-            self.sent.charge(now, cost, self.rate, EDGE_BURST);
-            counters.sent_overlay += 1;
-        } else {
-            counters.unadmitted += 1;
+        match self.caller.send_media_born(now, born, stream, payload) {
+            Ok(()) => counters.sent_overlay += 1,
+            Err(_) => counters.unadmitted += 1,
         }
     }
 

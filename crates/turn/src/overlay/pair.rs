@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 
 use caller::{Event, MAX_AGE, Stream};
 use serde::{Deserialize, Serialize};
-use wire::{Class, Instant, Span};
+use wire::{Instant, Span};
 
 use super::call::{Call, Stage};
 use super::slot::Slot;
@@ -135,7 +135,7 @@ impl Pair {
         }
     }
 
-    /// Video borrows the audio call while its own opens. Once refused it is dropped, to keep audio's room.
+    /// While its own call opens, video starts out on the audio call, as spare frames. Once refused it is dropped.
     fn call_for(&mut self, stream: Stream) -> Option<&mut Call> {
         let may_borrow = stream == Stream::Audio || !self.video.is_refused;
         self.video.admitted().or(self.audio.admitted().filter(|_| may_borrow))
@@ -195,7 +195,7 @@ impl Pair {
 
     fn open(&self, cx: &mut Context, video: Option<u64>) -> Option<Box<Call>> {
         let credential = cx.desk.papers.credential(cx.unix_time, self.near.0, self.far, video);
-        Call::open(cx, self.id(), video.map_or(Class::Audio, |_| Class::Video), &credential)
+        Call::open(cx, self.id(), &credential)
     }
 
     fn send_waiting(&mut self, cx: &mut Context) {

@@ -5,7 +5,8 @@ use caller::Stream;
 use stun_types::message::MessageHeader;
 use wire::{Bucket, Instant, Rate, Span};
 
-use super::call::OVERHEAD;
+/// What a packet costs the overlay beyond its own bytes: the seal and the headers.
+const OVERHEAD: usize = 105;
 
 /// No speech packet is larger: this is 60 ms of Opus at 64 kbit/s with redundancy. A key frame's are 1,200.
 const LARGEST_AUDIO: usize = 700;

@@ -1,0 +1,126 @@
+//! Credentials, and what strangers can make a server do.
+
+use std::net::SocketAddr;
+
+use meshline_turn::{Client, Rules, password};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::test_runner::TestRunner;
+use stun_types::attribute::{AttributeType, AttributeWrite, RawAttribute};
+use stun_types::message::{BINDING, MessageClass, Method};
+use turn_types::message::ALLOCATE;
+use wire::Span;
+
+use crate::client::User;
+use crate::world::{LONDON, SHARED_SECRET, UNIX_START, World};
+
+#[test]
+fn the_password_is_the_one_that_other_tools_make() {
+    // printf 1800000000:ada | openssl dgst -binary -sha1 -hmac secret | base64
+    assert_eq!(password("secret", "1800000000:ada"), "4wtHCF5ULQJy4kJcUFBQm8T2hcs=");
+}
+
+#[test]
+fn only_a_true_and_current_credential_allocates() {
+    let mut world = World::lone(Rules::default());
+    let mut number = 0;
+    let mut outcome = |username: String, secret| {
+        number += 1;
+        let mut user = User::new(LONDON, number);
+        (user.password, user.username) = (password(secret, &username), username);
+        user.allocate(&mut world, &[]).map(drop)
+    };
+    assert_eq!(outcome(format!("{}:ada", UNIX_START + 5), SHARED_SECRET), Ok(()));
+    assert_eq!(outcome(format!("{}", UNIX_START + 5), SHARED_SECRET), Ok(()));
+    assert_eq!(outcome(format!("{}:ada", UNIX_START + 5), "a guess"), Err(401));
+    assert_eq!(outcome(format!("{}:ada", UNIX_START - 1), SHARED_SECRET), Err(401));
+    assert_eq!(outcome("ada".into(), SHARED_SECRET), Err(401));
+}
+
+#[test]
+fn a_request_that_was_overheard_is_no_good_from_another_address() {
+    let mut world = World::lone(Rules::default());
+    let mut thief = User::allocated(&mut world, LONDON, 1);
+    thief.client.address.set_port(5_001);
+    let request = thief.write(MessageClass::Request, ALLOCATE, &[], &[]);
+    assert_eq!(thief.exchange(&mut world, &request), Err(438));
+}
+
+#[test]
+fn an_allocation_outlives_its_credential_its_nonce_and_its_secret() {
+    let mut world = World::lone(Rules::default());
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    let (first_nonce, host) = (user.nonce.clone(), world.host(LONDON));
+    host.settings.shared_secrets = vec!["the next".into()];
+    host.server.follow(host.settings.clone());
+    assert_eq!(User::new(LONDON, 2).allocate(&mut world, &[]), Err(401));
+    for _ in 0..8 {
+        world.now += Span::from_secs(500);
+        assert_eq!(user.refresh(&mut world, 600), Ok(600));
+    }
+    assert_ne!(user.nonce, first_nonce);
+
+    user.username = format!("{}:eve", UNIX_START * 2);
+    user.password = password("the next", &user.username);
+    assert_eq!(user.refresh(&mut world, 0), Err(441));
+}
+
+#[test]
+fn a_forged_flood_draws_few_replies_and_locks_nobody_else_out() {
+    let mut world = World::lone(Rules::default());
+    let mut victim = User::new(LONDON, 1);
+    for port in 0..20_000 {
+        let request = victim.write(MessageClass::Request, [ALLOCATE, BINDING][port % 2], &[], &[]);
+        let forged =
+            Client { address: SocketAddr::new(victim.client.address.ip(), port as u16), connection: None };
+        world.client_sends(forged, LONDON, &request);
+        world.now += Span::from_micros(50);
+    }
+    let replies = &world.host(LONDON).wires.to_clients;
+    assert!((299..=301).contains(&replies.len()), "a burst of 200, and 100 for the second");
+    assert!(replies.iter().all(|(_, reply)| reply.len() <= 80));
+    User::allocated(&mut world, LONDON, 2);
+}
+
+/// The attributes of STUN and TURN, and their neighbours, with any bytes in them.
+fn attributes() -> impl Strategy<Value = Vec<(u16, Vec<u8>)>> {
+    let kind = prop_oneof![0..0x24_u16, 0x8000..0x8004_u16, Just(0x8028)];
+    let value = (
+        vec(prop_oneof![0..3_u8, any::<u8>()], 36),
+        prop::sample::select(&[0, 1, 3, 4, 8, 16, 20, 32, 36][..]),
+    );
+    vec((kind, value.prop_map(|(bytes, length)| bytes[..length].to_vec())), 0..5)
+}
+
+#[test]
+fn no_message_upsets_the_server_whether_or_not_it_is_signed() {
+    let mut world = World::lone(Rules::default());
+    let mut bystander = User::allocated(&mut world, LONDON, 1);
+    let user = User::allocated(&mut world, LONDON, 2);
+    let world = std::cell::RefCell::new(world);
+    let cases =
+        (0..12_u16, any::<bool>(), attributes(), vec((any::<usize>(), any::<u8>()), 0..2), any::<bool>());
+    let mut runner =
+        TestRunner::new(ProptestConfig { cases: 20_000, source_file: Some(file!()), ..Default::default() });
+    let outcome = runner.run(&cases, |(method, is_request, attributes, damage, is_signed)| {
+        let (mut user, world) = (user.clone(), &mut *world.borrow_mut());
+        let is_ending = |kind: &u16| [0x0008, 0x001C, 0x8028].contains(kind);
+        user.nonce = user.nonce.filter(|_| is_signed && !attributes.iter().any(|(kind, _)| is_ending(kind)));
+        let raw: Vec<_> = attributes
+            .iter()
+            .map(|(kind, value)| RawAttribute::new(AttributeType::new(*kind), value))
+            .collect();
+        let raw: Vec<_> = raw.iter().map(|attribute| attribute as &dyn AttributeWrite).collect();
+        let class = if is_request { MessageClass::Request } else { MessageClass::Indication };
+        let mut message = user.write(class, Method::new(method), &raw, &[]);
+        for (at, byte) in damage {
+            let at = at % message.len();
+            message[at] = byte;
+        }
+        world.client_sends(user.client, LONDON, &message);
+        world.host(LONDON).wires.to_clients.clear();
+        Ok(())
+    });
+    outcome.unwrap();
+    assert_eq!(bystander.refresh(&mut world.borrow_mut(), 700), Ok(700));
+}

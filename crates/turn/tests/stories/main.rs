@@ -1,0 +1,7 @@
+//! TURN servers and real relays on a network in virtual time, as their clients find them.
+
+mod client;
+mod gate;
+mod overlay;
+mod protocol;
+mod world;

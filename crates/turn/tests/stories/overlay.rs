@@ -1,0 +1,243 @@
+//! Two allocations of the fleet, and the call between them.
+
+use std::net::SocketAddr;
+
+use meshline_turn::Rules;
+use wire::{Instant, RelayId, Secret, Span};
+
+use crate::client::{CHANNEL, User};
+use crate::world::{LONDON, NEW_YORK, PARIS, World};
+
+/// A steady stream of RTP.
+#[derive(Clone, Copy)]
+struct Flow {
+    ssrc: u8,
+    bytes: usize,
+    every_ms: u64,
+}
+
+const AUDIO: Flow = Flow { ssrc: 1, bytes: 100, every_ms: 20 };
+const VIDEO: Flow = Flow { ssrc: 2, bytes: 1_200, every_ms: 7 };
+
+/// What became of one flow.
+#[derive(Debug)]
+struct Fate {
+    lost: usize,
+    fastest_ms: u64,
+    longest_gap_ms: u64,
+}
+
+struct Conversation {
+    parties: [User; 2],
+    /// The flow and time of each packet that each party has sent.
+    sent: Vec<(u8, Instant)>,
+}
+
+impl Conversation {
+    fn open(world: &mut World, servers: [RelayId; 2], number: u8) -> Result<Self, u16> {
+        let [mut a, mut b] =
+            [0, 1].map(|side| User::allocated(world, servers[side], number * 2 + side as u8));
+        a.bind(world, CHANNEL, b.relayed)?;
+        b.bind(world, CHANNEL, a.relayed)?;
+        Ok(Self { parties: [a, b], sent: Vec::new() })
+    }
+
+    fn talk(&mut self, world: &mut World, flows: &[Flow], seconds: u64) {
+        for ms in 0..seconds * 1_000 {
+            for flow in flows.iter().filter(|flow| ms % flow.every_ms == 0) {
+                let mut packet = vec![0; flow.bytes];
+                (packet[0], packet[11]) = (0x80, flow.ssrc);
+                packet[12..20].copy_from_slice(&world.now.0.to_be_bytes());
+                self.parties.iter().for_each(|party| party.send_on_channel(world, &packet));
+                self.sent.push((flow.ssrc, world.now));
+            }
+            world.run(Span::from_millis(1));
+        }
+    }
+
+    /// Each flow's fate since this was last asked, at the worse end. Nothing may have come twice or late.
+    fn fates<const N: usize>(&mut self, world: &mut World, flows: [Flow; N]) -> [Fate; N] {
+        let (heard, sent) =
+            (self.parties.each_ref().map(|party| party.collect(world)), std::mem::take(&mut self.sent));
+        flows.map(|flow| {
+            let mut fate = Fate { lost: 0, fastest_ms: u64::MAX, longest_gap_ms: 0 };
+            for packets in &heard {
+                let mut awaited: Vec<_> = sent.iter().filter(|it| it.0 == flow.ssrc).map(|it| it.1).collect();
+                let mut last = None;
+                for packet in packets.iter().filter(|packet| packet.payload[11] == flow.ssrc) {
+                    let born = Instant(u64::from_be_bytes(packet.payload[12..20].try_into().unwrap()));
+                    awaited.remove(awaited.binary_search(&born).expect("each packet comes once"));
+                    assert!(packet.at - born < wire::LIFETIME);
+                    fate.fastest_ms = fate.fastest_ms.min((packet.at - born).0 / 1_000);
+                    let gap = packet.at - last.replace(packet.at).unwrap_or(packet.at);
+                    fate.longest_gap_ms = fate.longest_gap_ms.max(gap.0 / 1_000);
+                }
+                fate.lost = fate.lost.max(awaited.len());
+            }
+            println!("flow {}: {fate:?}", flow.ssrc);
+            fate
+        })
+    }
+}
+
+fn calls(world: &World) -> u64 {
+    let ends: u64 = world.hosts.values().map(|host| host.server.population().calls).sum();
+    assert_eq!(ends, world.hosts.values().map(|host| host.relay.status(world.now).callers).sum::<u64>());
+    ends / 2
+}
+
+fn far_call(link_mbps: f64) -> (World, Conversation) {
+    let mut world = World::new(link_mbps, Rules::default());
+    let call = Conversation::open(&mut world, [LONDON, NEW_YORK], 1).unwrap();
+    (world, call)
+}
+
+#[test]
+fn a_call_takes_the_overlays_shorter_way_and_loses_nothing_while_its_video_is_admitted() {
+    let (mut world, mut call) = far_call(100.0);
+    call.talk(&mut world, &[AUDIO, VIDEO], 3);
+    for fate in call.fates(&mut world, [AUDIO, VIDEO]) {
+        assert!(fate.lost == 0 && (35..40).contains(&fate.fastest_ms));
+    }
+}
+
+#[test]
+fn a_call_stays_usable_through_the_death_of_any_other_relay_and_through_a_cut() {
+    let second = |relay| RelayId { index: 1, ..relay };
+    for victim in [PARIS, second(PARIS), second(LONDON), second(NEW_YORK)].map(Some).into_iter().chain([None])
+    {
+        let (mut world, mut call) = far_call(100.0);
+        call.talk(&mut world, &[AUDIO, VIDEO], 3);
+        match victim {
+            Some(relay) => drop(world.hosts.remove(&relay)),
+            None => drop(world.cut.insert([PARIS.site, NEW_YORK.site])),
+        }
+        call.talk(&mut world, &[AUDIO, VIDEO], 3);
+        for fate in call.fates(&mut world, [AUDIO, VIDEO]) {
+            assert!(fate.lost <= 3 && fate.longest_gap_ms < 200, "{victim:?}");
+        }
+    }
+}
+
+#[test]
+fn room_is_held_for_what_is_sent_and_given_back() {
+    let (mut world, mut call) = far_call(100.0);
+    call.talk(&mut world, &[AUDIO], 2);
+    assert_eq!(calls(&world), 1);
+    call.talk(&mut world, &[AUDIO, VIDEO], 2);
+    assert_eq!(calls(&world), 2);
+    call.talk(&mut world, &[AUDIO], 17);
+    assert_eq!(calls(&world), 1);
+    call.talk(&mut world, &[AUDIO, VIDEO], 2);
+    assert_eq!(call.fates(&mut world, [AUDIO, VIDEO]).map(|fate| fate.lost), [0, 0]);
+
+    world.run(Span::from_secs(61));
+    assert_eq!(calls(&world), 0);
+    call.talk(&mut world, &[AUDIO], 2);
+    assert_eq!(call.fates(&mut world, [AUDIO])[0].lost, 0);
+
+    call.parties[0].refresh(&mut world, 0).unwrap();
+    world.run(Span::from_secs(1));
+    assert_eq!(calls(&world), 0);
+}
+
+#[test]
+fn a_client_that_sends_too_much_video_keeps_all_its_audio() {
+    let (mut world, mut call) = far_call(100.0);
+    call.talk(&mut world, &[AUDIO, Flow { every_ms: 2, ..VIDEO }], 4);
+    let [audio, video] = call.fates(&mut world, [AUDIO, VIDEO]);
+    // Of 2,000, the class and its spare frames carry 900.
+    assert!(audio.lost == 0 && (1_000..1_200).contains(&video.lost));
+}
+
+#[test]
+fn when_room_is_short_video_and_then_calls_are_refused_and_the_admitted_lose_nothing() {
+    let (mut world, mut first) = far_call(3.0);
+    let mut second = Conversation::open(&mut world, [LONDON, NEW_YORK], 2).unwrap();
+    // Video has no room of its own for its first two round trips, and these links have none to spare.
+    first.talk(&mut world, &[AUDIO, VIDEO], 1);
+    assert!(matches!(first.fates(&mut world, [AUDIO, VIDEO]).map(|fate| fate.lost), [0, 0..=21]));
+    first.talk(&mut world, &[AUDIO, VIDEO], 2);
+    second.talk(&mut world, &[AUDIO, VIDEO], 3);
+    let [audio, video] = second.fates(&mut world, [AUDIO, VIDEO]);
+    assert!(audio.lost == 0 && video.lost > 380);
+
+    let refusal = (3..40).find_map(|number| Conversation::open(&mut world, [LONDON, NEW_YORK], number).err());
+    assert_eq!(refusal, Some(508));
+    first.talk(&mut world, &[AUDIO, VIDEO], 2);
+    assert_eq!(first.fates(&mut world, [AUDIO, VIDEO]).map(|fate| fate.lost), [0, 0]);
+}
+
+#[test]
+fn a_peer_that_never_names_the_sender_hears_it_once_it_permits_the_address() {
+    for servers in [[LONDON, NEW_YORK], [NEW_YORK, LONDON], [LONDON, LONDON]] {
+        let mut world = World::new(100.0, Rules::default());
+        let [mut a, mut b] = [0, 1].map(|side| User::allocated(&mut world, servers[side], side as u8));
+        a.permit(&mut world, SocketAddr::new(b.relayed.ip(), 0)).unwrap();
+        a.send(&mut world, b.relayed, b"too early");
+        assert_eq!(b.collect(&mut world), []);
+
+        b.permit(&mut world, SocketAddr::new(a.relayed.ip(), 0)).unwrap();
+        world.arrive(a.relayed, b.relayed, b"forged".into());
+        a.send(&mut world, b.relayed, &[7; 3_000]);
+        let heard: Vec<_> =
+            b.collect(&mut world).into_iter().map(|packet| (packet.peer, packet.payload)).collect();
+        assert_eq!(heard, [(Some(a.relayed), vec![7; 3_000])]);
+    }
+}
+
+#[test]
+fn parties_that_name_each_other_meet_although_their_sites_cannot_talk_directly() {
+    let mut world = World::new(100.0, Rules::default());
+    world.cut.insert([LONDON.site, NEW_YORK.site]);
+    world.run(Span::from_secs(5));
+    let mut call = Conversation::open(&mut world, [LONDON, NEW_YORK], 1).unwrap();
+    call.talk(&mut world, &[AUDIO, VIDEO], 2);
+    assert_eq!(call.fates(&mut world, [AUDIO, VIDEO]).map(|fate| fate.lost), [0, 0]);
+}
+
+#[test]
+fn a_client_that_goes_on_sending_does_not_reach_the_ports_next_owner() {
+    let mut world = World::new(100.0, Rules { ports: (50_000, 50_000), ..Rules::default() });
+    let mut call = Conversation::open(&mut world, [LONDON, NEW_YORK], 1).unwrap();
+    call.talk(&mut world, &[AUDIO], 1);
+    call.parties[1].refresh(&mut world, 0).unwrap();
+    let mut heir = User::new(NEW_YORK, 9);
+    assert_eq!(heir.allocate(&mut world, &[]), Err(508), "the port is resting");
+
+    call.talk(&mut world, &[AUDIO], 11);
+    heir.allocate(&mut world, &[]).unwrap();
+    let [ghost, _] = call.parties.clone();
+    heir.permit(&mut world, SocketAddr::new(ghost.relayed.ip(), 0)).unwrap();
+    call.talk(&mut world, &[AUDIO], 25);
+    assert_eq!(heir.collect(&mut world), []);
+
+    heir.permit(&mut world, ghost.relayed).unwrap();
+    call.talk(&mut world, &[AUDIO], 2);
+    assert!(!heir.collect(&mut world).is_empty(), "it has now asked for this very peer");
+}
+
+#[test]
+fn servers_meet_while_the_fleet_secret_is_half_replaced() {
+    let mut world = World::new(100.0, Rules::default());
+    for (id, host) in &mut world.hosts {
+        let secrets = &mut host.settings.fleet_secrets;
+        secrets.insert(usize::from(id.site == LONDON.site), Secret([100; 32]));
+        host.relay.set_fleet_secrets(secrets.clone());
+        host.server.follow(host.settings.clone());
+    }
+    let mut call = Conversation::open(&mut world, [LONDON, NEW_YORK], 1).unwrap();
+    call.talk(&mut world, &[AUDIO], 1);
+    assert_eq!(call.fates(&mut world, [AUDIO])[0].lost, 0);
+}
+
+#[test]
+fn a_sibling_carries_the_call_while_the_servers_own_relay_drains() {
+    let (mut world, mut call) = far_call(100.0);
+    call.talk(&mut world, &[AUDIO, VIDEO], 2);
+    let now = world.now;
+    world.host(LONDON).relay.drain(now);
+    call.talk(&mut world, &[AUDIO, VIDEO], 5);
+    assert!(world.host(LONDON).relay.is_drained());
+    assert_eq!(call.fates(&mut world, [AUDIO, VIDEO]).map(|fate| fate.lost), [0, 0]);
+}

@@ -1,0 +1,159 @@
+//! What any TURN server must do.
+
+use std::net::SocketAddr;
+
+use meshline_turn::Rules;
+use stun_types::AddressFamily;
+use stun_types::attribute::XorMappedAddress;
+use stun_types::message::{BINDING, Message, MessageClass};
+use turn_types::attribute::{
+    DontFragment, EvenPort, RequestedAddressFamily, RequestedTransport, ReservationToken,
+};
+use turn_types::message::ALLOCATE;
+use wire::Span;
+
+use crate::client::{CHANNEL, User};
+use crate::world::{LONDON, PARIS, World, ip};
+
+fn address(text: &str) -> SocketAddr {
+    text.parse().unwrap()
+}
+
+fn peer() -> SocketAddr {
+    address("203.0.113.9:6000")
+}
+
+#[test]
+fn a_binding_tells_a_client_its_address() {
+    let (mut world, mut user) = (World::lone(Rules::default()), User::new(LONDON, 1));
+    let answer = user.ask(&mut world, BINDING, &[], &[]).unwrap();
+    let answer = Message::from_bytes(&answer).unwrap();
+    assert_eq!(
+        answer.attribute::<XorMappedAddress>().unwrap().addr(answer.transaction_id()),
+        user.client.address
+    );
+}
+
+#[test]
+fn a_repeated_allocate_gets_the_same_answer_and_a_wrong_one_its_error() {
+    let (mut world, mut user) = (World::lone(Rules::default()), User::new(LONDON, 1));
+    assert_eq!(user.refresh(&mut world, 600), Err(437));
+    assert_eq!(user.ask(&mut world, ALLOCATE, &[], &[]), Err(400));
+    assert_eq!(user.allocate(&mut world, &[&RequestedTransport::new(RequestedTransport::TCP)]), Err(442));
+    assert_eq!(user.allocate(&mut world, &[&RequestedAddressFamily::new(AddressFamily::IPV6)]), Err(440));
+    assert_eq!(user.allocate(&mut world, &[&DontFragment::new()]), Err(420));
+
+    let request = user.write(MessageClass::Request, ALLOCATE, &[&RequestedTransport::new(17)], &[]);
+    let answer = user.exchange(&mut world, &request).unwrap();
+    assert_eq!(user.exchange(&mut world, &request), Ok(answer));
+    assert_eq!(user.allocate(&mut world, &[]), Err(437));
+    assert_eq!([1, 9_999, 0].map(|asked| user.refresh(&mut world, asked)), [Ok(600), Ok(3_600), Ok(0)]);
+    assert!(world.host(LONDON).wires.open.is_empty());
+}
+
+#[test]
+fn data_passes_while_there_is_a_permission_and_an_allocation() {
+    let mut world = World::lone(Rules::default());
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    let exchange = |world: &mut World, user: &mut User| {
+        user.send(world, peer(), b"out");
+        user.send_on_channel(world, b"out");
+        world.arrive(peer(), user.relayed, b"back".into());
+        let heard: Vec<_> = user.collect(world).iter().map(|packet| packet.peer).collect();
+        assert!(world.outside.iter().all(|sent| *sent == (user.relayed, peer(), b"out".into())));
+        (std::mem::take(&mut world.outside).len(), heard)
+    };
+    assert_eq!(exchange(&mut world, &mut user), (0, vec![]));
+    user.permit(&mut world, SocketAddr::new(peer().ip(), 0)).unwrap();
+    assert_eq!(exchange(&mut world, &mut user), (1, vec![Some(peer())]));
+    user.bind(&mut world, CHANNEL, peer()).unwrap();
+    assert_eq!(exchange(&mut world, &mut user), (2, vec![None]));
+
+    assert_eq!(user.bind(&mut world, CHANNEL + 1, peer()), Err(400));
+    assert_eq!(user.bind(&mut world, CHANNEL, address("203.0.113.9:6001")), Err(400));
+    assert_eq!(user.bind(&mut world, 0x3FFF, address("203.0.113.9:6001")), Err(400));
+
+    world.now += Span::from_secs(300);
+    assert_eq!(exchange(&mut world, &mut user), (0, vec![]));
+    world.now += Span::from_secs(300);
+    world.run(Span::ZERO);
+    assert!(world.host(LONDON).wires.open.is_empty());
+}
+
+#[test]
+fn private_peers_are_forbidden_however_they_are_written() {
+    let (allow_peers, deny_peers) =
+        (vec!["10.1.0.0/16".parse().unwrap()], vec!["203.0.114.0/24".parse().unwrap()]);
+    let mut world = World::lone(Rules { allow_peers, deny_peers, ..Rules::default() });
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    let forbidden = "0.0.0.0 127.0.0.1 10.0.0.1 172.31.0.1 192.168.1.1 169.254.169.254 100.64.0.1 224.0.0.1 \
+        255.255.255.255 203.0.114.1 [::] [::1] [fe80::1] [fd00::1] [ff02::1] [::ffff:127.0.0.1] [::ffff:10.1.0.1] \
+        [::ffff:203.0.113.9] [::127.0.0.1] [64:ff9b::a00:1] [2002:a00:1::] [2001::1]";
+    for peer in forbidden.split_whitespace().map(|ip| address(&format!("{ip}:6000"))) {
+        assert_eq!(
+            [user.permit(&mut world, peer), user.bind(&mut world, CHANNEL, peer)],
+            [Err(403); 2],
+            "{peer}"
+        );
+        user.send(&mut world, peer, b"hello");
+    }
+    assert_eq!(user.permit(&mut world, address("[2a00::1]:6000")), Err(443));
+    assert_eq!(user.permit(&mut world, address("10.1.0.1:6000")), Ok(()));
+
+    // A permission for a relay's address opens its relayed ports alone.
+    let lane = SocketAddr::new(ip(PARIS), 7_400);
+    user.permit(&mut world, lane).unwrap();
+    user.send(&mut world, lane, b"hello");
+    assert_eq!(world.host(LONDON).server.counters().sent_direct, 0);
+}
+
+#[test]
+fn each_limit_gives_its_standard_error() {
+    let mut world = World::lone(Rules { allocations: 3, allocations_per_user: 2, ..Rules::default() });
+    let mut first = User::allocated(&mut world, LONDON, 1);
+    User::allocated(&mut world, LONDON, 2);
+    assert_eq!(User::new(LONDON, 3).allocate(&mut world, &[]), Err(486));
+    first.refresh(&mut world, 0).unwrap();
+    let mut third = User::allocated(&mut world, LONDON, 3);
+
+    let outcomes: Vec<_> =
+        (0..65).map(|n| third.permit(&mut world, address(&format!("203.0.113.{n}:1")))).collect();
+    assert_eq!(outcomes[63..], [Ok(()), Err(508)]);
+
+    let host = world.host(LONDON);
+    (host.settings.rules.allocations, host.settings.rules.allocations_per_user) = (2, 3);
+    host.server.follow(host.settings.clone());
+    assert_eq!(first.allocate(&mut world, &[]), Err(508));
+}
+
+#[test]
+fn direct_traffic_is_held_to_its_rate_and_newcomers_are_refused_at_the_limit() {
+    let mut world = World::lone(Rules { direct_mbps: 1.0, ..Rules::default() });
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    user.permit(&mut world, peer()).unwrap();
+    for _ in 0..2_000 {
+        user.send(&mut world, peer(), &[0; 972]);
+        world.run(Span::from_millis(1));
+    }
+    assert!((310..=315).contains(&world.outside.len()), "two seconds' worth, and half a second's burst");
+    assert_eq!(User::new(LONDON, 2).allocate(&mut world, &[]), Err(508));
+}
+
+#[test]
+fn the_port_above_an_even_one_is_kept_for_a_while_and_given_once() {
+    let mut world = World::lone(Rules::default());
+    let [(first, token), (_, unused)] = [1, 2].map(|number| {
+        let mut user = User::new(LONDON, number);
+        let answer = user.allocate(&mut world, &[&EvenPort::new(true)]).unwrap();
+        (user.relayed.port(), Message::from_bytes(&answer).unwrap().attribute::<ReservationToken>().unwrap())
+    });
+    let mut rtcp = User::new(LONDON, 3);
+    assert_eq!(rtcp.allocate(&mut world, &[&ReservationToken::new(token.token() ^ 1 << 40)]), Err(508));
+    rtcp.allocate(&mut world, &[&token]).unwrap();
+    assert_eq!((first % 2, rtcp.relayed.port()), (0, first + 1));
+    assert_eq!(User::new(LONDON, 4).allocate(&mut world, &[&token]), Err(508));
+
+    world.run(Span::from_secs(30));
+    assert_eq!(world.host(LONDON).wires.open.len(), 3);
+    assert_eq!(User::new(LONDON, 4).allocate(&mut world, &[&unused]), Err(508));
+}

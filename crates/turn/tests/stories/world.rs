@@ -1,0 +1,216 @@
+//! Three sites of two relays, each relay with a TURN server.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use meshline_turn::{Client, Rules, Server, Settings, Sockets};
+use relay::{Policy, Relay, Setup};
+use wire::{Directory, Identity, Instant, Member, Outbox, Rate, RelayId, Secret, Site, SiteId, Span};
+
+pub const LONDON: RelayId = RelayId { site: SiteId(0), index: 0 };
+pub const PARIS: RelayId = RelayId { site: SiteId(1), index: 0 };
+pub const NEW_YORK: RelayId = RelayId { site: SiteId(2), index: 0 };
+
+/// One way, in milliseconds. From London to New York it is 35 through Paris, and 60 direct.
+const DELAYS: [[u64; 3]; 3] = [[0, 5, 60], [5, 0, 30], [60, 30, 0]];
+
+pub const SHARED_SECRET: &str = "known to the app";
+pub const UNIX_START: u64 = 1_800_000_000;
+const START: Instant = Instant(3_600_000_000);
+
+const RELAY_PORT: u16 = 7_400;
+const CALLERS_PORT: u16 = 7_399;
+
+pub fn ip(relay: RelayId) -> IpAddr {
+    Ipv4Addr::new(198, 51, relay.site.0, relay.index + 1).into()
+}
+
+/// What a server has done with its sockets.
+#[derive(Default)]
+pub struct Wires {
+    pub open: BTreeSet<u16>,
+    pub to_clients: Vec<(Client, Vec<u8>)>,
+    to_peers: Vec<(u16, SocketAddr, Vec<u8>)>,
+}
+
+impl Sockets for Wires {
+    fn open(&mut self, port: u16) -> bool {
+        self.open.insert(port)
+    }
+
+    fn close(&mut self, port: u16) {
+        assert!(self.open.remove(&port));
+    }
+
+    fn send_to_client(&mut self, client: Client, message: &[u8]) {
+        self.to_clients.push((client, message.into()));
+    }
+
+    fn send_to_peer(&mut self, port: u16, peer: SocketAddr, datagram: &[u8]) {
+        assert!(self.open.contains(&port));
+        self.to_peers.push((port, peer, datagram.into()));
+    }
+}
+
+pub struct Host {
+    pub relay: Relay,
+    pub server: Server,
+    pub settings: Settings,
+    pub wires: Wires,
+}
+
+pub struct World {
+    pub now: Instant,
+    pub hosts: BTreeMap<RelayId, Host>,
+    pub cut: BTreeSet<[SiteId; 2]>,
+    /// What has reached each client, and when.
+    pub inboxes: BTreeMap<SocketAddr, Vec<(Instant, Vec<u8>)>>,
+    /// What was sent to addresses outside the fleet: from, to and what.
+    pub outside: Vec<(SocketAddr, SocketAddr, Vec<u8>)>,
+    in_flight: BTreeMap<(Instant, u64), (SocketAddr, SocketAddr, Vec<u8>)>,
+    serial: u64,
+}
+
+fn identity(relay: RelayId) -> Identity {
+    Identity::new(&Secret([relay.site.0 * 2 + relay.index; 32]))
+}
+
+fn directory(link_mbps: f64) -> Directory {
+    let member = |relay| Member {
+        address: (ip(relay), RELAY_PORT).into(),
+        exchange_key: identity(relay).exchange_key(),
+        signing_key: identity(relay).signing_key(),
+        rate: Rate::from_mbps(1_000.0),
+        packets: None,
+    };
+    let site = |(name, site): (&str, u8)| {
+        let relays = (0..2).map(|index| (index, member(RelayId { site: SiteId(site), index }))).collect();
+        (SiteId(site), Site { name: name.into(), position: (0.0, 0.0), neighbours: Vec::new(), relays })
+    };
+    Directory {
+        sites: ["london", "paris", "new-york"].into_iter().zip(0..).map(site).collect(),
+        link_rate: Rate::from_mbps(link_mbps),
+        links: BTreeMap::new(),
+        issuers: Vec::new(),
+        cells: BTreeMap::new(),
+        lanes: 1,
+    }
+}
+
+impl World {
+    /// A whole fleet, ready for calls.
+    pub fn new(link_mbps: f64, rules: Rules) -> Self {
+        let mut world = Self::cold(link_mbps, &rules);
+        world.run(Span::from_secs(12));
+        assert!(world.hosts.values().all(|host| host.relay.is_ready()));
+        world
+    }
+
+    /// London's first host alone, for stories that need no overlay.
+    pub fn lone(rules: Rules) -> Self {
+        let mut world = Self::cold(100.0, &rules);
+        world.hosts.retain(|&id, _| id == LONDON);
+        world
+    }
+
+    fn cold(link_mbps: f64, rules: &Rules) -> Self {
+        let directory = Arc::new(directory(link_mbps));
+        let host = |id: RelayId| {
+            let (fleet_secrets, policy) = (vec![Secret([99; 32])], Policy::default());
+            let settings = Settings {
+                relay: id,
+                directory: directory.clone(),
+                own_edge: (ip(id), RELAY_PORT).into(),
+                fleet_secrets: fleet_secrets.clone(),
+                shared_secrets: vec![SHARED_SECRET.into()],
+                trunk: policy.trunk_settings(),
+                rules: rules.clone(),
+            };
+            let (identity, directory, unix_time) = (identity(id), directory.clone(), UNIX_START);
+            let [seed, other_seed] = [b"relay", b"turn "].map(|it| identity.exchange_secret().derive(it).0);
+            let relay =
+                Relay::new(START, Setup { id, identity, directory, fleet_secrets, policy, unix_time, seed });
+            let server = Server::new(START, unix_time, settings.clone(), other_seed);
+            (id, Host { relay, server, settings, wires: Wires::default() })
+        };
+        Self {
+            now: START,
+            hosts: directory.relays().map(host).collect(),
+            cut: BTreeSet::new(),
+            inboxes: BTreeMap::new(),
+            outside: Vec::new(),
+            in_flight: BTreeMap::new(),
+            serial: 0,
+        }
+    }
+
+    pub fn host(&mut self, id: RelayId) -> &mut Host {
+        self.hosts.get_mut(&id).unwrap()
+    }
+
+    /// Clients stand right beside their servers.
+    pub fn client_sends(&mut self, client: Client, to: RelayId, message: &[u8]) {
+        let (now, Host { server, wires, .. }) = (self.now, self.host(to));
+        server.handle_client(now, client, message, wires);
+    }
+
+    pub fn run(&mut self, span: Span) {
+        let end = self.now + span;
+        loop {
+            while let Some(due) = self.in_flight.first_entry().filter(|first| first.key().0 <= self.now) {
+                let (from, to, datagram) = due.remove();
+                self.arrive(from, to, datagram);
+            }
+            self.hosts.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.advance(id));
+            let deadlines =
+                self.hosts.values().flat_map(|host| [host.relay.deadline(), host.server.deadline()]);
+            let next = deadlines.chain(self.in_flight.keys().next().map(|key| key.0)).min();
+            if self.now == end {
+                return;
+            }
+            self.now = next.unwrap_or(end).clamp(self.now + Span(1), end);
+        }
+    }
+
+    pub fn arrive(&mut self, from: SocketAddr, to: SocketAddr, mut datagram: Vec<u8>) {
+        let Some(host) = self.hosts.get_mut(&owner(to)) else { return };
+        match to.port() {
+            RELAY_PORT => host.relay.handle_datagram(self.now, from, &mut datagram),
+            CALLERS_PORT => host.server.handle_relay(self.now, from, &mut datagram),
+            port => host.server.handle_peer(self.now, port, from, &datagram, &mut host.wires),
+        }
+    }
+
+    fn advance(&mut self, id: RelayId) {
+        let (now, mut relayed, mut called) = (self.now, Outbox::default(), Outbox::default());
+        let Host { relay, server, wires, .. } = self.hosts.get_mut(&id).unwrap();
+        relay.advance(now, &mut relayed);
+        while relay.poll_event().is_some() {}
+        server.advance(now, wires, &mut called);
+        for (client, message) in wires.to_clients.drain(..) {
+            self.inboxes.entry(client.address).or_default().push((now, message));
+        }
+        let mut sent = std::mem::take(&mut wires.to_peers);
+        for (port, outbox) in [(RELAY_PORT, relayed), (CALLERS_PORT, called)] {
+            sent.extend(outbox.iter().map(|(to, datagram)| (port, to, datagram.to_vec())));
+        }
+        for (port, to, datagram) in sent {
+            let (from, far) = (SocketAddr::new(ip(id), port), owner(to));
+            if ip(far) != to.ip() {
+                self.outside.push((from, to, datagram));
+            } else if !self.cut.contains(&[id.site, far.site]) && !self.cut.contains(&[far.site, id.site]) {
+                let delay =
+                    Span::from_millis(DELAYS[id.site.index()][far.site.index()]) + Span::from_micros(100);
+                self.serial += 1;
+                self.in_flight.insert((now + delay, self.serial), (from, to, datagram));
+            }
+        }
+    }
+}
+
+/// The relay at `address`, if one is.
+fn owner(address: SocketAddr) -> RelayId {
+    let IpAddr::V4(ip) = address.ip() else { panic!("this world has no IPv6") };
+    RelayId { site: SiteId(ip.octets()[2]), index: ip.octets()[3].wrapping_sub(1) }
+}
