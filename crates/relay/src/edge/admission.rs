@@ -137,7 +137,7 @@ impl Host {
             (_, Stage::Refused(refusal)) => self.refuse(cx, refusal.reason),
             (_, Stage::HungUp) => self.asking.abandon(cx),
             _ if self.pass.leg.party == Party::B => {}
-            (Stage::Crowded, _) | (_, Stage::Crowded) => self.refuse(cx, Reason::Capacity),
+            (Stage::Crowded, _) | (_, Stage::Crowded) => self.refuse_for_want_of_room(cx),
             _ if self.asking.is_free(cx) => self.try_a_route(cx, self.trip(cx, peer.location.edge.site)),
             _ => {}
         }
@@ -155,7 +155,7 @@ impl Host {
             }
         };
         match route {
-            Err(Reason::Capacity) => self.refuse(cx, Reason::Capacity),
+            Err(Reason::Capacity) => self.refuse_for_want_of_room(cx),
             _ if is_out_of_time => self.refuse(cx, Reason::Unreachable),
             Err(_) => self.asking.not_before = cx.now + NO_PATH_RETRY,
             Ok(route) => self.ask(cx, route, None),
@@ -204,6 +204,14 @@ impl Host {
         cx.switch.counters.admitted += 1;
         self.enter(cx, Stage::Admitted(route));
         self.set_out(cx, route);
+    }
+
+    /// An edge that the caller has left may have admitted the call. Once the other party's edge has answered
+    /// this one, it has either said so or will not listen to the old one.
+    fn refuse_for_want_of_room(&mut self, cx: &mut Context) {
+        if self.contact.is_known || cx.now >= *self.asking.first_try.get_or_insert(cx.now) + PATIENCE {
+            self.refuse(cx, Reason::Capacity);
+        }
     }
 
     fn refuse(&mut self, cx: &mut Context, reason: Reason) {

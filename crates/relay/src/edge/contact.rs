@@ -40,7 +40,7 @@ pub(super) struct Contact {
     pub peer: Option<Hello>,
     version: u32,
     /// The other edge has this version.
-    is_known: bool,
+    pub is_known: bool,
     owes_answer: bool,
     tries: u8,
     next_try: Instant,
@@ -122,7 +122,7 @@ impl Host {
             leg,
             location: self.location,
             epoch: self.epoch,
-            stage: self.stage,
+            stage: if self.is_refusal_in_doubt { Stage::Waiting } else { self.stage },
             version,
             heard,
             wants_answer: !is_known,

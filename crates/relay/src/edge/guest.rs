@@ -107,7 +107,10 @@ impl Guest {
         }
         match (kind, &mut self.host) {
             (Kind::Signal, _) => match wire::decode(body) {
-                Ok(Up::Leave) => return Stay::No,
+                Ok(Up::Leave) => {
+                    self.host.iter_mut().for_each(|host| host.pass_on_refusal(cx));
+                    return Stay::No;
+                }
                 Ok(message) => self.on_message(cx, message),
                 Err(_) => cx.switch.counters.malformed += 1,
             },

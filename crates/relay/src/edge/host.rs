@@ -22,6 +22,10 @@ const REVIEW: Span = Span::from_secs(1);
 /// A refusal is kept for this long, so that the other party hears of it too.
 const REFUSAL_LIFE: Span = Span::from_secs(2);
 
+/// A caller that is moving to another edge may never see its refusal, and be admitted there. So the other
+/// party is not told until this one has left, or for this long, in which news of such a move gets ahead.
+const REFUSAL_DOUBT: Span = Span::from_secs(1);
+
 /// A leg may run this far ahead of its class: a key frame, and a replay from its last edge on top.
 const BURST: Span = Span::from_millis(600);
 
@@ -63,6 +67,8 @@ pub(super) struct Host {
     /// The caller's status and ticket are out of date.
     pub has_news: bool,
     pub reroutes: u32,
+    /// It was refused, and its caller may not know.
+    pub is_refusal_in_doubt: bool,
     started: Instant,
     stage_since: Instant,
     allowance: Bucket,
@@ -95,6 +101,7 @@ impl Host {
             course: None,
             has_news: true,
             reroutes: 0,
+            is_refusal_in_doubt: false,
             started: cx.now,
             stage_since: cx.now,
             allowance: Bucket::default(),
@@ -125,7 +132,16 @@ impl Host {
 
     pub fn enter(&mut self, cx: &Context, stage: Stage) {
         (self.stage, self.stage_since, self.has_news) = (stage, cx.now, true);
+        self.is_refusal_in_doubt = matches!(stage, Stage::Refused(_));
         self.contact.changed(cx.now);
+    }
+
+    /// The caller has gone for good, so if it was refused, the other party can be too.
+    pub fn pass_on_refusal(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.is_refusal_in_doubt) {
+            self.contact.changed(cx.now);
+            self.keep_in_touch(cx);
+        }
     }
 
     /// Gives back all room, and leaves a record if there was a call.
@@ -144,9 +160,11 @@ impl Host {
             Stage::Waiting | Stage::Crowded => self.seek_admission(cx),
             Stage::Admitted(_) => self.steer(cx),
             Stage::Refused(_) if cx.now >= self.stage_since + REFUSAL_LIFE => return None,
+            Stage::Refused(_) if cx.now >= self.stage_since + REFUSAL_DOUBT => self.pass_on_refusal(cx),
             Stage::Refused(_) | Stage::HungUp => {}
         }
         let next = self.keep_in_touch(cx).min(self.asking.deadline(cx.now));
+        let next = if self.is_refusal_in_doubt { next.min(self.stage_since + REFUSAL_DOUBT) } else { next };
         Some(next.min(cx.in_about(REVIEW)))
     }
 
