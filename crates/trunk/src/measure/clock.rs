@@ -100,6 +100,11 @@ impl Clock {
         }
     }
 
+    /// How much longer than the least a datagram with this `stamp` has taken.
+    pub fn held_up(&self, now: Instant, stamp: i64) -> Span {
+        Span(self.inward.map_or(0, |least| now.0 as i64 - stamp - least).max(0) as u64)
+    }
+
     /// Whether the least delays can be believed.
     pub fn is_settled(&self) -> bool {
         self.rounds >= MOST_ROUNDS

@@ -41,6 +41,8 @@ pub struct Passage {
     pub number: u32,
     pub bytes: u32,
     pub count: u16,
+    /// How far datagrams were being overtaken at the time.
+    pub reordering: Span,
 }
 
 impl Passage {
@@ -103,14 +105,16 @@ impl Series {
         true
     }
 
-    fn is_ramp(&self, jitter: &Falls) -> bool {
+    /// Whether the delay has climbed evenly, and by more than `jitter` µs.
+    fn is_ramp(&self, jitter: i64) -> bool {
         let mut rises: [i64; POINTS - 1] =
             std::array::from_fn(|i| self.points[i + 1].delay() - self.points[i].delay());
         rises.sort_unstable();
         let climb: i64 = rises[..POINTS - 2].iter().sum();
         self.filled == POINTS
-            && climb >= LEAST_CLIMB.max(FALLS_PER_CLIMB * self.falls.mean.max(jitter.mean))
+            && climb >= LEAST_CLIMB.max(jitter).max(FALLS_PER_CLIMB * self.falls.mean)
             && rises[0] >= climb / 12
+            && rises[POINTS - 2] <= climb * 3 / 2
     }
 
     /// Whether the delay has ended up no higher than it began.
@@ -166,12 +170,14 @@ impl Congestion {
         self.latest = passage;
         let empty =
             *self.empty.insert(self.empty.map_or(passage.delay(), |empty| empty.min(passage.delay())));
+        // Jitter that has only just begun shows first as reordering.
+        let jitter = (FALLS_PER_CLIMB * self.falls.mean).max(passage.reordering.0 as i64);
         let (calm, mut ramp, mut ended) = (self.standing.is_none(), None, false);
         for (series, stretch) in self.series.iter_mut().zip(STRETCHES) {
             ended = series.add(passage, stretch, calm) && calm;
             let (early, last) = (&series.points[1], &series.points[POINTS - 1]);
             let queue = last.delay().min(passage.delay()) - empty;
-            if ended && queue >= LEAST_QUEUE && series.is_ramp(&self.falls) && !series.is_burst(rate) {
+            if ended && queue >= LEAST_QUEUE && series.is_ramp(jitter) && !series.is_burst(rate) {
                 ramp = ramp.or(Some(last.delivered_since(early, loss)));
             }
         }
@@ -186,12 +192,13 @@ impl Congestion {
     }
 
     /// A slight overload is a ragged ramp, since the load itself varies. So the rises of the longest
-    /// stretches are summed too, each capped so that no step can count for much.
+    /// stretches are summed too, each capped, and leaving out any that is a step by itself.
     fn follow_creep(&mut self, loss: f32) -> Option<f32> {
         let series = self.series.last().filter(|series| series.filled > 1)?;
         let (last, first) = (series.points[POINTS - 1], series.points[POINTS - series.filled]);
         let rise = last.delay() - series.points[POINTS - 2].delay();
-        self.creep = (self.creep + rise.min(LEAST_QUEUE / 3) - DRIFT).max(0);
+        let credible = if rise < LEAST_CREEP { rise.min(LEAST_QUEUE / 3) } else { 0 };
+        self.creep = (self.creep + credible - DRIFT).max(0);
         if self.creep >= LEAST_CREEP.max(FALLS_PER_CLIMB * self.falls.mean) {
             return Some(last.delivered_since(&first, loss).min(0.99));
         }

@@ -38,6 +38,7 @@ pub struct Receipts {
     /// By when one must go, and what it would be for.
     owed: Option<(Instant, Purpose)>,
     acked_at: Instant,
+    last_ack_len: usize,
 }
 
 impl Receipts {
@@ -54,6 +55,7 @@ impl Receipts {
             news: false,
             owed: None,
             acked_at: Instant(0),
+            last_ack_len: 0,
         }
     }
 
@@ -121,7 +123,11 @@ impl Receipts {
         self.write_runs(now, runs);
         let (held, reordering) = (now - self.newest_at, self.reordering.get(now));
         Ack { newest: self.newest as u32, held, count: self.count as u16, reordering, runs }.write(out);
-        (self.news, self.owed, self.acked_at) = (false, None, now);
+        (self.news, self.owed, self.acked_at, self.last_ack_len) = (false, None, now, out.len());
+    }
+
+    pub fn last_ack_len(&self) -> usize {
+        self.last_ack_len
     }
 
     fn write_runs(&self, now: Instant, out: &mut Vec<u8>) {

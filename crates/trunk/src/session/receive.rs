@@ -62,6 +62,8 @@ impl Session {
         if self.flight.unanswered().start > answered && (label.urgent || label.cargo != Cargo::Nothing) {
             self.watch.defer(now, self.side);
         }
+        let outlook = outlook(self.side, &self.flight, &self.rtt, &self.loss);
+        self.watch.note_held_up(now, self.clock.held_up(now, stamp), &outlook);
         let sent = self.clock.local(stamp).min(now);
         let deliver = |bundle: &[u8]| {
             unbundle(bundle, label.stamp).for_each(|(age, parcel)| into.push(sent - age, parcel));
@@ -173,7 +175,9 @@ impl Session {
             self.loss.sample(now, newest + 1, ack.count);
         }
         if timely {
-            self.watch.note_answer(now, &sent, self.rtt.spread);
+            // Full queues drop answers in runs, so the time spent in queues is allowed once more.
+            let scatter = (self.rtt.spread * 4).max(self.rtt.usual - self.rtt.path);
+            self.watch.note_answer(now, &sent, scatter);
         } else {
             self.flight.awaited = awaited;
         }
@@ -186,8 +190,14 @@ impl Session {
             return None;
         }
         let congestion = outflow.congestion.get_or_insert_default();
-        let passage =
-            Passage { sent: sent.at, arrived, number: ack.newest, bytes: sent.bytes, count: ack.count };
+        let passage = Passage {
+            sent: sent.at,
+            arrived,
+            number: ack.newest,
+            bytes: sent.bytes,
+            count: ack.count,
+            reordering: ack.reordering,
+        };
         let delivered = congestion.sample(now, passage, self.rtt.path, self.loss.share(), rate);
         if congestion.queue() > Span::ZERO {
             outflow.budget.note_congestion(now);

@@ -155,13 +155,21 @@ impl Watch {
         }
     }
 
-    /// Notes a timely answer to `sent`.
-    pub fn note_answer(&mut self, now: Instant, sent: &Sent, spread: Span) {
+    /// Notes a timely answer to `sent`. On this path, answers may come as much as `scatter` late.
+    pub fn note_answer(&mut self, now: Instant, sent: &Sent, scatter: Span) {
         (self.silent_since, self.suspicion, self.followed_up, self.answered_at) = (None, None, false, now);
 
-        self.margin = self.allowance.get(now).max(spread * 4).min(WIDEST_MARGIN).max(self.least_margin);
+        self.margin = self.allowance.get(now).max(scatter).min(WIDEST_MARGIN).max(self.least_margin);
         if sent.at >= self.run.0 {
             self.run.1 = 0;
+        }
+    }
+
+    /// Notes a datagram that was `held_up` on its way in. If it was sent before the awaited answer
+    /// could have been, then that answer is behind it in the same queue, and not yet late.
+    pub fn note_held_up(&mut self, now: Instant, held_up: Span, outlook: &Outlook) {
+        if outlook.flight.awaited.is_some_and(|awaited| now - held_up < outlook.expected(&awaited)) {
+            self.answered_at = now;
         }
     }
 

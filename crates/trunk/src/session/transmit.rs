@@ -34,6 +34,10 @@ impl Session {
     pub fn advance(&mut self, now: Instant, closing: bool, out: &mut Outbox, shared: &mut Shared) {
         self.review(now, shared);
         self.find_losses(now, shared.settings.repair);
+        // Long acknowledgements mean heavy loss. They go first then, since a full queue drops the tail of a batch.
+        if self.side.is_relay() && self.receipts.last_ack_len() > ACK_ROOM && self.wants_ack(now) {
+            self.emit(now, Load::Nothing, true, out, shared);
+        }
         if let Some(outflow) = &mut self.outflow {
             outflow.store.prune(now);
             outflow.budget.top_up(now, self.meter.rate(now));
@@ -88,6 +92,10 @@ impl Session {
     /// How long a datagram takes to reach the peer, any queue being put down to the way out.
     fn one_way(&self) -> Span {
         self.rtt.usual - self.rtt.path / 2
+    }
+
+    fn wants_ack(&self, now: Instant) -> bool {
+        now >= self.receipts.deadline() || self.receipts.has_news(now, ACK_SPACING)
     }
 
     fn may_send(&self) -> bool {
@@ -192,10 +200,9 @@ impl Session {
         let purpose = self.receipts.purpose();
         // Until the clocks are settled, parcels can be dated only by the acknowledgement beside them.
         let must_ack = is_bare || (!self.clock.is_settled() && !matches!(load, Load::Parity));
-        let may_ack =
-            has_room && (now >= self.receipts.deadline() || self.receipts.has_news(now, ACK_SPACING));
+
         shared.ack.clear();
-        if must_ack || may_ack {
+        if must_ack || (has_room && self.wants_ack(now)) {
             self.receipts.write_ack(now, &mut shared.scratch, &mut shared.ack);
         }
         let urgent = has_room && now >= self.probe_at();

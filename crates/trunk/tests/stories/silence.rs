@@ -82,6 +82,17 @@ fn a_queue_that_fills_is_not_silence_nor_a_longer_path() {
 }
 
 #[test]
+fn queues_that_fill_in_both_directions_are_not_silence() {
+    for (seed, share) in seeds().flat_map(|seed| [(seed, 0.5), (seed, 0.1)]) {
+        let mut rig = busy(path(72), 100, seed);
+        rig.set_path(Conditions { rate: Some(rig.quality(NEAR).sent.scaled(share)), ..path(72) });
+        rig.run(ms(2_000));
+        assert_eq!(silences(&rig), 0, "{share}");
+        assert!(rig.quality(NEAR).rtt < ms(80) && rig.congestion().len() >= 3, "{:?}", rig.quality(NEAR));
+    }
+}
+
+#[test]
 fn a_peer_short_of_cpu_is_suspected_once_and_then_forgiven() {
     for seed in seeds() {
         let mut rig = busy(path(20), 40, seed);
