@@ -29,8 +29,8 @@ const REDIAL: [Span; 2] = [Span::from_secs(1), Span::from_secs(16)];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
     Nothing,
-    /// There is a standby, but a nearer one could be had.
-    NearerStandby,
+    /// There is a standby, but a nearer or sounder one could be had.
+    BetterStandby,
     Standby,
     /// The edge is to be left, and there is nothing as near to leave it for.
     Successor,
@@ -41,9 +41,9 @@ pub enum Need {
 impl Attachment {
     /// Dials, and hangs up, as the present need demands.
     pub(super) fn tend_sessions(&mut self, now: Instant) {
-        let spare =
-            self.runner_up(now).map(|at| &self.edges[at]).filter(|it| it.standing(now) == Standing::Fit);
-        let reach = spare.map_or(usize::MAX, |it| it.distance);
+        let spare = self.runner_up(now).map(|at| &self.edges[at]).filter(|it| !it.is_dismissed());
+        let reach =
+            spare.map_or(usize::MAX, |it| it.distance + usize::from(it.standing(now) > Standing::Fit));
         let need = self.need(now, reach);
         if need > self.need {
             let [least, most] = STANDBY_DELAY;
@@ -63,7 +63,7 @@ impl Attachment {
         }
     }
 
-    /// `reach` is the distance of the best relay that is fit to take over.
+    /// Only a relay nearer than `reach` would be better than the best that could take over now.
     fn need(&self, now: Instant, reach: usize) -> Need {
         let Some(edge) = self.edge.map(|at| &self.edges[at]) else {
             return if self.runner_up(now).is_some() { Need::Standby } else { Need::Anything };
@@ -74,12 +74,12 @@ impl Attachment {
             Standing::Poor if reach > edge.distance => Need::Successor,
             _ if !others.any(|other| other.distance < reach) => Need::Nothing,
             _ if reach == usize::MAX => Need::Standby,
-            _ => Need::NearerStandby,
+            _ => Need::BetterStandby,
         }
     }
 
     fn dial_more(&mut self, now: Instant, reach: usize) {
-        if self.need == Need::NearerStandby && self.edges.iter().any(Edge::is_ringing) {
+        if self.need == Need::BetterStandby && self.edges.iter().any(Edge::is_ringing) {
             return;
         }
         let urgent = self.need >= Need::Successor;

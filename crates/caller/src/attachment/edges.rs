@@ -84,6 +84,14 @@ impl Edge {
         }
     }
 
+    pub fn is_connected(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.connected)
+    }
+
+    pub fn is_dismissed(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.dismissed.is_some())
+    }
+
     /// Whether it was dialled and has yet to answer.
     pub fn is_ringing(&self) -> bool {
         self.session.as_ref().is_some_and(|session| !session.connected)

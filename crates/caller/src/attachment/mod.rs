@@ -42,6 +42,8 @@ pub struct Attachment {
     /// These two index `edges`, at relays that have a session.
     edge: Option<usize>,
     standby: Option<usize>,
+    /// The last edge that answered before this one, and when it was left.
+    former: Option<(usize, Instant)>,
     /// This caller's place, from 0 to 1, in any crowd that has to be spread over time.
     lot: f64,
     need: Need,
@@ -61,6 +63,7 @@ impl Attachment {
             edges: Edge::all(&credential.edges),
             edge: None,
             standby: None,
+            former: None,
             need: Need::Anything,
             dial_at: now,
             next_free_move: Backoff::default(),

@@ -5,6 +5,7 @@ use wire::access::Up;
 use wire::{Instant, Kind, Span};
 
 use super::Attachment;
+use super::dialling::Need;
 use super::edges::Standing;
 
 /// Probes on a quiet trunk to the edge: a party that only listens notices its death as fast as one that talks.
@@ -38,16 +39,24 @@ const BETWEEN_MOVES: [Span; 2] = [Span::from_secs(2), Span::from_secs(30)];
 /// How long an edge that was left for its losses is distrusted.
 const DOUBT: Span = Span::from_secs(10);
 
+/// When no relay at any site has answered for this long, it is the caller that is cut off.
+const OWN_FAULT: Span = Span::from_secs(1);
+
+/// A lossy edge is left for a farther site only if the round trip grows by less than this: two resends' worth.
+const WORTH_A_DETOUR: Span = Span::from_millis(50);
+
 /// A standby keeps its place through a silence this short, since replacing it is news for the other party.
 const STANDBY_GRACE: Span = Span::from_millis(500);
 
 impl Attachment {
-    /// The best relay that answers, other than the edge.
+    /// The best relay that answers, other than the edge. Nearness comes before loss, since a short hop repairs
+    /// its losses in less time than it takes to reach another site.
     pub(super) fn runner_up(&self, now: Instant) -> Option<usize> {
         let others = (0..self.edges.len()).filter(|&at| Some(at) != self.edge);
         let working = others.filter(|&at| self.edges[at].standing(now) < Standing::Dead);
         working.min_by_key(|&at| {
-            (self.edges[at].standing(now), self.edges[at].distance, Some(at) != self.standby)
+            let edge = &self.edges[at];
+            (edge.is_dismissed(), edge.distance, edge.standing(now), Some(at) != self.standby)
         })
     }
 
@@ -56,6 +65,10 @@ impl Attachment {
         if let Some(next) = self.runner_up(now).filter(|&next| self.should_move(now, next)) {
             return self.move_to(now, next);
         }
+        if let Some(former) = self.former_edge(now) {
+            self.move_to(now, former);
+            self.former = None;
+        }
         let standby = self.choose_standby(now);
         if self.edge.is_some() && standby != self.standby {
             self.standby = standby;
@@ -63,12 +76,20 @@ impl Attachment {
         }
     }
 
+    /// The edge to go back to when no relay has answered since it was left. Then the fault is probably our own,
+    /// and it is that edge which will carry the very first packets when our network returns.
+    fn former_edge(&self, now: Instant) -> Option<usize> {
+        let (former, left) = self.former.filter(|&(former, _)| self.edge != Some(former))?;
+        let in_vain = !self.admission.is_attached() && self.need == Need::Anything && now - left >= OWN_FAULT;
+        (in_vain && self.edges[former].is_connected()).then_some(former)
+    }
+
     fn choose_standby(&self, now: Instant) -> Option<usize> {
         let only_hesitates = |&at: &usize| {
             let session = self.edges[at].session.as_ref();
             session.is_some_and(|it| it.health == Health::Silent && now - it.since < STANDBY_GRACE)
         };
-        let is_willing = |&at: &usize| self.session(at).dismissed.is_none();
+        let is_willing = |&at: &usize| !self.edges[at].is_dismissed();
         self.standby.filter(only_hesitates).or_else(|| self.runner_up(now)).filter(is_willing)
     }
 
@@ -87,12 +108,14 @@ impl Attachment {
             };
         };
         let (edge, session) = (&self.edges[at], self.session(at));
+        let as_near = candidate.distance <= edge.distance;
+        let waited = now - session.dismissed.unwrap_or(session.since) >= WAIT_BEFORE_FARTHER;
         match (edge.standing(now), candidate.standing(now)) {
             (Standing::Dead, _) => true,
+            _ if edge.is_dismissed() => !candidate.is_dismissed() && (as_near || waited),
             (Standing::Poor, Standing::Fit) => {
-                let waited = now - session.dismissed.unwrap_or(session.since) >= WAIT_BEFORE_FARTHER;
-                (candidate.distance <= edge.distance || waited)
-                    && (session.dismissed.is_some() || self.next_free_move.is_due(now))
+                let is_close = self.round_trip(next) < self.round_trip(at) + WORTH_A_DETOUR;
+                self.next_free_move.is_due(now) && (as_near || waited && is_close)
             }
             (Standing::Fit, Standing::Fit) => {
                 candidate.distance < edge.distance
@@ -102,9 +125,16 @@ impl Attachment {
         }
     }
 
+    fn round_trip(&self, at: usize) -> Span {
+        self.trunks.quality(Peer::Access(self.session(at).id)).map_or(Span::ZERO, |quality| quality.rtt)
+    }
+
     /// Attaches to `next`, and replays there whatever the old edge has not acknowledged.
     fn move_to(&mut self, now: Instant, next: usize) {
         let old = self.edge.replace(next);
+        if self.admission.is_attached() {
+            self.former = old.map(|old| (old, now));
+        }
         self.session_mut(next).attached = true;
         self.trunks.set_idle_probe(now, self.session(next).id, EDGE_PROBE);
         self.admission.moved(now, true);

@@ -135,6 +135,28 @@ fn a_caller_that_was_offline_is_heard_again_at_once() {
 }
 
 #[test]
+fn a_caller_that_was_offline_loses_nothing_more_at_the_edge_that_it_had() {
+    let mut world = World::talking(2);
+    world.apps[A].offline = true;
+    world.run(ms(5_000));
+    world.apps[A].offline = false;
+    let first = world.apps[A].spoken;
+    world.run(ms(1_000));
+    assert!(world.apps[B].media.iter().any(|(_, payload)| *payload == first.to_be_bytes()));
+    assert_eq!(world.apps[A].moves(), 0);
+}
+
+#[test]
+fn a_sibling_that_was_lossy_is_still_a_better_standby_than_another_site() {
+    let mut world = World::talking(2);
+    world.lossy.insert(world.ranked(0), 0.33);
+    world.run(ms(4_000));
+    world.lossy.clear();
+    world.run(ms(2_000));
+    assert_eq!(world.apps[A].seat(), (world.name(world.ranked(1)), world.name(world.ranked(0))));
+}
+
+#[test]
 fn a_caller_that_changes_address_keeps_its_call() {
     let mut world = World::talking(2);
     world.apps[A].address = ([21, 0, 9, 9], 9).into();
