@@ -7,7 +7,7 @@ use crate::addresses::MAX_LANES;
 
 /// Callers' packets a second that keep one thread of each kind about half busy.
 const PER_LANE: f64 = 120_000.0;
-const PER_CROWD: f64 = 50_000.0;
+const PER_CROWD: f64 = 40_000.0;
 const PER_SWITCH: f64 = 100_000.0;
 
 /// Up to this many packets a second, each caller has its own address and costs its edge what a real one

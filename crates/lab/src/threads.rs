@@ -77,8 +77,8 @@ impl<T> Drop for Threads<T> {
 /// Asks the kernel to wake this thread on time, and ahead of others where the user may ask that.
 pub fn be_punctual() {
     let _ = nix::sys::prctl::set_timerslack(1_000);
-    // SAFETY: the call takes only numbers. On Linux, 0 means this thread alone.
-    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, PUNCTUAL_NICENESS) };
+    // SAFETY: the call takes only a number. On Linux it applies to this thread alone.
+    unsafe { libc::nice(PUNCTUAL_NICENESS) };
 }
 
 /// Does `work` for every item at once, for work that mostly waits.
