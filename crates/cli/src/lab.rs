@@ -120,7 +120,7 @@ fn run(scenario: &Scenario, options: &Options) -> Outcome {
 }
 
 fn up(scenario: &Scenario, options: &Options) -> anyhow::Result<()> {
-    tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).init();
+    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).with_target(false).init();
     let stop = Stop::on_signals()?;
     let lab = Lab::up(scenario, options, &stop)?;
     let (relays, file) = (lab.handle().cluster().relays.len(), options.dir.join(Cluster::FILE));

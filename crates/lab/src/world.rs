@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use daemon::admin::Client;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use scenario::Scenario;
 use stage::{Fleet, StoreNode};
 use wire::{CellId, Class, Credential, RelayId, Secret, SiteId, Span};
@@ -59,6 +60,9 @@ impl World {
     ) -> Result<(Arc<Self>, Machinery)> {
         let (options, _folder_lock) = claim_folder(options)?;
         tidy(&options.dir).with_context(|| format!("clearing {}", options.dir.display()))?;
+        // A world of hundreds of hosts needs more open files than the usual soft limit of 1,024.
+        let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        setrlimit(Resource::RLIMIT_NOFILE, most, most)?;
         let world = Self::plan(scenario, options)?;
         let (scenario, network) = (&world.scenario, &world.network);
 
