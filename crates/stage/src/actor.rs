@@ -130,10 +130,16 @@ impl Actor {
         }
         let mut lost = Outbox::default();
         self.caller.advance(self.clock.read(now), if self.offline { &mut lost } else { out });
+        self.listen(now, log);
+        self.diary.spill(&mut log.recorder);
+    }
+
+    /// Takes what its caller has delivered. Where real time passes before [`Self::advance`], this follows
+    /// each datagram at once, so that the shell's own lateness is not recorded as a late delivery.
+    pub fn listen(&mut self, now: Instant, log: &mut Log) {
         while let Some(event) = self.caller.poll_event() {
             self.notice(now, event, log);
         }
-        self.diary.spill(&mut log.recorder);
     }
 
     /// When [`Self::advance`] is next needed.

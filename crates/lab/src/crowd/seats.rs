@@ -94,13 +94,15 @@ impl Seats {
         }
     }
 
-    pub fn deliver(&mut self, ends: Ends, from: SocketAddr, datagram: &mut [u8]) {
+    pub fn deliver(&mut self, ends: Ends, from: SocketAddr, datagram: &mut [u8], log: &mut Log) {
         let owner =
             trunk::session_of(datagram).and_then(|session| self.by_session.get(&(ends.remote, session)));
         if let Some(&index) = owner
             && let Some(seat) = self.seats[index].as_mut().filter(|seat| seat.ip == ends.local)
         {
-            seat.actor.handle_datagram(time::now(), from, datagram);
+            let now = time::now();
+            seat.actor.handle_datagram(now, from, datagram);
+            seat.actor.listen(now, log);
             self.stir(index);
         }
     }
