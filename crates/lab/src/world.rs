@@ -21,7 +21,7 @@ use crate::threads::{Stop, Threads, be_punctual};
 use crate::{Options, Store, time};
 
 /// A world is ready in a few seconds, unless hundreds of relays share a few cores.
-const START_LIMIT: Span = Span::from_secs(120);
+const START_LIMIT: Span = Span::from_secs(90);
 
 /// Longer than anyone keeps a lab up. An edge whose clock has jumped by more refuses new calls.
 const CREDENTIAL_LIFE: Span = Span::from_secs(30 * 24 * 3_600);

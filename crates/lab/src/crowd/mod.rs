@@ -147,7 +147,8 @@ impl Crowd {
             self.take_orders();
             self.let_one_join(&mut pace);
             // Input comes before timers, or a late round would look to the callers like a silent edge.
-            let deliver = |ends, from, datagram: &mut [u8]| self.seats.deliver(ends, from, datagram, &mut self.log);
+            let deliver =
+                |ends, from, datagram: &mut [u8]| self.seats.deliver(ends, from, datagram, &mut self.log);
             self.access.let_in(&mut pace, deliver);
             self.seats.advance(&mut self.access, &mut self.log, &mut pace);
             self.access.let_out(&mut pace);

@@ -113,7 +113,15 @@ impl Deployment<'_> {
             Node { name: self.store_name(node), peer, client, gate: told(Service::Gate, home) }
         });
         let cell = format!("cell-{}", me.cell);
-        store::Config::new(cell, self.store_name(me), data, Listen { peer, client, gate }, nodes)
+        let mut config =
+            store::Config::new(cell, self.store_name(me), data, Listen { peer, client, gate }, nodes);
+        // No election can finish unless the timeout is well above a round trip.
+        let sites = &self.fleet.cells[me.cell];
+        let delays =
+            sites.iter().flat_map(|&a| sites.iter().map(move |&b| self.scenario.world.link(a, b).delay));
+        let two_round_trips = delays.max().unwrap_or_default() * 4;
+        config.election_ms = config.election_ms.max(two_round_trips.as_millis_f64() as u64);
+        config
     }
 }
 

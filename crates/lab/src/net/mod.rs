@@ -9,6 +9,7 @@ mod tunnel;
 mod wheel;
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 use scenario::{Scenario, World};
@@ -33,6 +34,8 @@ pub struct Network {
     /// The store nodes whose hosts are down.
     pub dark: Mutex<BTreeSet<StoreNode>>,
     world: World,
+    /// Whether it is past time 0.
+    has_begun: AtomicBool,
     /// Each site's queues and outgoing links. A lock is held for arithmetic and copying, never for a
     /// system call, and is taken once for a run of datagrams.
     sites: Vec<Mutex<SiteNet>>,
@@ -48,6 +51,7 @@ impl Network {
             addresses,
             switches_pace: Mutex::default(),
             dark: Mutex::default(),
+            has_begun: AtomicBool::new(false),
             world: scenario.world.clone(),
             sites: scenario.world.ids().map(|site| Mutex::new(SiteNet::new(scenario, site))).collect(),
             guests: Mutex::default(),
@@ -75,6 +79,7 @@ impl Network {
     pub fn begin(&self, zero: Instant) {
         self.sites().for_each(|mut site| site.begin(zero));
         *self.switches_pace.lock() = Pace::default();
+        self.has_begun.store(true, Ordering::Relaxed);
     }
 
     pub fn apply(&self, now: Instant, change: &Change) {

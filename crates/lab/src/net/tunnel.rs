@@ -1,10 +1,12 @@
 //! The stores' TCP connections, carried across the emulated network.
 //!
-//! Bytes are delayed as their link would delay them, and wait while it is cut, as TCP's would.
+//! Bytes are delayed as their link would delay them, and wait while it is cut, as TCP's would. Before
+//! time 0 they are not delayed: founding a cell takes dozens of round trips, and is no part of a scenario.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use socket2::{Domain, Type};
@@ -108,6 +110,9 @@ fn site_of(network: &Network, node: StoreNode) -> Option<SiteId> {
 impl Way {
     /// Waits until bytes can set out, and gives the time at which they arrive.
     async fn cross(self, network: &Network) -> Instant {
+        if !network.has_begun.load(Ordering::Relaxed) {
+            return time::now();
+        }
         loop {
             let answers = !network.dark.lock().contains(&self.node);
             let set_out = || network.sites[self.from.index()].lock().transit(time::now(), self.to);

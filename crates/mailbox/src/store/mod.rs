@@ -50,7 +50,7 @@ pub async fn serve(config: Config) -> Result<Infallible, Error> {
     gate::Gate::open(config).await?.keep().await
 }
 
-/// Asks the gate at `address`, which must not use TLS, how its node is. Blocks for a second at most.
+/// Asks the gate at `address`, which must not use TLS, how its node is. Blocks for 3 s at most.
 pub fn inquire(address: &str) -> io::Result<Standing> {
     let ask = || crate::runtime().map_err(io::Error::other)?.block_on(report::ask(address, None));
     // On a thread of its own, since a runtime can't be started inside the caller's.

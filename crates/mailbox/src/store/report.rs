@@ -14,8 +14,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use super::node::Start;
 use super::wal::Log;
 
-/// Three round trips across an ocean, which is what TLS takes.
-const SLOWEST_REPORT: Duration = Duration::from_secs(1);
+/// Three round trips, which is what TLS takes, on a link that has been rerouted the long way round.
+const SLOWEST_REPORT: Duration = Duration::from_secs(3);
 /// Ten times the longest report.
 const MAX_REPORT: u64 = 8_192;
 
