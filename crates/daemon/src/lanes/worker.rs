@@ -16,7 +16,7 @@ const ORDERS_IN_A_TURN: usize = 64;
 
 /// A busy thread lets input gather for this long instead of waking for each datagram, since a
 /// wake-up costs more than a datagram does. See journal/letting-input-gather.md.
-const GATHER: Span = Span::from_micros(200);
+const GATHER: Span = Span::from_micros(500);
 
 pub(super) struct Worker {
     pub lanes: Vec<(Lane, mpsc::Receiver<Order>)>,
