@@ -77,9 +77,13 @@ impl Gateway {
             let down = Reading { far, condition: Condition::DOWN, sent: Rate::ZERO };
             return (now >= self.started + GRACE).then_some(down);
         };
+        // The delay and loss of a congested link are its queue's. If they were reported, all calls would leave.
+        let uncongested =
+            self.reported.get(&far).filter(|before| before.works() && link.relief.is_cautious(now));
         let read = |trunk: Quality| {
             let queue = if switch.policy.steering == Steering::Naive { trunk.queue } else { Span::ZERO };
-            let mut condition = Condition::up(trunk.rtt / 2 + queue, trunk.loss, 0.0);
+            let mut condition =
+                uncongested.copied().unwrap_or(Condition::up(trunk.rtt / 2 + queue, trunk.loss, 0.0));
             condition.shed = link.relief.own(now);
             Reading { far, condition, sent: trunk.sent }
         };

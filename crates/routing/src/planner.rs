@@ -9,9 +9,12 @@ use crate::{Condition, Resource, Standing, Table, Tree};
 const TRANSIT: Span = Span::from_micros(1_500);
 
 /// A hop can repair a one-way cut unheard if its round trip + 30 ms to detect + 33 ms between video
-/// frames + a detour's extra delay is under 200 ms. Between these one-way delays the chance fades.
-const SHORT_HOP: Span = Span::from_millis(58);
-const LONG_HOP: Span = Span::from_millis(72);
+/// frames + a detour's extra delay is under 200 ms. Over these one-way delays that chance fades.
+const LONG_HOP: [Span; 2] = [Span::from_millis(58), Span::from_millis(72)];
+
+/// A cut in both directions is noticed in half the round trip, so that chance fades only over these.
+/// Such cuts are the commoner, and count for half as much again.
+const VERY_LONG_HOP: [Span; 2] = [Span::from_millis(100), Span::from_millis(125)];
 
 /// More than any sensible detour, so that a link that has just failed is the last resort.
 const UNSETTLED: Span = Span::from_millis(120);
@@ -200,8 +203,9 @@ impl Planner<'_> {
     }
 
     fn cost(&self, link: Condition) -> Span {
-        let excess = link.delay().min(LONG_HOP) - SHORT_HOP;
-        link.badness() + TRANSIT + self.long_hop_cost * excess.0 / (LONG_HOP.0 - SHORT_HOP.0)
+        let fading =
+            |[from, to]: [Span; 2]| self.long_hop_cost * (link.delay().min(to) - from).0 / (to - from).0;
+        link.badness() + TRANSIT + fading(LONG_HOP) + fading(VERY_LONG_HOP) * 3 / 2
     }
 }
 

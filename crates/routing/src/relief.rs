@@ -112,7 +112,13 @@ impl Relief {
         let turns_dire = sign.is_stuck && before.percent > 0 && !before.is_dire;
         let staying = if turns_dire { 100.0 } else { f32::from(100 - before.percent.min(100)) };
         let percent = 100 - (staying * sign.delivered.clamp(0.0, 1.0) * UNDERSHOOT).round() as u8;
-        self.shed = Shed { percent: percent.max(before.percent), is_dire: before.is_dire || turns_dire };
+        // Calls come back a second or two behind the threshold, so a relapse says little of where it
+        // should be. The last one that held says more.
+        let last_that_held = if self.own(now).percent > 0 { self.shed.percent } else { 0 };
+        self.shed = Shed {
+            percent: percent.max(before.percent).max(last_that_held),
+            is_dire: before.is_dire || turns_dire,
+        };
 
         if self.shed.is_dire || self.hold == Span::ZERO || now > self.held_until + LONGEST_HOLD {
             self.hold = FIRST_HOLD;
@@ -141,7 +147,7 @@ mod tests {
         relief.congested(at(1_020), HALVED);
         assert_eq!([1_020, 6_000, 7_000].map(|ms| relief.shed(at(ms)).percent), [54, 54, 44]);
 
-        relief.congested(at(7_000), Sign { delivered: 0.9, ..HALVED });
+        relief.congested(at(7_000), Sign { delivered: 0.99, ..HALVED });
         assert_eq!([7_000, 17_000, 18_000, 23_000].map(|ms| relief.shed(at(ms)).percent), [54, 54, 44, 0]);
     }
 

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use wire::{Class, Instant, Path, Route, SiteId, Span};
 
 use super::{Context, Host};
-use crate::switch::LONG_HOP;
 use crate::{Protection, Steering};
 
 /// A primary is left for its backup when it has got this much worse, and the backup is clearly better.
@@ -30,6 +29,10 @@ const REPROTECT: Span = Span::from_millis(300);
 
 /// How long a leg waits before it looks again for what it could not find.
 const LOOK_AGAIN: Span = Span::from_millis(1_500);
+
+/// A detour goes unheard if the hop's round trip and the detour's extra delay come to less than this:
+/// 200 ms, less 20 between audio packets and about 50 to detect the failure.
+const UNHEARD: Span = Span::from_millis(130);
 
 /// How a leg's media crosses the overlay. It travels in the ticket, but for the times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -257,10 +260,13 @@ impl Host {
 }
 
 fn doubles_audio(cx: &Context, route: &Route) -> bool {
-    let is_long = |(from, to)| cx.switch.table.said(from, to).delay() * 2 > LONG_HOP;
+    let table = &cx.switch.table;
+    let longest_hop =
+        route.primary.links().map(|(from, to)| table.said(from, to).delay()).max().unwrap_or_default();
+    let extra = table.delay(&route.backup.unwrap_or_default()) - table.delay(&route.primary);
     match cx.switch.policy.protection {
         Protection::Detour => false,
         Protection::DualAudio => true,
-        Protection::Mixed => route.primary.links().any(is_long),
+        Protection::Mixed => longest_hop * 2 + extra > UNHEARD,
     }
 }

@@ -19,7 +19,7 @@ const AFTER_THE_TROUBLE: Span = Span::from_millis(12);
 
 /// Beyond this round trip, the death of a far gateway would be heard: 200 ms, less 33 between video
 /// frames, less about 50 to detect it on a thin trunk.
-pub(crate) const LONG_HOP: Span = Span::from_millis(115);
+const LONG_HOP: Span = Span::from_millis(115);
 
 /// A braid changes strand with each audio packet.
 const STRAND: Span = Span::from_millis(20);

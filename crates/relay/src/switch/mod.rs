@@ -24,7 +24,7 @@ use wire::{Address, Directory, Header, Instant, Kind, Leg, Path, RelayId, SiteId
 
 pub(crate) use self::census::Census;
 pub(crate) use self::forward::Frame;
-pub(crate) use self::link::{LONG_HOP, Link};
+pub(crate) use self::link::Link;
 pub(crate) use self::neighbours::{Neighbours, Tier};
 use self::silence::Backlog;
 use crate::signal::{Envelope, Signal};
