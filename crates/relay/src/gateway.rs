@@ -37,7 +37,7 @@ impl Gateway {
             && let Some(trunk) = switch.neighbours.quality(far)
             && let Some(link) = switch.links.get_mut(far.site.index()).filter(|link| link.is_served)
         {
-            link.on_congestion(now, delivered, trunk.rtt);
+            link.on_congestion(now, delivered, &trunk);
         }
         self.report(now, switch, Some(far.site));
     }

@@ -12,6 +12,9 @@ use wire::{Instant, Span};
 /// What stays is held this far under what was delivered, so that the queue drains and repair has room.
 const UNDERSHOOT: f32 = 0.92;
 
+/// A link that is truly short ends by losing packets. A slow thread, or a burst, only delays them.
+const OVERFLOWING: f32 = 0.015;
+
 /// A remedy shows in the acknowledgements after a round trip and about this much measuring.
 const REACTION: Span = Span::from_millis(80);
 
@@ -53,6 +56,8 @@ pub struct Sign {
     pub after_burst: bool,
     /// Calls that were told to leave are still being sent, for want of another path.
     pub is_stuck: bool,
+    /// The share of packets being lost.
+    pub loss: f32,
 }
 
 /// One gateway's verdict on one link.
@@ -110,6 +115,9 @@ impl Relief {
         }
         // If those who were told to leave could not, the link was measured with them still on it.
         let turns_dire = sign.is_stuck && before.percent > 0 && !before.is_dire;
+        if turns_dire && sign.loss < OVERFLOWING {
+            return;
+        }
         let staying = if turns_dire { 100.0 } else { f32::from(100 - before.percent.min(100)) };
         let percent = 100 - (staying * sign.delivered.clamp(0.0, 1.0) * UNDERSHOOT).round() as u8;
         // Calls come back a second or two behind the threshold, so a relapse says little of where it
@@ -134,7 +142,7 @@ mod tests {
     use super::*;
 
     const HALVED: Sign =
-        Sign { delivered: 0.5, rtt: Span::from_millis(60), after_burst: false, is_stuck: false };
+        Sign { delivered: 0.5, rtt: Span::from_millis(60), after_burst: false, is_stuck: false, loss: 0.1 };
 
     fn at(millis: u64) -> Instant {
         Instant(millis * 1_000)
@@ -169,5 +177,13 @@ mod tests {
             (relief.is_cautious(at(ms)), percent, is_dire)
         });
         assert_eq!(remedies, [(true, 0, false), (true, 54, false), (true, 54, true)]);
+    }
+
+    #[test]
+    fn delay_alone_never_costs_a_call_its_video() {
+        let mut relief = Relief::default();
+        (1..20)
+            .for_each(|step| relief.congested(at(step * 200), Sign { is_stuck: true, loss: 0.0, ..HALVED }));
+        assert!(!relief.shed(at(4_000)).is_dire);
     }
 }

@@ -1,7 +1,7 @@
 //! One link out of this site: which gateways to use at each end, and whether it can be trusted.
 
 use routing::{Gateways, Relief, Sign};
-use trunk::Peer;
+use trunk::{Peer, Quality};
 use wire::{Address, Bucket, Directory, Header, Instant, Kind, Rate, RelayId, SiteId, Span};
 
 use super::{Cached, Frame, Neighbours, Tier};
@@ -183,10 +183,11 @@ impl Link {
     }
 
     /// A queue is building on the link, which delivers only this share of what it is sent.
-    pub fn on_congestion(&mut self, now: Instant, delivered: f32, rtt: Span) {
+    pub fn on_congestion(&mut self, now: Instant, delivered: f32, trunk: &Quality) {
+        let (rtt, loss) = (trunk.rtt, trunk.loss);
         let is_recent = |at: Instant| now < at + rtt + SIGN_AGE;
         let (after_burst, is_stuck) = (is_recent(self.last_burst), is_recent(self.last_stuck));
-        self.relief.congested(now, Sign { delivered, rtt, after_burst, is_stuck });
+        self.relief.congested(now, Sign { delivered, rtt, after_burst, is_stuck, loss });
     }
 
     /// Counts a frame against this gateway's share of the link, unless it is spare and there is no room.
