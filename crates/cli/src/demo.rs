@@ -21,7 +21,7 @@ impl Args {
     pub fn run(self) -> Outcome {
         let temporary = tempfile::Builder::new().prefix("meshline-demo-").tempdir()?;
         let dir = self.dir.unwrap_or_else(|| temporary.path().into());
-        let options = Options { program: std::env::current_exe()?, dir, store: Store::Redb };
+        let options = Options::new(dir, Store::Redb)?;
         let length = self.length.map(|seconds| Span::from_secs(seconds.into()));
         Demo::start(&options, length, &Stop::on_signals()?)?.play()?;
         Ok(Exit::OK)

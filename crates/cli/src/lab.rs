@@ -26,6 +26,9 @@ pub enum Args {
         /// Use this seed instead of the scenario's
         #[arg(long)]
         seed: Option<u64>,
+        /// Whether callers share addresses, which is far cheaper [default: only above 600,000 packets/s]
+        #[arg(long, value_name = "BOOL")]
+        shared_addresses: Option<bool>,
     },
     /// Start a scenario's world, without its calls or faults, and keep it up until Ctrl-C
     Up {
@@ -79,17 +82,17 @@ pub struct Setting {
 impl Setting {
     fn load(&self, dir: PathBuf) -> anyhow::Result<(Scenario, Options)> {
         let store = if self.redb { Store::Redb } else { Store::best_installed() };
-        let options = Options { program: std::env::current_exe()?, dir, store };
-        Ok((Scenario::load(&self.scenario, self.world.as_deref())?, options))
+        Ok((Scenario::load(&self.scenario, self.world.as_deref())?, Options::new(dir, store)?))
     }
 }
 
 impl Args {
     pub fn run(self) -> Outcome {
         match self {
-            Self::Run { setting, out, seed } => {
+            Self::Run { setting, out, seed, shared_addresses } => {
                 let (scenario, options) = setting.load(out)?;
-                return run(&Scenario { seed: seed.unwrap_or(scenario.seed), ..scenario }, &options);
+                let scenario = Scenario { seed: seed.unwrap_or(scenario.seed), ..scenario };
+                return run(&scenario, &Options { shared_addresses, ..options });
             }
             Self::Up { setting, dir } => {
                 let (scenario, options) = setting.load(dir)?;

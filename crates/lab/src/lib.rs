@@ -40,6 +40,15 @@ pub struct Options {
     pub dir: PathBuf,
     /// What stores control messages.
     pub store: Store,
+    /// Whether synthetic callers share addresses. By default they do only when there are very many.
+    pub shared_addresses: Option<bool>,
+}
+
+impl Options {
+    /// A lab in `dir` whose relays are the program that is running now.
+    pub fn new(dir: PathBuf, store: Store) -> std::io::Result<Self> {
+        Ok(Self { program: std::env::current_exe()?, dir, store, shared_addresses: None })
+    }
 }
 
 /// What stores control messages.

@@ -99,7 +99,8 @@ impl World {
 
     fn plan(scenario: &Scenario, options: Options) -> Result<Self> {
         let mut scenario = scenario.clone();
-        let sizing = Sizing::of(&scenario, std::thread::available_parallelism().map_or(1, usize::from));
+        let mut sizing = Sizing::of(&scenario, std::thread::available_parallelism().map_or(1, usize::from));
+        sizing.shared_addresses = options.shared_addresses.unwrap_or(sizing.shared_addresses);
         ensure!(sizing.lanes <= MAX_LANES, "the lab has room for {MAX_LANES} lanes: lower world.lanes");
         ensure!(
             scenario.world.sites.len() <= MAX_SITES,
@@ -156,5 +157,5 @@ fn claim_folder(options: &Options) -> Result<(Options, File)> {
         "another lab is running in {}: stop it, or use another folder",
         dir.display()
     );
-    Ok((Options { dir, program: std::path::absolute(&options.program)?, store: options.store }, lock))
+    Ok((Options { dir, program: std::path::absolute(&options.program)?, ..*options }, lock))
 }

@@ -32,9 +32,9 @@ fn lab_run(dir: &Path, seconds: u32, faults: &str) -> Command {
 }
 
 /// The report of a run that is left to itself. A busy machine may make it invalid, but may not make it wrong.
-fn report_of(seconds: u32, faults: &str) -> Value {
+fn report_of(seconds: u32, faults: &str, flags: &[&str]) -> Value {
     let dir = tempfile::tempdir().unwrap();
-    lab_run(dir.path(), seconds, faults).status().unwrap();
+    lab_run(dir.path(), seconds, faults).args(flags).status().unwrap();
     assert_eq!(processes_in(dir.path()), 0);
     assert!(dir.path().join("report.html").exists() && dir.path().join("logs/london-0.log").exists());
     let report = read_json(&dir.path().join("report.json")).expect("there is a report");
@@ -52,10 +52,19 @@ fn number(report: &Value, pointer: &str) -> f64 {
 
 #[test]
 fn calls_go_on_through_a_crash_and_a_cut() {
+    crash_and_cut(&[]);
+}
+
+#[test]
+fn callers_that_share_an_address_each_get_their_own_packets() {
+    crash_and_cut(&["--shared-addresses", "true", "--redb"]);
+}
+
+fn crash_and_cut(flags: &[&str]) {
     let _turn = take_turn();
     let faults = r#"{ at_s = 4, kind = "crash", target = "busiest-edge", for_s = 2 },
                     { at_s = 8, kind = "cut", target = ["london", "new-york"], for_s = 3 }"#;
-    let report = report_of(12, faults);
+    let report = report_of(12, faults, flags);
     let number = |pointer| number(&report, pointer);
 
     assert_eq!([number("/calls/admitted"), number("/calls/dropped")], [20.0, 0.0]);
@@ -86,7 +95,7 @@ fn every_other_kind_of_fault_strikes_and_is_undone() {
         r#"kind = "partition", sides = [["europe"], ["north-america"]]"#,
     ];
     let timed = (3..).zip(faults).map(|(at, fault)| format!("{{ at_s = {at}, for_s = 0.8, {fault} }},"));
-    let report = report_of(19, &timed.collect::<String>());
+    let report = report_of(19, &timed.collect::<String>(), &[]);
 
     assert_eq!(report["faults"].as_array().unwrap().len(), faults.len(), "{report:#}");
     assert_eq!(number(&report, "/calls/dropped"), 0.0);
