@@ -31,7 +31,7 @@ const GRANT_LIFE: Span = Span(REFRESH.0 * 3);
 pub struct Ask {
     /// Who asks.
     pub leg: Leg,
-    /// Counts the leg's asks. A later one replaces an earlier one.
+    /// Counts the leg's asks. Until it is admitted, a later one replaces an earlier one.
     pub attempt: u32,
     /// For what.
     pub class: Class,
@@ -76,7 +76,8 @@ struct Grant {
 pub struct Books {
     totals: BTreeMap<Resource, Demand>,
     claims: BTreeMap<(RelayId, Resource), (Demand, Instant)>,
-    grants: BTreeMap<Leg, Grant>,
+    /// Oldest first. A leg may ask for a change before its edge has claimed what it was first granted.
+    grants: BTreeMap<Leg, Vec<Grant>>,
 }
 
 impl Ask {
@@ -119,7 +120,7 @@ impl Books {
     ) -> Result<(), Vec<Shortage>> {
         let mut short = Vec::new();
         for (leg, route) in ask.streams() {
-            self.revoke(leg);
+            self.revoke(leg, |_, grant| ask.held.is_none() || grant.attempt == ask.attempt);
             let mut demands = Vec::new();
             for (resource, role, demand) in
                 ask.needs(&route).filter(|(resource, ..)| resource.owner() == site)
@@ -137,7 +138,8 @@ impl Books {
                 }
                 demands.push((resource, net));
             }
-            self.grants.insert(leg, Grant { attempt: ask.attempt, until: now + GRANT_LIFE, demands });
+            let grant = Grant { attempt: ask.attempt, until: now + GRANT_LIFE, demands };
+            self.grants.entry(leg).or_default().push(grant);
         }
         if short.is_empty() {
             return Ok(());
@@ -149,9 +151,7 @@ impl Books {
     /// Takes back what `ask` was granted, unless a later attempt has replaced it.
     pub fn withdraw(&mut self, ask: &Ask) {
         for (leg, _) in ask.streams() {
-            if self.grants.get(&leg).is_some_and(|grant| grant.attempt == ask.attempt) {
-                self.revoke(leg);
-            }
+            self.revoke(leg, |_, grant| grant.attempt == ask.attempt);
         }
     }
 
@@ -163,7 +163,8 @@ impl Books {
                 take_from(&mut self.totals, resource, &old);
             }
         }
-        claims.settled.into_iter().for_each(|leg| self.revoke(leg));
+        // A leg is named once for each route that it took up, so a grant that it still waits for stays.
+        claims.settled.into_iter().for_each(|leg| self.revoke(leg, |place, _| place == 0));
     }
 
     /// Returns the room of whatever was not repeated in time.
@@ -171,11 +172,9 @@ impl Books {
         for ((_, resource), (demand, _)) in self.claims.extract_if(.., |_, (_, until)| *until <= now) {
             take_from(&mut self.totals, resource, &demand);
         }
-        for (_, grant) in self.grants.extract_if(.., |_, grant| grant.until <= now) {
-            grant
-                .demands
-                .iter()
-                .for_each(|(resource, demand)| take_from(&mut self.totals, *resource, demand));
+        let lapsing = self.grants.iter().filter(|(_, grants)| grants[0].until <= now);
+        for leg in lapsing.map(|(&leg, _)| leg).collect::<Vec<_>>() {
+            self.revoke(leg, |_, grant| grant.until <= now);
         }
     }
 
@@ -194,9 +193,14 @@ impl Books {
         self.totals.iter().filter(|(_, total)| !total.is_empty()).map(balance).collect()
     }
 
-    fn revoke(&mut self, leg: Leg) {
-        for (resource, demand) in self.grants.remove(&leg).into_iter().flat_map(|grant| grant.demands) {
-            take_from(&mut self.totals, resource, &demand);
+    /// Takes back those of a leg's grants that are `chosen`, given each with its place in their order.
+    fn revoke(&mut self, leg: Leg, chosen: impl Fn(usize, &Grant) -> bool) {
+        for (place, grant) in self.grants.remove(&leg).into_iter().flatten().enumerate() {
+            if chosen(place, &grant) {
+                grant.demands.iter().for_each(|(resource, demand)| take_from(&mut self.totals, *resource, demand));
+            } else {
+                self.grants.entry(leg).or_default().push(grant);
+            }
         }
     }
 }
@@ -368,6 +372,20 @@ mod tests {
             assert_eq!(steward.0.ask(Instant(0), &back, HERE, &steward.1, &Table::new(4)), Ok(()));
         }
         assert_eq!(steward.held(1), 10);
+    }
+
+    #[test]
+    fn asking_for_a_new_backup_before_the_first_claim_keeps_the_primarys_room() {
+        let (mut steward, first) = (Steward::new(), route(&[0, 1], &[0, 2, 1]));
+        steward.admits(0..1, first);
+        let change = Ask { attempt: 2, held: Some(first), ..ask(0, route(&[0, 1], &[0, 3, 1])) };
+        steward.0.ask(Instant(0), &change, HERE, &steward.1, &Table::new(4)).unwrap();
+        assert_eq!([steward.held(1), steward.held(3)], [1, 1]);
+
+        let mut edge = Holdings::default();
+        edge.hold(change.leg, Class::Video, &first);
+        edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), EDGE, claims));
+        assert_eq!([steward.held(1), steward.held(3)], [1, 1]);
     }
 
     #[test]
