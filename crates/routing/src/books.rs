@@ -14,6 +14,9 @@ use crate::{Claims, Demand, Load, REFRESH, Resource, Role, Table};
 /// The share of a link that is given out. The rest is for key frames, repair, replays and signals.
 const LINK_FILL: f64 = 0.88;
 
+/// The least that is left free however thin the link: it drains a key frame in a tenth of a second.
+const BURST_ROOM: Rate = Rate::from_kbps(2_400);
+
 /// Less for a site, because hashing spreads its load over the relays only roughly.
 const SITE_FILL: f64 = 0.8;
 
@@ -197,7 +200,10 @@ impl Books {
     fn revoke(&mut self, leg: Leg, chosen: impl Fn(usize, &Grant) -> bool) {
         for (place, grant) in self.grants.remove(&leg).into_iter().flatten().enumerate() {
             if chosen(place, &grant) {
-                grant.demands.iter().for_each(|(resource, demand)| take_from(&mut self.totals, *resource, demand));
+                grant
+                    .demands
+                    .iter()
+                    .for_each(|(resource, demand)| take_from(&mut self.totals, *resource, demand));
             } else {
                 self.grants.entry(leg).or_default().push(grant);
             }
@@ -216,6 +222,8 @@ fn take_from(totals: &mut BTreeMap<Resource, Demand>, resource: Resource, demand
 pub struct Tariff {
     /// What it can give out.
     pub capacity: Rate,
+    /// What must stay free of that, on top of what never is given out, while video streams share it.
+    burst_room: Rate,
     audio: Rate,
     video: Rate,
 }
@@ -226,8 +234,10 @@ impl Tariff {
             Resource::Site(site) => Self::of_site(directory, site),
             Resource::Link(from, to) => {
                 let repair = REPAIR_PER_LOSS * f64::from(table.said(from, to).loss());
-                let capacity = directory.capacity(from, to).scaled(LINK_FILL.min(0.96 / (1.0 + repair)));
-                Self { capacity, audio: Class::Audio.rate(), video: Class::Video.rate() }
+                let whole = directory.capacity(from, to);
+                let capacity = whole.scaled(LINK_FILL.min(0.96 / (1.0 + repair)));
+                let burst_room = BURST_ROOM - whole.scaled(1.0 - LINK_FILL);
+                Self { capacity, burst_room, audio: Class::Audio.rate(), video: Class::Video.rate() }
             }
         }
     }
@@ -245,7 +255,7 @@ impl Tariff {
             class.rate().max(by_packets) * sends
         };
         let capacity = (least * relays.saturating_sub(1).max(1)).scaled(SITE_FILL);
-        Self { capacity, audio: price(Class::Audio), video: price(Class::Video) }
+        Self { capacity, burst_room: Rate::ZERO, audio: price(Class::Audio), video: price(Class::Video) }
     }
 
     /// What `load` takes.
@@ -264,7 +274,9 @@ impl Tariff {
         } else {
             self.worst(added.backups.keys().filter_map(|risk| total.backups.get(risk)))
         };
-        self.price(total.primary) + triggered <= self.capacity
+        let videos = total.primary.video + total.backups.values().map(|load| load.video).max().unwrap_or(0);
+        let bursts = if videos > 1 { self.burst_room } else { Rate::ZERO };
+        self.price(total.primary) + triggered + bursts <= self.capacity
     }
 }
 

@@ -104,9 +104,9 @@ impl Endpoint {
             return counters.replayed += 1;
         };
         let Some(keys) = attempt.initiator.finish(message) else { return counters.forged += 1 };
-        let session = Session::new(now, id, trunk.side, address, keys, self.shared.settings.margin);
-        let session = session.welcomed(now, attempt.began);
-        self.install(now, slot, session);
+        let (peer, side, began) = (trunk.peer, trunk.side, attempt.began);
+        let session = Session::new(now, id, side, address, keys, self.margin(peer));
+        self.install(now, slot, session.welcomed(now, began));
     }
 
     /// Takes word, which anyone could have sent, that the peer does not know session `id`.

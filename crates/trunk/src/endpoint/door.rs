@@ -186,7 +186,7 @@ impl Endpoint {
             }
         };
         let address = target.map_or(knock.from, |(address, _)| address);
-        let session = Session::new(now, knock.session, side, address, keys, self.shared.settings.margin);
+        let session = Session::new(now, knock.session, side, address, keys, self.margin(peer));
         let offer = Offer { peer, session, made: now, welcome, accepted: false };
         self.door.offers.insert(knock.session, Box::new(offer));
         self.door.expiries.push_back((now + OFFER_LIFE, knock.session));

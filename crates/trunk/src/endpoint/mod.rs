@@ -21,11 +21,14 @@ use timers::Timers;
 use trunk::Trunk;
 use wire::{Directory, Identity, Instant, MAX_PARCEL, Outbox, PublicKey, RelayId, Secret, Span};
 
-use crate::session::{Session, Shared, Side};
+use crate::session::{Session, Shared, Side, WIDEST_MARGIN};
 use crate::{AccessId, Counters, Event, Health, Parcel, Parcels, Peer, Quality, Settings};
 
 /// Peers choose the keys of such a map, so its hash has a secret seed.
 type BySession<T> = HashMap<u32, T, FxSeededState>;
+
+/// Two key frames that come together, with their headers. They take 25 ms to cross a link of 20 Mbit/s.
+const BURST_BITS: u64 = 500_000;
 
 /// The one source of randomness.
 struct Dice(ChaCha20Rng);
@@ -55,6 +58,15 @@ impl Membership {
     fn side(&self, relay: RelayId) -> Side {
         Side::Relay { leads: self.me < relay }
     }
+
+    /// How long bursts of video hold up an answer from `relay` when nothing is wrong.
+    fn burst_delay(&self, relay: RelayId) -> Span {
+        if relay.site == self.me.site {
+            return Span::ZERO;
+        }
+        let capacity = self.directory.capacity(self.me.site, relay.site);
+        Span((BURST_BITS * 1_000_000).checked_div(capacity.0).unwrap_or(0))
+    }
 }
 
 /// All the trunks of one relay or one caller.
@@ -78,6 +90,15 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
+    /// The least lateness for which `peer` is suspected. It is more across a link so thin that video queues on it.
+    fn margin(&self, peer: Peer) -> Span {
+        let bursts = match (&self.relay, peer) {
+            (Some(own), Peer::Relay(relay)) => own.burst_delay(relay),
+            _ => Span::ZERO,
+        };
+        self.shared.settings.margin.max(bursts.min(WIDEST_MARGIN))
+    }
+
     /// The endpoint of relay `me`. The `seed` must be secret, and new at each start.
     pub fn for_relay(
         now: Instant,

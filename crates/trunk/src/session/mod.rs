@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 use flight::{Answer, Flight};
 use receipts::Receipts;
 pub use receive::Rejected;
-pub use silence::{DOWN_AFTER, Stall};
+pub use silence::{DOWN_AFTER, Stall, WIDEST_MARGIN};
 use silence::{Outlook, Watch};
 pub use store::{HORIZON, Store};
 use wire::{Instant, Purpose, Span};

@@ -15,7 +15,7 @@ pub const DOWN_AFTER: Span = Span::from_secs(2);
 const AFTER_DELAY: f64 = 1.5;
 const AFTER_LOSS: f64 = 3.0;
 /// With any more, the gap is heard anyway.
-const WIDEST_MARGIN: Span = Span::from_millis(130);
+pub const WIDEST_MARGIN: Span = Span::from_millis(130);
 /// Anything later was an outage, not a habit of the path or the peer.
 const LONGEST_HICCUP: Span = Span::from_millis(160);
 /// The chance that loss alone leaves the witnesses unanswered: once in 40 minutes of one call.
