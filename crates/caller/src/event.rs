@@ -71,7 +71,8 @@ pub enum Event {
     ControlFailed(ControlError),
     /// For a durable caller: something waits for [`crate::Caller::checkpoint`] to be saved.
     Save,
-    /// The other party hung up, and all of its messages came before this. This party now hangs up too.
+    /// The other party hung up, and all of its messages came before this. This party now hangs up too,
+    /// unless it had already.
     PeerHungUp,
     /// The last event.
     Ended(Summary),

@@ -180,7 +180,10 @@ fn complain(message: &str) {
     print(&complaint(message)).ok();
 }
 
-/// In one write, so that a reader never sees half a line of a process that was killed.
+/// With its kind first, for people. In one write, so that a reader never sees half a line of a process that was killed.
 fn print(event: &Value) -> io::Result<()> {
-    io::stdout().write_all(format!("{event}\n").as_bytes())
+    let mut fields: Vec<_> = event.as_object().into_iter().flatten().collect();
+    fields.sort_by_key(|(key, _)| *key != "event");
+    let fields: Vec<_> = fields.iter().map(|(key, value)| format!("{key:?}: {value}")).collect();
+    io::stdout().write_all(format!("{{{}}}\n", fields.join(", ")).as_bytes())
 }

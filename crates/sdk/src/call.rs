@@ -11,7 +11,7 @@ use caller::{Caller, Options};
 use crate::network::Network;
 use crate::saver::Saver;
 use crate::shared::{START, Shared};
-use crate::{Checkpoint, Credential, Error, Event, Packet, SendError, Stream, Summary};
+use crate::{Checkpoint, Credential, EndReason, Error, Event, Packet, SendError, Stream, Summary};
 
 /// How to join.
 #[derive(Clone, Debug)]
@@ -120,6 +120,11 @@ impl Call {
         }
         match self.shared.wait_for(&self.shared.news_came, timeout, |inner| inner.events.pop_front())? {
             Event::Ended(_) => Some(Event::Ended(self.summary())),
+            // It only answers our own hang-up.
+            Event::PeerHungUp if self.summary().reason != EndReason::PeerHungUp => {
+                self.in_hand.store(true, Ordering::Relaxed);
+                self.next_event(timeout)
+            }
             event => {
                 self.in_hand
                     .store(matches!(event, Event::Message { .. } | Event::PeerHungUp), Ordering::Relaxed);

@@ -41,7 +41,7 @@ pub enum Event {
     ControlFailed(ControlError),
     /// The state file can't be written. No message is sent or receipted until it can.
     SaveFailed(String),
-    /// The other party hung up, and all of its messages came before this.
+    /// The other party hung up first, and all of its messages came before this.
     PeerHungUp,
     /// The last event.
     Ended(Summary),

@@ -115,6 +115,22 @@ fn parties_that_are_killed_again_and_again_resume_with_nothing_repeated_or_skipp
 }
 
 #[test]
+fn a_party_that_restarts_without_state_rejoins_its_call() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let credentials = lab.credentials("london", "new-york");
+    let mut parties = credentials.each_ref().map(|credential| Party::connect(credential, &[]));
+    for (reborn, other) in [(0, 1), (1, 0)] {
+        parties[reborn].reaches(&parties[other], 0..400);
+        parties[reborn].process.0.kill().unwrap();
+        parties[reborn] = Party::connect(&credentials[reborn], &[]);
+        parties[reborn].event("admitted");
+        parties[other].reaches(&parties[reborn], 0..400);
+    }
+    say(&mut parties[1], "back");
+    assert_eq!(parties[0].event("control")["body"], "back");
+}
+
+#[test]
 fn what_waited_in_a_paused_party_is_dropped_and_counted() {
     let (_turn, lab) = (take_turn(), Lab::start(&[]));
     let [mut a, b] = admitted(&lab);

@@ -125,6 +125,10 @@ impl Edge {
     pub fn on_proof(&mut self, now: Instant, switch: &mut Switch, id: AccessId) {
         let earlier = self.with(now, switch, id, |guest, cx| guest.open_port(cx)).flatten();
         if let Some(earlier) = earlier {
+            // A caller that restarted without its ticket would wait seconds for the other edge to miss it.
+            if let Some(peer) = self.with(now, switch, earlier, |guest, _| guest.peer_in_call()).flatten() {
+                self.with(now, switch, id, |guest, cx| guest.on_hello(cx, peer, true));
+            }
             self.on_closed(now, switch, earlier, "moved");
         }
     }
