@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use relay::Sighting;
 use scenario::{Disk, Fault, RelayHarm, StoreHarm};
 use stage::{Act, Action, Faults, Script, StoreNode, Unresolved, Witness, Workload};
@@ -62,6 +62,10 @@ impl Director {
     /// Sleeps until there may be something to do, and does all that was due by the time that it returns.
     pub fn round(&mut self, mut tell: impl FnMut(Mishap)) -> Result<Instant> {
         time::sleep_until(self.faults.deadline().min(time::now() + ROUND));
+        ensure!(
+            !self.machinery.switches.any_has_ended() && !self.crowds.have_failed(),
+            "a thread of the lab panicked"
+        );
         let now = time::now();
         self.crowds.take_news().into_iter().for_each(|news| self.workload.note(now, news));
         while let Some(call) = self.workload.next_call(now + LOOKAHEAD) {

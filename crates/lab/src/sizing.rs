@@ -6,7 +6,7 @@ use wire::Class;
 use crate::addresses::MAX_LANES;
 
 /// Callers' packets a second that keep one thread of each kind about half busy.
-const PER_LANE: f64 = 120_000.0;
+const PER_LANE: f64 = 80_000.0;
 const PER_CROWD: f64 = 40_000.0;
 const PER_SWITCH: f64 = 100_000.0;
 
@@ -45,10 +45,12 @@ impl Sizing {
             |load: f64, each: f64, most: usize| ((load / each).ceil() as usize).clamp(1, most.max(1));
         let lanes = threads(busiest_edge, PER_LANE, (cores / 8).min(MAX_LANES.into())) as u8;
         let lanes = world.lanes.unwrap_or(lanes);
+        let crowds = threads(total, PER_CROWD, cores / 2);
         Self {
             lanes,
             switches_per_lane: threads(total, PER_SWITCH, cores / 8).div_ceil(lanes.into()),
-            crowds: threads(total, PER_CROWD, cores / 2),
+            // The same number for each lane, if there are enough to go round.
+            crowds: if crowds > lanes.into() { crowds - crowds % usize::from(lanes) } else { crowds },
             shared_addresses: total > MOST_UNSHARED,
         }
     }

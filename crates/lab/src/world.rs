@@ -44,7 +44,7 @@ pub struct World {
 pub struct Machinery {
     pub hosts: Hosts,
     _tunnels: Tunnels,
-    _switches: Threads,
+    pub switches: Threads,
     _folder_lock: File,
 }
 
@@ -66,10 +66,10 @@ impl World {
         let world = Self::plan(scenario, options)?;
         let (scenario, network) = (&world.scenario, &world.network);
 
-        let mut _switches = Threads::new();
+        let mut switches = Threads::new();
         for lane in (0..world.sizing.lanes).flat_map(|lane| vec![lane; world.sizing.switches_per_lane]) {
             let switch = Switch::bind(network.clone(), lane).context("opening the emulator's socket")?;
-            _switches.spawn("switch", |stop| {
+            switches.spawn("switch", |stop| {
                 be_punctual();
                 switch.run(stop);
             })?;
@@ -79,7 +79,7 @@ impl World {
         let turn_secret = &world.turn_secret;
         let mut hosts = Hosts::start(&Deployment { scenario, fleet, addresses, options, turn_secret })?;
         world.await_readiness(&mut hosts, stop)?;
-        Ok((Arc::new(world), Machinery { hosts, _tunnels, _switches, _folder_lock }))
+        Ok((Arc::new(world), Machinery { hosts, _tunnels, switches, _folder_lock }))
     }
 
     /// The credentials of parties A and B. They name the addresses that relays advertise.

@@ -53,10 +53,13 @@ struct Bulletin {
     parties: usize,
 }
 
-/// All the crowds. A call belongs to one of them by its number.
+/// All the crowds.
 pub struct Crowds {
     crowds: Vec<(Sender<Order>, Arc<Mutex<Bulletin>>)>,
     threads: Threads<io::Result<Tape>>,
+    lanes: u8,
+    /// The crowd of each call, by the call's number.
+    dealt: Vec<usize>,
 }
 
 impl Crowds {
@@ -85,11 +88,14 @@ impl Crowds {
             threads.spawn("crowd", |stop| crowd.run(stop))?;
             crowds.push((order, bulletin));
         }
-        Ok(Self { crowds, threads })
+        Ok(Self { crowds, threads, lanes: world.sizing.lanes, dealt: Vec::new() })
     }
 
-    /// Has a call join at its time. Calls must come in the order of their times.
-    pub fn place(&self, call: Call) {
+    /// Has a call join at its time. Calls must come in the order of their numbers.
+    pub fn place(&mut self, call: Call) {
+        // A crowd that keeps to one lane talks to fewer sockets, and so in longer runs.
+        let (lane, lanes) = (usize::from(call.id().lane(self.lanes)), usize::from(self.lanes));
+        self.dealt.push((lane + lanes * call.number as usize) % self.crowds.len());
         self.order(call.number, Order::Place(call));
     }
 
@@ -116,6 +122,10 @@ impl Crowds {
         self.crowds.iter().map(|(_, bulletin)| bulletin.lock().parties).sum()
     }
 
+    pub fn have_failed(&self) -> bool {
+        self.threads.any_has_ended()
+    }
+
     /// Ends every call where it stands, and gives the records.
     pub fn finish(self) -> io::Result<Vec<Tape>> {
         self.threads.finish().into_iter().collect()
@@ -123,7 +133,7 @@ impl Crowds {
 
     fn order(&self, call: u32, order: Order) {
         // A crowd stops listening only by panicking, which `finish` passes on.
-        let _ = self.crowds[call as usize % self.crowds.len()].0.send(order);
+        let _ = self.crowds[self.dealt[call as usize]].0.send(order);
     }
 }
 

@@ -71,6 +71,7 @@ impl Socket {
         let _ = setsockopt(&socket, sockopt::ReceiveTimestampns, &true);
         let _ = setsockopt(&socket, sockopt::RxqOvfl, &1);
         let _ = setsockopt(&socket, sockopt::UdpGroSegment, &true);
+        forbid_fragments(&socket);
         let joins_runs = setsockopt(&socket, sockopt::UdpGsoSegment, &0).is_ok();
         let (inbox, names, slices, headers) = (vec![0; BATCH * MESSAGE], vec![], vec![], vec![]);
         Ok(Self { socket, joins_runs, overflowed: 0, losses: 0, inbox, names, slices, headers })
@@ -180,6 +181,13 @@ impl Socket {
 pub fn on_loopback(socket: socket2::Socket) -> socket2::Socket {
     let _ = socket.bind_device(Some(b"lo"));
     socket
+}
+
+/// A datagram that may not be fragmented needs no IP identifier, and so no turn at the kernel's shared counters.
+fn forbid_fragments(socket: &socket2::Socket) {
+    let (value, length) = (std::ptr::from_ref(&libc::IP_PMTUDISC_DO).cast(), size_of::<c_int>() as _);
+    // SAFETY: the option takes an int, and is given one with its length.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, value, length) };
 }
 
 /// What the kernel says about a message that it has received.
