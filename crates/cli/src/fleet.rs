@@ -28,6 +28,9 @@ pub struct Args {
     /// Let other machines reach the admin API of new relays, with the token in OUT/admin.key
     #[arg(long)]
     open_admin: bool,
+    /// Have new relays serve STUN and TURN at port 3478, with the shared secret in OUT/turn.secret
+    #[arg(long)]
+    turn: bool,
 }
 
 impl Args {
@@ -37,6 +40,7 @@ impl Args {
             link_rate: self.link_mbps.map(Rate::from_mbps),
             lanes: self.lanes,
             open_admin: self.open_admin,
+            turn: self.turn,
             atlas: Atlas::built_in()
                 .cities
                 .iter()

@@ -37,9 +37,9 @@ pub struct Counters {
     pub calls_admitted: u64,
     /// Overlay calls refused.
     pub calls_refused: u64,
-    /// Packets that the overlay brought too late. They are counted when their call ends.
+    /// Packets that were too old to send, or to hand over. The latter are counted when their call ends.
     pub late_dropped: u64,
-    /// Further copies of a packet, likewise.
+    /// Further copies of a packet, counted when their call ends.
     pub duplicates_dropped: u64,
 }
 

@@ -107,16 +107,24 @@ impl Server {
     }
 
     /// Takes a datagram from a client, or one message cut from its stream by [`framed_length`].
-    pub fn handle_client(&mut self, now: Instant, client: Client, bytes: &[u8], sockets: &mut dyn Sockets) {
+    /// It may have been waiting in a socket since `born`.
+    pub fn handle_client(
+        &mut self,
+        now: Instant,
+        born: Instant,
+        client: Client,
+        bytes: &[u8],
+        sockets: &mut dyn Sockets,
+    ) {
         if let Ok(data) = ChannelData::parse(bytes) {
-            return self.handle_channel_data(now, client, &data, sockets);
+            return self.handle_channel_data(now, born, client, &data, sockets);
         }
         let whole = bytes.first_chunk().and_then(|&head| framed_length(head)) == Some(bytes.len());
         match whole.then(|| Message::from_bytes(bytes)) {
             Some(Ok(message)) => match message.class() {
                 MessageClass::Request => self.handle_request(now, client, &message, sockets),
                 MessageClass::Indication if message.has_method(SEND) => {
-                    self.handle_send(now, client, &message, sockets);
+                    self.handle_send(now, born, client, &message, sockets);
                 }
                 // A binding indication only keeps a NAT open, and this server asks no questions.
                 _ => {}

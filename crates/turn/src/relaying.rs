@@ -15,16 +15,25 @@ use crate::{Client, Server, Sockets};
 /// Traffic may run this far ahead of its rates: a key frame.
 const BURST: Span = Span::from_millis(500);
 
+/// What a client has for a peer.
+#[derive(Clone, Copy)]
+pub struct Packet<'a> {
+    /// The earliest that it may have reached this host, from when its lifetime counts.
+    pub born: Instant,
+    pub payload: &'a [u8],
+}
+
 impl Server {
     pub(crate) fn handle_channel_data(
         &mut self,
         now: Instant,
+        born: Instant,
         client: Client,
         data: &ChannelData,
         sockets: &mut dyn Sockets,
     ) {
         match self.allocations.of(client).and_then(|allocation| allocation.peer_of(now, data.id())) {
-            Some(peer) => self.forward(now, client, peer, data.data(), sockets),
+            Some(peer) => self.forward(now, client, peer, Packet { born, payload: data.data() }, sockets),
             None => self.counters.unpermitted += 1,
         }
     }
@@ -32,12 +41,15 @@ impl Server {
     pub(crate) fn handle_send(
         &mut self,
         now: Instant,
+        born: Instant,
         client: Client,
         send: &Message,
         sockets: &mut dyn Sockets,
     ) {
         match (message::peers(send).next(), send.attribute::<Data>(), message::not_understood(send).next()) {
-            (Some(Ok(peer)), Ok(data), None) => self.forward(now, client, peer, data.data(), sockets),
+            (Some(Ok(peer)), Ok(data), None) => {
+                self.forward(now, client, peer, Packet { born, payload: data.data() }, sockets)
+            }
             _ => self.counters.malformed += 1,
         }
     }
@@ -47,7 +59,7 @@ impl Server {
         now: Instant,
         client: Client,
         peer: SocketAddr,
-        payload: &[u8],
+        packet: Packet,
         sockets: &mut dyn Sockets,
     ) {
         let Some(allocation) = self.allocations.of(client).filter(|it| it.permits(now, peer)) else {
@@ -55,7 +67,7 @@ impl Server {
             return;
         };
         let (port, life) = (allocation.grant.port, allocation.life);
-        let way = self.peers.way_to(peer);
+        let (way, payload) = (self.peers.way_to(peer), packet.payload);
         if !self.police(now, port, way, payload) {
             return;
         }
@@ -65,7 +77,7 @@ impl Server {
                 self.deliver(now, port, peer, payload, sockets)
             }
             Way::Overlay(site) => {
-                self.overlay.send(now, (port, life), (peer, site), payload, &mut self.counters)
+                self.overlay.send(now, (port, life), (peer, site), packet, &mut self.counters)
             }
             Way::Direct => {
                 self.counters.sent_direct += 1;

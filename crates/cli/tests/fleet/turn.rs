@@ -1,11 +1,11 @@
 //! TURN, as coturn's own client finds it.
 
 use std::fs;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, UdpSocket};
 use std::process::Command;
 
-use daemon::{Certificate, TurnConfig};
-use nix::sys::signal::Signal::SIGHUP;
+use daemon::Certificate;
+use nix::sys::signal::Signal::{SIGCONT, SIGHUP, SIGSTOP};
 
 use crate::deployment::{Deployment, eventually, ipv4};
 
@@ -16,30 +16,30 @@ const PACKETS: usize = 40;
 
 struct Site {
     fleet: Deployment,
-    server: SocketAddr,
+    ip: IpAddr,
 }
 
 impl Site {
     fn start(allow_peers: &[&str]) -> Self {
-        let mut fleet = Deployment::plan(&["london", "london"], ipv4, "--lanes 2");
+        let mut fleet = Deployment::plan(&["london", "london"], ipv4, "--lanes 2 --turn");
         let directory = fleet.listing().directory;
         let ip = directory.member(directory.relay_named(RELAY).unwrap()).unwrap().address.ip();
-        let server = SocketAddr::new(ip, 3478);
-        let mut turn = TurnConfig::new(server, "turn.secret");
-        turn.also_listen.push((ip, 5349).into());
-        turn.tls = Some(Certificate { cert: "turn.crt".into(), key: "turn.key".into() });
-        turn.rules.allow_peers = allow_peers.iter().map(|network| network.parse().unwrap()).collect();
-        fleet.configure(RELAY, |config| config.turn = Some(turn));
+        fleet.configure(RELAY, |config| {
+            let turn = config.turn.as_mut().unwrap();
+            turn.also_listen.push((ip, 5349).into());
+            turn.tls = Some(Certificate { cert: "turn.crt".into(), key: "turn.key".into() });
+            turn.rules.allow_peers = allow_peers.iter().map(|network| network.parse().unwrap()).collect();
+        });
         write_keys(&fleet, "first");
         fleet.start();
-        Self { fleet, server }
+        Self { fleet, ip }
     }
 
     /// What `turnutils_uclient` printed. It is trusted to judge the server, but its exit status says little.
     fn uclient(&self, secret: &str, flags: &str) -> String {
         let mut command = Command::new("timeout");
         command.args(["30", "turnutils_uclient", "-u", "ada", "-W", secret, "-n", &PACKETS.to_string()]);
-        command.args(flags.split_whitespace()).arg(self.server.ip().to_string());
+        command.args(flags.split_whitespace()).arg(self.ip.to_string());
         let output = command.current_dir(self.fleet.file(RELAY, "")).output().unwrap();
         assert_ne!(output.status.code(), Some(127), "run scripts/install-test-tools");
         String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into()
@@ -125,4 +125,17 @@ fn a_reload_replaces_the_secret_and_the_certificate_under_a_running_call() {
     eventually("the key is rejected", || {
         site.fleet.report(RELAY).reloads.problem.is_some_and(|why| why.contains("TLS"))
     });
+}
+
+#[test]
+fn what_waited_in_the_socket_of_a_paused_server_is_dropped_as_late() {
+    let site = Site::start(&[]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| site.uclient("first", "-y -c -z 100"));
+        eventually("the call has begun", || site.metric("meshline_turn_sent_overlay_total") > 0);
+        site.fleet.signal(RELAY, SIGSTOP);
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        site.fleet.signal(RELAY, SIGCONT);
+    });
+    assert!(site.metric("meshline_turn_late_dropped_total") > 0);
 }

@@ -15,7 +15,10 @@ use hosts::{Host, RELAY_PORT};
 use wire::{Cell, CellId, Directory, Identity, Issuer, Member, Rate, RelayId, Secret};
 
 use crate::document::Document;
-use crate::{ADMIN_PORT, AdminConfig, Config, Listing, Office, Problem, secrets};
+use crate::{ADMIN_PORT, AdminConfig, Config, Listing, Office, Problem, TurnConfig, secrets};
+
+/// The one that clients assume (RFC 8656, section 5).
+const TURN_PORT: u16 = 3478;
 
 /// A common network card, and a cautious guess at a link.
 const DEFAULT_RATE: Rate = Rate::from_kbps(1_000_000);
@@ -31,6 +34,8 @@ pub struct Options {
     pub lanes: Option<u8>,
     /// Lets other machines reach the admin API of new relays, with a token.
     pub open_admin: bool,
+    /// Has new relays serve TURN.
+    pub turn: bool,
     /// Where sites are, for those whose lines don't say.
     pub atlas: BTreeMap<String, (f64, f64)>,
 }
@@ -178,6 +183,10 @@ fn furnish(
     if options.open_admin {
         secrets::write(&folder.join("admin.key"), &shared_secret(out, "admin.key")?)?;
         config.admin.token_file = Some("admin.key".into());
+    }
+    if options.turn {
+        secrets::write(&folder.join("turn.secret"), &shared_secret(out, "turn.secret")?)?;
+        config.turn = Some(TurnConfig::new((config.listen.ip(), TURN_PORT).into(), "turn.secret"));
     }
     let cells = directory.cells.iter().filter(|(_, cell)| cell.offices.contains(&id));
     config.mailbox =

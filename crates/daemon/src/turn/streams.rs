@@ -142,7 +142,9 @@ async fn read(mut reader: impl AsyncRead + Unpin, client: Client, door: &Door) -
         let mut message = head.to_vec();
         message.resize(turn::framed_length(head).ok_or(io::ErrorKind::InvalidData)?, 0);
         reader.read_exact(&mut message[head.len()..]).await?;
-        door.tell(move |worker, now| worker.server.handle_client(now, client, &message, &mut worker.sockets))
-            .await;
+        door.tell(move |worker, now| {
+            worker.server.handle_client(now, now, client, &message, &mut worker.sockets)
+        })
+        .await;
     }
 }

@@ -23,6 +23,9 @@ const PORTS_IN_A_TURN: usize = 64;
 const DATAGRAMS_PER_PORT: usize = 16;
 const BATCHES_IN_A_TURN: usize = 16;
 
+/// Waking this late is a stall. It is half of what a receiver allows for errors in a packet's age.
+const STALL: Span = Span::from_millis(4);
+
 /// A connection without an allocation is closed after one or two of these. A client needs three round trips.
 const GRACE: Span = Span::from_secs(15);
 
@@ -36,6 +39,9 @@ pub(super) struct Worker {
     to_relays: Arc<Socket>,
     newcomers: VecDeque<Client>,
     next_sweep: Instant,
+    /// When the listener was last known to be empty, and whether the last turn left something in it.
+    caught_up: Instant,
+    is_behind: bool,
     clock: Clock,
 }
 
@@ -61,8 +67,17 @@ impl Worker {
         let any_port = SocketAddr::new(lanes_ip, 0);
         let to_relays =
             Socket::bind(any_port).map_err(|error| Problem::listening("listen", any_port, &error))?;
-        let (to_relays, newcomers) = (Arc::new(to_relays), VecDeque::new());
-        let worker = Self { server, sockets, to_relays, newcomers, next_sweep: clock.now(), clock };
+        let (to_relays, newcomers, now) = (Arc::new(to_relays), VecDeque::new(), clock.now());
+        let worker = Self {
+            server,
+            sockets,
+            to_relays,
+            newcomers,
+            next_sweep: now,
+            caught_up: now,
+            is_behind: false,
+            clock,
+        };
         let thread = std::thread::Builder::new().name("turn".into());
         thread.spawn(move || worker.run(&bell, orders)).map(drop).map_err(Problem::exhausted)
     }
@@ -74,15 +89,15 @@ impl Worker {
         // One byte more than is relayed, so that a longer datagram is seen to be so.
         let mut buffers = Buffers { datagram: vec![0; MAX_PAYLOAD + 1], ..Buffers::default() };
         loop {
-            waiter.wait((self.server.deadline().min(self.next_sweep) - self.clock.now()).into());
+            let (dozed, due) = (self.clock.now(), self.server.deadline().min(self.next_sweep));
+            waiter.wait((due - dozed).into());
             if waiter.has_input(0) {
                 self.obey(bell, &mut orders);
             }
             if waiter.has_input(1) {
-                self.read(&listener, &mut buffers.inbox, |worker, now, address, datagram| {
-                    let client = Client { address, connection: None };
-                    worker.server.handle_client(now, client, datagram, &mut worker.sockets);
-                });
+                self.read_clients(&listener, &mut buffers.inbox, due);
+            } else {
+                (self.caught_up, self.is_behind) = (dozed, false);
             }
             if waiter.has_input(2) {
                 self.read_peers(&mut buffers.datagram);
@@ -102,6 +117,21 @@ impl Worker {
         }
         if !orders.is_empty() {
             bell.ring();
+        }
+    }
+
+    /// What is read after a stall may have waited through all of it, and that counts against its lifetime.
+    /// A stall shows as a missed deadline: a server with a call has one at least every 50 ms.
+    fn read_clients(&mut self, listener: &Socket, inbox: &mut Inbox, due: Instant) {
+        let began = self.clock.now();
+        self.read(listener, inbox, |worker, now, address, datagram| {
+            let born = if worker.is_behind || now > due + STALL { worker.caught_up } else { now };
+            let client = Client { address, connection: None };
+            worker.server.handle_client(now, born, client, datagram, &mut worker.sockets);
+        });
+        self.is_behind = inbox.is_full();
+        if !self.is_behind {
+            self.caught_up = began;
         }
     }
 

@@ -22,6 +22,7 @@ use wire::{Instant, Outbox, SiteId};
 
 use self::pair::Pair;
 use self::papers::Papers;
+use crate::relaying::Packet;
 use crate::{Counters, Settings};
 
 /// The most pairs for one allocation. Three URLs and two networks at the far end make six.
@@ -123,9 +124,9 @@ impl Overlay {
         pair.map_or(Verdict::Refused, Pair::verdict)
     }
 
-    pub fn send(&mut self, now: Instant, near: Near, far: Far, payload: &[u8], counters: &mut Counters) {
+    pub fn send(&mut self, now: Instant, near: Near, far: Far, packet: Packet, counters: &mut Counters) {
         match self.stir_or_make(near, far, MOST_PAIRS) {
-            Some(pair) => pair.send(now, payload, counters),
+            Some(pair) => pair.send(now, packet, counters),
             None => counters.unadmitted += 1,
         }
     }

@@ -16,6 +16,7 @@ use super::slot::Slot;
 use super::sorter::{self, Sorter};
 use super::{Context, Far, Near, News, PairId, Verdict};
 use crate::Counters;
+use crate::relaying::Packet;
 
 /// A pair gives back its room after this long without a packet. ICE checks a backup pair every 25 s.
 const IDLE: Span = Span::from_secs(60);
@@ -114,19 +115,23 @@ impl Pair {
         self.video.hang_up(now);
     }
 
-    pub fn send(&mut self, now: Instant, payload: &[u8], counters: &mut Counters) {
+    pub fn send(&mut self, now: Instant, Packet { born, payload }: Packet, counters: &mut Counters) {
+        if now - born >= MAX_AGE {
+            counters.late_dropped += 1;
+            return;
+        }
         let stream = self.sorter.sort(now, payload);
         self.audio.want(now);
         if stream == Stream::Video {
             self.video.want(now);
         }
         if let Some(call) = self.call_for(stream) {
-            return call.send(now, now, stream, payload, counters);
+            return call.send(now, born, stream, payload, counters);
         } else if self.audio.admitted().is_some() {
             counters.unadmitted += 1;
             return;
         }
-        self.waiting.push_back((now, stream, payload.to_vec()));
+        self.waiting.push_back((born, stream, payload.to_vec()));
         while self.waiting.len() > MOST_WAITING
             || self.waiting.iter().map(|(_, _, payload)| payload.len()).sum::<usize>() > MOST_WAITING_BYTES
         {
@@ -227,6 +232,8 @@ impl Pair {
         {
             match event {
                 Event::Admitted(_) => self.was_admitted = true,
+                // After a stall, a long backlog is read before any of it is handed over.
+                Event::Media { born, .. } if cx.now - born > MAX_AGE => cx.counters.late_dropped += 1,
                 Event::Media { stream, payload, .. } => {
                     self.audio.used = cx.now;
                     if stream == Stream::Video {

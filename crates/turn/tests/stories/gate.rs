@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use caller::Caller;
 use meshline_turn::{Client, Rules, password};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -9,10 +10,10 @@ use proptest::test_runner::TestRunner;
 use stun_types::attribute::{AttributeType, AttributeWrite, RawAttribute};
 use stun_types::message::{BINDING, MessageClass, Method};
 use turn_types::message::ALLOCATE;
-use wire::Span;
+use wire::{Claims, Class, Invitation, Issuer, Outbox, Span};
 
 use crate::client::User;
-use crate::world::{LONDON, SHARED_SECRET, UNIX_START, World};
+use crate::world::{APP_KEY, FLEET_SECRET, LONDON, SHARED_SECRET, UNIX_START, World};
 
 #[test]
 fn the_password_is_the_one_that_other_tools_make() {
@@ -80,6 +81,27 @@ fn a_forged_flood_draws_few_replies_and_locks_nobody_else_out() {
     assert!((299..=301).contains(&replies.len()), "a burst of 200, and 100 for the second");
     assert!(replies.iter().all(|(_, reply)| reply.len() <= 80));
     User::allocated(&mut world, LONDON, 2);
+}
+
+#[test]
+fn neither_the_app_nor_the_fleet_can_sign_for_the_others_calls() {
+    let is_honoured = |issuer: &Issuer, call: &str| {
+        let mut world = World::lone(Rules::default());
+        let (homes, expires) = ([LONDON.site; 2], UNIX_START + 60);
+        let invitation =
+            Invitation { call: call.into(), class: Class::Audio, homes, expires, secret: APP_KEY };
+        let [credential, _] = issuer.mint(&world.host(LONDON).settings.directory, &invitation);
+        let mut hellos = Outbox::default();
+        Caller::new(world.now, &credential, Default::default(), [1; 32]).advance(world.now, &mut hellos);
+        hellos
+            .iter()
+            .for_each(|(to, hello)| world.arrive(User::new(LONDON, 1).client.address, to, hello.into()));
+        world.run(Span::from_millis(100));
+        world.hosts[&LONDON].relay.status(world.now).counters.bad_tokens == 0
+    };
+    let verdicts = [Issuer::new(&APP_KEY), Issuer::of_fleet(&FLEET_SECRET)]
+        .map(|issuer| ["a call", Claims::FLEET_CALLS].map(|call| is_honoured(&issuer, call)));
+    assert_eq!(verdicts, [[true, false], [false, true]]);
 }
 
 /// The attributes of STUN and TURN, and their neighbours, with any bytes in them.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use meshline_turn::{Client, Rules, Server, Settings, Sockets};
 use relay::{Policy, Relay, Setup};
-use wire::{Directory, Identity, Instant, Member, Outbox, Rate, RelayId, Secret, Site, SiteId, Span};
+use wire::{Directory, Identity, Instant, Issuer, Member, Outbox, Rate, RelayId, Secret, Site, SiteId, Span};
 
 pub const LONDON: RelayId = RelayId { site: SiteId(0), index: 0 };
 pub const PARIS: RelayId = RelayId { site: SiteId(1), index: 0 };
@@ -16,6 +16,8 @@ pub const NEW_YORK: RelayId = RelayId { site: SiteId(2), index: 0 };
 const DELAYS: [[u64; 3]; 3] = [[0, 5, 60], [5, 0, 30], [60, 30, 0]];
 
 pub const SHARED_SECRET: &str = "known to the app";
+pub const APP_KEY: Secret = Secret([98; 32]);
+pub const FLEET_SECRET: Secret = Secret([99; 32]);
 pub const UNIX_START: u64 = 1_800_000_000;
 const START: Instant = Instant(3_600_000_000);
 
@@ -92,7 +94,7 @@ fn directory(link_mbps: f64) -> Directory {
         sites: ["london", "paris", "new-york"].into_iter().zip(0..).map(site).collect(),
         link_rate: Rate::from_mbps(link_mbps),
         links: BTreeMap::new(),
-        issuers: Vec::new(),
+        issuers: vec![Issuer::new(&APP_KEY).public_key()],
         cells: BTreeMap::new(),
         lanes: 1,
     }
@@ -117,7 +119,7 @@ impl World {
     fn cold(link_mbps: f64, rules: &Rules) -> Self {
         let directory = Arc::new(directory(link_mbps));
         let host = |id: RelayId| {
-            let (fleet_secrets, policy) = (vec![Secret([99; 32])], Policy::default());
+            let (fleet_secrets, policy) = (vec![FLEET_SECRET], Policy::default());
             let settings = Settings {
                 relay: id,
                 directory: directory.clone(),
@@ -152,7 +154,7 @@ impl World {
     /// Clients stand right beside their servers.
     pub fn client_sends(&mut self, client: Client, to: RelayId, message: &[u8]) {
         let (now, Host { server, wires, .. }) = (self.now, self.host(to));
-        server.handle_client(now, client, message, wires);
+        server.handle_client(now, now, client, message, wires);
     }
 
     pub fn run(&mut self, span: Span) {
