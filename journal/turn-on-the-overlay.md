@@ -17,7 +17,8 @@ and its lane 0.17, and memory grew by 25 kB a call. So one TURN thread holds abo
 which is the first thing to improve if most clients are browsers. None of 150,000 packets was lost, doubled or
 misdelivered. With 150 calls, the longest gap was 110 ms through a killed transit relay and 135 ms through a cut
 link, with no loss. In virtual time, one call's longest gaps were 98 ms and 105 ms. Two Chromium pages
-lost no packet through both faults, and their longest stall was about 60 ms, looked for every 50 ms.
+lost no packet through both faults. Looked for every 50 ms, their longest stall was 61 ms, and 118 ms when
+everything shared two cores.
 
 ## Audio first, video when it is seen
 
@@ -56,7 +57,7 @@ directly was ruled out: a call would seem to work before it was refused.
 
 ## Floods of the TURN port
 
-Beside 20 audio calls, of whose packets half pass through that port. Memory did not move.
+Beside 20 audio calls, of whose packets half come in at that port. Memory did not move.
 
 | flood | a second | packets lost | longest gap |
 |---|---|---|---|
