@@ -31,6 +31,9 @@ const USABLE: Span = Span::from_millis(270);
 /// 400 ms, less the margin that receivers keep: on a slower path nothing is delivered.
 const REACH: Span = Span::from_millis(390);
 
+/// The same, less two slow access legs and some jitter: a slower path may deliver nothing.
+const SURE_REACH: Span = Span::from_millis(330);
+
 /// How many primaries are tried in search of one whose backup has room.
 const PRIMARIES: usize = 4;
 
@@ -71,6 +74,11 @@ impl Planner<'_> {
     pub fn sheds_video(&self, path: &Path, call: CallId) -> bool {
         let mut demands = path.links().map(|(from, to)| self.table.said(from, to).shed);
         demands.any(|shed| shed.is_dire && call.lot() < shed.percent)
+    }
+
+    /// Whether `path` is quick enough to be worth leaving one that is only congested.
+    pub fn is_sure(&self, path: &Path) -> bool {
+        self.table.delay(path) <= SURE_REACH
     }
 
     /// Whether some link of `path` is down.

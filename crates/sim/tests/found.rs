@@ -20,3 +20,17 @@ fn a_caller_that_changes_edge_while_it_waits_gets_the_same_answer_as_the_other_p
     assert!(report.get("calls.refused").unwrap().as_u64().unwrap() > 50, "{report}");
     assert_eq!(report.promises.control, Verdict::Held, "{report}");
 }
+
+/// A gateway took a copy sent to the far caller's standby for a detour, and sent nothing over its own link.
+#[test]
+fn a_call_that_is_shed_and_has_no_way_round_still_crosses_the_link() {
+    let report = run(include_str!("found/turned-to-a-dead-standby.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// The backup was just under 400 ms between the edges, and just over it between the callers.
+#[test]
+fn a_congested_link_is_not_left_for_a_path_on_which_everything_is_late() {
+    let report = run(include_str!("found/backup-too-slow.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}

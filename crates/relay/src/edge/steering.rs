@@ -146,10 +146,9 @@ impl Host {
         let Route { primary, backup } = course.route;
         let cost = |path: &Path| planner.cost_of_staying(path, trip.call);
         let (staying, leaving) = (cost(&primary), backup.as_ref().and_then(cost));
-        let backup_is_better = leaving.is_some_and(|leaving| {
-            staying.is_none_or(|staying| {
-                staying > course.costs.0 + WORSENED && leaving + CLEARLY_BETTER < staying
-            })
+        let backup_is_better = leaving.zip(backup).is_some_and(|(leaving, backup)| match staying {
+            Some(staying) => staying > course.costs.0 + WORSENED && leaving + CLEARLY_BETTER < staying,
+            None => planner.is_broken(&primary) || planner.is_sure(&backup),
         });
 
         if let Some(backup) = backup.filter(|_| backup_is_better && course.suits(trip)) {

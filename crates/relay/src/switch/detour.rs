@@ -2,10 +2,13 @@
 //!
 //! They cover the time until the ingress edge hears of the failure, and need no word from anyone.
 
-use wire::{Address, Header, Instant, LIFETIME, Path, SiteId};
+use wire::{Address, Header, Instant, LIFETIME, Path, SiteId, Span};
 
 use super::link::DETOURS;
 use super::{Frame, Link, Switch, planner};
+
+/// A slow access leg, the receiver's margin and some jitter.
+const LAST_LEG: Span = Span::from_millis(45);
 
 impl Switch {
     /// Sends a frame round the link to `next`: on its own backup, where room is held for it, or else
@@ -18,22 +21,31 @@ impl Switch {
         let turned = matches!(frame.header.to, Address::Caller(_, location)
             if location.edge.site == next && location.standby.is_some_and(|standby| standby.site != next))
             && self.turn(now, frame);
+        self.go_round(now, frame, next, frame.born + LIFETIME) || turned
+    }
 
-        let Some(mut frame) = frame.diverted() else { return turned };
+    /// Sends a frame round a link that is only congested, if that is sure to be better than crossing it.
+    pub(super) fn relieve(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {
+        self.policy.makes_detours() && self.go_round(now, frame, next, frame.born + LIFETIME - LAST_LEG)
+    }
+
+    /// Media goes only if it would reach the far site `by` then.
+    fn go_round(&mut self, now: Instant, frame: Frame, next: SiteId, by: Instant) -> bool {
+        let Some(mut frame) = frame.diverted() else { return false };
         frame.via = self.me;
         let own = frame.header.backup.take().filter(|backup| self.is_open(now, &frame.header, backup));
-        if own.is_some_and(|backup| self.send_round(now, frame, backup)) {
+        if own.is_some_and(|backup| self.send_round(now, frame, backup, by)) {
             return true;
         }
         frame.header.spare = frame.header.kind.is_media();
         let first = frame.flow() as usize / 7 % 2;
         [first, 1 - first].into_iter().chain(2..DETOURS).any(|variant| {
-            self.way_round(&frame, next, variant).is_some_and(|path| self.send_round(now, frame, path))
-        }) || turned
+            self.way_round(&frame, next, variant).is_some_and(|path| self.send_round(now, frame, path, by))
+        })
     }
 
-    fn send_round(&mut self, now: Instant, mut frame: Frame, path: Path) -> bool {
-        if frame.header.kind.is_media() && now + self.table.delay(&path) >= frame.born + LIFETIME {
+    fn send_round(&mut self, now: Instant, mut frame: Frame, path: Path, by: Instant) -> bool {
+        if frame.header.kind.is_media() && now + self.table.delay(&path) >= by {
             return false;
         }
         frame.header.path = path;

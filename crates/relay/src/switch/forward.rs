@@ -93,7 +93,7 @@ impl Switch {
         }
 
         if self.is_shed(now, &frame.header, next) {
-            if self.detour(now, frame, next) {
+            if self.relieve(now, frame, next) {
                 return true;
             }
             let link = &mut self.links[next.index()];
