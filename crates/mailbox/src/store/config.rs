@@ -145,6 +145,11 @@ impl Config {
         etcd::url(&address.to_string(), self.tls.as_ref())
     }
 
+    /// A file that is there from the start of a rejoin until its end.
+    pub(super) fn rejoining_mark(&self) -> PathBuf {
+        self.data_dir.join("rejoining")
+    }
+
     /// The folder in which etcd keeps everything.
     pub(super) fn member_dir(&self) -> PathBuf {
         self.data_dir.join("member")

@@ -70,8 +70,14 @@ impl Gate {
         let listener = listener.map_err(Error::system(format!("listen on {}", config.listen.gate)))?;
 
         let phase = Phase::Inside { invitation: None };
-        let first =
-            Report { cell: config.cell.clone(), place, witness: false, phase, standing: Standing::default() };
+        let first = Report {
+            cell: config.cell.clone(),
+            place,
+            witness: false,
+            rejoining: false,
+            phase,
+            standing: Standing::default(),
+        };
         let (report, reports) = watch::channel(first);
         let mut _chores = JoinSet::new();
         _chores.spawn(report::publish(listener, acceptor, reports));
@@ -115,7 +121,8 @@ impl Gate {
         let (mut before, mut told) = (None, "");
         loop {
             let witness = self.config.witness.as_ref().is_some_and(|file| file.exists());
-            self.report.send_modify(|report| report.witness = witness);
+            let rejoining = self.config.rejoining_mark().exists();
+            self.report.send_modify(|report| (report.witness, report.rejoining) = (witness, rejoining));
             let others = self.look().await;
             let hindrance = match &others {
                 None => "both of the other stores must be up before this one can start",
@@ -123,6 +130,7 @@ impl Gate {
                     return Ok(self.accept(visit).await);
                 }
                 Some(others) if others.iter().all(|other| other.standing.serving) => {
+                    _ = fs::write(self.config.rejoining_mark(), "");
                     let own_url = self.config.url(&self.config.nodes[self.place].peer);
                     if let Ok(learner) =
                         rejoin::enrol(self.others.map(|other| &self.clients[other]), &own_url).await
@@ -159,7 +167,7 @@ impl Gate {
         let own = self.report.borrow().clone();
         let mut all = [&own, &others[0], &others[1]];
         all.rotate_right(self.place);
-        let plan = plan(all.map(Report::log), self.failures_as_host)
+        let plan = plan(all.map(Report::log), all.map(|report| report.rejoining), self.failures_as_host)
             .ok_or("both voters' disks are lost: to start an empty cell, empty the third data_dir too")?;
         if plan.host_start == Start::Found && all.iter().any(|report| report.witness) {
             return Err("all three disks are empty, yet this cell has served: restore a disk, \
@@ -245,6 +253,7 @@ impl Gate {
         });
         if standing.serving && !self.report.borrow().standing.serving {
             info!(leader = standing.leader, "serving");
+            _ = fs::remove_file(self.config.rejoining_mark());
             if let Some(file) = self.config.witness.as_ref().filter(|file| !file.exists()) {
                 fs::write(file, &self.config.cell).map_err(Error::file(file))?;
             }

@@ -5,6 +5,7 @@
 //! without the host's vote, which goes to no shorter log.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use super::node::Start;
 use super::wal::Log;
@@ -24,7 +25,7 @@ pub struct Plan {
 
 /// The plan for these three disks, after `failures` that came to nothing. The host depends on the
 /// disks alone, so all three gates agree on it. There is none if only a learner's disk is left.
-pub fn plan(logs: [Option<&Log>; 3], failures: u32) -> Option<Plan> {
+pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Option<Plan> {
     if logs.iter().flatten().all(|log| log.index <= LAST_INDEX_WITHOUT_LETTERS) {
         return Some(Plan { host: 0, host_start: Start::Found, guest: 1, guest_start: Start::Found });
     }
@@ -35,12 +36,11 @@ pub fn plan(logs: [Option<&Log>; 3], failures: u32) -> Option<Plan> {
     let Log { voters, learners, .. } = logs[host]?;
 
     // The guest is the second highest, unless it was in the middle of rejoining and has no vote.
-    let is_among = |place: usize, members: &std::collections::BTreeSet<u64>| {
-        logs[place].is_some_and(|log| members.contains(&log.member))
-    };
+    let is_among =
+        |place: usize, members: &BTreeSet<u64>| logs[place].is_some_and(|log| members.contains(&log.member));
     let mut guests = [(host + 1) % 3, (host + 2) % 3];
-    guests.sort_by_key(|&place| Reverse((is_among(place, voters), !is_among(place, learners), rank(place))));
-    // A disk can be unfit to start from, and two empty ones don't say whose the free vote is. So take turns.
+    guests.sort_by_key(|&place| Reverse((is_among(place, voters), !rejoining[place], rank(place))));
+    // A disk can be unfit to start from, and the mark of a rejoin can be lost with its disk. So take turns.
     let guest = guests[failures as usize % 2];
     let guest_start = if is_among(guest, voters) || is_among(guest, learners) {
         Start::Resume
@@ -62,7 +62,8 @@ mod tests {
     }
 
     fn first_plan(logs: [Option<&Log>; 3]) -> (usize, usize, Start) {
-        let plan = plan(logs, 0).unwrap();
+        let plan =
+            plan(logs, logs.map(|log| log.is_some_and(|log| log.learners.contains(&log.member))), 0).unwrap();
         (plan.host, plan.guest, plan.guest_start)
     }
 
@@ -79,17 +80,19 @@ mod tests {
     fn a_learner_is_neither_host_nor_guest() {
         let (voter, learner) = (log(1, (2, 50), &[1, 2], &[4]), log(4, (2, 51), &[1, 2], &[4]));
         assert_eq!(first_plan([Some(&learner), Some(&voter), None]), (1, 2, Start::Blank { without: None }));
-        assert_eq!(plan([Some(&learner), None, None], 0), None);
+        assert_eq!(plan([Some(&learner), None, None], [true, false, false], 0), None);
     }
 
     #[test]
-    fn when_the_disks_dont_say_whose_the_vote_is_both_are_tried() {
+    fn a_lost_vote_is_offered_first_to_the_node_that_was_not_rejoining() {
         let (voter, removed) = (log(1, (2, 50), &[1, 2], &[]), log(3, (2, 20), &[1, 2, 3], &[]));
-        let guests = [0, 1].map(|failures| plan([Some(&voter), None, Some(&removed)], failures).unwrap());
+        let guests = [0, 1].map(|failures| {
+            plan([Some(&voter), None, Some(&removed)], [false, false, true], failures).unwrap()
+        });
         let blank_without = |place| Start::Blank { without: Some(place) };
         assert_eq!(
             guests.map(|plan| (plan.guest, plan.guest_start)),
-            [(2, blank_without(1)), (1, blank_without(2))]
+            [(1, blank_without(2)), (2, blank_without(1))]
         );
     }
 

@@ -26,6 +26,8 @@ pub struct Report {
     pub place: usize,
     /// Whether it has a witness file.
     pub witness: bool,
+    /// Whether it set out to trade its seat for a learner's, and has not served since. Only a hint.
+    pub rejoining: bool,
     pub phase: Phase,
     pub standing: Standing,
 }
