@@ -60,11 +60,11 @@ pub struct Verdict {
     pub whole: Sample,
     /// Letters that were acknowledged, and read back intact.
     pub verified: u64,
-    /// Letters that were acknowledged, and then missing or different.
+    /// Letters that were acknowledged, and then missing or different within their retention.
     pub lost: u64,
-    /// Letters that were refused, or whose put or fetch was never answered.
+    /// Letters that were refused, never answered for, or fetched so late that they had a right to be gone.
     pub failed: u64,
-    /// The peak of the bytes in use in the last third of the run, over that in the middle third.
+    /// The mean of the bytes in use in the last third of the run, over that in the middle third.
     pub growth: f64,
 }
 
@@ -113,12 +113,14 @@ pub fn run(cell: &LocalCell, load: Load, mut show: impl FnMut(&Sample)) -> Resul
             samples.last().map(&mut show);
         }
     });
-    let peak = |third: u32| {
+    // The mean and not the peak: compaction makes the size a saw, whose teeth the samples catch by chance.
+    let size = |third: u32| {
         let within = |sample: &&Sample| sample.at > at * third / 3 && sample.at <= at * (third + 1) / 3;
-        samples.iter().filter(within).map(|sample| sample.used_bytes).max().unwrap_or(0) as f64
+        let sizes: Vec<_> = samples.iter().filter(within).map(|sample| sample.used_bytes as f64).collect();
+        sizes.iter().sum::<f64>() / sizes.len() as f64
     };
     let Score { verified, lost, failed, .. } = *score.lock().expect("nothing panics with the score");
-    Ok(Verdict { whole: sample(at, at, &all), verified, lost, failed, growth: peak(2) / peak(1) })
+    Ok(Verdict { whole: sample(at, at, &all), verified, lost, failed, growth: size(2) / size(1) })
 }
 
 /// Starts senders on schedule for `span`, and waits for the last of them.
@@ -133,35 +135,32 @@ async fn send(
     let offsets = (0..).map(|n| Duration::from_secs_f64((n * LETTERS_EACH) as f64 / load.rate as f64));
     for (n, offset) in offsets.take_while(|&offset| offset < span).enumerate() {
         sleep_until(start + offset).await;
-        senders.spawn(call(offices.clone(), n, load.bytes, start + offset, score.clone()));
+        senders.spawn(call(offices.clone(), n, load, start + offset, score.clone()));
         while senders.try_join_next().is_some() {}
     }
     senders.join_all().await;
 }
 
-async fn call(
-    offices: Arc<[Mailbox; 3]>,
-    n: usize,
-    bytes: usize,
-    mut due: Instant,
-    score: Arc<Mutex<Score>>,
-) {
+async fn call(offices: Arc<[Mailbox; 3]>, n: usize, load: Load, mut due: Instant, score: Arc<Mutex<Score>>) {
     let sender = Leg { call: CallId(mix(n as u64, 0)), party: Party::A };
     let mut acknowledged = Vec::new();
     for number in 1..=LETTERS_EACH {
         let body =
-            (0..).flat_map(|word| mix(sender.call.0 ^ number, word).to_le_bytes()).take(bytes).collect();
+            (0..).flat_map(|word| mix(sender.call.0 ^ number, word).to_le_bytes()).take(load.bytes).collect();
         let letter = Letter { number, body };
         sleep_until(due).await;
+        let safe_until = Instant::now() + load.limits.letter_life();
         if insist(&offices[n % 3], sender, Request::Put(letter.clone())).await == [Reply::Stored(number)] {
             score.lock().expect("nothing panics with the score").micros += due.elapsed().as_micros() as u64;
-            acknowledged.push(Reply::Letter(letter));
+            acknowledged.push((Reply::Letter(letter), safe_until));
         }
         due += SPACING;
     }
     let fetched = insist(&offices[(n + 1) % 3], sender.other(), Request::Fetch { from: 1 }).await;
-    let verified = acknowledged.iter().filter(|letter| fetched.contains(letter)).count() as u64;
-    let lost = if fetched.is_empty() { 0 } else { acknowledged.len() as u64 - verified };
+    let (found, missing): (Vec<_>, Vec<_>) =
+        acknowledged.iter().partition(|(letter, _)| fetched.contains(letter));
+    let lost = missing.iter().filter(|(_, safe_until)| !fetched.is_empty() && Instant::now() < *safe_until);
+    let (verified, lost) = (found.len() as u64, lost.count() as u64);
     let mut score = score.lock().expect("nothing panics with the score");
     score.verified += verified;
     score.lost += lost;
