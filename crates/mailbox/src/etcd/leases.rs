@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use tonic::Status;
 
 use super::Client;
+use crate::Limits;
 use crate::desk::PATIENCE;
 
 /// etcd deletes a lease's keys in one step, and takes no writes meanwhile: 300,000 stall it for 3 s.
@@ -40,10 +41,15 @@ impl Lease {
 }
 
 impl Leases {
-    pub fn new(life: Duration, shortest_life: Duration) -> Self {
-        // The same window for all lives, so that a ledger never falls due before its letters.
-        let window = (shortest_life / WINDOWS_IN_A_LIFE).max(Duration::from_secs(1));
-        Self { life, window, open: Mutex::default() }
+    pub fn for_letters(limits: Limits) -> Self {
+        let life = limits.letter_life();
+        Self { life, window: (life / WINDOWS_IN_A_LIFE).max(Duration::from_secs(1)), open: Mutex::default() }
+    }
+
+    /// A letter can outstay its life by a window, and its ledger must outlast it all the same.
+    pub fn for_ledgers(limits: Limits) -> Self {
+        let letters = Self::for_letters(limits);
+        Self { life: limits.ledger_life() + letters.window, ..letters }
     }
 
     /// A lease with room for `keys`.

@@ -43,8 +43,8 @@ const FAIR_CHANCE: Duration = Duration::from_secs(1);
 pub async fn serve(endpoints: Vec<Endpoint>, limits: Limits, queues: Vec<mpsc::Receiver<Job>>) {
     let office = Arc::new(Office {
         contact: Contact::new(&endpoints),
-        letter_leases: Leases::new(limits.letter_life(), limits.letter_life()),
-        ledger_leases: Leases::new(limits.ledger_life(), limits.letter_life()),
+        letter_leases: Leases::for_letters(limits),
+        ledger_leases: Leases::for_ledgers(limits),
         quota: limits.quota,
     });
     for queue in queues {

@@ -1,0 +1,60 @@
+# The gate before etcd
+
+## The problem
+
+C is paused, A and B acknowledge, A dies, B returns with an empty or old disk, C resumes. On etcd 3.4.23
+as shipped, of 16,000 letters acknowledged during the pause, the cell then denied having **12,429**
+(empty disk) and **12,441** (old disk). The rest were waiting in C's socket buffers, which is why the
+test sends so many: a test with one letter would pass without any gate. Behind the gate it denied none,
+and answered nothing until A was back (`crates/cli/tests/store/forgetful_quorum.rs`).
+
+## What the design left open
+
+**Learning a stopped node's log.** etcd answers no client before it has a quorum, so the gate reads the
+write-ahead log itself. That also gives the membership, which turned out to matter more than the index.
+
+**"The two highest start first" is not enough** when a crash falls in the middle of a rejoin: the second
+highest may be a learner, or hold a seat that has been removed, and the pair never elects anybody. Options:
+
+| option | verdict |
+|---|---|
+| `--force-new-cluster` on the highest log | drops entries past its commit index, which can be acknowledged ones, and serves from one disk for a while. Not built |
+| never change the membership: let a returning node in as a voter once the others have committed and changed leader | safe by argument, but it votes before it has caught up. Not built |
+| the highest voter's log is the host, and invites one guest that its log knows as a voter | chosen |
+
+Any one guest is safe, since no election can be won without the host's vote. Two guests are not: they
+could elect each other. So the invitation names one visit to the gate, and the guest leaves the gate
+before it checks that the invitation still stands.
+
+One case needs a write to etcd's log. A learner may hold acknowledged writes before it hears that its
+own promotion was committed; as the highest log it would neither stand nor vote for another. The host
+therefore marks its last change of membership as committed. This was found by argument, not by a
+failure, and has a unit test but no test that forces it on a real etcd.
+
+**`strict-reconfig-check` is off.** It wants every link to have been up for 5 s. A committed write says
+more, and a rejoin of a small cell then takes 0.2 to 0.7 s.
+
+**A new cell or three lost disks?** The disks can't say. A flag for the first start would be a manual
+step, and left on it protects nothing. An optional witness file on another disk needs no step.
+
+## Random faults
+
+`random_faults.rs` plays eight kinds of fault with random timing and disks, under load, fetching each
+acknowledged letter through another office at once and again at the end. The machine's load average
+was between 40 and 130 on 32 cores.
+
+| gate | rounds | letters acknowledged | missing | longest silence |
+|---|---|---|---|---|
+| first version, seed 1 | 8 | 56,354 | 0 | 5.8 s |
+| promotion by disk, seeds 1 to 3 | 48 | 241,083 | 0 | 14.0 s |
+| with the mark of a rejoin, seeds 2, 4 and 5 | 72 | 515,179 | 0 | 9.3 s, in a fault that lasted 5.7 s |
+
+## Wrong guesses
+
+- That a learner could be asked whether it has caught up. In 22 of 82 rejoins etcd failed to announce
+  itself to the cell at its first try, presumably because the entry reached it inside a snapshot, and took
+  no questions until it tried again 7 s later. The gate now reads the learner's disk, so the node has its
+  vote in that time. It still answers no office, and another node's rejoin has to wait for it.
+- That when the disks don't say whose a free vote is, trying both guests in turn would do. Faults of that
+  kind were silent for 12.9 and 14.0 s. A rejoining node now leaves a mark on its disk and is tried last,
+  and the same kind of fault was silent for 8.2 s at worst.
