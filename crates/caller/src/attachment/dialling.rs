@@ -9,15 +9,17 @@ use super::edges::{Edge, Session, Standing};
 use super::moving::STANDBY_PROBE;
 use crate::backoff::Backoff;
 
-/// Between dials. It is longer than a handshake with a busy edge, so that slowness does not breed more load.
-const BETWEEN_DIALS: Span = Span::from_millis(500);
+/// Pauses between rounds of dials. They grow while none is answered, because relays that are only slow would
+/// be made slower still, and each hello costs both ends a key exchange. The longest ends a round just
+/// before its trunks would start their hellos afresh.
+const BETWEEN_ROUNDS: [Span; 2] = [Span::from_millis(500), Span::from_millis(2_900)];
 
 /// A new standby is dialled within this range of the loss of the old one. The first is time for a false
 /// alarm to clear; the second spreads the handshakes of all the callers that lost the same relay.
 const STANDBY_DELAY: [Span; 2] = [Span::from_millis(150), Span::from_millis(1_000)];
 
-/// A relay that has not answered for this long is given up.
-const RINGING: Span = Span::from_secs(2);
+/// A relay that has not answered for this long is given up: well over the second's backlog that it may have.
+const RINGING: Span = Span::from_millis(2_500);
 
 /// A relay that is no longer needed is listened to for this long, until the other party's edge has heard.
 const LINGER: Span = Span::from_millis(1_500);
@@ -48,7 +50,13 @@ impl Attachment {
         if need > self.need {
             let [least, most] = STANDBY_DELAY;
             let urgent = need >= Need::Successor;
-            self.dial_at = if urgent { now } else { now + least + (most - least).scaled(self.lot) };
+            let first = if urgent { now } else { now + least + (most - least).scaled(self.lot) };
+            self.rounds = Backoff::starting(first);
+            // A trunk that keeps falling silent for a moment must not start a fresh burst of dials each time.
+            if need == Need::Anything {
+                self.rounds.at = first.max(self.stranded + BETWEEN_ROUNDS[0] * 2);
+                self.stranded = now;
+            }
         }
         if self.need == Need::Anything && need < Need::Anything {
             // The fault may have been on our side, so the others deserve a second look.
@@ -58,7 +66,7 @@ impl Attachment {
         }
         self.need = need;
         (0..self.edges.len()).for_each(|at| self.drop_if_useless(now, at, reach));
-        if need > Need::Nothing && now >= self.dial_at {
+        if need > Need::Nothing && self.rounds.is_due(now) {
             self.dial_more(now, reach);
         }
     }
@@ -79,7 +87,8 @@ impl Attachment {
     }
 
     fn dial_more(&mut self, now: Instant, reach: usize) {
-        if self.need == Need::BetterStandby && self.edges.iter().any(Edge::is_ringing) {
+        let ringing = self.edges.iter().filter(|edge| edge.is_ringing()).count();
+        if self.need == Need::BetterStandby && ringing > 0 {
             return;
         }
         let urgent = self.need >= Need::Successor;
@@ -91,19 +100,27 @@ impl Attachment {
                 self.edges.iter().filter(|it| it.session.is_some()).map(|it| it.distance).collect();
             self.dial_first(now, |edge| !tried.contains(&edge.distance));
         }
+        if self.edges.iter().filter(|edge| edge.is_ringing()).count() > ringing {
+            self.dialled(now);
+        }
+    }
+
+    /// Puts off the next round of dials.
+    pub(super) fn dialled(&mut self, now: Instant) {
+        self.rounds.tried(now, [BETWEEN_ROUNDS[0], BETWEEN_ROUNDS[1].scaled(1.0 - self.lot / 8.0)]);
     }
 
     /// Dials the most promising of the relays that are `wanted` and have no trunk.
     pub(super) fn dial_first(&mut self, now: Instant, wanted: impl Fn(&Edge) -> bool) {
         let free = self.edges.iter_mut().filter(|edge| edge.session.is_none() && wanted(edge));
-        let Some(edge) = free.min_by_key(|edge| (!edge.redial.is_due(now), edge.distance, edge.redial.at))
-        else {
-            return;
-        };
+        // With nothing else to go on, all are tried in turn, however far.
+        let by_distance = usize::from(self.need < Need::Anything);
+        let promise =
+            |edge: &&mut Edge| (!edge.redial.is_due(now), edge.distance * by_distance, edge.redial.at);
+        let Some(edge) = free.min_by_key(promise) else { return };
         let id = self.trunks.dial(now, edge.hint.address, edge.hint.key, &self.token);
         self.trunks.set_idle_probe(now, id, STANDBY_PROBE);
         edge.session = Some(Session::new(now, id));
-        self.dial_at = now + BETWEEN_DIALS;
     }
 
     fn drop_if_useless(&mut self, now: Instant, at: usize, reach: usize) {
@@ -119,8 +136,14 @@ impl Attachment {
             if now - session.needed >= LINGER {
                 self.drop_session(now, at, standing != Standing::Fit);
             }
+        } else if self.need == Need::Anything {
+            // Our own network may be at fault, so it is not blamed, and rings on until another takes its turn.
+            if now - session.since >= RINGING && self.rounds.is_due(now) {
+                edge.redial.at = edge.redial.at.max(now);
+                self.drop_session(now, at, false);
+            }
         } else if now - session.since >= RINGING {
-            self.drop_session(now, at, self.need < Need::Anything);
+            self.drop_session(now, at, true);
         } else if distance >= reach && !unsettled {
             self.drop_session(now, at, false);
         }

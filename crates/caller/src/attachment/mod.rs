@@ -47,7 +47,9 @@ pub struct Attachment {
     /// This caller's place, from 0 to 1, in any crowd that has to be spread over time.
     lot: f64,
     need: Need,
-    dial_at: Instant,
+    rounds: Backoff,
+    /// When it last came to pass that no relay answered.
+    stranded: Instant,
     next_free_move: Backoff,
     review_at: Instant,
 }
@@ -65,11 +67,13 @@ impl Attachment {
             standby: None,
             former: None,
             need: Need::Anything,
-            dial_at: now,
+            rounds: Backoff::default(),
+            stranded: Instant::default(),
             next_free_move: Backoff::default(),
             review_at: now,
         };
         (0..2).for_each(|_| attachment.dial_first(now, |_| true));
+        attachment.dialled(now);
         attachment
     }
 

@@ -89,3 +89,17 @@ fn a_party_waits_minutes_for_the_other() {
     world.run(ms(500));
     assert_eq!([world.apps[A].missed(), world.apps[B].missed()], [0, 0]);
 }
+
+#[test]
+fn a_caller_that_nobody_answers_dials_ever_more_slowly_but_tries_every_relay() {
+    let mut world = World::new(4, true, 1);
+    let last = world.apps[A].credential.edges.last().unwrap().id;
+    world.edges.retain(|id, _| id.site != world.apps[A].credential.edges[0].id.site && id.site != last.site);
+    world.join(A);
+    world.join(B);
+    world.run(ms(15_000));
+    assert!(world.hellos.len() <= 25, "{} key exchanges", world.hellos.len());
+    world.start_relay(last);
+    world.run(ms(9_000));
+    assert_eq!(world.edge(), last);
+}

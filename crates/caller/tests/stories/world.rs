@@ -1,6 +1,6 @@
 //! Party A at site 0, party B at site 1, and site 2 as the neighbour of both.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -48,6 +48,8 @@ pub struct World {
     pub weather: Weather,
     pub store: Store,
     pub options: Options,
+    /// The sessions that party A has tried to open.
+    pub hellos: BTreeSet<u32>,
     directory: Arc<Directory>,
     fleet: Fleet,
     in_flight: BTreeMap<(Instant, u64), InFlight>,
@@ -93,6 +95,7 @@ impl World {
             weather: Weather { delay: ms(30), jitter: Span::ZERO, loss: 0.0, duplication: 0.0 },
             store: Store::default(),
             options: Options::default(),
+            hellos: BTreeSet::new(),
             directory: directory.clone(),
             fleet: Fleet::default(),
             in_flight: BTreeMap::new(),
@@ -230,6 +233,7 @@ impl World {
         let site = |address: SocketAddr| address.ip().to_string().split('.').nth(1).map(String::from);
         for (to, bytes) in out.iter() {
             let ends = [from, to];
+            self.hellos.extend(trunk::session_of(bytes).filter(|_| from == self.apps[A].address));
             let loss = self
                 .lossy
                 .iter()
