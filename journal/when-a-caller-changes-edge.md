@@ -25,7 +25,14 @@ little between the runs too, so take the figures as rough):
   the calls hit stayed usable. With nearness ranked before loss: 166 ms, and 99%.
 - *After a failover that nobody answers, stay at the standby.* A caller back from 20 s offline then had to attach, and
   the other party's edge had to hear of it: up to 13 packets lost a call, 184 in all. Going back to the old edge after
-  1 s of silence from everyone: 6, and 14.
+  1 s of silence from everyone: 6, and 14. It has a price when that edge dies during the outage, as in
+  `control-chaos.toml`: there the worst gap went from 182 to 533 ms. Probing the other relays every 100 ms meanwhile, and
+  never waiting for a nearer site when an old trunk answers, brought it to 261 ms. That scenario's usable share is
+  still 98.9% where it was 99.9%; we kept the change because one failure is commoner than two.
+
+**Dialling fed on itself.** On a starved machine with 8,000 calls, callers that got no answer dialled every relay
+anew each 2 s, and key exchanges took 35% of the load generator's time. Rounds of dials now slow to one in about 3 s:
+23 key exchanges in 15 s for a caller that nobody answers. The starved run was not repeated.
 
 **Bugs that the stories found.** An edge that restarted at once said "unknown session", the trunk was closed in the same
 turn in which it fell silent, and four packets that should have been replayed went with it. A draining relay stayed

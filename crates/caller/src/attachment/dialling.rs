@@ -6,7 +6,7 @@ use wire::{Instant, Span};
 
 use super::Attachment;
 use super::edges::{Edge, Session, Standing};
-use super::moving::STANDBY_PROBE;
+use super::moving::{OWN_FAULT, STANDBY_PROBE};
 use crate::backoff::Backoff;
 
 /// Pauses between rounds of dials. They grow while none is answered, because relays that are only slow would
@@ -26,6 +26,9 @@ const LINGER: Span = Span::from_millis(1_500);
 
 /// Pauses before a relay that was dead or draining is dialled again. A restart takes about the first.
 const REDIAL: [Span; 2] = [Span::from_secs(1), Span::from_secs(16)];
+
+/// The edge may die while the caller is cut off, so the others are asked often enough to keep that unheard.
+const PROBE_WHILE_CUT_OFF: Span = Span::from_millis(100);
 
 /// What is lacking, least urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,8 +61,10 @@ impl Attachment {
                 self.stranded = now;
             }
         }
-        if self.need == Need::Anything && need < Need::Anything {
-            // The fault may have been on our side, so the others deserve a second look.
+        // If the fault is on our side, any relay may be the first to answer, and then the rest will too.
+        let cut_off = now - self.stranded >= OWN_FAULT && now - self.probed >= PROBE_WHILE_CUT_OFF;
+        if self.need == Need::Anything && (need < Need::Anything || cut_off) {
+            self.probed = now;
             for session in self.edges.iter().filter_map(|edge| edge.session.as_ref()) {
                 self.trunks.probe(now, Peer::Access(session.id));
             }
@@ -132,7 +137,7 @@ impl Attachment {
         if has_role || unsettled {
             session.needed = now;
         }
-        if session.connected {
+        if session.connected.is_some() {
             if now - session.needed >= LINGER {
                 self.drop_session(now, at, standing != Standing::Fit);
             }
@@ -155,7 +160,7 @@ impl Attachment {
         let edge = &mut self.edges[at];
         let Some(session) = edge.session.take() else { return };
         self.trunks.close(session.id);
-        if session.connected && session.dismissed.is_none() {
+        if session.connected.is_some() && session.dismissed.is_none() {
             edge.redial = Backoff::default();
         }
         if to_blame {

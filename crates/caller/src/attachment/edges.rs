@@ -22,7 +22,8 @@ pub struct Session {
     pub health: Health,
     /// When `health` last changed, or it was dialled.
     pub since: Instant,
-    pub connected: bool,
+    /// When it first answered.
+    pub connected: Option<Instant>,
     /// When it was last the edge or the standby, or could have been needed as one.
     pub needed: Instant,
     /// It was once told to be the edge.
@@ -39,7 +40,7 @@ impl Session {
             id,
             health: Health::Down,
             since: now,
-            connected: false,
+            connected: None,
             needed: now,
             attached: false,
             dismissed: None,
@@ -85,7 +86,7 @@ impl Edge {
     }
 
     pub fn is_connected(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| session.connected)
+        self.session.as_ref().is_some_and(|session| session.connected.is_some())
     }
 
     pub fn is_dismissed(&self) -> bool {
@@ -94,6 +95,6 @@ impl Edge {
 
     /// Whether it was dialled and has yet to answer.
     pub fn is_ringing(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| !session.connected)
+        self.session.as_ref().is_some_and(|session| session.connected.is_none())
     }
 }

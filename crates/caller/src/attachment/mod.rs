@@ -50,6 +50,7 @@ pub struct Attachment {
     rounds: Backoff,
     /// When it last came to pass that no relay answered.
     stranded: Instant,
+    probed: Instant,
     next_free_move: Backoff,
     review_at: Instant,
 }
@@ -69,6 +70,7 @@ impl Attachment {
             need: Need::Anything,
             rounds: Backoff::default(),
             stranded: Instant::default(),
+            probed: now,
             next_free_move: Backoff::default(),
             review_at: now,
         };
@@ -164,7 +166,7 @@ impl Attachment {
             }
             match health {
                 Some(health) => self.handle_health(now, at, health),
-                None => self.drop_session(now, at, !self.session(at).connected),
+                None => self.drop_session(now, at, !self.edges[at].is_connected()),
             }
             self.review_at = now;
         }
@@ -175,7 +177,7 @@ impl Attachment {
         let returned = session.health > Health::Lossy && health <= Health::Lossy;
         (session.health, session.since) = (health, now);
         if returned {
-            (session.connected, session.needed) = (true, now);
+            (session.connected, session.needed) = (session.connected.or(Some(now)), now);
             if self.edge == Some(at) {
                 self.admission.hurry(now);
             } else if self.session(at).attached {

@@ -14,7 +14,7 @@ const EDGE_PROBE: Span = Span::from_millis(50);
 /// Probes to any other relay. They keep a NAT's mapping open, and find a dead standby before it is needed.
 pub const STANDBY_PROBE: Span = Span::from_secs(1);
 
-/// With no edge or standby, the wait for a nearer site than the one that answered: time for another hello.
+/// With only new trunks, the wait for a nearer site than the one that answered: time for another hello.
 const WAIT_FOR_NEARER: Span = Span::from_millis(550);
 
 /// On joining, the wait for a better-ranked sibling. Two parties at one site save a hop if both take the first.
@@ -40,7 +40,7 @@ const BETWEEN_MOVES: [Span; 2] = [Span::from_secs(2), Span::from_secs(30)];
 const DOUBT: Span = Span::from_secs(10);
 
 /// When no relay at any site has answered for this long, it is the caller that is cut off.
-const OWN_FAULT: Span = Span::from_secs(1);
+pub const OWN_FAULT: Span = Span::from_secs(1);
 
 /// A lossy edge is left for a farther site only if the round trip grows by less than this: two resends' worth.
 const WORTH_A_DETOUR: Span = Span::from_millis(50);
@@ -97,7 +97,10 @@ impl Attachment {
         let (candidate, since) = (&self.edges[next], self.session(next).since);
         let Some(at) = self.edge else {
             let ringing = self.edges.iter().position(|edge| edge.is_ringing());
-            return match ringing.filter(|_| self.standby != Some(next)) {
+            // A relay that has been with us for long is no gamble, and is taken at once.
+            let connected = self.edges.iter().filter_map(|edge| edge.session.as_ref()?.connected);
+            let since = connected.min().unwrap_or(since);
+            return match ringing {
                 Some(other) if self.edges[other].distance < candidate.distance => {
                     now - since >= WAIT_FOR_NEARER
                 }

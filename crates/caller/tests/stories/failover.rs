@@ -147,6 +147,27 @@ fn a_caller_that_was_offline_loses_nothing_more_at_the_edge_that_it_had() {
 }
 
 #[test]
+fn a_caller_whose_edge_died_while_it_was_offline_is_back_as_quickly() {
+    for (relays, restarts, outage) in
+        [(1, true, 4_000), (1, false, 4_130), (2, true, 5_070), (2, false, 5_190)]
+    {
+        let mut world = World::talking(relays);
+        let edge = world.edge();
+        world.apps[A].offline = true;
+        world.edges.remove(&edge);
+        world.run(ms(outage));
+        if restarts {
+            world.start_relay(edge);
+        }
+        world.apps[A].offline = false;
+        let back = world.now;
+        world.run(ms(1_000));
+        let heard = world.apps[B].media.iter().map(|&(at, _)| at).find(|&at| at > back).unwrap();
+        assert!(heard - back < ms(250), "{:?} with {relays} and {restarts}", heard - back);
+    }
+}
+
+#[test]
 fn a_sibling_that_was_lossy_is_still_a_better_standby_than_another_site() {
     let mut world = World::talking(2);
     world.lossy.insert(world.ranked(0), 0.33);
