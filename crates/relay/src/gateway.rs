@@ -87,6 +87,7 @@ impl Gateway {
             condition.shed = link.relief.own(now);
             Reading { far, condition, sent: trunk.sent }
         };
-        Reading::median(&mut trunks().filter(|trunk| trunk.health == best).map(read).collect::<Vec<_>>())
+        let mut readings: Vec<_> = trunks().filter(|trunk| trunk.health == best).map(read).collect();
+        Reading::median(&mut readings).map(|own| Reading { sent: own.sent + link.offloaded.0, ..own })
     }
 }

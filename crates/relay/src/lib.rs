@@ -9,6 +9,7 @@ mod edge;
 mod gateway;
 mod meeting;
 mod observe;
+mod offload;
 mod policy;
 mod signal;
 mod status;
@@ -27,6 +28,7 @@ use self::edge::Edge;
 use self::gateway::Gateway;
 use self::meeting::Meeting;
 pub use self::observe::*;
+pub use self::offload::{Dispatch, Offloaded, Orders, Passage};
 pub use self::policy::{Policy, Protection, Steering};
 use self::signal::{Envelope, Local, Signal};
 use self::steward::{Sharing, Steward};
@@ -244,6 +246,7 @@ impl Relay {
     fn handle_signal(&mut self, now: Instant, arrival: Arrival) {
         let Arrival { envelope: Envelope { from, signal }, via } = arrival;
         let switch = &mut self.switch;
+        switch.counters.signals += 1;
         match signal {
             Signal::Leaving => {
                 switch.on_leaving(now, via);

@@ -171,6 +171,8 @@ pub struct Counters {
     pub bad_tickets: u64,
     /// Link state that its sender had no right to give.
     pub bad_link_state: u64,
+    /// Signals from relays that were acted on.
+    pub signals: u64,
     /// Legs admitted here.
     pub admitted: u64,
     /// Legs refused here.

@@ -7,6 +7,11 @@ use wire::{Directory, Rate, RelayId, SiteId, mix};
 /// A site this small makes every relay a gateway, so that its calls need no hop inside the site.
 pub(crate) const SMALL_SITE: usize = 4;
 
+/// The number by which the frames with this `key`, such as one call's, pick among the gateways at `site`.
+pub fn flow(key: u64, site: SiteId) -> u64 {
+    mix(key, site.0.into()) >> 32
+}
+
 /// One end of a link.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Gateways {

@@ -19,7 +19,7 @@ mod table;
 pub use books::{Ask, Balance, Books, Shortage, Tariff};
 pub use condition::{Condition, Standing};
 pub use demand::{Demand, Load, Resource, Risk, Role, resources};
-pub use gateways::Gateways;
+pub use gateways::{Gateways, flow};
 pub use holdings::{Claims, Holdings, REFRESH};
 pub use paths::Tree;
 pub use planner::{Planner, Trip};

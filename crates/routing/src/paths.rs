@@ -25,6 +25,8 @@ pub struct Tree {
 
 impl Tree {
     /// Grows from `root` until `goal` is reached, or everything is. `weigh` prices a link, or forbids it.
+    ///
+    /// No price may be under the link's delay. So most links are ruled out by their delay alone, unweighed.
     pub fn grow(
         table: &Table,
         root: SiteId,
@@ -41,14 +43,19 @@ impl Tree {
             let Node { cost: so_far, sites, .. } = nodes[from.index()];
             let may_go_on = usize::from(sites) < Path::MAX_SITES;
             let mut least = UNREACHED;
-            for (to, node) in (0..=u8::MAX).map(SiteId).zip(&mut nodes).filter(|(_, node)| !node.done) {
-                if may_go_on
+            let row = table.rows().get(from.index()).map_or(&[][..], |row| &row.links);
+            let bound = goal.and_then(|goal| nodes.get(goal.index())).map_or(UNREACHED, |goal| goal.cost);
+            for (index, node) in nodes.iter_mut().enumerate() {
+                let to = SiteId(index as u8);
+                let floor = so_far + row.get(index).map_or(Span::ZERO, |link| link.delay());
+                if floor < node.cost.min(bound)
+                    && may_go_on
                     && let Some(cost) = weigh(from, to).map(|weight| so_far + weight)
                     && cost < node.cost
                 {
                     *node = Node { cost, before: from, sites: sites + 1, done: false };
                 }
-                if node.cost < least {
+                if node.cost < least && !node.done {
                     (least, nearest) = (node.cost, Some(to));
                 }
             }

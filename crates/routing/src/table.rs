@@ -118,6 +118,7 @@ impl Table {
 
     /// Takes a difference. It returns false if an earlier one was missed, and the whole row is needed.
     pub fn apply(&mut self, delta: &Delta) -> bool {
+        let sites = self.rows.len();
         let Some(row) = self.rows.get_mut(delta.site.index()) else { return true };
         if row.edition != delta.base {
             return row.edition >= delta.edition;
@@ -125,6 +126,7 @@ impl Table {
         row.edition = delta.edition;
         for &(far, is) in &delta.links {
             if row.links.len() <= far.index() {
+                row.links.reserve_exact(sites.saturating_sub(row.links.len()));
                 row.links.resize(far.index() + 1, Condition::default());
             }
             let was = std::mem::replace(&mut row.links[far.index()], is);

@@ -147,11 +147,12 @@ impl Host {
     fn is_starved(&self, cx: &Context) -> bool {
         let expects_frames = self.course.is_some() || self.stage == Stage::HungUp;
         expects_frames
+            && self.pass.offloaded.is_none()
             && cx.switch.ports.get(&self.pass.leg).is_some_and(|port| cx.now >= port.last_frame + STARVED)
     }
 
     fn is_present(&self, cx: &Context) -> bool {
         let access = cx.switch.neighbours.endpoint.quality(Peer::Access(self.id));
-        access.is_some_and(|trunk| cx.now < trunk.heard + PRESENT)
+        self.pass.offloaded.is_some() || access.is_some_and(|trunk| cx.now < trunk.heard + PRESENT)
     }
 }

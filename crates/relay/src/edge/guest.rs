@@ -9,6 +9,7 @@ use wire::{
 };
 
 use super::{Context, Hello, Host};
+use crate::Offloaded;
 use crate::signal::Signal;
 use crate::switch::{Port, Switch};
 
@@ -33,6 +34,8 @@ pub(super) struct Pass {
     pub homes: [SiteId; 2],
     cell: Option<CellId>,
     expires: u64,
+    /// The shell's tag, if the leg is offloaded.
+    pub offloaded: Option<u32>,
 }
 
 pub(super) struct Guest {
@@ -61,17 +64,30 @@ impl Guest {
         let claims = Claims::verify(token, if is_fleets { fleet } else { &switch.directory.issuers });
         let Claims { class, home, peer_home, cell, exp, .. } =
             *claims.as_ref().inspect_err(|_| switch.counters.bad_tokens += 1).ok()?;
-        Some(Self {
+        let (leg, homes) = (claims.ok()?.leg(), [home, peer_home]);
+        Some(Self::new(id, Pass { leg, class, homes, cell, expires: exp, offloaded: None }))
+    }
+
+    pub fn vouched_for(id: AccessId, &Offloaded { tag, leg, class, homes, .. }: &Offloaded) -> Self {
+        Self::new(id, Pass { leg, class, homes, cell: None, expires: u64::MAX, offloaded: Some(tag) })
+    }
+
+    pub fn is_offloaded(&self) -> bool {
+        self.pass.offloaded.is_some()
+    }
+
+    fn new(id: AccessId, pass: Pass) -> Self {
+        Self {
             id,
             host: None,
             alarm: Instant::NEVER,
-            pass: Pass { leg: claims.ok()?.leg(), class, homes: [home, peer_home], cell, expires: exp },
+            pass,
             epoch: None,
             revision: 0,
             overheard: None,
             control: Bucket::default(),
             scolded: Instant(0),
-        })
+        }
     }
 
     /// Has the leg's frames delivered to this session, and returns the one that had them before.
@@ -90,7 +106,11 @@ impl Guest {
         if cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
             cx.switch.ports.remove(&self.pass.leg);
         }
-        cx.switch.endpoint().close(self.id);
+        if self.is_offloaded() {
+            cx.switch.endpoint().release(self.id);
+        } else {
+            cx.switch.endpoint().close(self.id);
+        }
     }
 
     pub fn on_parcel(&mut self, cx: &mut Context, born: Instant, parcel: &[u8]) -> Stay {
@@ -124,7 +144,7 @@ impl Guest {
         Stay::Yes
     }
 
-    fn on_message(&mut self, cx: &mut Context, message: Up) {
+    pub fn on_message(&mut self, cx: &mut Context, message: Up) {
         match message {
             Up::Attach { epoch, standby, ticket, hung_up } if self.advance_to(epoch) => {
                 self.attach(cx, epoch, standby, ticket.as_ref(), hung_up);
@@ -206,7 +226,9 @@ impl Guest {
         if self.alarm <= cx.now || next < self.alarm {
             self.alarm = next;
         }
-        if let Some(state) = host.news(cx) {
+        if let Some(tag) = self.pass.offloaded {
+            host.give_orders(cx, tag);
+        } else if let Some(state) = host.news(cx) {
             self.tell(cx, state);
         }
     }

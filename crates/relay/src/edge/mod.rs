@@ -5,17 +5,19 @@
 //! - `contact`: keeping in touch with the other party's edge
 //! - `admission`: asking the stewards for room
 //! - `steering`: leaving a bad path at once, and coming back slowly
+//! - `offloaded`: legs whose media is carried by other means
 //! - `ticket`: what lets another edge carry on
 
 mod admission;
 mod contact;
 mod guest;
 mod host;
+mod offloaded;
 mod steering;
 mod ticket;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 
 use routing::{Ask, Change, Holdings, Shortage};
 use trunk::AccessId;
@@ -29,7 +31,7 @@ use self::host::Host;
 use self::ticket::Seal;
 use crate::signal::Signal;
 use crate::switch::{Cached, Switch};
-use crate::{CallStatus, Notice, TICK};
+use crate::{CallStatus, Notice, Orders, TICK};
 
 /// So many legs are attended to in one go, so that moving 40,000 calls does not hold up their media.
 const BATCH: usize = 32;
@@ -56,6 +58,7 @@ struct Desk {
     wall_clock: (u64, Instant),
     dice: u64,
     is_draining: bool,
+    orders: VecDeque<Orders>,
 }
 
 /// All that a leg may touch.
@@ -93,6 +96,7 @@ impl Edge {
             wall_clock: (unix_time, now),
             dice,
             is_draining: false,
+            orders: VecDeque::new(),
         };
         Self { guests: Vec::new(), alarms: BinaryHeap::new(), desk, ticks: dice >> 8, noticed: (0, 0) }
     }
@@ -113,6 +117,11 @@ impl Edge {
             return switch.endpoint().close(id);
         };
         switch.endpoint().accept(now, id);
+        self.seat(now, switch, guest);
+    }
+
+    fn seat(&mut self, now: Instant, switch: &mut Switch, guest: Guest) {
+        let id = guest.id;
         if self.guests.len() <= id.slot() {
             self.guests.resize_with(id.slot() + 1, || None);
         }

@@ -38,9 +38,10 @@ impl Switch {
             return true;
         }
         frame.header.spare = frame.header.kind.is_media();
+        let to = frame.header.path.sites().last().copied().unwrap_or(next);
         let first = frame.flow() as usize / 7 % 2;
         [first, 1 - first].into_iter().chain(2..DETOURS).any(|variant| {
-            self.way_round(&frame, next, variant).is_some_and(|path| self.send_round(now, frame, path, by))
+            self.way_round(to, next, variant).is_some_and(|path| self.send_round(now, frame, path, by))
         })
     }
 
@@ -77,11 +78,11 @@ impl Switch {
         })
     }
 
-    fn way_round(&mut self, frame: &Frame, next: SiteId, variant: usize) -> Option<Path> {
+    pub fn way_round(&mut self, to: SiteId, next: SiteId, variant: usize) -> Option<Path> {
         let mut detours = self.links.get_mut(next.index())?.detours.take().unwrap_or_default();
         let closed = |site: SiteId| self.links.get(site.index()).is_none_or(Link::is_cut);
         let grow = || planner(&self.table, &self.policy).detours(self.me.site, next, variant as u64, closed);
-        let path = detours[variant].get(&self.table, grow).path_to(*frame.header.path.sites().last()?);
+        let path = detours[variant % DETOURS].get(&self.table, grow).path_to(to);
         self.links[next.index()].detours = Some(detours);
         path
     }

@@ -1,10 +1,11 @@
 //! The next step for one frame.
 
 use trunk::{Health, Parcel, Peer};
-use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span, mix};
+use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span};
 
 use super::link::Trust;
 use super::{Arrival, SIGNAL_PATIENCE, Switch};
+use crate::Passage;
 
 /// What is assumed of the last leg, from the far edge to its caller.
 const ACCESS_DELAY: Span = Span::from_millis(15);
@@ -30,7 +31,7 @@ impl Frame<'_> {
             Address::Caller(leg, _) => leg.call.0,
             Address::Relay(_) | Address::Role(_) => self.born.0,
         };
-        mix(key, self.header.path.sites()[0].0.into()) >> 32
+        routing::flow(key, self.header.path.sites()[0])
     }
 
     /// This frame after one more departure from its plan, unless it has had too many.
@@ -114,6 +115,20 @@ impl Switch {
             Trust::Resting | Trust::Cut => {
                 self.detour(now, frame, next) || self.send_across(now, frame, next, true)
             }
+        }
+    }
+
+    /// What [`Self::cross`] would now do with media, at a gateway.
+    pub fn passage(&mut self, now: Instant, next: SiteId) -> Passage {
+        let link = self.links.get_mut(next.index()).filter(|link| link.is_served);
+        let Some(link) = link else { return Passage::CLEAR };
+        link.refresh(now, self.me, &self.neighbours);
+        let (trust, detours) = (link.trust(now, &self.neighbours), self.policy.makes_detours());
+        Passage {
+            across: matches!(trust, Trust::Clear | Trust::Doubted) || !detours,
+            round: trust != Trust::Clear && detours,
+            shed: if detours { link.relief.shed(now).percent } else { 0 },
+            takes_spare: !link.relief.is_cautious(now),
         }
     }
 

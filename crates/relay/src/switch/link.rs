@@ -57,6 +57,8 @@ pub(crate) struct Link {
     /// Whether this relay is one of its gateways.
     pub is_served: bool,
     pub relief: Relief,
+    /// As given to [`crate::Relay::note_offloaded`].
+    pub offloaded: (Rate, f64),
     choice: Choice,
     doubted_since: Option<Instant>,
     resting_until: Instant,
@@ -190,6 +192,13 @@ impl Link {
         self.relief.congested(now, Sign { delivered, rtt, after_burst, is_stuck, loss });
     }
 
+    fn own_share(&self) -> Rate {
+        match self.offloaded {
+            (Rate::ZERO, _) => self.choice.share,
+            (sent, kept) => (self.choice.share - sent).min(self.choice.share.scaled(kept)),
+        }
+    }
+
     /// Counts a frame against this gateway's share of the link, unless it is spare and there is no room.
     pub(super) fn has_room(&mut self, now: Instant, header: &Header, bytes: usize) -> bool {
         let allowed = if header.kind == Kind::Video { SPARE_VIDEO_QUEUE } else { SPARE_AUDIO_QUEUE };
@@ -198,7 +207,7 @@ impl Link {
             if header.spare && header.kind == Kind::Video {
                 self.last_burst = now;
             }
-            self.bucket.charge(now, bytes, self.choice.share, QUEUE_MEMORY);
+            self.bucket.charge(now, bytes, self.own_share(), QUEUE_MEMORY);
         }
         fits
     }

@@ -194,6 +194,16 @@ impl Endpoint {
         }
     }
 
+    /// An identifier that no trunk will share, for a caller that the owner reaches without one.
+    pub fn reserve(&mut self) -> AccessId {
+        self.trunks.reserve()
+    }
+
+    /// Gives back, once, what [`Self::reserve`] gave.
+    pub fn release(&mut self, id: AccessId) {
+        self.trunks.release(id);
+    }
+
     /// Ends an access trunk. What it has been given to send still goes at the next advance.
     pub fn close(&mut self, id: AccessId) {
         let Some(slot) = self.trunks.find(Peer::Access(id)) else { return };

@@ -43,9 +43,17 @@ impl Table {
         slot
     }
 
-    pub fn insert_access(&mut self, trunk: impl FnOnce(Peer) -> Trunk) -> AccessId {
+    pub fn reserve(&mut self) -> AccessId {
         self.generation = self.generation.wrapping_add(1);
-        let id = AccessId { slot: self.vacancy(), generation: self.generation };
+        AccessId { slot: self.vacancy(), generation: self.generation }
+    }
+
+    pub fn release(&mut self, id: AccessId) {
+        self.free.push(id.slot);
+    }
+
+    pub fn insert_access(&mut self, trunk: impl FnOnce(Peer) -> Trunk) -> AccessId {
+        let id = self.reserve();
         self.slots[id.slot()] = Some(Box::new(trunk(Peer::Access(id))));
         id
     }

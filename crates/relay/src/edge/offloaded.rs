@@ -1,0 +1,64 @@
+//! The edge's side of [`crate::offload`]: guests that have no trunk.
+
+use wire::{Instant, Leg};
+
+use super::host::Stage;
+use super::ticket::Admission;
+use super::{Context, Edge, Guest, Host};
+use crate::switch::Switch;
+use crate::{Dispatch, Offloaded, Orders};
+
+impl Edge {
+    pub fn attach_offloaded(&mut self, now: Instant, switch: &mut Switch, caller: Offloaded) {
+        let id = self.offloaded(switch, caller.leg).unwrap_or_else(|| {
+            let id = switch.endpoint().reserve();
+            self.seat(now, switch, Guest::vouched_for(id, &caller));
+            self.on_proof(now, switch, id);
+            id
+        });
+        let Offloaded { epoch, standby, ticket, .. } = caller;
+        let attach = wire::access::Up::Attach { epoch, standby, ticket, hung_up: false };
+        self.with(now, switch, id, |guest, cx| guest.on_message(cx, attach));
+    }
+
+    pub fn detach_offloaded(&mut self, now: Instant, switch: &mut Switch, leg: Leg) {
+        if let Some(id) = self.offloaded(switch, leg) {
+            self.with(now, switch, id, |guest, cx| guest.host.iter_mut().for_each(|it| it.pass_on_refusal(cx)));
+            self.on_closed(now, switch, id, "left");
+        }
+    }
+
+    pub fn poll_orders(&mut self) -> Option<Orders> {
+        self.desk.orders.pop_front()
+    }
+
+    fn offloaded(&self, switch: &Switch, leg: Leg) -> Option<trunk::AccessId> {
+        let guest = self.guests.get(switch.ports.get(&leg)?.id.slot())?.as_ref()?;
+        guest.is_offloaded().then_some(guest.id)
+    }
+}
+
+impl Host {
+    /// What [`Host::news`] is for a caller with a trunk.
+    pub fn give_orders(&mut self, cx: &mut Context, tag: u32) {
+        if !std::mem::take(&mut self.has_news) {
+            return;
+        }
+        let (leg, peer) = (self.pass.leg, self.contact.peer);
+        let outcome = match (self.stage, self.course.zip(peer)) {
+            (Stage::Refused(refusal), _) => Err(refusal),
+            (_, None) => return,
+            (_, Some((course, far))) => {
+                let dispatch = Dispatch {
+                    route: course.route,
+                    far_edge: far.location.edge,
+                    is_reserved: course.is_reserved,
+                    is_video_shed: course.is_video_shed,
+                    is_audio_doubled: course.is_audio_doubled,
+                };
+                Ok((dispatch, cx.desk.seal.close(&Admission { leg, course, peer })))
+            }
+        };
+        cx.desk.orders.push_back(Orders { tag, leg, outcome });
+    }
+}
