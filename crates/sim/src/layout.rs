@@ -11,7 +11,7 @@ use scenario::{INSIDE_SITE, Scenario};
 use stage::{Dice, Use};
 use wire::{RelayId, SiteId};
 
-use crate::cell;
+use crate::{Sample, cell};
 use crate::engine::Ferry;
 
 /// A crowd sends about as much as this many parties with audio alone. Smaller crowds would gain nothing,
@@ -28,6 +28,7 @@ const MOST_CROWDS: usize = 32;
 const DRAWS: u32 = 1_000;
 
 /// The first bytes of addresses. A caller's is that of the first crowd, plus the number of its own.
+const THRONGS: u8 = 8;
 const CELLS: u8 = 9;
 const RELAYS: u8 = 10;
 const CROWDS: u8 = 128;
@@ -43,6 +44,8 @@ pub enum Address {
     Cell(usize),
     /// A caller.
     Caller(Seat),
+    /// The calls at a site that are not in the sample.
+    Throng(SiteId),
 }
 
 /// Where a caller sits.
@@ -62,6 +65,7 @@ impl From<Address> for SocketAddrV4 {
     fn from(address: Address) -> Self {
         let (first, second, rest, port) = match address {
             Address::Relay(relay) => (RELAYS, relay.site.0, [relay.index, 1], RELAY_PORT),
+            Address::Throng(site) => (THRONGS, site.0, [0; 2], 0),
             Address::Cell(cell) => (CELLS, 0, (cell as u16).to_be_bytes(), 0),
             Address::Caller(seat) => (CROWDS + seat.crowd, seat.site.0, seat.number.to_be_bytes(), seat.port),
         };
@@ -75,6 +79,7 @@ impl From<SocketAddrV4> for Address {
         let (site, number) = (SiteId(second), u16::from_be_bytes([high, low]));
         match first {
             RELAYS => Self::Relay(RelayId { site, index: high }),
+            THRONGS => Self::Throng(site),
             CELLS => Self::Cell(number.into()),
             _ => Self::Caller(Seat { site, crowd: first - CROWDS, number, port: address.port() }),
         }
@@ -97,12 +102,12 @@ pub struct Layout {
 
 impl Layout {
     /// The split for `scenario`.
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(scenario: &Scenario, sample: &Sample) -> Self {
         let world = &scenario.world;
         let mut loads = vec![0.0; world.sites.len()];
         let mut dice = Dice::new(0, Use::Calls, 0);
-        for group in &scenario.groups {
-            let load = f64::from(group.count) * (1.0 + group.video_share * (VIDEO_LOAD - 1.0));
+        for (index, group) in scenario.groups.iter().enumerate() {
+            let load = f64::from(group.count) * sample.share(index) * (1.0 + group.video_share * (VIDEO_LOAD - 1.0));
             for _ in 0..DRAWS {
                 for home in group.draw_sites(world, [dice.fraction(), dice.fraction()]) {
                     loads[home.index()] += load / f64::from(DRAWS);

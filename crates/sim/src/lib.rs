@@ -7,13 +7,16 @@ mod crowd;
 mod engine;
 mod layout;
 mod machine;
+mod sample;
 mod simulation;
 mod site;
 pub mod sweep;
+mod throng;
 mod world;
 
 use check::{Run, Tape};
 use relay::Policy;
+pub use sample::Sample;
 use scenario::Scenario;
 use simulation::Simulation;
 pub use simulation::{Happening, Watcher};
@@ -25,7 +28,18 @@ pub fn run(
     threads: usize,
     watcher: &mut dyn Watcher,
 ) -> (Run, Vec<Tape>) {
-    let mut simulation = Simulation::start(scenario, policy, threads, watcher);
+    run_sampled(scenario, Sample::of(scenario, None), policy, threads, watcher)
+}
+
+/// The same, with a say in which calls send every packet.
+pub fn run_sampled(
+    scenario: &Scenario,
+    sample: Sample,
+    policy: Policy,
+    threads: usize,
+    watcher: &mut dyn Watcher,
+) -> (Run, Vec<Tape>) {
+    let mut simulation = Simulation::start(scenario, sample, policy, threads, watcher);
     while simulation.step() {}
     simulation.records()
 }

@@ -1,18 +1,18 @@
 //! One relay's host: it does for the shipped [`Relay`] what the daemon and the operating system do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
 use relay::{Event, Notice, Policy, Relay, ReplyTo, Setup};
 use stage::{Act, Clock, Dice, Fleet, Use};
-use wire::{Identity, Instant, Outbox, RelayId};
+use wire::{Identity, Instant, Leg, Outbox, Purpose, RelayId, Span};
 
 use crate::cell::{Answer, Question};
-use crate::engine::{Envelope, Sack};
+use crate::engine::{Envelope, TICK};
 use crate::layout::Address;
 
-/// What a paused process's socket holds before the kernel drops datagrams, as the daemon sizes it.
+/// What a paused or busy process's socket holds before the kernel drops datagrams, as the daemon sizes it.
 const SOCKET_BUFFER: usize = 8 << 20;
 
 /// The wall clock when the world is switched on: the first second of 2027.
@@ -23,13 +23,33 @@ pub fn unix_time(now: Instant) -> u64 {
     SWITCHED_ON + now.0 / 1_000_000
 }
 
+/// How long a relay's one core is busy with things. Meanwhile datagrams wait in its socket.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Costs {
+    /// To receive or to send one.
+    datagram: Span,
+    /// To act on one, on top of that.
+    signal: Span,
+    /// Its half of one.
+    handshake: Span,
+}
+
+impl Costs {
+    /// `docs/scale.md` says how they were measured.
+    pub const MEASURED: Self =
+        Self { datagram: Span::from_micros(3), signal: Span::from_micros(6), handshake: Span::from_micros(370) };
+}
+
 /// A running relay, and all that dies with it.
 struct Process {
     relay: Relay,
     clock: Clock,
     paused: bool,
-    /// What came while it was paused.
-    socket: Sack,
+    /// What came while it was paused or busy, and its size.
+    socket: VecDeque<(Envelope, Vec<u8>)>,
+    waiting: usize,
+    costs: Costs,
+    busy_until: Instant,
     /// Its questions to stores that have not been answered.
     asked: BTreeMap<u64, ReplyTo>,
     /// A paused process gets its SIGTERM when it wakes.
@@ -38,10 +58,21 @@ struct Process {
 }
 
 impl Process {
+    fn is_free(&self, now: Instant) -> bool {
+        !self.paused && self.busy_until < now + TICK
+    }
+
+    fn spend(&mut self, now: Instant, time: Span) {
+        self.busy_until = self.busy_until.max(now) + time;
+    }
+
     fn take_in(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
         let reading = self.clock.read(now);
         let Address::Cell(_) = envelope.from.into() else {
-            return self.relay.handle_datagram(reading, envelope.from.into(), datagram);
+            let before = self.relay.signals_handled();
+            self.relay.handle_datagram(reading, envelope.from.into(), datagram);
+            let signals = self.relay.signals_handled() - before;
+            return self.spend(now, self.costs.datagram + self.costs.signal * signals);
         };
         let Answer { id, replies } = wire::decode(datagram).expect("cells are not reached by lossy links");
         if let Some(to) = self.asked.remove(&id) {
@@ -58,6 +89,7 @@ pub struct Machine {
     pub wall_clock_offset: i64,
     fleet: Arc<Fleet>,
     policy: Policy,
+    costs: Costs,
     dice: Dice,
     process: Option<Process>,
     /// Start the relay as soon as none is running, and whether to pause it at once.
@@ -67,13 +99,14 @@ pub struct Machine {
 
 impl Machine {
     /// A host that starts its relay when it is first advanced.
-    pub fn new(id: RelayId, fleet: Arc<Fleet>, policy: Policy, seed: u64) -> Self {
+    pub fn new(id: RelayId, fleet: Arc<Fleet>, policy: Policy, costs: Costs, seed: u64) -> Self {
         let dice = Dice::new(seed, Use::Clock, id.weight(0));
         Self {
             id,
             wall_clock_offset: 0,
             fleet,
             policy,
+            costs,
             dice,
             process: None,
             start: Some(false),
@@ -85,6 +118,18 @@ impl Machine {
     pub fn running(&mut self, now: Instant) -> Option<(&mut Relay, Instant)> {
         let process = self.process.as_mut().filter(|process| !process.paused)?;
         Some((&mut process.relay, process.clock.read(now)))
+    }
+
+    /// Whether its relay runs, and means to go on.
+    pub fn is_serving(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| !process.paused && !process.told_to_drain)
+    }
+
+    /// An offloaded leg has gone. A paused relay would hear of that when it woke, before it could act.
+    pub fn detach(&mut self, now: Instant, leg: Leg) {
+        if let Some(process) = &mut self.process {
+            process.relay.detach(process.clock.read(now), leg);
+        }
     }
 
     /// Signals or starts the relay. [`Self::advance`] must follow.
@@ -104,11 +149,12 @@ impl Machine {
     /// A datagram reaches the host. [`Self::advance`] must follow.
     pub fn deliver(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
         match &mut self.process {
-            Some(process) if !process.paused && process.socket.is_empty() => {
+            Some(process) if process.is_free(now) && process.socket.is_empty() => {
                 process.take_in(now, envelope, datagram);
             }
-            Some(process) if process.socket.bytes() < SOCKET_BUFFER => {
-                process.socket.push(0, envelope, datagram)
+            Some(process) if process.waiting < SOCKET_BUFFER => {
+                process.waiting += datagram.len();
+                process.socket.push_back((envelope, datagram.to_vec()));
             }
             _ => {}
         }
@@ -123,15 +169,20 @@ impl Machine {
             return Instant::NEVER;
         };
         let reading = process.clock.read(now);
-        if !process.socket.is_empty() {
-            std::mem::take(&mut process.socket)
-                .drain(|envelope, bytes| process.take_in(now, envelope, bytes));
+        while process.is_free(now)
+            && let Some((envelope, mut datagram)) = process.socket.pop_front()
+        {
+            process.waiting -= datagram.len();
+            process.take_in(now, envelope, &mut datagram);
         }
         if process.told_to_drain && !process.draining {
             process.draining = true;
             process.relay.drain(reading);
         }
         process.relay.advance(reading, out);
+        let Costs { datagram, handshake, .. } = self.costs;
+        let cost = |(_, sent)| if Purpose::of(sent) == Purpose::Handshake { handshake } else { datagram };
+        process.spend(now, out.iter().map(cost).sum());
         while let Some(event) = process.relay.poll_event() {
             match event {
                 Event::Mail(job) => {
@@ -149,7 +200,7 @@ impl Machine {
             self.process = None;
             return now;
         }
-        process.clock.when(process.relay.deadline())
+        if process.socket.is_empty() { process.clock.when(process.relay.deadline()) } else { now }
     }
 
     fn boot(&mut self, now: Instant, paused: bool) -> Process {
@@ -163,7 +214,17 @@ impl Machine {
             unix_time: unix_time(now).saturating_add_signed(self.wall_clock_offset),
             seed: self.dice.seed(),
         };
-        let (relay, socket, asked) = (Relay::new(clock.read(now), setup), Sack::default(), BTreeMap::new());
-        Process { relay, clock, paused, socket, asked, told_to_drain: false, draining: false }
+        Process {
+            relay: Relay::new(clock.read(now), setup),
+            clock,
+            paused,
+            socket: VecDeque::new(),
+            waiting: 0,
+            costs: self.costs,
+            busy_until: now,
+            asked: BTreeMap::new(),
+            told_to_drain: false,
+            draining: false,
+        }
     }
 }

@@ -6,8 +6,9 @@ use check::{Mode, Run, Tape};
 use relay::{Notice, Policy};
 use scenario::Scenario;
 use stage::{Action, CENSUS, COLLECTION, Faults, Script, Workload};
-use wire::{Instant, RelayId, Span};
+use wire::{Instant, RelayId, Span, mix};
 
+use crate::sample::{STRATUM, Sample};
 use crate::world::World;
 
 /// All islands stop this often, for new calls to be dealt out. A call that ends is replaced at the next stop.
@@ -16,10 +17,29 @@ const STRETCH: Span = Span::from_millis(100);
 /// Relays are ready within seconds of a cold start. After this long they never will be.
 const LONGEST_START: Span = Span::from_secs(60);
 
-/// What the report says was not the real thing.
-const MODELLED: [&str; 3] = [
+/// If a fault would hit too few of the sample, calls in its way join the sample from this long before it,
+/// over this long. That leaves each more than a second to settle.
+const SCOUTING: Span = Span::from_millis(2_500);
+const RECRUITING: Span = Span::from_secs(1);
+
+/// What the report says was not the real thing: if every call is measured, if not, and in any case.
+const WHOLE: [&str; 2] = [
     "Relays and callers are the shipped state machines, and every packet of every call is sent.",
-    "The network, clocks and processes are modelled, in ticks of 0.1 ms. Computing takes no time.",
+    "Computing takes no time.",
+];
+const SAMPLED: [&str; 5] = [
+    "Relays are the shipped state machines, and they admit and reroute every call. The measured calls are \
+     the shipped callers, and send every packet.",
+    "The other callers are modelled: they have no handshake, token or control messages, and move to their \
+     standby or the next site after a drawn delay.",
+    "Their media is a rate, at its class's full size, which follows the edges' routes and the gateways' \
+     detours and fills the same queues. It is not repaired or replayed, and it does not keep trunks busy.",
+    "Each fault is aimed 2.5 s ahead. If it would hit too few measured calls, some in its way are placed \
+     again as measured ones.",
+    "Each relay has one core, on which datagrams, signals and handshakes take time. Rates take none.",
+];
+const MODELLED: [&str; 2] = [
+    "The network, clocks and processes are modelled, in ticks of 0.1 ms.",
     "Store cells are modelled: elections, quorums, gates and disks around the mailbox's own rules.",
 ];
 
@@ -51,13 +71,14 @@ pub(crate) struct Simulation<'a> {
     script: Arc<Script>,
     workload: Workload,
     faults: Faults,
+    sample: Sample,
     watcher: &'a mut dyn Watcher,
 }
 
 impl<'a> Simulation<'a> {
     /// Starts the world, and runs it until calls can be placed.
-    pub fn start(scenario: &Scenario, policy: Policy, threads: usize, watcher: &'a mut dyn Watcher) -> Self {
-        let mut world = World::new(scenario, policy, threads);
+    pub fn start(scenario: &Scenario, sample: Sample, policy: Policy, threads: usize, watcher: &'a mut dyn Watcher) -> Self {
+        let mut world = World::new(scenario, &sample, policy, threads);
         let mut unready = Vec::new();
         while world.now() == Instant(0) || (!unready.is_empty() && world.now() < Instant(0) + LONGEST_START) {
             world.run_until(world.now() + STRETCH);
@@ -68,7 +89,9 @@ impl<'a> Simulation<'a> {
         let zero = world.now() + CENSUS;
         world.sites().for_each(|site| site.net.begin(zero));
         let mut run = Run::new(scenario.clone(), Mode::Sim, zero);
-        run.modelled.extend(MODELLED.map(String::from));
+        world.throngs().for_each(|throng| throng.extras.end = zero + scenario.duration);
+        let calls = if sample.is_all() { &WHOLE[..] } else { &SAMPLED };
+        run.modelled.extend(calls.iter().chain(&MODELLED).map(|&text| text.to_owned()));
         run.invalid.extend(unready.first().map(|&relay| {
             format!(
                 "{} relays never became ready, such as {}",
@@ -77,7 +100,7 @@ impl<'a> Simulation<'a> {
             )
         }));
         let (workload, faults) = (Workload::new(scenario, zero), Faults::new(scenario, zero));
-        Self { world, run, script: Script::new(scenario, &policy, zero), workload, faults, watcher }
+        Self { world, run, script: Script::new(scenario, &policy, zero), workload, faults, sample, watcher }
     }
 
     /// The scenario's time.
@@ -99,21 +122,44 @@ impl<'a> Simulation<'a> {
         }
         if now >= end + COLLECTION || (now >= end && self.world.crowds().all(|crowd| crowd.is_empty())) {
             self.world.crowds().for_each(|crowd| crowd.finish(now));
+            self.world.throngs().for_each(|throng| throng.extras.finish());
             return false;
         }
         let until = (now + STRETCH).min(self.faults.deadline()).min(end + COLLECTION);
+        if !self.sample.is_all() {
+            self.recruit(now);
+        }
         while let Some(call) = self.workload.next_call(until) {
-            self.world.place(call, &self.script);
+            if self.sample.takes(&call) {
+                self.world.place(call, &self.script);
+            } else {
+                self.world.place_extras(call);
+            }
         }
         self.run_until(until);
         true
+    }
+
+    /// Makes up the number of measured calls that the next fault will hit, with a random choice of the others.
+    fn recruit(&mut self, now: Instant) {
+        let Some((start, mut hit)) = self.faults.scout(now + SCOUTING, &mut self.world, &self.workload) else {
+            return;
+        };
+        let lacking = STRATUM.saturating_sub((hit.len() as f64 * self.sample.least_share()) as usize);
+        let spread = RECRUITING.min((start - now) / 2).max(Span(1));
+        let lot = |number: u32| mix(self.run.scenario.seed, number.into());
+        hit.sort_by_cached_key(|&number| lot(number));
+        let replace = |&number: &u32| self.workload.replace(number, now + Span(lot(number) % spread.0), start);
+        let mut recruits: Vec<_> = hit.into_iter().filter(replace).take(lacking).collect();
+        recruits.sort_unstable();
+        self.world.throngs().for_each(|throng| throng.extras.dismiss(&recruits));
     }
 
     /// Lets time pass, with no new calls or faults.
     pub fn run_until(&mut self, until: Instant) {
         self.world.run_until(until);
         let now = self.world.now();
-        for news in self.world.crowds().flat_map(|crowd| crowd.log.news.drain(..)) {
+        for news in self.world.logs().flat_map(|log| log.news.drain(..)) {
             self.workload.note(now, news);
         }
         tell_notices(&mut self.world, self.run.zero, self.watcher);
@@ -126,7 +172,7 @@ impl<'a> Simulation<'a> {
         let nets: Vec<_> = self.world.sites().map(|site| &site.net).collect();
         nets.iter().for_each(|net| net.report(&mut run.network));
         run.faults = self.faults.records(|fault| nets.iter().find_map(|net| net.fell_to(fault)));
-        let recorders = self.world.crowds().map(|crowd| std::mem::take(&mut crowd.log.recorder));
+        let recorders = self.world.logs().map(|log| std::mem::take(&mut log.recorder));
         (run, recorders.map(|recorder| recorder.finish().expect("it writes to memory")).collect())
     }
 }

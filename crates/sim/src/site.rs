@@ -10,7 +10,9 @@ use wire::{Instant, Outbox, RelayId, SiteId};
 use crate::cell::HALF_SERVICE;
 use crate::engine::{Alarms, Envelope, Island, Post, Sack, Tick};
 use crate::layout::{Address, Layout, Seat, v4};
-use crate::machine::Machine;
+use crate::machine::{Costs, Machine};
+use crate::throng::{Ground, Throng};
+use crate::Sample;
 
 /// Real relays are not started in the same instant, so their timers should not beat as one here.
 const START_SPREAD_TICKS: u64 = 1_000;
@@ -23,6 +25,8 @@ pub struct Site {
     pub machines: Vec<Machine>,
     /// What its relays have noticed since this was last emptied.
     pub notices: Vec<(Instant, RelayId, Notice)>,
+    /// Its calls that are not in the sample, unless all are.
+    pub throng: Option<Throng>,
     id: SiteId,
     layout: Arc<Layout>,
     alarms: Alarms,
@@ -39,15 +43,18 @@ impl Site {
         layout: Arc<Layout>,
         fleet: &Arc<Fleet>,
         policy: Policy,
+        sample: &Sample,
     ) -> Self {
+        let throng = (!sample.is_all()).then(|| Throng::new(scenario, id, fleet, sample.least_share()));
+        let costs = if sample.is_all() { Costs::default() } else { Costs::MEASURED };
         let mut alarms = Alarms::default();
         let machine = |relay: RelayId| {
             alarms.set(relay.index.into(), Tick(relay.weight(scenario.seed) % START_SPREAD_TICKS));
-            Machine::new(relay, fleet.clone(), policy, scenario.seed)
+            Machine::new(relay, fleet.clone(), policy, costs, scenario.seed)
         };
         let machines = fleet.directory.relays_at(id).map(machine).collect();
         let (net, outbox) = (SiteNet::new(scenario, id), Outbox::default());
-        Self { net, machines, notices: Vec::new(), id, layout, alarms, outbox, copy: Vec::new() }
+        Self { net, machines, notices: Vec::new(), throng, id, layout, alarms, outbox, copy: Vec::new() }
     }
 
     /// The host of one relay, which will be advanced in the next tick.
@@ -65,6 +72,7 @@ impl Site {
                 let at = Tick::nearest(now.time() + HALF_SERVICE);
                 return post.send(self.layout.cell(cell), Envelope { at, ..envelope }, datagram);
             }
+            Address::Throng(_) => unreachable!("only throngs know of each other"),
         };
         for arrival in self.net.send(now.time(), from, to, datagram) {
             let envelope = Envelope { at: Tick::nearest(arrival), ..envelope };
@@ -89,13 +97,14 @@ impl Site {
                     datagram,
                 );
             }
-            Address::Cell(_) => unreachable!("a cell has an island of its own"),
+            Address::Cell(_) | Address::Throng(_) => unreachable!("neither is reached by a link"),
         }
     }
 
     fn advance(&mut self, now: Tick, index: usize, post: &mut Post) {
         let (mut outbox, mut copy) = (std::mem::take(&mut self.outbox), std::mem::take(&mut self.copy));
         let relay = self.machines[index].id;
+        let noticed = self.notices.len();
         let notice = |notice| self.notices.push((now.time(), relay, notice));
         let deadline = self.machines[index].advance(now.time(), &mut outbox, notice);
         self.alarms.set(index, Tick::not_before(deadline).max(now.next()));
@@ -106,6 +115,20 @@ impl Site {
         }
         outbox.clear();
         (self.outbox, self.copy) = (outbox, copy);
+
+        let has_noticed = self.notices.len() > noticed;
+        self.with_throng(now, post, |throng, ground| {
+            if has_noticed {
+                throng.currents.watch_gateway(ground.now, relay.index);
+            }
+            throng.obey(ground, index);
+        });
+    }
+
+    fn with_throng(&mut self, now: Tick, post: &mut Post, act: impl FnOnce(&mut Throng, &mut Ground)) {
+        if let Self { throng: Some(throng), machines, alarms, net, id, .. } = self {
+            act(throng, &mut Ground { now: now.time(), site: *id, machines, alarms, net, post });
+        }
     }
 }
 
@@ -115,8 +138,10 @@ impl Island for Site {
             Address::Caller(seat) if seat.site == self.id => {
                 self.send(now, Host::Caller(self.id), envelope, datagram, post);
             }
+            Address::Throng(from) => self.with_throng(now, post, |it, ground| it.hear(ground, from, datagram)),
             _ => self.land(envelope, datagram, post),
         });
+        self.with_throng(now, post, |throng, ground| throng.tick(ground, now));
         while let Some(index) = self.alarms.pop(now) {
             self.advance(now, index, post);
         }

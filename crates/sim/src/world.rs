@@ -3,9 +3,10 @@
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use relay::{Policy, Relay, Sighting};
 use scenario::{INSIDE_SITE, Scenario};
-use stage::{Action, Call, Fleet, Script, Witness};
+use stage::{Action, Call, Fleet, Log, Script, Trail, Witness};
 use wire::{Instant, Party, RelayId, Secret, SiteId};
 
 use crate::cell::Cell;
@@ -13,6 +14,8 @@ use crate::crowd::Crowd;
 use crate::engine::{Engine, Island, Post, Sack, Tick};
 use crate::layout::{Address, Layout};
 use crate::site::Site;
+use crate::throng::{self, Throng};
+use crate::Sample;
 
 /// An island of any kind.
 enum Part {
@@ -39,14 +42,14 @@ pub struct World {
 
 impl World {
     /// The world of `scenario`, just switched on.
-    pub fn new(scenario: &Scenario, policy: Policy, threads: usize) -> Self {
+    pub fn new(scenario: &Scenario, sample: &Sample, policy: Policy, threads: usize) -> Self {
         let world = &scenario.world;
         let root = Secret([0; 32]).derive(&scenario.seed.to_be_bytes());
         let address = |relay| SocketAddrV4::from(Address::Relay(relay)).into();
         let fleet = Arc::new(Fleet::new(scenario, root, 1, address));
-        let layout = Arc::new(Layout::new(scenario));
+        let layout = Arc::new(Layout::new(scenario, sample));
 
-        let site = |id| Part::Site(Box::new(Site::new(scenario, id, layout.clone(), &fleet, policy)));
+        let site = |id| Part::Site(Box::new(Site::new(scenario, id, layout.clone(), &fleet, policy, sample)));
         let mut parts: Vec<_> = world.ids().map(site).collect();
         parts.extend((0..world.stores.len()).map(|cell| Part::Cell(Box::new(Cell::new(scenario, cell)))));
         for site in world.ids() {
@@ -82,6 +85,20 @@ impl World {
             .filter_map(|part| if let Part::Crowd(crowd) = part { Some(&mut **crowd) } else { None })
     }
 
+    /// Every site's calls that are not in the sample.
+    pub fn throngs(&mut self) -> impl Iterator<Item = &mut Throng> {
+        self.sites().filter_map(|site| site.throng.as_mut())
+    }
+
+    /// Wherever parties write.
+    pub fn logs(&mut self) -> impl Iterator<Item = &mut Log> {
+        self.engine.islands.iter_mut().filter_map(|part| match part {
+            Part::Crowd(crowd) => Some(&mut crowd.log),
+            Part::Site(site) => site.throng.as_mut().map(|throng| &mut throng.extras.log),
+            Part::Cell(_) => None,
+        })
+    }
+
     /// The relays that are neither dead nor paused, each with what its clock reads.
     pub fn running(&mut self) -> impl Iterator<Item = (RelayId, &mut Relay, Instant)> {
         let now = self.now();
@@ -98,6 +115,13 @@ impl World {
                 Part::Crowd(crowd) => crowd.expect(call, party, script),
                 _ => unreachable!("the layout names a crowd"),
             }
+        }
+    }
+
+    /// The same, for a call that is not in the sample.
+    pub fn place_extras(&mut self, call: Call) {
+        for (party, home) in [Party::A, Party::B].into_iter().zip(call.homes) {
+            self.site(home).throng.iter_mut().for_each(|throng| throng.extras.expect(call, party));
         }
     }
 
@@ -138,6 +162,15 @@ impl World {
     }
 }
 
+impl Drop for World {
+    /// One thread would take half a minute to free a planet.
+    fn drop(&mut self) {
+        if self.throngs().next().is_some() {
+            self.engine.islands.par_drain(..).with_max_len(1).for_each(drop);
+        }
+    }
+}
+
 impl Witness for World {
     fn start_census(&mut self) {
         self.running().for_each(|(_, relay, _)| relay.start_census());
@@ -145,6 +178,10 @@ impl Witness for World {
 
     fn take_census(&mut self) -> Vec<(RelayId, Vec<Sighting>)> {
         self.running().map(|(id, relay, _)| (id, relay.take_census())).collect()
+    }
+
+    fn trails(&mut self) -> Vec<Trail> {
+        throng::trails(&self.throngs().map(|throng| &*throng).collect::<Vec<_>>())
     }
 
     fn leader(&mut self, cell: usize) -> Option<usize> {

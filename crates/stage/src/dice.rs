@@ -21,6 +21,8 @@ pub enum Use {
     Cell,
     /// A made-up scenario.
     Sweep,
+    /// The parties at one site that send no packets.
+    Extras,
 }
 
 /// A stream of draws. It is a counter put through [`mix`]: 16 bytes, so every link and party has its own.

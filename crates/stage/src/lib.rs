@@ -16,7 +16,7 @@ mod workload;
 pub use actor::{Actor, COLLECTION, Log, Script};
 pub use clock::Clock;
 pub use dice::{Dice, Use};
-pub use faults::{Act, Action, CENSUS, Faults, StoreNode, Unresolved, Witness};
+pub use faults::{Act, Action, CENSUS, Faults, StoreNode, Trail, Unresolved, Witness};
 pub use fleet::Fleet;
 pub use glimpse::{Glimpse, Sight};
 pub use network::{Arrivals, Change, Harm, Host, Link, LossyRelays, Port, Queue, SiteNet};

@@ -1,7 +1,7 @@
 //! Who calls whom, and when.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use scenario::{Group, Scenario, World};
 use wire::{CallId, Class, Instant, SiteId, Span};
@@ -16,6 +16,8 @@ const RETRY: Span = Span::from_secs(5);
 pub struct Call {
     /// Calls are numbered from 0, in the order in which they join.
     pub number: u32,
+    /// Its own number, or that of the call whose name it has [taken over](Workload::replace).
+    pub named_after: u32,
     /// The index of its group.
     pub group: usize,
     /// What it sends.
@@ -35,7 +37,7 @@ pub struct Call {
 impl Call {
     /// The name under which its credentials are minted.
     pub fn name(&self) -> String {
-        format!("call-{}-{:016x}", self.number, self.seed)
+        format!("call-{}-{:016x}", self.named_after, self.seed)
     }
 
     /// What relays know it as.
@@ -71,6 +73,8 @@ pub struct Workload {
     /// When each empty seat is next filled, and its group.
     vacancies: BinaryHeap<Reverse<(Instant, usize)>>,
     placed: BTreeMap<u32, Placed>,
+    /// Calls to be placed again, in the order in which they join.
+    replacements: VecDeque<Call>,
     next_number: u32,
 }
 
@@ -85,16 +89,23 @@ impl Workload {
             groups.push((group.clone(), dice));
         }
         let (world, end) = (scenario.world.clone(), zero + scenario.duration);
-        Self { world, groups, end, vacancies, placed: BTreeMap::new(), next_number: 0 }
+        Self { world, groups, end, vacancies, placed: BTreeMap::new(), replacements: VecDeque::new(), next_number: 0 }
     }
 
     /// The next call that joins before `until`.
     pub fn next_call(&mut self, until: Instant) -> Option<Call> {
-        self.vacancies.peek().filter(|next| next.0.0 < until.min(self.end))?;
+        let vacancy = self.vacancies.peek().map_or(Instant::NEVER, |next| next.0.0);
+        if let Some(call) = self.replacements.pop_front_if(|call| call.join < until.min(vacancy)) {
+            return Some(self.enrol(call));
+        }
+        if vacancy >= until.min(self.end) {
+            return None;
+        }
         let Reverse((join, index)) = self.vacancies.pop()?;
         let (group, dice) = &mut self.groups[index];
         let call = Call {
             number: self.next_number,
+            named_after: self.next_number,
             group: index,
             class: if dice.chance(group.video_share) { Class::Video } else { Class::Audio },
             homes: group.draw_sites(&self.world, [dice.fraction(), dice.fraction()]),
@@ -103,9 +114,28 @@ impl Workload {
             control_per_s: group.control_per_s,
             seed: dice.bits(),
         };
+        Some(self.enrol(call))
+    }
+
+    /// Strikes off a call that was to last beyond `needed`, and has a new one with the same name, and so the
+    /// same relays, `join` in its place. Says whether it did.
+    pub fn replace(&mut self, number: u32, join: Instant, needed: Instant) -> bool {
+        let Some(&Placed { call, .. }) = self.placed.get(&number) else { return false };
+        let ends = call.length.map(|length| call.join + length);
+        if ends.is_some_and(|ends| ends <= needed) {
+            return false;
+        }
+        self.placed.remove(&number);
+        let place = self.replacements.partition_point(|other| other.join <= join);
+        self.replacements.insert(place, Call { join, length: ends.map(|ends| ends - join), ..call });
+        true
+    }
+
+    fn enrol(&mut self, mut call: Call) -> Call {
+        call.number = self.next_number;
         self.next_number += 1;
         self.placed.insert(call.number, Placed { call, id: call.id(), admitted: false });
-        Some(call)
+        call
     }
 
     /// Takes in what a party found. Both parties may tell of the same end, and the first one counts.

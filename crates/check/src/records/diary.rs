@@ -62,18 +62,23 @@ pub struct Diary {
 impl Diary {
     /// The diary of a party that joins `call` now.
     pub fn new(now: Instant, call: Call, party: Party) -> Self {
-        let mut diary = Self {
-            call: call.number,
+        let mut diary = Self::reopen(call.number, party, 0);
+        diary.note(now, &Entry::Joined(call));
+        diary
+    }
+
+    /// More of a diary that has been closed so many times, and that follows no packets.
+    pub fn reopen(call: u32, party: Party, pages: u32) -> Self {
+        Self {
+            call,
             party,
             entries: Vec::new(),
             packets: Vec::new(),
             cursor: Cursor::default(),
             sent: [0; 2],
             controls_taken: 0,
-            pages: 0,
-        };
-        diary.note(now, &Entry::Joined(call));
-        diary
+            pages,
+        }
     }
 
     /// From now on every packet is followed. `weight` is 1 over the call's chance of being in the sample.

@@ -20,6 +20,9 @@ pub struct Args {
     /// Use this instead of the scenario's seed
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// Have only about N calls send every packet [default: all, or 10,200 if over 50,000 are up at once]
+    #[arg(long, value_name = "N")]
+    sample: Option<u32>,
     /// Print faults and what relays notice to standard error: all, or the lines that contain TEXT
     #[arg(long, value_name = "TEXT", num_args = 0..=1, default_missing_value = "")]
     notices: Option<String>,
@@ -36,7 +39,8 @@ impl Args {
 
         let bar = progress_bar(scenario.duration.0).with_message("starting the relays");
         let mut screen = Screen { world: &scenario.world, bar, notices: self.notices };
-        let (run, tapes) = sim::run(&scenario, policy, self.common.threads(), &mut screen);
+        let sample = sim::Sample::of(&scenario, self.sample);
+        let (run, tapes) = sim::run_sampled(&scenario, sample, policy, self.common.threads(), &mut screen);
         let report = check::conclude(&self.out, &run, &tapes);
         screen.bar.finish_and_clear();
 

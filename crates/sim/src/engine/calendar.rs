@@ -93,11 +93,6 @@ impl Sack {
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
-
-    /// The size of its datagrams together.
-    pub fn bytes(&self) -> usize {
-        self.bytes.len()
-    }
 }
 
 /// One island's datagrams in flight, with a page for each tick to come.

@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
 pub use alarms::Alarms;
-pub use calendar::{Envelope, Sack, Tick};
+pub use calendar::{Envelope, Sack, TICK, Tick};
 use harbour::{Harbour, PANICKED};
 pub use post::{Ferry, Post};
 

@@ -6,7 +6,28 @@ use relay::Sighting;
 use rustc_hash::FxHashMap;
 use wire::{CallId, RelayId, SiteId};
 
+use super::trail::{Trail, Trails};
 use crate::Workload;
+
+/// Some calls: those that relays saw, and the numbers of those that send no packets.
+#[derive(Default)]
+pub(super) struct Calls {
+    pub seen: BTreeSet<CallId>,
+    pub unseen: Vec<u32>,
+}
+
+impl Calls {
+    pub fn len(&self) -> usize {
+        self.seen.len() + self.unseen.len()
+    }
+
+    pub fn numbers(mut self, workload: &Workload) -> Vec<u32> {
+        let seen = workload.by_id().filter(|(id, _)| self.seen.contains(id));
+        self.unseen.extend(seen.map(|(_, call)| call.number));
+        self.unseen.sort_unstable();
+        self.unseen
+    }
+}
 
 /// Every running relay's sightings over the same short time.
 #[derive(Debug, Default)]
@@ -14,10 +35,11 @@ pub(super) struct Census {
     relays: Vec<(RelayId, Vec<Sighting>)>,
     /// The calls on each direction of each link.
     links: BTreeMap<[SiteId; 2], Vec<CallId>>,
+    trails: Trails,
 }
 
 impl Census {
-    pub fn new(relays: Vec<(RelayId, Vec<Sighting>)>, workload: &Workload) -> Self {
+    pub fn new(relays: Vec<(RelayId, Vec<Sighting>)>, trails: Vec<Trail>, workload: &Workload) -> Self {
         let mut links: BTreeMap<_, Vec<_>> = BTreeMap::new();
         let mut edges: FxHashMap<CallId, Vec<SiteId>> = FxHashMap::default();
         for (relay, sightings) in &relays {
@@ -40,30 +62,41 @@ impl Census {
                 }
             }
         }
-        Self { relays, links }
+        Self { relays, links, trails: Trails(trails) }
     }
 
     /// The calls on the relays that are `chosen`.
-    pub fn on_relays(&self, chosen: impl Fn(RelayId) -> bool) -> BTreeSet<CallId> {
+    pub fn on_relays(&self, chosen: impl Fn(RelayId) -> bool) -> Calls {
         let relays = self.relays.iter().filter(|(relay, _)| chosen(*relay));
-        relays.flat_map(|(_, sightings)| sightings).map(|sighting| sighting.call).collect()
+        let seen = relays.flat_map(|(_, sightings)| sightings).map(|sighting| sighting.call).collect();
+        Calls { seen, unseen: self.trails.calls(|trail| trail.relays().iter().copied().any(&chosen)) }
     }
 
     /// The calls on the links that are `chosen`, each given as (from, to).
-    pub fn on_links(&self, chosen: impl Fn(SiteId, SiteId) -> bool) -> BTreeSet<CallId> {
+    pub fn on_links(&self, chosen: impl Fn(SiteId, SiteId) -> bool) -> Calls {
         let links = self.links.iter().filter(|([from, to], _)| chosen(*from, *to));
-        links.flat_map(|(_, calls)| calls).copied().collect()
+        let unseen = self.trails.calls(|trail| trail.links().any(|[from, to]| chosen(from, to)));
+        Calls { seen: links.flat_map(|(_, calls)| calls).copied().collect(), unseen }
     }
 
     /// Each relay with how many calls it carries for its own callers, or else for others.
     pub fn relay_loads(&self, own_callers: bool) -> impl Iterator<Item = (RelayId, usize)> {
         let load = move |seen: &[Sighting]| seen.iter().filter(|seen| seen.own_caller == own_callers).count();
-        self.relays.iter().map(move |(relay, sightings)| (*relay, load(sightings)))
+        let mut loads = self.trails.loads(|call, used| {
+            let is_edge = |relay: &RelayId| call.iter().any(|trail| trail.edges().contains(relay));
+            used.extend(call.iter().flat_map(Trail::relays).filter(|relay| is_edge(relay) == own_callers));
+        });
+        self.relays.iter().for_each(|(relay, sightings)| *loads.entry(*relay).or_default() += load(sightings));
+        loads.into_iter()
     }
 
     /// Each direction of a link that carries calls, with how many.
     pub fn link_loads(&self) -> impl Iterator<Item = ([SiteId; 2], usize)> {
-        self.links.iter().map(|(&link, calls)| (link, calls.iter().collect::<BTreeSet<_>>().len()))
+        let mut loads = self.trails.loads(|call, used| used.extend(call.iter().flat_map(Trail::links)));
+        for (&link, calls) in &self.links {
+            *loads.entry(link).or_default() += calls.iter().collect::<BTreeSet<_>>().len();
+        }
+        loads.into_iter()
     }
 }
 

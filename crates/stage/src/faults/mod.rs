@@ -3,6 +3,7 @@
 mod census;
 mod effects;
 mod target;
+mod trail;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,7 @@ pub use effects::{Act, Action, StoreNode};
 use relay::Sighting;
 use scenario::{Fault, Scenario, World};
 use target::{Aim, Target};
+pub use trail::Trail;
 use wire::{Instant, Rate, RelayId, Span};
 
 use crate::{Dice, Use, Workload};
@@ -30,6 +32,11 @@ pub trait Witness {
 
     /// Ends it. Dead and paused relays are left out.
     fn take_census(&mut self) -> Vec<(RelayId, Vec<Sighting>)>;
+
+    /// Where the calls go that send no packets, in order of their numbers.
+    fn trails(&mut self) -> Vec<Trail> {
+        Vec::new()
+    }
 
     /// The index of the node that leads a cell.
     fn leader(&mut self, cell: usize) -> Option<usize>;
@@ -65,6 +72,8 @@ pub struct Faults {
     starts: BTreeSet<(Instant, usize)>,
     undos: BTreeSet<(Instant, usize)>,
     begun: BTreeMap<usize, Begun>,
+    /// What [`Self::scout`] has found, for each fault that it has looked at.
+    scouted: BTreeMap<usize, Option<Target>>,
     effects: Effects,
     watching_since: Option<Instant>,
     /// The latest census, kept only while another fault is about to start.
@@ -83,6 +92,7 @@ impl Faults {
             starts: BTreeSet::new(),
             undos: BTreeSet::new(),
             begun: BTreeMap::new(),
+            scouted: BTreeMap::new(),
             effects: Effects::default(),
             watching_since: None,
             census: None,
@@ -134,6 +144,32 @@ impl Faults {
         Ok(actions)
     }
 
+    /// Aims the next fault that starts `by` then, ahead of time and by the witness's trails alone. Gives its
+    /// start, and the calls that it would hit among those that send no packets.
+    pub fn scout(
+        &mut self,
+        by: Instant,
+        witness: &mut impl Witness,
+        workload: &Workload,
+    ) -> Option<(Instant, Vec<u32>)> {
+        use scenario::Action::{Callers, Store};
+        let is_due = |&&(start, number): &&(Instant, usize)| {
+            let is_on_a_path = !matches!(self.planned[number].action, Callers { .. } | Store(..));
+            start <= by && is_on_a_path && !self.scouted.contains_key(&number)
+        };
+        let &(start, number) = self.starts.iter().find(is_due)?;
+        let census = Census::new(Vec::new(), witness.trails(), workload);
+        let (out, dice) = (self.effects.out().collect(), Dice::new(self.seed, Use::Victims, number as u64));
+        let mut aim = Aim { world: &self.world, census: &census, workload, out, witness, dice };
+
+        let Fault { action, same_target_as, .. } = &self.planned[number];
+        let same = same_target_as.and_then(|first| self.scouted.get(&first).cloned().flatten());
+        let target = same.or_else(|| aim.resolve(action));
+        let hit = target.as_ref().map(|target| aim.hit(action, target).unseen);
+        self.scouted.insert(number, target);
+        Some((start, hit.unwrap_or_default()))
+    }
+
     /// The faults that have begun. `fell_to` gives, by its number, the capacity that a `congest` left.
     pub fn records(&self, fell_to: impl Fn(usize) -> Option<Rate>) -> Vec<Struck> {
         let struck = |(&number, begun): (&usize, &Begun)| Struck {
@@ -173,7 +209,7 @@ impl Faults {
     ) -> Result<(), Unresolved> {
         if self.census.is_none() || self.watching_since.is_some_and(|since| now - since >= LEAST_CENSUS) {
             self.watching_since = None;
-            self.census = Some(Census::new(witness.take_census(), workload));
+            self.census = Some(Census::new(witness.take_census(), witness.trails(), workload));
         }
         let census = self.census.as_ref().expect("one was just taken");
         let (out, dice) = (self.effects.out().collect(), Dice::new(self.seed, Use::Victims, number as u64));
@@ -181,10 +217,11 @@ impl Faults {
 
         let Fault { action, lasts, same_target_as, .. } = &self.planned[number];
         let same = same_target_as.and_then(|first| self.begun.get(&first)).map(|first| first.target.clone());
-        let target = same.or_else(|| aim.resolve(action));
+        let is_out = |target: &Target| matches!(target, Target::Relay(relay) if aim.out.contains(relay));
+        let scouted = self.scouted.get(&number).cloned().flatten().filter(|target| !is_out(target));
+        let target = same.or(scouted).or_else(|| aim.resolve(action));
         let target = target.ok_or(Unresolved { kind: action.kind(), at: now - self.zero })?;
-        let hit = aim.hit(action, &target);
-        let hit = workload.by_id().filter(|(id, _)| hit.contains(id)).map(|(_, call)| call.number).collect();
+        let hit = aim.hit(action, &target).numbers(workload);
 
         self.undos.insert((lasts.map_or(self.end, |lasts| self.end.min(now + lasts)), number));
         self.begun.insert(number, Begun { target, start: now, undone: None, hit });

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use scenario::{LinkHarm, LinkTarget, RelayTarget, SiteTarget, StoreTarget, World};
-use wire::{CallId, Party, RelayId, SiteId};
+use wire::{Party, RelayId, SiteId};
 
-use super::census::{Census, busiest};
+use super::census::{Calls, Census, busiest};
 use super::{StoreNode, Witness};
 use crate::{Dice, Harm, Workload};
 
@@ -55,7 +55,7 @@ impl<W: Witness> Aim<'_, W> {
     }
 
     /// The calls whose media `target` is carrying.
-    pub fn hit(&self, action: &scenario::Action, target: &Target) -> BTreeSet<CallId> {
+    pub fn hit(&self, action: &scenario::Action, target: &Target) -> Calls {
         let on_links = |harm: Harm| self.census.on_links(|from, to| harm.to_link(from, to).is_some());
         match *target {
             Target::Relay(target) => self.census.on_relays(|relay| relay == target),
@@ -65,10 +65,9 @@ impl<W: Witness> Aim<'_, W> {
                 on_links(Harm::Link(ends, LinkHarm::Cut { one_way }))
             }
             Target::Sides(ref sides) => on_links(Harm::Partition(sides.clone())),
-            Target::Stores(_) => BTreeSet::new(),
+            Target::Stores(_) => Calls::default(),
             Target::Callers(ref parties) => {
-                let chosen = |number| parties.binary_search_by_key(&number, |party| party.0).is_ok();
-                self.workload.by_id().filter(|(_, call)| chosen(call.number)).map(|(id, _)| id).collect()
+                Calls { unseen: parties.iter().map(|party| party.0).collect(), ..Calls::default() }
             }
         }
     }

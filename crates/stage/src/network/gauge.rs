@@ -1,7 +1,9 @@
 //! Counting what passes a queue.
 
 use check::Meter;
-use wire::{Instant, Rate, Span};
+use wire::{Instant, MAX_DATAGRAM, Rate, Span};
+
+use super::stream::Poured;
 
 /// The moment from which a run is counted, once it is known.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +36,18 @@ impl Gauge {
             (None, _) => {}
         }
         wait
+    }
+
+    /// Counts what a stream brought in the time just before `now`, and returns the bytes that were carried.
+    pub fn count_stream(&mut self, now: Instant, Poured { offered, spilled }: Poured) -> u64 {
+        let (carried, spilled) = ((offered - spilled) as u64, spilled as u64);
+        if let Some(since) = self.zero.since(now - Span(1)).filter(|_| offered > 0.0) {
+            self.meter.carried(since, carried);
+            if spilled > 0 {
+                self.meter.overflowed(since, spilled.div_ceil(MAX_DATAGRAM as u64), spilled);
+            }
+        }
+        carried
     }
 
     pub fn blocked(&mut self, now: Instant, bytes: u64) {

@@ -62,6 +62,8 @@ pub struct Link {
     dice: Dice,
     gauge: Gauge,
     load: Load,
+    /// What is sent into it as a rate.
+    stream: Rate,
     /// What each `congest` fault left of its capacity.
     fell_to: Vec<(usize, Rate)>,
 }
@@ -79,6 +81,7 @@ impl Link {
             dice: Dice::new(scenario.seed, Use::Link, u64::from(from.0) << 8 | u64::from(to.0)),
             gauge: Gauge::default(),
             load: Load::default(),
+            stream: Rate::ZERO,
             fell_to: Vec::new(),
         }
     }
@@ -120,7 +123,25 @@ impl Link {
             LinkHarm::CongestTo(rate) => Some(rate),
             _ => None,
         });
-        self.queue.set_rate(rates.fold(self.unharmed.rate, Ord::min));
+        let rate = rates.fold(self.unharmed.rate, Ord::min);
+        self.set_stream(now, self.stream);
+        self.queue.set_rate(rate);
+    }
+
+    /// From now on so much is sent into it steadily, beside the datagrams.
+    pub fn set_stream(&mut self, now: Instant, rate: Rate) {
+        self.stream = rate;
+        self.queue.set_stream(now, if self.is_cut() { Rate::ZERO } else { rate });
+    }
+
+    /// Counts what the stream has brought.
+    pub(super) fn tally(&mut self, now: Instant) {
+        let carried = self.gauge.count_stream(now, self.queue.take_poured(now));
+        self.load.add(now - Span(1), carried);
+    }
+
+    pub(super) fn backlog(&self, now: Instant) -> Span {
+        self.queue.backlog(now)
     }
 
     /// Sends a datagram across, and perhaps damages it on the way.

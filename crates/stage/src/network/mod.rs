@@ -5,6 +5,7 @@ mod gauge;
 mod link;
 mod port;
 mod queue;
+mod stream;
 
 pub use change::{Change, Harm};
 use check::Totals;
@@ -48,6 +49,7 @@ pub struct SiteNet {
     lossy: LossyRelays,
     zero: Zero,
     totals: Totals,
+    tallied: Instant,
 }
 
 impl SiteNet {
@@ -64,6 +66,7 @@ impl SiteNet {
             lossy: LossyRelays::new(scenario, site.0.into()),
             zero: Zero::default(),
             totals: Totals::default(),
+            tallied: Instant(0),
         }
     }
 
@@ -107,6 +110,31 @@ impl SiteNet {
             Host::Relay(relay) if self.lossy.loses(relay) => Arrivals::NEVER,
             _ => arrivals.later(wait),
         }
+    }
+
+    /// From now on so much is sent steadily over the link to `to`, beside the datagrams.
+    pub fn set_stream(&mut self, now: Instant, to: SiteId, rate: Rate) {
+        self.links[to.index()].set_stream(now, rate);
+    }
+
+    /// Counts what was sent as rates, by `callers` too, and takes what each of the `relays` sends from now on.
+    pub fn tally(&mut self, now: Instant, relays: &[Rate], callers: Rate) {
+        self.links.iter_mut().for_each(|link| link.tally(now));
+        let by_relays: u64 = self.ports.iter_mut().zip(relays).map(|(port, &rate)| port.tally(now, rate)).sum();
+        let by_callers = callers.bytes_in(now - std::mem::replace(&mut self.tallied, now));
+        if let Some(since) = self.zero.since(now - Span(1)) {
+            self.totals.sent(since, by_relays + by_callers);
+        }
+    }
+
+    /// The queue on the link to `to`.
+    pub fn backlog(&self, now: Instant, to: SiteId) -> Span {
+        self.links[to.index()].backlog(now)
+    }
+
+    /// Whether nothing reaches or leaves `relay`.
+    pub fn is_isolated(&self, relay: RelayId) -> bool {
+        self.lossy.is_isolated(relay)
     }
 
     /// When traffic that repairs its own losses would reach `to`. `None` while the link is cut.

@@ -2,7 +2,7 @@
 
 use check::Meter;
 use scenario::Scenario;
-use wire::{IP_UDP_OVERHEAD, Instant, RelayId, Span};
+use wire::{IP_UDP_OVERHEAD, Instant, Rate, RelayId, Span};
 
 use super::gauge::Gauge;
 use super::{Change, Harm, Queue};
@@ -28,6 +28,10 @@ impl LossyRelays {
             Change::Begin(..) => {}
             Change::Undo(fault) => self.troubles.retain(|trouble| trouble.0 != fault),
         }
+    }
+
+    pub(super) fn is_isolated(&self, relay: RelayId) -> bool {
+        self.troubles.iter().any(|&(_, lossy, share)| lossy == relay && share >= 1.0)
     }
 
     /// Whether a datagram to or from `relay` is lost.
@@ -58,6 +62,12 @@ impl Port {
     pub fn send(&mut self, now: Instant, datagram: &[u8]) -> Option<Span> {
         let bytes = (datagram.len() + IP_UDP_OVERHEAD) as u64;
         self.gauge.count(now, bytes, self.queue.pass(now, bytes))
+    }
+
+    /// Counts what has been sent as a rate, which is `stream` from now on. Returns its bytes.
+    pub(super) fn tally(&mut self, now: Instant, stream: Rate) -> u64 {
+        self.queue.set_stream(now, stream);
+        self.gauge.count_stream(now, self.queue.take_poured(now))
     }
 
     /// What it has carried.

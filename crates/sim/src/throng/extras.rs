@@ -1,0 +1,305 @@
+//! Parties that send no packets. Each picks its edge and standby as a caller does, and moves when they fail.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
+
+use check::Diary;
+use relay::{Dispatch, Offloaded, Orders};
+use scenario::Scenario;
+use serde::{Deserialize, Serialize};
+use stage::{Call, Dice, Fleet, Log, News, Use};
+use wire::access::{Epoch, Ticket};
+use wire::{CallId, Class, Instant, LIFETIME, Leg, Party, SiteId, Span};
+
+use super::currents::{Current, Currents};
+use super::{Ground, Word, relay};
+
+/// Beyond three trips over the access leg: the wait for the standby's handshake on joining; and, when an
+/// edge fails, the wait for the next packet, for its acknowledgement, and for the margin.
+const JOINING: [Span; 2] = [Span::from_millis(1), Span::from_millis(10)];
+const NOTICING: [Span; 2] = [Span::from_millis(45), Span::from_millis(70)];
+
+/// A caller probes its standby each second, and gives it half a second of grace.
+const NOTICING_STANDBY: [Span; 2] = [Span::from_millis(600), Span::from_millis(1_600)];
+
+/// One party. There are millions, so it is kept small.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Extra {
+    pub number: u32,
+    pub leg: Leg,
+    group: u16,
+    class: Class,
+    homes: [SiteId; 2],
+    joined: Instant,
+    hangs_up: Instant,
+    epoch: Epoch,
+    pub edge: Option<u8>,
+    standby: Option<u8>,
+    /// How many sites it has found dark.
+    sites_tried: u8,
+    ticket: Option<Box<[u8]>>,
+    /// What has been laid down for it.
+    #[serde(skip)]
+    pub dispatch: Option<Dispatch>,
+    /// Of its diary.
+    pages: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Chore {
+    Attach,
+    HangUp,
+}
+
+/// The parties whose edges are at one site.
+pub struct Extras {
+    /// Their records, and their news for the workload.
+    pub log: Log,
+    /// When sending stops.
+    pub end: Instant,
+    pub(super) seats: Vec<Option<Extra>>,
+    free: Vec<u32>,
+    expected: VecDeque<(Call, Party)>,
+    /// Each names a seat, and the call that it was for.
+    chores: BinaryHeap<Reverse<(Instant, u32, u32, Chore)>>,
+    dismissed: Vec<u32>,
+    access: Span,
+    fleet: Arc<Fleet>,
+    dice: Dice,
+}
+
+impl Extra {
+    fn write(&mut self, log: &mut Log, entries: impl FnOnce(&mut Diary)) {
+        let Self { number, group, class, homes, leg, .. } = *self;
+        let mut diary = match self.pages {
+            0 => Diary::new(self.joined, check::Call { number, group: group.into(), class, homes }, leg.party),
+            pages => Diary::reopen(number, leg.party, pages),
+        };
+        entries(&mut diary);
+        diary.close(&mut log.recorder);
+        self.pages += 1;
+    }
+
+    /// Takes up its media, and lays it down again by a new `dispatch`.
+    fn redirect(&mut self, ground: &mut Ground, currents: &mut Currents, dispatch: Option<Dispatch>) {
+        if self.dispatch != dispatch {
+            self.lay(ground, currents, -1);
+            self.dispatch = dispatch;
+            self.lay(ground, currents, 1);
+        }
+    }
+
+    fn lay(&self, ground: &mut Ground, currents: &mut Currents, sign: i64) {
+        let (Some(dispatch), Some(edge)) = (self.dispatch, self.edge) else { return };
+        let kbps = |class: Class| sign * (class.rate().0 / 1_000) as i64;
+        let (whole, audio) = (kbps(self.class), kbps(Class::Audio));
+        let video = if dispatch.is_video_shed { 0 } else { whole - audio };
+        let spare = if dispatch.is_reserved { 0 } else { video };
+
+        let (path, backup, lot) = (dispatch.route.primary, dispatch.route.backup, self.leg.call.lot());
+        let current = Current { path, backup, lot, spare: false, detours: 0 };
+        currents.pour(ground, current, audio + video - spare);
+        currents.pour(ground, Current { spare: true, ..current }, spare);
+        if let Some(path) = backup.filter(|_| dispatch.is_audio_doubled) {
+            currents.pour(ground, Current { path, backup: None, spare: true, ..current }, audio);
+        }
+        // Its edge sends what it says to a gateway, and what the other party says to it.
+        currents.load_edge(edge, audio + video + whole);
+        let home = self.homes[self.leg.party as usize];
+        if home != ground.site {
+            currents.load_visitor(ground.site, home, whole);
+        }
+    }
+
+    fn leave_edge(&mut self, ground: &mut Ground, currents: &mut Currents) {
+        self.redirect(ground, currents, None);
+        if let Some(edge) = self.edge.take() {
+            ground.alarms.stir(edge.into());
+            ground.machines[usize::from(edge)].detach(ground.now, self.leg);
+        }
+    }
+}
+
+impl Extras {
+    pub(super) fn new(scenario: &Scenario, site: SiteId, fleet: Arc<Fleet>) -> Self {
+        Self {
+            log: Log::default(),
+            end: Instant::NEVER,
+            seats: Vec::new(),
+            free: Vec::new(),
+            expected: VecDeque::new(),
+            chores: BinaryHeap::new(),
+            dismissed: Vec::new(),
+            access: scenario.world.access,
+            fleet,
+            dice: Dice::new(scenario.seed, Use::Extras, site.0.into()),
+        }
+    }
+
+    /// Has a party join when its call says. Calls must be given in that order.
+    pub fn expect(&mut self, call: Call, party: Party) {
+        self.expected.push_back((call, party));
+    }
+
+    /// Has the parties of these calls, in order of number, hang up in the next tick.
+    pub fn dismiss(&mut self, calls: &[u32]) {
+        self.dismissed = calls.to_vec();
+    }
+
+    /// Writes the diaries of those who never heard anything.
+    pub fn finish(&mut self) {
+        for extra in self.seats.iter_mut().flatten().filter(|extra| extra.pages == 0) {
+            extra.write(&mut self.log, |_| {});
+        }
+    }
+
+    pub(super) fn advance(&mut self, ground: &mut Ground, serving: &[bool], currents: &mut Currents) {
+        let now = ground.now;
+        while let Some((call, party)) = self.expected.pop_front_if(|next| next.0.join <= now) {
+            self.join(call, party);
+        }
+        if !self.dismissed.is_empty() {
+            let dismissed = std::mem::take(&mut self.dismissed);
+            let seated = (0..).zip(&self.seats).filter_map(|(seat, extra)| Some((seat, extra.as_ref()?.number)));
+            let chosen = seated.filter(|(_, number)| dismissed.binary_search(number).is_ok());
+            self.chores.extend(chosen.map(|(seat, number)| Reverse((now, seat, number, Chore::HangUp))));
+        }
+        while let Some(&Reverse((_, seat, number, chore))) = self.chores.peek().filter(|next| next.0.0 <= now) {
+            self.chores.pop();
+            if self.seats[seat as usize].as_ref().is_none_or(|extra| extra.number != number) {
+                continue;
+            }
+            match chore {
+                Chore::Attach => self.attach(ground, seat, serving, currents),
+                Chore::HangUp => {
+                    self.unseat(ground, seat, currents).write(&mut self.log, |diary| diary.hung_up(now));
+                    self.log.news.push(News::Ended(number, now));
+                }
+            }
+        }
+    }
+
+    /// Takes a party that will attach `at` that time.
+    pub(super) fn seat(&mut self, at: Instant, extra: Extra) {
+        let seat = self.free.pop().unwrap_or_else(|| {
+            self.seats.push(None);
+            self.seats.len() as u32 - 1
+        });
+        self.chores.push(Reverse((at, seat, extra.number, Chore::Attach)));
+        if extra.hangs_up < self.end {
+            self.chores.push(Reverse((extra.hangs_up, seat, extra.number, Chore::HangUp)));
+        }
+        self.seats[seat as usize] = Some(extra);
+    }
+
+    /// Sets those moving whose edge or standby is no longer `serving`.
+    pub(super) fn flee(&mut self, ground: &mut Ground, serving: &[bool], currents: &mut Currents) {
+        let is_lost = |relay: Option<u8>| relay.is_some_and(|index| !serving[usize::from(index)]);
+        for seat in 0..self.seats.len() {
+            let Some(extra) = &mut self.seats[seat] else { continue };
+            let wait = if is_lost(extra.edge) {
+                extra.leave_edge(ground, currents);
+                NOTICING
+            } else if is_lost(extra.standby) {
+                NOTICING_STANDBY
+            } else {
+                continue;
+            };
+            let (number, at) = (extra.number, ground.now + self.after(wait));
+            self.chores.push(Reverse((at, seat as u32, number, Chore::Attach)));
+        }
+    }
+
+    pub(super) fn obey(&mut self, ground: &mut Ground, edge: u8, orders: Orders, currents: &mut Currents) {
+        let Orders { tag: seat, leg, outcome } = orders;
+        let is_meant = |extra: &&mut Extra| (extra.leg, extra.edge) == (leg, Some(edge));
+        let Some(extra) = self.seats[seat as usize].as_mut().filter(is_meant) else { return };
+        let (heard, number) = (ground.now + self.access, extra.number);
+        let Ok((dispatch, Ticket(ticket))) = outcome else {
+            self.unseat(ground, seat, currents).write(&mut self.log, |diary| diary.refused(heard));
+            return self.log.news.push(News::Refused(number, heard));
+        };
+        let is_new = extra.ticket.replace(ticket.as_slice().into()).is_none();
+        let path = dispatch.route.primary;
+        if extra.dispatch.is_none_or(|before| before.route.primary != path) {
+            extra.write(&mut self.log, |diary| {
+                if is_new {
+                    diary.admitted(heard);
+                }
+                diary.route(heard, Some(relay(ground.site, edge)), path.sites());
+            });
+        }
+        extra.redirect(ground, currents, Some(dispatch));
+        self.log.news.extend((is_new && leg.party == Party::A).then_some(News::Admitted(number)));
+    }
+
+    fn join(&mut self, call: Call, party: Party) {
+        let Call { number, class, homes, join, .. } = call;
+        let extra = Extra {
+            number,
+            leg: Leg { call: call.id(), party },
+            group: call.group as u16,
+            class,
+            homes,
+            joined: join,
+            hangs_up: call.length.map_or(Instant::NEVER, |length| join + length + LIFETIME),
+            epoch: Epoch { life: self.dice.bits() as u32, moves: 0 },
+            edge: None,
+            standby: None,
+            sites_tried: 0,
+            ticket: None,
+            dispatch: None,
+            pages: 0,
+        };
+        let at = join + self.after(JOINING);
+        self.seat(at, extra);
+    }
+
+    fn after(&mut self, [least, most]: [Span; 2]) -> Span {
+        self.access * 3 + least + self.dice.within(most - least)
+    }
+
+    fn attach(&mut self, ground: &mut Ground, seat: u32, serving: &[bool], currents: &mut Currents) {
+        let Some(extra) = &mut self.seats[seat as usize] else { return };
+        let best = |but| best_relay(ground.site, extra.leg.call, serving, but);
+        let kept_standby = extra.standby.filter(|&index| serving[usize::from(index)]);
+        let Some(edge) = extra.edge.or(kept_standby).or_else(|| best(None)) else {
+            return self.try_next_site(ground, seat, currents);
+        };
+        (extra.edge, extra.standby) = (Some(edge), best(Some(edge)));
+        extra.epoch.moves += 1;
+        let Extra { leg, class, homes, epoch, .. } = *extra;
+        let standby = extra.standby.map(|index| relay(ground.site, index));
+        let ticket = extra.ticket.as_ref().map(|ticket| Ticket(ticket.to_vec()));
+        if let Some((relay, now)) = ground.stir(edge) {
+            relay.attach(now, Offloaded { tag: seat, leg, class, homes, epoch, standby, ticket });
+        }
+    }
+
+    /// A handshake and an attachment take three trips to the next site that its credential names.
+    fn try_next_site(&mut self, ground: &mut Ground, seat: u32, currents: &mut Currents) {
+        let mut extra = self.unseat(ground, seat, currents);
+        let home = &self.fleet.directory.sites[&extra.homes[extra.leg.party as usize]];
+        let Some(&next) = home.neighbours.get(usize::from(extra.sites_tried)) else {
+            extra.write(&mut self.log, |diary| diary.dropped(ground.now));
+            return self.log.news.push(News::Refused(extra.number, ground.now));
+        };
+        (extra.sites_tried, extra.standby) = (extra.sites_tried + 1, None);
+        let after = self.after(NOTICING) + currents.delay_to(next) * 3;
+        ground.tell(next, after, &Word::Refugee(extra));
+    }
+
+    fn unseat(&mut self, ground: &mut Ground, seat: u32, currents: &mut Currents) -> Extra {
+        let mut extra = self.seats[seat as usize].take().expect("the seat is taken");
+        extra.leave_edge(ground, currents);
+        self.free.push(seat);
+        extra
+    }
+}
+
+/// As a credential ranks them.
+fn best_relay(site: SiteId, call: CallId, serving: &[bool], but: Option<u8>) -> Option<u8> {
+    let others = (0..=u8::MAX).zip(serving).filter(|&(index, &serves)| serves && Some(index) != but);
+    others.map(|(index, _)| index).max_by_key(|&index| relay(site, index).weight(call.0))
+}
