@@ -25,6 +25,10 @@ use std::process::ExitCode;
 use clap::Parser;
 use outcome::{Exit, Outcome};
 
+/// Simulating the planet spends a tenth of its time in the system's allocator, and far less in this one.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A relay overlay that keeps live voice and video flowing through failures.
 #[derive(Parser)]
 #[command(name = "meshline", version)]

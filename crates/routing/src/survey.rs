@@ -20,7 +20,7 @@ const RELAPSE: Span = Span::from_millis(25);
 /// A change of this much is published at once. A smaller one waits for the next edition...
 const URGENT: Span = Span::from_millis(10);
 /// ...and one under this much is noise, which would only make every relay work out its paths again.
-const NOISE: Span = Span::from_micros(750);
+const NOISE: Span = Span::from_micros(1_250);
 
 /// What one gateway makes of one link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wire::{Path, SiteId, Span};
 
-use crate::{Condition, Standing};
+use crate::{Condition, Reading, Standing};
 
 /// What one site says of its links.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ impl Delta {
     }
 }
 
-/// A link that changed in more than its load.
+/// A link that changed in a way that a choice of path depends on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Change {
     /// Its near and far site.
@@ -103,6 +103,12 @@ impl Table {
         path.links().map(|(from, to)| self.said(from, to).delay()).sum()
     }
 
+    /// Whether `row` says anything that can't wait.
+    pub fn is_urgent(&self, row: &Row) -> bool {
+        let mut links = (0..=u8::MAX).map(SiteId).zip(&row.links);
+        links.any(|(far, &is)| Reading::is_news(is, self.said(row.site, far)))
+    }
+
     /// Takes a whole row if it is news, and returns the difference that it made.
     pub fn insert(&mut self, row: &Row) -> Option<Delta> {
         let held = self.rows.get(row.site.index()).filter(|held| held.edition < row.edition)?;
@@ -130,7 +136,9 @@ impl Table {
                 row.links.resize(far.index() + 1, Condition::default());
             }
             let was = std::mem::replace(&mut row.links[far.index()], is);
-            if was.with_load_of(is) != is {
+            if (was.standing, was.shed, was.delay(), was.badness())
+                != (is.standing, is.shed, is.delay(), is.badness())
+            {
                 self.version += 1;
                 if was.standing != Standing::Unknown || !is.works() || is.shed.percent > 0 {
                     self.changes.push(Change { link: (delta.site, far), was, is });
@@ -147,11 +155,11 @@ impl Table {
 }
 
 impl Change {
-    /// Whether calls on the link may now be better off elsewhere.
+    /// Whether calls on the link may have to leave it now. Lesser changes wait for their next review.
     pub fn is_for_the_worse(&self) -> bool {
         !self.is.works()
             || self.is.shed.or(self.was.shed) != self.was.shed
-            || self.is.badness() > self.was.badness()
+            || (self.is.badness() > self.was.badness() && Reading::is_news(self.is, self.was))
     }
 }
 

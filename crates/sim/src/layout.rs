@@ -11,8 +11,8 @@ use scenario::{INSIDE_SITE, Scenario};
 use stage::{Dice, Use};
 use wire::{RelayId, SiteId};
 
-use crate::{Sample, cell};
 use crate::engine::Ferry;
+use crate::{Sample, cell};
 
 /// A crowd sends about as much as this many parties with audio alone. Smaller crowds would gain nothing,
 /// because their site carries all of its crowds and is the slower island.
@@ -107,7 +107,8 @@ impl Layout {
         let mut loads = vec![0.0; world.sites.len()];
         let mut dice = Dice::new(0, Use::Calls, 0);
         for (index, group) in scenario.groups.iter().enumerate() {
-            let load = f64::from(group.count) * sample.share(index) * (1.0 + group.video_share * (VIDEO_LOAD - 1.0));
+            let load =
+                f64::from(group.count) * sample.share(index) * (1.0 + group.video_share * (VIDEO_LOAD - 1.0));
             for _ in 0..DRAWS {
                 for home in group.draw_sites(world, [dice.fraction(), dice.fraction()]) {
                     loads[home.index()] += load / f64::from(DRAWS);

@@ -36,8 +36,11 @@ pub struct Costs {
 
 impl Costs {
     /// `docs/scale.md` says how they were measured.
-    pub const MEASURED: Self =
-        Self { datagram: Span::from_micros(3), signal: Span::from_micros(6), handshake: Span::from_micros(370) };
+    pub const MEASURED: Self = Self {
+        datagram: Span::from_micros(3),
+        signal: Span::from_micros(6),
+        handshake: Span::from_micros(370),
+    };
 }
 
 /// A running relay, and all that dies with it.

@@ -77,7 +77,13 @@ pub(crate) struct Simulation<'a> {
 
 impl<'a> Simulation<'a> {
     /// Starts the world, and runs it until calls can be placed.
-    pub fn start(scenario: &Scenario, sample: Sample, policy: Policy, threads: usize, watcher: &'a mut dyn Watcher) -> Self {
+    pub fn start(
+        scenario: &Scenario,
+        sample: Sample,
+        policy: Policy,
+        threads: usize,
+        watcher: &'a mut dyn Watcher,
+    ) -> Self {
         let mut world = World::new(scenario, &sample, policy, threads);
         let mut unready = Vec::new();
         while world.now() == Instant(0) || (!unready.is_empty() && world.now() < Instant(0) + LONGEST_START) {
@@ -142,14 +148,16 @@ impl<'a> Simulation<'a> {
 
     /// Makes up the number of measured calls that the next fault will hit, with a random choice of the others.
     fn recruit(&mut self, now: Instant) {
-        let Some((start, mut hit)) = self.faults.scout(now + SCOUTING, &mut self.world, &self.workload) else {
+        let Some((start, mut hit)) = self.faults.scout(now + SCOUTING, &mut self.world, &self.workload)
+        else {
             return;
         };
         let lacking = STRATUM.saturating_sub((hit.len() as f64 * self.sample.least_share()) as usize);
         let spread = RECRUITING.min((start - now) / 2).max(Span(1));
         let lot = |number: u32| mix(self.run.scenario.seed, number.into());
         hit.sort_by_cached_key(|&number| lot(number));
-        let replace = |&number: &u32| self.workload.replace(number, now + Span(lot(number) % spread.0), start);
+        let replace =
+            |&number: &u32| self.workload.replace(number, now + Span(lot(number) % spread.0), start);
         let mut recruits: Vec<_> = hit.into_iter().filter(replace).take(lacking).collect();
         recruits.sort_unstable();
         self.world.throngs().for_each(|throng| throng.extras.dismiss(&recruits));

@@ -7,12 +7,12 @@ use scenario::Scenario;
 use stage::{Fleet, Host, SiteNet};
 use wire::{Instant, Outbox, RelayId, SiteId};
 
+use crate::Sample;
 use crate::cell::HALF_SERVICE;
 use crate::engine::{Alarms, Envelope, Island, Post, Sack, Tick};
 use crate::layout::{Address, Layout, Seat, v4};
 use crate::machine::{Costs, Machine};
 use crate::throng::{Ground, Throng};
-use crate::Sample;
 
 /// Real relays are not started in the same instant, so their timers should not beat as one here.
 const START_SPREAD_TICKS: u64 = 1_000;
@@ -138,7 +138,9 @@ impl Island for Site {
             Address::Caller(seat) if seat.site == self.id => {
                 self.send(now, Host::Caller(self.id), envelope, datagram, post);
             }
-            Address::Throng(from) => self.with_throng(now, post, |it, ground| it.hear(ground, from, datagram)),
+            Address::Throng(from) => {
+                self.with_throng(now, post, |it, ground| it.hear(ground, from, datagram))
+            }
             _ => self.land(envelope, datagram, post),
         });
         self.with_throng(now, post, |throng, ground| throng.tick(ground, now));

@@ -9,13 +9,13 @@ use scenario::{INSIDE_SITE, Scenario};
 use stage::{Action, Call, Fleet, Log, Script, Trail, Witness};
 use wire::{Instant, Party, RelayId, Secret, SiteId};
 
+use crate::Sample;
 use crate::cell::Cell;
 use crate::crowd::Crowd;
 use crate::engine::{Engine, Island, Post, Sack, Tick};
 use crate::layout::{Address, Layout};
 use crate::site::Site;
 use crate::throng::{self, Throng};
-use crate::Sample;
 
 /// An island of any kind.
 enum Part {

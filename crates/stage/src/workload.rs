@@ -89,7 +89,15 @@ impl Workload {
             groups.push((group.clone(), dice));
         }
         let (world, end) = (scenario.world.clone(), zero + scenario.duration);
-        Self { world, groups, end, vacancies, placed: BTreeMap::new(), replacements: VecDeque::new(), next_number: 0 }
+        Self {
+            world,
+            groups,
+            end,
+            vacancies,
+            placed: BTreeMap::new(),
+            replacements: VecDeque::new(),
+            next_number: 0,
+        }
     }
 
     /// The next call that joins before `until`.

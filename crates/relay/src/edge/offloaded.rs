@@ -23,7 +23,9 @@ impl Edge {
 
     pub fn detach_offloaded(&mut self, now: Instant, switch: &mut Switch, leg: Leg) {
         if let Some(id) = self.offloaded(switch, leg) {
-            self.with(now, switch, id, |guest, cx| guest.host.iter_mut().for_each(|it| it.pass_on_refusal(cx)));
+            self.with(now, switch, id, |guest, cx| {
+                guest.host.iter_mut().for_each(|it| it.pass_on_refusal(cx))
+            });
             self.on_closed(now, switch, id, "left");
         }
     }

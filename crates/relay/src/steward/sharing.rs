@@ -14,7 +14,7 @@ use crate::switch::Switch;
 /// bundles a second to each relay.
 const URGENT_PACE: Span = Span::from_millis(40);
 
-/// Changes of load, and bare edition numbers, wait this long.
+/// Changes of load, small changes of delay, and bare edition numbers, wait this long.
 const LAZY_PACE: Span = Span::from_millis(500);
 
 const DIGEST_EVERY: Span = Span::from_secs(1);
@@ -61,11 +61,10 @@ impl Sharing {
 
     /// Takes a row, and queues what it changed for the rest of the site.
     pub fn learn(&mut self, now: Instant, switch: &mut Switch, row: &Row) {
-        let version = switch.table.version();
+        let is_urgent = switch.table.is_urgent(row);
         let Some(delta) = switch.table.insert(row) else { return };
         self.unsent.push(delta);
-        let due =
-            if switch.table.version() == version { now + LAZY_PACE } else { self.last_bundle + URGENT_PACE };
+        let due = if is_urgent { self.last_bundle + URGENT_PACE } else { now + LAZY_PACE };
         self.next_bundle = Some(self.next_bundle.map_or(due, |next| next.min(due)));
     }
 

@@ -63,7 +63,8 @@ pub fn trial(scenario: &Scenario, policy: Policy) -> Trial {
 
 fn examine(scenario: &Scenario, policy: Policy) -> Trial {
     let mut nobody = ();
-    let mut simulation = Simulation::start(scenario, crate::Sample::of(scenario, None), policy, 1, &mut nobody);
+    let mut simulation =
+        Simulation::start(scenario, crate::Sample::of(scenario, None), policy, 1, &mut nobody);
     // Later, a run becomes invalid only when a random fault finds no target, which is no fault of the relays.
     let mut failures = simulation.run.invalid.clone();
     let mut audit = Audit::new(scenario);

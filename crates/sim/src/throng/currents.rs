@@ -191,7 +191,8 @@ impl Currents {
         while let Some(far) = self.changed.pop() {
             self.fill_link(ground, far);
         }
-        let mut ripples = std::mem::take(&mut self.ripples).into_iter().filter(|&(_, kbps)| kbps != 0).peekable();
+        let mut ripples =
+            std::mem::take(&mut self.ripples).into_iter().filter(|&(_, kbps)| kbps != 0).peekable();
         while let Some(&((site, _), _)) = ripples.peek() {
             let for_site = std::iter::from_fn(|| ripples.next_if(|((to, _), _)| *to == site));
             let word = Word::Ripples(for_site.map(|((_, current), kbps)| (current, kbps)).collect());
@@ -274,13 +275,21 @@ impl Currents {
         }
     }
 
-    fn detour(&mut self, ground: &mut Ground, gateway: u8, next: SiteId, current: Current) -> Option<Current> {
+    fn detour(
+        &mut self,
+        ground: &mut Ground,
+        gateway: u8,
+        next: SiteId,
+        current: Current,
+    ) -> Option<Current> {
         let diverted = Current { backup: None, detours: current.detours + 1, ..current };
         if let Some(path) = current.backup {
             return Some(Current { path, ..diverted });
         }
         let (to, variant) = (*current.path.sites().last()?, current.lot / 7 % 2);
-        let ask = || ground.machines[usize::from(gateway)].running(ground.now)?.0.way_round(next, to, variant.into());
+        let ask = || {
+            ground.machines[usize::from(gateway)].running(ground.now)?.0.way_round(next, to, variant.into())
+        };
         let path = (*self.channels[next.index()].ways.entry((to, variant)).or_insert_with(ask))?;
         Some(Current { path, spare: true, ..diverted })
     }

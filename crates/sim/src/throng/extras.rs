@@ -73,7 +73,9 @@ impl Extra {
     fn write(&mut self, log: &mut Log, entries: impl FnOnce(&mut Diary)) {
         let Self { number, group, class, homes, leg, .. } = *self;
         let mut diary = match self.pages {
-            0 => Diary::new(self.joined, check::Call { number, group: group.into(), class, homes }, leg.party),
+            0 => {
+                Diary::new(self.joined, check::Call { number, group: group.into(), class, homes }, leg.party)
+            }
             pages => Diary::reopen(number, leg.party, pages),
         };
         entries(&mut diary);
@@ -161,11 +163,13 @@ impl Extras {
         }
         if !self.dismissed.is_empty() {
             let dismissed = std::mem::take(&mut self.dismissed);
-            let seated = (0..).zip(&self.seats).filter_map(|(seat, extra)| Some((seat, extra.as_ref()?.number)));
+            let seated =
+                (0..).zip(&self.seats).filter_map(|(seat, extra)| Some((seat, extra.as_ref()?.number)));
             let chosen = seated.filter(|(_, number)| dismissed.binary_search(number).is_ok());
             self.chores.extend(chosen.map(|(seat, number)| Reverse((now, seat, number, Chore::HangUp))));
         }
-        while let Some(&Reverse((_, seat, number, chore))) = self.chores.peek().filter(|next| next.0.0 <= now) {
+        while let Some(&Reverse((_, seat, number, chore))) = self.chores.peek().filter(|next| next.0.0 <= now)
+        {
             self.chores.pop();
             if self.seats[seat as usize].as_ref().is_none_or(|extra| extra.number != number) {
                 continue;

@@ -105,7 +105,8 @@ impl Throng {
 
     /// Carries out the orders of a relay that has just been advanced.
     pub fn obey(&mut self, ground: &mut Ground, index: usize) {
-        while let Some(orders) = ground.machines[index].running(ground.now).and_then(|it| it.0.poll_orders()) {
+        while let Some(orders) = ground.machines[index].running(ground.now).and_then(|it| it.0.poll_orders())
+        {
             self.extras.obey(ground, index as u8, orders, &mut self.currents);
         }
     }

@@ -23,7 +23,8 @@ fn trail(throngs: &[&Throng], site: SiteId, extra: &Extra) -> Option<Trail> {
     let (dispatch, mut at) = (extra.dispatch?, relay(site, extra.edge?));
     let mut trail = Trail::new(extra.number, at);
     for (from, to) in dispatch.route.primary.links() {
-        let [near, far] = [(from, to), (to, from)].map(|(a, b)| &throngs[a.index()].currents.channels[b.index()]);
+        let [near, far] =
+            [(from, to), (to, from)].map(|(a, b)| &throngs[a.index()].currents.channels[b.index()]);
         let flow = routing::flow(extra.leg.call.0, from) as usize;
         if !near.gateways.ranked.contains(&at) {
             at.index = near.strands[flow.checked_rem(near.strands.len())?].gateway;

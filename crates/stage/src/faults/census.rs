@@ -86,7 +86,9 @@ impl Census {
             let is_edge = |relay: &RelayId| call.iter().any(|trail| trail.edges().contains(relay));
             used.extend(call.iter().flat_map(Trail::relays).filter(|relay| is_edge(relay) == own_callers));
         });
-        self.relays.iter().for_each(|(relay, sightings)| *loads.entry(*relay).or_default() += load(sightings));
+        self.relays
+            .iter()
+            .for_each(|(relay, sightings)| *loads.entry(*relay).or_default() += load(sightings));
         loads.into_iter()
     }
 

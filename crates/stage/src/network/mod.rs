@@ -120,7 +120,8 @@ impl SiteNet {
     /// Counts what was sent as rates, by `callers` too, and takes what each of the `relays` sends from now on.
     pub fn tally(&mut self, now: Instant, relays: &[Rate], callers: Rate) {
         self.links.iter_mut().for_each(|link| link.tally(now));
-        let by_relays: u64 = self.ports.iter_mut().zip(relays).map(|(port, &rate)| port.tally(now, rate)).sum();
+        let by_relays: u64 =
+            self.ports.iter_mut().zip(relays).map(|(port, &rate)| port.tally(now, rate)).sum();
         let by_callers = callers.bytes_in(now - std::mem::replace(&mut self.tallied, now));
         if let Some(since) = self.zero.since(now - Span(1)) {
             self.totals.sent(since, by_relays + by_callers);

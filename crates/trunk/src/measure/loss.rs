@@ -12,6 +12,9 @@ const MEMORY_DATAGRAMS: f32 = 400.0;
 const PRIOR_LOSS: f32 = 0.05;
 const PRIOR_DATAGRAMS: f32 = 20.0;
 
+/// So many losses in memory prove nothing.
+const MISHAPS: f32 = 2.5;
+
 /// Log-likelihood ratios of 25% loss against 8%, for a datagram lost and for one that came. Their
 /// running sum (Page's test) grows when loss is above 15%.
 const IF_LOST: f32 = 1.14;
@@ -83,6 +86,12 @@ impl Loss {
     /// The share lost. One loss among a trunk's first few probes is not taken for a large share.
     pub fn share(&self) -> f32 {
         ((self.lost - self.stragglers) / self.sent.max(20.0)).clamp(0.0, 1.0)
+    }
+
+    /// The same, once it rests on more than a mishap or two. Among a world's million idle trunks, hundreds
+    /// lose a probe each second, and none of them should move a call.
+    pub fn proven(&self) -> f32 {
+        if self.lost - self.stragglers > MISHAPS { self.share() } else { 0.0 }
     }
 
     /// The share to prepare for: 5% on a trunk that nothing is known of, and the truth as it is learned.

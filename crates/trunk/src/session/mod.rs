@@ -235,7 +235,7 @@ impl Session {
             health,
             since,
             rtt: self.rtt.path,
-            loss: self.loss.share(),
+            loss: self.loss.proven(),
             sent: self.meter.rate(now),
             heard: self.heard,
             confirmed: self.flight.confirmed,

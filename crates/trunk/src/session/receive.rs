@@ -12,6 +12,9 @@ use crate::repair::Decoder;
 /// An access trunk that sends less than this carries no video, and so has nothing to shed.
 const SHEDDABLE: Rate = Rate::from_kbps(300);
 
+/// A trunk between relays that sends less than this carries not even one call. Most trunks are such.
+const BUSY: Rate = Rate::from_kbps(24);
+
 /// Why a datagram was dropped.
 pub enum Rejected {
     Malformed,
@@ -186,7 +189,7 @@ impl Session {
 
     fn watch_queue(&mut self, now: Instant, sent: &Sent, arrived: i64, ack: &Ack) -> Option<f32> {
         let (outflow, rate) = (self.outflow.as_mut()?, self.meter.rate(now));
-        if outflow.congestion.is_none() && !self.side.is_relay() && rate < SHEDDABLE {
+        if outflow.congestion.is_none() && rate < if self.side.is_relay() { BUSY } else { SHEDDABLE } {
             return None;
         }
         let congestion = outflow.congestion.get_or_insert_default();
