@@ -16,46 +16,69 @@ const LONGEST_ROUND_TRIP: i64 = 800_000;
 /// A session may begin while a queue stands on the way in, and then its least delay includes the queue.
 /// Half of the longest queue, in µs, is the most that this can take off an age.
 const HIDDEN_QUEUE: i64 = 50_000;
-/// A queue that never drains overflows, so one spell this long, of so many datagrams, with fewer than
-/// one in so many missing, rules it out for good.
+/// A queue that never drains either overflows or wanders. So it is ruled out for good by one spell this long,
+/// of so many datagrams, in which fewer than one in so many went missing and most were close to the least delay.
 const CLEAN_SPELL: Span = Span::from_secs(2);
 const CLEAN_DATAGRAMS: u64 = 200;
+/// Close, in µs: more than usual jitter, and as much as receivers allow for the error of clocks.
+const CLOSE: i64 = 8_000;
 /// A datagram that is missing for longer than this was not merely overtaken.
 const STRAGGLING: Span = Span::from_millis(50);
+/// A caller that seems farther than this, one way in µs, has probably lost its own site and is crossing
+/// a link with many others. Its idle trunks send too little to show loss, so it is doubted from the start.
+const FAR_CALLER: i64 = 20_000;
 
-/// Looks for signs that the least delay on the way in is that of a full queue.
+/// Only a queue that stood when the session began can hide in its least delay, and it shows within this long.
+const YOUTH: Span = Span::from_secs(2);
+
+/// A stretch of time in which the way in is watched.
+#[derive(Clone, Copy)]
+struct Spell {
+    began: Instant,
+    /// When it began: the datagrams sent, those missing, and the least delay.
+    sent: u64,
+    missing: u64,
+    least: i64,
+    /// The datagrams since then whose delay was close to that.
+    close: u64,
+}
+
+/// Looks for signs that the least delay on the way in is that of a standing queue.
 #[derive(Default)]
 struct Inflow {
-    /// When the present spell began, and how many datagrams had by then been sent and gone missing.
-    spell: Option<(Instant, u64, u64)>,
+    spell: Option<Spell>,
     /// When none was last missing.
     whole: Instant,
     has_lost: bool,
+    /// When the first datagram came, and its delay.
+    first: Option<(Instant, i64)>,
+    began_uneasily: bool,
     has_been_clean: bool,
 }
 
 impl Inflow {
-    fn count(&mut self, now: Instant, sent: u64, missing: u64) {
+    fn count(&mut self, now: Instant, sent: u64, missing: u64, delay: i64, least: i64) {
         if missing == 0 {
             self.whole = now;
         }
         self.has_lost = now - self.whole > STRAGGLING;
-        let (began, sent_before, missing_before) = *self.spell.get_or_insert((now, sent, missing));
-        if now - began >= CLEAN_SPELL && sent - sent_before >= CLEAN_DATAGRAMS {
-            self.has_been_clean |=
-                missing.saturating_sub(missing_before) * CLEAN_DATAGRAMS < sent - sent_before;
+        let (born, first_delay) = *self.first.get_or_insert((now, delay));
+        self.began_uneasily |= now - born < YOUTH && (delay - first_delay).abs() > CLOSE;
+        let spell = self.spell.get_or_insert(Spell { began: now, sent, missing, least, close: 0 });
+        spell.close += u64::from((delay - spell.least).abs() <= CLOSE);
+        let datagrams = sent - spell.sent;
+        if now - spell.began >= CLEAN_SPELL && datagrams >= CLEAN_DATAGRAMS {
+            let is_whole = missing.saturating_sub(spell.missing) * CLEAN_DATAGRAMS < datagrams;
+            self.has_been_clean |= is_whole && spell.close * 2 > datagrams && spell.least - least <= CLOSE;
             self.spell = None;
         }
-    }
-
-    /// How much of the way out, in µs, may really be a queue on the way in.
-    fn doubt(&self) -> i64 {
-        if self.has_lost && !self.has_been_clean { HIDDEN_QUEUE } else { 0 }
     }
 }
 
 #[derive(Default)]
 pub struct Clock {
+    /// It is a caller's, or an edge's for a caller.
+    is_access: bool,
     inflow: Inflow,
     /// The peer's latest stamp, with the bits that the wire leaves out.
     newest: Option<i64>,
@@ -69,6 +92,10 @@ pub struct Clock {
 }
 
 impl Clock {
+    pub fn new(is_access: bool) -> Self {
+        Self { is_access, ..Self::default() }
+    }
+
     /// Notes a stamp. Gives it in full, and by how much it was overtaken.
     pub fn heard(&mut self, now: Instant, stamp: u32) -> (i64, Span) {
         // Widening by the last stamp, not by our own clock, keeps what waited out a long pause old.
@@ -85,9 +112,11 @@ impl Clock {
         (stamp, Span((newest - stamp).max(0) as u64))
     }
 
-    /// Notes how many datagrams the peer has `sent` so far, and how many of them are `missing`.
-    pub fn counted(&mut self, now: Instant, sent: u64, missing: u64) {
-        self.inflow.count(now, sent, missing);
+    /// Notes how many datagrams the peer has `sent` so far, and how many of them are `missing`,
+    /// as one with this `stamp` shows.
+    pub fn counted(&mut self, now: Instant, stamp: i64, sent: u64, missing: u64) {
+        let delay = now.0 as i64 - stamp;
+        self.inflow.count(now, sent, missing, delay, self.inward.unwrap_or(delay));
     }
 
     /// Notes that what was `sent` by our clock `arrived` by the peer's, and took `rtt` there and back.
@@ -116,7 +145,14 @@ impl Clock {
         let Some((inward, outward)) = self.inward.zip(self.outward) else { return Instant(0) };
         let round_trip = inward + outward;
         let way_out = if self.is_settled() && round_trip < LONGEST_ROUND_TRIP { round_trip / 2 } else { 0 };
-        Instant((stamp - outward + way_out - self.inflow.doubt().min(way_out.max(0))).max(0) as u64)
+        Instant((stamp - outward + way_out - self.doubt(way_out)).max(0) as u64)
+    }
+
+    /// How much of the way out, in µs, may really be a queue on the way in.
+    fn doubt(&self, way_out: i64) -> i64 {
+        let began_badly = if self.is_access { way_out > FAR_CALLER } else { self.inflow.began_uneasily };
+        let is_suspect = self.inflow.has_lost || began_badly;
+        if is_suspect && !self.inflow.has_been_clean { way_out.clamp(0, HIDDEN_QUEUE) } else { 0 }
     }
 }
 

@@ -146,7 +146,7 @@ impl Session {
             receipts: Receipts::new(side.capacity()),
             flight: Flight::default(),
             watch: Watch::new(now, margin, Span::from_secs(1)),
-            clock: Clock::default(),
+            clock: Clock::new(!side.is_relay()),
             rtt: RoundTrip::at_most(HORIZON),
             loss: Loss::default(),
             meter: Meter::default(),

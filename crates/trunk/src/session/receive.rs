@@ -55,7 +55,7 @@ impl Session {
         self.heard = now;
         self.credit(size);
         let (stamp, overtaken) = self.clock.heard(now, label.stamp);
-        self.clock.counted(now, self.receipts.newest() + 1, self.receipts.missing());
+        self.clock.counted(now, stamp, self.receipts.newest() + 1, self.receipts.missing());
         self.receipts.note_overtaken(now, overtaken);
         self.note_requests(now, &label);
 
