@@ -29,7 +29,7 @@ Neither change touches a link of 20 Mbit/s or more.
 
 **Packets delivered late**, by up to 35 ms. A trunk that begins while a queue stands on its way in takes the queue
 for distance, and so thinks packets younger than they are. It was assumed that such a queue must overflow and show
-as loss. It need not: trunks with no loss at all had round trips up to 126 ms too long. Runs with any late packet,
+as loss. It need not: trunks with no loss at all had round trips up to 167 ms too long. Runs with any late packet,
 of 60 in which a site comes back behind a full link:
 
 | the clock is doubted | runs |
@@ -45,3 +45,6 @@ What is left needs knowledge from outside the trunk, such as the link's delay in
 **Also open.** When a whole site is dark, its callers' access legs cross links on which no room is held for them, and can
 overfill a thin one. Relays with room for only a few video calls can be overfilled by uneven hashing. Calls that flee a
 wobbling link with no fault at all use up room that backups shared, and the ledger is then over its capacity.
+
+After these changes, 23 of 500 fresh seeds (5000 to 5499) fail, 18 of them in tight worlds. None delivers a packet
+late or twice. One (5286) leaves an acknowledged message undelivered.
