@@ -47,4 +47,5 @@ overfill a thin one. Relays with room for only a few video calls can be overfill
 wobbling link with no fault at all use up room that backups shared, and the ledger is then over its capacity.
 
 After these changes, 23 of 500 fresh seeds (5000 to 5499) fail, 18 of them in tight worlds. None delivers a packet
-late or twice. One (5286) leaves an acknowledged message undelivered.
+late or twice. One (5286) left an acknowledged message undelivered: a draining relay sent away a caller that was
+about to be admitted. It now waits for the answer first.

@@ -34,3 +34,10 @@ fn a_congested_link_is_not_left_for_a_path_on_which_everything_is_late() {
     let report = run(include_str!("found/backup-too-slow.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
+
+/// A site's only relay drained while a caller waited there. The caller gave up, and the other party was admitted.
+#[test]
+fn a_drain_does_not_send_away_a_caller_that_is_about_to_be_admitted() {
+    let report = run(include_str!("found/sent-away-by-a-drain.toml"));
+    assert_eq!(report.promises.control, Verdict::Held, "{report}");
+}

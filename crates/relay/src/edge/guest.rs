@@ -8,6 +8,7 @@ use wire::{
     mail,
 };
 
+use super::host::Stage;
 use super::{Context, Hello, Host};
 use crate::Offloaded;
 use crate::signal::Signal;
@@ -187,10 +188,15 @@ impl Guest {
             let standby = standby.filter(|&standby| cx.switch.directory.member(standby).is_some());
             host.on_attach(cx, epoch, standby, hung_up);
         }
-        if cx.desk.is_draining {
+        if cx.desk.is_draining && !self.awaits_admission() {
             cx.switch.tell_caller(cx.now, self.id, &Down::Elsewhere);
         }
         self.attend(cx);
+    }
+
+    /// Such a caller is not sent away yet: it might give up on a call that the other party is being told is admitted.
+    pub fn awaits_admission(&self) -> bool {
+        self.host.as_ref().is_some_and(|host| host.stage == Stage::Waiting)
     }
 
     fn detach(&mut self, cx: &mut Context, ending: &str) {

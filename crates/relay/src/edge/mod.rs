@@ -261,7 +261,9 @@ impl Edge {
     }
 
     fn send_away(&self, now: Instant, switch: &mut Switch, is_due: impl Fn(usize) -> bool) {
-        for guest in self.guests.iter().flatten().filter(|guest| is_due(guest.id.slot())) {
+        for guest in
+            self.guests.iter().flatten().filter(|guest| is_due(guest.id.slot()) && !guest.awaits_admission())
+        {
             switch.tell_caller(now, guest.id, &Down::Elsewhere);
         }
     }
