@@ -14,7 +14,7 @@ use crate::{Protection, Steering};
 const WORSENED: Span = Span::from_millis(25);
 const CLEARLY_BETTER: Span = Span::from_millis(10);
 
-/// A leg moves of its own accord for this much gain; for any, if a failure drove it from its first choice.
+/// A leg moves of its own accord for this much gain; for any, to go back to where a failure drove it from.
 const WORTH_MOVING: Span = Span::from_millis(15);
 const WORTH_RETURNING: Span = Span::from_millis(1);
 
@@ -44,7 +44,8 @@ pub(super) struct Course {
     pub is_audio_doubled: bool,
     /// What the primary cost when it was taken, and the backup likewise.
     costs: (Span, Span),
-    is_displaced: bool,
+    /// The primary that a failure drove it from, until it returns or finds a better.
+    home: Option<Path>,
     displacements: u8,
     #[serde(skip)]
     stay_until: Instant,
@@ -82,7 +83,7 @@ impl Host {
             is_video_shed: false,
             is_audio_doubled: false,
             costs: (self.cost(cx, Some(route.primary)), self.cost(cx, route.backup)),
-            is_displaced: false,
+            home: None,
             displacements: 0,
             stay_until: cx.now,
         };
@@ -109,8 +110,8 @@ impl Host {
     /// The stewards have granted `route` to a leg that is under way.
     pub fn take_granted(&mut self, cx: &mut Context, route: Route) {
         let Some(course) = self.course else { return };
-        let is_displaced = course.is_displaced && route.primary == course.route.primary;
-        self.follow(cx, Course { is_reserved: true, is_displaced, ..course }, route);
+        let home = course.home.filter(|_| route.primary == course.route.primary);
+        self.follow(cx, Course { is_reserved: true, home, ..course }, route);
     }
 
     /// The one place where a course changes, so that the holdings always match.
@@ -169,7 +170,8 @@ impl Host {
     fn displace(&mut self, cx: &mut Context, mut course: Course, primary: Path) {
         self.asking.abandon(cx);
         self.asking.not_before = cx.in_about(REPROTECT);
-        (course.is_displaced, course.displacements) = (true, course.displacements.saturating_add(1));
+        course.home = course.home.or(Some(course.route.primary));
+        course.displacements = course.displacements.saturating_add(1);
         course.stay_until = cx.in_about(STAY[0]) + (course.stay() - STAY[0]);
         self.follow(cx, course, Route { primary, backup: None });
     }
@@ -214,14 +216,13 @@ impl Host {
     fn better_route(&mut self, cx: &mut Context, course: Course, trip: Trip) -> Option<Route> {
         let (planner, primary) = (cx.switch.planner(), course.route.primary);
         let staying = planner.cost_of_staying(&primary, trip.call).filter(|_| course.is_reserved);
-        let worth = match course.is_displaced {
-            _ if cx.now < course.stay_until => CAN_NOT_WAIT,
-            true => WORTH_RETURNING,
-            false => WORTH_MOVING,
+        let pays = |cost: Span, is_home: bool| {
+            let worth = if is_home { WORTH_RETURNING } else { WORTH_MOVING };
+            let worth = if cx.now < course.stay_until { CAN_NOT_WAIT } else { worth };
+            staying.is_none_or(|staying| cost + worth <= staying)
         };
-        let pays = |cost: Span| staying.is_none_or(|staying| cost + worth <= staying);
         let best = cx.desk.best_paths.get(planner.table, || planner.best(trip.from));
-        best.cost_to(trip.to).filter(|&cost| pays(cost))?;
+        best.cost_to(trip.to).filter(|&cost| pays(cost, course.home.is_some()))?;
 
         // What is full for a new call need not be for this one, if it is where its own room is.
         let is_own = |resource| {
@@ -236,7 +237,10 @@ impl Host {
         };
         let route = planner.route(trip, is_full).ok();
         let route = route.filter(|route| {
-            route.primary != primary && planner.cost_of_moving(&route.primary).is_some_and(pays)
+            route.primary != primary
+                && planner
+                    .cost_of_moving(&route.primary)
+                    .is_some_and(|cost| pays(cost, course.home == Some(route.primary)))
         });
         let Some(mut route) = route else {
             self.asking.forgive();

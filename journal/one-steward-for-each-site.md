@@ -1,0 +1,34 @@
+# One steward for each site
+
+**The problem.** Room must have one owner at a time, or two admissions spend it twice. The design gave each gateway a share of its
+link. And link state needs a voice for each site, and relays need to know which of their siblings are alive.
+
+**Options.** These were weighed by counting, and only the last was built.
+
+| owner of room | asks for a typical call (3 sites, 3 links, both ways) | claims each second, at 8,400 relays | trouble |
+|---|---|---|---|
+| each gateway, its share | about 9 | about 3.4 million | a share can be full while the link is not; a death means merging shares |
+| one gateway for each link | about 9 | the same | two directions are granted apart, so a surge admits only the calls that win both |
+| leases of room to each edge | none | few | 8,400 edges can't each hold a useful slice of a link |
+| **one steward for each site** | 3 | at most 1.2 million | its death delays that site's admissions |
+
+**The choice.** The heaviest live relay of a site keeps the ledgers of the site's relays and of all its links out, and publishes its link
+state. Party A's edge asks each site on the route once, for both directions, and each steward grants all or nothing. In `surge.toml`,
+600 calls arrive in one instant at different edges, and the system fills to 150 or 151 calls, where the ledgers allow 151.
+
+**No election, and no membership protocol.** Heartbeats among 60 relays at 1 Hz would be 495,000 datagrams a second world-wide, the
+whole probe budget, and still too slow. Instead, a message for the steward goes to the heaviest relay not known to be silent. If that one is
+dead, the trunk says so in 30 ms and the message is replayed to the next, who checks in the same way. Messages only ever move up
+the ranking, so they can't circle.
+
+**Why two stewards never both grant.** A relay that takes office grants nothing for 2.2 s, two rounds of claims. One that has heard
+from nobody for 1.5 s, because it was paused or cut off, starts that wait again. A moment's false suspicion is over long before the wait is.
+
+**What it costs.** A call placed through a site whose steward has just changed waits for it. In a rolling restart with call churn, set-up
+took 188 ms at the median and 2.7 s at p99. No call was refused, and no admitted call waits for a steward for anything but a new backup.
+Copying the ledgers to an understudy would hide that wait, but a grant made in the last moment before a death would be missing from the
+copy, and that is just the moment of a surge. We kept the wait.
+
+**Tickets are sealed, not signed.** The design asked for a signature. When an edge dies, 40,000 tickets reach a few standbys in the same
+few milliseconds, and at some tens of microseconds each they would stall media for longer than the failure did. A keyed hash under a
+secret that the fleet shares takes about a microsecond. The price is that any relay can write a ticket; any relay could already claim room.
