@@ -1,6 +1,6 @@
 //! One relay's host: it does for the shipped [`Relay`] what the daemon and the operating system do.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
@@ -23,7 +23,7 @@ pub fn unix_time(now: Instant) -> u64 {
     SWITCHED_ON + now.0 / 1_000_000
 }
 
-/// How long a relay's one core is busy with things. Meanwhile datagrams wait in its socket.
+/// How long a relay's one core is busy with things. Meanwhile its timers wait, and so do datagrams.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Costs {
     /// To receive or to send one.
@@ -49,8 +49,10 @@ struct Process {
     clock: Clock,
     paused: bool,
     /// What came while it was paused or busy, and its size.
-    socket: VecDeque<(Envelope, Vec<u8>)>,
+    socket: Vec<(Envelope, Vec<u8>)>,
     waiting: usize,
+    /// It has begun a batch in this tick.
+    has_input: bool,
     costs: Costs,
     busy_until: Instant,
     /// Its questions to stores that have not been answered.
@@ -152,12 +154,13 @@ impl Machine {
     /// A datagram reaches the host. [`Self::advance`] must follow.
     pub fn deliver(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
         match &mut self.process {
-            Some(process) if process.is_free(now) && process.socket.is_empty() => {
+            Some(process) if (process.is_free(now) || process.has_input) && process.socket.is_empty() => {
+                process.has_input = true;
                 process.take_in(now, envelope, datagram);
             }
             Some(process) if process.waiting < SOCKET_BUFFER => {
                 process.waiting += datagram.len();
-                process.socket.push_back((envelope, datagram.to_vec()));
+                process.socket.push((envelope, datagram.to_vec()));
             }
             _ => {}
         }
@@ -171,13 +174,14 @@ impl Machine {
         let Some(process) = self.process.as_mut().filter(|process| !process.paused) else {
             return Instant::NEVER;
         };
+        if !process.is_free(now) && !process.has_input {
+            return process.busy_until;
+        }
         let reading = process.clock.read(now);
-        while process.is_free(now)
-            && let Some((envelope, mut datagram)) = process.socket.pop_front()
-        {
-            process.waiting -= datagram.len();
+        for (envelope, mut datagram) in std::mem::take(&mut process.socket) {
             process.take_in(now, envelope, &mut datagram);
         }
+        (process.waiting, process.has_input) = (0, false);
         if process.told_to_drain && !process.draining {
             process.draining = true;
             process.relay.drain(reading);
@@ -203,7 +207,7 @@ impl Machine {
             self.process = None;
             return now;
         }
-        if process.socket.is_empty() { process.clock.when(process.relay.deadline()) } else { now }
+        process.clock.when(process.relay.deadline())
     }
 
     fn boot(&mut self, now: Instant, paused: bool) -> Process {
@@ -221,8 +225,9 @@ impl Machine {
             relay: Relay::new(clock.read(now), setup),
             clock,
             paused,
-            socket: VecDeque::new(),
+            socket: Vec::new(),
             waiting: 0,
+            has_input: false,
             costs: self.costs,
             busy_until: now,
             asked: BTreeMap::new(),

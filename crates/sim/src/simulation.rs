@@ -85,11 +85,11 @@ impl<'a> Simulation<'a> {
         watcher: &'a mut dyn Watcher,
     ) -> Self {
         let mut world = World::new(scenario, &sample, policy, threads);
-        let mut unready = Vec::new();
-        while world.now() == Instant(0) || (!unready.is_empty() && world.now() < Instant(0) + LONGEST_START) {
+        let mut unready = None;
+        while world.now() == Instant(0) || (unready.is_some() && world.now() < Instant(0) + LONGEST_START) {
             world.run_until(world.now() + STRETCH);
             tell_notices(&mut world, Instant::NEVER, watcher);
-            unready = world.running().filter(|(_, relay, _)| !relay.is_ready()).map(|(id, ..)| id).collect();
+            unready = world.running().find(|(_, relay, _)| !relay.is_ready()).map(|(id, ..)| id);
         }
         // A fault at time 0 needs its census too.
         let zero = world.now() + CENSUS;
@@ -98,13 +98,7 @@ impl<'a> Simulation<'a> {
         world.throngs().for_each(|throng| throng.extras.end = zero + scenario.duration);
         let calls = if sample.is_all() { &WHOLE[..] } else { &SAMPLED };
         run.modelled.extend(calls.iter().chain(&MODELLED).map(|&text| text.to_owned()));
-        run.invalid.extend(unready.first().map(|&relay| {
-            format!(
-                "{} relays never became ready, such as {}",
-                unready.len(),
-                scenario.world.relay_name(relay)
-            )
-        }));
+        run.invalid.extend(unready.map(|relay| format!("{} never became ready", scenario.world.relay_name(relay))));
         let (workload, faults) = (Workload::new(scenario, zero), Faults::new(scenario, zero));
         Self { world, run, script: Script::new(scenario, &policy, zero), workload, faults, sample, watcher }
     }

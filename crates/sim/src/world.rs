@@ -128,6 +128,7 @@ impl World {
     /// Does what a fault asks, in a run whose time 0 is `zero`.
     pub fn act(&mut self, zero: Instant, action: &Action) {
         let now = self.now();
+        self.throngs().for_each(|throng| throng.is_shaken = true);
         match *action {
             Action::Network(ref change) => self.engine.islands.iter_mut().for_each(|part| match part {
                 Part::Site(site) => site.net.apply(now, change),

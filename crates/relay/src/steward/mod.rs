@@ -23,6 +23,11 @@ const HESITATION: Span = Span::from_millis(300);
 /// Editions are at least this far apart, however fast links change.
 const LEAST_GAP: Span = Span::from_millis(20);
 
+/// Every steward checks the signature of every edition. So after a few in a row, each costs a site this
+/// long for each site that hears it, and no storm can send a steward over 500 a second.
+const BUSY_GAP_PER_SITE: Span = Span::from_millis(2);
+const EDITIONS_IN_A_ROW: u64 = 4;
+
 /// News is sent again this soon, in case the failure that it tells of swallowed it.
 const ECHO: Span = Span::from_millis(300);
 
@@ -41,7 +46,10 @@ struct Office {
     books: Books,
     /// The highest edition of this site's row that another site is known to hold.
     known_edition: u64,
-    last_edition: Instant,
+    /// No edition is published before this.
+    paced_until: Instant,
+    /// When those that were published will have been paid for.
+    paid_by: Instant,
     next_edition: Instant,
     has_news: bool,
     next_sweep: Instant,
@@ -137,7 +145,9 @@ impl Steward {
         let Some(office) = self.office.as_mut().filter(|office| now >= office.next_edition) else { return };
         let sites: Vec<SiteId> = switch.directory.sites.keys().copied().collect();
         let quiet_gap = QUIET_GAP.max(QUIET_GAP_PER_SITE * sites.len() as u64);
-        office.last_edition = now;
+        let busy_gap = BUSY_GAP_PER_SITE * sites.len() as u64;
+        office.paid_by = office.paid_by.max(now) + busy_gap;
+        office.paced_until = (now + LEAST_GAP).max(office.paid_by - busy_gap * (EDITIONS_IN_A_ROW - 1));
         office.next_edition = now + if std::mem::take(&mut office.has_news) { ECHO } else { quiet_gap };
 
         let site = switch.me.site;
@@ -188,7 +198,8 @@ impl Office {
             survey: Survey::resume(now, &row),
             books: Books::default(),
             known_edition: 0,
-            last_edition: now,
+            paced_until: now,
+            paid_by: now,
             next_edition: now + HESITATION,
             has_news: false,
             next_sweep: now,
@@ -206,7 +217,7 @@ impl Office {
     }
 
     fn hurry(&mut self, now: Instant) {
-        let earliest = now.max(self.last_edition + LEAST_GAP).max(self.since + HESITATION);
+        let earliest = now.max(self.paced_until).max(self.since + HESITATION);
         (self.next_edition, self.has_news) = (self.next_edition.min(earliest), true);
     }
 }

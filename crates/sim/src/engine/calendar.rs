@@ -9,6 +9,9 @@ use wire::{Instant, Span};
 /// within one tick is handled as one batch, as a daemon would.
 pub const TICK: Span = Span::from_micros(100);
 
+/// An emptied sack keeps this much memory. There is one for each pair of islands, so one burst must not set its size.
+const KEPT_BYTES: usize = 16 << 10;
+
 /// A count of [`TICK`]s since the world was switched on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tick(pub u64);
@@ -80,13 +83,12 @@ impl Sack {
 
     /// Moves everything to the end of `other`.
     pub fn pour_into(&mut self, other: &mut Self) {
-        if other.is_empty() {
-            return std::mem::swap(self, other);
-        }
         let base = other.bytes.len() as u32;
         let moved = |entry: Entry| Entry { start: entry.start + base, end: entry.end + base, ..entry };
         other.entries.extend(self.entries.drain(..).map(moved));
         other.bytes.append(&mut self.bytes);
+        self.bytes.shrink_to(KEPT_BYTES);
+        self.entries.shrink_to(KEPT_BYTES / 64);
     }
 
     /// Whether it holds nothing.
@@ -100,8 +102,6 @@ impl Sack {
 pub struct Calendar {
     today: Tick,
     pages: VecDeque<Sack>,
-    /// Used pages. The last one used is the likeliest to be in the processor's cache.
-    spare: Vec<Sack>,
 }
 
 impl Calendar {
@@ -116,11 +116,7 @@ impl Calendar {
         if ahead >= self.pages.len() {
             self.pages.resize_with(ahead + 1, Sack::default);
         }
-        let page = &mut self.pages[ahead];
-        if page.is_empty() {
-            *page = self.spare.pop().unwrap_or_default();
-        }
-        page.push(source, envelope, datagram);
+        self.pages[ahead].push(source, envelope, datagram);
     }
 
     /// Files all that is in `sack`, and empties it.
@@ -140,12 +136,5 @@ impl Calendar {
         let mut page = self.pages.pop_front().unwrap_or_default();
         page.entries.sort_by_key(|entry| entry.source);
         page
-    }
-
-    /// Takes back a page that has been drained.
-    pub fn recycle(&mut self, page: Sack) {
-        if page.entries.capacity() > 0 {
-            self.spare.push(page);
-        }
     }
 }

@@ -117,13 +117,12 @@ impl<I: Island> Harbour<I> {
         let Ok(mut inland) = berth.inland.try_lock() else { return false };
         let Inland { island: Some(island), post, unfiled } = &mut *inland else { return false };
         while post.calendar.today().0 < horizon {
-            berth.inbox.lock().expect(PANICKED).pour_into(unfiled);
+            std::mem::swap(&mut *berth.inbox.lock().expect(PANICKED), unfiled);
             post.calendar.file_all(unfiled);
             let stop = horizon.min(post.calendar.today().0.saturating_add(berth.stride));
             while post.calendar.today().0 < stop {
                 let (now, mut page) = post.turn();
                 island.tick(now, &mut page, post);
-                post.calendar.recycle(page);
             }
             post.hand_over(|to, sack| sack.pour_into(&mut self.berths[to].inbox.lock().expect(PANICKED)));
             berth.reached.store(stop, Ordering::Release);

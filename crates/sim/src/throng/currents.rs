@@ -168,10 +168,14 @@ impl Currents {
     }
 
     /// Follows the gateways of the links that are in trouble, and passes on every change of rate.
-    pub(super) fn follow(&mut self, ground: &mut Ground) {
+    /// Links that carry nothing are looked at only if it is to be `thorough`.
+    pub(super) fn follow(&mut self, ground: &mut Ground, thorough: bool) {
         let mut changes = Vec::new();
         for &far in &self.watched {
             let channel = &mut self.channels[far.index()];
+            if channel.currents.is_empty() && !thorough {
+                continue;
+            }
             let mut passages = Vec::with_capacity(channel.strands.len());
             for strand in &channel.strands {
                 let relay = ground.machines[usize::from(strand.gateway)].running(ground.now);

@@ -68,6 +68,8 @@ pub struct Throng {
     pub extras: Extras,
     /// Their media, and that of others which passes through.
     pub currents: Currents,
+    /// A fault has just begun or been undone.
+    pub is_shaken: bool,
     /// By number, whether each relay is of use to callers and to its neighbours.
     serving: Vec<bool>,
 }
@@ -79,6 +81,7 @@ impl Throng {
         Self {
             extras: Extras::new(scenario, site, fleet.clone()),
             currents: Currents::new(scenario, site, &fleet.directory, share),
+            is_shaken: false,
             serving: vec![false; relays],
         }
     }
@@ -93,12 +96,15 @@ impl Throng {
 
     /// Does what is due, before the relays are advanced.
     pub fn tick(&mut self, ground: &mut Ground, now: Tick) {
-        if now.0.is_multiple_of(FOLLOW_TICKS) {
+        let is_tally = now.0.is_multiple_of(TALLY_TICKS);
+        if std::mem::take(&mut self.is_shaken) || is_tally {
             self.follow_relays(ground);
-            self.currents.follow(ground);
+        }
+        if now.0.is_multiple_of(FOLLOW_TICKS) {
+            self.currents.follow(ground, is_tally);
         }
         self.extras.advance(ground, &self.serving, &mut self.currents);
-        if now.0.is_multiple_of(TALLY_TICKS) {
+        if is_tally {
             self.currents.tally(ground);
         }
     }
