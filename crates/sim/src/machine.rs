@@ -9,10 +9,10 @@ use stage::{Act, Clock, Dice, Fleet, Use};
 use wire::{Identity, Instant, Leg, Outbox, Purpose, RelayId, Span};
 
 use crate::cell::{Answer, Question};
-use crate::engine::{Envelope, TICK};
+use crate::engine::{Envelope, Sack, TICK};
 use crate::layout::Address;
 
-/// What a paused or busy process's socket holds before the kernel drops datagrams, as the daemon sizes it.
+/// What a process's socket holds before the kernel drops datagrams, as the daemon sizes it.
 const SOCKET_BUFFER: usize = 8 << 20;
 
 /// The wall clock when the world is switched on: the first second of 2027.
@@ -48,11 +48,8 @@ struct Process {
     relay: Relay,
     clock: Clock,
     paused: bool,
-    /// What came while it was paused or busy, and its size.
-    socket: Vec<(Envelope, Vec<u8>)>,
-    waiting: usize,
-    /// It has begun a batch in this tick.
-    has_input: bool,
+    /// What has come since it last ran.
+    socket: Sack,
     costs: Costs,
     busy_until: Instant,
     /// Its questions to stores that have not been answered.
@@ -63,10 +60,6 @@ struct Process {
 }
 
 impl Process {
-    fn is_free(&self, now: Instant) -> bool {
-        !self.paused && self.busy_until < now + TICK
-    }
-
     fn spend(&mut self, now: Instant, time: Span) {
         self.busy_until = self.busy_until.max(now) + time;
     }
@@ -152,17 +145,9 @@ impl Machine {
     }
 
     /// A datagram reaches the host. [`Self::advance`] must follow.
-    pub fn deliver(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
-        match &mut self.process {
-            Some(process) if (process.is_free(now) || process.has_input) && process.socket.is_empty() => {
-                process.has_input = true;
-                process.take_in(now, envelope, datagram);
-            }
-            Some(process) if process.waiting < SOCKET_BUFFER => {
-                process.waiting += datagram.len();
-                process.socket.push((envelope, datagram.to_vec()));
-            }
-            _ => {}
+    pub fn deliver(&mut self, envelope: Envelope, datagram: &[u8]) {
+        if let Some(process) = self.process.as_mut().filter(|process| process.socket.bytes() < SOCKET_BUFFER) {
+            process.socket.push(0, envelope, datagram);
         }
     }
 
@@ -174,14 +159,13 @@ impl Machine {
         let Some(process) = self.process.as_mut().filter(|process| !process.paused) else {
             return Instant::NEVER;
         };
-        if !process.is_free(now) && !process.has_input {
+        if process.busy_until >= now + TICK {
             return process.busy_until;
         }
-        let reading = process.clock.read(now);
-        for (envelope, mut datagram) in std::mem::take(&mut process.socket) {
-            process.take_in(now, envelope, &mut datagram);
-        }
-        (process.waiting, process.has_input) = (0, false);
+        let (reading, mut socket) = (process.clock.read(now), std::mem::take(&mut process.socket));
+        socket.drain(|envelope, datagram| process.take_in(now, envelope, datagram));
+        socket.trim();
+        process.socket = socket;
         if process.told_to_drain && !process.draining {
             process.draining = true;
             process.relay.drain(reading);
@@ -225,9 +209,7 @@ impl Machine {
             relay: Relay::new(clock.read(now), setup),
             clock,
             paused,
-            socket: Vec::new(),
-            waiting: 0,
-            has_input: false,
+            socket: Sack::default(),
             costs: self.costs,
             busy_until: now,
             asked: BTreeMap::new(),

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use rayon::ThreadPool;
+use rayon::prelude::*;
 use relay::{Notice, Policy};
 use scenario::Scenario;
 use stage::{Fleet, Host, SiteNet};
@@ -17,6 +19,18 @@ use crate::throng::{Ground, Throng};
 /// Real relays are not started in the same instant, so their timers should not beat as one here.
 const START_SPREAD_TICKS: u64 = 1_000;
 
+/// With so many datagrams for its relays, a tick is long enough to be worth waking other threads for.
+const BUSY_TICK: usize = 100;
+const MACHINES_PER_THREAD: usize = 4;
+
+/// What one machine did in a tick.
+#[derive(Default)]
+struct Turn {
+    outbox: Outbox,
+    notices: Vec<Notice>,
+    deadline: Instant,
+}
+
 /// An island of relays. Its callers' datagrams pass through it too, on their way to and from other sites.
 pub struct Site {
     /// All that leaves it.
@@ -30,7 +44,11 @@ pub struct Site {
     id: SiteId,
     layout: Arc<Layout>,
     alarms: Alarms,
-    outbox: Outbox,
+    /// The machines whose turn it is, and how many datagrams have come for them.
+    due: Vec<usize>,
+    landed: usize,
+    turns: Vec<Turn>,
+    helpers: Option<Arc<ThreadPool>>,
     /// The network may damage a datagram, so it is given a copy.
     copy: Vec<u8>,
 }
@@ -44,6 +62,7 @@ impl Site {
         fleet: &Arc<Fleet>,
         policy: Policy,
         sample: &Sample,
+        helpers: Option<Arc<ThreadPool>>,
     ) -> Self {
         let throng = (!sample.is_all()).then(|| Throng::new(scenario, id, fleet, sample.least_share()));
         let costs = if sample.is_all() { Costs::default() } else { Costs::MEASURED };
@@ -52,9 +71,10 @@ impl Site {
             alarms.set(relay.index.into(), Tick(relay.weight(scenario.seed) % START_SPREAD_TICKS));
             Machine::new(relay, fleet.clone(), policy, costs, scenario.seed)
         };
-        let machines = fleet.directory.relays_at(id).map(machine).collect();
-        let (net, outbox) = (SiteNet::new(scenario, id), Outbox::default());
-        Self { net, machines, notices: Vec::new(), throng, id, layout, alarms, outbox, copy: Vec::new() }
+        let machines: Vec<_> = fleet.directory.relays_at(id).map(machine).collect();
+        let (net, turns) = (SiteNet::new(scenario, id), machines.iter().map(|_| Turn::default()).collect());
+        let (notices, due, copy) = Default::default();
+        Self { net, machines, notices, throng, id, layout, alarms, due, landed: 0, turns, helpers, copy }
     }
 
     /// The host of one relay, which will be advanced in the next tick.
@@ -88,7 +108,10 @@ impl Site {
     fn land(&mut self, envelope: Envelope, datagram: &mut [u8], post: &mut Post) {
         let now = envelope.at.time();
         match envelope.to.into() {
-            Address::Relay(relay) => self.touch(relay).deliver(now, envelope, datagram),
+            Address::Relay(relay) => {
+                self.landed += 1;
+                self.touch(relay).deliver(envelope, datagram);
+            }
             Address::Caller(Seat { site, crowd, .. }) => {
                 let at = Tick::nearest(now + self.net.access());
                 post.send(
@@ -101,28 +124,42 @@ impl Site {
         }
     }
 
-    fn advance(&mut self, now: Tick, index: usize, post: &mut Post) {
-        let (mut outbox, mut copy) = (std::mem::take(&mut self.outbox), std::mem::take(&mut self.copy));
-        let relay = self.machines[index].id;
-        let noticed = self.notices.len();
-        let notice = |notice| self.notices.push((now.time(), relay, notice));
-        let deadline = self.machines[index].advance(now.time(), &mut outbox, notice);
-        self.alarms.set(index, Tick::not_before(deadline).max(now.next()));
-        for (to, datagram) in outbox.iter() {
+    /// Advances the machines whose turn it is. They can't reach each other within a tick, so a busy site
+    /// spreads them over threads.
+    fn advance(&mut self, now: Tick, due: &[usize]) {
+        let is_busy = std::mem::take(&mut self.landed) >= BUSY_TICK;
+        let run = |machine: &mut Machine, turn: &mut Turn| {
+            turn.deadline = machine.advance(now.time(), &mut turn.outbox, |notice| turn.notices.push(notice));
+        };
+        match self.helpers.as_ref().filter(|_| is_busy) {
+            Some(helpers) => helpers.install(|| {
+                let all = self.machines.par_iter_mut().zip(&mut self.turns).enumerate();
+                let all = all.with_min_len(MACHINES_PER_THREAD).filter(|(index, _)| due.contains(index));
+                all.for_each(|(_, (machine, turn))| run(machine, turn));
+            }),
+            None => due.iter().for_each(|&index| run(&mut self.machines[index], &mut self.turns[index])),
+        }
+    }
+
+    /// Acts on what one machine did in its turn.
+    fn follow_up(&mut self, now: Tick, index: usize, post: &mut Post) {
+        let (mut turn, mut copy) = (std::mem::take(&mut self.turns[index]), std::mem::take(&mut self.copy));
+        let relay = RelayId { site: self.id, index: index as u8 };
+        self.alarms.set(index, Tick::not_before(turn.deadline).max(now.next()));
+        for (to, datagram) in turn.outbox.iter() {
             datagram.clone_into(&mut copy);
             let envelope = Envelope { at: now, from: Address::Relay(relay).into(), to: v4(to) };
             self.send(now, Host::Relay(relay), envelope, &mut copy, post);
         }
-        outbox.clear();
-        (self.outbox, self.copy) = (outbox, copy);
-
-        let has_noticed = self.notices.len() > noticed;
         self.with_throng(now, post, |throng, ground| {
-            if has_noticed {
+            if !turn.notices.is_empty() {
                 throng.currents.watch_gateway(ground.now, relay.index);
             }
             throng.obey(ground, index);
         });
+        self.notices.extend(turn.notices.drain(..).map(|notice| (now.time(), relay, notice)));
+        turn.outbox.clear();
+        (self.turns[index], self.copy) = (turn, copy);
     }
 
     fn with_throng(&mut self, now: Tick, post: &mut Post, act: impl FnOnce(&mut Throng, &mut Ground)) {
@@ -144,8 +181,10 @@ impl Island for Site {
             _ => self.land(envelope, datagram, post),
         });
         self.with_throng(now, post, |throng, ground| throng.tick(ground, now));
-        while let Some(index) = self.alarms.pop(now) {
-            self.advance(now, index, post);
-        }
+        let mut due = std::mem::take(&mut self.due);
+        due.extend(std::iter::from_fn(|| self.alarms.pop(now)));
+        self.advance(now, &due);
+        due.drain(..).for_each(|index| self.follow_up(now, index, post));
+        self.due = due;
     }
 }

@@ -3,6 +3,7 @@
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
+use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 use relay::{Policy, Relay, Sighting};
 use scenario::{INSIDE_SITE, Scenario};
@@ -16,6 +17,9 @@ use crate::engine::{Engine, Island, Post, Sack, Tick};
 use crate::layout::{Address, Layout};
 use crate::site::Site;
 use crate::throng::{self, Throng};
+
+/// A site with so many relays may be too much for one thread.
+const LARGE_SITE: u8 = 8;
 
 /// An island of any kind.
 enum Part {
@@ -49,7 +53,11 @@ impl World {
         let fleet = Arc::new(Fleet::new(scenario, root, 1, address));
         let layout = Arc::new(Layout::new(scenario, sample));
 
-        let site = |id| Part::Site(Box::new(Site::new(scenario, id, layout.clone(), &fleet, policy, sample)));
+        let pool = || ThreadPoolBuilder::new().num_threads(threads / 2).build().ok().map(Arc::new);
+        let has_large_site = world.sites.iter().any(|site| site.relays >= LARGE_SITE);
+        let helpers = (threads >= 4 && has_large_site).then(pool).flatten();
+
+        let site = |id| Part::Site(Box::new(Site::new(scenario, id, layout.clone(), &fleet, policy, sample, helpers.clone())));
         let mut parts: Vec<_> = world.ids().map(site).collect();
         parts.extend((0..world.stores.len()).map(|cell| Part::Cell(Box::new(Cell::new(scenario, cell)))));
         for site in world.ids() {

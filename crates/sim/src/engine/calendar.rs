@@ -10,7 +10,7 @@ use wire::{Instant, Span};
 pub const TICK: Span = Span::from_micros(100);
 
 /// An emptied sack keeps this much memory. There is one for each pair of islands, so one burst must not set its size.
-const KEPT_BYTES: usize = 16 << 10;
+const KEPT_BYTES: usize = 32 << 10;
 
 /// A count of [`TICK`]s since the world was switched on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,7 +73,7 @@ impl Sack {
         self.entries.push(Entry { envelope, source, start, end: self.bytes.len() as u32 });
     }
 
-    /// Hands over each datagram in turn, and keeps the memory.
+    /// Hands over each datagram in turn, and keeps some memory.
     pub fn drain(&mut self, mut take: impl FnMut(Envelope, &mut [u8])) {
         for entry in self.entries.drain(..) {
             take(entry.envelope, &mut self.bytes[entry.start as usize..entry.end as usize]);
@@ -87,6 +87,16 @@ impl Sack {
         let moved = |entry: Entry| Entry { start: entry.start + base, end: entry.end + base, ..entry };
         other.entries.extend(self.entries.drain(..).map(moved));
         other.bytes.append(&mut self.bytes);
+        self.trim();
+    }
+
+    /// The size of its datagrams together.
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Gives back the memory that a burst took.
+    pub fn trim(&mut self) {
         self.bytes.shrink_to(KEPT_BYTES);
         self.entries.shrink_to(KEPT_BYTES / 64);
     }
