@@ -63,6 +63,13 @@ impl Relay {
         pairs.map(|(from, to)| hop(&self.switch, from, to)).collect()
     }
 
+    /// How many links, counting each direction, this relay takes for down.
+    pub fn links_down(&self) -> usize {
+        let sites = || self.switch.directory.sites.keys().copied();
+        let is_down = |from, to| self.switch.table.link(from, to).standing == routing::Standing::Down;
+        sites().map(|from| sites().filter(|&to| is_down(from, to)).count()).sum()
+    }
+
     /// One link, as this relay knows it.
     pub fn link(&self, from: SiteId, to: SiteId) -> Hop {
         hop(&self.switch, from, to)

@@ -8,6 +8,7 @@ mod engine;
 mod layout;
 mod machine;
 mod sample;
+pub mod scale;
 mod simulation;
 mod site;
 pub mod sweep;
@@ -15,6 +16,7 @@ mod throng;
 mod world;
 
 use check::{Run, Tape};
+use machine::Costs;
 use relay::Policy;
 pub use sample::Sample;
 use scenario::Scenario;
@@ -39,7 +41,8 @@ pub fn run_sampled(
     threads: usize,
     watcher: &mut dyn Watcher,
 ) -> (Run, Vec<Tape>) {
-    let mut simulation = Simulation::start(scenario, sample, policy, threads, watcher);
+    let costs = if sample.is_all() { Costs::default() } else { Costs::MEASURED };
+    let mut simulation = Simulation::start(scenario, sample, costs, policy, threads, watcher);
     while simulation.step() {}
     simulation.records()
 }

@@ -8,6 +8,7 @@ use scenario::Scenario;
 use stage::{Action, CENSUS, COLLECTION, Faults, Script, Workload};
 use wire::{Instant, RelayId, Span, mix};
 
+use crate::machine::Costs;
 use crate::sample::{STRATUM, Sample};
 use crate::world::World;
 
@@ -79,12 +80,11 @@ impl<'a> Simulation<'a> {
     /// Starts the world, and runs it until calls can be placed.
     pub fn start(
         scenario: &Scenario,
-        sample: Sample,
-        policy: Policy,
+        sample: Sample, costs: Costs, policy: Policy,
         threads: usize,
         watcher: &'a mut dyn Watcher,
     ) -> Self {
-        let mut world = World::new(scenario, &sample, policy, threads);
+        let mut world = World::new(scenario, &sample, costs, policy, threads);
         let mut unready = None;
         while world.now() == Instant(0) || (unready.is_some() && world.now() < Instant(0) + LONGEST_START) {
             world.run_until(world.now() + STRETCH);

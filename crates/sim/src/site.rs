@@ -60,12 +60,11 @@ impl Site {
         id: SiteId,
         layout: Arc<Layout>,
         fleet: &Arc<Fleet>,
-        policy: Policy,
+        (policy, costs): (Policy, Costs),
         sample: &Sample,
         helpers: Option<Arc<ThreadPool>>,
     ) -> Self {
         let throng = (!sample.is_all()).then(|| Throng::new(scenario, id, fleet, sample.least_share()));
-        let costs = if sample.is_all() { Costs::default() } else { Costs::MEASURED };
         let mut alarms = Alarms::default();
         let machine = |relay: RelayId| {
             alarms.set(relay.index.into(), Tick(relay.weight(scenario.seed) % START_SPREAD_TICKS));

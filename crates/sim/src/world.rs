@@ -15,11 +15,15 @@ use crate::cell::Cell;
 use crate::crowd::Crowd;
 use crate::engine::{Engine, Island, Post, Sack, Tick};
 use crate::layout::{Address, Layout};
+use crate::machine::Costs;
 use crate::site::Site;
 use crate::throng::{self, Throng};
 
 /// A site with so many relays may be too much for one thread.
 const LARGE_SITE: u8 = 8;
+
+/// A world with more is freed on all cores.
+const MANY_RELAYS: usize = 200;
 
 /// An island of any kind.
 enum Part {
@@ -46,7 +50,7 @@ pub struct World {
 
 impl World {
     /// The world of `scenario`, just switched on.
-    pub fn new(scenario: &Scenario, sample: &Sample, policy: Policy, threads: usize) -> Self {
+    pub fn new(scenario: &Scenario, sample: &Sample, costs: Costs, policy: Policy, threads: usize) -> Self {
         let world = &scenario.world;
         let root = Secret([0; 32]).derive(&scenario.seed.to_be_bytes());
         let address = |relay| SocketAddrV4::from(Address::Relay(relay)).into();
@@ -57,7 +61,7 @@ impl World {
         let has_large_site = world.sites.iter().any(|site| site.relays >= LARGE_SITE);
         let helpers = (threads >= 4 && has_large_site).then(pool).flatten();
 
-        let site = |id| Part::Site(Box::new(Site::new(scenario, id, layout.clone(), &fleet, policy, sample, helpers.clone())));
+        let site = |id| Part::Site(Box::new(Site::new(scenario, id, layout.clone(), &fleet, (policy, costs), sample, helpers.clone())));
         let mut parts: Vec<_> = world.ids().map(site).collect();
         parts.extend((0..world.stores.len()).map(|cell| Part::Cell(Box::new(Cell::new(scenario, cell)))));
         for site in world.ids() {
@@ -174,7 +178,7 @@ impl World {
 impl Drop for World {
     /// One thread would take half a minute to free a planet.
     fn drop(&mut self) {
-        if self.throngs().next().is_some() {
+        if self.sites().map(|site| site.machines.len()).sum::<usize>() > MANY_RELAYS {
             self.engine.islands.par_drain(..).with_max_len(1).for_each(drop);
         }
     }

@@ -97,7 +97,7 @@ pub fn report(machines: &[Machine]) -> Report {
             .collect(),
         groups: groups(scenario, &heads, &outcomes, &tally),
         worst_calls: figures::worst(&setting, None, &outcomes, |_| true),
-        timeline: tally.course.timeline(&up, &queues, world),
+        timeline: tally.course.timeline(&up, &queues, &network.totals, world),
     };
     report.held_to(&scenario.expect)
 }

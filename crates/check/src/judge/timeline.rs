@@ -3,14 +3,14 @@
 use std::cmp::Reverse;
 
 use scenario::World;
-use wire::{Rate, Span};
+use wire::{Purpose, Rate, Span};
 
 use super::census::Concurrency;
 use super::queues::{Place, Queue};
 use super::stats::{Histogram, Weight, ratio};
 use super::stream::{Fate, Gap};
 use super::time::{MS, Period, Time, millis, time};
-use crate::{Load, Timeline, WINDOW};
+use crate::{Totals, Load, Timeline, WINDOW};
 
 /// More points than this would be finer than a plot's pixels can show.
 const MOST_STEPS: u64 = 300;
@@ -61,7 +61,7 @@ impl Course {
         }
     }
 
-    pub fn timeline(&self, calls: &Concurrency, queues: &[Queue], world: &World) -> Timeline {
+    pub fn timeline(&self, calls: &Concurrency, queues: &[Queue], totals: &Totals, world: &World) -> Timeline {
         let delays: Vec<_> = self.steps.iter().map(|step| step.delays.spread()).collect();
         let worth_a_plot =
             |queue: &&Queue| matches!(queue.place, Place::Link(_)) || queue.untouched_drops() > 0;
@@ -81,9 +81,16 @@ impl Course {
                 .iter()
                 .map(|s| ratio(s.lost, s.sent).map(|l| rounded(l * 100.0)))
                 .collect(),
+            link_state_pps: self.periods().map(|period| self.link_state_pps(totals, period)).collect(),
             loads_left_out: queues.len().saturating_sub(MOST_LOADS) as u64,
             loads: queues.iter().take(MOST_LOADS).map(|queue| self.load(queue, world)).collect(),
         }
+    }
+
+    fn link_state_pps(&self, totals: &Totals, period: Period) -> u64 {
+        let windows = (period.start / time(WINDOW)) as usize..(period.end / time(WINDOW)) as usize;
+        let count: u64 = windows.map(|window| totals.datagrams[Purpose::LinkState as usize].at(window)).sum();
+        count * Span::from_secs(1).0 / self.step as u64
     }
 
     fn load(&self, queue: &Queue, world: &World) -> Load {

@@ -65,6 +65,11 @@ impl Meter {
         self.bytes_turned_away.add(since, bytes);
     }
 
+    /// All that the queue has taken.
+    pub fn bytes(&self) -> u64 {
+        self.bytes.sum(usize::MAX)
+    }
+
     /// Adds what another meter saw of the same queue.
     pub fn merge(&mut self, other: &Self) {
         self.bytes.merge(&other.bytes);
@@ -89,6 +94,11 @@ impl Totals {
     /// One relay sent another so many datagrams, within its site or beyond.
     pub fn between_relays(&mut self, since: Span, purpose: Purpose, datagrams: u64) {
         self.datagrams[purpose as usize].add(since, datagrams);
+    }
+
+    /// All that relays have sent each other for one purpose.
+    pub fn datagrams(&self, purpose: Purpose) -> u64 {
+        self.datagrams[purpose as usize].sum(usize::MAX)
     }
 
     /// Adds what was counted elsewhere.

@@ -225,6 +225,8 @@ pub struct Timeline {
     pub delay_max_ms: Vec<Option<f64>>,
     #[serde(serialize_with = "on_one_line")]
     pub loss_percent: Vec<Option<f64>>,
+    #[serde(serialize_with = "on_one_line")]
+    pub link_state_pps: Vec<u64>,
     pub loads: Vec<Load>,
     pub loads_left_out: u64,
 }

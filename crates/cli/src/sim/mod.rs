@@ -1,6 +1,7 @@
 //! `meshline sim`
 
 mod run;
+mod scale;
 mod sweep;
 
 use std::num::NonZeroUsize;
@@ -16,6 +17,8 @@ pub enum Args {
     Run(run::Args),
     /// Look for broken promises in many small random scenarios
     Sweep(sweep::Args),
+    /// Measure probes, link state, convergence and memory in ever larger worlds
+    Scale(scale::Args),
 }
 
 impl Args {
@@ -23,6 +26,7 @@ impl Args {
         match self {
             Self::Run(args) => args.run(),
             Self::Sweep(args) => args.run(),
+            Self::Scale(args) => args.run(),
         }
     }
 }

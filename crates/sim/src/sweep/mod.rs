@@ -14,6 +14,7 @@ pub use invent::invent;
 use relay::Policy;
 use scenario::{Atlas, Scenario};
 
+use crate::{Costs, Sample};
 use crate::simulation::Simulation;
 
 /// What became of one scenario.
@@ -64,7 +65,7 @@ pub fn trial(scenario: &Scenario, policy: Policy) -> Trial {
 fn examine(scenario: &Scenario, policy: Policy) -> Trial {
     let mut nobody = ();
     let mut simulation =
-        Simulation::start(scenario, crate::Sample::of(scenario, None), policy, 1, &mut nobody);
+        Simulation::start(scenario, Sample::of(scenario, None), Costs::default(), policy, 1, &mut nobody);
     // Later, a run becomes invalid only when a random fault finds no target, which is no fault of the relays.
     let mut failures = simulation.run.invalid.clone();
     let mut audit = Audit::new(scenario);
