@@ -106,7 +106,8 @@ impl Host {
                     .chain(standby)
                     .for_each(|relay| cx.switch.tell(cx.now, relay, Signal::Hello(hello)));
             }
-            if is_due && (self.contact.peer.is_none() || self.contact.tries > 1) {
+            let has_fled_too = |peer: Hello| self.is_away(cx) && peer.location.edge.site == self.home();
+            if is_due && (self.contact.peer.is_none_or(has_fled_too) || self.contact.tries > 1) {
                 for site in self.meeting_places(cx) {
                     cx.switch.signal(cx.now, site, Address::Role(hello.leg.call.0), Signal::Seek(hello));
                 }
@@ -131,17 +132,33 @@ impl Host {
 
     /// Both parties' home sites, so that the later to join finds the other next door. If neither can
     /// be reached, it is a site that the call's hash picks.
+    ///
+    /// A large world takes seconds to learn that a site is dark, so a party that had to leave home also
+    /// goes where both would turn.
     fn meeting_places(&self, cx: &mut Context) -> Vec<SiteId> {
-        let directory = cx.switch.directory.clone();
+        let (directory, is_away) = (cx.switch.directory.clone(), self.is_away(cx));
         let paths = cx.switch.signal_paths();
         let is_reachable = |site: &SiteId| paths.cost_to(*site).is_some();
         let mut places: Vec<_> = self.pass.homes.into_iter().filter(is_reachable).collect();
+        if is_away {
+            let homes = self.pass.homes.iter().filter_map(|home| directory.sites.get(home));
+            places.extend(homes.filter_map(|home| home.neighbours.iter().copied().find(is_reachable)));
+        }
+        places.sort_unstable();
         places.dedup();
         if places.is_empty() {
             let sites = directory.sites.keys().copied().filter(is_reachable);
             places.extend(sites.max_by_key(|site| mix(self.pass.leg.call.0, site.0.into())));
         }
         places
+    }
+
+    fn home(&self) -> SiteId {
+        self.pass.homes[0]
+    }
+
+    fn is_away(&self, cx: &Context) -> bool {
+        cx.switch.me.site != self.home()
     }
 
     fn is_starved(&self, cx: &Context) -> bool {

@@ -273,7 +273,8 @@ impl Extras {
         };
         (extra.edge, extra.standby) = (Some(edge), best(Some(edge)));
         extra.epoch.moves += 1;
-        let Extra { leg, class, homes, epoch, .. } = *extra;
+        let Extra { leg, class, epoch, .. } = *extra;
+        let homes = [leg.party, leg.party.other()].map(|party| extra.homes[party as usize]);
         let standby = extra.standby.map(|index| relay(ground.site, index));
         let ticket = extra.ticket.as_ref().map(|ticket| Ticket(ticket.to_vec()));
         if let Some((relay, now)) = ground.stir(edge) {
