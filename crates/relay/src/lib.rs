@@ -195,6 +195,7 @@ impl Relay {
         self.sharing.tick(now, switch);
         self.edge.tick(now, switch);
         self.meeting.tick(now);
+        switch.events.shrink_to_fit();
     }
 
     fn handle_trunk_events(&mut self, now: Instant) {

@@ -190,7 +190,7 @@ impl Books {
                 resource,
                 capacity: tariff.capacity,
                 primary,
-                peak: primary + tariff.worst(total.backups.values()),
+                peak: primary + tariff.worst(total.triggered()),
             }
         };
         self.totals.iter().filter(|(_, total)| !total.is_empty()).map(balance).collect()
@@ -244,8 +244,8 @@ impl Tariff {
 
     /// All of a site's relays but one, since any of them may die and leave its calls to the others.
     pub fn of_site(directory: &Directory, site: SiteId) -> Self {
-        let members = || directory.relays_at(site).filter_map(|relay| directory.member(relay));
-        let relays = members().count() as u64;
+        let members = || directory.sites.get(&site).into_iter().flat_map(|site| site.relays.values());
+        let relays = directory.sites.get(&site).map_or(0, |site| site.relays.len() as u64);
         let least = members().map(|relay| relay.rate).min().unwrap_or_default();
         let packets = members().filter_map(|relay| relay.packets).min();
         // A stream is sent once in a site where all are gateways, and else by an edge and a gateway.
@@ -270,11 +270,11 @@ impl Tariff {
     /// Whether `total` fits after every failure in which its newest part, `added`, is carried here.
     fn allows(&self, total: &Demand, added: &Demand) -> bool {
         let triggered = if added.backups.is_empty() {
-            self.worst(total.backups.values())
+            self.worst(total.triggered())
         } else {
-            self.worst(added.backups.keys().filter_map(|risk| total.backups.get(risk)))
+            self.worst(added.backups.iter().filter_map(|&(risk, _)| total.triggered_by(risk)))
         };
-        let videos = total.primary.video + total.backups.values().map(|load| load.video).max().unwrap_or(0);
+        let videos = total.primary.video + total.triggered().map(|load| load.video).max().unwrap_or(0);
         let bursts = if videos > 1 { self.burst_room } else { Rate::ZERO };
         self.price(total.primary) + triggered + bursts <= self.capacity
     }

@@ -1,7 +1,5 @@
 //! What a route needs, of what, and in the event of which failure.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use wire::{Class, Route, SiteId};
 
@@ -67,8 +65,8 @@ impl Load {
 pub struct Demand {
     /// Now.
     pub primary: Load,
-    /// On top of that, after each failure.
-    pub backups: BTreeMap<Risk, Load>,
+    /// On top of that, after each failure. In a sum they are in order, and most sums have only a few.
+    pub backups: Vec<(Risk, Load)>,
 }
 
 impl Demand {
@@ -79,7 +77,7 @@ impl Demand {
         let links = primary.links().map(|(a, b)| Risk::Link(a.min(b), a.max(b)));
         let sites = primary.transit().iter().filter(|site| !backup.transit().contains(site));
         let risks = links.chain(sites.copied().map(Risk::Site));
-        let now = Self { primary: load, backups: BTreeMap::new() };
+        let now = Self { primary: load, backups: Vec::new() };
         let later = Self { primary: Load::default(), backups: risks.map(|risk| (risk, load)).collect() };
 
         let mut uses: Vec<_> = resources(&primary).map(|resource| (resource, Role::Primary)).collect();
@@ -94,13 +92,31 @@ impl Demand {
     /// Adds `other` if `sign` is 1, and takes it away if it is -1.
     pub(crate) fn adjust(&mut self, other: &Self, sign: i32) {
         self.primary.adjust(other.primary, sign);
-        for (&risk, &load) in &other.backups {
-            let sum = self.backups.entry(risk).or_default();
+        for &(risk, load) in &other.backups {
+            let place = self.place_of(risk).unwrap_or_else(|place| {
+                self.backups.insert(place, (risk, Load::default()));
+                place
+            });
+            let sum = &mut self.backups[place].1;
             sum.adjust(load, sign);
             if *sum == Load::default() {
-                self.backups.remove(&risk);
+                self.backups.remove(place);
             }
         }
+    }
+
+    /// What each failure adds.
+    pub(crate) fn triggered(&self) -> impl Iterator<Item = &Load> {
+        self.backups.iter().map(|(_, load)| load)
+    }
+
+    /// What one failure adds to a sum.
+    pub(crate) fn triggered_by(&self, risk: Risk) -> Option<&Load> {
+        Some(&self.backups[self.place_of(risk).ok()?].1)
+    }
+
+    fn place_of(&self, risk: Risk) -> Result<usize, usize> {
+        self.backups.binary_search_by_key(&risk, |&(risk, _)| risk)
     }
 
     /// Whether it needs nothing.

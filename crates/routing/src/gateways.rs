@@ -36,6 +36,7 @@ impl Gateways {
             ranked.iter().filter_map(|&relay| directory.member(relay)).map(|relay| relay.rate / 2).min();
         let needed = directory.capacity(site, other).0.div_ceil(half.unwrap_or(Rate::ZERO).0.max(1)) as usize;
         ranked.truncate(needed.saturating_add(1).max(SMALL_SITE));
+        ranked.shrink_to_fit();
         let whole_site = ranked.len() == relays;
         Self { width: if whole_site { relays } else { needed.max(2) }, ranked, whole_site }
     }

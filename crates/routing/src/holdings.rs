@@ -107,7 +107,7 @@ fn abridged(demand: &Demand) -> Demand {
     let mut short = demand.clone();
     let mut worst = Load::default();
     while short.backups.len() >= PAGE
-        && let Some((_, load)) = short.backups.pop_last()
+        && let Some((_, load)) = short.backups.pop()
     {
         worst = Load { audio: worst.audio.max(load.audio), video: worst.video.max(load.video) };
     }

@@ -15,6 +15,9 @@ use crate::layout::Address;
 /// What a process's socket holds before the kernel drops datagrams, as the daemon sizes it.
 const SOCKET_BUFFER: usize = 8 << 20;
 
+/// Memory for so many bytes of datagrams is kept from tick to tick.
+const USUAL_BATCH: usize = 8 << 10;
+
 /// The wall clock when the world is switched on: the first second of 2027.
 const SWITCHED_ON: u64 = 1_798_761_600;
 
@@ -146,7 +149,8 @@ impl Machine {
 
     /// A datagram reaches the host. [`Self::advance`] must follow.
     pub fn deliver(&mut self, envelope: Envelope, datagram: &[u8]) {
-        if let Some(process) = self.process.as_mut().filter(|process| process.socket.bytes() < SOCKET_BUFFER) {
+        if let Some(process) = self.process.as_mut().filter(|process| process.socket.bytes() < SOCKET_BUFFER)
+        {
             process.socket.push(0, envelope, datagram);
         }
     }
@@ -164,7 +168,7 @@ impl Machine {
         }
         let (reading, mut socket) = (process.clock.read(now), std::mem::take(&mut process.socket));
         socket.drain(|envelope, datagram| process.take_in(now, envelope, datagram));
-        socket.trim();
+        socket.trim(USUAL_BATCH);
         process.socket = socket;
         if process.told_to_drain && !process.draining {
             process.draining = true;

@@ -80,7 +80,9 @@ impl<'a> Simulation<'a> {
     /// Starts the world, and runs it until calls can be placed.
     pub fn start(
         scenario: &Scenario,
-        sample: Sample, costs: Costs, policy: Policy,
+        sample: Sample,
+        costs: Costs,
+        policy: Policy,
         threads: usize,
         watcher: &'a mut dyn Watcher,
     ) -> Self {
@@ -98,7 +100,8 @@ impl<'a> Simulation<'a> {
         world.throngs().for_each(|throng| throng.extras.end = zero + scenario.duration);
         let calls = if sample.is_all() { &WHOLE[..] } else { &SAMPLED };
         run.modelled.extend(calls.iter().chain(&MODELLED).map(|&text| text.to_owned()));
-        run.invalid.extend(unready.map(|relay| format!("{} never became ready", scenario.world.relay_name(relay))));
+        run.invalid
+            .extend(unready.map(|relay| format!("{} never became ready", scenario.world.relay_name(relay))));
         let (workload, faults) = (Workload::new(scenario, zero), Faults::new(scenario, zero));
         Self { world, run, script: Script::new(scenario, &policy, zero), workload, faults, sample, watcher }
     }

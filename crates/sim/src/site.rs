@@ -23,6 +23,9 @@ const START_SPREAD_TICKS: u64 = 1_000;
 const BUSY_TICK: usize = 100;
 const MACHINES_PER_THREAD: usize = 4;
 
+/// The memory for more datagrams than this is not kept.
+const USUAL_OUTPUT: usize = 24;
+
 /// What one machine did in a tick.
 #[derive(Default)]
 struct Turn {
@@ -157,6 +160,9 @@ impl Site {
             throng.obey(ground, index);
         });
         self.notices.extend(turn.notices.drain(..).map(|notice| (now.time(), relay, notice)));
+        if turn.outbox.len() > USUAL_OUTPUT {
+            turn = Turn::default();
+        }
         turn.outbox.clear();
         (self.turns[index], self.copy) = (turn, copy);
     }

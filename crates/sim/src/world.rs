@@ -61,7 +61,17 @@ impl World {
         let has_large_site = world.sites.iter().any(|site| site.relays >= LARGE_SITE);
         let helpers = (threads >= 4 && has_large_site).then(pool).flatten();
 
-        let site = |id| Part::Site(Box::new(Site::new(scenario, id, layout.clone(), &fleet, (policy, costs), sample, helpers.clone())));
+        let site = |id| {
+            Part::Site(Box::new(Site::new(
+                scenario,
+                id,
+                layout.clone(),
+                &fleet,
+                (policy, costs),
+                sample,
+                helpers.clone(),
+            )))
+        };
         let mut parts: Vec<_> = world.ids().map(site).collect();
         parts.extend((0..world.stores.len()).map(|cell| Part::Cell(Box::new(Cell::new(scenario, cell)))));
         for site in world.ids() {

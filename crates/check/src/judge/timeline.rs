@@ -10,7 +10,7 @@ use super::queues::{Place, Queue};
 use super::stats::{Histogram, Weight, ratio};
 use super::stream::{Fate, Gap};
 use super::time::{MS, Period, Time, millis, time};
-use crate::{Totals, Load, Timeline, WINDOW};
+use crate::{Load, Timeline, Totals, WINDOW};
 
 /// More points than this would be finer than a plot's pixels can show.
 const MOST_STEPS: u64 = 300;
@@ -61,7 +61,13 @@ impl Course {
         }
     }
 
-    pub fn timeline(&self, calls: &Concurrency, queues: &[Queue], totals: &Totals, world: &World) -> Timeline {
+    pub fn timeline(
+        &self,
+        calls: &Concurrency,
+        queues: &[Queue],
+        totals: &Totals,
+        world: &World,
+    ) -> Timeline {
         let delays: Vec<_> = self.steps.iter().map(|step| step.delays.spread()).collect();
         let worth_a_plot =
             |queue: &&Queue| matches!(queue.place, Place::Link(_)) || queue.untouched_drops() > 0;

@@ -33,6 +33,11 @@ const RETRY_AFTER: Span = Span::from_secs(5);
 /// How far beyond an even share of its site's room one edge may go.
 const UNEVENNESS: f64 = 1.12;
 
+/// A failure may displace 200,000 calls, whose asks for new backups would deafen one steward for seconds.
+/// So a site's edges together make one such ask in this time, and may save up this much of them.
+const TURN: Span = Span::from_micros(50);
+const SAVED_TURNS: Span = Span::from_millis(50);
+
 /// What stewards have lately said is full. One call's answer saves the others a round trip.
 #[derive(Default)]
 pub(super) struct Shortages(FxHashMap<(Resource, Class, Option<Path>), Instant>);
@@ -61,7 +66,9 @@ impl Shortages {
 
 /// A leg's dealings with the stewards.
 pub(super) struct Asking {
-    open: Option<Open>,
+    open: Option<Box<Open>>,
+    /// It has waited for its turn to ask.
+    has_turn: bool,
     attempt: u32,
     first_try: Option<Instant>,
     silences: u8,
@@ -80,6 +87,7 @@ impl Asking {
     pub fn new(cx: &mut Context) -> Self {
         Self {
             open: None,
+            has_turn: false,
             attempt: cx.roll() as u32,
             first_try: None,
             silences: 0,
@@ -111,8 +119,22 @@ impl Asking {
         self.denials = 0;
     }
 
+    /// Whether a leg that is under way may ask now. If not, it is given the edge's next free turn.
+    fn take_turn(&mut self, cx: &mut Context) -> bool {
+        if std::mem::take(&mut self.has_turn) {
+            return true;
+        }
+        let edges = cx.switch.neighbours.mates.len() as u64 + 1;
+        let turn = cx.desk.next_turn.max(cx.now - SAVED_TURNS);
+        cx.desk.next_turn = turn + TURN * edges;
+        if turn > cx.now {
+            (self.has_turn, self.not_before) = (true, turn);
+        }
+        !self.has_turn
+    }
+
     pub fn abandon(&mut self, cx: &mut Context) {
-        if let Some(Open { ask, .. }) = self.open.take() {
+        if let Some(Open { ask, .. }) = self.open.take().map(|open| *open) {
             ask.sites()
                 .into_iter()
                 .for_each(|site| cx.switch.tell_steward(cx.now, site, Signal::Withdraw(ask)));
@@ -168,6 +190,9 @@ impl Host {
 
     /// Asks for `route`, but for what is `held` already.
     pub fn ask(&mut self, cx: &mut Context, route: Route, held: Option<Route>) {
+        if self.course.is_some() && !self.asking.take_turn(cx) {
+            return;
+        }
         let asking = &mut self.asking;
         asking.attempt = asking.attempt.wrapping_add(1);
         let ask = Ask { leg: self.pass.leg, attempt: asking.attempt, class: self.pass.class, route, held };
@@ -179,7 +204,7 @@ impl Host {
         let farthest = unanswered.iter().filter_map(|&site| paths.cost_to(site)).max().unwrap_or_default();
         let wait = LONGEST_WAIT.min(farthest * 2 + ANSWER_SLACK * (u64::from(asking.silences) + 1));
         unanswered.iter().for_each(|&site| cx.switch.tell_steward(cx.now, site, Signal::Ask(ask)));
-        asking.open = Some(Open { ask, unanswered, until: cx.now + wait });
+        asking.open = Some(Box::new(Open { ask, unanswered, until: cx.now + wait }));
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, from: SiteId, ask: &Ask, is_granted: bool) {

@@ -58,6 +58,8 @@ struct Desk {
     wall_clock: (u64, Instant),
     dice: u64,
     is_draining: bool,
+    /// When a leg that is under way may next ask for room.
+    next_turn: Instant,
     orders: VecDeque<Orders>,
 }
 
@@ -96,6 +98,7 @@ impl Edge {
             wall_clock: (unix_time, now),
             dice,
             is_draining: false,
+            next_turn: now,
             orders: VecDeque::new(),
         };
         Self { guests: Vec::new(), alarms: BinaryHeap::new(), desk, ticks: dice >> 8, noticed: (0, 0) }
@@ -123,6 +126,10 @@ impl Edge {
     fn seat(&mut self, now: Instant, switch: &mut Switch, guest: Guest) {
         let id = guest.id;
         if self.guests.len() <= id.slot() {
+            // Doubling would leave a third of a large table unused.
+            if self.guests.capacity() <= id.slot() {
+                self.guests.reserve_exact(id.slot() * 9 / 8 + 8 - self.guests.len());
+            }
             self.guests.resize_with(id.slot() + 1, || None);
         }
         if let Some(earlier) = self.guests[id.slot()].replace(guest) {
@@ -234,6 +241,7 @@ impl Edge {
             }
         }
         self.desk.shortages.forget(now);
+        self.desk.orders.shrink_to_fit();
         if self.desk.is_draining {
             self.send_away(now, switch, |slot| slot as u64 % 4 == self.ticks % 4);
         }

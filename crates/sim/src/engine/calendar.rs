@@ -87,7 +87,7 @@ impl Sack {
         let moved = |entry: Entry| Entry { start: entry.start + base, end: entry.end + base, ..entry };
         other.entries.extend(self.entries.drain(..).map(moved));
         other.bytes.append(&mut self.bytes);
-        self.trim();
+        self.trim(KEPT_BYTES);
     }
 
     /// The size of its datagrams together.
@@ -95,10 +95,10 @@ impl Sack {
         self.bytes.len()
     }
 
-    /// Gives back the memory that a burst took.
-    pub fn trim(&mut self) {
-        self.bytes.shrink_to(KEPT_BYTES);
-        self.entries.shrink_to(KEPT_BYTES / 64);
+    /// Gives back the memory that a burst took, beyond so many `bytes`.
+    pub fn trim(&mut self, bytes: usize) {
+        self.bytes.shrink_to(bytes);
+        self.entries.shrink_to(bytes / 64);
     }
 
     /// Whether it holds nothing.

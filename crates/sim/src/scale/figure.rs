@@ -92,7 +92,9 @@ fn panel(place: u8, title: &str, powers: [i32; 2], lines: &[Line], all: &[Measur
         let points = || all.iter().filter_map(|it| Some((x(it.size.relays() as f64), y(value(it)?))));
         let line: String = points().map(|(x, y)| format!("{x:.1},{y:.1} ")).collect();
         parts.push(format!("<polyline points='{line}' fill='none' stroke='{colour}' stroke-width='2'/>"));
-        parts.extend(points().map(|(x, y)| format!("<circle cx='{x:.1}' cy='{y:.1}' r='3' fill='{colour}'/>")));
+        parts.extend(
+            points().map(|(x, y)| format!("<circle cx='{x:.1}' cy='{y:.1}' r='3' fill='{colour}'/>")),
+        );
         let below = height + 42.0 + 16.0 * f64::from(row);
         parts.push(format!("<text y='{below}' fill='{colour}'>● {name}</text>"));
     }

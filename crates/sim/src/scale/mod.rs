@@ -95,7 +95,8 @@ pub fn measure(
 
     let world = &scenario.world;
     let continent = |site| &world.site(site).city.continent;
-    let (near, far): (Vec<_>, Vec<_>) = world.ids().partition(|&site| continent(site) == continent(SiteId(0)));
+    let (near, far): (Vec<_>, Vec<_>) =
+        world.ids().partition(|&site| continent(site) == continent(SiteId(0)));
     let crossing = 2 * near.len() * far.len();
     let mut learns = |change, down| time_to_learn(&mut simulation, change, down).map(seconds);
     let cut = Harm::Link([SiteId(0), SiteId(1)], LinkHarm::Cut { one_way: false });

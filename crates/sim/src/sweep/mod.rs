@@ -14,8 +14,8 @@ pub use invent::invent;
 use relay::Policy;
 use scenario::{Atlas, Scenario};
 
-use crate::{Costs, Sample};
 use crate::simulation::Simulation;
+use crate::{Costs, Sample};
 
 /// What became of one scenario.
 #[derive(Clone, Debug, Default)]

@@ -187,6 +187,9 @@ impl Extras {
     /// Takes a party that will attach `at` that time.
     pub(super) fn seat(&mut self, at: Instant, extra: Extra) {
         let seat = self.free.pop().unwrap_or_else(|| {
+            if self.seats.len() == self.seats.capacity() {
+                self.seats.reserve_exact(self.seats.len() / 8 + 1);
+            }
             self.seats.push(None);
             self.seats.len() as u32 - 1
         });

@@ -120,6 +120,13 @@ impl Store {
         self.unsent = 0;
     }
 
+    /// Gives back its memory, if it holds nothing.
+    pub fn shrink(&mut self) {
+        if self.bundles.is_empty() {
+            (self.bytes, self.bundles) = Default::default();
+        }
+    }
+
     /// Forgets the oldest bundles, as far as nothing more can be done with them.
     pub fn prune(&mut self, now: Instant) {
         while let Some(oldest) = self.bundles.front() {

@@ -40,6 +40,9 @@ impl Session {
         }
         if let Some(outflow) = &mut self.outflow {
             outflow.store.prune(now);
+            if self.side.is_relay() && outflow.congestion.is_none() {
+                outflow.store.shrink();
+            }
             outflow.budget.top_up(now, self.meter.rate(now));
             self.send_bundles(now, closing, out, shared);
             self.send_resends(now, out, shared);
