@@ -1,9 +1,11 @@
 //! `meshline lab`
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -65,6 +67,9 @@ pub enum Args {
         /// The file for party B's
         b: PathBuf,
     },
+    /// Become a program that dies with the lab that started it
+    #[command(hide = true)]
+    Tether { lab: u32, program: PathBuf, arguments: Vec<OsString> },
 }
 
 #[derive(clap::Args)]
@@ -97,6 +102,9 @@ impl Args {
             Self::Up { setting, dir } => {
                 let (scenario, options) = setting.load(dir)?;
                 up(&scenario, &options)?;
+            }
+            Self::Tether { lab, program, arguments } => {
+                Err(lab::tether(lab, Command::new(program).args(arguments)))?
             }
             Self::Fault { dir, fault } => println!("{}", Remote::at(&dir).fault(&fault)?),
             Self::Call { dir, from, to, video, a, b } => {

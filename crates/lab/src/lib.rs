@@ -27,6 +27,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 pub use demo::Demo;
+pub use hosts::tether;
 pub use run::{Progress, run};
 pub use threads::Stop;
 pub use up::{Blow, Cluster, Handle, Lab, RelayEntry, Remote, StoreEntry};

@@ -107,7 +107,9 @@ fn a_run_in_which_the_lab_stalled_is_invalid() {
     let _turn = take_turn();
     let dir = tempfile::tempdir().unwrap();
     let mut lab = Running(lab_run(dir.path(), 5, "").arg("--redb").spawn().unwrap());
-    eventually("time 0", || dir.path().join("records").read_dir().ok()?.next()?.ok());
+    let threads = || std::fs::read_dir(format!("/proc/{}/task", lab.0.id())).unwrap().flatten();
+    let is_crowd = |name| std::fs::read_to_string(name).is_ok_and(|name| name == "crowd\n");
+    eventually("time 0", || threads().map(|thread| thread.path().join("comm")).any(is_crowd).then_some(()));
     std::thread::sleep(Duration::from_millis(1_500));
     signal("STOP", lab.0.id().into());
     std::thread::sleep(Duration::from_millis(500));

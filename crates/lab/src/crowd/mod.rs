@@ -39,7 +39,7 @@ enum Order {
 /// What becomes of what the parties experience.
 #[derive(Clone)]
 pub enum Audience {
-    /// It is written to the records in the lab's folder.
+    /// It is recorded, in memory: a write to a disk that etcd keeps syncing could hold up the whole crowd.
     Records,
     /// Some of it is passed on as it happens, and none is kept.
     Live(Sender<Vec<stage::Glimpse>>),
@@ -66,12 +66,10 @@ impl Crowds {
     pub fn start(world: &Arc<World>, script: &Arc<Script>, audience: &Audience) -> io::Result<Self> {
         let (mut crowds, mut threads) = (Vec::new(), Threads::new());
         let count = if world.scenario.groups.is_empty() { 0 } else { world.sizing.crowds };
-        for number in 0..count {
+        for _ in 0..count {
             let ((order, orders), bulletin) = (channel(), Arc::<Mutex<Bulletin>>::default());
             let log = match audience {
-                Audience::Records => {
-                    Log::new(Recorder::create(&world.options.dir, &format!("crowd-{number}"))?)
-                }
+                Audience::Records => Log::default(),
                 Audience::Live(_) => Log::watched(),
             };
             let crowd = Crowd {

@@ -154,6 +154,7 @@ impl Host {
 
 fn launch(recipe: &Recipe, clock: &WallClock) -> Result<Process> {
     let mut command = Command::new(&recipe.program);
+    command.args(["lab", "tether", &std::process::id().to_string(), "--"]).arg(&recipe.program);
     command.args([recipe.command, "--config"]).arg(recipe.config()).current_dir(recipe.disk());
     if let Some(shim) = &recipe.shim {
         clock.impose(shim, &mut command);

@@ -15,6 +15,7 @@ use wire::{RelayId, Span};
 
 pub use deploy::Deployment;
 pub use host::Host;
+pub use process::tether;
 
 /// Dropping them kills every process.
 pub struct Hosts {

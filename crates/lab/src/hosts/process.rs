@@ -9,7 +9,7 @@ use std::sync::{LazyLock, mpsc};
 
 use nix::sys::signal::{Signal, killpg};
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
-use nix::unistd::{Pid, getpid, getppid};
+use nix::unistd::{Pid, getppid};
 use wire::Span;
 
 /// A program that the lab started, with whatever it started in turn. Dropping it kills them.
@@ -21,21 +21,13 @@ pub struct Process {
 }
 
 impl Process {
-    /// Starts `command`, adding its output to `log`.
+    /// Starts `command`, which should go by way of [`tether`], adding its output to `log`.
     pub fn start(mut command: Command, log: &Path) -> io::Result<Self> {
         let log = File::options().create(true).append(true).open(log)?;
         // In a group of its own, Ctrl-C reaches only the lab, and a signal reaches its children too.
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         // Orphaned grandchildren then come to the lab, which can wait until they too are gone.
         nix::sys::prctl::set_child_subreaper(true)?;
-        let lab = getpid();
-        let die_with_the_lab = move || {
-            // SIGKILL, because no other signal ends a process that has been stopped.
-            nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
-            if getppid() == lab { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
-        };
-        // SAFETY: between fork and exec the closure makes two system calls, and neither locks nor allocates.
-        unsafe { command.pre_exec(die_with_the_lab) };
         Ok(Self { child: spawn_from_a_lasting_thread(command)?, ended: None, cpu: Span::ZERO })
     }
 
@@ -101,6 +93,20 @@ impl Drop for Process {
     }
 }
 
+/// Has the kernel kill this process when `lab`, its parent, dies, and then becomes `command`.
+/// It returns only if that fails.
+///
+/// The lab could ask for this between fork and exec. But a fork stops all the lab's threads while its page
+/// tables are copied, and makes each page fault afterwards, just when a relay restarts under load.
+pub fn tether(lab: u32, command: &mut Command) -> io::Error {
+    // SIGKILL, because no other signal ends a process that has been stopped.
+    match nix::sys::prctl::set_pdeathsig(Signal::SIGKILL) {
+        Ok(()) if getppid().as_raw().cast_unsigned() == lab => command.exec(),
+        Ok(()) => io::Error::other("the lab that started this process has gone"),
+        Err(error) => error.into(),
+    }
+}
+
 /// The kernel sends the parent-death signal when the *thread* that forked ends, so that thread must not.
 fn spawn_from_a_lasting_thread(command: Command) -> io::Result<Child> {
     type Order = (Command, mpsc::Sender<io::Result<Child>>);
@@ -146,6 +152,8 @@ mod tests {
         let log = tempfile::NamedTempFile::new().unwrap();
         let mut sleep = Command::new("sleep");
         sleep.arg("600");
+        // SAFETY: between fork and exec the closure makes one system call, and neither locks nor allocates.
+        unsafe { sleep.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
         let mut process = std::thread::scope(|scope| {
             scope.spawn(|| Process::start(sleep, log.path()).unwrap()).join().unwrap()
         });
