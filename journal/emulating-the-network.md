@@ -46,5 +46,8 @@ of CPU (most events over 20 ms late) and showed nothing, so the ticks are still 
   630 ms after sending, though the caller had passed them in time. They are now recorded with the datagram.
 - **A store cell could not be founded across a 900 ms round trip**, as in `big-relay.toml`: asking a gate takes two
   round trips, and was given 1 s. It now gets 3 s, and cells are founded before the delay is switched on.
+- **Two possible stalls were removed on suspicion, without a measurement.** Each restart of a relay forked the
+  lab, a process of 300 MB or more, and the crowds wrote their records to the disk that etcd syncs. Hosts are now
+  spawned without a fork, and records are kept in memory until the run ends.
 - **A lower niceness did not keep the lab on time** beside work from other terminals, since the kernel shares CPU between
   those first (autogroups). The only real remedy is to say that the run is invalid.
