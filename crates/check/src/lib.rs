@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 pub use records::diary::{Call, Diary};
 pub use records::folder::{clear, save};
+pub use records::imposed::Cargo;
 pub use records::network::{Meter, Network, Totals, WINDOW};
 pub use records::packets::Stream;
 pub use records::payload::MIN_PAYLOAD;
@@ -31,6 +32,10 @@ pub enum Error {
     AnotherRun(PathBuf),
     #[error("there are no records to check\n  help: give the --out folder of a run")]
     NoFolder,
+    #[error(transparent)]
+    Faults(#[from] scenario::Error),
+    #[error("the {kind} at {at_s} s does not say what it struck\n  help: {remedy}")]
+    Vague { kind: &'static str, at_s: f64, remedy: &'static str },
 }
 
 /// Judges one machine's records. It touches no file.
@@ -48,11 +53,17 @@ pub fn conclude(dir: &Path, run: &Run, tapes: &[Tape]) -> Result<Report, Error> 
 
 /// Judges the records of one run, which were saved in a folder for each machine.
 pub fn read(dirs: &[impl AsRef<Path>]) -> Result<Report, Error> {
-    let folders =
+    read_with_faults(dirs, None)
+}
+
+/// The same, for a run on which the faults in the file `imposed` were imposed from outside.
+pub fn read_with_faults(dirs: &[impl AsRef<Path>], imposed: Option<&Path>) -> Result<Report, Error> {
+    let mut folders =
         dirs.iter().map(|dir| records::folder::load(dir.as_ref())).collect::<Result<Vec<_>, _>>()?;
     let (first, _) = folders.first().ok_or(Error::NoFolder)?;
     if let Some(stray) = folders.iter().position(|(run, _)| run.scenario != first.scenario) {
         return Err(Error::AnotherRun(dirs[stray].as_ref().into()));
     }
+    records::imposed::add(&mut folders.iter_mut().map(|(run, _)| run).collect::<Vec<_>>(), imposed)?;
     Ok(judge::report(&folders.iter().map(|(run, tapes)| (run, tapes.as_slice())).collect::<Vec<_>>()))
 }

@@ -9,7 +9,9 @@ mod demo;
 mod fleet;
 mod keygen;
 mod lab;
+mod load;
 mod mint;
+mod netem;
 mod relay;
 mod route;
 mod sim;
@@ -56,6 +58,10 @@ enum Command {
     /// Run scenarios on real processes, over an emulated network
     #[command(subcommand)]
     Lab(lab::Args),
+    /// Place a scenario's calls, or this host's share of them, on a fleet that is running
+    Load(load::Args),
+    /// Print or apply the `tc` rules that give this host the links of a scenario's world
+    Netem(netem::Args),
     /// Run scenarios in virtual time
     #[command(subcommand)]
     Sim(sim::Args),
@@ -79,6 +85,8 @@ fn main() -> ExitCode {
         Command::Trace(args) => args.run(),
         Command::Keygen(args) => args.run(),
         Command::Lab(args) => args.run(),
+        Command::Load(args) => args.run(),
+        Command::Netem(args) => args.run(),
         Command::Sim(args) => args.run(),
         Command::Store(args) => args.run(),
         Command::Bench(args) => args.run(),

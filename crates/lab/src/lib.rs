@@ -14,6 +14,7 @@ mod crowd;
 mod demo;
 mod director;
 mod hosts;
+mod load;
 mod net;
 mod run;
 mod sizing;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use demo::Demo;
 pub use hosts::tether;
+pub use load::{Load, Shard, netem};
 pub use run::{Progress, run};
 pub use threads::Stop;
 pub use up::{Blow, Cluster, Handle, Lab, RelayEntry, Remote, StoreEntry};

@@ -67,7 +67,7 @@ fn round(director: &mut Director, run: &mut Run, stop: &Stop) -> Result<Instant>
     })
 }
 
-fn judge_pace(run: &mut Run, part: &str, pace: Pace) {
+pub(crate) fn judge_pace(run: &mut Run, part: &str, pace: Pace) {
     if pace.fell_behind() {
         run.invalid
             .push(format!("{part} fell behind: {pace}. Use fewer calls, or a machine with more free cores"));

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use daemon::admin::Client;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use scenario::Scenario;
 use stage::{Fleet, StoreNode};
 use wire::{CellId, Class, Credential, RelayId, Secret, SiteId, Span};
@@ -17,7 +16,7 @@ use crate::addresses::{Addresses, MAX_LANES, MAX_SITES, Service};
 use crate::hosts::{Deployment, Hosts};
 use crate::net::{Network, Switch, Tunnels};
 use crate::sizing::Sizing;
-use crate::threads::{Stop, Threads, be_punctual};
+use crate::threads::{Stop, Threads, be_punctual, open_more_files};
 use crate::{Options, Store, time};
 
 /// A world is ready in a few seconds, unless hundreds of relays share a few cores.
@@ -60,9 +59,7 @@ impl World {
     ) -> Result<(Arc<Self>, Machinery)> {
         let (options, _folder_lock) = claim_folder(options)?;
         tidy(&options.dir).with_context(|| format!("clearing {}", options.dir.display()))?;
-        // A world of hundreds of hosts needs more open files than the usual soft limit of 1,024.
-        let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
-        setrlimit(Resource::RLIMIT_NOFILE, most, most)?;
+        open_more_files()?;
         let world = Self::plan(scenario, options)?;
         let (scenario, network) = (&world.scenario, &world.network);
 

@@ -82,6 +82,20 @@ impl Scenario {
             .map_err(|mistake| mistake.locate(path, &text))
     }
 
+    /// Reads the `[[fault]]`s of the file at `path` as if they were this scenario's, and ignores the rest.
+    pub fn load_faults(&self, path: &Path) -> Result<Vec<Fault>, Error> {
+        #[derive(Deserialize)]
+        struct List {
+            #[serde(default)]
+            fault: Vec<file::Fault>,
+        }
+
+        let text = error::read(path, "give the path of a file with a [[fault]] for each fault")?;
+        let List { fault } = toml::from_str(&text).map_err(|error| Error::of_toml(path, &text, &error))?;
+        fault_keys::timeline(&fault, &self.world, &self.groups, self.duration)
+            .map_err(|mistake| mistake.locate(path, &text))
+    }
+
     fn resolve(name: String, file: &File, atlas: &Atlas) -> Result<Self, Mistake> {
         let duration = Key::top("duration_s").period(file.duration_s)?;
         let world = World::resolve(&file.world, atlas)?;

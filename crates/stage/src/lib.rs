@@ -11,6 +11,7 @@ mod fleet;
 mod glimpse;
 mod network;
 mod pattern;
+mod timetable;
 mod workload;
 
 pub use actor::{Actor, COLLECTION, Log, Script};
@@ -20,6 +21,7 @@ pub use faults::{Act, Action, CENSUS, Faults, StoreNode, Trail, Unresolved, Witn
 pub use fleet::Fleet;
 pub use glimpse::{Glimpse, Sight};
 pub use network::{Arrivals, Change, Harm, Host, Link, LossyRelays, Port, Queue, SiteNet};
+pub use timetable::Timetable;
 pub use workload::{Call, News, Workload};
 
 /// The relays' settings in a scenario's `[policy]`.

@@ -155,6 +155,12 @@ pub struct Counters {
     pub turned_away: u64,
     /// Datagrams sent only to measure or to check liveness, or to answer such a one.
     pub probes: u64,
+    /// Those of them that went from one relay to another.
+    pub relay_probes: u64,
+    /// Their bytes, with IP and UDP headers.
+    pub relay_probe_bytes: u64,
+    /// Datagrams sent only to carry link state, or to acknowledge it.
+    pub link_state: u64,
     /// Bundles sent again.
     pub resent: u64,
     /// Parity datagrams sent.

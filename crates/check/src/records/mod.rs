@@ -5,6 +5,7 @@
 
 pub(crate) mod diary;
 pub(crate) mod folder;
+pub(crate) mod imposed;
 pub(crate) mod network;
 pub(crate) mod packets;
 pub(crate) mod payload;

@@ -4,6 +4,7 @@ use scenario::{Action, Scenario};
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Rate, RelayId, SiteId, Span};
 
+use super::imposed::Cargo;
 use super::network::Network;
 
 /// All of a run's records but the diaries.
@@ -19,6 +20,9 @@ pub struct Run {
     pub clock_error: Option<Span>,
     /// The faults that began.
     pub faults: Vec<Struck>,
+    /// With several machines: what relays were seen to carry, for faults that are only told of afterwards.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cargoes: Vec<Cargo>,
     /// The emulated network's counters, which are saved in a file of their own.
     #[serde(skip)]
     pub network: Network,
@@ -39,6 +43,7 @@ impl Run {
             zero,
             clock_error: None,
             faults: Vec::new(),
+            cargoes: Vec::new(),
             network: Network::default(),
             cpu: Vec::new(),
             invalid: Vec::new(),

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
 use relay::{Hop, Notice, Status};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -18,6 +20,8 @@ pub struct Report {
     pub version: String,
     /// How many lanes it runs.
     pub lanes: u8,
+    /// The user and system time that its process has used.
+    pub cpu_s: f64,
     /// What has crossed its sockets.
     pub traffic: Traffic,
     /// How it has followed its files.
@@ -56,6 +60,11 @@ pub struct RouteReport {
     pub primary: Option<Vec<Hop>>,
     /// Those that it would turn to.
     pub backup: Option<Vec<Hop>>,
+}
+
+pub(super) fn cpu_s() -> f64 {
+    let usage = getrusage(UsageWho::RUSAGE_SELF).expect("a process may ask about itself");
+    (usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6
 }
 
 /// The fields of a structure of counts. Walking them means that a new counter needs no code here.

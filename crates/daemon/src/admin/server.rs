@@ -89,6 +89,7 @@ async fn status(State(node): Shared) -> Answer<Json<Report>> {
         version: env!("CARGO_PKG_VERSION").into(),
         lanes: lanes.len() as u8,
         status: report::merge(lanes),
+        cpu_s: report::cpu_s(),
         traffic: traffic.iter().fold(Default::default(), |all, lane| report::sum(&all, lane)),
         reloads: node.reloads(),
     }))

@@ -1,9 +1,9 @@
-//! The plain list of hosts: `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N]` on each line.
+//! The plain list of hosts: `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [store=CELL]` on each line.
 
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 
-use wire::Rate;
+use wire::{CellId, Rate};
 
 use crate::Problem;
 use crate::document::Document;
@@ -11,13 +11,15 @@ use crate::document::Document;
 /// The usual port of a relay's first lane.
 pub(super) const RELAY_PORT: u16 = 7400;
 
-const SHAPE: &str = "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N]";
+const SHAPE: &str = "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [store=CELL]";
 
 pub(super) struct Host {
     pub address: SocketAddr,
     pub site: String,
     pub position: Option<(f64, f64)>,
     pub rate: Option<Rate>,
+    /// If it runs a node of this cell's store, and no relay.
+    pub store: Option<CellId>,
     /// Where it stands in the list.
     pub line: Range<usize>,
 }
@@ -32,7 +34,10 @@ pub(super) fn parse(list: &Document) -> Result<Vec<Host>, Problem> {
             continue;
         }
         let host = host(words, span.clone()).map_err(|what| list.problem_at(span.clone(), what, SHAPE))?;
-        if hosts.iter().any(|other| other.address == host.address) {
+        if hosts
+            .iter()
+            .any(|other| (other.address, other.store.is_some()) == (host.address, host.store.is_some()))
+        {
             return Err(list.problem_at(
                 span,
                 "this host is listed twice",
@@ -41,8 +46,8 @@ pub(super) fn parse(list: &Document) -> Result<Vec<Host>, Problem> {
         }
         hosts.push(host);
     }
-    if hosts.is_empty() {
-        return Err(list.problem_at(0..0, "there are no hosts", SHAPE));
+    if hosts.iter().all(|host| host.store.is_some()) {
+        return Err(list.problem_at(0..0, "there are no hosts for relays", SHAPE));
     }
     Ok(hosts)
 }
@@ -55,7 +60,8 @@ fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
     if !site.chars().all(|letter| letter.is_alphanumeric() || "-_".contains(letter)) {
         return Err(format!("`{site}` can't be a site's name: use letters, digits, `-` and `_`"));
     }
-    let mut host = Host { address: resolve(host)?, site: site.into(), position: None, rate: None, line };
+    let mut host =
+        Host { address: resolve(host)?, site: site.into(), position: None, rate: None, store: None, line };
     for word in words {
         let wrong = || format!("cannot make sense of `{word}`");
         match word.split_once('=') {
@@ -65,6 +71,7 @@ fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
                     mbps.parse().ok().filter(|&mbps| mbps > 0.0).map(Rate::from_mbps).ok_or_else(wrong)?,
                 );
             }
+            Some(("store", cell)) => host.store = Some(CellId(cell.parse().map_err(|_| wrong())?)),
             _ => return Err(wrong()),
         }
     }

@@ -1,5 +1,6 @@
 //! From a list of hosts to a fleet: the directory, and a folder to copy to each host.
 
+mod cells;
 mod hosts;
 mod numbering;
 #[cfg(test)]
@@ -11,6 +12,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use cells::NewCell;
 use hosts::{Host, RELAY_PORT};
 use wire::{Cell, CellId, Directory, Identity, Issuer, Member, Rate, RelayId, Secret};
 
@@ -40,7 +42,7 @@ pub struct Options {
     pub atlas: BTreeMap<String, (f64, f64)>,
 }
 
-/// A relay of the fleet that was written.
+/// A relay or a store node of the fleet that was written.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Placed {
     /// Its name.
@@ -57,7 +59,8 @@ pub struct Placed {
 /// configuration. The folder of one that has left stays too, and its name is not given to another.
 pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, Problem> {
     let list = Document::read(list)?;
-    let hosts = hosts::parse(&list)?;
+    let (stores, hosts): (Vec<_>, Vec<_>) =
+        hosts::parse(&list)?.into_iter().partition(|host| host.store.is_some());
     let path = out.join("directory.toml");
     let is_first = !path.exists();
     let old = if is_first { blank(out)? } else { Listing::read(&path)? };
@@ -96,15 +99,18 @@ pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, 
         member.rate = host.rate.or(options.relay_rate).unwrap_or(member.rate);
         listing.directory.sites.get_mut(&site).expect("it was found by name").relays.insert(id.index, member);
     }
-    if is_first {
+    let new_relays: Vec<_> = newcomers.iter().map(|newcomer| newcomer.0).collect();
+    let cells = cells::found(&list, &stores, &new_relays, &mut listing.directory, out)?;
+    if is_first && cells.is_empty() {
         listing.directory.cells.insert(CellId(0), Cell { offices: vec![newcomers[0].0] });
     }
     forget_leavers(&mut listing, &old, &path)?;
     listing.check()?;
 
     for (id, host, key) in &newcomers {
-        furnish(out, &listing.directory, *id, host, key, options)?;
+        furnish(out, &listing.directory, *id, host, key, &cells, options)?;
     }
+    let nodes = cells.iter().map(|cell| cell.furnish(out)).collect::<Result<Vec<_>, _>>()?;
     listing.write(&path)?;
     let place = |id| {
         let folder = folder(out, &listing.directory, id);
@@ -120,7 +126,7 @@ pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, 
             is_new: old.directory.member(id).is_none(),
         })
     };
-    listing.directory.relays().map(place).collect()
+    listing.directory.relays().map(place).chain(nodes.into_iter().flatten().map(Ok)).collect()
 }
 
 /// A fleet with its shared keys, and no relays yet.
@@ -169,6 +175,7 @@ fn furnish(
     id: RelayId,
     host: &Host,
     key: &Secret,
+    new_cells: &[NewCell],
     options: &Options,
 ) -> Result<(), Problem> {
     let (folder, fleet_secret) = (folder(out, directory, id), secrets::read(&out.join("fleet.key"))?);
@@ -189,8 +196,11 @@ fn furnish(
         config.turn = Some(TurnConfig::new((config.listen.ip(), TURN_PORT).into(), "turn.secret"));
     }
     let cells = directory.cells.iter().filter(|(_, cell)| cell.offices.contains(&id));
-    config.mailbox =
-        cells.map(|(&cell, _)| Office { cell, store: mailbox::Config::redb("mail.redb") }).collect();
+    let store = |cell| match new_cells.iter().find(|new| new.id == cell) {
+        Some(new) => new.seen_from(&host.site),
+        None => mailbox::Config::redb("mail.redb"),
+    };
+    config.mailbox = cells.map(|(&cell, _)| Office { cell, store: store(cell) }).collect();
     config.write(&folder.join("relay.toml"))
 }
 

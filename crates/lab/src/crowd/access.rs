@@ -9,7 +9,7 @@ use std::sync::Arc;
 use stage::Host;
 use wire::{Instant, RelayId, SiteId};
 
-use super::TICK;
+use super::{Legs, TICK};
 use crate::net::{Arrival, Batch, Ends, Network, Pace, Slot, Socket, Wheel};
 use crate::time;
 
@@ -44,22 +44,21 @@ impl Access {
         let (up, down) = (Wheel::new(time::now(), TICK), Wheel::new(time::now(), TICK));
         Ok(Self { network, socket: Socket::bind(0)?, shared_addresses, leaving: Batch::default(), up, down })
     }
+}
 
-    /// Takes a datagram from the caller at `from`, and gives the ends that it will have on the real socket.
-    pub fn send(&mut self, now: Instant, from: Ipv4Addr, to: SocketAddr, datagram: &[u8]) -> Option<Ends> {
+impl Legs for Access {
+    fn send(&mut self, now: Instant, from: Ipv4Addr, to: SocketAddr, datagram: &[u8]) -> Option<Ends> {
         let (relay, lane) = self.network.addresses.advertiser(to)?;
         let ends = Ends { local: from, remote: self.network.addresses.private(relay, lane) };
         self.leaving.push(Leaving { ends, to: relay, sent: now }, datagram);
         Some(ends)
     }
 
-    /// Whether any datagram is still on its way to a relay.
-    pub fn is_sending(&self) -> bool {
+    fn is_sending(&self) -> bool {
         self.up.deadline() != Instant::NEVER
     }
 
-    /// Puts what callers have sent into the network, and hands to the relays what has come through it.
-    pub fn let_out(&mut self, pace: &mut Pace) {
+    fn let_out(&mut self, pace: &mut Pace) {
         self.leaving.sort_by_key(|leaving, _| home_of(leaving.ends.local));
         let mut next = 0;
         while next < self.leaving.len() {
@@ -86,9 +85,7 @@ impl Access {
         pace.lost += self.socket.take_losses();
     }
 
-    /// Puts what relays have sent into the network, and hands to `deliver` what has come through it,
-    /// with its ends on the real socket and the address by which callers know its sender.
-    pub fn let_in(&mut self, pace: &mut Pace, mut deliver: impl FnMut(Ends, SocketAddr, &mut [u8])) {
+    fn let_in(&mut self, pace: &mut Pace, mut deliver: impl FnMut(Ends, SocketAddr, &mut [u8])) {
         let Self { network, socket, down, .. } = self;
         socket.drain(|Arrival { ends, sent, datagrams }| {
             let sender = network.addresses.private_owner(ends.remote);

@@ -5,15 +5,18 @@ mod seats;
 
 use std::collections::VecDeque;
 use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use check::{Recorder, Tape};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use stage::{Actor, Call, Log, News, Script};
-use wire::{Party, Span};
+use wire::{Credential, Instant, Party, Span};
 
-use crate::net::Pace;
+use crate::net::{Ends, Pace};
+use crate::sizing::Sizing;
 use crate::threads::{Stop, Threads, be_punctual};
 use crate::time;
 use crate::world::World;
@@ -29,6 +32,32 @@ const JOINING_GRACE: Span = Span::from_secs(3);
 
 /// A crowd with no callers looks for new ones this often.
 const IDLE: Span = Span::from_millis(5);
+
+/// What lies between a crowd's callers and their edges. A caller is known to it by an address in 127/8.
+pub trait Legs: Send + 'static {
+    /// Takes a datagram from the caller at `from`, and gives the ends that its answers will have.
+    fn send(&mut self, now: Instant, from: Ipv4Addr, to: SocketAddr, datagram: &[u8]) -> Option<Ends>;
+
+    /// Whether any datagram is still on its way to a relay.
+    fn is_sending(&self) -> bool;
+
+    /// Hands to the relays what has come through.
+    fn let_out(&mut self, pace: &mut Pace);
+
+    /// Hands to `deliver` what has come through, with its ends and the address by which callers know its sender.
+    fn let_in(&mut self, pace: &mut Pace, deliver: impl FnMut(Ends, SocketAddr, &mut [u8]));
+}
+
+/// Gives the credentials of those of a call's parties that are played here.
+pub type Casting = Arc<dyn Fn(&Call) -> Vec<Credential> + Send + Sync>;
+
+/// How many crowds there are, and what they have in common.
+pub struct Muster {
+    pub crowds: usize,
+    pub lanes: u8,
+    pub shared_addresses: bool,
+    pub casting: Casting,
+}
 
 enum Order {
     Place(Call),
@@ -59,24 +88,38 @@ pub struct Crowds {
     threads: Threads<io::Result<Tape>>,
     lanes: u8,
     /// The crowd of each call, by the call's number.
-    dealt: Vec<usize>,
+    dealt: FxHashMap<u32, usize>,
 }
 
 impl Crowds {
     pub fn start(world: &Arc<World>, script: &Arc<Script>, audience: &Audience) -> io::Result<Self> {
+        let Sizing { crowds, lanes, shared_addresses, .. } = world.sizing;
+        let crowds = if world.scenario.groups.is_empty() { 0 } else { crowds };
+        let minter = world.clone();
+        let casting = Arc::new(move |call: &Call| minter.mint(&call.name(), call.class, call.homes).into());
+        let muster = Muster { crowds, lanes, shared_addresses, casting };
+        Self::gather(&muster, script, audience, || Access::bind(world.network.clone(), shared_addresses))
+    }
+
+    /// Starts crowds that reach their edges through `legs`.
+    pub fn gather<L: Legs>(
+        muster: &Muster,
+        script: &Arc<Script>,
+        audience: &Audience,
+        legs: impl Fn() -> io::Result<L>,
+    ) -> io::Result<Self> {
         let (mut crowds, mut threads) = (Vec::new(), Threads::new());
-        let count = if world.scenario.groups.is_empty() { 0 } else { world.sizing.crowds };
-        for _ in 0..count {
+        for _ in 0..muster.crowds {
             let ((order, orders), bulletin) = (channel(), Arc::<Mutex<Bulletin>>::default());
             let log = match audience {
                 Audience::Records => Log::default(),
                 Audience::Live(_) => Log::watched(),
             };
             let crowd = Crowd {
-                access: Access::bind(world.network.clone(), world.sizing.shared_addresses)?,
-                seats: Seats::new(world.sizing.shared_addresses),
+                access: legs()?,
+                seats: Seats::new(muster.shared_addresses),
                 arriving: VecDeque::new(),
-                world: world.clone(),
+                casting: muster.casting.clone(),
                 script: script.clone(),
                 audience: audience.clone(),
                 bulletin: bulletin.clone(),
@@ -86,14 +129,14 @@ impl Crowds {
             threads.spawn("crowd", |stop| crowd.run(stop))?;
             crowds.push((order, bulletin));
         }
-        Ok(Self { crowds, threads, lanes: world.sizing.lanes, dealt: Vec::new() })
+        Ok(Self { crowds, threads, lanes: muster.lanes, dealt: FxHashMap::default() })
     }
 
-    /// Has a call join at its time. Calls must come in the order of their numbers.
+    /// Has a call join at its time. Calls must come in the order in which they join.
     pub fn place(&mut self, call: Call) {
         // A crowd that keeps to one lane talks to fewer sockets, and so in longer runs.
         let (lane, lanes) = (usize::from(call.id().lane(self.lanes)), usize::from(self.lanes));
-        self.dealt.push((lane + lanes * call.number as usize) % self.crowds.len());
+        self.dealt.insert(call.number, (lane + lanes * self.dealt.len()) % self.crowds.len());
         self.order(call.number, Order::Place(call));
     }
 
@@ -130,24 +173,25 @@ impl Crowds {
     }
 
     fn order(&self, call: u32, order: Order) {
+        let Some(&crowd) = self.dealt.get(&call) else { return };
         // A crowd stops listening only by panicking, which `finish` passes on.
-        let _ = self.crowds[self.dealt[call as usize]].0.send(order);
+        let _ = self.crowds[crowd].0.send(order);
     }
 }
 
-struct Crowd {
-    world: Arc<World>,
+struct Crowd<L> {
+    casting: Casting,
     script: Arc<Script>,
     audience: Audience,
     orders: Receiver<Order>,
     bulletin: Arc<Mutex<Bulletin>>,
     arriving: VecDeque<Call>,
     seats: Seats,
-    access: Access,
+    access: L,
     log: Log,
 }
 
-impl Crowd {
+impl<L: Legs> Crowd<L> {
     fn run(mut self, stop: &Stop) -> io::Result<Tape> {
         be_punctual();
         while !stop.is_asked() {
@@ -183,8 +227,7 @@ impl Crowd {
         let now = time::now();
         let Some(call) = self.arriving.pop_front_if(|call| call.join <= now) else { return };
         pace.note(1, now - (call.join + JOINING_GRACE));
-        let credentials = self.world.mint(&call.name(), call.class, call.homes);
-        for credential in &credentials {
+        for credential in &(self.casting)(&call) {
             let actor = Actor::new(time::now(), call, credential.party, credential, &self.script);
             self.seats.seat(&call, credential.party, actor);
         }

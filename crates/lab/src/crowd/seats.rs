@@ -6,8 +6,8 @@ use rustc_hash::FxHashMap;
 use stage::{Actor, Call, Log};
 use wire::{Instant, Outbox, Party, Purpose, SiteId, Span};
 
-use super::TICK;
-use super::access::{Access, caller_ip};
+use super::access::caller_ip;
+use super::{Legs, TICK};
 use crate::net::{Ends, Pace, Wheel};
 use crate::time;
 
@@ -108,7 +108,7 @@ impl Seats {
     }
 
     /// Runs every party that has had input or is due.
-    pub fn advance(&mut self, access: &mut Access, log: &mut Log, pace: &mut Pace) {
+    pub fn advance(&mut self, access: &mut impl Legs, log: &mut Log, pace: &mut Pace) {
         let mut stirred = std::mem::take(&mut self.stirred);
         stirred.drain(..).for_each(|index| self.run(index, access, log));
         self.stirred = stirred;
@@ -131,7 +131,7 @@ impl Seats {
         self.seats.into_iter().flatten().for_each(|mut seat| seat.actor.finish(time::now(), log));
     }
 
-    fn run(&mut self, index: usize, access: &mut Access, log: &mut Log) {
+    fn run(&mut self, index: usize, access: &mut impl Legs, log: &mut Log) {
         let Some(seat) = &mut self.seats[index] else { return };
         let now = time::now();
         seat.actor.advance(now, &mut self.outbox, log);

@@ -269,5 +269,10 @@ impl Session {
         }
         shared.counters.sent += 1;
         shared.counters.probes += u64::from(purpose == Purpose::Probe);
+        shared.counters.link_state += u64::from(purpose == Purpose::LinkState);
+        if purpose == Purpose::Probe && self.side.is_relay() {
+            shared.counters.relay_probes += 1;
+            shared.counters.relay_probe_bytes += (size + IP_UDP_OVERHEAD) as u64;
+        }
     }
 }

@@ -1,0 +1,65 @@
+//! `meshline load`
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use daemon::admin::Console;
+use daemon::secrets;
+use lab::{Load, Shard, Stop};
+use miette::Report;
+use scenario::Scenario;
+use wire::Span;
+
+use crate::{Exit, Outcome};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scenario's file. Its sites and relays must be in the fleet, under the same names
+    scenario: PathBuf,
+    /// A folder with sites.csv and rtt.csv, instead of the built-in world
+    #[arg(long, value_name = "DIR")]
+    world: Option<PathBuf>,
+    /// The fleet's directory file, with issuer.key and any admin.key beside it
+    #[arg(long, value_name = "FILE", default_value = "fleet/directory.toml")]
+    directory: PathBuf,
+    /// Time 0 in seconds since 1970, the same on every host: $(($(date +%s) + 30))
+    #[arg(long, value_name = "SECONDS")]
+    start: u32,
+    /// Play only the parties who are at these sites, and watch only the relays there [default: all]
+    #[arg(long, value_name = "SITE,..", value_delimiter = ',')]
+    sites: Vec<String>,
+    /// Which of the hosts with the same sites this is, from 0
+    #[arg(long, value_name = "I/N", default_value = "0/1")]
+    shard: String,
+    /// How far this host's clock can be from the true time, if you know [default: found from the packets]
+    #[arg(long, value_name = "MS")]
+    clock_error_ms: Option<f64>,
+    /// How many threads play the parties [default: one for each two cores]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// The folder for this host's records
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+impl Args {
+    pub fn run(self) -> Outcome {
+        let scenario = Scenario::load(&self.scenario, self.world.as_deref())?;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let load = Load {
+            shard: Shard::new(&scenario.world, &self.sites, &self.shard)?,
+            scenario,
+            console: Console::open(&self.directory, None).map_err(Report::new)?,
+            issuer: secrets::read(&self.directory.with_file_name("issuer.key")).map_err(Report::new)?,
+            start: Span::from_secs(self.start.into()),
+            clock_error: self.clock_error_ms.map(Span::from_millis_f64),
+            threads: self.threads.map_or(cores.div_ceil(2), usize::from),
+            out: self.out,
+        };
+        for reason in load.run(&Stop::on_signals()?)?.invalid {
+            eprintln!("The run is invalid: {reason}.");
+        }
+        println!("The records are in {}. Give every host's folder to `meshline check`.", load.out.display());
+        Ok(Exit::OK)
+    }
+}

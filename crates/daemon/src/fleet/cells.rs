@@ -1,0 +1,122 @@
+//! The hosts that are marked `store=CELL`: three of them make an etcd cell.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use mailbox::store::{self, Listen, Node};
+use wire::{Cell, CellId, Directory, RelayId};
+
+use super::hosts::{Host, RELAY_PORT};
+use super::{Placed, local_ip, make_folder};
+use crate::Problem;
+use crate::document::Document;
+
+/// etcd's usual port for clients. Its peers use the next, and the gate the one after.
+const CLIENT_PORT: u16 = 2379;
+
+/// With two offices at each of its sites, a cell is still reached there after one relay dies.
+const OFFICES_PER_SITE: usize = 2;
+
+/// A cell that this run adds.
+pub(super) struct NewCell<'a> {
+    pub id: CellId,
+    nodes: [&'a Host; 3],
+}
+
+/// Adds to `directory` the cells of `stores` that it lacks. Their offices are among the `new_relays`, since
+/// the configuration of an older relay is its operator's.
+pub(super) fn found<'a>(
+    list: &Document,
+    stores: &'a [Host],
+    new_relays: &[RelayId],
+    directory: &mut Directory,
+    out: &Path,
+) -> Result<Vec<NewCell<'a>>, Problem> {
+    let mut listed = BTreeMap::<CellId, Vec<&Host>>::new();
+    for (id, host) in stores.iter().filter_map(|host| Some((host.store?, host))) {
+        listed.entry(id).or_default().push(host);
+    }
+    let mut cells = Vec::new();
+    for (id, hosts) in listed {
+        let problem =
+            |what, remedy| list.problem_at(hosts[0].line.clone(), format!("cell {} {what}", id.0), remedy);
+        let nodes =
+            hosts.as_slice().try_into().map_err(|_| problem("needs three hosts", "list exactly three"))?;
+        let cell = NewCell { id, nodes };
+        if directory.cells.contains_key(&id) {
+            if (0..3).any(|node| cell.folder(out, node).exists()) {
+                continue;
+            }
+            return Err(problem("is already somewhere else", "give the new cell another number"));
+        }
+        let offices = cell.offices(directory, new_relays);
+        if offices.is_empty() {
+            return Err(problem("has no relay to be its office", "list a new relay at one of its sites"));
+        }
+        directory.cells.insert(id, Cell { offices });
+        cells.push(cell);
+    }
+    Ok(cells)
+}
+
+impl NewCell<'_> {
+    /// The settings of an office at `site`.
+    pub fn seen_from(&self, site: &str) -> mailbox::Config {
+        let mut nodes = self.nodes;
+        nodes.sort_by_key(|host| host.site != site);
+        mailbox::Config::etcd(nodes.map(|host| addresses(host).client.to_string()).into())
+    }
+
+    /// Writes each node's configuration.
+    pub fn furnish(&self, out: &Path) -> Result<Vec<Placed>, Problem> {
+        let nodes = std::array::from_fn(|node| {
+            let Listen { peer, client, gate } = addresses(self.nodes[node]);
+            let [peer, client, gate] = [peer, client, gate].map(|address| address.to_string());
+            Node { name: self.name(node), peer, client, gate }
+        });
+        let furnish = |node: usize| {
+            let (host, name, folder) = (self.nodes[node], self.name(node), self.folder(out, node));
+            let Listen { peer, client: address, gate } = addresses(host);
+            let [peer, client, gate] = [peer, address, gate].map(|told| (local_ip(host), told.port()).into());
+            let (cell, listen) = (format!("cell-{}", self.id.0), Listen { peer, client, gate });
+            let mut config = store::Config::new(cell, &name, "data", listen, nodes.clone());
+            config.witness = Some("served".into());
+            let (path, text) =
+                (folder.join("store.toml"), toml::to_string(&config).expect("it is plain data"));
+            make_folder(&folder)?;
+            fs::write(&path, text).map_err(|error| Problem::io("write", &path, &error))?;
+            Ok(Placed { name, address, folder, is_new: true })
+        };
+        (0..3).map(furnish).collect()
+    }
+
+    /// One relay from each site comes before any site's second, so that a retry goes to another site.
+    fn offices(&self, directory: &Directory, relays: &[RelayId]) -> Vec<RelayId> {
+        let nth_at =
+            |host: &Host, n| relays.iter().filter(|id| directory.site_name(id.site) == host.site).nth(n);
+        let mut offices = Vec::new();
+        for &office in (0..OFFICES_PER_SITE).flat_map(|n| self.nodes.map(|host| nth_at(host, n))).flatten() {
+            if !offices.contains(&office) {
+                offices.push(office);
+            }
+        }
+        offices
+    }
+
+    fn name(&self, node: usize) -> String {
+        format!("store-{}-{node}", self.id.0)
+    }
+
+    fn folder(&self, out: &Path, node: usize) -> PathBuf {
+        out.join(self.name(node))
+    }
+}
+
+/// A store's line names no port, or else the one for clients.
+fn addresses(host: &Host) -> Listen {
+    let first = if host.address.port() == RELAY_PORT { CLIENT_PORT } else { host.address.port() };
+    let [client, peer, gate] = [0, 1, 2].map(|n| SocketAddr::new(host.address.ip(), first.saturating_add(n)));
+    Listen { peer, client, gate }
+}

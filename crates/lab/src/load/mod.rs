@@ -1,0 +1,152 @@
+//! A scenario's calls on a real fleet, placed from any number of hosts.
+//!
+//! The hosts never talk to each other. Each works out the same [`Timetable`], agrees on time 0 by its wall
+//! clock, plays its own share of the parties, and watches its own share of the relays. The network and its
+//! faults are someone else's to impose. `docs/machines.md` tells the rest.
+
+pub mod netem;
+mod shard;
+mod sockets;
+mod watch;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use check::{Mode, Run};
+use daemon::admin::Console;
+use scenario::{Scenario, World};
+use stage::{Action, COLLECTION, Call, Script, Timetable};
+use wire::{Directory, Instant, Invitation, Issuer, Party, RelayId, Secret, SiteId, Span};
+
+pub use shard::Shard;
+
+use crate::crowd::{Audience, Casting, Crowds, Muster};
+use crate::run::judge_pace;
+use crate::threads::open_more_files;
+use crate::{Stop, time};
+use sockets::Sockets;
+use watch::Watch;
+
+/// How closely `caller-*` faults keep to their times.
+const ROUND: Span = Span::from_millis(5);
+
+/// How long tokens outlast the run, in case a relay's clock is ahead.
+const TOKEN_MARGIN: Span = Span::from_secs(3_600);
+
+const REMARKS: [&str; 3] = [
+    "The network and its faults were imposed from outside. Each caller had a socket of its own.",
+    "A call that was refused or dropped was not tried again until it would have ended.",
+    "The calls that faults hit, the load on links, probes and CPU (of relays only) are the relays' own \
+     readings, taken once a second. Drops in the network's queues were not counted.",
+];
+
+/// One host's part in a run.
+pub struct Load {
+    /// The same on every host.
+    pub scenario: Scenario,
+    /// The running fleet, which has the scenario's sites and relays under the same names.
+    pub console: Console,
+    /// The key that signs callers' tokens.
+    pub issuer: Secret,
+    /// Time 0, since 1970. The same on every host, and never the same for two runs.
+    pub start: Span,
+    /// How far this host's wall clock may be from the true time, if that is known.
+    pub clock_error: Option<Span>,
+    /// What is played and watched here.
+    pub shard: Shard,
+    /// How many threads play it.
+    pub threads: usize,
+    /// The folder for the records.
+    pub out: PathBuf,
+}
+
+impl Load {
+    /// Waits for time 0, plays to the end, and saves the records. Gives the run, less its diaries.
+    pub fn run(&self, stop: &Stop) -> Result<Run> {
+        let (scenario, wall) = (&self.scenario, time::wall());
+        ensure!(wall < self.start, "time 0 has passed: give every host a later --start");
+        let zero = time::now() + (self.start - wall);
+        let sites = sites_in(&self.console.listing.directory, &scenario.world)?;
+        let mut timetable = Timetable::new(scenario, zero)?;
+        // A call's name may never be used twice on one fleet.
+        timetable.calls.iter_mut().for_each(|call| call.seed ^= self.start.0);
+        check::clear(&self.out).with_context(|| format!("clearing {}", self.out.display()))?;
+        open_more_files()?;
+
+        let script = Script::new(scenario, &stage::policy(scenario)?, zero);
+        let (lanes, casting) = (self.console.listing.directory.lanes, self.casting(sites.clone()));
+        let muster = Muster { crowds: self.threads, lanes, shared_addresses: false, casting };
+        let totals = Arc::default();
+        let mut crowds =
+            Crowds::gather(&muster, &script, &Audience::Records, || Sockets::new(zero, &totals))?;
+        let is_played = |call: &&Call| call.homes.iter().any(|&home| self.shard.has(home, call.number));
+        timetable.calls.iter().filter(is_played).for_each(|&call| crowds.place(call));
+        let watch = Watch::start(self, &sites, &timetable.calls, zero)?;
+
+        let mut run = Run::new(scenario.clone(), Mode::Machines, zero);
+        run.clock_error = self.clock_error;
+        run.modelled.extend(REMARKS.map(String::from));
+        if self.shard.has(SiteId(0), 0) {
+            run.faults = timetable.faults;
+        }
+        let mut cues = timetable.cues.into_iter().peekable();
+        while round(&crowds, stop)? < script.end {
+            while let Some((_, cue)) = cues.next_if(|(at, _)| *at <= time::now()) {
+                give(&crowds, cue);
+            }
+        }
+        cues.for_each(|(_, cue)| give(&crowds, cue));
+        let name = self.shard.name(&scenario.world);
+        judge_pace(&mut run, &format!("the load generator for {name}"), crowds.pace());
+        while round(&crowds, stop)? < script.end + COLLECTION && crowds.parties() > 0 {}
+
+        let tapes = crowds.finish().context("writing the callers' records")?;
+        run.network.totals.merge(&totals.lock());
+        let table = watch.finish(&mut run);
+        std::fs::write(self.out.join("relays.csv"), table).context("writing relays.csv")?;
+        check::save(&self.out, &run, &tapes)?;
+        Ok(run)
+    }
+
+    /// Both parties' hosts mint the call, so its secret comes from the key that they share.
+    fn casting(&self, sites: Vec<SiteId>) -> Casting {
+        let (key, issuer, shard) = (self.issuer, Issuer::new(&self.issuer), self.shard.clone());
+        let directory = self.console.listing.directory.clone();
+        let expires = Duration::from(self.start + self.scenario.duration + TOKEN_MARGIN).as_secs();
+        Arc::new(move |call| {
+            let (homes, secret) =
+                (call.homes.map(|home| sites[home.index()]), key.derive(call.name().as_bytes()));
+            let invitation = Invitation { call: call.name(), class: call.class, homes, expires, secret };
+            let is_here = |party: Party| shard.has(call.homes[party as usize], call.number);
+            issuer.mint(&directory, &invitation).into_iter().filter(|minted| is_here(minted.party)).collect()
+        })
+    }
+}
+
+/// The directory's id for each of the world's sites.
+fn sites_in(directory: &Directory, world: &World) -> Result<Vec<SiteId>> {
+    let missing = |&relay: &RelayId| directory.relay_named(&world.relay_name(relay)).is_none();
+    if let Some(name) = world.relays().find(missing).map(|relay| world.relay_name(relay)) {
+        anyhow::bail!("the fleet has no relay {name}: make the scenario's [world] describe the fleet");
+    }
+    Ok(world.ids().filter_map(|site| directory.site_named(world.name(site))).collect())
+}
+
+fn round(crowds: &Crowds, stop: &Stop) -> Result<Instant> {
+    time::sleep_until(time::now() + ROUND);
+    ensure!(!stop.is_asked(), "interrupted, so there are no records");
+    ensure!(!crowds.have_failed(), "a thread of the load generator panicked");
+    // The timetable is fixed, so there is no use for them.
+    crowds.take_news();
+    Ok(time::now())
+}
+
+fn give(crowds: &Crowds, cue: Action) {
+    match cue {
+        Action::Offline(legs, offline) => crowds.set_offline(&legs, offline),
+        Action::Roam(legs) => crowds.roam(&legs),
+        _ => unreachable!("a timetable's cues are for callers"),
+    }
+}

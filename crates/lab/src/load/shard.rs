@@ -1,0 +1,42 @@
+//! Which parties one host plays, and which relays it watches.
+
+use anyhow::{Context, Result};
+use scenario::World;
+use wire::SiteId;
+
+/// One of several equal shares of what is at some sites.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Shard {
+    /// None means all.
+    sites: Vec<SiteId>,
+    index: u32,
+    count: u32,
+}
+
+impl Shard {
+    /// The `share`, written `I/N` and counted from 0, of the `sites` that are named, or else of all.
+    pub fn new(world: &World, sites: &[String], share: &str) -> Result<Self> {
+        let find =
+            |name: &String| world.find(name).with_context(|| format!("the scenario has no site {name}"));
+        let numbers =
+            share.split_once('/').and_then(|(index, count)| index.parse().ok().zip(count.parse().ok()));
+        let (index, count) = numbers
+            .filter(|(index, count)| index < count)
+            .with_context(|| format!("`{share}` is no shard: those of three hosts are 0/3, 1/3 and 2/3"))?;
+        Ok(Self { sites: sites.iter().map(find).collect::<Result<_>>()?, index, count })
+    }
+
+    /// Whether it has the call's party, or the relay, that is at `site` and has this number.
+    pub(super) fn has(&self, site: SiteId, number: u32) -> bool {
+        (self.sites.is_empty() || self.sites.contains(&site)) && number % self.count == self.index
+    }
+
+    pub(super) fn name(&self, world: &World) -> String {
+        let place = match self.sites[..] {
+            [] => "all sites".into(),
+            [site] => world.name(site).into(),
+            [first, ..] => format!("{} sites from {}", self.sites.len(), world.name(first)),
+        };
+        format!("{}/{} of {place}", self.index, self.count)
+    }
+}
