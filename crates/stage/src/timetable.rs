@@ -71,3 +71,36 @@ impl Witness for Nobody {
         None
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use scenario::Atlas;
+    use wire::Span;
+
+    use super::*;
+
+    const SCENARIO: &str = "
+        duration_s = 60
+        world = { sites = ['london', 'paris'], relays_per_site = 1, relay_mbps = 100, link_mbps = 100 }
+        calls = [{ name = 'all', count = 50, from = 'any', to = 'any', mean_length_s = 10 }]
+        fault = [
+            { at_s = 5, kind = 'crash', target = 'busiest-edge' },
+            { at_s = 30, kind = 'caller-offline', target = 'all', share = 0.2, for_s = 2 },
+        ]";
+
+    #[test]
+    fn hosts_with_different_clocks_agree_on_the_calls_and_keep_every_seat_full() {
+        let scenario = Scenario::parse(SCENARIO, "test".as_ref(), Atlas::built_in()).unwrap();
+        let [here, there] = [0, 777].map(|zero| Timetable::new(&scenario, Instant(zero)).unwrap());
+        let moved: Vec<_> =
+            here.calls.iter().map(|&call| Call { join: call.join + Span(777), ..call }).collect();
+        assert_eq!(moved, there.calls);
+
+        let moment = Instant(0) + Span::from_secs(30);
+        let is_up = |call: &&Call| (call.join..call.join + call.length.unwrap()).contains(&moment);
+        let up: Vec<_> = here.calls.iter().filter(is_up).map(|call| call.number).collect();
+        assert_eq!((up.len(), here.faults.len(), here.cues.len()), (50, 1, 2));
+        assert_eq!(here.faults[0].hit.iter().filter(|call| up.contains(call)).count(), 10);
+        assert_eq!(here.faults[0].hit, there.faults[0].hit);
+    }
+}

@@ -6,4 +6,5 @@ mod calls;
 mod changes;
 mod conversation;
 mod deployment;
+mod load;
 mod turn;

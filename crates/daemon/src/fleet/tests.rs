@@ -12,7 +12,8 @@ const THREE: &str = "
 fn run(folder: &TempDir, hosts: &str) -> Result<Listing, Problem> {
     let (list, out) = (folder.path().join("hosts"), folder.path().join("out"));
     fs::write(&list, hosts).unwrap();
-    for placed in write(&list, &out, &Options { lanes: Some(2), open_admin: true, ..Options::default() })? {
+    let placed = write(&list, &out, &Options { lanes: Some(2), open_admin: true, ..Options::default() })?;
+    for placed in placed.iter().filter(|placed| !placed.name.starts_with("store-")) {
         Settings::load(&placed.folder.join("relay.toml")).expect("each folder is enough to start its relay");
     }
     Listing::read(&out.join("directory.toml"))
@@ -58,4 +59,24 @@ fn a_wrong_list_is_explained_and_changes_nothing() {
         assert!(said.contains(expected), "{said}");
     }
     assert_eq!(run(&folder, THREE).unwrap(), before);
+}
+
+#[test]
+fn three_store_hosts_make_a_cell_whose_offices_ask_their_own_site_first() {
+    let folder = TempDir::new().unwrap();
+    let stores = "192.0.2.1 london store=0\n192.0.2.5 paris store=0\n";
+    let said = run(&folder, &format!("{THREE}{stores}")).unwrap_err().to_string();
+    assert!(said.contains("hosts:5: cell 0 needs three hosts"), "{said}");
+
+    let hosts = format!("{THREE}{stores}192.0.2.6:3000 tokyo store=0\n");
+    let listing = run(&folder, &hosts).unwrap();
+    let offices = listing.directory.cells[&CellId(0)].offices.iter();
+    let offices: Vec<_> = offices.map(|&office| listing.directory.relay_name(office)).collect();
+    assert_eq!(offices, ["london/0", "tokyo/0", "london/1"]);
+    let endpoints = ["192.0.2.6:3000", "192.0.2.1:2379", "192.0.2.5:2379"].map(String::from);
+    let office = Config::read(&folder.path().join("out/tokyo-0/relay.toml")).unwrap();
+    assert_eq!(office.mailbox[0].store, mailbox::Config::etcd(endpoints.into()));
+    let node = mailbox::store::Config::read(&folder.path().join("out/store-0-2/store.toml")).unwrap();
+    assert_eq!((node.listen.gate.port(), node.nodes[2].gate.as_str()), (3002, "192.0.2.6:3002"));
+    assert_eq!(run(&folder, &hosts).unwrap(), listing);
 }
