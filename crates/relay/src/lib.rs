@@ -151,6 +151,13 @@ impl Relay {
             .fold(self.switch.neighbours.endpoint.deadline().min(self.switch.replay_deadline()), Ord::min)
     }
 
+    /// The deadline of the work that must not wait: what the last advance left over, a replay, and
+    /// handshakes. All else may be done a millisecond or two late, together with the next input.
+    pub fn firm_deadline(&self) -> Instant {
+        let paced = self.switch.replay_deadline().min(self.switch.neighbours.endpoint.handshake_deadline());
+        Some(self.deadline()).filter(|&deadline| deadline <= self.now).unwrap_or(paced)
+    }
+
     /// The next thing for the shell to act on or to log.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.switch.events.pop_front()

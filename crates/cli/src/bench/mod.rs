@@ -1,11 +1,14 @@
 //! `meshline bench`, with one file for each benchmark.
 
+mod relay;
 mod store;
 
 use crate::Outcome;
 
 #[derive(clap::Subcommand)]
 pub enum Args {
+    /// Find what one relay can carry as transit and as edge, with coturn beside it
+    Relay(relay::Args),
     /// Hold a cell of three etcd nodes at a rate, with expiry and compaction running
     Store(store::Args),
 }
@@ -13,6 +16,7 @@ pub enum Args {
 impl Args {
     pub fn run(self) -> Outcome {
         match self {
+            Self::Relay(args) => args.run(),
             Self::Store(args) => args.run(),
         }
     }

@@ -3,6 +3,7 @@
 //! Lanes share nothing. Whoever wants something of one sends it a closure, which it runs between
 //! two batches of datagrams; whatever it has to tell goes into a queue that it never waits for.
 
+mod beat;
 mod lane;
 mod worker;
 

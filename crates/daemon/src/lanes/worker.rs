@@ -3,20 +3,18 @@
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
+use relay::Relay;
 use tokio::sync::mpsc;
 use wire::{Instant, Span};
 
 use super::Order;
+use super::beat::Beat;
 use super::lane::{Buffers, Lane};
 use crate::clock::Clock;
 use crate::udp::{Bell, Waiter};
 
 /// Orders carried out before the socket is read again.
 const ORDERS_IN_A_TURN: usize = 64;
-
-/// A busy thread lets input gather for this long instead of waking for each datagram, since a
-/// wake-up costs more than a datagram does. See journal/letting-input-gather.md.
-const GATHER: Span = Span::from_micros(500);
 
 pub(super) struct Worker {
     pub lanes: Vec<(Lane, mpsc::Receiver<Order>)>,
@@ -32,37 +30,39 @@ impl Worker {
         let mut waiter =
             Waiter::new([bell.as_fd()].into_iter().chain(sockets.iter().map(|socket| socket.as_fd())));
         let mut buffers = Buffers::default();
-        let mut last_input = Instant::default();
+        let mut beat = Beat::default();
         loop {
             let began = clock.now();
-            let received: usize = self.lanes.iter_mut().map(|(lane, _)| lane.turn(&mut buffers)).sum();
-            let is_busy = received > 1 || (received == 1 && began - last_input < GATHER);
-            if received > 0 {
-                last_input = began;
-            }
-            if is_busy {
-                std::thread::sleep((self.deadline().min(began + GATHER) - clock.now()).into());
-            }
-            waiter.wait((self.deadline() - clock.now()).min(Span::from_secs(1)).into());
-            if waiter.has_input(0) {
-                self.obey();
+            let received = self.lanes.iter_mut().map(|(lane, _)| lane.turn(&mut buffers)).sum();
+            let has_orders = self.obey();
+            match beat.next(began, received) {
+                _ if has_orders => {}
+                Some(next) => {
+                    std::thread::sleep((self.earliest(Relay::firm_deadline).min(next) - clock.now()).into())
+                }
+                None => {
+                    waiter.wait((self.earliest(Relay::deadline) - clock.now()).min(Span::from_secs(1)).into());
+                    if waiter.has_input(0) {
+                        bell.hush();
+                    }
+                }
             }
         }
     }
 
-    fn deadline(&self) -> Instant {
-        self.lanes.iter().map(|(lane, _)| lane.relay.deadline()).min().unwrap_or(Instant::NEVER)
+    fn earliest(&self, deadline: impl Fn(&Relay) -> Instant) -> Instant {
+        self.lanes.iter().map(|(lane, _)| deadline(&lane.relay)).min().unwrap_or(Instant::NEVER)
     }
 
-    fn obey(&mut self) {
-        self.bell.hush();
+    /// Carries out some of the waiting orders, and says whether there were any.
+    fn obey(&mut self) -> bool {
+        let mut any = false;
         for (lane, orders) in &mut self.lanes {
             for order in std::iter::from_fn(|| orders.try_recv().ok()).take(ORDERS_IN_A_TURN) {
                 order(lane, self.clock.now());
-            }
-            if !orders.is_empty() {
-                self.bell.ring();
+                any = true;
             }
         }
+        any
     }
 }

@@ -276,6 +276,11 @@ impl Endpoint {
         }
     }
 
+    /// When the next waiting handshake may be answered. Their pace is lost, not made up, if this is missed.
+    pub fn handshake_deadline(&self) -> Instant {
+        self.door.deadline(self.now)
+    }
+
     /// The next thing that the owner should know.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()

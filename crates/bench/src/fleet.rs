@@ -1,0 +1,99 @@
+//! A directory of relays on loopback, some of which are really started.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+
+use anyhow::Result;
+use daemon::admin::Client;
+use daemon::{Config, Listing, secrets};
+use tempfile::TempDir;
+use wire::{Directory, Identity, Issuer, Member, Rate, RelayId, Secret, Site, SiteId};
+
+use crate::process::Process;
+
+/// More than any machine can carry, so that no call is refused and the processor is the only limit.
+const CAPACITY: Rate = Rate::from_kbps(1_000_000_000);
+
+const PORT: u16 = 7_400;
+
+/// Each fleet is at its own addresses, 127.x.y.n, and x is drawn from above any that a lab uses much.
+const FIRST_BLOCK: u8 = 200;
+
+pub struct Fleet {
+    pub directory: Arc<Directory>,
+    pub issuer: Issuer,
+    root: Secret,
+    folder: TempDir,
+}
+
+/// Loopback addresses that nothing else is likely to have, by number.
+pub fn addresses() -> impl Fn(u8) -> Ipv4Addr {
+    let [x, y, ..] = secrets::random().0;
+    move |number| Ipv4Addr::new(127, FIRST_BLOCK + x % 50, y, 1 + number)
+}
+
+impl Fleet {
+    /// A fleet with so many `relays` at each site.
+    pub fn new(relays: &[u8], lanes: u8) -> Result<Self> {
+        let (root, ip, mut numbers) = (secrets::random(), addresses(), 0..);
+        let mut member = |id: RelayId| {
+            let identity = Identity::new(&secret(&root, id));
+            let (exchange_key, signing_key) = (identity.exchange_key(), identity.signing_key());
+            let address = (ip(numbers.next().expect("a fleet is small")), PORT).into();
+            (id.index, Member { address, exchange_key, signing_key, rate: CAPACITY, packets: None })
+        };
+        let ids = || (0..relays.len() as u8).map(SiteId);
+        let site = |site: SiteId| {
+            let relays = (0..relays[site.index()]).map(|index| member(RelayId { site, index })).collect();
+            let neighbours = ids().filter(|&other| other != site).take(2).collect();
+            (site, Site { name: format!("site-{}", site.0), position: (0.0, 0.0), neighbours, relays })
+        };
+        let issuer = Issuer::new(&root.derive(b"issuer"));
+        let directory = Directory {
+            sites: ids().map(site).collect(),
+            link_rate: CAPACITY,
+            links: [].into(),
+            issuers: vec![issuer.public_key()],
+            cells: [].into(),
+            lanes,
+        };
+        let folder = tempfile::tempdir()?;
+        Listing { directory: directory.clone(), admin: [].into() }.write(&folder.path().join("directory.toml"))?;
+        secrets::write(&folder.path().join("fleet.key"), &root.derive(b"fleet"))?;
+        Ok(Self { directory: Arc::new(directory), issuer, root, folder })
+    }
+
+    pub fn identity(&self, relay: RelayId) -> Identity {
+        Identity::new(&secret(&self.root, relay))
+    }
+
+    /// Starts `program` as one of the relays, with every setting at its default.
+    pub fn start(&self, program: &Path, relay: RelayId) -> Result<Process> {
+        let file = self.folder.path().join(format!("{}-{}.toml", relay.site.0, relay.index));
+        let mut config = Config::new(self.directory.relay_name(relay), self.address(relay));
+        (config.key_file, config.admin.listen) = (file.with_extension("key"), self.address(relay));
+        secrets::write(&config.key_file, &secret(&self.root, relay))?;
+        config.write(&file)?;
+        Process::start(Command::new(program).args(["relay", "--config"]).arg(file).env("MESHLINE_LOG", "error"))
+    }
+
+    /// Starts all the relays, and waits until calls can be placed.
+    pub fn start_all(&self, program: &Path) -> Result<Vec<Process>> {
+        let mut all = self.directory.relays().map(|relay| self.start(program, relay)).collect::<Result<Vec<_>>>()?;
+        for (relay, process) in self.directory.relays().zip(&mut all) {
+            let admin = Client::new(&format!("http://{}", self.address(relay)), None);
+            process.wait_until(|| admin.is_ready())?;
+        }
+        Ok(all)
+    }
+
+    fn address(&self, relay: RelayId) -> SocketAddr {
+        self.directory.member(relay).expect("it is of this fleet").address
+    }
+}
+
+fn secret(root: &Secret, relay: RelayId) -> Secret {
+    root.derive(&[relay.site.0, relay.index])
+}

@@ -1,0 +1,34 @@
+//! How long a thread lets input gather. A wake-up costs as much as several datagrams, and so does
+//! each half-empty bundle, so a working thread keeps a beat. See journal/letting-input-gather.md.
+
+use wire::{Instant, Span};
+
+/// The slowest beat. Half of it is what a lightly loaded relay adds to the average packet.
+static SLOWEST: std::sync::LazyLock<Span> = std::sync::LazyLock::new(|| Span(std::env::var("BEAT").map_or(1_800, |v| v.parse().unwrap())));
+
+/// The quickest. Any quicker, and waking would cost a tenth of the core.
+const QUICKEST: Span = Span::from_micros(500);
+
+/// The beat quickens to keep a turn to this many datagrams. More would save nothing, and might not
+/// fit a socket's buffer of Linux's default size.
+const FULL_TURN: u64 = 96;
+
+#[derive(Default)]
+pub(super) struct Beat {
+    last_turn: Instant,
+    last_input: Instant,
+}
+
+impl Beat {
+    /// When to take the turn after one that `began` then and `received` so many datagrams. There is no
+    /// such time if input is so sparse that it costs no more to wake for each datagram.
+    pub fn next(&mut self, began: Instant, received: usize) -> Option<Instant> {
+        let gathered = began - std::mem::replace(&mut self.last_turn, began);
+        if received == 0 {
+            return None;
+        }
+        let is_sparse = began - std::mem::replace(&mut self.last_input, began) > *SLOWEST * 2;
+        let until_full = gathered * FULL_TURN / received as u64;
+        (!is_sparse || received > 1).then(|| began + until_full.clamp(QUICKEST, *SLOWEST))
+    }
+}
