@@ -48,7 +48,12 @@ pub fn crew(servers: [SocketAddr; 2]) -> Result<Phones<Client>> {
         let relayed = [allocate(sockets[0], servers[0])?, allocate(sockets[1], servers[1])?];
         for party in 0..2 {
             let (channel, peer) = ([CHANNEL, [0; 2]].concat(), xor_address(relayed[1 - party]));
-            ask(sockets[party], servers[party], CHANNEL_BIND, &[(CHANNEL_NUMBER, &channel), (XOR_PEER_ADDRESS, &peer)])?;
+            ask(
+                sockets[party],
+                servers[party],
+                CHANNEL_BIND,
+                &[(CHANNEL_NUMBER, &channel), (XOR_PEER_ADDRESS, &peer)],
+            )?;
         }
         Ok(servers.map(Client))
     };
@@ -69,7 +74,8 @@ impl Phone for Client {
     }
 
     fn receive(&mut self, _: Instant, _: SocketAddr, datagram: &mut [u8], mut hear: impl FnMut(&[u8])) {
-        if let Some((len, padded)) = datagram.strip_prefix(&CHANNEL).and_then(|rest| rest.split_first_chunk()) {
+        if let Some((len, padded)) = datagram.strip_prefix(&CHANNEL).and_then(|rest| rest.split_first_chunk())
+        {
             hear(padded.get(..u16::from_be_bytes(*len).into()).unwrap_or_default());
         }
     }
@@ -93,7 +99,10 @@ fn allocate(socket: &UdpSocket, server: SocketAddr) -> Result<SocketAddrV4> {
 
 /// Puts STUN's mask on an address, or takes it off.
 fn masked(address: SocketAddrV4) -> SocketAddrV4 {
-    SocketAddrV4::new(Ipv4Addr::from_bits(address.ip().to_bits() ^ COOKIE), address.port() ^ (COOKIE >> 16) as u16)
+    SocketAddrV4::new(
+        Ipv4Addr::from_bits(address.ip().to_bits() ^ COOKIE),
+        address.port() ^ (COOKIE >> 16) as u16,
+    )
 }
 
 fn xor_address(address: SocketAddrV4) -> Vec<u8> {

@@ -60,7 +60,8 @@ impl Fleet {
             lanes,
         };
         let folder = tempfile::tempdir()?;
-        Listing { directory: directory.clone(), admin: [].into() }.write(&folder.path().join("directory.toml"))?;
+        Listing { directory: directory.clone(), admin: [].into() }
+            .write(&folder.path().join("directory.toml"))?;
         secrets::write(&folder.path().join("fleet.key"), &root.derive(b"fleet"))?;
         Ok(Self { directory: Arc::new(directory), issuer, root, folder })
     }
@@ -76,12 +77,15 @@ impl Fleet {
         (config.key_file, config.admin.listen) = (file.with_extension("key"), self.address(relay));
         secrets::write(&config.key_file, &secret(&self.root, relay))?;
         config.write(&file)?;
-        Process::start(Command::new(program).args(["relay", "--config"]).arg(file).env("MESHLINE_LOG", "error"))
+        Process::start(
+            Command::new(program).args(["relay", "--config"]).arg(file).env("MESHLINE_LOG", "error"),
+        )
     }
 
     /// Starts all the relays, and waits until calls can be placed.
     pub fn start_all(&self, program: &Path) -> Result<Vec<Process>> {
-        let mut all = self.directory.relays().map(|relay| self.start(program, relay)).collect::<Result<Vec<_>>>()?;
+        let mut all =
+            self.directory.relays().map(|relay| self.start(program, relay)).collect::<Result<Vec<_>>>()?;
         for (relay, process) in self.directory.relays().zip(&mut all) {
             let admin = Client::new(&format!("http://{}", self.address(relay)), None);
             process.wait_until(|| admin.is_ready())?;

@@ -89,7 +89,8 @@ impl Load {
 
     fn stop(&mut self) -> Result<()> {
         self.orders.clear();
-        let join = |thread: JoinHandle<_>| thread.join().unwrap_or_else(|_| Err(anyhow!("a generator panicked")));
+        let join =
+            |thread: JoinHandle<_>| thread.join().unwrap_or_else(|_| Err(anyhow!("a generator panicked")));
         self.threads.drain(..).try_for_each(join)
     }
 }

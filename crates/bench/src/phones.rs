@@ -62,7 +62,9 @@ impl<P: Phone> Phones<P> {
                 let Ok((len, from)) = self.sockets[socket].recv_from(&mut buffer) else { continue };
                 let Some(voice) = self.owner(socket, &buffer[..len]) else { continue };
                 let now = now();
-                self.phones[voice].0.receive(now, from, &mut buffer[..len], |packet| talk.hear(now, voice, packet));
+                self.phones[voice]
+                    .0
+                    .receive(now, from, &mut buffer[..len], |packet| talk.hear(now, voice, packet));
                 self.run(now, voice);
             }
         }

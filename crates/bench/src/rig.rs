@@ -154,7 +154,8 @@ impl Rig {
         let (tally, servers) = (self.load.take_tally()?, self.servers.len());
         let seconds = Duration::from(end - start).as_secs_f64();
         let (rate, cores) = (tally.heard as f64 / seconds, cpu.as_secs_f64() / seconds / servers as f64);
-        let memory = self.servers.iter().try_fold(0, |most, server| server.peak_memory().map(|own| own.max(most)))?;
+        let memory =
+            self.servers.iter().try_fold(0, |most, server| server.peak_memory().map(|own| own.max(most)))?;
         anyhow::ensure!(tally.wrong == 0, "{} packets were damaged, repeated or misdelivered", tally.wrong);
         Ok(Reading { calls: self.calls, tally, rate, cores, memory, servers })
     }

@@ -78,7 +78,8 @@ impl Tally {
 
     pub(crate) fn merge(mut self, other: Self) -> Self {
         self.delays += other.delays;
-        let (sent, heard, wrong) = (self.sent + other.sent, self.heard + other.heard, self.wrong + other.wrong);
+        let (sent, heard, wrong) =
+            (self.sent + other.sent, self.heard + other.heard, self.wrong + other.wrong);
         Self { sent, heard, wrong, lag: self.lag.max(other.lag), ..self }
     }
 }
@@ -145,7 +146,8 @@ impl Talk {
 
     /// Hands `send` each packet that is due, with its voice. It says no more than one frame of each.
     pub fn speak(&mut self, now: Instant, mut send: impl FnMut(usize, &[u8])) {
-        let (slots, sizes, counts) = (self.slots.len() as u64, self.media.frames().1, self.window.contains(&now));
+        let (slots, sizes, counts) =
+            (self.slots.len() as u64, self.media.frames().1, self.window.contains(&now));
         if counts {
             self.tally.lag = self.tally.lag.max(now - Instant(self.next_slot * SLOT.0));
         }
@@ -153,7 +155,8 @@ impl Talk {
         for slot in std::mem::replace(&mut self.next_slot, end).max(end - slots)..end {
             for &voice in &self.slots[(slot % slots) as usize] {
                 let (voice, name) = (voice as usize, self.name(voice as usize));
-                let is_key = self.media == Media::Video && (slot / slots + (name >> 48)).is_multiple_of(KEY_FRAME.0);
+                let is_key =
+                    self.media == Media::Video && (slot / slots + (name >> 48)).is_multiple_of(KEY_FRAME.0);
                 let usual = sizes.start + (name >> 24) % (sizes.end - sizes.start);
                 let frame = (usual * if is_key { KEY_FRAME.1 } else { 1 }) as usize;
                 for start in (0..frame).step_by(LONGEST_PACKET) {

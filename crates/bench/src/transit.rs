@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 use daemon::udp::{Inbox, Sender, Socket};
 use trunk::{Endpoint, Health, Parcel, Parcels, Peer, Settings};
 use wire::{
-    Address, CallId, Header, Kind, LIFETIME, Leg, Location, MAX_HEADER, Outbox, Party, Path, RelayId, SiteId, Span,
+    Address, CallId, Header, Kind, LIFETIME, Leg, Location, MAX_HEADER, Outbox, Party, Path, RelayId, SiteId,
+    Span,
 };
 
 use crate::fleet::Fleet;
@@ -43,26 +44,47 @@ impl Neighbours {
         let stand_in = |site| -> Result<_> {
             let (id, seed) = (RelayId { site, index }, daemon::secrets::random().0);
             let socket = Socket::bind(directory.member(id).context("no such relay")?.address)?;
-            let mut trunks =
-                Endpoint::for_relay(now(), id, &fleet.identity(id), directory.clone(), Settings::default(), seed);
+            let mut trunks = Endpoint::for_relay(
+                now(),
+                id,
+                &fleet.identity(id),
+                directory.clone(),
+                Settings::default(),
+                seed,
+            );
             trunks.link(now(), MIDDLE, Span::from_millis(200));
             Ok(StandIn { id, trunks, socket })
         };
         let (inbox, outbox, sender, parcels) = Default::default();
-        Ok(Self { sides: [stand_in(SIDES[0])?, stand_in(SIDES[1])?], calls: 0, inbox, outbox, sender, parcels })
+        Ok(Self {
+            sides: [stand_in(SIDES[0])?, stand_in(SIDES[1])?],
+            calls: 0,
+            inbox,
+            outbox,
+            sender,
+            parcels,
+        })
     }
 
     fn listen(&mut self, side: usize, talk: &mut Talk) {
-        let StandIn { trunks, socket, .. } = &mut self.sides[side];
+        let StandIn { id, trunks, socket } = &mut self.sides[side];
         while socket.receive(&mut self.inbox) > 0 {
             let now = now();
             for (from, datagram) in self.inbox.datagrams() {
                 self.parcels.clear();
                 trunks.handle_datagram(now, from, datagram, &mut self.parcels);
                 for (_, frame) in self.parcels.iter() {
-                    if let Ok((Header { to: Address::Caller(leg, _), .. }, body)) = Header::decode(frame) {
+                    // What the relay replays or sends to a sibling, once it takes us for silent, counts as lost.
+                    if let Ok((Header { to: Address::Caller(leg, at), spare: false, .. }, body)) =
+                        Header::decode(frame)
+                        && at.edge == *id
+                    {
                         // The side says which party it reached, whatever the header claims.
-                        talk.hear(now, leg.call.0 as usize * 2 + side, body.get(SEAL.len()..).unwrap_or_default());
+                        talk.hear(
+                            now,
+                            leg.call.0 as usize * 2 + side,
+                            body.get(SEAL.len()..).unwrap_or_default(),
+                        );
                     }
                 }
             }
@@ -95,8 +117,13 @@ impl Crew for Neighbours {
             let path = Path::new([near.id.site, MIDDLE.site, edge.site]).expect("three sites fit");
             let header = Header::new(kind, Address::Caller(leg, Location { edge, standby: None }), path);
             let len = header.encode(head.first_chunk_mut().expect("there is room")).len();
-            let parcel =
-                Parcel { born, due: born + LIFETIME, link_state: false, head: &head[..len + SEAL.len()], body };
+            let parcel = Parcel {
+                born,
+                due: born + LIFETIME,
+                link_state: false,
+                head: &head[..len + SEAL.len()],
+                body,
+            };
             near.trunks.send(born, Peer::Relay(MIDDLE), parcel);
         });
         for StandIn { trunks, socket, .. } in &mut self.sides {

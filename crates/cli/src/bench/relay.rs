@@ -77,7 +77,11 @@ impl Bench {
         let half_edge = self.hold("edge, half", Role::Edge(1), media, edge.calls / 2)?;
 
         let times = |ours: &Reading| ours.per_cpu_second() / coturn.per_cpu_second();
-        self.at_least("transit, times coturn", times(&transit), if media == Media::Audio { 12.0 } else { 2.5 });
+        self.at_least(
+            "transit, times coturn",
+            times(&transit),
+            if media == Media::Audio { 12.0 } else { 2.5 },
+        );
         if media == Media::Audio {
             self.at_least("edge, times coturn", times(&edge), 1.5);
         }
@@ -120,7 +124,11 @@ impl Bench {
 
     fn idle(&mut self) -> Result<()> {
         for lanes in [1, 4] {
-            self.under(&format!("% of a core, idle x{lanes}"), bench::idle(&self.program, lanes)? * 100.0, 1.0);
+            self.under(
+                &format!("% of a core, idle x{lanes}"),
+                bench::idle(&self.program, lanes)? * 100.0,
+                1.0,
+            );
         }
         Ok(())
     }
@@ -169,7 +177,8 @@ impl Bench {
 fn row(label: &str, reading: &Reading) {
     let Reading { calls, tally, rate, cores, memory, .. } = reading;
     let [median, p99] = [0.5, 0.99].map(|share| tally.delay(share).as_millis_f64());
-    let (thousands, loss, megabytes) = (reading.per_cpu_second() / 1e3, tally.loss() * 100.0, memory / 1_000_000);
+    let (thousands, loss, megabytes) =
+        (reading.per_cpu_second() / 1e3, tally.loss() * 100.0, memory / 1_000_000);
     println!(
         "{label:21} {calls:6} {rate:9.0} {cores:5.2} {thousands:5.0}k {loss:5.2} {median:5.2} {p99:5.2} {megabytes:3}"
     );

@@ -4,7 +4,8 @@
 use wire::{Instant, Span};
 
 /// The slowest beat. Half of it is what a lightly loaded relay adds to the average packet.
-static SLOWEST: std::sync::LazyLock<Span> = std::sync::LazyLock::new(|| Span(std::env::var("BEAT").map_or(1_800, |v| v.parse().unwrap())));
+static SLOWEST: std::sync::LazyLock<Span> =
+    std::sync::LazyLock::new(|| Span(std::env::var("BEAT").map_or(1_800, |v| v.parse().unwrap())));
 
 /// The quickest. Any quicker, and waking would cost a tenth of the core.
 const QUICKEST: Span = Span::from_micros(500);

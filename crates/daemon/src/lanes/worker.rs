@@ -41,7 +41,8 @@ impl Worker {
                     std::thread::sleep((self.earliest(Relay::firm_deadline).min(next) - clock.now()).into())
                 }
                 None => {
-                    waiter.wait((self.earliest(Relay::deadline) - clock.now()).min(Span::from_secs(1)).into());
+                    waiter
+                        .wait((self.earliest(Relay::deadline) - clock.now()).min(Span::from_secs(1)).into());
                     if waiter.has_input(0) {
                         bell.hush();
                     }
