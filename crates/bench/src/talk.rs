@@ -29,7 +29,7 @@ pub enum Media {
     Audio,
     /// 30 frames a second, at 0.5 to 1.5 Mbit/s, in packets of up to 1,200 bytes.
     Video,
-    /// Audio in a pause, which a codec fills with 5 packets a second.
+    /// One audio packet a second, which is about what a standby hears of a caller.
     Murmur,
 }
 
@@ -39,7 +39,7 @@ impl Media {
         match self {
             Self::Audio => (Span::from_millis(20), 40..161),
             Self::Video => (Span::from_micros(33_300), 1_950..5_850),
-            Self::Murmur => (Span::from_millis(200), 40..161),
+            Self::Murmur => (Span::from_secs(1), 40..161),
         }
     }
 }

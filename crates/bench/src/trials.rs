@@ -21,7 +21,7 @@ const TALKERS: usize = 1_000;
 
 /// A crowd's callers share sockets, so that a usual limit on open files is enough.
 const CROWD_PER_SOCKET: usize = 8;
-const CROWD_LIMIT: Span = Span::from_secs(60);
+const CROWD_LIMIT: Span = Span::from_secs(30);
 
 /// Adds calls until they are no longer carried, and gives the reading of the most that were. One hiccup
 /// of the machine must not end the climb, so a step has two tries. `show` is given every reading.

@@ -4,8 +4,7 @@
 use wire::{Instant, Span};
 
 /// The slowest beat. Half of it is what a lightly loaded relay adds to the average packet.
-static SLOWEST: std::sync::LazyLock<Span> =
-    std::sync::LazyLock::new(|| Span(std::env::var("BEAT").map_or(1_800, |v| v.parse().unwrap())));
+const SLOWEST: Span = Span::from_micros(1_200);
 
 /// The quickest. Any quicker, and waking would cost a tenth of the core.
 const QUICKEST: Span = Span::from_micros(500);
@@ -28,8 +27,27 @@ impl Beat {
         if received == 0 {
             return None;
         }
-        let is_sparse = began - std::mem::replace(&mut self.last_input, began) > *SLOWEST * 2;
+        let is_sparse = began - std::mem::replace(&mut self.last_input, began) > SLOWEST * 2;
         let until_full = gathered * FULL_TURN / received as u64;
-        (!is_sparse || received > 1).then(|| began + until_full.clamp(QUICKEST, *SLOWEST))
+        (!is_sparse || received > 1).then(|| began + until_full.clamp(QUICKEST, SLOWEST))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_beat_quickens_with_the_load_and_stops_with_it() {
+        let (mut beat, mut now) = (Beat::default(), Instant(1_000_000));
+        let mut turn = |after_us, received| {
+            now += Span(after_us);
+            beat.next(now, received).map(|next| next - now)
+        };
+        assert_eq!(turn(20_000, 1), None);
+        assert_eq!(turn(300, 1), Some(SLOWEST));
+        assert_eq!(turn(1_200, 144), Some(Span(800)));
+        assert_eq!(turn(800, 2_000), Some(QUICKEST));
+        assert_eq!(turn(500, 0), None);
     }
 }
