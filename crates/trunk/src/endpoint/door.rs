@@ -1,7 +1,8 @@
 //! The side of a handshake that answers.
 //!
-//! Hellos queue, and are worked off at a pace that leaves time for media. A hello may be a replay, so its
-//! answer is only an offer: nothing changes until a datagram comes that is sealed with the offered keys.
+//! Hellos queue, and are worked off at a pace that leaves time for media. The newest goes first: in a
+//! crowd, those that have waited longest are the ones whose senders have given up. A hello may be a replay,
+//! so its answer is only an offer: nothing changes until a datagram comes that is sealed with the offered keys.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -18,8 +19,9 @@ use crate::{Event, Peer};
 const PACE: Span = Span::from_micros(250);
 /// At most so many are answered in one go.
 const BATCH: u64 = 4;
-/// So many may wait, of relays and of callers: a second's work. Any more would have been repeated by then.
+/// So many may wait, of relays and of callers, and for so long. By then they have been repeated.
 const QUEUE: [usize; 2] = [1_024, 4_096];
+const PATIENCE: Span = Span::from_secs(1);
 /// How long an offer stands. With [`PACE`], this bounds their number to 20,000.
 const OFFER_LIFE: Span = Span::from_secs(5);
 /// Word of unknown sessions is sent at most 20,000 times a second, and 200 at once.
@@ -27,6 +29,7 @@ const UNKNOWN_RATE: Rate = Rate::from_kbps(20 * 8);
 const UNKNOWN_BURST: Span = Span::from_millis(10);
 
 struct Knock {
+    at: Instant,
     from: SocketAddr,
     session: u32,
     relay: Option<RelayId>,
@@ -105,8 +108,11 @@ impl Door {
         if now < self.busy_until {
             return None;
         }
+        for knocks in &mut self.knocks {
+            while knocks.pop_front_if(|oldest| now - oldest.at > PATIENCE).is_some() {}
+        }
         self.turn ^= 1;
-        let knock = self.knocks[self.turn].pop_front().or_else(|| self.knocks[self.turn ^ 1].pop_front())?;
+        let knock = self.knocks[self.turn].pop_back().or_else(|| self.knocks[self.turn ^ 1].pop_back())?;
         self.busy_until = self.busy_until.max(now - PACE * (BATCH - 1)) + PACE;
         Some(knock)
     }
@@ -132,10 +138,13 @@ impl Endpoint {
             if offer.accepted && (relay.is_some() || from == offer.session.address) {
                 self.door.replies.push((offer.session.address, offer.welcome.clone()));
             }
-        } else if self.door.knocks[kind].len() >= QUEUE[kind] {
-            counters.turned_away += 1;
         } else {
-            self.door.knocks[kind].push_back(Knock { from, session, relay, message: message.to_vec() });
+            let knocks = &mut self.door.knocks[kind];
+            if knocks.len() == QUEUE[kind] {
+                knocks.pop_front();
+                counters.turned_away += 1;
+            }
+            knocks.push_back(Knock { at: self.now, from, session, relay, message: message.to_vec() });
         }
     }
 
