@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use anyhow::Result;
 use caller::{Caller, Event, Options, Stream};
 use daemon::secrets;
-use wire::{Class, Instant, Invitation, Outbox, SiteId};
+use trunk::{AccessId, Endpoint, Health, Parcels, Peer, Settings};
+use wire::{Class, Credential, Instant, Invitation, Outbox, SiteId};
 
 use crate::fleet::Fleet;
-use crate::phones::{Phone, Phones};
+use crate::phones::{Exchange, Phone, Phones};
 use crate::{Media, now};
 
 /// The start of the year 2100, in seconds since 1970.
@@ -19,20 +20,56 @@ pub struct Party {
     is_admitted: bool,
 }
 
+/// A caller's trunk to its standby, and nothing else of the caller.
+pub struct Standby {
+    trunks: Endpoint,
+    id: AccessId,
+}
+
 /// Calls from the fleet's first site to its last, which may be the same.
 pub fn crew(fleet: &Fleet, media: Media, per_socket: usize) -> Result<Phones<Party>> {
+    let class = if media == Media::Video { Class::Video } else { Class::Audio };
+    let join = |credential: Credential| Party {
+        caller: Caller::new(now(), &credential, Options::default(), secrets::random().0),
+        is_admitted: false,
+    };
+    Phones::new(exchange(fleet, class, join), per_socket)
+}
+
+/// Callers that take their first edge for a standby: they show a token, and then only probe.
+pub fn standbys(fleet: &Fleet, per_socket: usize) -> Result<Phones<Standby>> {
+    let dial = |Credential { token, edges, .. }| {
+        let mut trunks = Endpoint::for_caller(now(), Settings::default(), secrets::random().0);
+        Standby { id: trunks.dial(now(), edges[0].address, edges[0].key, token.as_bytes()), trunks }
+    };
+    Phones::new(exchange(fleet, Class::Audio, dial), per_socket)
+}
+
+fn exchange<P: 'static>(fleet: &Fleet, class: Class, phone: fn(Credential) -> P) -> Exchange<P> {
     let (issuer, directory) = (fleet.issuer.clone(), fleet.directory.clone());
     let homes = [SiteId(0), SiteId(directory.sites.len() as u8 - 1)];
-    let class = if media == Media::Video { Class::Video } else { Class::Audio };
-    let place = move |_: [&_; 2]| {
+    Box::new(move |_| {
         let call = String::from(secrets::random());
         let invitation = Invitation { call, class, homes, expires: EXPIRY, secret: secrets::random() };
-        Ok(issuer.mint(&directory, &invitation).map(|credential| Party {
-            caller: Caller::new(now(), &credential, Options::default(), secrets::random().0),
-            is_admitted: false,
-        }))
-    };
-    Phones::new(Box::new(place), per_socket)
+        Ok(issuer.mint(&directory, &invitation).map(phone))
+    })
+}
+
+impl Phone for Standby {
+    fn is_up(&self) -> bool {
+        self.trunks.health(Peer::Access(self.id)) < Health::Silent
+    }
+
+    fn say(&mut self, _: Instant, _: Media, _: &[u8], _: &mut Outbox) {}
+
+    fn receive(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8], _: impl FnMut(&[u8])) {
+        self.trunks.handle_datagram(now, from, datagram, &mut Parcels::default());
+    }
+
+    fn advance(&mut self, now: Instant, out: &mut Outbox) -> Instant {
+        self.trunks.advance(now, out);
+        self.trunks.deadline()
+    }
 }
 
 impl Phone for Party {

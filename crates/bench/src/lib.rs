@@ -23,7 +23,7 @@ use std::sync::LazyLock;
 
 pub use rig::{Reading, Rig, Role};
 pub use talk::{Media, Tally};
-pub use trials::{Burst, burst, idle, limit};
+pub use trials::{Burst, burst, crowd, idle, limit};
 use wire::{Instant, Span};
 
 /// The one clock of all generators. It starts well above zero, as trunks need.

@@ -81,11 +81,11 @@ impl Reading {
 
 /// Servers, and the load on them. Dropping it stops both.
 pub struct Rig {
-    pub(crate) load: Load,
+    load: Load,
     servers: Vec<Process>,
     calls: usize,
     /// Its files must outlast the relays that read them.
-    pub(crate) fleet: Option<Fleet>,
+    _fleet: Option<Fleet>,
 }
 
 /// The threads that parties run on. The other half of the machine is left for what is measured.
@@ -104,22 +104,30 @@ impl Rig {
                 let places = (0..NEIGHBOURS).flat_map(|index| (0..lanes).map(move |lane| (index, lane)));
                 let crews = places.map(|(index, lane)| Neighbours::new(&fleet, index, lane));
                 let load = Load::start(media, crews.collect::<Result<_>>()?)?;
-                Ok(Self { load, servers: vec![fleet.start(program, MIDDLE)?], calls: 0, fleet: Some(fleet) })
+                Ok(Self { load, servers: vec![fleet.start(program, MIDDLE)?], calls: 0, _fleet: Some(fleet) })
             }
-            Role::Edge(lanes) => Self::of_edges(program, Fleet::new(&[1, 1], lanes)?, media, phone_threads()),
+            Role::Edge(lanes) => {
+                Self::of_edges(program, Fleet::new(&[1, 1], lanes)?, media, phone_threads(), 1)
+            }
             Role::Coturn => {
                 let addresses = [0, 1].map(fleet::addresses()).map(|ip| (ip, 3478).into());
                 let servers = addresses.into_iter().map(coturn::start).collect::<Result<_>>()?;
                 let crews = (0..phone_threads()).map(|_| coturn::crew(addresses)).collect::<Result<_>>()?;
-                Ok(Self { load: Load::start(media, crews)?, servers, calls: 0, fleet: None })
+                Ok(Self { load: Load::start(media, crews)?, servers, calls: 0, _fleet: None })
             }
         }
     }
 
-    pub(crate) fn of_edges(program: &Path, fleet: Fleet, media: Media, threads: usize) -> Result<Self> {
+    pub(crate) fn of_edges(
+        program: &Path,
+        fleet: Fleet,
+        media: Media,
+        threads: usize,
+        per_socket: usize,
+    ) -> Result<Self> {
         let servers = fleet.start_all(program)?;
-        let crews = (0..threads).map(|_| callers::crew(&fleet, media, 1)).collect::<Result<_>>()?;
-        Ok(Self { load: Load::start(media, crews)?, servers, calls: 0, fleet: Some(fleet) })
+        let crews = (0..threads).map(|_| callers::crew(&fleet, media, per_socket)).collect::<Result<_>>()?;
+        Ok(Self { load: Load::start(media, crews)?, servers, calls: 0, _fleet: Some(fleet) })
     }
 
     /// Adds calls until there are so many, and lets them settle. Any that are not up by then show as loss.

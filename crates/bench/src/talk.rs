@@ -29,7 +29,7 @@ pub enum Media {
     Audio,
     /// 30 frames a second, at 0.5 to 1.5 Mbit/s, in packets of up to 1,200 bytes.
     Video,
-    /// One audio packet a second, which is about what a standby hears of a caller.
+    /// One audio packet a second. Such a caller also probes its edge twenty times a second.
     Murmur,
 }
 

@@ -16,12 +16,15 @@ const STEP: Span = Span::from_secs(2);
 /// Each step has between so many times the calls of the last, according to how busy that left the server.
 const GROWTH: (f64, f64) = (1.12, 3.0);
 
-/// The calls that talk all through a burst: about a sixth of what four lanes can carry.
+/// The calls that talk all through a burst: about a quarter of what four lanes can carry.
 const TALKERS: usize = 1_000;
 
 /// A crowd's callers share sockets, so that a usual limit on open files is enough.
 const CROWD_PER_SOCKET: usize = 8;
 const CROWD_LIMIT: Span = Span::from_secs(30);
+
+/// A crowd that joins in one wave would stall its own generator.
+const CROWD_WAVES: usize = 10;
 
 /// Adds calls until they are no longer carried, and gives the reading of the most that were. One hiccup
 /// of the machine must not end the climb, so a step has two tries. `show` is given every reading.
@@ -45,45 +48,48 @@ pub fn limit(program: &Path, role: Role, media: Media, mut show: impl FnMut(&Rea
 
 /// The cores that a relay uses with no calls, in a fleet of twelve sites of three.
 pub fn idle(program: &Path, lanes: u8) -> Result<f64> {
-    let mut rig = Rig::of_edges(program, Fleet::new(&[3; 12], lanes)?, Media::Audio, 0)?;
+    let mut rig = Rig::of_edges(program, Fleet::new(&[3; 12], lanes)?, Media::Audio, 0, 1)?;
     rig.grow(0)?;
     Ok(rig.read(STEP * 2)?.cores)
 }
 
-/// What a crowd did to the calls that one relay already had.
+/// What a burst of handshakes did to the calls that a relay already had.
 #[derive(Clone, Debug)]
 pub struct Burst {
-    /// Those calls before the crowd came.
+    /// Those calls before it.
     pub before: Reading,
-    /// While it shook hands and was admitted.
+    /// Those calls while it lasted.
     pub during: Reading,
-    /// With all of it in, and murmuring.
-    pub after: Reading,
-    /// How many of its callers got in.
-    pub admitted: usize,
+    /// How many of its callers were let in.
+    pub welcomed: usize,
     /// How long that took.
     pub took: Span,
 }
 
-/// Has so many `callers` come all at once to one relay, which is the edge of both parties of every call.
+/// Has so many `callers` take the same relay for their standby at once.
 pub fn burst(program: &Path, lanes: u8, callers: usize) -> Result<Burst> {
-    let threads = phone_threads();
-    let mut rig = Rig::of_edges(program, Fleet::new(&[1], lanes)?, Media::Audio, threads.div_ceil(3))?;
+    let (fleet, threads) = (Fleet::new(&[1], lanes)?, phone_threads().div_ceil(2));
+    let crews = (0..threads).map(|_| callers::standbys(&fleet, CROWD_PER_SOCKET));
+    let mut crowd = Load::start(Media::Murmur, crews.collect::<Result<_>>()?)?;
+    let mut rig = Rig::of_edges(program, fleet, Media::Audio, threads, 1)?;
     rig.grow(TALKERS)?;
     let before = rig.read(STEP)?;
 
-    let fleet = rig.fleet.as_ref().expect("edges have a fleet");
-    let crews = (0..threads).map(|_| callers::crew(fleet, Media::Murmur, CROWD_PER_SOCKET));
-    let mut crowd = Load::start(Media::Murmur, crews.collect::<Result<_>>()?)?;
-    let (mut admitted, mut took) = (0, Span::ZERO);
+    let (mut welcomed, mut took) = (0, Span::ZERO);
     let during = rig.read_during(|| {
         let began = now();
         crowd.grow(callers / 2);
-        admitted = 2 * await_calls(&mut crowd, callers / 2, began + CROWD_LIMIT)?;
+        welcomed = 2 * await_calls(&mut crowd, callers / 2, began + CROWD_LIMIT)?;
         took = now() - began;
         Ok(())
     })?;
-    let after = rig.read(STEP * 2)?;
-    anyhow::ensure!(crowd.take_tally()?.wrong == 0, "the crowd was handed wrong packets");
-    Ok(Burst { before, during, after, admitted, took })
+    Ok(Burst { before, during, welcomed, took })
+}
+
+/// Makes one relay the edge of so many murmuring `callers`, in calls with each other.
+pub fn crowd(program: &Path, lanes: u8, callers: usize) -> Result<Reading> {
+    let fleet = Fleet::new(&[1], lanes)?;
+    let mut rig = Rig::of_edges(program, fleet, Media::Murmur, phone_threads(), CROWD_PER_SOCKET)?;
+    (1..=CROWD_WAVES).try_for_each(|wave| rig.grow(callers / 2 * wave / CROWD_WAVES))?;
+    rig.read(STEP * 2)
 }

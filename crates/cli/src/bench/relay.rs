@@ -37,8 +37,10 @@ enum Trial {
     Lanes,
     /// A transit relay with the traffic of 40,000 calls
     Transit,
-    /// 40,000 callers come at once to an edge that has calls: their delay, and its memory
+    /// 40,000 callers take one busy relay for their standby at once
     Burst,
+    /// The memory of an edge with 40,000 callers
+    Crowd,
     /// The processor time of a relay with no calls
     Idle,
 }
@@ -55,6 +57,7 @@ impl Args {
                 Trial::Lanes => bench.lanes(),
                 Trial::Transit => bench.transit(),
                 Trial::Burst => bench.burst(),
+                Trial::Crowd => bench.crowd(),
                 Trial::Idle => bench.idle(),
             }?;
         }
@@ -114,11 +117,21 @@ impl Bench {
         let burst = bench::burst(&self.program, 4, CROWD)?;
         row("before the burst", &burst.before);
         row("during it", &burst.during);
-        row("after it", &burst.after);
-        println!("  the burst took {:.1} s", burst.took.as_millis_f64() / 1e3);
-        self.at_least("callers admitted", burst.admitted as f64, CROWD as f64);
+        self.at_least(
+            &format!("welcomed in {:.1} s", burst.took.as_millis_f64() / 1e3),
+            burst.welcomed as f64,
+            CROWD as f64,
+        );
         self.under("% lost during it", burst.during.tally.loss() * 100.0, 0.1);
-        self.under("MB with all of them", burst.after.memory as f64 / 1e6, 400.0);
+        Ok(())
+    }
+
+    fn crowd(&mut self) -> Result<()> {
+        // Their probes alone are 800,000 datagrams a second each way.
+        let reading = bench::crowd(&self.program, 12, CROWD)?;
+        row("edge murmur x12", &reading);
+        self.under("% lost of 40,000 callers", reading.tally.loss() * 100.0, 0.1);
+        self.under("MB for them", reading.memory as f64 / 1e6, 400.0);
         Ok(())
     }
 

@@ -9,9 +9,9 @@ const SLOWEST: Span = Span::from_micros(1_200);
 /// The quickest. Any quicker, and waking would cost a tenth of the core.
 const QUICKEST: Span = Span::from_micros(500);
 
-/// The beat quickens to keep a turn to this many datagrams. More would save nothing, and might not
-/// fit a socket's buffer of Linux's default size.
-const FULL_TURN: u64 = 96;
+/// The beat quickens to keep a turn to this many datagrams. More would save little, and each waits for
+/// the rest of its turn to be worked off too.
+const FULL_TURN: u64 = 48;
 
 #[derive(Default)]
 pub(super) struct Beat {
@@ -46,7 +46,7 @@ mod tests {
         };
         assert_eq!(turn(20_000, 1), None);
         assert_eq!(turn(300, 1), Some(SLOWEST));
-        assert_eq!(turn(1_200, 144), Some(Span(800)));
+        assert_eq!(turn(1_200, 72), Some(Span(800)));
         assert_eq!(turn(800, 2_000), Some(QUICKEST));
         assert_eq!(turn(500, 0), None);
     }
