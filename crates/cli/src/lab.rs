@@ -136,6 +136,7 @@ fn up(scenario: &Scenario, options: &Options) -> anyhow::Result<()> {
     let lab = Lab::up(scenario, options, &stop)?;
     let (relays, file) = (lab.handle().cluster().relays.len(), options.dir.join(Cluster::FILE));
     println!("{relays} relays are up, and listed in {}. Ctrl-C stops them.", file.display());
+    println!("The dashboard is at {}", lab.handle().cluster().dashboard);
     while !stop.is_asked() && !lab.has_failed() {
         std::thread::sleep(Duration::from_millis(50));
     }

@@ -5,6 +5,7 @@
 mod bench;
 mod check;
 mod connect;
+mod dashboard;
 mod demo;
 mod fleet;
 mod keygen;
@@ -53,6 +54,8 @@ enum Command {
     Route(route::Args),
     /// Follow a live call, hop by hop
     Trace(trace::Args),
+    /// Serve a live map of a fleet, for a browser
+    Dashboard(dashboard::Args),
     /// Make a secret, and print the public keys that go with it
     Keygen(keygen::Args),
     /// Run scenarios on real processes, over an emulated network
@@ -83,6 +86,7 @@ fn main() -> ExitCode {
         Command::Status(args) => args.run(),
         Command::Route(args) => args.run(),
         Command::Trace(args) => args.run(),
+        Command::Dashboard(args) => args.run(),
         Command::Keygen(args) => args.run(),
         Command::Lab(args) => args.run(),
         Command::Load(args) => args.run(),

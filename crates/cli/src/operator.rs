@@ -1,4 +1,4 @@
-//! What `status`, `route` and `trace` share: finding a fleet, and showing a path.
+//! What `status`, `route`, `trace` and `dashboard` share: finding a fleet, and showing a path.
 
 use std::path::PathBuf;
 
@@ -6,7 +6,7 @@ use daemon::admin::Console;
 use relay::{Hop, Standing};
 
 #[derive(clap::Args)]
-pub struct Fleet {
+pub struct Whereabouts {
     /// The fleet's directory file
     #[arg(long, value_name = "FILE", default_value = "fleet/directory.toml")]
     directory: PathBuf,
@@ -16,6 +16,20 @@ pub struct Fleet {
     /// The admin token [default: admin.key beside the directory, if it is there]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+}
+
+impl Whereabouts {
+    pub fn console(&self) -> miette::Result<Console> {
+        let directory = self.dir.as_ref().map_or(self.directory.clone(), |lab| lab.join("directory.toml"));
+        Ok(Console::open(&directory, self.token_file.as_deref())?)
+    }
+}
+
+/// A fleet to report on.
+#[derive(clap::Args)]
+pub struct Fleet {
+    #[command(flatten)]
+    whereabouts: Whereabouts,
     /// Print JSON
     #[arg(long)]
     pub json: bool,
@@ -23,8 +37,7 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn console(&self) -> miette::Result<Console> {
-        let directory = self.dir.as_ref().map_or(self.directory.clone(), |lab| lab.join("directory.toml"));
-        Ok(Console::open(&directory, self.token_file.as_deref())?)
+        self.whereabouts.console()
     }
 }
 

@@ -80,6 +80,11 @@ impl Relay {
         self.edge.describe(now, &self.switch, call)
     }
 
+    /// Every leg whose edge this relay is. Each is described only when it is taken.
+    pub fn legs(&self, now: Instant) -> impl Iterator<Item = CallStatus> {
+        self.edge.describe_all(now, &self.switch)
+    }
+
     /// The route that a new call from this site would ask for first.
     pub fn route_to(&self, to: SiteId) -> Option<Route> {
         let trip = Trip { call: CallId(0), from: self.switch.me.site, to, admitted: false };

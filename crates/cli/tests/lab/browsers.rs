@@ -1,17 +1,13 @@
 //! Two stock browsers that know of Meshline only as a TURN server, judged by their own `getStats`.
 
 use std::collections::HashMap;
-use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
-use nix::sys::signal::{Signal, killpg};
-use nix::unistd::{Pid, geteuid};
 use serde_json::{Value, json};
-use tempfile::TempDir;
 use tiny_http::{Header, Method, Response, Server};
 
+use crate::chromium::Browser;
 use crate::harness::{Lab, eventually, take_turn};
 
 /// The direct link is slow, so the call starts out through a transit site.
@@ -83,14 +79,7 @@ impl Board {
     }
 }
 
-/// Chromium, which ends with the test.
-struct Browser {
-    process: Child,
-    _profile: TempDir,
-}
-
-impl Browser {
-    fn join(board: &Board, lab: &Lab, party: &str, edge: &str, transport: &str) -> Self {
+fn join(board: &Board, lab: &Lab, party: &str, edge: &str, transport: &str) -> Browser {
         let username = format!("{}:{party}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3_600);
         let password = turn::password(lab.cluster()["turn_secret"].as_str().unwrap(), &username);
         let server = lab.relay(&edge.into())["turn"].as_str().unwrap().to_owned();
@@ -99,33 +88,8 @@ impl Browser {
             board.url,
             password.replace('+', "%2B")
         );
-        let profile = TempDir::new().unwrap();
-        let mut command = Command::new("chromium");
-        command
-            .args([
-                "--headless",
-                "--disable-gpu",
-                "--no-first-run",
-                "--no-proxy-server",
-                "--disable-dev-shm-usage",
-            ])
-            .args(["--disable-background-networking", "--disable-component-update", "--disable-sync"])
-            .args(["--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"])
-            .args(["--use-fake-device-for-media-stream", "--use-fake-ui-for-media-stream"])
-            .args(["--allow-loopback-in-peer-connection", "--remote-debugging-port=0"])
-            .args(geteuid().is_root().then_some("--no-sandbox"))
-            .arg(format!("--user-data-dir={}", profile.path().display()))
-            .arg(page);
-        let process = command.stdout(Stdio::null()).stderr(Stdio::null()).process_group(0).spawn();
-        Self { process: process.expect("run scripts/install-test-tools"), _profile: profile }
-    }
-}
-
-impl Drop for Browser {
-    fn drop(&mut self) {
-        killpg(Pid::from_raw(self.process.id() as i32), Signal::SIGKILL).ok();
-        self.process.wait().ok();
-    }
+    let camera = ["--use-fake-device-for-media-stream", "--use-fake-ui-for-media-stream"];
+    Browser::open(&page, &[&camera[..], &["--allow-loopback-in-peer-connection"]].concat())
 }
 
 #[test]
@@ -133,7 +97,7 @@ fn a_relay_only_call_outlives_a_killed_transit_relay_and_a_cut_link() {
     let _turn = take_turn();
     let (lab, board) = (Lab::start_world(WORLD, &["--redb"]), Board::start());
     let _browsers = [("a", "london/0", "udp"), ("b", "new-york/0", "tcp")]
-        .map(|(party, edge, transport)| Browser::join(&board, &lab, party, edge, transport));
+        .map(|(party, edge, transport)| join(&board, &lab, party, edge, transport));
     let await_round_trip = |what, millis: std::ops::Range<f64>| {
         eventually(what, || board.stats("a")["rtt_ms"].as_f64().filter(|rtt| millis.contains(rtt)))
     };

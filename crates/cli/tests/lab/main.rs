@@ -4,7 +4,9 @@
 //! seconds to happen in; how fast it happens is checked in virtual time.
 
 mod browsers;
+mod chromium;
 mod connect;
+mod dashboard;
 mod harness;
 mod run;
 mod up;

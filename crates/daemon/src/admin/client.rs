@@ -66,6 +66,11 @@ impl Client {
         self.read(self.get("/v1/route").query("to", to).call())
     }
 
+    /// A few dozen of the parties whose edge it is.
+    pub fn calls(&self) -> Result<Vec<CallStatus>, Problem> {
+        self.read(self.get("/v1/calls").call())
+    }
+
     /// The parties of a call whose edge it is. `call` is the app's name, or the id from a log.
     pub fn call(&self, call: &str) -> Result<Vec<CallStatus>, Problem> {
         let call = percent_encoding::utf8_percent_encode(call, percent_encoding::NON_ALPHANUMERIC);

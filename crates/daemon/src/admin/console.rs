@@ -33,6 +33,11 @@ impl Console {
         Ok(Self { listing, token: token.map(String::from) })
     }
 
+    /// The fleet's admin token, if it has one.
+    pub fn token(&self) -> Option<&str> {
+        self.token.as_deref()
+    }
+
     /// A client of `relay`, if its API is listed.
     pub fn client(&self, relay: RelayId) -> Option<Client> {
         self.listing.admin.get(&relay).map(|url| Client::new(url, self.token.as_deref()))
@@ -45,7 +50,11 @@ impl Console {
         question: impl Fn(&Client) -> T + Sync,
     ) -> BTreeMap<RelayId, T> {
         let wanted = |relay: &RelayId| sites.is_empty() || sites.contains(&relay.site);
-        let relays: Vec<_> = self.listing.admin.keys().copied().filter(wanted).collect();
+        self.ask_each(self.listing.admin.keys().copied().filter(wanted).collect(), question)
+    }
+
+    /// Asks those of `relays` that are listed.
+    pub fn ask_each<T: Send>(&self, relays: Vec<RelayId>, question: impl Fn(&Client) -> T + Sync) -> BTreeMap<RelayId, T> {
         let (threads, waiting) = (relays.len().min(AT_ONCE), Mutex::new(relays));
         let next = || waiting.lock().ok()?.pop();
         let work = || -> Vec<_> {

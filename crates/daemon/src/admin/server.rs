@@ -24,6 +24,9 @@ const LANE_PATIENCE: Duration = Duration::from_secs(1);
 /// A census costs memory for each call, so one that nobody takes is ended.
 const LONGEST_CENSUS: Duration = Duration::from_secs(60);
 
+/// Enough to find a call to look at, and few enough that describing them holds up no media.
+const LEGS_LISTED: usize = 64;
+
 type Shared = State<Arc<Node>>;
 type Answer<T> = Result<T, (StatusCode, String)>;
 type CensusTimer = Arc<Mutex<Option<AbortHandle>>>;
@@ -39,6 +42,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/v1/links", get(links))
         .route("/v1/notices", get(notices))
         .route("/v1/route", get(route))
+        .route("/v1/calls", get(some_calls))
         .route("/v1/calls/{call}", get(call))
         .route("/v1/census/start", post(start_census).layer(Extension(CensusTimer::default())))
         .route("/v1/census/take", post(take_census))
@@ -166,6 +170,12 @@ fn describe_route(relay: &Relay, to: SiteId) -> RouteReport {
         primary: route.map(|route| hops(route.primary)),
         backup: route.and_then(|route| route.backup).map(hops),
     }
+}
+
+async fn some_calls(State(node): Shared) -> Answer<Json<Vec<CallStatus>>> {
+    let each = LEGS_LISTED.div_ceil(node.settings().listing.directory.lanes.max(1).into());
+    let lanes = promptly(node.lanes.ask(move |lane, now| lane.relay.legs(now).take(each).collect::<Vec<_>>()));
+    Ok(Json(lanes.await?.concat()))
 }
 
 /// An app's name for a call may look just like an id, so both readings are tried.

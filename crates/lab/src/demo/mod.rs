@@ -40,6 +40,7 @@ impl Demo {
             "Starting {relays} relay processes at {sites} sites, with an emulated network between them."
         );
         let (lab, glimpses) = Lab::with_calls(&scenario, options, stop)?;
+        println!("\nThe dashboard is at {}", lab.handle().cluster().dashboard);
         let end = length.map_or(Instant::NEVER, |length| time::now() + length);
         Ok(Self { lab, glimpses, board: Board::default(), stop: stop.clone(), end })
     }
@@ -84,11 +85,13 @@ impl Demo {
 
     fn carry_on(&mut self) {
         let dir = self.lab.handle().dir().display();
-        println!(
-            "\nThe relay restarts shortly, and the calls go on until Ctrl-C. From another terminal, try:"
-        );
-        println!("  meshline status --dir {dir}");
-        println!(r#"  meshline lab fault --dir {dir} 'kind = "cut", target = "busiest", for_s = 5'"#);
+        // As it was started, since after `cargo run` it is not on the path.
+        let program = std::env::args().next().unwrap_or("meshline".into());
+        println!("\nThe relay restarts shortly, and the calls go on until Ctrl-C.");
+        println!("\nWatch them, break things and place a call at {}", self.lab.handle().cluster().dashboard);
+        println!("Or, from another terminal:");
+        println!("  {program} status --dir {dir}");
+        println!(r#"  {program} lab fault --dir {dir} 'kind = "cut", target = "busiest", for_s = 5'"#);
         println!();
         // A terminal gets one line that is kept up to date, and a file gets a line now and then.
         let (period, ending) =

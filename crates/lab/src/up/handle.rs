@@ -61,7 +61,7 @@ impl Handle {
         &self.world.fleet.directory
     }
 
-    /// The address that is kept for a dashboard.
+    /// Where its dashboard listens.
     pub fn dashboard_address(&self) -> SocketAddr {
         self.world.network.addresses.dashboard()
     }

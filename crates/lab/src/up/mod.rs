@@ -2,12 +2,14 @@
 
 mod cluster;
 mod handle;
+mod playground;
 mod remote;
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 
 use anyhow::{Context, Result};
+use dashboard::Dashboard;
 use parking_lot::Mutex;
 use scenario::Scenario;
 use stage::{CENSUS, Glimpse};
@@ -34,6 +36,8 @@ fn copy_times() -> impl Iterator<Item = Span> {
 pub struct Lab {
     handle: Handle,
     threads: Threads<Result<()>>,
+    // After the threads, since it waits for any fault that it has asked them for.
+    _dashboard: Dashboard,
 }
 
 impl Lab {
@@ -60,9 +64,10 @@ impl Lab {
         let (world, cluster) =
             (director.world.clone(), Cluster::of(&director.world, &director.machinery.hosts));
         let listener = remote::listen(&world.options.dir).context("opening the lab's control socket")?;
-        cluster.write(&world.options.dir).context("writing cluster.json")?;
-
         let handle = Handle { world, cluster: Arc::new(Mutex::new(cluster)), wishes: wish };
+        let _dashboard = playground::serve(&handle)?;
+        handle.cluster().write(handle.dir()).context("writing cluster.json")?;
+
         let (mut threads, served) = (Threads::new(), handle.clone());
         let keeper = Keeper { director, cluster: handle.cluster.clone(), wishes, pending: Vec::new() };
         threads.spawn("director", |stop| keeper.run(stop))?;
@@ -70,7 +75,7 @@ impl Lab {
             remote::serve(&listener, &served, stop);
             Ok(())
         })?;
-        Ok((Self { handle, threads }, glimpses))
+        Ok((Self { handle, threads, _dashboard }, glimpses))
     }
 
     /// The means to use it.

@@ -261,6 +261,10 @@ impl Edge {
         (count(true) as u64, count(false) as u64)
     }
 
+    pub fn describe_all(&self, now: Instant, switch: &Switch) -> impl Iterator<Item = CallStatus> {
+        self.guests.iter().flatten().filter_map(move |guest| Some(guest.host.as_ref()?.describe(now, switch)))
+    }
+
     pub fn describe(&self, now: Instant, switch: &Switch, call: CallId) -> Vec<CallStatus> {
         let ports =
             [Party::A, Party::B].into_iter().filter_map(|party| switch.ports.get(&Leg { call, party }));

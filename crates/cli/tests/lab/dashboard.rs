@@ -1,0 +1,96 @@
+//! The dashboard, in a real browser.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use serde_json::json;
+
+use crate::chromium::Browser;
+use crate::harness::{Lab, Running, eventually, meshline, take_turn};
+
+fn open(lab: &Lab) -> Browser {
+    let mut page = Browser::open(lab.cluster()["dashboard"].as_str().unwrap(), &[]);
+    page.await_text("#totals", "3 sites6 relays ready3 links up");
+    page
+}
+
+#[test]
+fn a_visitor_cuts_a_link_and_kills_a_relay_and_sees_a_call_move() {
+    let _turn = take_turn();
+    let lab = Lab::start(&["--redb"]);
+    let (_parties, mut page) = (lab.call("london", "new-york"), open(&lab));
+
+    page.click("#calls a");
+    page.await_text("#inspector h2", "london ⇄ new-york");
+    page.await_text(".way.backup", "paris");
+    assert!(!page.text(".way").contains("paris"));
+
+    page.click(".way .hop button");
+    page.await_text(".way", "paris");
+    page.await_text("#news", "london – new-york is down");
+    page.await_text("#news", "to another path");
+
+    let edge = page.text(".way .station b");
+    page.click(".way .station button");
+    page.await_text("#news", &format!("{edge} does not answer"));
+    eventually("another edge", || Some(page.text(".way .station b")).filter(|now| now.starts_with("london/") && *now != edge));
+    assert_eq!(lab.relay(&json!(edge))["running"], false);
+
+    page.click(".way .station a");
+    page.await_text("#inspector", "no answer");
+    assert_eq!(page.errors, [json!(null); 0]);
+}
+
+#[test]
+fn a_visitor_with_no_camera_places_a_call_and_is_shown_its_path() {
+    let _turn = take_turn();
+    let lab = Lab::start(&["--redb"]);
+    let mut page = open(&lab);
+
+    page.click("#phone [name=camera]");
+    page.click("#phone button");
+    let frames = "Math.min(...[...document.querySelectorAll('video')].map((it) => it.getVideoPlaybackQuality().totalVideoFrames))";
+    eventually("video both ways", || page.evaluate(frames).as_u64().filter(|&frames| frames >= 50));
+    page.await_text("#inspector", "Video call");
+    page.await_text("#phone output", "round trip");
+
+    page.click("#phone button");
+    page.await_text("#phone output", "ended");
+    assert_eq!(page.errors, [json!(null); 0]);
+}
+
+#[test]
+fn the_command_only_watches_and_another_origin_can_do_no_harm() {
+    let _turn = take_turn();
+    let lab = Lab::start(&["--redb"]);
+    let playground = lab.cluster()["dashboard"].as_str().unwrap().to_owned();
+    let mut command = meshline();
+    command.args(["dashboard", "--listen", "127.0.0.1:0", "--directory"]).arg(lab.dir.join("directory.toml"));
+    let mut watcher = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+    let greeting = BufReader::new(watcher.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let url = greeting.rsplit(' ').next().unwrap();
+
+    let mut page = Browser::open(&format!("{url}/#site/paris"), &[]);
+    page.await_text("#inspector", "paris/1");
+    assert_eq!(page.evaluate("document.querySelectorAll('.harm, #phone:not([hidden])').length"), 0);
+
+    let kill = |page: &mut Browser, url: &str, options: &str| {
+        let body = r#"kind = "crash", target = "paris/0""#;
+        let request = format!("fetch('{url}/api/lab/fault', {{ method: 'POST', body: '{body}', {options} }})");
+        page.evaluate(&format!("{request}.then((answer) => answer.status, () => 'blocked')"))
+    };
+    let header = "headers: { 'x-meshline-dashboard': '1' }";
+    assert_eq!(kill(&mut page, url, header), 422);
+
+    // A relay's own pages have no content policy to hold them back.
+    page.go(&format!("{}/healthz", lab.relay(&json!("london/0"))["admin"].as_str().unwrap()));
+    page.await_text("body", "ok");
+    assert_eq!(kill(&mut page, &playground, header), "blocked");
+    assert_eq!(kill(&mut page, &playground, &format!("mode: 'no-cors', {header}")), 0);
+    assert_eq!(lab.relay(&json!("paris/0"))["running"], true);
+
+    page.go(&playground);
+    page.await_text("#totals", "relays ready");
+    assert_eq!(kill(&mut page, &playground, header), 200);
+    eventually("the kill", || (lab.relay(&json!("paris/0"))["running"] == false).then_some(()));
+}

@@ -1,0 +1,125 @@
+//! What the page asks for.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use daemon::admin::Console;
+use parking_lot::Mutex;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use wire::RelayId;
+
+use crate::Playground;
+use crate::links::Links;
+use crate::rounds::{Rounds, Visit};
+
+/// A page asks every second. For a little less than that, all pages share one answer.
+pub const FRESH: Duration = Duration::from_millis(900);
+
+type Shared = State<Arc<Fleet>>;
+type Answer = Result<Json<Value>, (StatusCode, String)>;
+
+struct Fleet {
+    console: Console,
+    /// Those with an admin API: every site's first, then every site's second, so that neighbours fail apart.
+    relays: Vec<RelayId>,
+    links: Mutex<Links>,
+    rounds: Mutex<Rounds>,
+    lab: Option<Box<dyn Playground>>,
+}
+
+impl Fleet {
+    fn visit(&self, relays: &[RelayId]) {
+        let visits = self.console.ask_each(relays.to_vec(), Visit::to);
+        let mut rounds = self.rounds.lock();
+        for (id, visit) in visits {
+            rounds.note(id, self.console.listing.directory.relay_name(id), visit);
+        }
+    }
+
+    fn lab(&self) -> Result<&dyn Playground, String> {
+        self.lab.as_deref().ok_or_else(|| "this is a real fleet, which the dashboard only watches".into())
+    }
+}
+
+pub fn router(console: Console, lab: Option<Box<dyn Playground>>) -> Router {
+    let mut relays: Vec<_> = console.listing.admin.keys().copied().collect();
+    relays.sort_by_key(|relay| (relay.index, relay.site));
+    Router::new()
+        .route("/api/world", get(world))
+        .route("/api/links", get(links))
+        .route("/api/overview", get(overview))
+        .route("/api/sites/{site}", get(site))
+        .route("/api/calls/{call}", get(call))
+        .route("/api/lab/fault", post(fault))
+        .route("/api/lab/turn", post(turn_server))
+        .with_state(Arc::new(Fleet { console, relays, links: Mutex::default(), rounds: Mutex::default(), lab }))
+}
+
+/// Admin clients block, so each answer is worked out on a thread that may.
+async fn answer(work: impl FnOnce() -> Result<Value, String> + Send + 'static) -> Answer {
+    let done = tokio::task::spawn_blocking(work).await;
+    let done = done.map_err(|panic| (StatusCode::INTERNAL_SERVER_ERROR, panic.to_string()))?;
+    done.map(Json).map_err(|why| (StatusCode::UNPROCESSABLE_ENTITY, why))
+}
+
+async fn world(State(fleet): Shared) -> Json<Value> {
+    let sites = fleet.console.listing.directory.sites.values();
+    let sites = sites.map(|site| json!({ "name": site.name, "position": site.position, "relays": site.relays.len() }));
+    Json(json!({ "sites": sites.collect::<Value>(), "lab": fleet.lab.is_some() }))
+}
+
+async fn links(State(fleet): Shared) -> Answer {
+    answer(move || Ok(json!(fleet.links.lock().refresh(&fleet.console, &fleet.relays)?))).await
+}
+
+async fn overview(State(fleet): Shared) -> Answer {
+    answer(move || {
+        let due = fleet.rounds.lock().due(&fleet.relays);
+        fleet.visit(&due);
+        Ok(fleet.rounds.lock().overview(&fleet.console))
+    })
+    .await
+}
+
+async fn site(State(fleet): Shared, Path(name): Path<String>) -> Answer {
+    answer(move || {
+        let site = fleet.console.listing.site(&name).map_err(|problem| problem.in_full())?;
+        let relays: Vec<_> = fleet.console.listing.directory.relays_at(site).collect();
+        fleet.visit(&relays);
+        Ok(fleet.rounds.lock().describe(&relays))
+    })
+    .await
+}
+
+#[derive(Deserialize)]
+struct Whereabouts {
+    /// The relays to ask, by name, with commas between. Without it, every relay is asked.
+    near: Option<String>,
+}
+
+async fn call(State(fleet): Shared, Path(call): Path<String>, Query(given): Query<Whereabouts>) -> Answer {
+    answer(move || {
+        let named = |name| fleet.console.listing.directory.relay_named(name);
+        let relays: BTreeSet<_> = match &given.near {
+            Some(names) => names.split(',').filter_map(named).collect(),
+            None => fleet.relays.iter().copied().collect(),
+        };
+        let answers = fleet.console.ask_each(relays.into_iter().collect(), |relay| relay.call(&call));
+        Ok(json!(answers.into_values().flatten().flatten().collect::<Vec<_>>()))
+    })
+    .await
+}
+
+async fn fault(State(fleet): Shared, line: String) -> Answer {
+    answer(move || Ok(fleet.lab()?.fault(&line)?.into())).await
+}
+
+async fn turn_server(State(fleet): Shared, site: String) -> Answer {
+    answer(move || Ok(json!(fleet.lab()?.turn_server(&site).ok_or(format!("no relay runs at {site}"))?))).await
+}

@@ -1,0 +1,83 @@
+//! A live map of a fleet, in a browser. The page is in `web/`, and is compiled into the program.
+//!
+//! ```text
+//!  page ── guard ── api ─┬─ links ── one relay's link table
+//!                        ├─ rounds ─ a few dozen relays a second ─ news
+//!                        └─ a lab, if there is one: faults and TURN
+//! ```
+//!
+//! Relays are asked only while a page is open, and only through their admin APIs.
+
+mod api;
+mod assets;
+mod guard;
+mod links;
+mod news;
+mod rounds;
+
+use std::net::SocketAddr;
+
+use daemon::Problem;
+use daemon::admin::Console;
+use serde::Serialize;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+
+use guard::Guard;
+
+/// What a lab lets a visitor do. A real fleet has none of it.
+pub trait Playground: Send + Sync {
+    /// Starts a fault, written as in a scenario, and says in words what it struck or why it could not.
+    fn fault(&self, line: &str) -> Result<String, String>;
+
+    /// A running TURN server at `site`.
+    fn turn_server(&self, site: &str) -> Option<TurnServer>;
+}
+
+/// An entry for a browser's list of ICE servers.
+#[derive(Serialize)]
+pub struct TurnServer {
+    /// The name of the relay that it is part of.
+    pub relay: String,
+    /// Such as `turn:127.1.0.1:3478`.
+    pub urls: String,
+    /// A time-limited name.
+    pub username: String,
+    /// Its password.
+    pub credential: String,
+}
+
+/// A running dashboard. Dropping it stops it.
+pub struct Dashboard {
+    address: SocketAddr,
+    _runtime: Runtime,
+}
+
+impl Dashboard {
+    /// Serves the fleet of `console` at `listen`, on threads of its own.
+    pub fn start(
+        listen: SocketAddr,
+        console: Console,
+        lab: Option<Box<dyn Playground>>,
+    ) -> Result<Self, Problem> {
+        let guard = Guard::new(listen.ip(), console.token())?;
+        let app = api::router(console, lab).merge(assets::router());
+        let serve = || {
+            let mut builder = Builder::new_multi_thread();
+            let runtime = builder.worker_threads(1).thread_name("dashboard").enable_all().build()?;
+            let listener = runtime.block_on(TcpListener::bind(listen))?;
+            let address = listener.local_addr()?;
+            runtime.spawn(axum::serve(listener, guard.protect(app)).into_future());
+            std::io::Result::Ok(Self { address, _runtime: runtime })
+        };
+        serve().map_err(|error| {
+            let remedy = "choose an address of this host whose port is free";
+            Problem::new(format!("cannot serve the dashboard at {listen}: {error}"), remedy)
+        })
+    }
+
+    /// Where a browser finds it.
+    pub fn url(&self) -> String {
+        format!("http://{}", self.address)
+    }
+}

@@ -1,0 +1,115 @@
+//! The world's links. Every relay holds the whole table, so one is asked: the witness.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use daemon::admin::Console;
+use relay::Hop;
+use routing::Standing;
+use serde::Serialize;
+use wire::RelayId;
+
+/// How fast the witness's table is read. That of 140 sites is 2 MB of JSON, and is read every four seconds.
+const HOPS_PER_SECOND: f64 = 5_000.0;
+
+/// Witnesses to try for one answer. Each that is dead may take a timeout.
+const TRIES: usize = 3;
+
+/// The table as last read.
+#[derive(Default, Serialize)]
+pub struct Links {
+    witness: String,
+    links: Vec<Link>,
+    /// The witness's place among the candidates.
+    #[serde(skip)]
+    turn: usize,
+    #[serde(skip)]
+    fresh_until: Option<Instant>,
+}
+
+/// Both directions between two sites, as the worse of them in each respect.
+#[derive(Debug, PartialEq, Serialize)]
+struct Link {
+    ends: [String; 2],
+    standing: Standing,
+    delay_ms: f64,
+    loss: f32,
+    load: f32,
+    shed: u8,
+}
+
+impl Links {
+    /// Reads the table again if it is stale. A witness that is silent, or can't see out of its own site, gives
+    /// way to the next of the `candidates`.
+    pub fn refresh(&mut self, console: &Console, candidates: &[RelayId]) -> Result<&Self, String> {
+        let began = Instant::now();
+        if self.fresh_until.is_some_and(|until| began < until) {
+            return Ok(self);
+        }
+        let (directory, mut found) = (&console.listing.directory, None);
+        for _ in 0..TRIES.min(candidates.len()) {
+            let witness = candidates[self.turn % candidates.len()];
+            if let Some(hops) = console.client(witness).and_then(|relay| relay.links(None).ok()) {
+                let sees_out = sees_out_of(directory.site_name(witness.site), &hops);
+                found = Some((witness, hops));
+                if sees_out {
+                    break;
+                }
+            }
+            self.turn += 1;
+        }
+        let (witness, hops) = found.ok_or("no relay has given its link table")?;
+        self.fresh_until = Some(began + Duration::from_secs_f64(hops.len() as f64 / HOPS_PER_SECOND).max(crate::api::FRESH));
+        (self.witness, self.links) = (directory.relay_name(witness), pair_up(hops));
+        Ok(self)
+    }
+}
+
+fn sees_out_of(site: &str, hops: &[Hop]) -> bool {
+    hops.is_empty() || hops.iter().any(|hop| hop.from == site && hop.standing == Standing::Up)
+}
+
+fn pair_up(hops: Vec<Hop>) -> Vec<Link> {
+    let mut links = BTreeMap::new();
+    for Hop { from, to, standing, delay_ms, loss, load, shed } in hops {
+        let ends = if from < to { [from, to] } else { [to, from] };
+        let link = links.entry(ends.clone()).or_insert(Link { ends, standing, delay_ms, loss, load, shed });
+        link.standing = std::cmp::max_by_key(link.standing, standing, gravity);
+        link.delay_ms = link.delay_ms.max(delay_ms);
+        link.loss = link.loss.max(loss);
+        link.load = link.load.max(load);
+        link.shed = link.shed.max(shed);
+    }
+    links.into_values().collect()
+}
+
+fn gravity(standing: &Standing) -> u8 {
+    match standing {
+        Standing::Up => 0,
+        Standing::Unknown => 1,
+        Standing::Unsettled => 2,
+        Standing::Down => 3,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hop(from: &str, to: &str, standing: Standing, loss: f32, load: f32) -> Hop {
+        Hop { from: from.into(), to: to.into(), standing, delay_ms: 9.0, loss, load, shed: 0 }
+    }
+
+    #[test]
+    fn a_link_is_as_bad_as_its_worse_direction() {
+        let hops = vec![hop("b", "a", Standing::Up, 0.1, 0.2), hop("a", "b", Standing::Unsettled, 0.0, 0.8)];
+        let (ends, standing) = (["a".into(), "b".into()], Standing::Unsettled);
+        assert_eq!(pair_up(hops), [Link { ends, standing, delay_ms: 9.0, loss: 0.1, load: 0.8, shed: 0 }]);
+    }
+
+    #[test]
+    fn a_relay_that_is_cut_off_is_no_witness_whatever_it_remembers() {
+        let hops = [hop("a", "b", Standing::Down, 0.0, 0.0), hop("b", "c", Standing::Up, 0.0, 0.0)];
+        assert!(!sees_out_of("a", &hops) && sees_out_of("b", &hops));
+    }
+}

@@ -1,0 +1,175 @@
+//! Failures and reroutes. Dozens of relays and lanes notice each one, and it is told once.
+
+use std::collections::BTreeSet;
+
+use daemon::admin::Bulletin;
+use relay::Notice;
+use routing::Standing;
+use serde::Serialize;
+
+/// Enough for a dark site, of which some hundreds of trunks have something to say.
+const ITEMS_KEPT: usize = 4_096;
+
+/// A few screens.
+const HEADLINES: usize = 60;
+
+/// Like notices this close to the first are one event. A trunk goes from silent to down within it.
+const SAME_EVENT_MS: u64 = 5_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Topic {
+    Unanswered(String),
+    Back(String),
+    Draining(String),
+    TrunksSilent(String),
+    TrunksLossy(String),
+    LinkDown([String; 2]),
+    LinkCongested([String; 2]),
+    LinkBack([String; 2]),
+    LinkWell([String; 2]),
+    Rerouted,
+    Resumed,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Item {
+    unix_ms: u64,
+    teller: String,
+    lane: u8,
+    topic: Topic,
+    callers: u64,
+}
+
+#[derive(Serialize)]
+pub struct Headline {
+    unix_ms: u64,
+    /// `bad`, `warn`, `move` or `good`.
+    tone: &'static str,
+    text: String,
+    /// Where it happened.
+    sites: BTreeSet<String>,
+}
+
+/// A set, since a relay gives all its recent notices at every visit.
+#[derive(Default)]
+pub struct News(BTreeSet<Item>);
+
+impl News {
+    pub fn hear(&mut self, teller: &str, Bulletin { unix_ms, lane, notice, .. }: Bulletin) {
+        let (topic, callers) = match notice {
+            Notice::Trunk { health, .. } if health == "good" => return,
+            Notice::Trunk { peer, health } if health == "lossy" => (Topic::TrunksLossy(peer), 0),
+            Notice::Trunk { peer, .. } => (Topic::TrunksSilent(peer), 0),
+            Notice::Link { to, standing, shed } => {
+                let mut ends = [site_of(teller), to];
+                ends.sort();
+                match (standing, shed) {
+                    (Standing::Unknown, _) => return,
+                    (Standing::Down, _) => (Topic::LinkDown(ends), 0),
+                    (_, 1..) => (Topic::LinkCongested(ends), 0),
+                    (Standing::Unsettled, 0) => (Topic::LinkBack(ends), 0),
+                    (Standing::Up, 0) => (Topic::LinkWell(ends), 0),
+                }
+            }
+            Notice::Rerouted { calls } => (Topic::Rerouted, calls),
+            Notice::Resumed { calls } => (Topic::Resumed, calls),
+            Notice::Draining => (Topic::Draining(teller.into()), 0),
+            Notice::Steward { .. } => return,
+        };
+        self.keep(Item { unix_ms, teller: teller.into(), lane, topic, callers });
+    }
+
+    /// Something that the dashboard itself saw of `relay`.
+    pub fn add(&mut self, unix_ms: u64, relay: &str, topic: Topic) {
+        self.keep(Item { unix_ms, teller: relay.into(), lane: 0, topic, callers: 0 });
+    }
+
+    fn keep(&mut self, item: Item) {
+        self.0.insert(item);
+        if self.0.len() > ITEMS_KEPT {
+            self.0.pop_first();
+        }
+    }
+
+    /// Newest first.
+    pub fn headlines(&self) -> Vec<Headline> {
+        let mut events: Vec<Vec<&Item>> = Vec::new();
+        for item in &self.0 {
+            let mut recent =
+                events.iter_mut().rev().take_while(|event| item.unix_ms - event[0].unix_ms < SAME_EVENT_MS);
+            match recent.find(|event| event[0].topic == item.topic) {
+                Some(event) => event.push(item),
+                None => events.push(vec![item]),
+            }
+        }
+        events.iter().rev().take(HEADLINES).map(|event| headline(event)).collect()
+    }
+}
+
+fn headline(event: &[&Item]) -> Headline {
+    let tellers: BTreeSet<_> = event.iter().map(|item| &item.teller).collect();
+    let who = if tellers.len() == 1 { event[0].teller.clone() } else { format!("{} relays", tellers.len()) };
+    let callers = match event.iter().map(|item| item.callers).sum() {
+        1u64 => "1 caller".into(),
+        count => format!("{count} callers"),
+    };
+    let of_relay = |tone, relay: &str, text| (tone, text, BTreeSet::from([site_of(relay)]));
+    let of_link = |tone, ends @ [a, b]: &[String; 2], what| (tone, format!("{a} – {b} {what}"), ends.clone().into());
+    let of_move = |text| ("move", text, tellers.iter().map(|relay| site_of(relay)).collect());
+    let (tone, text, sites) = match &event[0].topic {
+        Topic::Unanswered(relay) => of_relay("bad", relay, format!("{relay} does not answer")),
+        Topic::Back(relay) => of_relay("good", relay, format!("{relay} answers again")),
+        Topic::Draining(relay) => of_relay("warn", relay, format!("{relay} is draining")),
+        Topic::TrunksSilent(peer) => of_relay("warn", peer, format!("{who} stopped hearing {peer}")),
+        Topic::TrunksLossy(peer) => of_relay("warn", peer, format!("{who} lost packets to {peer}")),
+        Topic::LinkDown(ends) => of_link("bad", ends, "is down"),
+        Topic::LinkCongested(ends) => of_link("warn", ends, "is congested, and sheds calls"),
+        Topic::LinkBack(ends) => of_link("good", ends, "works again, and is on trial"),
+        Topic::LinkWell(ends) => of_link("good", ends, "is back in full use"),
+        Topic::Rerouted => of_move(format!("{who} moved {callers} to another path")),
+        Topic::Resumed => of_move(format!("{who} took over {callers} from another edge")),
+    };
+    Headline { unix_ms: event[0].unix_ms, tone, text, sites }
+}
+
+fn site_of(relay: &str) -> String {
+    relay.rsplit_once('/').map_or(relay, |(site, _)| site).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn told(notices: &[(u64, &str, Notice)]) -> Vec<String> {
+        let mut news = News::default();
+        // Twice, as two visits would.
+        for (unix_ms, teller, notice) in notices.iter().chain(notices).cloned() {
+            news.hear(teller, Bulletin { unix_ms, lane: 0, text: String::new(), notice });
+        }
+        news.headlines().into_iter().map(|headline| headline.text).collect()
+    }
+
+    #[test]
+    fn what_many_relays_notice_is_told_once() {
+        let trunk = |health: &str| Notice::Trunk { peer: "oslo/0".into(), health: health.into() };
+        let down = |to: &str| Notice::Link { to: to.into(), standing: Standing::Down, shed: 0 };
+        let story = told(&[
+            (100, "rome/0", trunk("silent")),
+            (120, "rome/1", trunk("silent")),
+            (300, "rome/0", down("oslo")),
+            (310, "oslo/1", down("rome")),
+            (400, "rome/0", Notice::Rerouted { calls: 3 }),
+            (450, "oslo/1", Notice::Rerouted { calls: 4 }),
+            (3_100, "rome/0", trunk("down")),
+            (8_000, "rome/0", trunk("good")),
+            (9_000, "rome/0", Notice::Rerouted { calls: 1 }),
+        ]);
+        let expected = [
+            "rome/0 moved 1 caller to another path",
+            "2 relays moved 7 callers to another path",
+            "oslo – rome is down",
+            "2 relays stopped hearing oslo/0",
+        ];
+        assert_eq!(story, expected);
+    }
+}

@@ -1,0 +1,176 @@
+//! Visits to relays, a few dozen at a time, and what is remembered of them.
+
+use std::collections::BTreeMap;
+use std::time::{Instant, SystemTime};
+
+use daemon::Problem;
+use daemon::admin::{Bulletin, Client, Console, Report};
+use relay::CallStatus;
+use serde::Serialize;
+use serde_json::{Value, json};
+use wire::{Party, RelayId};
+
+use crate::api::FRESH;
+use crate::news::{News, Topic};
+
+/// So a small fleet is seen whole every second, and one of 8,400 relays every three minutes.
+const RELAYS_A_ROUND: usize = 48;
+
+/// More would only crowd the map. Ids are digests, so keeping the lowest gives a sample that holds still.
+const CALLS_KEPT: usize = 200;
+
+/// A relay that starts meets all its trunks and links, which is no news.
+const SETTLING_MS: u64 = 3_000;
+
+/// What one relay said.
+pub struct Visit {
+    report: Report,
+    notices: Vec<Bulletin>,
+    calls: Vec<CallStatus>,
+}
+
+impl Visit {
+    pub fn to(relay: &Client) -> Result<Self, Problem> {
+        Ok(Self { report: relay.status()?, notices: relay.notices()?, calls: relay.calls()? })
+    }
+}
+
+/// A relay as last seen.
+#[derive(Default, Serialize)]
+struct Seen {
+    name: String,
+    state: &'static str,
+    problem: Option<String>,
+    steward: bool,
+    callers: u64,
+    standbys: u64,
+    trunks: usize,
+    good_trunks: usize,
+    mbps: f64,
+}
+
+impl Seen {
+    const SILENT: &str = "silent";
+
+    fn of(Report { status, reloads, .. }: &Report) -> Self {
+        Self {
+            name: status.name.clone(),
+            state: match (status.ready, status.draining) {
+                (true, _) => "ready",
+                (false, true) => "draining",
+                (false, false) => "starting",
+            },
+            problem: reloads.problem.clone(),
+            steward: status.steward,
+            callers: status.callers,
+            standbys: status.standbys,
+            trunks: status.trunks.len(),
+            good_trunks: status.trunks.iter().filter(|trunk| trunk.health == "good").count(),
+            mbps: status.trunks.iter().map(|trunk| trunk.mbps).sum(),
+        }
+    }
+}
+
+/// A site's relays, as far as they have been seen.
+#[derive(Default, Serialize)]
+struct Tally {
+    seen: u32,
+    ready: u32,
+    callers: u64,
+    mbps: f64,
+}
+
+#[derive(Default)]
+pub struct Rounds {
+    next: usize,
+    began: Option<Instant>,
+    relays: BTreeMap<RelayId, Seen>,
+    /// Party A's legs, by call, with the relay that told of each.
+    calls: BTreeMap<String, (RelayId, CallStatus)>,
+    news: News,
+}
+
+impl Rounds {
+    /// Which of `all` to visit now: nobody, if another page has just made a round.
+    pub fn due(&mut self, all: &[RelayId]) -> Vec<RelayId> {
+        if self.began.is_some_and(|began| began.elapsed() < FRESH) {
+            return Vec::new();
+        }
+        let (first, count) = (self.next, RELAYS_A_ROUND.min(all.len()));
+        (self.began, self.next) = (Some(Instant::now()), (first + count) % all.len());
+        all.iter().copied().cycle().skip(first).take(count).collect()
+    }
+
+    pub fn note(&mut self, id: RelayId, name: String, visit: Result<Visit, Problem>) {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let was_silent = self.relays.get(&id).is_some_and(|seen| seen.state == Seen::SILENT);
+        if was_silent != visit.is_err() {
+            let topic = if was_silent { Topic::Back } else { Topic::Unanswered };
+            self.news.add(now_ms, &name, topic(name.clone()));
+        }
+        self.calls.retain(|_, (edge, _)| *edge != id);
+        let seen = match visit {
+            Ok(visit) => self.learn(id, visit, now_ms),
+            Err(why) => Seen { name, state: Seen::SILENT, problem: Some(why.in_full()), ..Seen::default() },
+        };
+        self.relays.insert(id, seen);
+    }
+
+    fn learn(&mut self, id: RelayId, Visit { report, notices, calls }: Visit, now_ms: u64) -> Seen {
+        let settled_ms = (now_ms + SETTLING_MS).saturating_sub((report.status.uptime_s * 1e3) as u64);
+        for bulletin in notices.into_iter().filter(|bulletin| bulletin.unix_ms > settled_ms) {
+            self.news.hear(&report.status.name, bulletin);
+        }
+        for leg in calls.into_iter().filter(|leg| leg.party == Party::A && leg.stage == "admitted") {
+            self.calls.insert(leg.call.clone(), (id, leg));
+            if self.calls.len() > CALLS_KEPT {
+                self.calls.pop_last();
+            }
+        }
+        Seen::of(&report)
+    }
+
+    /// The whole fleet in brief.
+    pub fn overview(&self, console: &Console) -> Value {
+        let mut sites = BTreeMap::<_, Tally>::new();
+        for (id, relay) in &self.relays {
+            let tally = sites.entry(console.listing.directory.site_name(id.site)).or_default();
+            tally.seen += 1;
+            tally.ready += u32::from(relay.state == "ready");
+            tally.callers += relay.callers;
+            tally.mbps += relay.mbps;
+        }
+        let calls: Vec<_> = self.calls.values().map(|(_, leg)| leg).collect();
+        json!({ "sites": sites, "calls": calls, "news": self.news.headlines() })
+    }
+
+    /// Some relays in full.
+    pub fn describe(&self, relays: &[RelayId]) -> Value {
+        relays.iter().filter_map(|id| self.relays.get(id)).map(|seen| json!(seen)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use wire::SiteId;
+
+    use super::*;
+
+    #[test]
+    fn a_large_fleet_is_seen_whole_by_small_rounds_that_pages_share() {
+        let at = |site| (0..60).map(move |index| RelayId { site: SiteId(site), index });
+        let all: Vec<_> = (0..140).flat_map(at).collect();
+        let (mut rounds, mut seen) = (Rounds::default(), BTreeSet::new());
+        for _ in 0..175 {
+            rounds.began = None;
+            let due = rounds.due(&all);
+            assert_eq!(due.len(), RELAYS_A_ROUND);
+            seen.extend(due);
+        }
+        assert_eq!(seen.len(), all.len());
+        rounds.began = Some(Instant::now() + FRESH * 100);
+        assert_eq!(rounds.due(&all), []);
+    }
+}

@@ -1,0 +1,115 @@
+// What the page knows of the fleet, and which of its links are worth drawing.
+
+/** Up to 16 sites, every link is drawn. 140 sites have 9,730, which would hide the map. */
+const FEW_LINKS = 120;
+const [NEAREST, MOST_TROUBLED, MOST_SEVERE, MOST_USED] = [3, 150, 25, 80];
+
+/** Routing pays no heed to less. */
+const HARMLESS_LOSS = 0.02;
+
+const key = (a, b) => (a < b ? `${a} ${b}` : `${b} ${a}`);
+const top = (links, count, score) => links.toSorted((a, b) => score(b) - score(a)).slice(0, count);
+
+export const siteOf = (relay) => relay.slice(0, relay.lastIndexOf("/"));
+export const works = (link) => link.standing === "up" || link.standing === "unsettled";
+export const delayOf = (hops) => hops.reduce((sum, hop) => sum + hop.delay_ms, 0);
+export const sitesOf = (leg) => [siteOf(leg.edge), ...leg.path.map((hop) => hop.to)];
+
+/** What is wrong with a link or a hop, if anything. */
+export function trouble(link) {
+  if (link.standing === "down") return { tone: "bad", text: "down" };
+  if (link.shed) return { tone: "warn", text: `sheds ${link.shed}%` };
+  if (link.loss > HARMLESS_LOSS) return { tone: "warn", text: "lossy" };
+  if (link.standing === "unsettled") return { tone: "move", text: "on trial" };
+}
+
+export class Fleet {
+  links = [];
+  calls = [];
+  news = [];
+  #byEnds = new Map();
+
+  constructor({ sites, lab }) {
+    const blank = { seen: 0, ready: 0, callers: 0, mbps: 0 };
+    this.sites = new Map(sites.map((site) => [site.name, { ...site, ...blank, links: [] }]));
+    this.isLab = lab;
+  }
+
+  takeLinks({ links, witness }) {
+    this.witness = witness;
+    this.links = links.filter((link) => link.ends.every((name) => this.sites.has(name)));
+    this.#byEnds = new Map(this.links.map((link) => [key(...link.ends), link]));
+    for (const site of this.sites.values()) site.links = [];
+    for (const link of this.links.toSorted((a, b) => a.delay_ms - b.delay_ms)) {
+      for (const name of link.ends) this.sites.get(name).links.push(link);
+    }
+    for (const site of this.sites.values()) {
+      site.isDark = site.links.length > 0 && site.links.every((link) => link.standing === "down");
+    }
+  }
+
+  takeOverview({ sites, calls, news }) {
+    for (const [name, tally] of Object.entries(sites)) Object.assign(this.sites.get(name), tally);
+    Object.assign(this, { calls, news });
+  }
+
+  link(a, b) {
+    return this.#byEnds.get(key(a, b));
+  }
+
+  total(figure) {
+    return [...this.sites.values()].reduce((sum, site) => sum + figure(site), 0);
+  }
+
+  tone(site) {
+    if (site.isDark || (site.seen === site.relays && !site.ready)) return "bad";
+    return site.ready < site.seen ? "warn" : "good";
+  }
+
+  /** How many of the listed calls cross each link. */
+  usage() {
+    const usage = new Map();
+    for (const link of this.calls.flatMap((leg) => leg.path.map((hop) => this.link(hop.from, hop.to)))) {
+      if (link) usage.set(link, (usage.get(link) ?? 0) + 1);
+    }
+    return usage;
+  }
+
+  /** The links in trouble, worst first. A dark site stands for all of its own. */
+  troubled() {
+    const isLit = (link) => !link.ends.some((name) => this.sites.get(name).isDark);
+    const gravity = (link) => (link.standing === "down" ? 1000 : link.shed + link.loss * 100);
+    return top(this.links.filter((link) => trouble(link) && isLit(link)), MOST_TROUBLED, gravity);
+  }
+
+  worst(metric, count) {
+    return top(this.links.filter((link) => works(link) && metric.of(link) > 0), count, metric.of);
+  }
+
+  /** The mesh's outline, with whatever is in trouble, in use, or worst by `metric`. */
+  worthDrawing(metric) {
+    const working = this.links.filter(works);
+    if (this.links.length <= FEW_LINKS) return new Set([...working, ...this.troubled()]);
+    const usage = this.usage();
+    return new Set([
+      ...this.#spanningTree(working),
+      ...[...this.sites.values()].flatMap((site) => site.links.filter(works).slice(0, NEAREST)),
+      // The slowest links are merely the longest.
+      ...(metric.isGeography ? [] : this.worst(metric, MOST_SEVERE)),
+      ...top([...usage.keys()], MOST_USED, (link) => usage.get(link)),
+      ...this.troubled(),
+    ]);
+  }
+
+  /** Kruskal's, so that the continents are joined. */
+  #spanningTree(links) {
+    const parents = new Map();
+    const root = (name) => (parents.has(name) ? root(parents.get(name)) : name);
+    return links
+      .toSorted((a, b) => a.delay_ms - b.delay_ms)
+      .filter((link) => {
+        const [a, b] = link.ends.map(root);
+        return a !== b && parents.set(a, b);
+      });
+  }
+}

@@ -1,0 +1,113 @@
+// Keeps the scene up to date, and shows it.
+
+import { get, poll, post } from "./api.js";
+import { $, h, show } from "./dom.js";
+import { Fleet } from "./fleet.js";
+import { WorldMap } from "./map/map.js";
+import { METRICS } from "./metrics.js";
+import { callPanel } from "./panels/call.js";
+import { linkPanel } from "./panels/link.js";
+import { calls, legend, news, overview, totals } from "./panels/overview.js";
+import { FAULT_S, address } from "./panels/parts.js";
+import { sitePanel } from "./panels/site.js";
+import { installPhone } from "./phone/phone.js";
+
+const TOAST_MS = 4000;
+
+const [world, land] = await Promise.all([get("world"), fetch("land.json").then((file) => file.json())]);
+const fleet = new Fleet(world);
+const failures = new Map();
+let metric = METRICS.delay;
+let choice = {};
+let following, toastTimer;
+const map = new WorldMap(land, { fleet, metric });
+
+function render() {
+  const scene = { fleet, metric, ...choice, link: choice.ends && fleet.link(...choice.ends) };
+  const panel = scene.site ? sitePanel : scene.link ? linkPanel : scene.call ? callPanel : overview;
+  const [failure] = failures.values();
+  document.body.classList.toggle("stale", Boolean(failure));
+  show($("#totals"), failure ? h("b.bad", `Out of date: ${failure}`) : totals(scene));
+  show($("#legend"), legend(scene));
+  show($("#news"), news(scene));
+  show($("#calls"), calls(scene));
+  show($("#inspector"), panel(scene));
+  map.show(scene);
+}
+
+/** Old figures must not pass for new ones, so a failure to refresh is shown. */
+function keepFresh(path, take) {
+  poll(async () => {
+    try {
+      take(await get(path));
+      failures.delete(path);
+    } catch (error) {
+      failures.set(path, error instanceof TypeError ? "the dashboard's server does not answer" : error.message);
+    }
+    render();
+  });
+}
+
+/** Follows whatever the page's address names. */
+function choose() {
+  const [kind, ...names] = location.hash.slice(1).split("/").map(decodeURIComponent);
+  const chosen = (choice = {});
+  following?.abort();
+  following = new AbortController();
+  const follow = (step) => poll(() => step(chosen).then(render), following.signal);
+  if (kind === "link") chosen.ends = names;
+  if (kind === "site" && (chosen.site = fleet.sites.get(names[0]))) follow(askSite);
+  if (kind === "call" && (chosen.call = names[0])) follow(askCall);
+  $("#inspector").scrollTop = 0;
+  render();
+}
+
+async function askSite(chosen) {
+  chosen.relays = await get(`sites/${encodeURIComponent(chosen.site.name)}`);
+}
+
+/** Every relay is asked at most once. After that, only those that the call is known to use or to fall back on. */
+async function askCall(chosen) {
+  const known = [...(chosen.legs ?? []), ...fleet.calls.filter((leg) => leg.call === chosen.call)];
+  const relays = known.flatMap((leg) => [leg.edge, leg.standby, leg.far_edge]).filter(Boolean);
+  if (relays.length) chosen.near = [...new Set(relays)];
+  const near = chosen.near ? `?near=${encodeURIComponent(chosen.near)}` : "";
+  chosen.near ??= [];
+  const legs = await get(`calls/${encodeURIComponent(chosen.call)}${near}`);
+  // A party that has just moved is at two edges for a moment, and the newer is right.
+  chosen.legs = legs.sort((a, b) => a.party.localeCompare(b.party) || a.seconds - b.seconds);
+  chosen.leg = chosen.legs[0];
+}
+
+function toast(content) {
+  show($("#toast"), content);
+  $("#toast").hidden = false;
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => ($("#toast").hidden = true), TOAST_MS);
+}
+
+document.onclick = ({ target: { dataset } }) => {
+  if (dataset.metric) {
+    metric = METRICS[dataset.metric];
+    render();
+  } else if (dataset.fault) {
+    post("lab/fault", dataset.fault).then(
+      (blow) => toast([h("b", blow), ` for ${FAULT_S} s`]),
+      (error) => toast(h("span.bad", error.message)),
+    );
+  }
+};
+document.onkeydown = ({ key }) => key === "Escape" && (location.hash = "");
+$("#search").onsubmit = (event) => {
+  event.preventDefault();
+  const query = event.target.elements.query.value.trim();
+  location.hash = address(fleet.sites.has(query) ? "site" : "call", query);
+  event.target.reset();
+};
+window.onhashchange = choose;
+
+show($("#sites"), [...fleet.sites.keys()].map((name) => h("option", name)));
+if (fleet.isLab) installPhone(fleet);
+keepFresh("links", (links) => fleet.takeLinks(links));
+keepFresh("overview", (overview) => fleet.takeOverview(overview));
+choose();

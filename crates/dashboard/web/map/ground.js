@@ -1,0 +1,149 @@
+// The layer that changes once a second: land, links, the chosen call, sites and their names.
+
+import { siteOf, trouble } from "../fleet.js";
+import { colour, ink, millis, severity } from "../metrics.js";
+import { WORLD, along, circle, distance, trace } from "./geometry.js";
+
+const [LAND, COAST] = ["#141e34", "#243252"];
+const FONT = "500 11.5px Inter, system-ui, sans-serif";
+
+/** Draws it, and gives the links that it drew with their curves. */
+export function drawGround(pen, camera, land, scene) {
+  drawLand(pen, camera, land);
+  const links = drawLinks(pen, camera, scene);
+  const labels = new Labels(pen, camera);
+  const sites = [...scene.fleet.sites.values()];
+  sites.forEach((site) => labels.avoid(camera.place(site)));
+  if (scene.leg) drawCall(pen, camera, scene, labels);
+  drawSites(pen, camera, scene, labels);
+  return links;
+}
+
+function drawLand(pen, camera, land) {
+  for (const shift of [-WORLD, 0, WORLD]) {
+    pen.save();
+    pen.translate(...camera.toScreen([shift, 0]));
+    pen.scale(camera.scale, camera.scale);
+    Object.assign(pen, { fillStyle: LAND, strokeStyle: COAST, lineWidth: 0.7 / camera.scale });
+    pen.fill(land, "evenodd");
+    pen.stroke(land);
+    pen.restore();
+  }
+}
+
+function stroke(pen, curves, style, dashes = []) {
+  pen.save();
+  Object.assign(pen, { lineCap: "round" }, style).setLineDash(dashes);
+  trace(pen, curves);
+  pen.stroke();
+  pen.restore();
+}
+
+function drawLinks(pen, camera, { fleet, metric, site, link: chosen, leg }) {
+  const usage = fleet.usage();
+  const own = new Set(chosen ? [chosen] : site?.links);
+  const isCrowded = own.size > 30;
+  return [...new Set([...fleet.worthDrawing(metric), ...own])].map((link) => {
+    const curves = camera.curves(...link.ends.map((name) => fleet.sites.get(name)));
+    const isShort = distance(curves[0][0], curves[0][2]) < 100;
+    const calls = usage.get(link) ?? 0;
+    const notable = metric.isGeography ? 0 : severity(metric, link);
+    let globalAlpha = Math.min(1, (calls ? 0.7 : isShort ? 0.5 : 0.17) + notable);
+    let lineWidth = 1 + Math.min(2, Math.sqrt(calls) / 3 + notable);
+    if (own.has(link)) globalAlpha = isCrowded ? 0.45 : 0.95;
+    else if (own.size || leg) globalAlpha *= 0.35;
+    if (link === chosen) lineWidth = 3.5;
+
+    const wrong = trouble(link);
+    if (!wrong) stroke(pen, curves, { strokeStyle: colour(metric, link), globalAlpha, lineWidth });
+    else stroke(pen, curves, { strokeStyle: ink(wrong.tone), lineWidth: isCrowded ? 1 : Math.max(2, lineWidth) }, [5, 6]);
+    return { link, curves };
+  });
+}
+
+function drawCall(pen, camera, { fleet, leg }, labels) {
+  const draw = (hops, strokeStyle, style, dashes) => {
+    for (const hop of hops ?? []) {
+      const curves = camera.curves(fleet.sites.get(hop.from), fleet.sites.get(hop.to));
+      stroke(pen, curves, { strokeStyle, shadowColor: strokeStyle, ...style }, dashes);
+      for (const curve of curves.filter(([a, , b]) => distance(a, b) > 90)) {
+        labels.later(along(curve, 0.5), millis(hop.delay_ms), strokeStyle);
+      }
+    }
+  };
+  draw(leg.backup, ink("backup"), { lineWidth: 2.2 }, [0.5, 6]);
+  draw(leg.path, ink("good"), { lineWidth: 3, shadowBlur: 14 });
+}
+
+function drawSites(pen, camera, { fleet, site: chosenSite, link, leg }, labels) {
+  const hops = [...(leg?.path ?? []), ...(leg?.backup ?? [])];
+  const chosen = new Set([chosenSite?.name, ...(link?.ends ?? []), leg && siteOf(leg.edge), ...hops.map((hop) => hop.to)]);
+  const isSalient = (site) => chosen.has(site.name) || fleet.tone(site) !== "good";
+  const sites = [...fleet.sites.values()].sort((a, b) => isSalient(a) - isSalient(b) || a.relays - b.relays);
+  const radius = sites.length > 40 ? Math.min(4, 1.9 + camera.scale / 6) : 4;
+  for (const site of sites) {
+    const [at, tone] = [camera.place(site), fleet.tone(site)];
+    const fillStyle = ink(tone === "good" ? "text" : tone);
+    circle(pen, at, isSalient(site) ? 11 : radius * 2);
+    Object.assign(pen, { fillStyle, globalAlpha: isSalient(site) ? 0.22 : 0.07 }).fill();
+    circle(pen, at, isSalient(site) ? 5 : radius);
+    Object.assign(pen, { globalAlpha: 1, strokeStyle: ink("sea"), lineWidth: 2.5 }).stroke();
+    pen.fill();
+  }
+  labels.flush();
+  for (const site of sites.reverse()) {
+    labels.name(camera.place(site), site.name, isSalient(site));
+  }
+}
+
+/** Text that is left out where it would cover other text or a site. Zooming in makes room for it. */
+class Labels {
+  #taken = [];
+  #dots = [];
+  #figures = [];
+
+  constructor(pen, camera) {
+    Object.assign(this, { pen, camera });
+    Object.assign(pen, { font: FONT, textAlign: "center", textBaseline: "middle", lineJoin: "round" });
+  }
+
+  avoid([x, y]) {
+    this.#dots.push({ x, y, width: 2, height: 2 });
+  }
+
+  /** A figure on a line, which waits for `flush` so that no other line crosses it. */
+  later([x, y], text, colour) {
+    this.#figures.push({ x, y, text, colour, width: this.pen.measureText(text).width + 14, height: 19 });
+  }
+
+  flush() {
+    const pen = this.pen;
+    for (const figure of this.#figures.reverse()) {
+      if (this.#taken.some((other) => overlap(figure, other))) continue;
+      const { x, y, text, colour, width, height } = figure;
+      pen.beginPath();
+      pen.roundRect(x - width / 2, y - height / 2, width, height, height / 2);
+      Object.assign(pen, { fillStyle: ink("sea"), strokeStyle: colour, lineWidth: 1 }).fill();
+      pen.stroke();
+      Object.assign(pen, { fillStyle: colour }).fillText(text, x, y + 0.5);
+      this.#taken.push(figure);
+    }
+  }
+
+  name([x, y], text, isSalient) {
+    if (!this.camera.sees([x, y])) return;
+    const [width, height, gap] = [this.pen.measureText(text).width + 4, 13, isSalient ? 11 : 6];
+    const [across, down] = [gap + width / 2, gap + height / 2];
+    const obstacles = isSalient ? this.#taken : [...this.#taken, ...this.#dots];
+    const box = [[0, down], [across, 0], [-across, 0], [0, -down]]
+      .map(([dx, dy]) => ({ x: x + dx, y: y + dy, width, height }))
+      .find((box) => !obstacles.some((other) => overlap(box, other)));
+    if (!box) return;
+    Object.assign(this.pen, { strokeStyle: "#0a111fcc", lineWidth: 3, fillStyle: isSalient ? "#fff" : "#9dacc8" });
+    this.pen.strokeText(text, box.x, box.y);
+    this.pen.fillText(text, box.x, box.y);
+    this.#taken.push({ ...box, width: width + 8, height: height + 4 });
+  }
+}
+
+const overlap = (a, b) => Math.abs(a.x - b.x) * 2 < a.width + b.width && Math.abs(a.y - b.y) * 2 < a.height + b.height;

@@ -1,0 +1,59 @@
+// One call: its path and its backup, hop by hop.
+
+import { h } from "../dom.js";
+import { delayOf, siteOf, trouble, works } from "../fleet.js";
+import { count, millis, percent } from "../metrics.js";
+import { address, harm, section, tiles, title } from "./parts.js";
+
+export function callPanel({ fleet, call, legs, leg }) {
+  if (!leg) return title(call, legs ? "No relay has this call. If it has ended, its edges have logged how it went." : "Looking…");
+  const far = legs.find((other) => other.party !== leg.party && other.edge === leg.far_edge);
+  const ends = [leg.edge, leg.far_edge].filter(Boolean).map(siteOf);
+  const heading = title(ends.join(" ⇄ "), `${leg.class === "video" ? "Video" : "Audio"} call ${leg.call}`);
+  if (leg.stage !== "admitted") return [heading, h("p.warn", `At ${leg.edge}, it is ${leg.stage}.`)];
+
+  const access = (leg.access_rtt_ms + (far?.access_rtt_ms ?? 0)) / 2;
+  const onward = (hops, withHarm) =>
+    hops.map((hop, index) => [hopRow(fleet, hop, withHarm), index < hops.length - 1 && station(hop.to)]);
+  const primary = [
+    accessRow(leg),
+    edge(fleet, leg.edge, leg.standby),
+    onward(leg.path, true),
+    leg.far_edge && leg.far_edge !== leg.edge && edge(fleet, leg.far_edge, far?.standby),
+    far && accessRow(far),
+  ];
+  const backup = leg.backup?.length && h("div.way.backup", station(ends[0]), onward(leg.backup), station(leg.backup.at(-1).to));
+  return [
+    heading,
+    tiles({ "one way": millis(access + delayOf(leg.path)), reroutes: count(leg.reroutes), frames: count(leg.frames_up + leg.frames_down) }),
+    section("Path", millis(delayOf(leg.path)), h("div.way", primary)),
+    section("Backup", backup ? millis(delayOf(leg.backup)) : "", backup || h("p", "It has none.")),
+  ];
+}
+
+const station = (site) => h("a.row.station", { href: address("site", site) }, h("span.wide", site));
+
+const edge = (fleet, relay, standby) =>
+  h(
+    "div.row.station",
+    h("a.wide", { href: address("site", siteOf(relay)) }, h("b", relay), standby && h("span.dim", ` standby ${standby}`)),
+    harm(fleet, "Kill", { kind: "crash", target: relay }),
+  );
+
+const accessRow = (leg) =>
+  h(
+    "div.row.hop.access",
+    h("span.figure", millis(leg.access_rtt_ms / 2)),
+    h("span.wide", `party ${leg.party.toUpperCase()}'s last mile · ${percent(leg.access_loss)} loss`),
+  );
+
+function hopRow(fleet, hop, withHarm) {
+  const wrong = trouble(hop);
+  return h(
+    "div.row.hop",
+    h("span.figure", millis(hop.delay_ms)),
+    h("a.wide", { href: address("link", hop.from, hop.to) }, `${percent(hop.loss)} loss · ${percent(hop.load)} load`),
+    wrong && h(`span.${wrong.tone}`, wrong.text),
+    withHarm && harm(fleet, "Cut", { kind: "cut", target: [hop.from, hop.to] }, !works(hop)),
+  );
+}

@@ -1,0 +1,38 @@
+// One site: its relays and its links.
+
+import { h } from "../dom.js";
+import { trouble } from "../fleet.js";
+import { count, rate } from "../metrics.js";
+import { harm, linkRow, section, tiles, title } from "./parts.js";
+
+const TONES = { ready: "good", starting: "move", draining: "warn", silent: "bad" };
+
+export function sitePanel({ fleet, metric, site, relays }) {
+  const links = site.links.toSorted((a, b) => !trouble(a) - !trouble(b));
+  const farEnd = (link) => link.ends.find((name) => name !== site.name);
+  return [
+    title(site.name, site.isDark ? h("span.bad", "No other site can reach it.") : "Site"),
+    tiles({ "relays ready": `${site.ready}/${site.relays}`, callers: count(site.callers), sent: rate(site.mbps) }),
+    section("Relays", "callers · good trunks", relays?.map((relay) => relayRow(fleet, relay)) ?? h("p", "Asking…")),
+    fleet.isLab && h("div.actions", harm(fleet, "Black out the whole site", { kind: "outage", target: site.name })),
+    section("Links", "nearest first", links.map((link) => linkRow(link, metric, farEnd(link)))),
+  ];
+}
+
+function relayRow(fleet, relay) {
+  const isSilent = relay.state === "silent";
+  const trunks = `${relay.good_trunks}/${relay.trunks}`;
+  return h(
+    "div.row",
+    { title: relay.problem ?? `${rate(relay.mbps)}; standby for ${count(relay.standbys)} callers` },
+    h(`span.dot.${TONES[relay.state]}`),
+    h("span.wide", relay.name, " ", relay.steward && h("span.tag", "steward")),
+    relay.state !== "ready" && h(`span.${TONES[relay.state]}`, isSilent ? "no answer" : relay.state),
+    !isSilent && [
+      relay.problem && h("span.warn", "bad reload"),
+      h("span", count(relay.callers)),
+      h(`span.figure.${relay.good_trunks < relay.trunks ? "warn" : "dim"}`, trunks),
+    ],
+    harm(fleet, "Kill", { kind: "crash", target: relay.name }, isSilent),
+  );
+}
