@@ -16,6 +16,9 @@ const HEADLINES: usize = 60;
 /// Like notices this close to the first are one event. A trunk goes from silent to down within it.
 const SAME_EVENT_MS: u64 = 5_000;
 
+/// A trunk that is silent for less than this leaves no gap that people notice, and a busy host has many such.
+const BLIP_MS: u64 = 200;
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Topic {
     Unanswered(String),
@@ -55,14 +58,22 @@ pub struct Headline {
 pub struct News(BTreeSet<Item>);
 
 impl News {
-    pub fn hear(&mut self, teller: &str, Bulletin { unix_ms, lane, notice, .. }: Bulletin) {
+    /// Takes a relay's notices, oldest first.
+    pub fn hear(&mut self, now_ms: u64, teller: &str, bulletins: &[Bulletin]) {
+        for (index, bulletin) in bulletins.iter().enumerate() {
+            if !is_blip(now_ms, bulletin, &bulletins[index + 1..]) {
+                self.file(teller, bulletin.clone());
+            }
+        }
+    }
+
+    fn file(&mut self, teller: &str, Bulletin { unix_ms, lane, notice, .. }: Bulletin) {
         let (topic, callers) = match notice {
             Notice::Trunk { health, .. } if health == "good" => return,
             Notice::Trunk { peer, health } if health == "lossy" => (Topic::TrunksLossy(peer), 0),
             Notice::Trunk { peer, .. } => (Topic::TrunksSilent(peer), 0),
             Notice::Link { to, standing, shed } => {
-                let mut ends = [site_of(teller), to];
-                ends.sort();
+                let ends = ends(site_of(teller), to);
                 match (standing, shed) {
                     (Standing::Unknown, _) => return,
                     (Standing::Down, _) => (Topic::LinkDown(ends), 0),
@@ -94,7 +105,7 @@ impl News {
     /// Newest first.
     pub fn headlines(&self) -> Vec<Headline> {
         let mut events: Vec<Vec<&Item>> = Vec::new();
-        for item in &self.0 {
+        for item in self.0.iter().filter(|item| !self.is_told_by_its_link(item)) {
             let mut recent =
                 events.iter_mut().rev().take_while(|event| item.unix_ms - event[0].unix_ms < SAME_EVENT_MS);
             match recent.find(|event| event[0].topic == item.topic) {
@@ -104,6 +115,27 @@ impl News {
         }
         events.iter().rev().take(HEADLINES).map(|event| headline(event)).collect()
     }
+
+    /// That the trunks of a link fell silent is no news beside the link's going down.
+    fn is_told_by_its_link(&self, item: &Item) -> bool {
+        let Topic::TrunksSilent(peer) = &item.topic else { return false };
+        let down = Topic::LinkDown(ends(site_of(&item.teller), site_of(peer)));
+        let is_near = |other: &&Item| other.unix_ms.abs_diff(item.unix_ms) < SAME_EVENT_MS;
+        let (earlier, later) = (self.0.range(..item).rev(), self.0.range(item..));
+        earlier.take_while(is_near).chain(later.take_while(is_near)).any(|other| other.topic == down)
+    }
+}
+
+/// Whether a trunk's trouble was over at once, or is too young to tell.
+fn is_blip(now_ms: u64, bulletin: &Bulletin, later: &[Bulletin]) -> bool {
+    let Notice::Trunk { peer, .. } = &bulletin.notice else { return false };
+    let mended = Notice::Trunk { peer: peer.clone(), health: "good".into() };
+    let end = later.iter().find(|later| later.lane == bulletin.lane && later.notice == mended);
+    end.map_or(now_ms, |end| end.unix_ms).abs_diff(bulletin.unix_ms) < BLIP_MS
+}
+
+fn ends(a: String, b: String) -> [String; 2] {
+    if a < b { [a, b] } else { [b, a] }
 }
 
 fn headline(event: &[&Item]) -> Headline {
@@ -142,34 +174,49 @@ mod tests {
 
     fn told(notices: &[(u64, &str, Notice)]) -> Vec<String> {
         let mut news = News::default();
-        // Twice, as two visits would.
-        for (unix_ms, teller, notice) in notices.iter().chain(notices).cloned() {
-            news.hear(teller, Bulletin { unix_ms, lane: 0, text: String::new(), notice });
+        // Each relay is visited many times.
+        for (_, teller, _) in notices {
+            let own = notices.iter().filter(|(_, other, _)| other == teller).cloned();
+            let own = own.map(|(unix_ms, _, notice)| Bulletin { unix_ms, lane: 0, text: String::new(), notice });
+            news.hear(60_000, teller, &own.collect::<Vec<_>>());
         }
-        news.headlines().into_iter().map(|headline| headline.text).collect()
+        news.headlines().into_iter().rev().map(|headline| headline.text).collect()
+    }
+
+    fn trunk(peer: &str, health: &str) -> Notice {
+        Notice::Trunk { peer: peer.into(), health: health.into() }
     }
 
     #[test]
     fn what_many_relays_notice_is_told_once() {
-        let trunk = |health: &str| Notice::Trunk { peer: "oslo/0".into(), health: health.into() };
         let down = |to: &str| Notice::Link { to: to.into(), standing: Standing::Down, shed: 0 };
         let story = told(&[
-            (100, "rome/0", trunk("silent")),
-            (120, "rome/1", trunk("silent")),
+            (100, "rome/0", trunk("oslo/0", "silent")),
+            (120, "oslo/1", trunk("rome/1", "silent")),
             (300, "rome/0", down("oslo")),
             (310, "oslo/1", down("rome")),
             (400, "rome/0", Notice::Rerouted { calls: 3 }),
             (450, "oslo/1", Notice::Rerouted { calls: 4 }),
-            (3_100, "rome/0", trunk("down")),
-            (8_000, "rome/0", trunk("good")),
+            (3_100, "rome/0", trunk("oslo/0", "down")),
             (9_000, "rome/0", Notice::Rerouted { calls: 1 }),
         ]);
         let expected = [
-            "rome/0 moved 1 caller to another path",
-            "2 relays moved 7 callers to another path",
             "oslo – rome is down",
-            "2 relays stopped hearing oslo/0",
+            "2 relays moved 7 callers to another path",
+            "rome/0 moved 1 caller to another path",
         ];
         assert_eq!(story, expected);
+    }
+
+    #[test]
+    fn a_silence_is_news_only_if_it_lasts() {
+        let story = told(&[
+            (100, "rome/0", trunk("oslo/0", "silent")),
+            (130, "rome/0", trunk("oslo/0", "good")),
+            (200, "rome/0", trunk("oslo/1", "silent")),
+            (210, "rome/1", trunk("oslo/1", "silent")),
+            (700, "rome/0", trunk("oslo/1", "good")),
+        ]);
+        assert_eq!(story, ["2 relays stopped hearing oslo/1"]);
     }
 }

@@ -116,11 +116,10 @@ impl Rounds {
         self.relays.insert(id, seen);
     }
 
-    fn learn(&mut self, id: RelayId, Visit { report, notices, calls }: Visit, now_ms: u64) -> Seen {
+    fn learn(&mut self, id: RelayId, Visit { report, mut notices, calls }: Visit, now_ms: u64) -> Seen {
         let settled_ms = (now_ms + SETTLING_MS).saturating_sub((report.status.uptime_s * 1e3) as u64);
-        for bulletin in notices.into_iter().filter(|bulletin| bulletin.unix_ms > settled_ms) {
-            self.news.hear(&report.status.name, bulletin);
-        }
+        notices.retain(|bulletin| bulletin.unix_ms > settled_ms);
+        self.news.hear(now_ms, &report.status.name, &notices);
         for leg in calls.into_iter().filter(|leg| leg.party == Party::A && leg.stage == "admitted") {
             self.calls.insert(leg.call.clone(), (id, leg));
             if self.calls.len() > CALLS_KEPT {

@@ -66,13 +66,22 @@ function drawCall(pen, camera, { fleet, leg }, labels) {
     for (const hop of hops ?? []) {
       const curves = camera.curves(fleet.sites.get(hop.from), fleet.sites.get(hop.to));
       stroke(pen, curves, { strokeStyle, shadowColor: strokeStyle, ...style }, dashes);
-      for (const curve of curves.filter(([a, , b]) => distance(a, b) > 90)) {
-        labels.later(along(curve, 0.5), millis(hop.delay_ms), strokeStyle);
+      // Halfway along the part that is on the screen, and clear of the sparks.
+      for (const curve of curves) {
+        const seen = Array.from({ length: 41 }, (_, step) => along(curve, step / 40)).filter((at) => camera.sees(at));
+        if (!seen.length || distance(seen[0], seen.at(-1)) < 70) continue;
+        labels.later(beside(curve, seen[seen.length >> 1]), millis(hop.delay_ms), strokeStyle);
       }
     }
   };
   draw(leg.backup, ink("backup"), { lineWidth: 2.2 }, [0.5, 6]);
   draw(leg.path, ink("good"), { lineWidth: 3, shadowBlur: 14 });
+}
+
+function beside([a, , b], [x, y]) {
+  const [across, down] = [(b[0] - a[0]) / distance(a, b), (b[1] - a[1]) / distance(a, b)];
+  const upwards = across > 0 ? 1 : -1;
+  return [x + 36 * down * upwards, y - 19 * across * upwards];
 }
 
 function drawSites(pen, camera, { fleet, site: chosenSite, link, leg }, labels) {
