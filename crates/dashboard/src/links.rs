@@ -9,6 +9,8 @@ use routing::Standing;
 use serde::Serialize;
 use wire::RelayId;
 
+use crate::api::FRESH;
+
 /// How fast the witness's table is read. That of 140 sites is 2 MB of JSON, and is read every four seconds.
 const HOPS_PER_SECOND: f64 = 5_000.0;
 
@@ -20,6 +22,8 @@ const TRIES: usize = 3;
 pub struct Links {
     witness: String,
     links: Vec<Link>,
+    /// How long it is until the next reading is worth asking for.
+    period_ms: u128,
     /// The witness's place among the candidates.
     #[serde(skip)]
     turn: usize,
@@ -59,7 +63,8 @@ impl Links {
             self.turn += 1;
         }
         let (witness, hops) = found.ok_or("no relay has given its link table")?;
-        self.fresh_until = Some(began + Duration::from_secs_f64(hops.len() as f64 / HOPS_PER_SECOND).max(crate::api::FRESH));
+        let period = Duration::from_secs_f64(hops.len() as f64 / HOPS_PER_SECOND).max(FRESH);
+        (self.fresh_until, self.period_ms) = (Some(began + period), period.as_millis());
         (self.witness, self.links) = (directory.relay_name(witness), pair_up(hops));
         Ok(self)
     }

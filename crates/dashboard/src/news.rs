@@ -1,6 +1,6 @@
 //! Failures and reroutes. Dozens of relays and lanes notice each one, and it is told once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use daemon::admin::Bulletin;
 use relay::Notice;
@@ -26,10 +26,10 @@ pub enum Topic {
     Draining(String),
     TrunksSilent(String),
     TrunksLossy(String),
-    LinkDown([String; 2]),
-    LinkCongested([String; 2]),
-    LinkBack([String; 2]),
-    LinkWell([String; 2]),
+    LinksDown,
+    LinksCongested,
+    LinksBack,
+    LinksWell,
     Rerouted,
     Resumed,
 }
@@ -40,6 +40,8 @@ struct Item {
     teller: String,
     lane: u8,
     topic: Topic,
+    /// The link that it concerns, if any.
+    link: Option<[String; 2]>,
     callers: u64,
 }
 
@@ -68,18 +70,22 @@ impl News {
     }
 
     fn file(&mut self, teller: &str, Bulletin { unix_ms, lane, notice, .. }: Bulletin) {
+        let link = match &notice {
+            Notice::Trunk { peer, .. } => Some(ends(site_of(teller), site_of(peer))),
+            Notice::Link { to, .. } => Some(ends(site_of(teller), to.clone())),
+            _ => None,
+        };
         let (topic, callers) = match notice {
             Notice::Trunk { health, .. } if health == "good" => return,
             Notice::Trunk { peer, health } if health == "lossy" => (Topic::TrunksLossy(peer), 0),
             Notice::Trunk { peer, .. } => (Topic::TrunksSilent(peer), 0),
-            Notice::Link { to, standing, shed } => {
-                let ends = ends(site_of(teller), to);
+            Notice::Link { standing, shed, .. } => {
                 match (standing, shed) {
                     (Standing::Unknown, _) => return,
-                    (Standing::Down, _) => (Topic::LinkDown(ends), 0),
-                    (_, 1..) => (Topic::LinkCongested(ends), 0),
-                    (Standing::Unsettled, 0) => (Topic::LinkBack(ends), 0),
-                    (Standing::Up, 0) => (Topic::LinkWell(ends), 0),
+                    (Standing::Down, _) => (Topic::LinksDown, 0),
+                    (_, 1..) => (Topic::LinksCongested, 0),
+                    (Standing::Unsettled, 0) => (Topic::LinksBack, 0),
+                    (Standing::Up, 0) => (Topic::LinksWell, 0),
                 }
             }
             Notice::Rerouted { calls } => (Topic::Rerouted, calls),
@@ -87,12 +93,12 @@ impl News {
             Notice::Draining => (Topic::Draining(teller.into()), 0),
             Notice::Steward { .. } => return,
         };
-        self.keep(Item { unix_ms, teller: teller.into(), lane, topic, callers });
+        self.keep(Item { unix_ms, teller: teller.into(), lane, topic, link, callers });
     }
 
     /// Something that the dashboard itself saw of `relay`.
     pub fn add(&mut self, unix_ms: u64, relay: &str, topic: Topic) {
-        self.keep(Item { unix_ms, teller: relay.into(), lane: 0, topic, callers: 0 });
+        self.keep(Item { unix_ms, teller: relay.into(), lane: 0, topic, link: None, callers: 0 });
     }
 
     fn keep(&mut self, item: Item) {
@@ -104,8 +110,17 @@ impl News {
 
     /// Newest first.
     pub fn headlines(&self) -> Vec<Headline> {
+        let mut falls = BTreeMap::<_, Vec<u64>>::new();
+        for item in self.0.iter().filter(|item| item.topic == Topic::LinksDown) {
+            falls.entry(&item.link).or_default().push(item.unix_ms);
+        }
+        // That the trunks of a link fell silent is no news beside the link's going down.
+        let is_told_by_its_link = |item: &Item| {
+            let mut times = falls.get(&item.link).into_iter().flatten();
+            matches!(item.topic, Topic::TrunksSilent(_)) && times.any(|at| at.abs_diff(item.unix_ms) < SAME_EVENT_MS)
+        };
         let mut events: Vec<Vec<&Item>> = Vec::new();
-        for item in self.0.iter().filter(|item| !self.is_told_by_its_link(item)) {
+        for item in self.0.iter().filter(|item| !is_told_by_its_link(item)) {
             let mut recent =
                 events.iter_mut().rev().take_while(|event| item.unix_ms - event[0].unix_ms < SAME_EVENT_MS);
             match recent.find(|event| event[0].topic == item.topic) {
@@ -114,15 +129,6 @@ impl News {
             }
         }
         events.iter().rev().take(HEADLINES).map(|event| headline(event)).collect()
-    }
-
-    /// That the trunks of a link fell silent is no news beside the link's going down.
-    fn is_told_by_its_link(&self, item: &Item) -> bool {
-        let Topic::TrunksSilent(peer) = &item.topic else { return false };
-        let down = Topic::LinkDown(ends(site_of(&item.teller), site_of(peer)));
-        let is_near = |other: &&Item| other.unix_ms.abs_diff(item.unix_ms) < SAME_EVENT_MS;
-        let (earlier, later) = (self.0.range(..item).rev(), self.0.range(item..));
-        earlier.take_while(is_near).chain(later.take_while(is_near)).any(|other| other.topic == down)
     }
 }
 
@@ -146,7 +152,6 @@ fn headline(event: &[&Item]) -> Headline {
         count => format!("{count} callers"),
     };
     let of_relay = |tone, relay: &str, text| (tone, text, BTreeSet::from([site_of(relay)]));
-    let of_link = |tone, ends @ [a, b]: &[String; 2], what| (tone, format!("{a} – {b} {what}"), ends.clone().into());
     let of_move = |text| ("move", text, tellers.iter().map(|relay| site_of(relay)).collect());
     let (tone, text, sites) = match &event[0].topic {
         Topic::Unanswered(relay) => of_relay("bad", relay, format!("{relay} does not answer")),
@@ -154,14 +159,27 @@ fn headline(event: &[&Item]) -> Headline {
         Topic::Draining(relay) => of_relay("warn", relay, format!("{relay} is draining")),
         Topic::TrunksSilent(peer) => of_relay("warn", peer, format!("{who} stopped hearing {peer}")),
         Topic::TrunksLossy(peer) => of_relay("warn", peer, format!("{who} lost packets to {peer}")),
-        Topic::LinkDown(ends) => of_link("bad", ends, "is down"),
-        Topic::LinkCongested(ends) => of_link("warn", ends, "is congested, and sheds calls"),
-        Topic::LinkBack(ends) => of_link("good", ends, "works again, and is on trial"),
-        Topic::LinkWell(ends) => of_link("good", ends, "is back in full use"),
+        Topic::LinksDown => of_links("bad", event, "went down"),
+        Topic::LinksCongested => of_links("warn", event, "had to shed calls"),
+        Topic::LinksBack => of_links("good", event, "came back, on trial"),
+        Topic::LinksWell => of_links("good", event, "returned to full use"),
         Topic::Rerouted => of_move(format!("{who} moved {callers} to another path")),
         Topic::Resumed => of_move(format!("{who} took over {callers} from another edge")),
     };
     Headline { unix_ms: event[0].unix_ms, tone, text, sites }
+}
+
+/// A site that goes dark takes 139 links with it, so links are named only one at a time.
+fn of_links(tone: &'static str, event: &[&Item], what: &str) -> (&'static str, String, BTreeSet<String>) {
+    let links: BTreeSet<_> = event.iter().flat_map(|item| &item.link).collect();
+    let mut sites: BTreeSet<_> = links.iter().copied().flatten().cloned().collect();
+    sites.retain(|site| links.iter().all(|link| link.contains(site)));
+    let subject = match Vec::from_iter(&sites)[..] {
+        [a, b] => format!("{a} – {b}"),
+        [site] => format!("{} links of {site}", links.len()),
+        _ => format!("{} links", links.len()),
+    };
+    (tone, format!("{subject} {what}"), sites)
 }
 
 fn site_of(relay: &str) -> String {
@@ -199,11 +217,14 @@ mod tests {
             (450, "oslo/1", Notice::Rerouted { calls: 4 }),
             (3_100, "rome/0", trunk("oslo/0", "down")),
             (9_000, "rome/0", Notice::Rerouted { calls: 1 }),
+            (20_000, "oslo/1", down("lima")),
+            (20_100, "rome/0", down("lima")),
         ]);
         let expected = [
-            "oslo – rome is down",
+            "oslo – rome went down",
             "2 relays moved 7 callers to another path",
             "rome/0 moved 1 caller to another path",
+            "2 links of lima went down",
         ];
         assert_eq!(story, expected);
     }

@@ -2,7 +2,7 @@
 
 /** Up to 16 sites, every link is drawn. 140 sites have 9,730, which would hide the map. */
 const FEW_LINKS = 120;
-const [NEAREST, MOST_TROUBLED, MOST_SEVERE, MOST_USED] = [3, 150, 25, 80];
+const [NEAREST, MOST_TROUBLED, MOST_SEVERE, MOST_USED] = [3, 100, 25, 80];
 
 /** Routing pays no heed to less. */
 const HARMLESS_LOSS = 0.02;
@@ -79,11 +79,19 @@ export class Fleet {
   troubled() {
     const isLit = (link) => !link.ends.some((name) => this.sites.get(name).isDark);
     const gravity = (link) => (link.standing === "down" ? 1000 : link.shed + link.loss * 100);
-    return top(this.links.filter((link) => trouble(link) && isLit(link)), MOST_TROUBLED, gravity);
+    return top(
+      this.links.filter((link) => trouble(link) && isLit(link)),
+      MOST_TROUBLED,
+      gravity,
+    );
   }
 
   worst(metric, count) {
-    return top(this.links.filter((link) => works(link) && metric.of(link) > 0), count, metric.of);
+    return top(
+      this.links.filter((link) => works(link) && metric.of(link) > 0),
+      count,
+      metric.of,
+    );
   }
 
   /** The mesh's outline, with whatever is in trouble, in use, or worst by `metric`. */

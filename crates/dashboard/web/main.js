@@ -1,6 +1,6 @@
 // Keeps the scene up to date, and shows it.
 
-import { get, poll, post } from "./api.js";
+import { get, pause, poll, post } from "./api.js";
 import { $, h, show } from "./dom.js";
 import { Fleet } from "./fleet.js";
 import { WorldMap } from "./map/map.js";
@@ -38,13 +38,18 @@ function render() {
 /** Old figures must not pass for new ones, so a failure to refresh is shown. */
 function keepFresh(path, take) {
   poll(async () => {
+    let answer;
     try {
-      take(await get(path));
+      take((answer = await get(path)));
       failures.delete(path);
     } catch (error) {
-      failures.set(path, error instanceof TypeError ? "the dashboard's server does not answer" : error.message);
+      failures.set(
+        path,
+        error instanceof TypeError ? "the dashboard's server does not answer" : error.message,
+      );
     }
     render();
+    await pause(answer?.period_ms);
   });
 }
 
@@ -106,7 +111,10 @@ $("#search").onsubmit = (event) => {
 };
 window.onhashchange = choose;
 
-show($("#sites"), [...fleet.sites.keys()].map((name) => h("option", name)));
+show(
+  $("#sites"),
+  [...fleet.sites.keys()].map((name) => h("option", name)),
+);
 if (fleet.isLab) installPhone(fleet);
 keepFresh("links", (links) => fleet.takeLinks(links));
 keepFresh("overview", (overview) => fleet.takeOverview(overview));

@@ -8,13 +8,24 @@ export const rate = (mbps) =>
 
 /** `worst` is where the colours end: half of a call's 300 ms, more loss than repair hides well, a full link. */
 export const METRICS = {
-  delay: { of: (link) => link.delay_ms, worst: 150, write: millis, heading: "Slowest links", isGeography: true },
+  delay: {
+    of: (link) => link.delay_ms,
+    worst: 150,
+    write: millis,
+    heading: "Slowest links",
+    isGeography: true,
+  },
   loss: { of: (link) => link.loss, worst: 0.1, write: percent, heading: "Lossiest links" },
   load: { of: (link) => link.load, worst: 1, write: percent, heading: "Fullest links" },
 };
 
 /** It stops short of red, which is kept for what is down. */
-const RAMP = [[56, 214, 196], [92, 160, 255], [190, 140, 255], [255, 176, 80]];
+const RAMP = [
+  [56, 214, 196],
+  [92, 160, 255],
+  [190, 140, 255],
+  [255, 176, 80],
+];
 
 export const GRADIENT = `linear-gradient(90deg, ${RAMP.map((rgb) => `rgb(${rgb})`)})`;
 

@@ -27,7 +27,7 @@ fn a_visitor_cuts_a_link_and_kills_a_relay_and_sees_a_call_move() {
 
     page.click(".way .hop button");
     page.await_text(".way", "paris");
-    page.await_text("#news", "london – new-york is down");
+    page.await_text("#news", "london – new-york went down");
     page.await_text("#news", "to another path");
 
     let edge = page.text(".way .station b");

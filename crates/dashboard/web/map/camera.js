@@ -13,7 +13,8 @@ export class Camera {
   centre = [0, 0];
   scale = 1;
 
-  toScreen = (point) => point.map((value, axis) => (value - this.centre[axis]) * this.scale + this.size[axis] / 2);
+  toScreen = (point) =>
+    point.map((value, axis) => (value - this.centre[axis]) * this.scale + this.size[axis] / 2);
 
   place(site) {
     return this.toScreen(project(site.position));
@@ -29,8 +30,12 @@ export class Camera {
 
   fit(sites) {
     const points = sites.map((site) => project(site.position));
-    const bounds = [0, 1].map((axis) => [Math.min, Math.max].map((end) => end(...points.map((at) => at[axis]))));
-    const scales = bounds.map(([low, high], axis) => (this.size[axis] - 2 * MARGIN[axis]) / (high - low || 1));
+    const bounds = [0, 1].map((axis) =>
+      [Math.min, Math.max].map((end) => end(...points.map((at) => at[axis]))),
+    );
+    const scales = bounds.map(
+      ([low, high], axis) => (this.size[axis] - 2 * MARGIN[axis]) / (high - low || 1),
+    );
     this.centre = bounds.map(([low, high]) => (low + high) / 2);
     this.scale = Math.max(0.5, Math.min(...scales, CLOSEST / 3));
   }

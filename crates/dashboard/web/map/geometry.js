@@ -34,7 +34,11 @@ export function arcs(from, to) {
 
 function arc([ax, ay], [bx, by]) {
   const bow = BOW * (ax < bx ? 1 : -1) * (ay + by < 0 ? 1 : -1);
-  return [[ax, ay], [(ax + bx) / 2 + (by - ay) * bow, (ay + by) / 2 - (bx - ax) * bow], [bx, by]];
+  return [
+    [ax, ay],
+    [(ax + bx) / 2 + (by - ay) * bow, (ay + by) / 2 - (bx - ax) * bow],
+    [bx, by],
+  ];
 }
 
 /** The point so far along a quadratic curve, from 0 to 1. */

@@ -7,6 +7,9 @@ import { WORLD, along, circle, distance, trace } from "./geometry.js";
 const [LAND, COAST] = ["#141e34", "#243252"];
 const FONT = "500 11.5px Inter, system-ui, sans-serif";
 
+/** More bold lines than this would hide the sites. */
+const CROWD = 30;
+
 /** Draws it, and gives the links that it drew with their curves. */
 export function drawGround(pen, camera, land, scene) {
   drawLand(pen, camera, land);
@@ -42,8 +45,9 @@ function stroke(pen, curves, style, dashes = []) {
 function drawLinks(pen, camera, { fleet, metric, site, link: chosen, leg }) {
   const usage = fleet.usage();
   const own = new Set(chosen ? [chosen] : site?.links);
-  const isCrowded = own.size > 30;
-  return [...new Set([...fleet.worthDrawing(metric), ...own])].map((link) => {
+  const links = [...new Set([...fleet.worthDrawing(metric), ...own])];
+  const [isCrowded, isStormy] = [own.size > CROWD, links.filter(trouble).length > CROWD];
+  return links.map((link) => {
     const curves = camera.curves(...link.ends.map((name) => fleet.sites.get(name)));
     const isShort = distance(curves[0][0], curves[0][2]) < 100;
     const calls = usage.get(link) ?? 0;
@@ -56,7 +60,12 @@ function drawLinks(pen, camera, { fleet, metric, site, link: chosen, leg }) {
 
     const wrong = trouble(link);
     if (!wrong) stroke(pen, curves, { strokeStyle: colour(metric, link), globalAlpha, lineWidth });
-    else stroke(pen, curves, { strokeStyle: ink(wrong.tone), lineWidth: isCrowded ? 1 : Math.max(2, lineWidth) }, [5, 6]);
+    else {
+      const weight = isStormy
+        ? { lineWidth, globalAlpha: wrong.tone === "move" ? 0.25 : 0.55 }
+        : { lineWidth: Math.max(2, lineWidth) };
+      stroke(pen, curves, { strokeStyle: ink(wrong.tone), ...weight }, [5, 6]);
+    }
     return { link, curves };
   });
 }
@@ -68,7 +77,9 @@ function drawCall(pen, camera, { fleet, leg }, labels) {
       stroke(pen, curves, { strokeStyle, shadowColor: strokeStyle, ...style }, dashes);
       // Halfway along the part that is on the screen, and clear of the sparks.
       for (const curve of curves) {
-        const seen = Array.from({ length: 41 }, (_, step) => along(curve, step / 40)).filter((at) => camera.sees(at));
+        const seen = Array.from({ length: 41 }, (_, step) => along(curve, step / 40)).filter((at) =>
+          camera.sees(at),
+        );
         if (!seen.length || distance(seen[0], seen.at(-1)) < 70) continue;
         labels.later(beside(curve, seen[seen.length >> 1]), millis(hop.delay_ms), strokeStyle);
       }
@@ -86,7 +97,12 @@ function beside([a, , b], [x, y]) {
 
 function drawSites(pen, camera, { fleet, site: chosenSite, link, leg }, labels) {
   const hops = [...(leg?.path ?? []), ...(leg?.backup ?? [])];
-  const chosen = new Set([chosenSite?.name, ...(link?.ends ?? []), leg && siteOf(leg.edge), ...hops.map((hop) => hop.to)]);
+  const chosen = new Set([
+    chosenSite?.name,
+    ...(link?.ends ?? []),
+    leg && siteOf(leg.edge),
+    ...hops.map((hop) => hop.to),
+  ]);
   const isSalient = (site) => chosen.has(site.name) || fleet.tone(site) !== "good";
   const sites = [...fleet.sites.values()].sort((a, b) => isSalient(a) - isSalient(b) || a.relays - b.relays);
   const radius = sites.length > 40 ? Math.min(4, 1.9 + camera.scale / 6) : 4;
@@ -144,15 +160,25 @@ class Labels {
     const [width, height, gap] = [this.pen.measureText(text).width + 4, 13, isSalient ? 11 : 6];
     const [across, down] = [gap + width / 2, gap + height / 2];
     const obstacles = isSalient ? this.#taken : [...this.#taken, ...this.#dots];
-    const box = [[0, down], [across, 0], [-across, 0], [0, -down]]
+    const box = [
+      [0, down],
+      [across, 0],
+      [-across, 0],
+      [0, -down],
+    ]
       .map(([dx, dy]) => ({ x: x + dx, y: y + dy, width, height }))
       .find((box) => !obstacles.some((other) => overlap(box, other)));
     if (!box) return;
-    Object.assign(this.pen, { strokeStyle: "#0a111fcc", lineWidth: 3, fillStyle: isSalient ? "#fff" : "#9dacc8" });
+    Object.assign(this.pen, {
+      strokeStyle: "#0a111fcc",
+      lineWidth: 3,
+      fillStyle: isSalient ? "#fff" : "#9dacc8",
+    });
     this.pen.strokeText(text, box.x, box.y);
     this.pen.fillText(text, box.x, box.y);
     this.#taken.push({ ...box, width: width + 8, height: height + 4 });
   }
 }
 
-const overlap = (a, b) => Math.abs(a.x - b.x) * 2 < a.width + b.width && Math.abs(a.y - b.y) * 2 < a.height + b.height;
+const overlap = (a, b) =>
+  Math.abs(a.x - b.x) * 2 < a.width + b.width && Math.abs(a.y - b.y) * 2 < a.height + b.height;

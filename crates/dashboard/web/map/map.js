@@ -106,7 +106,9 @@ export class WorldMap {
 
   /** The site at a point, or else the link. */
   #find(point) {
-    const site = nearest(this.#scene.fleet.sites.values(), SITE_REACH, (site) => distance(point, this.#camera.place(site)));
+    const site = nearest(this.#scene.fleet.sites.values(), SITE_REACH, (site) =>
+      distance(point, this.#camera.place(site)),
+    );
     if (site) {
       const text = `${site.name}\n${site.ready} of ${site.relays} relays seen ready · ${count(site.callers)} callers`;
       return { href: address("site", site.name), text };
@@ -115,7 +117,10 @@ export class WorldMap {
     const link = nearest(this.#links, LINK_REACH, toCurves)?.link;
     if (link) {
       const figures = `${millis(link.delay_ms)} · ${percent(link.loss)} loss · ${percent(link.load)} load`;
-      return { href: address("link", ...link.ends), text: `${link.ends.join(" – ")}\n${works(link) ? figures : link.standing}` };
+      return {
+        href: address("link", ...link.ends),
+        text: `${link.ends.join(" – ")}\n${works(link) ? figures : link.standing}`,
+      };
     }
   }
 }

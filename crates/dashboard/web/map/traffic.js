@@ -12,7 +12,9 @@ const [RIPPLES_FOR_MS, RIPPLE_MS] = [4500, 1500];
 export function animateTraffic(camera, { fleet, leg: chosen }) {
   const others = fleet.calls.filter((leg) => leg.call !== chosen?.call);
   const sparks = [
-    ...others.flatMap((leg) => sparksOf(camera, fleet, leg, { radius: 1.5, alpha: chosen ? 0.35 : 0.85, count: 2 })),
+    ...others.flatMap((leg) =>
+      sparksOf(camera, fleet, leg, { radius: 1.5, alpha: chosen ? 0.35 : 0.85, count: 2 }),
+    ),
     ...(chosen ? sparksOf(camera, fleet, chosen, { radius: 2.8, alpha: 1, count: 6 }) : []),
   ];
   const ripples = fleet.news
@@ -39,7 +41,13 @@ function sparksOf(camera, fleet, leg, { count, ...look }) {
   }));
   const ms = crossings.reduce((sum, crossing) => sum + crossing.ms, 0);
   const start = parseInt(leg.call.slice(-4), 16) / 0x10000;
-  const spark = (_, index) => ({ ...look, crossings, ms, phase: start + index / count, isReturning: index % 2 });
+  const spark = (_, index) => ({
+    ...look,
+    crossings,
+    ms,
+    phase: start + index / count,
+    isReturning: index % 2,
+  });
   return ms ? Array.from({ length: count }, spark) : [];
 }
 

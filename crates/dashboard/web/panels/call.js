@@ -6,7 +6,11 @@ import { count, millis, percent } from "../metrics.js";
 import { address, harm, section, tiles, title } from "./parts.js";
 
 export function callPanel({ fleet, call, legs, leg }) {
-  if (!leg) return title(call, legs ? "No relay has this call. If it has ended, its edges have logged how it went." : "Looking…");
+  if (!leg)
+    return title(
+      call,
+      legs ? "No relay has this call. If it has ended, its edges have logged how it went." : "Looking…",
+    );
   const far = legs.find((other) => other.party !== leg.party && other.edge === leg.far_edge);
   const ends = [leg.edge, leg.far_edge].filter(Boolean).map(siteOf);
   const heading = title(ends.join(" ⇄ "), `${leg.class === "video" ? "Video" : "Audio"} call ${leg.call}`);
@@ -22,10 +26,16 @@ export function callPanel({ fleet, call, legs, leg }) {
     leg.far_edge && leg.far_edge !== leg.edge && edge(fleet, leg.far_edge, far?.standby),
     far && accessRow(far),
   ];
-  const backup = leg.backup?.length && h("div.way.backup", station(ends[0]), onward(leg.backup), station(leg.backup.at(-1).to));
+  const backup =
+    leg.backup?.length &&
+    h("div.way.backup", station(ends[0]), onward(leg.backup), station(leg.backup.at(-1).to));
   return [
     heading,
-    tiles({ "one way": millis(access + delayOf(leg.path)), reroutes: count(leg.reroutes), frames: count(leg.frames_up + leg.frames_down) }),
+    tiles({
+      "one way": millis(access + delayOf(leg.path)),
+      reroutes: count(leg.reroutes),
+      frames: count(leg.frames_up + leg.frames_down),
+    }),
     section("Path", millis(delayOf(leg.path)), h("div.way", primary)),
     section("Backup", backup ? millis(delayOf(leg.backup)) : "", backup || h("p", "It has none.")),
   ];
@@ -36,7 +46,12 @@ const station = (site) => h("a.row.station", { href: address("site", site) }, h(
 const edge = (fleet, relay, standby) =>
   h(
     "div.row.station",
-    h("a.wide", { href: address("site", siteOf(relay)) }, h("b", relay), standby && h("span.dim", ` standby ${standby}`)),
+    h(
+      "a.wide",
+      { href: address("site", siteOf(relay)) },
+      h("b", relay),
+      standby && h("span.dim", ` standby ${standby}`),
+    ),
     harm(fleet, "Kill", { kind: "crash", target: relay }),
   );
 
@@ -52,7 +67,11 @@ function hopRow(fleet, hop, withHarm) {
   return h(
     "div.row.hop",
     h("span.figure", millis(hop.delay_ms)),
-    h("a.wide", { href: address("link", hop.from, hop.to) }, `${percent(hop.loss)} loss · ${percent(hop.load)} load`),
+    h(
+      "a.wide",
+      { href: address("link", hop.from, hop.to) },
+      `${percent(hop.loss)} loss · ${percent(hop.load)} load`,
+    ),
     wrong && h(`span.${wrong.tone}`, wrong.text),
     withHarm && harm(fleet, "Cut", { kind: "cut", target: [hop.from, hop.to] }, !works(hop)),
   );

@@ -10,7 +10,10 @@ export function linkPanel({ fleet, link }) {
   const figure = ([name, metric]) => [name, works(link) ? metric.write(metric.of(link)) : "–"];
   const calls = fleet.calls.filter((leg) => leg.path.some((hop) => fleet.link(hop.from, hop.to) === link));
   return [
-    title(target.join(" – "), ["Link, by its worse direction: ", h(`span.${wrong?.tone ?? "good"}`, wrong?.text ?? link.standing)]),
+    title(target.join(" – "), [
+      "Link, by its worse direction: ",
+      h(`span.${wrong?.tone ?? "good"}`, wrong?.text ?? link.standing),
+    ]),
     tiles(Object.fromEntries(Object.entries(METRICS).map(figure))),
     fleet.isLab &&
       h(
@@ -19,6 +22,10 @@ export function linkPanel({ fleet, link }) {
         harm(fleet, "Lose 10%", { kind: "degrade", target, loss_percent: 10 }, !works(link)),
         harm(fleet, "Add 80 ms", { kind: "degrade", target, add_delay_ms: 80 }, !works(link)),
       ),
-    section("Calls on it", "", calls.length ? calls.map((leg) => callRow(leg)) : h("p", "None of those listed.")),
+    section(
+      "Calls on it",
+      "",
+      calls.length ? calls.map((leg) => callRow(leg)) : h("p", "None of those listed."),
+    ),
   ];
 }

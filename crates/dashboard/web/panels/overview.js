@@ -5,32 +5,41 @@ import { delayOf } from "../fleet.js";
 import { GRADIENT, METRICS, count, rate } from "../metrics.js";
 import { FAULT_S, address, callRow, harm, linkRow, section } from "./parts.js";
 
-const ROWS = 8;
+const ROWS = 6;
 
 export function totals({ fleet }) {
   const total = (name) => fleet.total((site) => site[name]);
   const figure = (text, label, isBad) => h("span", h(isBad ? "b.bad" : "b", text), ` ${label}`);
-  const part = (good, all, label) => figure(good < all ? `${count(good)}/${count(all)}` : count(all), label, good < all);
+  const part = (good, all, label) =>
+    figure(good < all ? `${count(good)}/${count(all)}` : count(all), label, good < all);
+  const calls = Math.round(total("callers") / 2);
   const unseen = total("relays") - total("seen");
   return [
-    part(fleet.total((site) => fleet.tone(site) !== "bad"), fleet.sites.size, "sites"),
-    part(total("ready"), total("seen"), unseen ? `relays ready, ${count(unseen)} not yet asked` : "relays ready"),
+    part(
+      fleet.total((site) => fleet.tone(site) !== "bad"),
+      fleet.sites.size,
+      "sites",
+    ),
+    part(
+      total("ready"),
+      total("seen"),
+      unseen ? `relays ready, ${count(unseen)} not yet asked` : "relays ready",
+    ),
     part(fleet.links.filter((link) => link.standing !== "down").length, fleet.links.length, "links up"),
-    figure(count(Math.round(total("callers") / 2)), "calls"),
+    figure(count(calls), calls === 1 ? "call" : "calls"),
     figure(rate(total("mbps")), "between relays"),
   ];
 }
 
 export function legend({ metric }) {
-  const choice = ([name, each]) => h("button", { "data-metric": name, "aria-pressed": `${each === metric}` }, name);
+  const choice = ([name, each]) =>
+    h("button", { "data-metric": name, "aria-pressed": `${each === metric}` }, name);
   return [
     h("div.segments", Object.entries(METRICS).map(choice)),
-    h("span", "0"),
-    h("span.ramp", { style: `background: ${GRADIENT}` }),
-    h("span.scale", metric.write(metric.worst)),
-    h("span.bad", "╌╌ down"),
-    h("span.warn", "╌╌ lossy or congested"),
-    h("span.move", "╌╌ on trial"),
+    h("span.scale", "0", h("span.ramp", { style: `background: ${GRADIENT}` }), metric.write(metric.worst)),
+    h("span.dashed.bad", "down"),
+    h("span.dashed.warn", "lossy or congested"),
+    h("span.dashed.move", "on trial"),
   ];
 }
 
@@ -38,19 +47,28 @@ export function news({ fleet }) {
   const row = ({ unix_ms, tone, text, sites }) =>
     h(
       "a.row",
-      { href: address(sites.length === 2 && tone !== "move" ? "link" : "site", ...sites.slice(0, 2)) },
+      {
+        href:
+          sites.length === 2 && tone !== "move" ? address("link", ...sites) : address("site", sites[0] ?? ""),
+      },
       h("span.dim", new Date(unix_ms).toLocaleTimeString("en-GB")),
       h(`span.dot.${tone}`),
       h("span.wide", text),
     );
-  return [h("h3", "Failures and reroutes"), fleet.news.length ? fleet.news.map(row) : h("p", "Nothing has gone wrong lately.")];
+  return [
+    h("h3", "Failures and reroutes"),
+    fleet.news.length ? fleet.news.map(row) : h("p", "Nothing has gone wrong lately."),
+  ];
 }
 
 export function calls({ fleet, leg: chosen }) {
   // By steps of 20 ms, so that rows hold still under the pointer.
   const length = (leg) => Math.round(delayOf(leg.path) / 20);
   const rows = fleet.calls.toSorted((a, b) => length(b) - length(a)).map((leg) => callRow(leg, chosen));
-  return [h("h3", "Calls", h("small", "one way, edge to edge")), rows.length ? rows : h("p", "No call is under way.")];
+  return [
+    h("h3", "Calls", h("small", "one way, edge to edge")),
+    rows.length ? rows : h("p", "No call is under way."),
+  ];
 }
 
 export function overview({ fleet, metric }) {
@@ -61,9 +79,18 @@ export function overview({ fleet, metric }) {
       { href: address("site", site.name) },
       h(`span.dot.${fleet.tone(site)}`),
       h("span.wide", site.name),
-      h(`span.${fleet.tone(site)}`, site.isDark ? "dark" : `${site.seen - site.ready} of ${site.relays} not ready`),
+      h(
+        `span.${fleet.tone(site)}`,
+        site.isDark ? "dark" : `${site.seen - site.ready} of ${site.relays} not ready`,
+      ),
     );
-  const troubles = [...sites.slice(0, ROWS).map(siteRow), ...fleet.troubled().slice(0, ROWS).map((link) => linkRow(link, metric))];
+  const troubles = [
+    ...sites.slice(0, ROWS).map(siteRow),
+    ...fleet
+      .troubled()
+      .slice(0, ROWS)
+      .map((link) => linkRow(link, metric)),
+  ];
   const worst = fleet.worst(metric, ROWS).map((link) => linkRow(link, metric));
   const verdict = !fleet.witness ? "Asking the relays…" : troubles.length ? "Needs a look" : "All is well";
   return [
@@ -75,10 +102,19 @@ export function overview({ fleet, metric }) {
         `it mends in ${FAULT_S} s`,
         h(
           "div.actions",
-          harm(fleet, "Kill the busiest relay", { kind: "crash", target: "busiest-edge" }, !fleet.calls.length),
+          harm(
+            fleet,
+            "Kill the busiest relay",
+            { kind: "crash", target: "busiest-edge" },
+            !fleet.calls.length,
+          ),
           harm(fleet, "Cut the busiest link", { kind: "cut", target: "busiest" }, !fleet.calls.length),
         ),
       ),
-    section(metric.heading, fleet.witness && `as ${fleet.witness} knows them`, worst.length ? worst : h("p", "None stands out.")),
+    section(
+      metric.heading,
+      fleet.witness && `as ${fleet.witness} knows them`,
+      worst.length ? worst : h("p", "None stands out."),
+    ),
   ];
 }

@@ -16,12 +16,20 @@ export const title = (name, about) =>
 export const section = (heading, aside, ...rows) => h("section", h("h3", heading, h("small", aside)), rows);
 
 export const tiles = (figures) =>
-  h("div.tiles", Object.entries(figures).map(([label, figure]) => h("div", h("b", figure), label)));
+  h(
+    "div.tiles",
+    Object.entries(figures).map(([label, figure]) => h("div", h("b", figure), label)),
+  );
 
 /** A button that starts a fault, in a lab. `keys` are those of a scenario's `[[fault]]`. */
 export function harm(fleet, label, keys, disabled = false) {
-  const pairs = Object.entries({ ...keys, for_s: FAULT_S }).map(([key, value]) => `${key} = ${JSON.stringify(value)}`);
-  return fleet.isLab && h("button.harm", { "data-fault": pairs.join(", "), title: `For ${FAULT_S} s`, disabled }, label);
+  const pairs = Object.entries({ ...keys, for_s: FAULT_S }).map(
+    ([key, value]) => `${key} = ${JSON.stringify(value)}`,
+  );
+  return (
+    fleet.isLab &&
+    h("button.harm", { "data-fault": pairs.join(", "), title: `For ${FAULT_S} s`, disabled }, label)
+  );
 }
 
 export function linkRow(link, metric, name = link.ends.join(" – ")) {

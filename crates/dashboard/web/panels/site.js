@@ -12,10 +12,23 @@ export function sitePanel({ fleet, metric, site, relays }) {
   const farEnd = (link) => link.ends.find((name) => name !== site.name);
   return [
     title(site.name, site.isDark ? h("span.bad", "No other site can reach it.") : "Site"),
-    tiles({ "relays ready": `${site.ready}/${site.relays}`, callers: count(site.callers), sent: rate(site.mbps) }),
-    section("Relays", "callers · good trunks", relays?.map((relay) => relayRow(fleet, relay)) ?? h("p", "Asking…")),
-    fleet.isLab && h("div.actions", harm(fleet, "Black out the whole site", { kind: "outage", target: site.name })),
-    section("Links", "nearest first", links.map((link) => linkRow(link, metric, farEnd(link)))),
+    tiles({
+      "relays ready": `${site.ready}/${site.relays}`,
+      callers: count(site.callers),
+      sent: rate(site.mbps),
+    }),
+    section(
+      "Relays",
+      "callers · good trunks",
+      relays?.map((relay) => relayRow(fleet, relay)) ?? h("p", "Asking…"),
+    ),
+    fleet.isLab &&
+      h("div.actions", harm(fleet, "Black out the whole site", { kind: "outage", target: site.name })),
+    section(
+      "Links",
+      "nearest first",
+      links.map((link) => linkRow(link, metric, farEnd(link))),
+    ),
   ];
 }
 

@@ -16,10 +16,16 @@ export async function camera(signal) {
 export function testCard(name, party, signal) {
   signal.throwIfAborted();
   const canvas = Object.assign(document.createElement("canvas"), { width: WIDTH, height: HEIGHT });
-  const painter = setInterval(() => paint(canvas.getContext("2d"), name, [175, 260][party]), 1000 / FRAMES_PER_S);
+  const painter = setInterval(
+    () => paint(canvas.getContext("2d"), name, [175, 260][party]),
+    1000 / FRAMES_PER_S,
+  );
 
   const audio = new AudioContext();
-  const [tone, output] = [new OscillatorNode(audio, { frequency: [330, 440][party] }), audio.createMediaStreamDestination()];
+  const [tone, output] = [
+    new OscillatorNode(audio, { frequency: [330, 440][party] }),
+    audio.createMediaStreamDestination(),
+  ];
   tone.connect(new GainNode(audio, { gain: 0.05 })).connect(output);
   tone.start();
 
@@ -38,8 +44,16 @@ function paint(pen, name, hue) {
     const height = 22 + 16 * Math.sin(x / 30 - now / 220);
     pen.fillRect(x, 142 - height / 2, 5, height);
   }
-  Object.assign(pen, { fillStyle: "#fff", textAlign: "center", font: "600 34px Inter, system-ui, sans-serif" });
+  Object.assign(pen, {
+    fillStyle: "#fff",
+    textAlign: "center",
+    font: "600 34px Inter, system-ui, sans-serif",
+  });
   pen.fillText(name, WIDTH / 2, 58, WIDTH - 20);
   pen.font = "22px ui-monospace, monospace";
-  pen.fillText(`${now.toLocaleTimeString("en-GB")}.${Math.floor(now.getMilliseconds() / 100)}`, WIDTH / 2, 94);
+  pen.fillText(
+    `${now.toLocaleTimeString("en-GB")}.${Math.floor(now.getMilliseconds() / 100)}`,
+    WIDTH / 2,
+    94,
+  );
 }

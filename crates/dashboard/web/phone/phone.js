@@ -15,7 +15,11 @@ const screens = [...form.querySelectorAll("figure")];
 
 export function installPhone(fleet) {
   const names = [...fleet.sites.keys()].sort();
-  for (const menu of [from, to]) show(menu, names.map((name) => h("option", name)));
+  for (const menu of [from, to])
+    show(
+      menu,
+      names.map((name) => h("option", name)),
+    );
   [from.value, to.value] = [[...fleet.sites.keys()][0], [...fleet.sites.keys()].at(-1)];
   sound.onchange = () => screens.forEach((screen) => (screen.firstChild.muted = !sound.checked));
   form.hidden = false;
@@ -50,18 +54,24 @@ async function converse(fleet, sites, signal) {
   poll(async () => {
     const reports = await Promise.all(parties.map(measure));
     if (signal.aborted) return;
-    reports.forEach(({ fps, lost }, party) => show(screens[party].lastChild, `in ${sites[party]} · ${fps} fps · ${lost} lost`));
+    reports.forEach(({ fps, lost }, party) =>
+      show(screens[party].lastChild, `in ${sites[party]} · ${fps} fps · ${lost} lost`),
+    );
     const leg = !isShown && overlayCall(fleet, servers);
     if (leg) [isShown, location.hash] = [true, address("call", leg.call)];
     if (reports[0].rtt) progress.value = `${millis(reports[0].rtt)} round trip`;
   }, signal);
 
   while (!signal.aborted && parties.every((party) => party.connectionState !== "failed")) await pause(200);
-  throw new Error("The call failed. TURN has no standby edge.");
+  throw new Error(isShown ? "The call was lost." : "The call could not be connected.");
 }
 
 function join(server, stream, screen, signal) {
-  const party = new RTCPeerConnection({ iceServers: [server], iceTransportPolicy: "relay", bundlePolicy: "max-bundle" });
+  const party = new RTCPeerConnection({
+    iceServers: [server],
+    iceTransportPolicy: "relay",
+    bundlePolicy: "max-bundle",
+  });
   stream.getTracks().forEach((track) => party.addTrack(track, stream));
   party.ontrack = ({ streams }) => (screen.firstChild.srcObject = streams[0]);
   signal.addEventListener("abort", () => party.close());
@@ -70,8 +80,13 @@ function join(server, stream, screen, signal) {
 
 /** Signalling, which needs no server here. */
 async function introduce(a, b) {
-  for (const [speaker, listener] of [[a, b], [b, a]]) {
-    const candidate = new Promise((resolve) => (speaker.onicecandidate = (event) => resolve(event.candidate)));
+  for (const [speaker, listener] of [
+    [a, b],
+    [b, a],
+  ]) {
+    const candidate = new Promise(
+      (resolve) => (speaker.onicecandidate = (event) => resolve(event.candidate)),
+    );
     await speaker.setLocalDescription();
     if (!(await candidate)) throw new Error("This browser can't reach the lab's TURN servers.");
     await listener.setRemoteDescription(speaker.localDescription);
@@ -96,6 +111,8 @@ async function measure(party) {
 function overlayCall(fleet, servers) {
   const JUST_BEGUN_S = 10;
   const joins = (leg) => servers.every(({ relay }) => [leg.edge, leg.far_edge].includes(relay));
-  const young = fleet.calls.filter((leg) => leg.class === "video" && leg.seconds < JUST_BEGUN_S && joins(leg));
+  const young = fleet.calls.filter(
+    (leg) => leg.class === "video" && leg.seconds < JUST_BEGUN_S && joins(leg),
+  );
   return young.sort((a, b) => a.seconds - b.seconds)[0];
 }
