@@ -2,7 +2,7 @@
 
 /** Up to 16 sites, every link is drawn. 140 sites have 9,730, which would hide the map. */
 const FEW_LINKS = 120;
-const [NEAREST, MOST_TROUBLED, MOST_SEVERE, MOST_USED] = [3, 100, 25, 80];
+const [NEAREST, MOST_TROUBLED, MOST_SEVERE, MOST_USED] = [3, 100, 15, 25];
 
 /** Routing pays no heed to less. */
 const HARMLESS_LOSS = 0.02;
@@ -19,7 +19,7 @@ export const sitesOf = (leg) => [siteOf(leg.edge), ...leg.path.map((hop) => hop.
 export function trouble(link) {
   if (link.standing === "down") return { tone: "bad", text: "down" };
   if (link.shed) return { tone: "warn", text: `sheds ${link.shed}%` };
-  if (link.loss > HARMLESS_LOSS) return { tone: "warn", text: "lossy" };
+  if (link.loss > HARMLESS_LOSS) return { tone: "warn", text: `loses ${Math.round(link.loss * 100)}%` };
   if (link.standing === "unsettled") return { tone: "move", text: "on trial" };
 }
 

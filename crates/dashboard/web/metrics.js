@@ -3,8 +3,11 @@
 export const count = (number) => number.toLocaleString("en");
 export const millis = (ms) => `${ms.toFixed(ms < 10 ? 1 : 0)} ms`;
 export const percent = (share) => `${+(share * 100).toFixed(1)}%`;
-export const rate = (mbps) =>
-  mbps >= 1000 ? `${(mbps / 1000).toFixed(1)} Gbit/s` : `${mbps.toFixed(mbps < 10 ? 1 : 0)} Mbit/s`;
+
+export function rate(mbps) {
+  const [size, unit] = mbps >= 1e6 ? [mbps / 1e6, "T"] : mbps >= 1e3 ? [mbps / 1e3, "G"] : [mbps, "M"];
+  return `${size.toFixed(size < 10 ? 1 : 0)} ${unit}bit/s`;
+}
 
 /** `worst` is where the colours end: half of a call's 300 ms, more loss than repair hides well, a full link. */
 export const METRICS = {

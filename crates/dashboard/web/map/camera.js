@@ -5,8 +5,8 @@ import { WORLD, arcs, project } from "./geometry.js";
 /** In pixels for each degree. Any closer, and the coasts are plainly polygons. */
 const CLOSEST = 60;
 
-/** Room around the sites for their names and the legend, in pixels. */
-const MARGIN = [90, 75];
+/** Room around the sites for their names and the legend, as a share of the width and of the height. */
+const MARGIN = [0.06, 0.13];
 
 export class Camera {
   size = [1, 1];
@@ -34,10 +34,10 @@ export class Camera {
       [Math.min, Math.max].map((end) => end(...points.map((at) => at[axis]))),
     );
     const scales = bounds.map(
-      ([low, high], axis) => (this.size[axis] - 2 * MARGIN[axis]) / (high - low || 1),
+      ([low, high], axis) => (this.size[axis] * (1 - 2 * MARGIN[axis])) / (high - low || 1),
     );
     this.centre = bounds.map(([low, high]) => (low + high) / 2);
-    this.scale = Math.max(0.5, Math.min(...scales, CLOSEST / 3));
+    this.scale = Math.min(...scales, CLOSEST / 3);
   }
 
   pan(by) {

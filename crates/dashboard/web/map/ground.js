@@ -104,7 +104,10 @@ function drawSites(pen, camera, { fleet, site: chosenSite, link, leg }, labels) 
     ...hops.map((hop) => hop.to),
   ]);
   const isSalient = (site) => chosen.has(site.name) || fleet.tone(site) !== "good";
-  const sites = [...fleet.sites.values()].sort((a, b) => isSalient(a) - isSalient(b) || a.relays - b.relays);
+  const troubled = new Set(fleet.troubled().flatMap((link) => link.ends));
+  const rank = (site) => 2 * isSalient(site) + troubled.has(site.name);
+  // The last are drawn on top, and named first. Among equals, that is the directory's first.
+  const sites = [...fleet.sites.values()].reverse().sort((a, b) => rank(a) - rank(b) || a.relays - b.relays);
   const radius = sites.length > 40 ? Math.min(4, 1.9 + camera.scale / 6) : 4;
   for (const site of sites) {
     const [at, tone] = [camera.place(site), fleet.tone(site)];
@@ -176,7 +179,7 @@ class Labels {
     });
     this.pen.strokeText(text, box.x, box.y);
     this.pen.fillText(text, box.x, box.y);
-    this.#taken.push({ ...box, width: width + 8, height: height + 4 });
+    this.#taken.push({ ...box, width: width + 16, height: height + 10 });
   }
 }
 

@@ -62,7 +62,7 @@ export class WorldMap {
       this.#isStale = false;
       ground.clearRect(0, 0, ...camera.size);
       this.#links = drawGround(ground, camera, this.#land, this.#scene);
-      this.#drawTraffic = animateTraffic(camera, this.#scene);
+      this.#drawTraffic = animateTraffic(camera, this.#scene, new Set(this.#links.map(({ link }) => link)));
     }
     traffic.clearRect(0, 0, ...camera.size);
     this.#drawTraffic(traffic, prefersStillness.matches ? 0 : now);

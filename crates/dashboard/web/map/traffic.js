@@ -8,9 +8,10 @@ const [SLOW_MOTION, SHORTEST_CROSSING_MS] = [55, 500];
 
 const [RIPPLES_FOR_MS, RIPPLE_MS] = [4500, 1500];
 
-/** Works out the motion once, and gives a function that draws it at any time. */
-export function animateTraffic(camera, { fleet, leg: chosen }) {
-  const others = fleet.calls.filter((leg) => leg.call !== chosen?.call);
+/** Works out the motion along the `drawn` links once, and gives a function that draws it at any time. */
+export function animateTraffic(camera, { fleet, leg: chosen }, drawn) {
+  const isDrawn = (hop) => drawn.has(fleet.link(hop.from, hop.to));
+  const others = fleet.calls.filter((leg) => leg.call !== chosen?.call && leg.path.every(isDrawn));
   const sparks = [
     ...others.flatMap((leg) =>
       sparksOf(camera, fleet, leg, { radius: 1.5, alpha: chosen ? 0.35 : 0.85, count: 2 }),
@@ -23,7 +24,7 @@ export function animateTraffic(camera, { fleet, leg: chosen }) {
     .filter(({ site }) => site);
 
   return (pen, now) => {
-    pen.fillStyle = "#fff";
+    pen.fillStyle = "#b8fff5";
     for (const spark of sparks) drawSpark(pen, spark, now);
     const spread = (now / RIPPLE_MS) % 1;
     for (const { site, colour } of ripples) {

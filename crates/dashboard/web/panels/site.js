@@ -9,6 +9,7 @@ const TONES = { ready: "good", starting: "move", draining: "warn", silent: "bad"
 
 export function sitePanel({ fleet, metric, site, relays }) {
   const links = site.links.toSorted((a, b) => !trouble(a) - !trouble(b));
+  const unreadyFirst = relays?.toSorted((a, b) => (a.state === "ready") - (b.state === "ready"));
   const farEnd = (link) => link.ends.find((name) => name !== site.name);
   return [
     title(site.name, site.isDark ? h("span.bad", "No other site can reach it.") : "Site"),
@@ -20,13 +21,13 @@ export function sitePanel({ fleet, metric, site, relays }) {
     section(
       "Relays",
       "callers · good trunks",
-      relays?.map((relay) => relayRow(fleet, relay)) ?? h("p", "Asking…"),
+      unreadyFirst?.map((relay) => relayRow(fleet, relay)) ?? h("p", "Asking…"),
     ),
     fleet.isLab &&
       h("div.actions", harm(fleet, "Black out the whole site", { kind: "outage", target: site.name })),
     section(
       "Links",
-      "nearest first",
+      "troubled, then nearest",
       links.map((link) => linkRow(link, metric, farEnd(link))),
     ),
   ];
