@@ -63,7 +63,8 @@ impl News {
     /// Takes a relay's notices, oldest first.
     pub fn hear(&mut self, now_ms: u64, teller: &str, bulletins: &[Bulletin]) {
         for (index, bulletin) in bulletins.iter().enumerate() {
-            if !is_blip(now_ms, bulletin, &bulletins[index + 1..]) {
+            let (earlier, later) = (&bulletins[..index], &bulletins[index + 1..]);
+            if !is_first_sight(bulletin, earlier) && !is_blip(now_ms, bulletin, later) {
                 self.file(teller, bulletin.clone());
             }
         }
@@ -130,6 +131,13 @@ impl News {
         }
         events.iter().rev().take(HEADLINES).map(|event| headline(event)).collect()
     }
+}
+
+/// Whether a link is said to be well without ever having been said to be otherwise.
+fn is_first_sight(bulletin: &Bulletin, earlier: &[Bulletin]) -> bool {
+    let Notice::Link { to, standing: Standing::Up, shed: 0 } = &bulletin.notice else { return false };
+    let was_unwell = |notice: &Notice| matches!(notice, Notice::Link { to: same, .. } if same == to);
+    !earlier.iter().any(|other| other.lane == bulletin.lane && was_unwell(&other.notice))
 }
 
 /// Whether a trunk's trouble was over at once, or is too young to tell.
@@ -209,6 +217,7 @@ mod tests {
     fn what_many_relays_notice_is_told_once() {
         let down = |to: &str| Notice::Link { to: to.into(), standing: Standing::Down, shed: 0 };
         let story = told(&[
+            (10, "rome/0", Notice::Link { to: "oslo".into(), standing: Standing::Up, shed: 0 }),
             (100, "rome/0", trunk("oslo/0", "silent")),
             (120, "oslo/1", trunk("rome/1", "silent")),
             (300, "rome/0", down("oslo")),

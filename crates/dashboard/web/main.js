@@ -102,7 +102,9 @@ document.onclick = ({ target: { dataset } }) => {
     );
   }
 };
-document.onkeydown = ({ key }) => key === "Escape" && (location.hash = "");
+document.onkeydown = ({ key }) => {
+  if (key === "Escape") location.hash = "";
+};
 $("#search").onsubmit = (event) => {
   event.preventDefault();
   const query = event.target.elements.query.value.trim();

@@ -82,6 +82,13 @@ impl Browser {
         }
     }
 
+    /// Presses a key for each character. Enter is `\r`.
+    pub fn type_in(&mut self, text: &str) {
+        for key in text.chars() {
+            self.ask("Input.dispatchKeyEvent", json!({ "type": "keyDown", "text": key }));
+        }
+    }
+
     fn ask(&mut self, method: &str, params: Value) -> Value {
         const ABSENT: &str = "chromium does not answer; run scripts/install-test-tools";
         let mut request = json!({ "id": 1, "method": method, "params": params });

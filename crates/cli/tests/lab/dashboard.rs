@@ -70,7 +70,10 @@ fn the_command_only_watches_and_another_origin_can_do_no_harm() {
     let greeting = BufReader::new(watcher.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
     let url = greeting.rsplit(' ').next().unwrap();
 
-    let mut page = Browser::open(&format!("{url}/#site/paris"), &[]);
+    let mut page = Browser::open(url, &[]);
+    page.await_text("#totals", "6 relays ready");
+    page.click("#search input");
+    page.type_in("paris\r");
     page.await_text("#inspector", "paris/1");
     assert_eq!(page.evaluate("document.querySelectorAll('.harm, #phone:not([hidden])').length"), 0);
 

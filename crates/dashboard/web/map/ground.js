@@ -55,7 +55,7 @@ function drawLinks(pen, camera, { fleet, metric, site, link: chosen, leg }) {
     let globalAlpha = Math.min(1, (calls ? 0.7 : isShort ? 0.5 : 0.17) + notable);
     let lineWidth = 1 + Math.min(2, Math.sqrt(calls) / 3 + notable);
     if (own.has(link)) globalAlpha = isCrowded ? 0.45 : 0.95;
-    else if (own.size || leg) globalAlpha *= 0.35;
+    else if (own.size || leg) globalAlpha *= 0.55;
     if (link === chosen) lineWidth = 3.5;
 
     const wrong = trouble(link);

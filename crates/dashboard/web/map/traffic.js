@@ -14,7 +14,7 @@ export function animateTraffic(camera, { fleet, leg: chosen }, drawn) {
   const others = fleet.calls.filter((leg) => leg.call !== chosen?.call && leg.path.every(isDrawn));
   const sparks = [
     ...others.flatMap((leg) =>
-      sparksOf(camera, fleet, leg, { radius: 1.5, alpha: chosen ? 0.35 : 0.85, count: 2 }),
+      sparksOf(camera, fleet, leg, { radius: 1.5, alpha: chosen ? 0.5 : 0.85, count: 2 }),
     ),
     ...(chosen ? sparksOf(camera, fleet, chosen, { radius: 2.8, alpha: 1, count: 6 }) : []),
   ];
