@@ -7,6 +7,9 @@ import { WORLD, along, circle, distance, trace } from "./geometry.js";
 const [LAND, COAST] = ["#141e34", "#243252"];
 const FONT = "500 11.5px Inter, system-ui, sans-serif";
 
+/** Where a name may stand, best first: below, right, left, above. */
+const SIDES = [[0, 1], [1, 0], [-1, 0], [0, -1]];
+
 /** More bold lines than this would hide the sites. */
 const CROWD = 30;
 
@@ -162,15 +165,10 @@ class Labels {
     if (!this.camera.sees([x, y])) return;
     const [width, height, gap] = [this.pen.measureText(text).width + 4, 13, isSalient ? 11 : 6];
     const [across, down] = [gap + width / 2, gap + height / 2];
-    const obstacles = isSalient ? this.#taken : [...this.#taken, ...this.#dots];
-    const box = [
-      [0, down],
-      [across, 0],
-      [-across, 0],
-      [0, -down],
-    ]
-      .map(([dx, dy]) => ({ x: x + dx, y: y + dy, width, height }))
-      .find((box) => !obstacles.some((other) => overlap(box, other)));
+    const boxes = SIDES.map(([dx, dy]) => ({ x: x + dx * across, y: y + dy * down, width, height }));
+    const avoids = (obstacles) => (box) => !obstacles.some((other) => overlap(box, other));
+    const free = boxes.filter(avoids(this.#taken));
+    const box = free.find(avoids(this.#dots)) ?? (isSalient && free[0]);
     if (!box) return;
     Object.assign(this.pen, {
       strokeStyle: "#0a111fcc",
