@@ -36,7 +36,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "meshline", version)]
 enum Command {
-    /// Start a small world with calls on it, kill a relay, and show what the calls felt
+    /// Start a small world with calls and a dashboard, kill a relay, and show what the calls felt
     Demo(demo::Args),
     /// Judge a run again from its raw records, merging those of several machines
     Check(check::Args),

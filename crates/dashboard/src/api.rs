@@ -58,7 +58,13 @@ pub fn router(console: Console, lab: Option<Box<dyn Playground>>) -> Router {
         .route("/api/calls/{call}", get(call))
         .route("/api/lab/fault", post(fault))
         .route("/api/lab/turn", post(turn_server))
-        .with_state(Arc::new(Fleet { console, relays, links: Mutex::default(), rounds: Mutex::default(), lab }))
+        .with_state(Arc::new(Fleet {
+            console,
+            relays,
+            links: Mutex::default(),
+            rounds: Mutex::default(),
+            lab,
+        }))
 }
 
 /// Admin clients block, so each answer is worked out on a thread that may.
@@ -70,7 +76,8 @@ async fn answer(work: impl FnOnce() -> Result<Value, String> + Send + 'static) -
 
 async fn world(State(fleet): Shared) -> Json<Value> {
     let sites = fleet.console.listing.directory.sites.values();
-    let sites = sites.map(|site| json!({ "name": site.name, "position": site.position, "relays": site.relays.len() }));
+    let sites = sites
+        .map(|site| json!({ "name": site.name, "position": site.position, "relays": site.relays.len() }));
     Json(json!({ "sites": sites.collect::<Value>(), "lab": fleet.lab.is_some() }))
 }
 
@@ -121,5 +128,6 @@ async fn fault(State(fleet): Shared, line: String) -> Answer {
 }
 
 async fn turn_server(State(fleet): Shared, site: String) -> Answer {
-    answer(move || Ok(json!(fleet.lab()?.turn_server(&site).ok_or(format!("no relay runs at {site}"))?))).await
+    answer(move || Ok(json!(fleet.lab()?.turn_server(&site).ok_or(format!("no relay runs at {site}"))?)))
+        .await
 }

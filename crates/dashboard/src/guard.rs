@@ -114,9 +114,8 @@ mod tests {
     fn beyond_loopback_the_token_is_the_password() {
         assert!(Guard::new([0; 4].into(), None).is_err());
         let guard = Guard::new([0; 4].into(), Some("token")).unwrap();
-        let logs_in = |pair| {
-            admits(&guard, header::AUTHORIZATION, &format!("Basic {}", BASE64_STANDARD.encode(pair)))
-        };
+        let logs_in =
+            |pair| admits(&guard, header::AUTHORIZATION, &format!("Basic {}", BASE64_STANDARD.encode(pair)));
         assert_eq!(["ann:token", "ann:toke", "ann:", "token"].map(logs_in), [true, false, false, false]);
         assert!(!admits(&guard, header::HOST, "localhost"));
     }

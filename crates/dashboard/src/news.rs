@@ -80,15 +80,13 @@ impl News {
             Notice::Trunk { health, .. } if health == "good" => return,
             Notice::Trunk { peer, health } if health == "lossy" => (Topic::TrunksLossy(peer), 0),
             Notice::Trunk { peer, .. } => (Topic::TrunksSilent(peer), 0),
-            Notice::Link { standing, shed, .. } => {
-                match (standing, shed) {
-                    (Standing::Unknown, _) => return,
-                    (Standing::Down, _) => (Topic::LinksDown, 0),
-                    (_, 1..) => (Topic::LinksCongested, 0),
-                    (Standing::Unsettled, 0) => (Topic::LinksBack, 0),
-                    (Standing::Up, 0) => (Topic::LinksWell, 0),
-                }
-            }
+            Notice::Link { standing, shed, .. } => match (standing, shed) {
+                (Standing::Unknown, _) => return,
+                (Standing::Down, _) => (Topic::LinksDown, 0),
+                (_, 1..) => (Topic::LinksCongested, 0),
+                (Standing::Unsettled, 0) => (Topic::LinksBack, 0),
+                (Standing::Up, 0) => (Topic::LinksWell, 0),
+            },
             Notice::Rerouted { calls } => (Topic::Rerouted, calls),
             Notice::Resumed { calls } => (Topic::Resumed, calls),
             Notice::Draining => (Topic::Draining(teller.into()), 0),
@@ -118,7 +116,8 @@ impl News {
         // That the trunks of a link fell silent is no news beside the link's going down.
         let is_told_by_its_link = |item: &Item| {
             let mut times = falls.get(&item.link).into_iter().flatten();
-            matches!(item.topic, Topic::TrunksSilent(_)) && times.any(|at| at.abs_diff(item.unix_ms) < SAME_EVENT_MS)
+            matches!(item.topic, Topic::TrunksSilent(_))
+                && times.any(|at| at.abs_diff(item.unix_ms) < SAME_EVENT_MS)
         };
         let mut events: Vec<Vec<&Item>> = Vec::new();
         for item in self.0.iter().filter(|item| !is_told_by_its_link(item)) {
@@ -203,7 +202,8 @@ mod tests {
         // Each relay is visited many times.
         for (_, teller, _) in notices {
             let own = notices.iter().filter(|(_, other, _)| other == teller).cloned();
-            let own = own.map(|(unix_ms, _, notice)| Bulletin { unix_ms, lane: 0, text: String::new(), notice });
+            let own =
+                own.map(|(unix_ms, _, notice)| Bulletin { unix_ms, lane: 0, text: String::new(), notice });
             news.hear(60_000, teller, &own.collect::<Vec<_>>());
         }
         news.headlines().into_iter().rev().map(|headline| headline.text).collect()

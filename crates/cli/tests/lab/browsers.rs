@@ -80,14 +80,14 @@ impl Board {
 }
 
 fn join(board: &Board, lab: &Lab, party: &str, edge: &str, transport: &str) -> Browser {
-        let username = format!("{}:{party}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3_600);
-        let password = turn::password(lab.cluster()["turn_secret"].as_str().unwrap(), &username);
-        let server = lab.relay(&edge.into())["turn"].as_str().unwrap().to_owned();
-        let page = format!(
-            "{}/?party={party}&url=turn:{server}?transport={transport}&username={username}&credential={}",
-            board.url,
-            password.replace('+', "%2B")
-        );
+    let username = format!("{}:{party}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3_600);
+    let password = turn::password(lab.cluster()["turn_secret"].as_str().unwrap(), &username);
+    let server = lab.relay(&edge.into())["turn"].as_str().unwrap().to_owned();
+    let page = format!(
+        "{}/?party={party}&url=turn:{server}?transport={transport}&username={username}&credential={}",
+        board.url,
+        password.replace('+', "%2B")
+    );
     let camera = ["--use-fake-device-for-media-stream", "--use-fake-ui-for-media-stream"];
     Browser::open(&page, &[&camera[..], &["--allow-loopback-in-peer-connection"]].concat())
 }

@@ -27,9 +27,17 @@ impl Browser {
         let mut command = Command::new("sh");
         command
             // The pipe is descriptors 3 and 4.
-            .args(["-c", r#"exec chromium --remote-debugging-pipe "$@" 3<&0 4>&1 </dev/null >/dev/null"#, "sh"])
+            .args([
+                "-c",
+                r#"exec chromium --remote-debugging-pipe "$@" 3<&0 4>&1 </dev/null >/dev/null"#,
+                "sh",
+            ])
             .args(["--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server", "--disable-sync"])
-            .args(["--disable-background-networking", "--disable-component-update", "--disable-dev-shm-usage"])
+            .args([
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-dev-shm-usage",
+            ])
             .args(["--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"])
             .args(geteuid().is_root().then_some("--no-sandbox"))
             .arg(format!("--user-data-dir={}", profile.path().display()))
@@ -37,9 +45,11 @@ impl Browser {
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).process_group(0);
         let mut process = command.spawn().unwrap();
         let messages = BufReader::new(process.stdout.take().unwrap());
-        let mut browser = Self { errors: Vec::new(), process, messages, session: Value::Null, _profile: profile };
+        let mut browser =
+            Self { errors: Vec::new(), process, messages, session: Value::Null, _profile: profile };
         let page = browser.ask("Target.createTarget", json!({ "url": "about:blank" }));
-        let attached = browser.ask("Target.attachToTarget", json!({ "targetId": page["targetId"], "flatten": true }));
+        let attached =
+            browser.ask("Target.attachToTarget", json!({ "targetId": page["targetId"], "flatten": true }));
         browser.session = attached["sessionId"].clone();
         browser.ask("Runtime.enable", json!({}));
         browser.ask("Log.enable", json!({}));
@@ -74,7 +84,8 @@ impl Browser {
     pub fn click(&mut self, selector: &str) {
         let script = format!("document.querySelector({selector:?})?.getBoundingClientRect().toJSON()");
         let bounds = eventually(selector, || Some(self.evaluate(&script)).filter(Value::is_object));
-        let middle = |a: &str, b: &str| f64::midpoint(bounds[a].as_f64().unwrap(), bounds[b].as_f64().unwrap());
+        let middle =
+            |a: &str, b: &str| f64::midpoint(bounds[a].as_f64().unwrap(), bounds[b].as_f64().unwrap());
         let (x, y) = (middle("left", "right"), middle("top", "bottom"));
         for event in ["mousePressed", "mouseReleased"] {
             let event = json!({ "type": event, "x": x, "y": y, "button": "left", "clickCount": 1 });
@@ -101,7 +112,9 @@ impl Browser {
             if message["id"] == 1 {
                 return message["result"].take();
             }
-            if message["method"] == "Runtime.exceptionThrown" || message["params"]["entry"]["source"] == "security" {
+            if message["method"] == "Runtime.exceptionThrown"
+                || message["params"]["entry"]["source"] == "security"
+            {
                 self.errors.push(message["params"].take());
             }
         }

@@ -33,7 +33,9 @@ fn a_visitor_cuts_a_link_and_kills_a_relay_and_sees_a_call_move() {
     let edge = page.text(".way .station b");
     page.click(".way .station button");
     page.await_text("#news", &format!("{edge} does not answer"));
-    eventually("another edge", || Some(page.text(".way .station b")).filter(|now| now.starts_with("london/") && *now != edge));
+    eventually("another edge", || {
+        Some(page.text(".way .station b")).filter(|now| now.starts_with("london/") && *now != edge)
+    });
     assert_eq!(lab.relay(&json!(edge))["running"], false);
 
     page.click(".way .station a");
@@ -79,7 +81,8 @@ fn the_command_only_watches_and_another_origin_can_do_no_harm() {
 
     let kill = |page: &mut Browser, url: &str, options: &str| {
         let body = r#"kind = "crash", target = "paris/0""#;
-        let request = format!("fetch('{url}/api/lab/fault', {{ method: 'POST', body: '{body}', {options} }})");
+        let request =
+            format!("fetch('{url}/api/lab/fault', {{ method: 'POST', body: '{body}', {options} }})");
         page.evaluate(&format!("{request}.then((answer) => answer.status, () => 'blocked')"))
     };
     let header = "headers: { 'x-meshline-dashboard': '1' }";

@@ -125,5 +125,10 @@ fn the_demo_tells_its_story_and_ends() {
     let output = meshline().args(["demo", "--for", "11"]).output().unwrap();
     let story = String::from_utf8(output.stdout).unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    assert!(["dashboard is at http://", "40 calls", "Killed", "What they felt"].iter().all(|words| story.contains(words)), "{story}");
+    assert!(
+        ["dashboard is at http://", "40 calls", "Killed", "What they felt"]
+            .iter()
+            .all(|words| story.contains(words)),
+        "{story}"
+    );
 }

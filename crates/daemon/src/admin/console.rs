@@ -54,7 +54,11 @@ impl Console {
     }
 
     /// Asks those of `relays` that are listed.
-    pub fn ask_each<T: Send>(&self, relays: Vec<RelayId>, question: impl Fn(&Client) -> T + Sync) -> BTreeMap<RelayId, T> {
+    pub fn ask_each<T: Send>(
+        &self,
+        relays: Vec<RelayId>,
+        question: impl Fn(&Client) -> T + Sync,
+    ) -> BTreeMap<RelayId, T> {
         let (threads, waiting) = (relays.len().min(AT_ONCE), Mutex::new(relays));
         let next = || waiting.lock().ok()?.pop();
         let work = || -> Vec<_> {
