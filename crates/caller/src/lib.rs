@@ -216,6 +216,9 @@ impl Caller {
             return Err(SendError::NotAdmitted);
         } else if payload.len() > MAX_PAYLOAD {
             return Err(SendError::TooLarge);
+        } else if stream == Stream::Video && !self.attachment.admission.lets_video_through(now, payload.len())
+        {
+            return Ok(());
         }
         let (kind, mut buffer) = (stream.into(), [0; MAX_SEALED]);
         let mut send = |piece, parts: &[&[u8]]| {

@@ -25,14 +25,17 @@ const SPREAD: Span = Span::from_millis(12);
 /// A detour avoids the whole site beyond the silent link if that costs less than this.
 const SUSPECT_SITE: Span = Span::from_millis(40);
 
-/// 300 ms, less two access legs and some jitter: a slower path is no use to a new call.
-const USABLE: Span = Span::from_millis(270);
+/// From caller to caller: 300 ms, less some jitter. A slower path is no use to a new call.
+const USABLE: Span = Span::from_millis(290);
 
 /// 400 ms, less the margin that receivers keep: on a slower path nothing is delivered.
 const REACH: Span = Span::from_millis(390);
 
-/// The same, less two slow access legs and some jitter: a slower path may deliver nothing.
-const SURE_REACH: Span = Span::from_millis(330);
+/// The same, less what a queue and some jitter may add: a slower path may deliver nothing.
+const SURE_REACH: Span = Span::from_millis(360);
+
+/// A path that is too slow is left for one that is this much quicker, even if that one is too slow too.
+const QUICKER: Span = Span::from_millis(8);
 
 /// How many primaries are tried in search of one whose backup has room.
 const PRIMARIES: usize = 4;
@@ -48,6 +51,8 @@ pub struct Trip {
     pub to: SiteId,
     /// An admitted call may use a congested link that does not shed it. A new one may not.
     pub admitted: bool,
+    /// The delay of both access legs, which is not the overlay's to spend.
+    pub access: Span,
 }
 
 /// A table, and a taste in paths.
@@ -77,8 +82,15 @@ impl Planner<'_> {
     }
 
     /// Whether `path` is quick enough to be worth leaving one that is only congested.
-    pub fn is_sure(&self, path: &Path) -> bool {
-        self.table.delay(path) <= SURE_REACH
+    pub fn is_sure(&self, trip: Trip, path: &Path) -> bool {
+        self.table.delay(path) + trip.access <= SURE_REACH
+    }
+
+    /// Whether `path` is too slow for a usable call, and a quicker one exists.
+    pub fn is_needlessly_slow(&self, trip: Trip, path: &Path) -> bool {
+        let delay = self.table.delay(path);
+        delay + trip.access > USABLE
+            && self.any_path(trip).is_some_and(|best| self.table.delay(&best) + QUICKER < delay)
     }
 
     /// Whether some link of `path` is down.
@@ -131,7 +143,7 @@ impl Planner<'_> {
         if [trip.from, trip.to].iter().any(|&site| full(Resource::Site(site), None)) {
             return Err(Reason::Capacity);
         }
-        let limit = USABLE.max(self.table.delay(&best));
+        let limit = USABLE.max(self.table.delay(&best) + trip.access);
         let mut tried = Vec::new();
         for _ in 0..PRIMARIES {
             let open =
@@ -147,7 +159,9 @@ impl Planner<'_> {
 
     /// The best path on which anything would arrive in time, whatever room it has.
     pub fn any_path(&self, trip: Trip) -> Option<Path> {
-        self.search(trip, REACH, None, |_, _| true)
+        let quickest = || self.quickest(trip, |_, _| true);
+        self.search(trip, USABLE, None, |_, _| true)
+            .or_else(|| quickest().filter(|path| self.table.delay(path) <= REACH))
     }
 
     /// A backup for `primary`: `Ok(None)` if the world has none, and an error if it has no room for one.
@@ -192,17 +206,27 @@ impl Planner<'_> {
         salt: Option<u64>,
         open: impl Fn(SiteId, SiteId) -> bool,
     ) -> Option<Path> {
-        let find = |by_delay: bool| {
-            let weigh = |from, to| {
-                let price = self.price(from, to).filter(|_| open(from, to))?;
-                let taste = salt.filter(|_| to != trip.to).map_or(Span::ZERO, |salt| taste(salt, to));
-                Some(if by_delay { self.table.said(from, to).delay() + TRANSIT } else { price + taste })
-            };
-            Tree::grow(self.table, trip.from, Some(trip.to), weigh).path_to(trip.to)
+        let taste = |to| salt.filter(|_| to != trip.to).map_or(Span::ZERO, |salt| taste(salt, to));
+        let in_time = |path: &Path| self.table.delay(path) + trip.access <= limit;
+        let cheapest = self.find(trip, &open, |link, to| self.cost(link) + wariness(link) + taste(to))?;
+        if in_time(&cheapest) { Some(cheapest) } else { self.quickest(trip, &open).filter(in_time) }
+    }
+
+    fn quickest(&self, trip: Trip, open: impl Fn(SiteId, SiteId) -> bool) -> Option<Path> {
+        self.find(trip, open, |link, _| link.delay() + TRANSIT)
+    }
+
+    fn find(
+        &self,
+        trip: Trip,
+        open: impl Fn(SiteId, SiteId) -> bool,
+        price: impl Fn(Condition, SiteId) -> Span,
+    ) -> Option<Path> {
+        let weigh = |from, to| {
+            let link = self.table.link(from, to);
+            (link.works() && open(from, to)).then(|| price(link, to))
         };
-        let in_time = |path: &Path| self.table.delay(path) <= limit;
-        let cheapest = find(false)?;
-        if in_time(&cheapest) { Some(cheapest) } else { find(true).filter(in_time) }
+        Tree::grow(self.table, trip.from, Some(trip.to), weigh).path_to(trip.to)
     }
 
     fn price(&self, from: SiteId, to: SiteId) -> Option<Span> {
@@ -237,7 +261,13 @@ mod tests {
     }
 
     fn plan(table: &Table, call: u64, full: &[(u8, u8)]) -> Result<Route, Reason> {
-        let trip = Trip { call: CallId(mix(call, 0)), from: SiteId(0), to: SiteId(1), admitted: false };
+        let trip = Trip {
+            call: CallId(mix(call, 0)),
+            from: SiteId(0),
+            to: SiteId(1),
+            admitted: false,
+            access: Span::from_millis(20),
+        };
         let full = |resource, _: Option<&Path>| {
             full.iter().any(|&(a, b)| resource == Resource::Link(SiteId(a), SiteId(b)))
         };

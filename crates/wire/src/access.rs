@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RelayId, Span, mail};
+use crate::{Bucket, Instant, Rate, RelayId, Span, mail};
 
 /// From a caller. An edge that has been told nothing is a standby.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +76,20 @@ pub enum State {
     },
     /// The call was not admitted.
     Refused(Refusal),
+}
+
+/// What is still carried of video that is being shed, so that a caller that lowers its rate gets through.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Trickle(Bucket);
+
+impl Trickle {
+    const RATE: Rate = Rate::from_kbps(64);
+    const BURST: Span = Span::from_millis(300);
+
+    /// Whether a packet of this size may pass.
+    pub fn lets_through(&mut self, now: Instant, bytes: usize) -> bool {
+        self.0.take(now, bytes, Self::RATE, Self::BURST)
+    }
 }
 
 /// Why a call was not admitted, and when it is worth trying again.

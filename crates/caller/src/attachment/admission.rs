@@ -1,6 +1,6 @@
 //! The conversation with the edge: `Attach` until it says where the call stands.
 
-use wire::access::{Epoch, Reason, Refusal, State, Ticket, Up};
+use wire::access::{Epoch, Reason, Refusal, State, Ticket, Trickle, Up};
 use wire::{Instant, Span};
 
 use super::Attachment;
@@ -38,6 +38,7 @@ pub struct Admission {
     answer: Option<bool>,
     ask: Backoff,
     video_shed: bool,
+    trickle: Trickle,
 }
 
 impl Admission {
@@ -53,7 +54,13 @@ impl Admission {
             answer: None,
             ask: Backoff::default(),
             video_shed: false,
+            trickle: Trickle::default(),
         }
+    }
+
+    /// Video that the edge would only drop is dropped here, since it may be the way to the edge that is full.
+    pub fn lets_video_through(&mut self, now: Instant, bytes: usize) -> bool {
+        !self.video_shed || self.trickle.lets_through(now, bytes)
     }
 
     /// Whether any edge was asked yet.

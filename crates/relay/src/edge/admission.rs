@@ -185,7 +185,14 @@ impl Host {
     }
 
     pub fn trip(&self, cx: &Context, to: SiteId) -> Trip {
-        Trip { call: self.pass.leg.call, from: cx.switch.me.site, to, admitted: self.course.is_some() }
+        let access = self.access_delay(cx) + self.contact.peer.map_or(Span::ZERO, |peer| peer.access);
+        Trip {
+            call: self.pass.leg.call,
+            from: cx.switch.me.site,
+            to,
+            admitted: self.course.is_some(),
+            access,
+        }
     }
 
     /// Asks for `route`, but for what is `held` already.
@@ -208,6 +215,7 @@ impl Host {
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, from: SiteId, ask: &Ask, is_granted: bool) {
+        self.on_lodging_answer(cx, ask, is_granted);
         let Some(open) = self.asking.open.as_mut().filter(|open| open.ask == *ask) else { return };
         open.unanswered.retain(|&site| site != from);
         if !is_granted {

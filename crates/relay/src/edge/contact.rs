@@ -31,6 +31,8 @@ pub(crate) struct Hello {
     pub stage: Stage,
     /// Changes with any of the above.
     version: u32,
+    /// One way between the party and its edge.
+    pub access: Span,
     /// The version that the author has of the reader's.
     heard: Option<u32>,
     wants_answer: bool,
@@ -99,7 +101,7 @@ impl Host {
             self.contact.tries = self.contact.tries.saturating_add(1);
         }
         if (is_due || owes_answer) && self.is_present(cx) {
-            let hello = self.hello();
+            let hello = self.hello(cx);
             if let Some(Hello { location: Location { edge, standby }, .. }) = self.contact.peer {
                 [edge]
                     .into_iter()
@@ -116,7 +118,7 @@ impl Host {
         if is_lost { self.contact.next_try } else { Instant::NEVER }
     }
 
-    fn hello(&self) -> Hello {
+    fn hello(&self, cx: &Context) -> Hello {
         let Contact { peer, version, is_known, .. } = self.contact;
         let (leg, heard) = (self.pass.leg, peer.map(|peer| peer.version));
         Hello {
@@ -125,6 +127,7 @@ impl Host {
             epoch: self.epoch,
             stage: if self.is_refusal_in_doubt { Stage::Waiting } else { self.stage },
             version,
+            access: self.access_delay(cx),
             heard,
             wants_answer: !is_known,
         }
@@ -159,6 +162,11 @@ impl Host {
 
     fn is_away(&self, cx: &Context) -> bool {
         cx.switch.me.site != self.home()
+    }
+
+    pub fn access_delay(&self, cx: &Context) -> Span {
+        let access = cx.switch.neighbours.endpoint.quality(Peer::Access(self.id));
+        access.map_or(Span::ZERO, |trunk| trunk.rtt / 2)
     }
 
     fn is_starved(&self, cx: &Context) -> bool {

@@ -98,7 +98,7 @@ impl Guest {
         {
             return None;
         }
-        let port = Port { id: self.id, last_frame: cx.now, frames: 0 };
+        let port = Port { id: self.id, last_frame: cx.now, frames: 0, trickle: None };
         cx.switch.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
     }
 

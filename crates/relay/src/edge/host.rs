@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use trunk::{AccessId, Peer};
-use wire::access::{Epoch, Refusal, State};
+use wire::access::{Epoch, Refusal, State, Trickle};
 use wire::{
     Address, Bucket, Class, Header, Instant, Kind, Location, Path, Rate, RelayId, Route, SiteId, Span,
 };
@@ -11,6 +11,7 @@ use super::Context;
 use super::admission::Asking;
 use super::contact::{Contact, Hello};
 use super::guest::Pass;
+use super::lodging::Lodging;
 use super::steering::Course;
 use super::ticket::Admission;
 use crate::switch::{Frame, Switch};
@@ -35,10 +36,6 @@ const AUDIO_HEADROOM: Span = Span::from_millis(100);
 /// Beyond its class, a leg may send this much as spare frames: enough for the richest audio codecs.
 const EXCESS: Rate = Rate::from_kbps(384);
 
-/// What is still carried of a leg's video when it is shed, so that a caller that lowers its rate gets through.
-const TRICKLE: Rate = Rate::from_kbps(64);
-const TRICKLE_BURST: Span = Span::from_millis(300);
-
 /// What a frame costs a link beyond its body, as the classes' rates count it.
 const FRAME_OVERHEAD: usize = 85;
 
@@ -62,6 +59,7 @@ pub(super) struct Host {
     pub stage: Stage,
     pub contact: Contact,
     pub asking: Asking,
+    pub lodging: Option<Box<Lodging>>,
     /// How its media crosses the overlay, while it is admitted.
     pub course: Option<Course>,
     /// The caller's status and ticket are out of date.
@@ -73,7 +71,7 @@ pub(super) struct Host {
     stage_since: Instant,
     allowance: Bucket,
     excess: Bucket,
-    trickle: Bucket,
+    trickle: Trickle,
     frames: u64,
     policed: u64,
 }
@@ -98,6 +96,7 @@ impl Host {
             stage: if super::admission::is_crowded(cx) { Stage::Crowded } else { Stage::Waiting },
             contact: Contact::new(cx, newer.or(remembered)),
             asking: Asking::new(cx),
+            lodging: Lodging::needed(cx, &pass),
             course: None,
             has_news: true,
             reroutes: 0,
@@ -106,7 +105,7 @@ impl Host {
             stage_since: cx.now,
             allowance: Bucket::default(),
             excess: Bucket::default(),
-            trickle: Bucket::default(),
+            trickle: Trickle::default(),
             frames: 0,
             policed: 0,
         };
@@ -152,6 +151,7 @@ impl Host {
             cx.switch.events.push_back(Event::CallEnded(record));
         }
         self.set_course(cx, None);
+        self.end_lodging(cx);
     }
 
     /// Does whatever is due. Returns when to come again, or nothing if the leg is over.
@@ -205,14 +205,14 @@ impl Host {
         if kind.is_media() {
             let Some(is_excess) = self.police(cx, kind, body.len()) else { return };
             if kind == Kind::Video && course.is_video_shed {
-                if !self.trickle.take(cx.now, body.len() + FRAME_OVERHEAD, TRICKLE, TRICKLE_BURST) {
+                if !self.trickle.lets_through(cx.now, body.len()) {
                     cx.switch.counters.shed += 1;
                     return;
                 }
                 // It has been thinned already, so no gateway may turn it away.
                 header.detours = Header::MAX_DETOURS;
             }
-            header.spare = is_excess || (kind == Kind::Video && !course.is_reserved);
+            header.spare = is_excess || (kind == Kind::Video && !course.is_reserved && !course.is_video_shed);
             cx.switch.census.saw(&header, true, None);
         }
         cx.switch.forward(cx.now, Frame { header, born, body, via });

@@ -4,6 +4,7 @@
 //! - `host`: an attached caller's leg, and its media
 //! - `contact`: keeping in touch with the other party's edge
 //! - `admission`: asking the stewards for room
+//! - `lodging`: room for a caller whose own site is dark
 //! - `steering`: leaving a bad path at once, and coming back slowly
 //! - `offloaded`: legs whose media is carried by other means
 //! - `ticket`: what lets another edge carry on
@@ -12,6 +13,7 @@ mod admission;
 mod contact;
 mod guest;
 mod host;
+mod lodging;
 mod offloaded;
 mod steering;
 mod ticket;

@@ -98,6 +98,7 @@ impl Host {
     }
 
     pub fn steer(&mut self, cx: &mut Context) {
+        self.seek_lodging(cx);
         self.escape(cx);
         if cx.switch.policy.steering == Steering::Reserved
             && self.asking.is_free(cx)
@@ -149,7 +150,7 @@ impl Host {
         let (staying, leaving) = (cost(&primary), backup.as_ref().and_then(cost));
         let backup_is_better = leaving.zip(backup).is_some_and(|(leaving, backup)| match staying {
             Some(staying) => staying > course.costs.0 + WORSENED && leaving + CLEARLY_BETTER < staying,
-            None => planner.is_broken(&primary) || planner.is_sure(&backup),
+            None => planner.is_broken(&primary) || planner.is_sure(trip, &backup),
         });
 
         if let Some(backup) = backup.filter(|_| backup_is_better && course.suits(trip)) {
@@ -162,7 +163,9 @@ impl Host {
             }
         } else {
             let route = Route { primary, backup: backup.filter(|backup| !planner.is_broken(backup)) };
-            let is_video_shed = self.pass.class == Class::Video && planner.sheds_video(&primary, trip.call);
+            let has_no_room = self.is_lodging_denied() || (!course.is_reserved && self.is_full(cx, &primary));
+            let is_video_shed =
+                self.pass.class == Class::Video && (has_no_room || planner.sheds_video(&primary, trip.call));
             self.set_course(cx, Some(Course { route, is_video_shed, ..course }));
         }
     }
@@ -190,10 +193,9 @@ impl Host {
     fn improve(&mut self, cx: &mut Context, course: Course, trip: Trip) {
         let Route { primary, backup } = course.route;
         let here = Route { primary, backup: None };
-        let is_full = |resource| cx.desk.shortages.of(self.pass.class)(resource, None);
         let nothing = Route { primary: Path::at(trip.from), backup: None };
         let held = Some(if course.is_reserved { course.route } else { nothing });
-        if !course.is_reserved && !routing::resources(&primary).any(is_full) {
+        if !course.is_reserved && !self.is_full(cx, &primary) {
             return self.ask(cx, here, held);
         }
         if let Some(route) = self.better_route(cx, course, trip) {
@@ -216,6 +218,7 @@ impl Host {
     fn better_route(&mut self, cx: &mut Context, course: Course, trip: Trip) -> Option<Route> {
         let (planner, primary) = (cx.switch.planner(), course.route.primary);
         let staying = planner.cost_of_staying(&primary, trip.call).filter(|_| course.is_reserved);
+        let staying = staying.filter(|_| !planner.is_needlessly_slow(trip, &primary));
         let pays = |cost: Span, is_home: bool| {
             let worth = if is_home { WORTH_RETURNING } else { WORTH_MOVING };
             let worth = if cx.now < course.stay_until { CAN_NOT_WAIT } else { worth };
@@ -254,6 +257,10 @@ impl Host {
             route.backup = Some(primary);
         }
         Some(route)
+    }
+
+    fn is_full(&self, cx: &Context, path: &Path) -> bool {
+        routing::resources(path).any(|resource| cx.desk.shortages.of(self.pass.class)(resource, None))
     }
 
     fn cost(&self, cx: &Context, path: Option<Path>) -> Span {

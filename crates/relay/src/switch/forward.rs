@@ -10,9 +10,6 @@ use crate::Passage;
 /// What is assumed of the last leg, from the far edge to its caller.
 const ACCESS_DELAY: Span = Span::from_millis(15);
 
-/// A frame's share of its datagram's headers, as a rule.
-const DATAGRAM_OVERHEAD: usize = 70;
-
 /// A frame on its way through this relay.
 #[derive(Clone, Copy)]
 pub(crate) struct Frame<'a> {
@@ -153,7 +150,7 @@ impl Switch {
     /// Sends over the link itself. A frame that also went round it is not worth repairing.
     fn send_across(&mut self, now: Instant, mut frame: Frame, next: SiteId, repair: bool) -> bool {
         let link = &mut self.links[next.index()];
-        if !link.has_room(now, &frame.header, frame.body.len() + MAX_HEADER + DATAGRAM_OVERHEAD) {
+        if !self.egress.fits(now, &frame.header) || !link.takes(now, &frame) {
             self.counters.shed += 1;
             return false;
         }
@@ -175,6 +172,11 @@ impl Switch {
     /// Puts a frame on the trunk to a neighbour.
     pub(super) fn pass(&mut self, now: Instant, to: RelayId, frame: Frame, due: Instant) -> bool {
         let Frame { header, born, body, .. } = frame;
+        if !self.egress.fits(now, &header) {
+            self.counters.shed += 1;
+            return false;
+        }
+        self.egress.spend(now, body);
         let mut buffer = [0; MAX_HEADER];
         let parcel =
             Parcel { born, due, link_state: header.link_state, head: header.encode(&mut buffer), body };
@@ -208,6 +210,13 @@ impl Switch {
             return false;
         };
         (port.last_frame, port.frames) = (now, port.frames + 1);
+        if header.kind == Kind::Video
+            && port.trickle.as_mut().is_some_and(|trickle| !trickle.lets_through(now, body.len()))
+        {
+            self.counters.shed += 1;
+            return true;
+        }
+        self.egress.spend(now, body);
         let due = if header.kind.is_media() { born + LIFETIME } else { now + SIGNAL_PATIENCE };
         let parcel = Parcel { born, due, link_state: false, head: &[header.kind as u8], body };
         self.counters.delivered += 1;

@@ -2,9 +2,9 @@
 
 use routing::{Gateways, Relief, Sign};
 use trunk::{Peer, Quality};
-use wire::{Address, Bucket, Directory, Header, Instant, Kind, Rate, RelayId, SiteId, Span};
+use wire::{Address, Directory, Header, Instant, Kind, Rate, RelayId, SiteId, Span};
 
-use super::{Cached, Frame, Neighbours, Tier};
+use super::{Cached, Frame, Neighbours, Room, Tier};
 
 /// Choices are made again at every change of health, and this often for the sake of probation.
 const CHOICE_LIFE: Span = Span::from_millis(250);
@@ -23,13 +23,6 @@ const LONG_HOP: Span = Span::from_millis(115);
 
 /// A braid changes strand with each audio packet.
 const STRAND: Span = Span::from_millis(20);
-
-/// Spare frames may fill a link to this share, and queue on it this long: too little to be taken for
-/// congestion. Audio is the last to yield.
-const SPARE_FILL: f64 = 0.97;
-const SPARE_VIDEO_QUEUE: Span = Span::from_millis(12);
-const SPARE_AUDIO_QUEUE: Span = Span::from_millis(25);
-const QUEUE_MEMORY: Span = Span::from_millis(30);
 
 /// A sign of congestion tells of what was sent up to a round trip and this long ago.
 const SIGN_AGE: Span = Span::from_millis(200);
@@ -62,7 +55,8 @@ pub(crate) struct Link {
     choice: Choice,
     doubted_since: Option<Instant>,
     resting_until: Instant,
-    bucket: Bucket,
+    /// This gateway's share of it.
+    share: Room,
     /// When it was last sent a frame that a failure had driven here, and one that it had turned away.
     last_burst: Instant,
     pub(super) last_stuck: Instant,
@@ -81,7 +75,6 @@ struct Choice {
     is_long: bool,
     /// This relay's place among the near gateways, if each of them keeps to one far gateway.
     partner: Option<usize>,
-    share: Rate,
 }
 
 impl Link {
@@ -117,7 +110,7 @@ impl Link {
         let paired = !self.far.whole_site && choice.near.len() >= choice.far.len();
         choice.partner =
             paired.then(|| choice.near.iter().position(|&near| near == me).unwrap_or(me.index.into()));
-        choice.share = self.capacity.scaled(SPARE_FILL) / choice.near.len() as u64;
+        self.share.resize(self.capacity / choice.near.len() as u64);
         if was_cut && choice.far_tier.answers() && self.doubted_since.is_some() {
             self.resting_until = now + REST;
         }
@@ -194,22 +187,22 @@ impl Link {
 
     fn own_share(&self) -> Rate {
         match self.offloaded {
-            (Rate::ZERO, _) => self.choice.share,
-            (sent, kept) => (self.choice.share - sent).min(self.choice.share.scaled(kept)),
+            (Rate::ZERO, _) => self.share.rate,
+            (sent, kept) => (self.share.rate - sent).min(self.share.rate.scaled(kept)),
         }
     }
 
     /// Counts a frame against this gateway's share of the link, unless it is spare and there is no room.
-    pub(super) fn has_room(&mut self, now: Instant, header: &Header, bytes: usize) -> bool {
-        let allowed = if header.kind == Kind::Video { SPARE_VIDEO_QUEUE } else { SPARE_AUDIO_QUEUE };
-        let fits = !header.spare || (self.bucket.debt(now) < allowed && !self.relief.is_cautious(now));
-        if fits {
-            if header.spare && header.kind == Kind::Video {
-                self.last_burst = now;
-            }
-            self.bucket.charge(now, bytes, self.own_share(), QUEUE_MEMORY);
+    pub(super) fn takes(&mut self, now: Instant, frame: &Frame) -> bool {
+        let Frame { header, body, .. } = frame;
+        if header.spare && (!self.share.fits(now, header) || self.relief.is_cautious(now)) {
+            return false;
         }
-        fits
+        if header.spare && header.kind == Kind::Video {
+            self.last_burst = now;
+        }
+        self.share.spend(now, body);
+        true
     }
 }
 

@@ -11,6 +11,7 @@ mod detour;
 mod forward;
 mod link;
 mod neighbours;
+mod room;
 mod silence;
 
 use std::collections::VecDeque;
@@ -19,13 +20,14 @@ use std::sync::Arc;
 use routing::{Planner, Table, Tree};
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Endpoint, Parcel, Peer};
-use wire::access::Down;
-use wire::{Address, Directory, Header, Instant, Kind, Leg, Path, RelayId, SiteId, Span};
+use wire::access::{Down, Trickle};
+use wire::{Address, Directory, Header, Instant, Kind, Leg, Path, Rate, RelayId, SiteId, Span};
 
 pub(crate) use self::census::Census;
 pub(crate) use self::forward::Frame;
 pub(crate) use self::link::Link;
 pub(crate) use self::neighbours::{Neighbours, Tier};
+use self::room::Room;
 use self::silence::Backlog;
 use crate::signal::{Envelope, Signal};
 use crate::{Counters, Event, Notice, Policy};
@@ -42,6 +44,8 @@ pub(crate) struct Port {
     pub id: AccessId,
     pub last_frame: Instant,
     pub frames: u64,
+    /// All that it gets of video, if the way to it has no room for more.
+    pub trickle: Option<Trickle>,
 }
 
 /// A signal for this relay, and the neighbour that handed it over.
@@ -65,6 +69,8 @@ pub(crate) struct Switch {
     pub inbox: VecDeque<Arrival>,
     pub events: VecDeque<Event>,
     pub last_media: Instant,
+    /// What this relay may send in all.
+    egress: Room,
     backlog: Backlog,
     signal_paths: Cached,
 }
@@ -101,6 +107,7 @@ impl Switch {
             inbox: VecDeque::new(),
             events: VecDeque::new(),
             last_media: now,
+            egress: Room::default(),
             backlog: Backlog::default(),
             signal_paths: Cached::default(),
         };
@@ -116,6 +123,7 @@ impl Switch {
         for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut self.links) {
             link.follow(&directory, self.me, far);
         }
+        self.egress.resize(directory.member(self.me).map_or(Rate(u64::MAX), |me| me.rate));
         self.neighbours.follow(now, &directory, &self.links);
         self.directory = directory;
     }

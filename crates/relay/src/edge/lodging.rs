@@ -1,0 +1,78 @@
+//! Room for a caller that is attached away from its home site.
+//!
+//! Its access leg then crosses the link between the two sites, where nothing was reserved for it. It is
+//! never turned away, and its audio is always carried. But it keeps its video only if this site's
+//! steward finds room on that link, so that a dark site's callers don't drown each other.
+
+use routing::Ask;
+use wire::{Class, Instant, Path, Route, Span};
+
+use super::guest::Pass;
+use super::{Context, Host};
+use crate::Steering;
+use crate::signal::Signal;
+
+/// How soon it asks again, whether it was denied or not answered.
+const ASK_AGAIN: Span = Span::from_secs(1);
+
+pub(super) struct Lodging {
+    /// The link is asked for in one direction only, since the steward of the other may be dead.
+    /// A call's two directions are alike, so the one stands for both.
+    ask: Ask,
+    is_granted: bool,
+    is_denied: bool,
+    next_ask: Instant,
+}
+
+impl Lodging {
+    pub fn needed(cx: &mut Context, pass: &Pass) -> Option<Box<Self>> {
+        let (here, home) = (cx.switch.me.site, pass.homes[0]);
+        let is_away = home != here && cx.switch.directory.sites.contains_key(&home);
+        let primary =
+            Path::new([here, home]).filter(|_| is_away && cx.switch.policy.steering == Steering::Reserved)?;
+        let (route, held) =
+            (Route { primary, backup: None }, Some(Route { primary: Path::at(home), backup: None }));
+        let ask = Ask { leg: pass.leg, attempt: cx.roll() as u32, class: pass.class, route, held };
+        Some(Box::new(Self { ask, is_granted: false, is_denied: false, next_ask: cx.now }))
+    }
+}
+
+impl Host {
+    /// Asks for room on the link home, if the leg needs it and it is time.
+    pub fn seek_lodging(&mut self, cx: &mut Context) {
+        if let Some(lodging) = self.lodging.as_mut().filter(|it| !it.is_granted && cx.now >= it.next_ask) {
+            lodging.next_ask = cx.now + ASK_AGAIN;
+            cx.switch.tell_steward(cx.now, cx.switch.me.site, Signal::Ask(lodging.ask));
+        }
+    }
+
+    pub fn on_lodging_answer(&mut self, cx: &mut Context, ask: &Ask, is_granted: bool) {
+        let Some(lodging) = self.lodging.as_mut().filter(|it| it.ask == *ask && !it.is_granted) else {
+            return;
+        };
+        let is_granted = is_granted || ask.class == Class::Audio;
+        if is_granted {
+            cx.desk.holdings.hold(ask.leg, ask.class, &ask.route);
+        }
+        (lodging.is_granted, lodging.is_denied) = (is_granted, !is_granted);
+        self.thin_downlink(cx, !is_granted);
+    }
+
+    /// Whether the link to the caller has no room for its video.
+    pub fn is_lodging_denied(&self) -> bool {
+        self.lodging.as_ref().is_some_and(|lodging| lodging.is_denied)
+    }
+
+    pub fn end_lodging(&mut self, cx: &mut Context) {
+        if let Some(lodging) = self.lodging.take().filter(|lodging| lodging.is_granted) {
+            cx.desk.holdings.release(lodging.ask.class, &lodging.ask.route);
+        }
+        self.thin_downlink(cx, false);
+    }
+
+    fn thin_downlink(&self, cx: &mut Context, is_thinned: bool) {
+        if let Some(port) = cx.switch.ports.get_mut(&self.pass.leg) {
+            port.trickle = is_thinned.then(|| port.trickle.unwrap_or_default());
+        }
+    }
+}
