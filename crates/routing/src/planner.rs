@@ -31,9 +31,6 @@ const USABLE: Span = Span::from_millis(290);
 /// 400 ms, less the margin that receivers keep: on a slower path nothing is delivered.
 const REACH: Span = Span::from_millis(390);
 
-/// The same, less what a queue and some jitter may add: a slower path may deliver nothing.
-const SURE_REACH: Span = Span::from_millis(360);
-
 /// A path that is too slow is left for one that is this much quicker, even if that one is too slow too.
 const QUICKER: Span = Span::from_millis(8);
 
@@ -81,15 +78,15 @@ impl Planner<'_> {
         demands.any(|shed| shed.is_dire && call.lot() < shed.percent)
     }
 
-    /// Whether `path` is quick enough to be worth leaving one that is only congested.
-    pub fn is_sure(&self, trip: Trip, path: &Path) -> bool {
-        self.table.delay(path) + trip.access <= SURE_REACH
+    /// Whether `path` is quick enough for a usable call.
+    pub fn is_usable(&self, trip: Trip, path: &Path) -> bool {
+        self.table.delay(path) + trip.access <= USABLE
     }
 
     /// Whether `path` is too slow for a usable call, and a quicker one exists.
     pub fn is_needlessly_slow(&self, trip: Trip, path: &Path) -> bool {
         let delay = self.table.delay(path);
-        delay + trip.access > USABLE
+        !self.is_usable(trip, path)
             && self.any_path(trip).is_some_and(|best| self.table.delay(&best) + QUICKER < delay)
     }
 

@@ -102,7 +102,8 @@ impl Survey {
     ) -> bool {
         let mut urgent = false;
         for (&far, link) in &mut self.links {
-            link.readings.retain(|_, (_, at)| now - *at < READING_LIFE);
+            // What a gateway said before it fell silent must not count again when it returns.
+            link.readings.retain(|&gateway, (_, at)| now - *at < READING_LIFE && credit(gateway).is_some());
             if let Some(condition) = link.merge(&credit, capacity(far)) {
                 urgent |= link.publish(now, condition);
             }

@@ -58,6 +58,10 @@ impl Admission {
         }
     }
 
+    pub fn is_video_shed(&self) -> bool {
+        self.video_shed
+    }
+
     /// Video that the edge would only drop is dropped here, since it may be the way to the edge that is full.
     pub fn lets_video_through(&mut self, now: Instant, bytes: usize) -> bool {
         !self.video_shed || self.trickle.lets_through(now, bytes)

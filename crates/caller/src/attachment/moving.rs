@@ -30,6 +30,9 @@ const WAIT_BEFORE_FARTHER: Span = Span::from_secs(1);
 /// A relay that has returned takes only new calls and failovers for its first 5 s.
 const HOME_STEADY: Span = Span::from_secs(5);
 
+/// A caller that is badly served away from home is as good as failing over, and waits only for link state.
+const HOME_READY: Span = Span::from_millis(700);
+
 /// Spreads the callers that go home.
 const HOME_SPREAD: Span = Span::from_secs(3);
 
@@ -120,9 +123,21 @@ impl Attachment {
                 let is_close = self.round_trip(next) < self.round_trip(at) + WORTH_A_DETOUR;
                 self.next_free_move.is_due(now) && (as_near || waited && is_close)
             }
+            (Standing::Fit, Standing::Poor) => {
+                let has_healed = self.session(next).health == Health::Good && !candidate.is_dismissed();
+                has_healed
+                    && now - since >= HOME_READY
+                    && self.round_trip(at) > self.round_trip(next) + WORTH_A_DETOUR
+            }
             (Standing::Fit, Standing::Fit) => {
-                candidate.distance < edge.distance
-                    && now - since >= HOME_STEADY + HOME_SPREAD.scaled(self.lot)
+                let is_suffering = self.admission.is_video_shed()
+                    || self.round_trip(at) > self.round_trip(next) + WORTH_A_DETOUR;
+                let wait = if is_suffering {
+                    HOME_READY.scaled(1.0 + self.lot)
+                } else {
+                    HOME_STEADY + HOME_SPREAD.scaled(self.lot)
+                };
+                candidate.distance < edge.distance && now - since >= wait
             }
             _ => false,
         }

@@ -156,6 +156,9 @@ impl Host {
 
     /// Does whatever is due. Returns when to come again, or nothing if the leg is over.
     pub fn attend(&mut self, cx: &mut Context) -> Option<Instant> {
+        if matches!(self.stage, Stage::Waiting | Stage::Admitted(_)) {
+            self.seek_lodging(cx);
+        }
         match self.stage {
             Stage::Waiting | Stage::Crowded => self.seek_admission(cx),
             Stage::Admitted(_) => self.steer(cx),
@@ -204,15 +207,16 @@ impl Host {
             Header { backup: course.route.backup, ..Header::new(kind, to, course.route.primary) };
         if kind.is_media() {
             let Some(is_excess) = self.police(cx, kind, body.len()) else { return };
-            if kind == Kind::Video && course.is_video_shed {
-                if !self.trickle.lets_through(cx.now, body.len()) {
-                    cx.switch.counters.shed += 1;
-                    return;
+            header.spare = is_excess;
+            if kind == Kind::Video && (course.is_video_shed || !course.is_reserved) {
+                match (self.trickle.lets_through(cx.now, body.len()), course.is_video_shed) {
+                    // It has been thinned already, so no gateway may turn it away.
+                    (true, true) => header.detours = Header::MAX_DETOURS,
+                    (true, false) => {}
+                    (false, false) => header.spare = true,
+                    (false, true) => return cx.switch.counters.shed += 1,
                 }
-                // It has been thinned already, so no gateway may turn it away.
-                header.detours = Header::MAX_DETOURS;
             }
-            header.spare = is_excess || (kind == Kind::Video && !course.is_reserved && !course.is_video_shed);
             cx.switch.census.saw(&header, true, None);
         }
         cx.switch.forward(cx.now, Frame { header, born, body, via });

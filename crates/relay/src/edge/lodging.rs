@@ -1,13 +1,14 @@
 //! Room for a caller that is attached away from its home site.
 //!
-//! Its access leg then crosses the link between the two sites, where nothing was reserved for it. It is
-//! never turned away, and its audio is always carried. But it keeps its video only if this site's
-//! steward finds room on that link, so that a dark site's callers don't drown each other.
+//! Its access leg then crosses the link between the two sites, where nothing was reserved for it. So it asks
+//! this site's steward for room on that link. Without it a new call is refused, and an admitted one
+//! keeps its audio but not its video, so that a dark site's callers don't drown each other.
 
 use routing::Ask;
 use wire::{Class, Instant, Path, Route, Span};
 
 use super::guest::Pass;
+use super::host::Stage;
 use super::{Context, Host};
 use crate::Steering;
 use crate::signal::Signal;
@@ -50,7 +51,10 @@ impl Host {
         let Some(lodging) = self.lodging.as_mut().filter(|it| it.ask == *ask && !it.is_granted) else {
             return;
         };
-        let is_granted = is_granted || ask.class == Class::Audio;
+        if !is_granted && self.stage == Stage::Waiting {
+            return self.enter(cx, Stage::Crowded);
+        }
+        let is_granted = is_granted || (ask.class == Class::Audio && self.course.is_some());
         if is_granted {
             cx.desk.holdings.hold(ask.leg, ask.class, &ask.route);
         }

@@ -98,7 +98,6 @@ impl Host {
     }
 
     pub fn steer(&mut self, cx: &mut Context) {
-        self.seek_lodging(cx);
         self.escape(cx);
         if cx.switch.policy.steering == Steering::Reserved
             && self.asking.is_free(cx)
@@ -150,7 +149,7 @@ impl Host {
         let (staying, leaving) = (cost(&primary), backup.as_ref().and_then(cost));
         let backup_is_better = leaving.zip(backup).is_some_and(|(leaving, backup)| match staying {
             Some(staying) => staying > course.costs.0 + WORSENED && leaving + CLEARLY_BETTER < staying,
-            None => planner.is_broken(&primary) || planner.is_sure(trip, &backup),
+            None => planner.is_broken(&primary) || planner.is_usable(trip, &backup),
         });
 
         if let Some(backup) = backup.filter(|_| backup_is_better && course.suits(trip)) {

@@ -2,13 +2,13 @@
 //!
 //! They cover the time until the ingress edge hears of the failure, and need no word from anyone.
 
-use wire::{Address, Header, Instant, LIFETIME, Path, SiteId, Span};
+use wire::{Address, Header, Instant, Kind, LIFETIME, Path, SiteId, Span};
 
 use super::link::DETOURS;
 use super::{Frame, Link, Switch, planner};
 
-/// A slow access leg, the receiver's margin and some jitter.
-const LAST_LEG: Span = Span::from_millis(45);
+/// A call is better off on a congested link than on a path where frames are older than this at the far site.
+const USABLE_AGE: Span = Span::from_millis(285);
 
 impl Switch {
     /// Sends a frame round the link to `next`: on its own backup, where room is held for it, or else
@@ -26,14 +26,20 @@ impl Switch {
 
     /// Sends a frame round a link that is only congested, if that is sure to be better than crossing it.
     pub(super) fn relieve(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {
-        self.policy.makes_detours() && self.go_round(now, frame, next, frame.born + LIFETIME - LAST_LEG)
+        let backup = frame.header.backup.filter(|backup| self.is_open(now, &frame.header, backup));
+        let by = frame.born + USABLE_AGE;
+        match (backup, frame.diverted().filter(|_| self.policy.makes_detours())) {
+            (Some(backup), Some(frame)) => self.send_round(now, frame, backup, by),
+            // A spare frame may be dropped further on, which audio can't afford while the link still works.
+            (None, Some(_)) if frame.header.kind == Kind::Video => self.go_round(now, frame, next, by),
+            _ => false,
+        }
     }
 
     /// Media goes only if it would reach the far site `by` then.
     fn go_round(&mut self, now: Instant, frame: Frame, next: SiteId, by: Instant) -> bool {
         let Some(mut frame) = frame.diverted() else { return false };
-        frame.via = self.me;
-        let own = frame.header.backup.take().filter(|backup| self.is_open(now, &frame.header, backup));
+        let own = frame.header.backup.filter(|backup| self.is_open(now, &frame.header, backup));
         if own.is_some_and(|backup| self.send_round(now, frame, backup, by)) {
             return true;
         }
@@ -49,7 +55,7 @@ impl Switch {
         if frame.header.kind.is_media() && now + self.table.delay(&path) >= by {
             return false;
         }
-        frame.header.path = path;
+        (frame.header.path, frame.header.backup, frame.via) = (path, None, self.me);
         let sent = self.forward(now, frame);
         self.counters.detoured += u64::from(sent);
         sent

@@ -110,7 +110,11 @@ impl Link {
         let paired = !self.far.whole_site && choice.near.len() >= choice.far.len();
         choice.partner =
             paired.then(|| choice.near.iter().position(|&near| near == me).unwrap_or(me.index.into()));
-        self.share.resize(self.capacity / choice.near.len() as u64);
+        let share = self.capacity / choice.near.len() as u64;
+        self.share.resize(match self.offloaded {
+            (Rate::ZERO, _) => share,
+            (sent, kept) => (share - sent).min(share.scaled(kept)),
+        });
         if was_cut && choice.far_tier.answers() && self.doubted_since.is_some() {
             self.resting_until = now + REST;
         }
@@ -185,17 +189,12 @@ impl Link {
         self.relief.congested(now, Sign { delivered, rtt, after_burst, is_stuck, loss });
     }
 
-    fn own_share(&self) -> Rate {
-        match self.offloaded {
-            (Rate::ZERO, _) => self.share.rate,
-            (sent, kept) => (self.share.rate - sent).min(self.share.rate.scaled(kept)),
-        }
-    }
-
     /// Counts a frame against this gateway's share of the link, unless it is spare and there is no room.
     pub(super) fn takes(&mut self, now: Instant, frame: &Frame) -> bool {
         let Frame { header, body, .. } = frame;
-        if header.spare && (!self.share.fits(now, header) || self.relief.is_cautious(now)) {
+        // Audio on a detour has no other way, and is too little to be what congests a link.
+        let is_dispensable = header.kind == Kind::Video || header.detours == 0;
+        if !self.share.fits(now, header) || (header.spare && is_dispensable && self.relief.is_cautious(now)) {
             return false;
         }
         if header.spare && header.kind == Kind::Video {

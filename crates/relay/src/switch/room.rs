@@ -16,7 +16,7 @@ const OVERHEAD: usize = MAX_HEADER + 70;
 
 #[derive(Default)]
 pub(super) struct Room {
-    pub rate: Rate,
+    rate: Rate,
     bucket: Bucket,
 }
 
