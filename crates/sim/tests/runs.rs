@@ -3,6 +3,8 @@
 use std::path::Path;
 
 use check::Report;
+use meshline_sim::Sample;
+use meshline_sim::scale::{Size, measure};
 use meshline_sim::sweep::sweep;
 use relay::Policy;
 use scenario::{Atlas, Scenario};
@@ -64,4 +66,47 @@ fn a_small_sweep_breaks_no_promise() {
     let failed: Vec<_> = trials.iter().filter(|trial| !trial.failures.is_empty()).collect();
     assert!(failed.is_empty(), "replay with `meshline sim sweep --seeds 24`: {failed:#?}");
     assert!((0..4).all(|promise| trials.iter().any(|trial| trial.exercised[promise])));
+}
+
+/// A link that is full, but for a sample of a tenth, of calls that send no packets.
+const THRONG: &str = r#"
+duration_s = 12
+calls = [{ name = "all", count = 6000, from = "london", to = "new-york", video_share = 0.02, ramp_s = 2 }]
+fault = [
+  { at_s = 4, kind = "congest", target = ["london", "new-york"], load_share = 0.5, for_s = 2 },
+  { at_s = 10, kind = "crash", target = "busiest-edge" },
+]
+[world]
+sites = ["london", "paris", "new-york", "boston"]
+relays_per_site = 8
+relay_mbps = 2000
+link_mbps = 1000
+link = [{ between = ["london", "new-york"], rtt_ms = 50 }]
+"#;
+
+#[test]
+fn calls_outside_the_sample_fill_the_same_queues_and_are_moved_by_the_same_code() {
+    let scenario = Scenario::parse(THRONG, Path::new("test"), Atlas::built_in()).unwrap();
+    let sample = Sample::of(&scenario, Some(600));
+    let (run, tapes) = meshline_sim::run_sampled(&scenario, sample, Policy::default(), 2, &mut ());
+    let report = check::judge(&run, &tapes);
+    let figure = |key: &str| report.get(key).unwrap().as_f64().unwrap();
+    assert_eq!((report.exit_status(), figure("calls.peak_concurrent")), (0, 6000.0), "{report}");
+    assert!((0.6..0.8).contains(&figure("links.peak_utilisation")), "{report}");
+    assert!(figure("calls.measured") < 1300.0, "{report}");
+
+    // Half of the link's rate goes. Even if the whole sample left, that would not end the congestion.
+    assert!(figure("faults.0.calls_hit") == 6000.0 && figure("faults.0.usable_share") > 0.95, "{report}");
+    assert!(figure("reroutes.total") > 3000.0, "{report}");
+    assert!(figure("faults.1.calls_measured") >= 500.0 && figure("faults.1.usable_share") > 0.95, "{report}");
+}
+
+#[test]
+fn measuring_takes_under_a_hundredth_of_a_thin_link_and_a_partition_heals() {
+    let size = Size { sites: 8, relays_per_site: 6 };
+    let measures = measure(Atlas::built_in(), size, 4.0, Policy::default(), 2).unwrap();
+    assert!(measures.fullest_link_kbps < 40.0, "{measures:?}");
+    for time in [measures.cold_start_s, measures.cut_s, measures.partition_s, measures.healing_s] {
+        assert!(time.is_some_and(|seconds| seconds < 8.0), "{measures:?}");
+    }
 }
