@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
-use relay::{Event, Notice, Policy, Relay, ReplyTo, Setup};
+use relay::{Event, Notice, Offloaded, Policy, Relay, ReplyTo, Setup};
 use stage::{Act, Clock, Dice, Fleet, Use};
-use wire::{Identity, Instant, Leg, Outbox, Purpose, RelayId, Span};
+use wire::{Identity, Instant, Leg, Outbox, Purpose, Rate, RelayId, Span};
 
 use crate::cell::{Answer, Question};
 use crate::engine::{Envelope, Sack, TICK};
@@ -18,6 +18,9 @@ const SOCKET_BUFFER: usize = 8 << 20;
 /// Memory for so many bytes of datagrams is kept from tick to tick.
 const USUAL_BATCH: usize = 8 << 10;
 
+/// A relay has a core for control for each so much of its rate, and at least one. A real one has many more lanes.
+const RATE_PER_CORE: Rate = Rate::from_kbps(25_000_000);
+
 /// The wall clock when the world is switched on: the first second of 2027.
 const SWITCHED_ON: u64 = 1_798_761_600;
 
@@ -26,7 +29,7 @@ pub fn unix_time(now: Instant) -> u64 {
     SWITCHED_ON + now.0 / 1_000_000
 }
 
-/// How long a relay's one core is busy with things. Meanwhile its timers wait, and so do datagrams.
+/// How long a relay's core is busy with things. Meanwhile its timers wait, and so do datagrams.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Costs {
     /// To receive or to send one.
@@ -54,7 +57,10 @@ struct Process {
     /// What has come since it last ran.
     socket: Sack,
     costs: Costs,
+    cores: u64,
     busy_until: Instant,
+    /// Work that is too little to share among its cores.
+    owed: Span,
     /// Its questions to stores that have not been answered.
     asked: BTreeMap<u64, ReplyTo>,
     /// A paused process gets its SIGTERM when it wakes.
@@ -64,7 +70,10 @@ struct Process {
 
 impl Process {
     fn spend(&mut self, now: Instant, time: Span) {
-        self.busy_until = self.busy_until.max(now) + time;
+        self.owed += time;
+        let whole = self.owed / self.cores;
+        self.owed -= whole * self.cores;
+        self.busy_until = self.busy_until.max(now) + whole;
     }
 
     fn take_in(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
@@ -124,6 +133,14 @@ impl Machine {
     /// Whether its relay runs, and means to go on.
     pub fn is_serving(&self) -> bool {
         self.process.as_ref().is_some_and(|process| !process.paused && !process.told_to_drain)
+    }
+
+    /// An offloaded leg attaches, which costs what its message would. [`Self::advance`] must follow.
+    pub fn attach(&mut self, now: Instant, caller: Offloaded) {
+        if let Some(process) = self.process.as_mut().filter(|process| !process.paused) {
+            process.relay.attach(process.clock.read(now), caller);
+            process.spend(now, self.costs.datagram + self.costs.signal);
+        }
     }
 
     /// An offloaded leg has gone. A paused relay would hear of that when it woke, before it could act.
@@ -215,7 +232,9 @@ impl Machine {
             paused,
             socket: Sack::default(),
             costs: self.costs,
+            cores: self.fleet.directory.member(self.id).map_or(1, |member| (member.rate.0 / RATE_PER_CORE.0).max(1)),
             busy_until: now,
+            owed: Span::ZERO,
             asked: BTreeMap::new(),
             told_to_drain: false,
             draining: false,

@@ -37,7 +37,7 @@ const SAMPLED: [&str; 5] = [
      detours and fills the same queues. It is not repaired or replayed, and it does not keep trunks busy.",
     "Each fault is aimed 2.5 s ahead. If it would hit too few measured calls, some in its way are placed \
      again as measured ones.",
-    "Each relay has one core, on which datagrams, signals and handshakes take time. Rates take none.",
+    "Datagrams, signals and handshakes take a relay's time, on one core for each 25 Gbit/s. Rates take none.",
 ];
 const MODELLED: [&str; 2] = [
     "The network, clocks and processes are modelled, in ticks of 0.1 ms.",

@@ -93,7 +93,8 @@ fn calls_outside_the_sample_fill_the_same_queues_and_are_moved_by_the_same_code(
     let figure = |key: &str| report.get(key).unwrap().as_f64().unwrap();
     assert_eq!((report.exit_status(), figure("calls.peak_concurrent")), (0, 6000.0), "{report}");
     assert!((0.6..0.8).contains(&figure("links.peak_utilisation")), "{report}");
-    assert!(figure("calls.measured") < 1300.0, "{report}");
+    // The sample, and at most as many again for each fault.
+    assert!(figure("calls.measured") <= 3.0 * 600.0, "{report}");
 
     // Half of the link's rate goes. Even if the whole sample left, that would not end the congestion.
     assert!(figure("faults.0.calls_hit") == 6000.0 && figure("faults.0.usable_share") > 0.95, "{report}");

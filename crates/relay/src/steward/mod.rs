@@ -148,7 +148,8 @@ impl Steward {
         let busy_gap = BUSY_GAP_PER_SITE * sites.len() as u64;
         office.paid_by = office.paid_by.max(now) + busy_gap;
         office.paced_until = (now + LEAST_GAP).max(office.paid_by - busy_gap * (EDITIONS_IN_A_ROW - 1));
-        office.next_edition = now + if std::mem::take(&mut office.has_news) { ECHO } else { quiet_gap };
+        let has_news = std::mem::take(&mut office.has_news);
+        office.next_edition = now + if has_news { ECHO } else { quiet_gap };
 
         let site = switch.me.site;
         let edition = switch.table.edition(site).max(office.known_edition) + 1;
@@ -165,8 +166,10 @@ impl Steward {
         sharing.learn(now, switch, &row);
         let row = wire::encode(&row);
         let signature = self.identity.sign(&row);
+        let tell = if has_news { Switch::tell_steward } else { Switch::tell_steward_directly };
         for other in sites.into_iter().filter(|&other| other != site) {
-            switch.tell_steward(
+            tell(
+                switch,
                 now,
                 other,
                 Signal::Edition { row: row.clone(), signature: signature.clone() },

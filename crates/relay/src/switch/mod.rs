@@ -17,7 +17,7 @@ mod silence;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use routing::{Planner, Table, Tree};
+use routing::{Planner, Standing, Table, Tree};
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Endpoint, Parcel, Peer};
 use wire::access::{Down, Trickle};
@@ -163,6 +163,21 @@ impl Switch {
 
     pub fn signal(&mut self, now: Instant, site: SiteId, to: Address, signal: Signal) {
         let path = if site == self.me.site { Path::at(site) } else { self.path_to(site) };
+        self.signal_by(now, path, to, signal);
+    }
+
+    /// For what can wait, and every site sends to every other. On the best paths it would all crowd onto a
+    /// few links, so it takes its own unless that is in trouble.
+    pub fn tell_steward_directly(&mut self, now: Instant, site: SiteId, signal: Signal) {
+        let link = self.table.link(self.me.site, site);
+        let is_sound = link.standing == Standing::Up && link.shed.percent == 0 && link.badness() == link.delay();
+        match Path::new([self.me.site, site]).filter(|_| is_sound) {
+            Some(path) => self.signal_by(now, path, Address::Role(STEWARD), signal),
+            None => self.tell_steward(now, site, signal),
+        }
+    }
+
+    fn signal_by(&mut self, now: Instant, path: Path, to: Address, signal: Signal) {
         let header = Header { link_state: signal.is_link_state(), ..Header::new(Kind::Signal, to, path) };
         let body = wire::encode(&Envelope { from: self.me, signal });
         self.forward(now, Frame { header, born: now, body: &body, via: self.me });

@@ -117,8 +117,8 @@ impl Extra {
     fn leave_edge(&mut self, ground: &mut Ground, currents: &mut Currents) {
         self.redirect(ground, currents, None);
         if let Some(edge) = self.edge.take() {
-            ground.alarms.stir(edge.into());
-            ground.machines[usize::from(edge)].detach(ground.now, self.leg);
+            let now = ground.now;
+            ground.stir(edge).detach(now, self.leg);
         }
     }
 }
@@ -269,6 +269,7 @@ impl Extras {
 
     fn attach(&mut self, ground: &mut Ground, seat: u32, serving: &[bool], currents: &mut Currents) {
         let Some(extra) = &mut self.seats[seat as usize] else { return };
+        let now = ground.now;
         let best = |but| best_relay(ground.site, extra.leg.call, serving, but);
         let kept_standby = extra.standby.filter(|&index| serving[usize::from(index)]);
         let Some(edge) = extra.edge.or(kept_standby).or_else(|| best(None)) else {
@@ -280,9 +281,8 @@ impl Extras {
         let homes = [leg.party, leg.party.other()].map(|party| extra.homes[party as usize]);
         let standby = extra.standby.map(|index| relay(ground.site, index));
         let ticket = extra.ticket.as_ref().map(|ticket| Ticket(ticket.to_vec()));
-        if let Some((relay, now)) = ground.stir(edge) {
-            relay.attach(now, Offloaded { tag: seat, leg, class, homes, epoch, standby, ticket });
-        }
+        let caller = Offloaded { tag: seat, leg, class, homes, epoch, standby, ticket };
+        ground.stir(edge).attach(now, caller);
     }
 
     /// A handshake and an attachment take three trips to the next site that its credential names.

@@ -10,7 +10,6 @@ mod trails;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
-use relay::Relay;
 use scenario::Scenario;
 use serde::{Deserialize, Serialize};
 use stage::{Fleet, SiteNet};
@@ -49,10 +48,10 @@ pub struct Ground<'a> {
 }
 
 impl Ground<'_> {
-    /// A relay that is running, with what its clock reads. It will be advanced in this tick.
-    fn stir(&mut self, index: u8) -> Option<(&mut Relay, Instant)> {
+    /// A host, which will be advanced as soon as it can be.
+    fn stir(&mut self, index: u8) -> &mut Machine {
         self.alarms.stir(index.into());
-        self.machines[usize::from(index)].running(self.now)
+        &mut self.machines[usize::from(index)]
     }
 
     fn tell(&mut self, site: SiteId, after: Span, word: &Word) {
