@@ -49,7 +49,8 @@ impl Group {
             Destination::SameSite => from,
             Destination::SameContinent => {
                 let continent = |id| &world.site(id).city.continent;
-                draw(world, world.ids().filter(|&id| continent(id) == continent(from)), second)
+                let near: Vec<_> = world.ids().filter(|&id| continent(id) == continent(from)).collect();
+                draw(world, near.iter().copied(), second)
             }
         };
         [from, to]

@@ -232,7 +232,11 @@ impl Machine {
             paused,
             socket: Sack::default(),
             costs: self.costs,
-            cores: self.fleet.directory.member(self.id).map_or(1, |member| (member.rate.0 / RATE_PER_CORE.0).max(1)),
+            cores: self
+                .fleet
+                .directory
+                .member(self.id)
+                .map_or(1, |member| (member.rate.0 / RATE_PER_CORE.0).max(1)),
             busy_until: now,
             owed: Span::ZERO,
             asked: BTreeMap::new(),

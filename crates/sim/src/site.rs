@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use rayon::ThreadPool;
 use rayon::prelude::*;
 use relay::{Notice, Policy};
 use scenario::Scenario;
@@ -19,7 +18,7 @@ use crate::throng::{Ground, Throng};
 /// Real relays are not started in the same instant, so their timers should not beat as one here.
 const START_SPREAD_TICKS: u64 = 1_000;
 
-/// With so many datagrams for its relays, a tick is long enough to be worth waking other threads for.
+/// With so many datagrams for its relays, a tick is long enough to be worth sharing.
 const BUSY_TICK: usize = 100;
 const MACHINES_PER_THREAD: usize = 4;
 
@@ -51,7 +50,7 @@ pub struct Site {
     due: Vec<usize>,
     landed: usize,
     turns: Vec<Turn>,
-    helpers: Option<Arc<ThreadPool>>,
+    shares_work: bool,
     /// The network may damage a datagram, so it is given a copy.
     copy: Vec<u8>,
 }
@@ -65,7 +64,7 @@ impl Site {
         fleet: &Arc<Fleet>,
         (policy, costs): (Policy, Costs),
         sample: &Sample,
-        helpers: Option<Arc<ThreadPool>>,
+        shares_work: bool,
     ) -> Self {
         let throng = (!sample.is_all()).then(|| Throng::new(scenario, id, fleet, sample.least_share()));
         let mut alarms = Alarms::default();
@@ -76,7 +75,7 @@ impl Site {
         let machines: Vec<_> = fleet.directory.relays_at(id).map(machine).collect();
         let (net, turns) = (SiteNet::new(scenario, id), machines.iter().map(|_| Turn::default()).collect());
         let (notices, due, copy) = Default::default();
-        Self { net, machines, notices, throng, id, layout, alarms, due, landed: 0, turns, helpers, copy }
+        Self { net, machines, notices, throng, id, layout, alarms, due, landed: 0, turns, shares_work, copy }
     }
 
     /// The host of one relay, which will be advanced in the next tick.
@@ -133,13 +132,12 @@ impl Site {
         let run = |machine: &mut Machine, turn: &mut Turn| {
             turn.deadline = machine.advance(now.time(), &mut turn.outbox, |notice| turn.notices.push(notice));
         };
-        match self.helpers.as_ref().filter(|_| is_busy) {
-            Some(helpers) => helpers.install(|| {
-                let all = self.machines.par_iter_mut().zip(&mut self.turns).enumerate();
-                let all = all.with_min_len(MACHINES_PER_THREAD).filter(|(index, _)| due.contains(index));
-                all.for_each(|(_, (machine, turn))| run(machine, turn));
-            }),
-            None => due.iter().for_each(|&index| run(&mut self.machines[index], &mut self.turns[index])),
+        if is_busy && self.shares_work {
+            let all = self.machines.par_iter_mut().zip(&mut self.turns).enumerate();
+            let all = all.with_min_len(MACHINES_PER_THREAD).filter(|(index, _)| due.contains(index));
+            all.for_each(|(_, (machine, turn))| run(machine, turn));
+        } else {
+            due.iter().for_each(|&index| run(&mut self.machines[index], &mut self.turns[index]));
         }
     }
 

@@ -3,7 +3,6 @@
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
-use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 use relay::{Policy, Relay, Sighting};
 use scenario::{INSIDE_SITE, Scenario};
@@ -57,9 +56,7 @@ impl World {
         let fleet = Arc::new(Fleet::new(scenario, root, 1, address));
         let layout = Arc::new(Layout::new(scenario, sample));
 
-        let pool = || ThreadPoolBuilder::new().num_threads(threads / 2).build().ok().map(Arc::new);
-        let has_large_site = world.sites.iter().any(|site| site.relays >= LARGE_SITE);
-        let helpers = (threads >= 4 && has_large_site).then(pool).flatten();
+        let share_work = threads > 1 && world.sites.iter().any(|site| site.relays >= LARGE_SITE);
 
         let site = |id| {
             Part::Site(Box::new(Site::new(
@@ -69,7 +66,7 @@ impl World {
                 &fleet,
                 (policy, costs),
                 sample,
-                helpers.clone(),
+                share_work,
             )))
         };
         let mut parts: Vec<_> = world.ids().map(site).collect();
@@ -78,7 +75,7 @@ impl World {
             let crowd = |number| Crowd::new(fleet.clone(), site, number as u8, world.access.max(INSIDE_SITE));
             parts.extend((0..layout.crowds(site).len()).map(|number| Part::Crowd(Box::new(crowd(number)))));
         }
-        Self { engine: Engine::new(parts, &layout.ferries(scenario), threads), layout }
+        Self { engine: Engine::new(parts, &layout.ferries(scenario), threads, share_work), layout }
     }
 
     /// The observer's clock.

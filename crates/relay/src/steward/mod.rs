@@ -168,12 +168,7 @@ impl Steward {
         let signature = self.identity.sign(&row);
         let tell = if has_news { Switch::tell_steward } else { Switch::tell_steward_directly };
         for other in sites.into_iter().filter(|&other| other != site) {
-            tell(
-                switch,
-                now,
-                other,
-                Signal::Edition { row: row.clone(), signature: signature.clone() },
-            );
+            tell(switch, now, other, Signal::Edition { row: row.clone(), signature: signature.clone() });
         }
     }
 

@@ -170,7 +170,8 @@ impl Switch {
     /// few links, so it takes its own unless that is in trouble.
     pub fn tell_steward_directly(&mut self, now: Instant, site: SiteId, signal: Signal) {
         let link = self.table.link(self.me.site, site);
-        let is_sound = link.standing == Standing::Up && link.shed.percent == 0 && link.badness() == link.delay();
+        let is_sound =
+            link.standing == Standing::Up && link.shed.percent == 0 && link.badness() == link.delay();
         match Path::new([self.me.site, site]).filter(|_| is_sound) {
             Some(path) => self.signal_by(now, path, Address::Role(STEWARD), signal),
             None => self.tell_steward(now, site, signal),

@@ -90,11 +90,19 @@ impl<I: Island> Harbour<I> {
             if behind.peek().is_none() {
                 return;
             }
-            idle = if behind.any(|number| self.try_run(number, goal)) { 0 } else { idle + 1 };
+            let has_helped = || rayon::yield_now() == Some(rayon::Yield::Executed);
+            idle = if behind.any(|number| self.try_run(number, goal)) || has_helped() { 0 } else { idle + 1 };
             if idle > PATIENCE {
                 std::thread::sleep(NAP);
             }
         }
+    }
+
+    /// Whether the run is over, one way or the other.
+    pub fn is_done(&self) -> bool {
+        let goal = self.goal.load(Ordering::Acquire);
+        self.closed.load(Ordering::Relaxed)
+            || (0..self.berths.len()).all(|island| self.reached(island) >= goal)
     }
 
     fn reached(&self, island: usize) -> u64 {

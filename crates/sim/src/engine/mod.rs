@@ -10,14 +10,16 @@ mod calendar;
 mod harbour;
 mod post;
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::thread::JoinHandle;
+use std::sync::{Arc, mpsc};
+use std::thread::Thread;
+use std::time::Duration;
 
 pub use alarms::Alarms;
 pub use calendar::{Envelope, Sack, TICK, Tick};
 use harbour::{Harbour, PANICKED};
 pub use post::{Ferry, Post};
+use rayon::{BroadcastContext, ThreadPoolBuilder};
 
 /// A part of the world that one thread runs at a time.
 pub trait Island: Send + 'static {
@@ -32,24 +34,39 @@ pub struct Engine<I> {
     now: Tick,
     harbour: Arc<Harbour<I>>,
     /// They live as long as the engine, so a run never waits for one that the system is slow to schedule.
-    crew: Vec<JoinHandle<()>>,
+    crew: Vec<Thread>,
+    /// Whether the owner's thread runs islands.
+    works_too: bool,
 }
 
 impl<I: Island> Engine<I> {
-    /// A world at tick 0, run by this thread and others: so many `threads` in all.
-    pub fn new(islands: Vec<I>, ferries: &[Ferry], threads: usize) -> Self {
-        let threads = threads.min(islands.len()).max(1);
+    /// A world at tick 0, run by so many `threads`.
+    ///
+    /// If islands `share_work`, they may use `rayon` within a tick, and threads with no island to run join
+    /// in. That never waits for a thread to wake: what nobody takes is done by the island's own.
+    pub fn new(islands: Vec<I>, ferries: &[Ferry], threads: usize, share_work: bool) -> Self {
+        let threads = if share_work { threads } else { threads.min(islands.len()) }.max(1);
         let harbour = Arc::new(Harbour::new(islands.len(), ferries, threads));
-        let hire = |thread| {
-            let harbour = harbour.clone();
-            std::thread::spawn(move || {
-                while !harbour.closed.load(Ordering::Relaxed) {
-                    harbour.work(thread);
-                    std::thread::park();
+        let (owner, works_too) = (std::thread::current(), !share_work || threads == 1);
+        let hands = threads - usize::from(works_too);
+        let (roll_call, roll) = mpsc::channel();
+        let shared = harbour.clone();
+        let serve = move |hand: BroadcastContext| {
+            roll_call.send(std::thread::current()).ok();
+            while !shared.closed.load(Ordering::Relaxed) {
+                shared.work(hand.index() + usize::from(works_too));
+                if !works_too {
+                    owner.unpark();
                 }
-            })
+                std::thread::park();
+            }
         };
-        Self { islands, now: Tick(0), crew: (1..threads).map(hire).collect(), harbour }
+        if hands > 0 {
+            // A panic closes the harbour, which is how the owner learns of it.
+            let pool = ThreadPoolBuilder::new().num_threads(hands).panic_handler(drop).build();
+            pool.expect("threads can be started").spawn_broadcast(serve);
+        }
+        Self { islands, now: Tick(0), crew: roll.iter().take(hands).collect(), works_too, harbour }
     }
 
     /// The tick that every island will run next.
@@ -62,8 +79,13 @@ impl<I: Island> Engine<I> {
         self.now = self.now.max(end);
         self.harbour.moor(self.islands.drain(..));
         self.harbour.goal.store(self.now.0, Ordering::Release);
-        self.crew.iter().for_each(|hand| hand.thread().unpark());
-        self.harbour.work(0);
+        self.crew.iter().for_each(Thread::unpark);
+        if self.works_too {
+            self.harbour.work(0);
+        }
+        while !self.harbour.is_done() {
+            std::thread::park_timeout(Duration::from_millis(10));
+        }
         assert!(!self.harbour.closed.load(Ordering::Relaxed), "{PANICKED}");
         self.islands.extend(self.harbour.release());
     }
@@ -72,7 +94,7 @@ impl<I: Island> Engine<I> {
 impl<I> Drop for Engine<I> {
     fn drop(&mut self) {
         self.harbour.closed.store(true, Ordering::Relaxed);
-        self.crew.iter().for_each(|hand| hand.thread().unpark());
+        self.crew.iter().for_each(Thread::unpark);
     }
 }
 
@@ -118,7 +140,7 @@ mod tests {
         let pairs = (0..ISLANDS).flat_map(|from| (0..ISLANDS).map(move |to| (from, to)));
         let ferry = |(from, to)| Ferry { from, to, takes: Span(100 * (from + to) as u64) };
         let ferries: Vec<_> = pairs.filter(|(from, to)| from != to).map(ferry).collect();
-        let mut engine = Engine::new(islands.collect(), &ferries, threads);
+        let mut engine = Engine::new(islands.collect(), &ferries, threads, threads == 2);
         (0..=3_000).step_by(stretch).for_each(|end| engine.run_until(Tick(end)));
         engine.islands.iter().map(|island| (island.digest, island.heard)).collect()
     }
