@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Class, Directory, Instant, Leg, Rate, RelayId, Route, SiteId, Span};
 
 use crate::demand::resources;
-use crate::{Claims, Demand, Load, REFRESH, Resource, Role, Table};
+use crate::{Claims, Demand, Gateways, Load, REFRESH, Resource, Role, Table};
 
 /// The share of a link that is given out. The rest is for key frames, repair, replays and signals.
 const LINK_FILL: f64 = 0.88;
@@ -19,6 +19,9 @@ const BURST_ROOM: Rate = Rate::from_kbps(2_400);
 
 /// Less for a site, because hashing spreads its load over the relays only roughly.
 const SITE_FILL: f64 = 0.8;
+
+/// A last relay has nobody to share with unevenly, so it is filled nearly as a link is.
+const LAST_RELAY_FILL: f64 = 0.86;
 
 /// Repair that must work without a resend costs about this many times the loss.
 const REPAIR_PER_LOSS: f64 = 4.0;
@@ -249,12 +252,13 @@ impl Tariff {
         let least = members().map(|relay| relay.rate).min().unwrap_or_default();
         let packets = members().filter_map(|relay| relay.packets).min();
         // A stream is sent once in a site where all are gateways, and else by an edge and a gateway.
-        let sends = if relays <= crate::gateways::SMALL_SITE as u64 { 1 } else { 2 };
+        let sends = if Gateways::are_whole_site(directory, site) { 1 } else { 2 };
         let price = |class: Class| {
             let by_packets = packets.map_or(Rate::ZERO, |packets| least * class.packets() / packets.max(1));
             class.rate().max(by_packets) * sends
         };
-        let capacity = (least * relays.saturating_sub(1).max(1)).scaled(SITE_FILL);
+        let capacity =
+            if relays > 2 { (least * (relays - 1)).scaled(SITE_FILL) } else { least.scaled(LAST_RELAY_FILL) };
         Self { capacity, burst_room: Rate::ZERO, audio: price(Class::Audio), video: price(Class::Video) }
     }
 

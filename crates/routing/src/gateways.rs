@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use wire::{Directory, Rate, RelayId, SiteId, mix};
 
 /// A site this small makes every relay a gateway, so that its calls need no hop inside the site.
-pub(crate) const SMALL_SITE: usize = 4;
+const SMALL_SITE: usize = 4;
 
 /// The most of a gateway that each direction of a full link takes. What comes in must be sent on too, and
 /// the gateway has callers of its own.
@@ -57,6 +57,13 @@ impl Gateways {
         ranked.shrink_to_fit();
         let whole_site = ranked.len() == relays;
         Self { width: if whole_site { relays } else { needed.max(2) }, ranked, whole_site }
+    }
+
+    /// Whether every relay at `site` is a gateway for each of its links.
+    pub fn are_whole_site(directory: &Directory, site: SiteId) -> bool {
+        let mut others = directory.sites.keys().filter(|&&other| other != site);
+        directory.relays_at(site).count() <= SMALL_SITE
+            || others.all(|&other| Self::of(directory, site, other).whole_site)
     }
 
     fn in_use(self) -> impl Iterator<Item = RelayId> {

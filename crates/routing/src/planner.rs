@@ -28,6 +28,10 @@ const SUSPECT_SITE: Span = Span::from_millis(40);
 /// From caller to caller: 300 ms, less some jitter. A slower path is no use to a new call.
 const USABLE: Span = Span::from_millis(290);
 
+/// A call that finds the best path full is not sent on a slower one than this. Links that are nearly full
+/// have queues, above all while a failure is being repaired, and those must fit under 300 ms too.
+const OVERFLOW_REACH: Span = Span::from_millis(255);
+
 /// 400 ms, less the margin that receivers keep: on a slower path nothing is delivered.
 const REACH: Span = Span::from_millis(390);
 
@@ -140,7 +144,7 @@ impl Planner<'_> {
         if [trip.from, trip.to].iter().any(|&site| full(Resource::Site(site), None)) {
             return Err(Reason::Capacity);
         }
-        let limit = USABLE.max(self.table.delay(&best) + trip.access);
+        let limit = OVERFLOW_REACH.max(self.table.delay(&best) + trip.access);
         let mut tried = Vec::new();
         for _ in 0..PRIMARIES {
             let open =

@@ -106,6 +106,10 @@ impl Switch {
             // Either the sibling or the detour will do, and waiting to learn which costs a round trip.
             Trust::Doubted => {
                 let went_round = self.detour(now, frame, next);
+                // But a second copy must not crowd out admitted calls.
+                if went_round && !self.egress.fits(now, &Header { spare: true, ..frame.header }) {
+                    return true;
+                }
                 self.send_across(now, frame, next, !went_round) || went_round
             }
             Trust::Resting if !frame.header.kind.is_media() => self.send_across(now, frame, next, true),

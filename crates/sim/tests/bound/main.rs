@@ -1,0 +1,77 @@
+//! Refusing is not the way out: an overloaded world admits most of what it possibly could.
+//!
+//! `cargo test -p meshline-sim --test bound -- --nocapture` prints the figures, and `BOUND_SEED` picks the seed.
+
+mod ceiling;
+
+use std::path::Path;
+
+use ceiling::{call_rate, ceiling};
+use check::Verdict;
+use relay::Policy;
+use scenario::{Atlas, Scenario};
+
+/// Each world is full by then, and must then live through these.
+const FAILURES: &str = r#"
+[[fault]]
+at_s = 9
+kind = "cut"
+target = "busiest"
+for_s = 0.5
+
+[[fault]]
+at_s = 13
+kind = "crash"
+target = "busiest-edge"
+"#;
+
+fn load(name: &str) -> Scenario {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/bound/worlds/{name}.toml"));
+    let text = format!("duration_s = 14.5\n{}{FAILURES}", std::fs::read_to_string(&path).unwrap());
+    let mut scenario = Scenario::parse(&text, &path, Atlas::built_in()).unwrap();
+    scenario.seed = std::env::var("BOUND_SEED").map_or(1, |seed| seed.parse().unwrap());
+    scenario
+}
+
+fn admits(name: &str, least_share: f64) {
+    let scenario = load(name);
+    let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
+    let report = check::judge(&run, &tapes);
+    let (mut offered, mut admitted) = (0.0, 0.0);
+    for group in &scenario.groups {
+        let calls = report.get(&format!("groups.{}.calls.peak_concurrent", group.name)).unwrap();
+        admitted += calls.as_f64().unwrap() * call_rate(group);
+        offered += f64::from(group.count) * call_rate(group);
+    }
+    let (ceiling, usable) = (ceiling(&scenario), report.get("calls.usable_share").unwrap());
+    println!(
+        "| {name} | {offered:.0} | {ceiling:.1} | {admitted:.1} | {:.0}% | {usable} |",
+        100.0 * admitted / ceiling
+    );
+    assert!(offered > ceiling * 1.2, "the world is not overloaded");
+    assert!((least_share..=1.0).contains(&(admitted / ceiling)), "{report}");
+    assert_eq!([report.promises.admission, report.promises.recovery], [Verdict::Held; 2], "{report}");
+}
+
+/// Of three ways from one site to another, with 90, 45 and 25 Mbit/s, the widest may fail.
+#[test]
+fn the_ceiling_of_a_world_that_can_be_worked_out_by_hand() {
+    let mut scenario = load("three-ways");
+    assert!((ceiling(&scenario) - 70.1).abs() < 1e-6);
+    scenario.world.sites[0].relay_rate = wire::Rate::from_mbps(50.0);
+    assert!((ceiling(&scenario) - 50.0).abs() < 1e-6);
+}
+
+macro_rules! worlds {
+    ($($name:ident: $least_share:expr),*) => {$(
+        #[test]
+        fn $name() {
+            admits(&stringify!($name).replace('_', "-"), $least_share);
+        }
+    )*};
+}
+
+worlds!(three_ways: 0.75, two_shores: 0.75, uneven_mesh: 0.75, weak_source: 0.75, weak_and_far: 0.75);
+
+// These fall short, for reasons that the journal gives. They must at least get no worse.
+worlds!(audio_only: 0.7, far_apart: 0.65, many_small_relays: 0.6, weak_ends: 0.6, weak_hub: 0.55, weak_everywhere: 0.45);
