@@ -304,6 +304,13 @@ impl Caller {
         self.events.pop_front()
     }
 
+    /// Seals any bytes that fit, as a hostile party can. It gives the parcel that an edge would pass on.
+    #[cfg(feature = "forgery")]
+    pub fn forge(&mut self, kind: Kind, piece: bool, plain: &[u8]) -> Vec<u8> {
+        let plain = &plain[..plain.len().min(MAX_PLAIN)];
+        [&[kind as u8], self.seal.seal(kind, piece, &[plain], &mut [0; MAX_SEALED])].concat()
+    }
+
     /// The figures so far.
     pub fn summary(&self) -> Summary {
         self.summary

@@ -11,7 +11,7 @@ const FLOORS: [&[&str]; 8] = [
     &["relay", "caller", "turn"],
     &["mailbox", "sdk", "ffi", "daemon", "dashboard"],
     &["scenario", "check"],
-    &["stage"],
+    &["stage", "siege"],
     &["sim", "lab", "bench"],
     &["cli"],
 ];

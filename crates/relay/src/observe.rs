@@ -167,8 +167,10 @@ pub struct Counters {
     pub malformed: u64,
     /// Tokens that were forged or expired.
     pub bad_tokens: u64,
-    /// Tickets that were forged, or were another leg's.
+    /// Tickets that were forged, stale, or another leg's.
     pub bad_tickets: u64,
+    /// Callers that attached here although their credentials should not name this relay.
+    pub strays: u64,
     /// Link state that its sender had no right to give.
     pub bad_link_state: u64,
     /// Signals from relays that were acted on.

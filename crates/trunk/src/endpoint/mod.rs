@@ -307,6 +307,13 @@ impl Endpoint {
         &self.shared.counters
     }
 
+    /// Seals any bytes at all as a datagram for `peer`, as whoever has a session's keys can.
+    #[cfg(feature = "forgery")]
+    pub fn forge(&mut self, peer: Peer, first: u8, number: u64, plain: &[u8]) -> Option<Vec<u8>> {
+        let slot = self.trunks.find(peer)?;
+        Some(self.trunks[slot].session.as_mut()?.forge(first, number, plain))
+    }
+
     fn trunk(&self, peer: Peer) -> Option<&Trunk> {
         self.trunks.get(self.trunks.find(peer)?)
     }

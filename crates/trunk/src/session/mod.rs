@@ -243,6 +243,13 @@ impl Session {
         }
     }
 
+    #[cfg(feature = "forgery")]
+    pub fn forge(&mut self, first: u8, number: u64, plain: &[u8]) -> Vec<u8> {
+        let mut datagram = [&[first], &self.id.to_le_bytes()[..], &number.to_le_bytes()[..4], plain].concat();
+        self.sealer.seal(number, &mut datagram, 0);
+        datagram
+    }
+
     fn congestion(&self) -> Option<&Congestion> {
         self.outflow.as_ref()?.congestion.as_deref()
     }

@@ -1,0 +1,63 @@
+//! Stories of a few relays in virtual time, most of them with a villain. `SECURITY.md` is their index.
+
+mod greed;
+mod impostors;
+mod reflection;
+mod reloads;
+mod room;
+mod tokens;
+
+use siege::{Handle, World, directory};
+use wire::access::Ticket;
+use wire::{Class, Credential, RelayId, Span};
+
+fn ms(millis: u64) -> Span {
+    Span::from_millis(millis)
+}
+
+/// London, Paris and Madrid, with two relays each.
+fn three_sites(link_mbps: f64) -> World {
+    World::new(directory(&[2, 2, 2], link_mbps))
+}
+
+/// An admitted call whose parties are both made by hand.
+struct Plot {
+    credentials: [Credential; 2],
+    parties: [Handle; 2],
+    tickets: [Ticket; 2],
+}
+
+impl Plot {
+    fn hatch(world: &mut World, class: Class, homes: [u8; 2]) -> Self {
+        let credentials = world.mint(class, homes);
+        let parties = credentials.each_ref().map(|it| attach(world, it.edges[0].id, &it.token, None));
+        world.run(ms(500));
+        let tickets = parties.map(|party| world.rogue(party).ticket().expect("the call is admitted"));
+        Self { credentials, parties, tickets }
+    }
+
+    /// The relay that is party A's edge, and then its standby.
+    fn edge(&self, rank: usize) -> RelayId {
+        self.credentials[0].edges[rank].id
+    }
+
+    /// Party A turns up at `edge`, in a new session.
+    fn resume(&self, world: &mut World, edge: RelayId) -> Handle {
+        attach(world, edge, &self.credentials[0].token, Some(self.tickets[0].clone()))
+    }
+}
+
+/// A hand-made caller attaches, and has time to be answered.
+fn attach(world: &mut World, edge: RelayId, token: &str, ticket: Option<Ticket>) -> Handle {
+    let caller = world.intrude(edge, token);
+    world.rogue(caller).attach(ticket, None);
+    world.run(ms(3));
+    caller
+}
+
+/// All that primaries hold on all links, in one-way video streams.
+fn streams_held(world: &World) -> f64 {
+    let on_links = |ledger: &meshline_relay::Ledger| ledger.to.as_ref().map_or(0.0, |_| ledger.primary_mbps);
+    let mbps: f64 = world.total(|status| status.ledgers.iter().map(on_links).sum::<f64>());
+    (mbps / Class::Video.rate().as_mbps() * 100.0).round() / 100.0
+}

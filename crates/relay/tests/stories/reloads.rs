@@ -1,0 +1,68 @@
+//! The fleet changes under its calls.
+
+use siege::{Handle, World, address, directory, relay};
+use wire::{Class, SiteId, Span};
+
+fn path(world: &mut World, [a, _]: [Handle; 2]) -> Vec<String> {
+    world.phone(a).placement.clone().expect("the call is admitted").path
+}
+
+fn calls(world: &mut World, homes: [u8; 2]) -> Vec<[Handle; 2]> {
+    [Class::Video, Class::Audio, Class::Audio, Class::Audio].map(|class| world.call(class, homes)).into()
+}
+
+fn lost(world: &mut World, calls: &[[Handle; 2]]) -> usize {
+    calls.iter().map(|&call| world.lost(call)).sum()
+}
+
+#[test]
+fn relays_and_a_site_are_added_and_used_and_no_call_is_harmed() {
+    let mut world = World::new(directory(&[2, 2, 1], 100.0));
+    let mut calls = calls(&mut world, [0, 2]);
+    world.reload(directory(&[7, 3, 6, 2], 100.0));
+    world.run(Span::from_secs(8));
+    calls.extend([[0, 3], [3, 2], [2, 0]].map(|homes| world.call(Class::Video, homes)));
+    assert_eq!(lost(&mut world, &calls), 0);
+}
+
+#[test]
+fn relays_are_drained_and_removed_and_no_call_is_harmed() {
+    let mut world = World::new(directory(&[3, 6, 3], 100.0));
+    let mut calls = calls(&mut world, [0, 2]);
+    let leavers = [relay(0, 2), relay(1, 4), relay(1, 5), relay(2, 2)];
+    let now = world.now;
+    leavers.iter().for_each(|&id| world.relay(id).drain(now));
+    world.run(Span::from_secs(4));
+    leavers.iter().for_each(|&id| world.kill(address(id)));
+    world.reload(directory(&[2, 4, 2], 100.0));
+    world.run(Span::from_secs(6));
+    calls.push(world.call(Class::Video, [0, 2]));
+    assert_eq!(lost(&mut world, &calls), 0);
+}
+
+#[test]
+fn relays_that_are_removed_without_warning_hand_their_calls_on() {
+    let mut world = World::new(directory(&[3, 3, 3], 100.0));
+    let calls = calls(&mut world, [0, 2]);
+    world.reload(directory(&[2, 2, 2], 100.0));
+    world.run(Span::from_secs(6));
+    assert_eq!(lost(&mut world, &calls), 0);
+}
+
+#[test]
+fn a_site_that_is_removed_is_left_by_old_calls_and_avoided_by_new_ones() {
+    let mut world = World::new(directory(&[2, 2, 2, 2], 100.0));
+    let mut calls = calls(&mut world, [0, 2]);
+    assert_eq!(path(&mut world, calls[0]), ["london", "paris", "madrid"]);
+
+    let mut smaller = directory(&[2, 2, 2, 2], 100.0);
+    smaller.sites.remove(&SiteId(1));
+    smaller.sites.values_mut().for_each(|site| site.neighbours.clear());
+    world.reload(smaller);
+    world.run(Span::from_secs(3));
+    calls.push(world.call(Class::Video, [0, 2]));
+    for &call in &calls {
+        assert_eq!(path(&mut world, call), ["london", "madrid"]);
+    }
+    assert_eq!(lost(&mut world, &calls), 0);
+}

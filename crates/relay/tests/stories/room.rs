@@ -1,0 +1,91 @@
+//! Room comes back when its holder has gone, and is never given out twice.
+
+use siege::{World, address, directory};
+use wire::{Class, RelayId, SiteId, Span};
+
+use crate::{ms, streams_held, three_sites};
+
+fn steward(world: &mut World, site: u8) -> RelayId {
+    let relays: Vec<_> = world.directory.relays_at(SiteId(site)).collect();
+    relays.into_iter().find(|&id| world.status(id).steward).unwrap()
+}
+
+fn has_empty_ledgers(world: &World) -> bool {
+    world.total(|status| status.ledgers.len()) == 0
+}
+
+#[test]
+fn room_is_returned_soon_after_a_hang_up() {
+    let mut world = three_sites(100.0);
+    let [a, _] = world.call(Class::Video, [0, 1]);
+    assert_eq!(streams_held(&world), 2.0);
+    let now = world.now;
+    world.phone(a).caller.hang_up(now);
+    world.run(ms(1_300));
+    assert!(has_empty_ledgers(&world));
+    assert_eq!(world.total(|status| status.callers + status.standbys), 0);
+}
+
+#[test]
+fn room_is_kept_for_callers_that_vanish_until_they_can_not_be_coming_back() {
+    let mut world = three_sites(100.0);
+    world.call(Class::Video, [0, 1]).into_iter().for_each(|party| world.kill(party));
+    world.run(Span::from_secs(29));
+    assert_eq!(streams_held(&world), 2.0);
+    world.run(Span::from_secs(3));
+    assert!(has_empty_ledgers(&world));
+    assert_eq!(world.total(|status| status.callers + status.standbys), 0);
+}
+
+#[test]
+fn room_is_counted_once_after_an_edge_vanishes() {
+    let mut world = three_sites(100.0);
+    let call = world.call(Class::Video, [0, 1]);
+    world.run(Span::from_secs(6));
+    let edge = world.phone(call[0]).placement.clone().unwrap().edge;
+    world.kill(address(world.directory.relay_named(&edge).unwrap()));
+    world.run(Span::from_secs(6));
+    assert_eq!((streams_held(&world), world.lost(call)), (2.0, 0));
+
+    let now = world.now;
+    world.phone(call[1]).caller.hang_up(now);
+    world.run(ms(1_300));
+    assert!(has_empty_ledgers(&world));
+}
+
+/// The link has room for one video call. A steward that had forgotten it would admit a second.
+#[test]
+fn a_steward_that_restarts_grants_nothing_until_it_has_heard_the_claims_again() {
+    for wait in (0..3_000).step_by(250) {
+        let mut world = World::new(directory(&[2, 2], 3.0));
+        let first = world.call(Class::Video, [0, 1]);
+        let stewards = [0, 1].map(|site| steward(&mut world, site));
+        stewards.iter().for_each(|&id| world.start(id));
+        world.run(ms(wait));
+        let second = world.call(Class::Video, [0, 1]);
+        world.run(Span::from_secs(7));
+        assert!(second.iter().all(|&party| world.phone(party).is_refused), "after {wait} ms");
+        assert_eq!(streams_held(&world), 2.0);
+        assert!(first.iter().all(|&party| world.phone(party).caller.summary().received > 1_500));
+    }
+}
+
+/// Its books are empty when it falls asleep, and its successor fills the link meanwhile.
+#[test]
+fn a_steward_that_was_paused_grants_nothing_until_it_has_heard_the_claims_again() {
+    for wait in (0..3_000).step_by(250) {
+        let mut world = World::new(directory(&[2, 2], 3.0));
+        let sleepers = [0, 1].map(|site| address(steward(&mut world, site)));
+        sleepers.iter().for_each(|&sleeper| world.pause(sleeper));
+        world.run(Span::from_secs(4));
+        let first = world.call(Class::Video, [0, 1]);
+        assert!(world.phone(first[0]).placement.is_some());
+
+        sleepers.iter().for_each(|&sleeper| world.wake(sleeper));
+        world.run(ms(wait));
+        let second = world.call(Class::Video, [0, 1]);
+        world.run(Span::from_secs(7));
+        assert!(second.iter().all(|&party| world.phone(party).is_refused), "after {wait} ms");
+        assert_eq!((streams_held(&world), world.lost(first)), (2.0, 0));
+    }
+}

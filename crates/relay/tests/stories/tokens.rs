@@ -1,0 +1,141 @@
+//! Tokens, tickets and packets that are forged, stale, or somebody else's.
+
+use siege::{APP_KEY, FLEET_SECRET, UNIX_START, address, relay};
+use wire::access::{Reason, Refusal, State, Ticket};
+use wire::{Claims, Class, Issuer, Kind, Secret, Span};
+
+use crate::{Plot, attach, ms, streams_held, three_sites};
+
+#[test]
+fn a_forged_token_is_counted_and_gets_no_answer() {
+    let mut world = three_sites(100.0);
+    let [honest, _] = world.mint(Class::Audio, [0, 1]);
+    let claims = Claims::peek(&honest.token).unwrap();
+    let richer = Issuer::new(&APP_KEY).sign(&Claims { class: Class::Video, ..claims.clone() });
+    let [_, body, signature] = honest.token.split('.').collect::<Vec<_>>()[..] else { panic!() };
+    let forgeries = [
+        Issuer::new(&Secret([1; 32])).sign(&claims),
+        format!("{}.{signature}", richer.rsplit_once('.').unwrap().0),
+        // Its header is {"alg":"none"}.
+        format!("eyJhbGciOiJub25lIn0.{body}."),
+        Issuer::of_fleet(&FLEET_SECRET).sign(&claims),
+        Issuer::new(&APP_KEY).sign(&Claims { call: format!("{}x", Claims::FLEET_CALLS), ..claims.clone() }),
+        String::new(),
+    ];
+    world.tap = Some(Vec::new());
+    for (before, token) in (0..).zip(forgeries) {
+        let forger = world.intrude(relay(0, 0), &token);
+        assert_eq!(world.status(relay(0, 0)).counters.bad_tokens, before + 1, "{token}");
+        assert!(world.tap.iter().flatten().all(|(_, to, _)| *to != forger));
+    }
+    assert_eq!(world.total(|status| status.standbys), 0);
+}
+
+#[test]
+fn an_expired_token_joins_nothing_but_its_admitted_call_may_still_move() {
+    let mut world = three_sites(100.0);
+    let (plot, [late, _]) = (Plot::hatch(&mut world, Class::Audio, [0, 1]), world.mint(Class::Audio, [0, 1]));
+    world.run(Span::from_secs(62));
+
+    let latecomer = attach(&mut world, relay(0, 0), &late.token, None);
+    let state = world.rogue(latecomer).state();
+    assert!(matches!(state, Some(State::Refused(Refusal { reason: Reason::Expired, .. }))));
+    assert_eq!(world.status(relay(0, 0)).counters.bad_tokens, 1);
+
+    let moved = plot.resume(&mut world, plot.edge(1));
+    assert!(world.rogue(moved).ticket().is_some());
+}
+
+#[test]
+fn one_token_keeps_one_session_at_a_relay_and_a_long_dead_one_keeps_none() {
+    let mut world = three_sites(100.0);
+    let [live, _] = world.mint(Class::Audio, [0, 1]);
+    let claims = Claims { call: "old".into(), exp: UNIX_START - 2 * 86_400, ..Claims::peek(&live.token).unwrap() };
+    for token in [live.token, Issuer::new(&APP_KEY).sign(&claims)] {
+        (0..50).for_each(|_| _ = world.intrude(relay(0, 0), &token));
+        world.run(Span::from_secs(6));
+        assert_eq!(world.status(relay(0, 0)).standbys, 1);
+    }
+}
+
+#[test]
+fn a_handshake_that_is_replayed_with_its_token_does_not_unseat_the_caller() {
+    let mut world = three_sites(100.0);
+    world.tap = Some(Vec::new());
+    let call = world.call(Class::Audio, [0, 1]);
+    let overheard: Vec<_> = world.tap.take().unwrap().into_iter().filter(|(from, ..)| *from == call[0]).collect();
+    let before = world.total(|status| status.trunk_counters.replayed);
+
+    overheard.iter().for_each(|(_, to, datagram)| world.inject(address(relay(0, 99)), *to, datagram));
+    world.run(Span::from_secs(6));
+    assert_eq!(world.total(|status| status.trunk_counters.replayed) - before, overheard.len() as u64);
+    assert_eq!(world.lost(call), 0);
+}
+
+#[test]
+fn a_ticket_that_is_forged_or_is_another_legs_admits_nobody() {
+    let mut world = three_sites(100.0);
+    let plot = Plot::hatch(&mut world, Class::Audio, [0, 1]);
+    let [thief, _] = world.mint(Class::Audio, [0, 1]);
+    let mut altered = plot.tickets[0].clone();
+    altered.0[12] ^= 1;
+    let tries = [
+        (&thief.token, plot.tickets[0].clone()),
+        (&thief.token, Ticket(Vec::new())),
+        (&plot.credentials[0].token, plot.tickets[1].clone()),
+        (&plot.credentials[0].token, altered),
+    ];
+    for (before, (token, ticket)) in (0..).zip(tries) {
+        let caller = attach(&mut world, plot.edge(1), token, Some(ticket));
+        assert_eq!(world.rogue(caller).state(), Some(State::Waiting));
+        assert_eq!(world.status(plot.edge(1)).counters.bad_tickets, before + 1);
+    }
+    assert_eq!(world.total(|status| status.counters.resumed), 0);
+}
+
+#[test]
+fn tickets_that_were_hoarded_do_not_get_a_call_onto_a_full_link() {
+    let mut world = siege::World::new(siege::directory(&[2, 2], 3.0));
+    let hoarded = Plot::hatch(&mut world, Class::Video, [0, 1]);
+    hoarded.parties.iter().for_each(|&party| world.kill(party));
+    world.run(Span::from_secs(310));
+    Plot::hatch(&mut world, Class::Video, [0, 1]);
+
+    let parties = [0, 1].map(|party| {
+        let credential = &hoarded.credentials[party];
+        attach(&mut world, credential.edges[0].id, &credential.token, Some(hoarded.tickets[party].clone()))
+    });
+    world.run(ms(2_500));
+    assert_eq!(streams_held(&world), 2.0);
+    assert!(parties.iter().all(|&party| matches!(world.rogue(party).state(), Some(State::Refused(_)))));
+    assert_eq!(world.total(|status| status.counters.bad_tickets), 2);
+}
+
+#[test]
+fn an_old_ticket_still_lets_a_party_back_into_a_call_that_goes_on() {
+    let mut world = three_sites(100.0);
+    let plot = Plot::hatch(&mut world, Class::Audio, [0, 1]);
+    world.run(Span::from_secs(310));
+    world.kill(address(plot.edge(0)));
+    world.run(ms(100));
+    let moved = plot.resume(&mut world, plot.edge(1));
+    world.run(ms(30));
+    assert!(world.rogue(moved).ticket().is_some());
+}
+
+#[test]
+fn a_packet_of_one_call_that_is_put_into_another_is_dropped_and_counted() {
+    let mut world = three_sites(100.0);
+    let [speaker, spy] = world.mint(Class::Audio, [0, 1]);
+    let [mole, listener] = world.mint(Class::Audio, [0, 1]);
+    world.join(&speaker, Class::Audio);
+    let listener = world.join(&listener, Class::Audio);
+    let [spy, mole] = [spy, mole].map(|it| attach(&mut world, it.edges[0].id, &it.token, None));
+    world.run(ms(1_000));
+
+    let stolen: Vec<_> = world.rogue(spy).parcels(Kind::Audio).take(20).map(<[u8]>::to_vec).collect();
+    stolen.iter().for_each(|packet| world.rogue(mole).say(Kind::Audio, packet));
+    world.run(ms(100));
+    let summary = world.phone(listener).caller.summary();
+    assert_eq!((summary.received, summary.unreadable_dropped), (0, 20));
+}

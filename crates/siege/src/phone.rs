@@ -1,0 +1,72 @@
+//! An honest party, who talks from the moment of admission and checks what it hears.
+
+use std::collections::BTreeSet;
+
+use caller::{Caller, Event, Placement, Stream};
+use wire::{CallId, Instant, LIFETIME, Outbox, Span};
+
+const FRAME: Span = Span::from_millis(20);
+const AUDIO_BYTES: usize = 100;
+
+/// Three of these with each frame of audio are 1.44 Mbit/s.
+const VIDEO_BYTES: usize = 1_200;
+
+/// A real caller, and its memory.
+pub struct Phone {
+    /// The caller itself.
+    pub caller: Caller,
+    /// Where its media goes, once it is admitted.
+    pub placement: Option<Placement>,
+    /// Whether it was refused.
+    pub is_refused: bool,
+    /// When each packet that it has sent was born, and which of its frame it was.
+    pub(crate) said: Vec<(Instant, u8)>,
+    pub(crate) heard: BTreeSet<(Instant, u8)>,
+    call: CallId,
+    has_video: bool,
+    next_frame: Instant,
+}
+
+impl Phone {
+    pub(crate) fn new(caller: Caller, call: CallId, has_video: bool) -> Self {
+        let (said, heard, next_frame) = (Vec::new(), BTreeSet::new(), Instant::NEVER);
+        Self { caller, placement: None, is_refused: false, said, heard, call, has_video, next_frame }
+    }
+
+    pub(crate) fn deadline(&self) -> Instant {
+        self.caller.deadline().min(self.next_frame)
+    }
+
+    pub(crate) fn advance(&mut self, now: Instant, out: &mut Outbox) {
+        if now >= self.next_frame {
+            self.next_frame = now + FRAME;
+            self.say(now, Stream::Audio, 0, AUDIO_BYTES);
+            (1..if self.has_video { 4 } else { 0 }).for_each(|n| self.say(now, Stream::Video, n, VIDEO_BYTES));
+        }
+        self.caller.advance(now, out);
+        while let Some(event) = self.caller.poll_event() {
+            match event {
+                Event::Admitted(at) => (self.placement, self.next_frame) = (Some(at), now + FRAME),
+                Event::Route(at) => self.placement = Some(at),
+                Event::Refused(_) => self.is_refused = true,
+                Event::Media { payload, .. } => self.hear(now, &payload),
+                _ => {}
+            }
+        }
+    }
+
+    fn say(&mut self, now: Instant, stream: Stream, number: u8, bytes: usize) {
+        let mut payload = wire::encode(&(self.call, now, number));
+        payload.resize(bytes, 0);
+        if self.caller.send_media(now, stream, &payload).is_ok() {
+            self.said.push((now, number));
+        }
+    }
+
+    fn hear(&mut self, now: Instant, payload: &[u8]) {
+        let (call, born, number): (CallId, Instant, u8) = wire::decode(payload).expect("a packet is whole");
+        assert_eq!(call, self.call, "a packet came from another call");
+        assert!(self.heard.insert((born, number)), "a packet came twice");
+        assert!(now - born <= LIFETIME, "a packet came late");
+    }
+}
