@@ -89,7 +89,7 @@ impl<'a> Survivor<'a> {
 }
 
 #[test]
-fn parties_that_are_killed_again_and_again_resume_with_nothing_repeated_or_skipped() {
+fn parties_that_are_killed_again_and_again_skip_nothing_and_repeat_only_what_they_were_printing() {
     let (_turn, lab) = (take_turn(), Lab::start(&[]));
     let credentials = lab.credentials("london", "new-york");
     let mut parties = credentials.each_ref().map(|credential| Survivor::new(credential));

@@ -87,8 +87,9 @@ proptest! {
             prop_assert_eq!(dropped(rig.ends[end].endpoint.counters()), before + 1);
             prop_assert!(bytes_to(&rig, address(66)) - sent <= datagram.len());
         }
+        // One more frame, so that there is a packet to lose however few the tricks were.
         rig.run(ms(20));
-prop_assert_eq!(rig.finish(since).lost, 0.0);
+        prop_assert_eq!(rig.finish(since).lost, 0.0);
         prop_assert_eq!(rig.ends.each_ref().map(|end| end.events.len()), events);
     }
 }
@@ -147,7 +148,7 @@ fn a_caller_can_not_turn_its_video_on_a_victim() {
     let (_, spoofed) = rig.ends[NEAR].wire.tap.take().unwrap().pop().unwrap();
     inject(&mut rig, FAR, address(66), &spoofed);
     rig.run(ms(5_000));
-    assert!((1..=3 * spoofed.len() + wire::MAX_DATAGRAM).contains(&bytes_to(&rig, address(66))));
+    assert!((1..=spoofed.len()).contains(&bytes_to(&rig, address(66))));
 }
 
 #[test]

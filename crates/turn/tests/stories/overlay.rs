@@ -23,6 +23,8 @@ const VIDEO: Flow = Flow { ssrc: 2, bytes: 1_200, every_ms: 7 };
 #[derive(Debug)]
 struct Fate {
     lost: usize,
+    /// How long after the first packet the last of those was sent.
+    lossy_for_ms: u64,
     fastest_ms: u64,
     longest_gap_ms: u64,
 }
@@ -60,7 +62,7 @@ impl Conversation {
         let (heard, sent) =
             (self.parties.each_ref().map(|party| party.collect(world)), std::mem::take(&mut self.sent));
         flows.map(|flow| {
-            let mut fate = Fate { lost: 0, fastest_ms: u64::MAX, longest_gap_ms: 0 };
+            let mut fate = Fate { lost: 0, lossy_for_ms: 0, fastest_ms: u64::MAX, longest_gap_ms: 0 };
             for packets in &heard {
                 let mut awaited: Vec<_> = sent.iter().filter(|it| it.0 == flow.ssrc).map(|it| it.1).collect();
                 let mut last = None;
@@ -73,6 +75,8 @@ impl Conversation {
                     fate.longest_gap_ms = fate.longest_gap_ms.max(gap.0 / 1_000);
                 }
                 fate.lost = fate.lost.max(awaited.len());
+                let lossy_for = awaited.last().map_or(Span::ZERO, |&last| last - sent[0].1);
+                fate.lossy_for_ms = fate.lossy_for_ms.max(lossy_for.0 / 1_000);
             }
             println!("flow {}: {fate:?}", flow.ssrc);
             fate
@@ -146,8 +150,8 @@ fn a_client_that_sends_too_much_video_keeps_all_its_audio() {
     let (mut world, mut call) = far_call(100.0);
     call.talk(&mut world, &[AUDIO, Flow { every_ms: 2, ..VIDEO }], 4);
     let [audio, video] = call.fates(&mut world, [AUDIO, VIDEO]);
-    // Of 2,000, the class and its spare frames carry 900.
-    assert!(audio.lost == 0 && (1_000..1_200).contains(&video.lost));
+    // Of 2,000, 4.6 s of the class and of spare frames, which includes their bursts, carry 900 beside the audio.
+    assert!(audio.lost == 0 && (1_050..1_150).contains(&video.lost));
 }
 
 #[test]
@@ -156,7 +160,8 @@ fn when_room_is_short_video_and_then_calls_are_refused_and_the_admitted_lose_not
     let mut second = Conversation::open(&mut world, [LONDON, NEW_YORK], 2).unwrap();
     // Video has no room of its own for its first two round trips, and these links have none to spare.
     first.talk(&mut world, &[AUDIO, VIDEO], 1);
-    assert!(matches!(first.fates(&mut world, [AUDIO, VIDEO]).map(|fate| fate.lost), [0, 0..=21]));
+    let [audio, video] = first.fates(&mut world, [AUDIO, VIDEO]);
+    assert!(audio.lost == 0 && video.lost <= 21 && video.lossy_for_ms < 200);
     first.talk(&mut world, &[AUDIO, VIDEO], 2);
     second.talk(&mut world, &[AUDIO, VIDEO], 3);
     let [audio, video] = second.fates(&mut world, [AUDIO, VIDEO]);
