@@ -10,7 +10,7 @@ import { parse } from "smol-toml";
 const EDGES_BY_SITE = [4, 2, 1]; // at the home site, then at each of its nearest neighbours
 const PKCS8_ED25519 = Buffer.from("302e020100300506032b657004220420", "hex"); // what precedes a bare seed
 
-// Meshline's rendezvous hash. Any ranking would work; this one agrees with `meshline mint`.
+// Meshline's rendezvous hash. Only the eight heaviest relays of a site take a new call.
 function mix(a, b) {
   const word = (x) => BigInt.asUintN(64, x);
   let x = a ^ word(BigInt(b + 1) * 0x9e3779b97f4a7c15n);

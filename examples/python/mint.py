@@ -20,7 +20,7 @@ WORD = 2**64
 
 
 def mix(a, b):
-    """Meshline's rendezvous hash. Any ranking would work; this one agrees with `meshline mint`."""
+    """Meshline's rendezvous hash. Only the eight heaviest relays of a site take a new call."""
     x = a ^ ((b + 1) * 0x9E3779B97F4A7C15 % WORD)
     x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 % WORD
     x = (x ^ x >> 27) * 0x94D049BB133111EB % WORD

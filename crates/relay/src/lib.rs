@@ -21,7 +21,6 @@ use std::sync::Arc;
 
 pub use routing::Standing;
 use trunk::{Endpoint, Health, Parcels, Peer};
-use wire::access::Down;
 use wire::{Directory, Identity, Instant, Outbox, RelayId, Secret, Span, mail};
 
 use self::edge::Edge;
@@ -32,7 +31,7 @@ pub use self::offload::{Dispatch, Offloaded, Orders, Passage};
 pub use self::policy::{Policy, Protection, Steering};
 use self::signal::{Envelope, Local, Signal};
 use self::steward::{Sharing, Steward};
-use self::switch::{Arrival, Switch};
+use self::switch::Switch;
 
 /// The pace of the chores that no failure waits for.
 const TICK: Span = Span::from_millis(100);
@@ -230,8 +229,8 @@ impl Relay {
     }
 
     fn handle_signals(&mut self, now: Instant) {
-        while let Some(arrival) = self.switch.inbox.pop_front() {
-            self.handle_signal(now, arrival);
+        while let Some(envelope) = self.switch.inbox.pop_front() {
+            self.handle_signal(now, envelope);
         }
         let changes = self.switch.table.take_changes();
         if changes.is_empty() {
@@ -251,18 +250,15 @@ impl Relay {
         }
     }
 
-    fn handle_signal(&mut self, now: Instant, arrival: Arrival) {
-        let Arrival { envelope: Envelope { from, signal }, via } = arrival;
+    fn handle_signal(&mut self, now: Instant, Envelope { from, signal }: Envelope) {
         let switch = &mut self.switch;
         switch.counters.signals += 1;
         match signal {
             Signal::Leaving => {
-                switch.on_leaving(now, via);
+                switch.on_leaving(now, from);
                 self.steward.review(now, switch);
             }
-            Signal::Local(local) if via == from && from.site == switch.me.site => {
-                self.handle_local(now, from, local)
-            }
+            Signal::Local(local) if from.site == switch.me.site => self.handle_local(now, from, local),
             Signal::Local(_) => switch.counters.bad_link_state += 1,
             Signal::Edition { row, signature } => {
                 self.sharing.on_edition(now, switch, from, &row, &signature)
@@ -282,11 +278,7 @@ impl Relay {
                 let reply_to = ReplyTo { edge: from, leg };
                 switch.events.push_back(Event::Mail(MailJob { cell, leg, request, reply_to }));
             }
-            Signal::MailReply { leg, reply } => {
-                if let Some(port) = switch.ports.get(&leg).copied() {
-                    switch.tell_caller(now, port.id, &Down::Mail(reply));
-                }
-            }
+            Signal::MailReply { leg, reply } => self.edge.on_mail(now, switch, leg, reply),
         }
     }
 

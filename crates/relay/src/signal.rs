@@ -63,6 +63,16 @@ pub(crate) enum Local {
     Row(Row),
 }
 
+impl Envelope {
+    /// Whether `body` is a signal that only its author may hand over, and `via` is someone else. Every relay
+    /// checks it, and not only the last: else the one in whose name it was forged could be made to pass it on.
+    pub fn is_hearsay(body: &[u8], via: RelayId) -> bool {
+        /// [`Signal::Leaving`] and [`Signal::Local`] come first.
+        const FIRST_HAND: u32 = 2;
+        wire::decode(body).is_ok_and(|(from, variant): (RelayId, u32)| variant < FIRST_HAND && from != via)
+    }
+}
+
 impl Signal {
     pub fn is_link_state(&self) -> bool {
         matches!(self, Self::Local(_) | Self::Edition { .. } | Self::Outdated { .. })

@@ -278,7 +278,8 @@ impl Tariff {
         } else {
             self.worst(added.backups.iter().filter_map(|&(risk, _)| total.triggered_by(risk)))
         };
-        let videos = total.primary.video + total.triggered().map(|load| load.video).max().unwrap_or(0);
+        let videos =
+            total.primary.video.saturating_add(total.triggered().map(|load| load.video).max().unwrap_or(0));
         let bursts = if videos > 1 { self.burst_room } else { Rate::ZERO };
         self.price(total.primary) + triggered + bursts <= self.capacity
     }

@@ -37,7 +37,7 @@ impl Reading {
     /// The reading in the middle by traffic. Busy trunks know best, and one sick relay can't outvote them.
     pub fn median(readings: &mut [Self]) -> Option<Self> {
         readings.sort_by_key(|reading| reading.condition.badness());
-        let weight = |reading: &Self| reading.sent.0 + 1;
+        let weight = |reading: &Self| reading.sent.0.min(1 << 50) + 1;
         let mut half = readings.iter().map(weight).sum::<u64>().div_ceil(2);
         let sent = readings.iter().map(|reading| reading.sent).sum();
         let shed = readings.iter().map(|reading| reading.condition.shed).reduce(Shed::or)?;

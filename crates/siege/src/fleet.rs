@@ -47,7 +47,10 @@ pub fn directory(relays: &[u8], link_mbps: f64) -> Directory {
     let site = |(site, &count): (u8, &u8)| {
         let neighbours = (site > 0).then(|| SiteId(site - 1)).into_iter().collect();
         let relays = (0..count).map(|index| (index, member(relay(site, index)))).collect();
-        (SiteId(site), Site { name: SITES[usize::from(site)].into(), position: (0.0, 0.0), neighbours, relays })
+        (
+            SiteId(site),
+            Site { name: SITES[usize::from(site)].into(), position: (0.0, 0.0), neighbours, relays },
+        )
     };
     Directory {
         sites: (0..).zip(relays).map(site).collect(),

@@ -19,6 +19,9 @@ pub struct Phone {
     pub placement: Option<Placement>,
     /// Whether it was refused.
     pub is_refused: bool,
+    /// The longest that it has heard nothing, since it first heard something.
+    pub longest_gap: Span,
+    last_heard: Option<Instant>,
     /// When each packet that it has sent was born, and which of its frame it was.
     pub(crate) said: Vec<(Instant, u8)>,
     pub(crate) heard: BTreeSet<(Instant, u8)>,
@@ -30,7 +33,18 @@ pub struct Phone {
 impl Phone {
     pub(crate) fn new(caller: Caller, call: CallId, has_video: bool) -> Self {
         let (said, heard, next_frame) = (Vec::new(), BTreeSet::new(), Instant::NEVER);
-        Self { caller, placement: None, is_refused: false, said, heard, call, has_video, next_frame }
+        Self {
+            caller,
+            placement: None,
+            is_refused: false,
+            longest_gap: Span::ZERO,
+            last_heard: None,
+            said,
+            heard,
+            call,
+            has_video,
+            next_frame,
+        }
     }
 
     pub(crate) fn deadline(&self) -> Instant {
@@ -40,8 +54,10 @@ impl Phone {
     pub(crate) fn advance(&mut self, now: Instant, out: &mut Outbox) {
         if now >= self.next_frame {
             self.next_frame = now + FRAME;
+            self.longest_gap = self.longest_gap.max(now - self.last_heard.unwrap_or(now));
             self.say(now, Stream::Audio, 0, AUDIO_BYTES);
-            (1..if self.has_video { 4 } else { 0 }).for_each(|n| self.say(now, Stream::Video, n, VIDEO_BYTES));
+            (1..if self.has_video { 4 } else { 0 })
+                .for_each(|n| self.say(now, Stream::Video, n, VIDEO_BYTES));
         }
         self.caller.advance(now, out);
         while let Some(event) = self.caller.poll_event() {
@@ -65,6 +81,7 @@ impl Phone {
 
     fn hear(&mut self, now: Instant, payload: &[u8]) {
         let (call, born, number): (CallId, Instant, u8) = wire::decode(payload).expect("a packet is whole");
+        self.last_heard = Some(now);
         assert_eq!(call, self.call, "a packet came from another call");
         assert!(self.heard.insert((born, number)), "a packet came twice");
         assert!(now - born <= LIFETIME, "a packet came late");

@@ -89,7 +89,9 @@ impl Rogue {
 
     /// Where its edge last said that the call stands.
     pub fn state(&self) -> Option<State> {
-        self.messages().rev().find_map(|down| if let Down::Status { state, .. } = down { Some(state) } else { None })
+        self.messages()
+            .rev()
+            .find_map(|down| if let Down::Status { state, .. } = down { Some(state) } else { None })
     }
 
     /// Its ticket, if that was "admitted".

@@ -148,7 +148,9 @@ impl World {
 
     /// A running relay.
     pub fn relay(&mut self, id: RelayId) -> &mut Relay {
-        let Some(Host::Relay(relay)) = self.hosts.get_mut(&address(id)) else { panic!("{id:?} is not running") };
+        let Some(Host::Relay(relay)) = self.hosts.get_mut(&address(id)) else {
+            panic!("{id:?} is not running")
+        };
         relay
     }
 
@@ -160,7 +162,8 @@ impl World {
 
     /// The sum of something over all running relays.
     pub fn total<T: std::iter::Sum>(&self, of: impl Fn(Status) -> T) -> T {
-        let relays = self.hosts.values().filter_map(|host| if let Host::Relay(it) = host { Some(it) } else { None });
+        let relays =
+            self.hosts.values().filter_map(|host| if let Host::Relay(it) = host { Some(it) } else { None });
         relays.map(|relay| of(relay.status(self.now))).sum()
     }
 
@@ -182,7 +185,8 @@ impl World {
         let said = [a, b].map(|party| self.phone(party).said.clone());
         assert!(said.iter().all(|packets| !packets.is_empty()), "the call was not admitted");
         self.run(LIFETIME);
-        let mut lost = |said: &[_], listener| said.iter().filter(|it| !self.phone(listener).heard.contains(it)).count();
+        let mut lost =
+            |said: &[_], listener| said.iter().filter(|it| !self.phone(listener).heard.contains(it)).count();
         lost(&said[0], b) + lost(&said[1], a)
     }
 

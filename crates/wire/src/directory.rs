@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use crate::{CellId, PublicKey, Rate, RelayId, SiteId};
+use crate::{CallId, CellId, PublicKey, Rate, RelayId, SiteId};
 
 /// The sites, relays and capacities that all relays agree on.
 #[derive(Clone, Debug, PartialEq)]
@@ -73,6 +73,15 @@ impl Directory {
     /// Every relay.
     pub fn relays(&self) -> impl Iterator<Item = RelayId> + '_ {
         self.sites.keys().flat_map(|&site| self.relays_at(site))
+    }
+
+    /// Whether `relay` is one that a credential for `call` from `home` would name, or nearly: there is room
+    /// for sites to have doubled since it was minted.
+    pub fn is_near(&self, home: SiteId, call: CallId, relay: RelayId) -> bool {
+        const NEAREST: usize = 8;
+        let is_neighbour = self.sites.get(&home).is_some_and(|home| home.neighbours.contains(&relay.site));
+        let heavier = self.relays_at(relay.site).filter(|other| other.weight(call.0) > relay.weight(call.0));
+        (relay.site == home || is_neighbour) && heavier.count() < NEAREST
     }
 
     /// What each direction between two sites can carry.

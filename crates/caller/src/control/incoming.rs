@@ -9,6 +9,14 @@ use crate::event::{ControlError, Event, Events};
 /// Letters further ahead of the saved cursor than this are dropped, to be sent or fetched again.
 const HELD_LETTERS: u64 = 2 * WINDOW_LETTERS;
 
+/// A hostile party could start lines without end, and fill each. An honest one starts a line when it restarts
+/// without its state, and leaves few letters stuck in the last.
+const MOST_LINES: usize = 1_024;
+const MOST_HELD: usize = 8 * HELD_LETTERS as usize;
+
+/// No honest line gets near this number, and sums of those below it don't overflow.
+const LAST_NUMBER: u64 = 1 << 48;
+
 /// One line, at its receiver.
 struct Line {
     /// Letters after `read`.
@@ -74,8 +82,15 @@ impl Incoming {
         &mut self.lines[at]
     }
 
+    fn has_room_for(&self, id: LineId) -> bool {
+        self.lines.len() < MOST_LINES || self.lines.iter().any(|line| line.read.line == id)
+    }
+
     /// Takes in what a note says of its sender's line.
     pub fn handle_offer(&mut self, delivered: Cursor, holds: (u64, u64), events: &mut Events) {
+        if !self.has_room_for(delivered.line) || delivered.number.max(delivered.seq) > LAST_NUMBER {
+            return;
+        }
         self.present = Some(delivered.line);
         let line = self.line(delivered.line);
         line.offered = line.offered.max(holds);
@@ -94,6 +109,10 @@ impl Incoming {
 
     /// Takes in a letter, from wherever it came, and says whether it was the next one.
     pub fn handle_letter(&mut self, id: LineId, letter: Letter, events: &mut Events) -> bool {
+        let held: usize = self.lines.iter().map(|line| line.held.len()).sum();
+        if !self.has_room_for(id) || held >= MOST_HELD || letter.seq > LAST_NUMBER {
+            return false;
+        }
         let line = self.line(id);
         let next = letter.number == line.arrived + 1;
         if !(line.arrived + 1..=line.saved.number + HELD_LETTERS).contains(&letter.number) {

@@ -108,6 +108,13 @@ impl Deployment {
         self.admin(relay).status().unwrap()
     }
 
+    /// The most that a relay has had resident.
+    pub fn peak_memory_mb(&self, relay: &str) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.relays[relay].id())).unwrap();
+        status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1).unwrap().parse::<u64>().unwrap()
+            / 1_024
+    }
+
     pub fn signal(&self, relay: &str, signal: Signal) {
         kill(Pid::from_raw(self.relays[relay].id() as i32), signal).unwrap();
     }

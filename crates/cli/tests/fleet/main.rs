@@ -6,5 +6,6 @@ mod calls;
 mod changes;
 mod conversation;
 mod deployment;
+mod floods;
 mod load;
 mod turn;

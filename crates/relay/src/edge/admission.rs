@@ -158,7 +158,7 @@ impl Host {
             (_, Stage::Admitted(route)) => self.admit(cx, route.reversed()),
             (_, Stage::Refused(refusal)) => self.refuse(cx, refusal.reason),
             (_, Stage::HungUp) => self.asking.abandon(cx),
-            _ if self.pass.leg.party == Party::B => {}
+            _ if self.pass.leg.party == Party::B || self.pass.is_stray => {}
             (Stage::Crowded, _) | (_, Stage::Crowded) => self.refuse_for_want_of_room(cx),
             _ if self.asking.is_free(cx) => self.try_a_route(cx, self.trip(cx, peer.location.edge.site)),
             _ => {}

@@ -3,11 +3,9 @@
 
 use trunk::AccessId;
 use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up};
-use wire::{
-    Bucket, CellId, Claims, Class, Instant, Kind, Leg, MAX_SEALED, PublicKey, Rate, RelayId, SiteId, Span,
-    mail,
-};
+use wire::{CellId, Claims, Class, Instant, Kind, Leg, MAX_SEALED, PublicKey, RelayId, SiteId, Span, mail};
 
+use super::allowance::Allowance;
 use super::host::Stage;
 use super::{Context, Hello, Host};
 use crate::Offloaded;
@@ -16,13 +14,6 @@ use crate::switch::{Port, Switch};
 
 /// A token's expiry is the last moment to join. An admitted call may go on for a day after it.
 const LONGEST_CALL_S: u64 = 24 * 3_600;
-
-/// What a caller may send besides media. The burst holds several of the largest control messages.
-const CONTROL_RATE: Rate = Rate::from_kbps(256);
-const CONTROL_BURST: Span = Span::from_secs(2);
-
-/// Each signal counts as at least this many bytes, since it costs more than its size.
-const SIGNAL_BYTES: usize = 200;
 
 /// How often a caller that sends through the wrong relay is told so.
 const SCOLD_EVERY: Span = Span::from_millis(50);
@@ -35,6 +26,9 @@ pub(super) struct Pass {
     pub homes: [SiteId; 2],
     cell: Option<CellId>,
     expires: u64,
+    /// Its credential should not name this relay. One token can be shown at every edge in the world, so
+    /// here it can't start a call or hold room, and a call that moves here travels as spare frames.
+    pub is_stray: bool,
     /// The shell's tag, if the leg is offloaded.
     pub offloaded: Option<u32>,
 }
@@ -48,7 +42,7 @@ pub(super) struct Guest {
     revision: u32,
     /// The other party's latest whereabouts, kept by a standby in case both parties move at once.
     overheard: Option<Box<Hello>>,
-    control: Bucket,
+    allowance: Allowance,
     scolded: Instant,
 }
 
@@ -66,11 +60,15 @@ impl Guest {
         let Claims { class, home, peer_home, cell, exp, .. } =
             *claims.as_ref().inspect_err(|_| switch.counters.bad_tokens += 1).ok()?;
         let (leg, homes) = (claims.ok()?.leg(), [home, peer_home]);
-        Some(Self::new(id, Pass { leg, class, homes, cell, expires: exp, offloaded: None }))
+        let is_stray = !is_fleets && !switch.directory.is_near(home, leg.call, switch.me);
+        Some(Self::new(id, Pass { leg, class, homes, cell, expires: exp, is_stray, offloaded: None }))
     }
 
     pub fn vouched_for(id: AccessId, &Offloaded { tag, leg, class, homes, .. }: &Offloaded) -> Self {
-        Self::new(id, Pass { leg, class, homes, cell: None, expires: u64::MAX, offloaded: Some(tag) })
+        Self::new(
+            id,
+            Pass { leg, class, homes, cell: None, expires: u64::MAX, is_stray: false, offloaded: Some(tag) },
+        )
     }
 
     pub fn is_offloaded(&self) -> bool {
@@ -86,20 +84,25 @@ impl Guest {
             epoch: None,
             revision: 0,
             overheard: None,
-            control: Bucket::default(),
+            allowance: Allowance::default(),
             scolded: Instant(0),
         }
     }
 
     /// Has the leg's frames delivered to this session, and returns the one that had them before.
     pub fn open_port(&self, cx: &mut Context) -> Option<AccessId> {
-        if self.has_lapsed(cx, LONGEST_CALL_S)
-            || cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id)
-        {
+        if self.is_void(cx) || cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
             return None;
         }
         let port = Port { id: self.id, last_frame: cx.now, frames: 0, trickle: None };
         cx.switch.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
+    }
+
+    /// Takes on what the leg's last session had used up.
+    pub fn inherit(&mut self, cx: &mut Context) {
+        if let Some(allowance) = cx.desk.debts.remove(&self.pass.leg) {
+            self.allowance = allowance;
+        }
     }
 
     pub fn depart(mut self, cx: &mut Context, ending: &str) {
@@ -112,6 +115,9 @@ impl Guest {
         } else {
             cx.switch.endpoint().close(self.id);
         }
+        if self.allowance.is_in_debt(cx.now) {
+            cx.desk.debts.insert(self.pass.leg, self.allowance);
+        }
     }
 
     pub fn on_parcel(&mut self, cx: &mut Context, born: Instant, parcel: &[u8]) -> Stay {
@@ -120,9 +126,7 @@ impl Guest {
             cx.switch.counters.malformed += 1;
             return Stay::Yes;
         };
-        if !kind.is_media()
-            && !self.control.take(cx.now, body.len().max(SIGNAL_BYTES), CONTROL_RATE, CONTROL_BURST)
-        {
+        if !kind.is_media() && !self.allowance.heeds(cx.now, body.len()) {
             cx.switch.counters.policed += 1;
             return Stay::Yes;
         }
@@ -135,7 +139,7 @@ impl Guest {
                 Ok(message) => self.on_message(cx, message),
                 Err(_) => cx.switch.counters.malformed += 1,
             },
-            (_, Some(host)) => host.send(cx, kind, born, body),
+            (_, Some(host)) => host.send(cx, &mut self.allowance, kind, born, body),
             (_, None) if cx.now >= self.scolded + SCOLD_EVERY => {
                 self.scolded = cx.now;
                 cx.switch.tell_caller(cx.now, self.id, &Down::Detached);
@@ -180,6 +184,10 @@ impl Guest {
                 cx.switch.counters.bad_tokens += 1;
                 return self
                     .tell(cx, State::Refused(Refusal { reason: Reason::Expired, retry_after: Span::ZERO }));
+            }
+            cx.switch.counters.strays += u64::from(self.pass.is_stray);
+            if self.pass.is_stray && admission.is_none() {
+                return cx.switch.tell_caller(cx.now, self.id, &Down::Elsewhere);
             }
             let overheard = self.overheard.take().map(|hello| *hello);
             self.host = Some(Box::new(Host::new(cx, self.id, self.pass, epoch, admission, overheard)));
@@ -248,9 +256,10 @@ impl Guest {
     /// Sends a request to an office of the call's cell: the nearest at first, and then each in turn.
     fn post(&self, cx: &mut Context, attempt: u8, request: mail::Request) {
         let Pass { leg, cell: Some(cell), .. } = self.pass else { return };
-        let Some(offices) =
-            cx.switch.directory.cells.get(&cell).filter(|_| !self.has_lapsed(cx, LONGEST_CALL_S))
-        else {
+        if matches!(request, mail::Request::Fetch { .. }) && !self.allowance.may_fetch(cx.now) {
+            return cx.switch.counters.policed += 1;
+        }
+        let Some(offices) = cx.switch.directory.cells.get(&cell).filter(|_| !self.is_void(cx)) else {
             return;
         };
         let mut offices = offices.offices.clone();
@@ -260,6 +269,18 @@ impl Guest {
         if let Some(&office) = offices.get(usize::from(attempt) % offices.len().max(1)) {
             cx.switch.tell(cx.now, office, Signal::Mail { cell, leg, request });
         }
+    }
+
+    pub fn on_mail(&mut self, cx: &mut Context, reply: mail::Reply) {
+        if let mail::Reply::Letter(letter) = &reply {
+            self.allowance.note_letter(cx.now, letter.body.len());
+        }
+        cx.switch.tell_caller(cx.now, self.id, &Down::Mail(reply));
+    }
+
+    /// Whether its token is too old even for a call that was admitted.
+    pub fn is_void(&self, cx: &Context) -> bool {
+        self.has_lapsed(cx, LONGEST_CALL_S)
     }
 
     fn has_lapsed(&self, cx: &Context, grace_s: u64) -> bool {

@@ -2,13 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use trunk::{AccessId, Peer};
-use wire::access::{Epoch, Refusal, State, Trickle};
-use wire::{
-    Address, Bucket, Class, Header, Instant, Kind, Location, Path, Rate, RelayId, Route, SiteId, Span,
-};
+use wire::access::{Epoch, Refusal, State, Ticket};
+use wire::{Address, Header, Instant, Kind, Location, Path, RelayId, Route, SiteId, Span};
 
 use super::Context;
 use super::admission::Asking;
+use super::allowance::Allowance;
 use super::contact::{Contact, Hello};
 use super::guest::Pass;
 use super::lodging::Lodging;
@@ -27,17 +26,8 @@ const REFUSAL_LIFE: Span = Span::from_secs(2);
 /// party is not told until this one has left, or for this long, in which news of such a move gets ahead.
 const REFUSAL_DOUBT: Span = Span::from_secs(1);
 
-/// A leg may run this far ahead of its class: a key frame, and a replay from its last edge on top.
-const BURST: Span = Span::from_millis(600);
-
-/// Audio may run this much further, so that a leg which sends too much video loses only video.
-const AUDIO_HEADROOM: Span = Span::from_millis(100);
-
-/// Beyond its class, a leg may send this much as spare frames: enough for the richest audio codecs.
-const EXCESS: Rate = Rate::from_kbps(384);
-
-/// What a frame costs a link beyond its body, as the classes' rates count it.
-const FRAME_OVERHEAD: usize = 85;
+/// 60 ms of Opus at 64 kbit/s, with redundancy.
+const LARGEST_SPEECH: usize = 700;
 
 /// Where a leg stands, as its edge tells the other party's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,9 +59,6 @@ pub(super) struct Host {
     pub is_refusal_in_doubt: bool,
     started: Instant,
     stage_since: Instant,
-    allowance: Bucket,
-    excess: Bucket,
-    trickle: Trickle,
     frames: u64,
     policed: u64,
 }
@@ -82,10 +69,15 @@ impl Host {
         id: AccessId,
         pass: Pass,
         epoch: Epoch,
-        admission: Option<Admission>,
+        mut admission: Option<Admission>,
         overheard: Option<Hello>,
     ) -> Self {
-        let remembered = admission.as_ref().and_then(|admission| admission.peer);
+        let mut remembered = admission.as_ref().and_then(|admission| admission.peer);
+        // The call may have ended long ago, so it needs the other edge's word, or else new room.
+        if admission.take_if(|admission| admission.is_stale(cx.unix_time())).is_some() {
+            cx.switch.counters.bad_tickets += 1;
+            remembered.iter_mut().for_each(|peer| peer.stage = Stage::Waiting);
+        }
         let newer =
             overheard.filter(|heard| !remembered.is_some_and(|known| heard.epoch.is_before(known.epoch)));
         let mut host = Self {
@@ -103,9 +95,6 @@ impl Host {
             is_refusal_in_doubt: false,
             started: cx.now,
             stage_since: cx.now,
-            allowance: Bucket::default(),
-            excess: Bucket::default(),
-            trickle: Trickle::default(),
             frames: 0,
             policed: 0,
         };
@@ -180,11 +169,7 @@ impl Host {
             (Stage::Refused(refusal), _) => State::Refused(refusal),
             (_, None) => State::Waiting,
             (_, Some(course)) => State::Admitted {
-                ticket: cx.desk.seal.close(&Admission {
-                    leg: self.pass.leg,
-                    course,
-                    peer: self.contact.peer,
-                }),
+                ticket: self.ticket(cx, course),
                 path: names(course.route.primary),
                 backup: course.route.backup.map(names),
                 video_shed: course.is_video_shed,
@@ -192,24 +177,38 @@ impl Host {
         })
     }
 
+    pub fn ticket(&self, cx: &Context, course: Course) -> Ticket {
+        let (leg, peer) = (self.pass.leg, self.contact.peer);
+        cx.desk.seal.close(&Admission { leg, course, peer, written: cx.unix_time() })
+    }
+
     /// Writes the path on a caller's parcel, and sends it on its way.
-    pub fn send(&mut self, cx: &mut Context, kind: Kind, born: Instant, body: &[u8]) {
+    pub fn send(
+        &mut self,
+        cx: &mut Context,
+        allowance: &mut Allowance,
+        kind: Kind,
+        born: Instant,
+        body: &[u8],
+    ) {
         let Some(peer) = self.contact.peer else { return };
         let (to, via) = (Address::Caller(self.pass.leg.other(), peer.location), cx.switch.me);
+        let spare = self.pass.is_stray || (kind == Kind::Control && !allowance.assures(cx.now, body.len()));
         let Some(course) = self.course.filter(|course| course.leads_to(peer.location.edge.site)) else {
             if kind == Kind::Control {
-                let header = Header::new(kind, to, cx.switch.path_to(peer.location.edge.site));
+                let header =
+                    Header { spare, ..Header::new(kind, to, cx.switch.path_to(peer.location.edge.site)) };
                 cx.switch.forward(cx.now, Frame { header, born, body, via });
             }
             return;
         };
         let mut header =
-            Header { backup: course.route.backup, ..Header::new(kind, to, course.route.primary) };
+            Header { backup: course.route.backup, spare, ..Header::new(kind, to, course.route.primary) };
         if kind.is_media() {
-            let Some(is_excess) = self.police(cx, kind, body.len()) else { return };
-            header.spare = is_excess;
+            let Some(is_excess) = self.police(cx, allowance, kind, body.len()) else { return };
+            header.spare |= is_excess;
             if kind == Kind::Video && (course.is_video_shed || !course.is_reserved) {
-                match (self.trickle.lets_through(cx.now, body.len()), course.is_video_shed) {
+                match (allowance.trickle.lets_through(cx.now, body.len()), course.is_video_shed) {
                     // It has been thinned already, so no gateway may turn it away.
                     (true, true) => header.detours = Header::MAX_DETOURS,
                     (true, false) => {}
@@ -227,18 +226,25 @@ impl Host {
         }
     }
 
-    /// Whether a media frame is beyond the leg's class, or nothing if it is too far beyond to carry.
-    fn police(&mut self, cx: &mut Context, kind: Kind, bytes: usize) -> Option<bool> {
+    /// Whether a media frame must go as a spare one, or nothing if it is too far beyond the leg's class to carry.
+    fn police(
+        &mut self,
+        cx: &mut Context,
+        allowance: &mut Allowance,
+        kind: Kind,
+        bytes: usize,
+    ) -> Option<bool> {
         self.frames += 1;
-        let cost = bytes + FRAME_OVERHEAD;
-        let depth = if kind == Kind::Audio { BURST + AUDIO_HEADROOM } else { BURST };
-        let has_claim = kind == Kind::Audio || self.pass.class == Class::Video;
-        if has_claim && self.allowance.take(cx.now, cost, self.pass.class.rate(), depth) {
-            return Some(false);
+        if allowance.covers(cx.now, self.pass.class, kind, bytes) {
+            let links = self.course.iter().flat_map(|course| course.route.primary.links());
+            let thinnest = || links.map(|(from, to)| cx.switch.directory.capacity(from, to)).min();
+            // Speech must not pay for the video beside it.
+            let may_yield = kind == Kind::Video || bytes > LARGEST_SPEECH;
+            return Some(may_yield && allowance.swamps(cx.now, self.pass.class, thinnest));
         }
         self.policed += 1;
         cx.switch.counters.policed += 1;
-        self.excess.take(cx.now, cost, EXCESS, depth).then_some(true)
+        allowance.tolerates(cx.now, kind, bytes).then_some(true)
     }
 
     pub fn crosses(&self, is_meant: impl Fn((SiteId, SiteId)) -> bool) -> bool {

@@ -28,7 +28,7 @@ pub(super) struct Lodging {
 impl Lodging {
     pub fn needed(cx: &mut Context, pass: &Pass) -> Option<Box<Self>> {
         let (here, home) = (cx.switch.me.site, pass.homes[0]);
-        let is_away = home != here && cx.switch.directory.sites.contains_key(&home);
+        let is_away = home != here && !pass.is_stray && cx.switch.directory.sites.contains_key(&home);
         let primary =
             Path::new([here, home]).filter(|_| is_away && cx.switch.policy.steering == Steering::Reserved)?;
         let (route, held) =

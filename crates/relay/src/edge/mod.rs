@@ -2,6 +2,7 @@
 //!
 //! - `guest`: a caller with a session; it is a standby's guest until it attaches
 //! - `host`: an attached caller's leg, and its media
+//! - `allowance`: what a leg may send
 //! - `contact`: keeping in touch with the other party's edge
 //! - `admission`: asking the stewards for room
 //! - `lodging`: room for a caller whose own site is dark
@@ -10,6 +11,7 @@
 //! - `ticket`: what lets another edge carry on
 
 mod admission;
+mod allowance;
 mod contact;
 mod guest;
 mod host;
@@ -22,11 +24,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 
 use routing::{Ask, Change, Holdings, Shortage};
+use rustc_hash::FxHashMap;
 use trunk::AccessId;
 use wire::access::Down;
-use wire::{CallId, Instant, Issuer, Leg, Party, PublicKey, Secret, Span, mix};
+use wire::{CallId, Instant, Issuer, Leg, Party, PublicKey, Secret, Span, mail, mix};
 
 use self::admission::Shortages;
+use self::allowance::Allowance;
 pub(crate) use self::contact::Hello;
 use self::guest::Guest;
 use self::host::Host;
@@ -38,10 +42,15 @@ use crate::{CallStatus, Notice, Orders, TICK};
 /// So many legs are attended to in one go, so that moving 40,000 calls does not hold up their media.
 const BATCH: usize = 32;
 
+/// A caller whose token is void stays this long, to be told so and to ask another edge.
+const VOID_STAY: Span = Span::from_secs(4);
+
 pub(crate) struct Edge {
     /// By the slot of their trunk.
     guests: Vec<Option<Guest>>,
     alarms: BinaryHeap<Reverse<(Instant, AccessId)>>,
+    /// Guests with void tokens, and when they must go. They unseat no earlier session, so they could pile up.
+    overstayers: VecDeque<(Instant, AccessId)>,
     desk: Desk,
     ticks: u64,
     /// The counts of reroutes and resumptions that have been made known.
@@ -52,6 +61,8 @@ pub(crate) struct Edge {
 struct Desk {
     holdings: Holdings,
     shortages: Shortages,
+    /// The allowances of legs that have just left.
+    debts: FxHashMap<Leg, Allowance>,
     best_paths: Cached,
     seal: Seal,
     /// Who may sign for calls between TURN allocations.
@@ -94,6 +105,7 @@ impl Edge {
         let desk = Desk {
             holdings: Holdings::default(),
             shortages: Shortages::default(),
+            debts: FxHashMap::default(),
             best_paths: Cached::default(),
             seal: Seal::new(fleet_secrets),
             fleet_issuers: fleet_issuers(fleet_secrets),
@@ -103,7 +115,14 @@ impl Edge {
             next_turn: now,
             orders: VecDeque::new(),
         };
-        Self { guests: Vec::new(), alarms: BinaryHeap::new(), desk, ticks: dice >> 8, noticed: (0, 0) }
+        Self {
+            guests: Vec::new(),
+            alarms: BinaryHeap::new(),
+            overstayers: VecDeque::new(),
+            desk,
+            ticks: dice >> 8,
+            noticed: (0, 0),
+        }
     }
 
     /// Each caller gets a fresh ticket at its next review, so that an old secret can soon be retired.
@@ -121,6 +140,9 @@ impl Edge {
         let Some(guest) = guest.filter(|_| !self.desk.is_draining) else {
             return switch.endpoint().close(id);
         };
+        if guest.is_void(&Context { now, switch, desk: &mut self.desk }) {
+            self.overstayers.push_back((now + VOID_STAY, id));
+        }
         switch.endpoint().accept(now, id);
         self.seat(now, switch, guest);
     }
@@ -149,6 +171,7 @@ impl Edge {
             }
             self.on_closed(now, switch, earlier, "moved");
         }
+        self.with(now, switch, id, |guest, cx| guest.inherit(cx));
     }
 
     pub fn on_closed(&mut self, now: Instant, switch: &mut Switch, id: AccessId, ending: &str) {
@@ -176,6 +199,12 @@ impl Edge {
     pub fn on_hello(&mut self, now: Instant, switch: &mut Switch, hello: Hello, first_hand: bool) {
         if let Some(port) = switch.ports.get(&hello.leg.other()).copied() {
             self.with(now, switch, port.id, |guest, cx| guest.on_hello(cx, hello, first_hand));
+        }
+    }
+
+    pub fn on_mail(&mut self, now: Instant, switch: &mut Switch, leg: Leg, reply: mail::Reply) {
+        if let Some(port) = switch.ports.get(&leg).copied() {
+            self.with(now, switch, port.id, |guest, cx| guest.on_mail(cx, reply));
         }
     }
 
@@ -244,7 +273,13 @@ impl Edge {
         }
         self.desk.shortages.forget(now);
         self.desk.orders.shrink_to_fit();
-        if self.desk.is_draining {
+        self.desk.debts.retain(|_, allowance| allowance.is_in_debt(now));
+        while let Some((_, id)) = self.overstayers.pop_front_if(|(until, _)| now >= *until) {
+            self.on_closed(now, switch, id, "vanished");
+        }
+        if switch.neighbours.is_struck_off(now) {
+            self.send_away(now, switch, |_| true);
+        } else if self.desk.is_draining {
             self.send_away(now, switch, |slot| slot as u64 % 4 == self.ticks % 4);
         }
         if phase == 0 {

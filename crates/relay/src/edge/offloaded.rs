@@ -3,7 +3,6 @@
 use wire::{Instant, Leg};
 
 use super::host::Stage;
-use super::ticket::Admission;
 use super::{Context, Edge, Guest, Host};
 use crate::switch::Switch;
 use crate::{Dispatch, Offloaded, Orders};
@@ -58,7 +57,7 @@ impl Host {
                     is_video_shed: course.is_video_shed,
                     is_audio_doubled: course.is_audio_doubled,
                 };
-                Ok((dispatch, cx.desk.seal.close(&Admission { leg, course, peer })))
+                Ok((dispatch, self.ticket(cx, course)))
             }
         };
         cx.desk.orders.push_back(Orders { tag, leg, outcome });

@@ -92,7 +92,8 @@ impl Host {
 
     /// Carries on with a course that was set here or at another edge.
     pub fn resume(&mut self, cx: &mut Context, course: Course) {
-        self.set_course(cx, Some(Course { stay_until: cx.now + course.stay(), ..course }));
+        let is_reserved = course.is_reserved && !self.pass.is_stray;
+        self.set_course(cx, Some(Course { is_reserved, stay_until: cx.now + course.stay(), ..course }));
         self.asking.not_before = cx.in_about(REPROTECT);
         self.escape(cx);
     }
@@ -100,6 +101,7 @@ impl Host {
     pub fn steer(&mut self, cx: &mut Context) {
         self.escape(cx);
         if cx.switch.policy.steering == Steering::Reserved
+            && !self.pass.is_stray
             && self.asking.is_free(cx)
             && let Some((course, trip)) = self.bearings(cx)
         {

@@ -17,6 +17,18 @@ pub(super) struct Admission {
     pub leg: Leg,
     pub course: Course,
     pub peer: Option<Hello>,
+    /// When, in seconds since 1970.
+    pub written: u64,
+}
+
+/// A caller gets a new ticket every ten seconds, and its room is kept for thirty. The rest is for clocks
+/// that disagree. Without a limit, tickets could be hoarded while there is room and spent when there is none.
+const FRESH_FOR_S: u64 = 300;
+
+impl Admission {
+    pub fn is_stale(&self, unix_time: u64) -> bool {
+        unix_time.saturating_sub(self.written) > FRESH_FOR_S
+    }
 }
 
 /// The first key seals and any of them opens, so that a fleet can change its secret gradually.

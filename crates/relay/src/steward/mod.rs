@@ -6,7 +6,7 @@
 
 mod sharing;
 
-use routing::{Ask, Books, Claims, REFRESH, Reading, Row, Standing, Survey};
+use routing::{Ask, Books, Claims, Condition, REFRESH, Reading, Row, Standing, Survey};
 use wire::{Identity, Instant, RelayId, SiteId, Span};
 
 pub(crate) use self::sharing::Sharing;
@@ -152,10 +152,14 @@ impl Steward {
         office.next_edition = now + if has_news { ECHO } else { quiet_gap };
 
         let site = switch.me.site;
-        let edition = switch.table.edition(site).max(office.known_edition) + 1;
+        let edition = switch.table.edition(site).max(office.known_edition).saturating_add(1);
         let mut row = Row { site, edition, links: office.survey.conditions() };
         for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut row.links) {
             match link.standing {
+                // Nobody measures the way to a site that has left the directory.
+                _ if link.works() && switch.directory.relays_at(far).next().is_none() => {
+                    *link = Condition::DOWN
+                }
                 Standing::Unknown => *link = switch.table.said(site, far),
                 Standing::Unsettled if switch.policy.steering == Steering::Naive => {
                     link.standing = Standing::Up

@@ -4,8 +4,9 @@ use trunk::{Health, Parcel, Peer};
 use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span};
 
 use super::link::Trust;
-use super::{Arrival, SIGNAL_PATIENCE, Switch};
+use super::{SIGNAL_PATIENCE, Switch};
 use crate::Passage;
+use crate::signal::Envelope;
 
 /// What is assumed of the last leg, from the far edge to its caller.
 const ACCESS_DELAY: Span = Span::from_millis(15);
@@ -45,6 +46,10 @@ impl Switch {
             self.counters.malformed += 1;
             return;
         };
+        if header.kind == Kind::Signal && Envelope::is_hearsay(body, via) {
+            self.counters.bad_link_state += 1;
+            return;
+        }
         // The receiver strikes off the site behind, so that the sender can replay a frame just as it was.
         if via.site != self.me.site {
             (header.path, header.backup) = (header.path.rest(), None);
@@ -233,9 +238,7 @@ impl Switch {
             return self.pass(now, relay, frame, self.due(now, &frame, 0));
         }
         match wire::decode(frame.body) {
-            Ok(envelope) if frame.header.kind == Kind::Signal => {
-                self.inbox.push_back(Arrival { envelope, via: frame.via })
-            }
+            Ok(envelope) if frame.header.kind == Kind::Signal => self.inbox.push_back(envelope),
             _ => self.counters.malformed += 1,
         }
         true

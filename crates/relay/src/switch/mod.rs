@@ -48,12 +48,6 @@ pub(crate) struct Port {
     pub trickle: Option<Trickle>,
 }
 
-/// A signal for this relay, and the neighbour that handed it over.
-pub(crate) struct Arrival {
-    pub envelope: Envelope,
-    pub via: RelayId,
-}
-
 /// Trunks, link state and forwarding: what every role of a relay stands on.
 pub(crate) struct Switch {
     pub me: RelayId,
@@ -66,7 +60,7 @@ pub(crate) struct Switch {
     pub ports: FxHashMap<Leg, Port>,
     pub census: Census,
     pub counters: Counters,
-    pub inbox: VecDeque<Arrival>,
+    pub inbox: VecDeque<Envelope>,
     pub events: VecDeque<Event>,
     pub last_media: Instant,
     /// What this relay may send in all.

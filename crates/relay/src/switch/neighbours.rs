@@ -16,6 +16,9 @@ const PROBATION: Span = Span::from_secs(5);
 /// A relay that has said that it is draining has gone by then.
 const FAREWELL: Span = Span::from_secs(6);
 
+/// A neighbour that has only restarted knows this relay again within a round trip, and so within this.
+const SHUNNED_AFTER: Span = Span::from_millis(400);
+
 /// What each relay may spend on probing idle trunks, each second. With the answers, 8,400 idle
 /// relays send 340,000 probes a second, however many sites and relays there are.
 const PROBES_INSIDE_SITE: u64 = 8;
@@ -58,11 +61,19 @@ pub(crate) struct Neighbours {
     pub across: Vec<RelayId>,
     me: RelayId,
     leaving: BTreeMap<RelayId, Instant>,
+    shunned_since: Option<Instant>,
 }
 
 impl Neighbours {
     pub fn new(me: RelayId, endpoint: Endpoint) -> Self {
-        Self { endpoint, mates: Vec::new(), across: Vec::new(), me, leaving: BTreeMap::new() }
+        Self {
+            endpoint,
+            mates: Vec::new(),
+            across: Vec::new(),
+            me,
+            leaving: BTreeMap::new(),
+            shunned_since: None,
+        }
     }
 
     pub fn follow(&mut self, now: Instant, directory: &Directory, links: &[Link]) {
@@ -114,6 +125,16 @@ impl Neighbours {
             }
         }
         best.2
+    }
+
+    /// Whether most neighbours go on saying that they don't know this relay, as when it has been struck off.
+    /// Its callers still reach it, so nothing else would tell them to leave.
+    pub fn is_struck_off(&mut self, now: Instant) -> bool {
+        let all = self.mates.iter().chain(&self.across);
+        let strangers = all.clone().filter(|&&relay| self.endpoint.has_forgotten(Peer::Relay(relay))).count();
+        let is_shunned = strangers > 1 && strangers * 2 > all.count();
+        self.shunned_since = is_shunned.then(|| self.shunned_since.unwrap_or(now));
+        self.shunned_since.is_some_and(|since| now >= since + SHUNNED_AFTER)
     }
 
     pub fn is_leaving(&self, now: Instant, relay: RelayId) -> bool {

@@ -9,7 +9,8 @@ use crate::{Plot, attach, ms, streams_held, three_sites};
 
 /// Two sites whose link is full, with a plot of this class and with as many honest calls as fit beside it.
 fn full_link(class: Class) -> (World, Plot, Vec<[Handle; 2]>) {
-    let mut world = World::new(directory(&[1, 1], 2.5));
+    // The thinnest links whose queues hold the bursts that each class is entitled to.
+    let mut world = World::new(directory(&[1, 1], if class == Class::Video { 6.0 } else { 2.5 }));
     let plot = Plot::hatch(&mut world, class, [0, 1]);
     let mut honest = Vec::new();
     for class in [Class::Video, Class::Audio] {
@@ -25,7 +26,12 @@ fn full_link(class: Class) -> (World, Plot, Vec<[Handle; 2]>) {
 }
 
 /// Party A sends 24 Mbit/s for three seconds, and plays a `trick` every 20 ms. Gives the kbit/s that arrive.
-fn flood(world: &mut World, plot: &Plot, kind: Kind, mut trick: impl FnMut(&mut World, Handle) -> Handle) -> usize {
+fn flood(
+    world: &mut World,
+    plot: &Plot,
+    kind: Kind,
+    mut trick: impl FnMut(&mut World, Handle) -> Handle,
+) -> usize {
     let mut sender = plot.parties[0];
     for _ in 0..150 {
         let until = world.now + ms(20);
@@ -38,9 +44,10 @@ fn flood(world: &mut World, plot: &Plot, kind: Kind, mut trick: impl FnMut(&mut 
 
 #[test]
 fn a_caller_that_sends_beyond_its_class_harms_only_itself() {
-    for (class, kind) in [Class::Audio, Class::Video].into_iter().flat_map(|class| {
-        [Kind::Audio, Kind::Video, Kind::Control].map(|kind| (class, kind))
-    }) {
+    for (class, kind) in [Class::Audio, Class::Video]
+        .into_iter()
+        .flat_map(|class| [Kind::Audio, Kind::Video, Kind::Control].map(|kind| (class, kind)))
+    {
         let (mut world, plot, honest) = full_link(class);
         let kbps = flood(&mut world, &plot, kind, |_, sender| sender);
         assert!(kbps as u64 <= class.rate().0 / 1_000 * 12 / 10 + 460, "{kbps} kbit/s of {kind:?}");
@@ -124,7 +131,8 @@ fn small_fetches_can_not_draw_a_flood_of_letters_across_the_overlay() {
         world.run(ms(10));
         for (_, job) in std::mem::take(&mut world.mail) {
             let (now, letter) = (world.now, |number| Letter { number, body: vec![0; MAX_LETTER] });
-            (1..=32).for_each(|n| world.relay(office).handle_mail(now, job.reply_to, Reply::Letter(letter(n))));
+            (1..=32)
+                .for_each(|n| world.relay(office).handle_mail(now, job.reply_to, Reply::Letter(letter(n))));
         }
     }
     let letters = world.rogue(greedy).messages().filter(|down| matches!(down, Down::Mail(_))).count();

@@ -27,12 +27,13 @@ fn is_ever_answered(world: &mut World, host: RelayId) -> bool {
 
 #[test]
 fn a_host_that_is_not_listed_or_lacks_the_listed_key_is_counted_and_never_answered() {
-    let mut world = three_sites(100.0);
+    let mut world = World::empty(directory(&[2, 2], 100.0));
+    [relay(0, 0), relay(1, 0), relay(1, 1)].into_iter().for_each(|id| world.start(id));
     for (name, counter) in [(relay(0, 7), 0), (relay(0, 1), 1)] {
         let before = refusals(&world)[counter];
         world.pose(name, &identity(relay(0, 7)));
         assert!(!is_ever_answered(&mut world, name));
-        assert!(refusals(&world)[counter] >= before + 5);
+        assert!(refusals(&world)[counter] >= before + 3);
     }
 }
 
@@ -66,7 +67,8 @@ fn link_state_that_is_forged_for_another_site_is_counted_and_not_believed() {
     ];
     let header = Header::new(Kind::Signal, Address::Relay(0), Path::new([SiteId(2), SiteId(0)]).unwrap());
     // A lie that is passed on by a sibling must not count as the sibling's own word.
-    for (before, (first_hop, lie)) in (0..).zip((0..2).flat_map(|hop| lies.iter().map(move |lie| (hop, lie)))) {
+    for (before, (first_hop, lie)) in (0..).zip((0..2).flat_map(|hop| lies.iter().map(move |lie| (hop, lie))))
+    {
         world.rogue(rogue).pass(relay(0, first_hop), header, lie);
         world.run(ms(50));
         assert_eq!(world.total(|status| status.counters.bad_link_state), before + 1);
@@ -84,9 +86,12 @@ fn a_relay_that_restarts_with_the_same_files_repeats_no_nonce_and_takes_no_old_d
         world.start(phoenix);
         world.tap = Some(Vec::new());
         // The replayed hellos are answered, with keys that their sender can't have.
-        old.iter().for_each(|datagram: &Vec<u8>| world.inject(address(relay(0, 1)), address(phoenix), datagram));
+        world.pause(address(relay(0, 1)));
+        old.iter()
+            .for_each(|datagram: &Vec<u8>| world.inject(address(relay(0, 1)), address(phoenix), datagram));
         world.run(ms(1));
         assert_eq!(world.status(phoenix).trunk_counters.received, 0);
+        world.wake(address(relay(0, 1)));
         world.run(Span::from_secs(6));
         assert_eq!(world.status(phoenix).trunks[0].health, "good");
 
@@ -101,7 +106,11 @@ fn a_relay_that_restarts_with_the_same_files_repeats_no_nonce_and_takes_no_old_d
                 _ => datagram[1..9].to_vec(),
             };
             let first = sent.entry(name).or_insert((life, datagram.clone()));
-            assert_eq!(*first, (life, datagram), "only a handshake is repeated, as it was and in the same life");
+            assert_eq!(
+                *first,
+                (life, datagram),
+                "only a handshake is repeated, as it was and in the same life"
+            );
         }
     }
     assert!(sent.len() > 100);

@@ -14,7 +14,11 @@ fn victim(port: usize) -> SocketAddr {
 /// The bytes that went from `address`, and to it.
 fn traffic(world: &World, address: SocketAddr) -> (usize, usize) {
     let bytes = |is_counted: bool, datagram: &Vec<u8>| if is_counted { datagram.len() } else { 0 };
-    let each = world.tap.iter().flatten().map(|(from, to, it)| (bytes(*from == address, it), bytes(*to == address, it)));
+    let each = world
+        .tap
+        .iter()
+        .flatten()
+        .map(|(from, to, it)| (bytes(*from == address, it), bytes(*to == address, it)));
     each.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1))
 }
 
@@ -30,7 +34,11 @@ fn no_datagram_that_was_ever_sent_draws_a_larger_reply_from_a_relay_that_has_for
     (0..2).for_each(|index| world.start(relay(0, index)));
     for (port, (_, to, datagram)) in overheard.iter().enumerate() {
         world.inject(victim(2 * port), *to, datagram);
-        world.inject(victim(2 * port + 1), address(relay(0, 0)), &datagram[..datagram.len().min(29 + port % 30)]);
+        world.inject(
+            victim(2 * port + 1),
+            address(relay(0, 0)),
+            &datagram[..datagram.len().min(29 + port % 30)],
+        );
         world.run(ms(11));
     }
     world.run(Span::from_secs(6));

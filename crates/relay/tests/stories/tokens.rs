@@ -50,7 +50,8 @@ fn an_expired_token_joins_nothing_but_its_admitted_call_may_still_move() {
 fn one_token_keeps_one_session_at_a_relay_and_a_long_dead_one_keeps_none() {
     let mut world = three_sites(100.0);
     let [live, _] = world.mint(Class::Audio, [0, 1]);
-    let claims = Claims { call: "old".into(), exp: UNIX_START - 2 * 86_400, ..Claims::peek(&live.token).unwrap() };
+    let claims =
+        Claims { call: "old".into(), exp: UNIX_START - 2 * 86_400, ..Claims::peek(&live.token).unwrap() };
     for token in [live.token, Issuer::new(&APP_KEY).sign(&claims)] {
         (0..50).for_each(|_| _ = world.intrude(relay(0, 0), &token));
         world.run(Span::from_secs(6));
@@ -63,7 +64,8 @@ fn a_handshake_that_is_replayed_with_its_token_does_not_unseat_the_caller() {
     let mut world = three_sites(100.0);
     world.tap = Some(Vec::new());
     let call = world.call(Class::Audio, [0, 1]);
-    let overheard: Vec<_> = world.tap.take().unwrap().into_iter().filter(|(from, ..)| *from == call[0]).collect();
+    let overheard: Vec<_> =
+        world.tap.take().unwrap().into_iter().filter(|(from, ..)| *from == call[0]).collect();
     let before = world.total(|status| status.trunk_counters.replayed);
 
     overheard.iter().for_each(|(_, to, datagram)| world.inject(address(relay(0, 99)), *to, datagram));
@@ -138,4 +140,23 @@ fn a_packet_of_one_call_that_is_put_into_another_is_dropped_and_counted() {
     world.run(ms(100));
     let summary = world.phone(listener).caller.summary();
     assert_eq!((summary.received, summary.unreadable_dropped), (0, 20));
+}
+
+#[test]
+fn a_flood_of_handshakes_from_one_host_delays_no_other_caller() {
+    let (mut world, edge) = (three_sites(100.0), relay(0, 0));
+    let [honest, _] = world.mint(Class::Audio, [0, 1]);
+    let mut sessions = 0_u32..;
+    let mut flood = |world: &mut siege::World| {
+        for session in sessions.by_ref().take(1_000) {
+            let hello = [&[2 << 2], &session.to_le_bytes()[..], &[1], &[9; 48]].concat();
+            world.inject(address(relay(0, 99)), address(edge), &hello);
+        }
+    };
+    for _ in 0..20 {
+        flood(&mut world);
+        let caller = world.intrude(edge, &honest.token);
+        assert!(world.rogue(caller).is_connected());
+    }
+    assert!(world.status(edge).trunk_counters.turned_away > 10_000);
 }

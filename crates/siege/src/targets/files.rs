@@ -49,7 +49,9 @@ pub fn scenario(input: &[u8]) {
     static ATLAS: LazyLock<Atlas> = LazyLock::new(|| Atlas::open(None).expect("it is built in"));
     let Ok(text) = str::from_utf8(input) else { return };
     match Scenario::parse(text, Path::new("fuzzed.toml"), &ATLAS) {
-        Ok(scenario) => drop(scenario.parse_fault(text.lines().last().unwrap_or_default().trim_start_matches('#'))),
+        Ok(scenario) => {
+            drop(scenario.parse_fault(text.lines().last().unwrap_or_default().trim_start_matches('#')))
+        }
         Err(error) => drop(error.to_string()),
     }
 }
@@ -64,7 +66,8 @@ fn through_a_file<T, E: ToString>(input: &[u8], read: impl Fn(&Path) -> Result<T
 fn run(directory: &Directory, policy: Policy) {
     let Some(id) = directory.relays().next() else { return };
     let (identity, directory, fleet_secrets) = (identity(id), directory.clone().into(), vec![FLEET_SECRET]);
-    let setup = Setup { id, identity, directory, fleet_secrets, policy, unix_time: UNIX_START, seed: [1; 32] };
+    let setup =
+        Setup { id, identity, directory, fleet_secrets, policy, unix_time: UNIX_START, seed: [1; 32] };
     let mut relay = Relay::new(START, setup);
     moments().for_each(|now| relay.advance(now, &mut Outbox::default()));
     relay.route_to(id.site);

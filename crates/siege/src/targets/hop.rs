@@ -49,11 +49,13 @@ pub fn trunk(input: &[u8]) {
     world.run(Span::from_millis(5));
     let back = world.rogue(target).access.unwrap_or(Peer::Relay(far));
     let forth = world.rogue(forger).access.unwrap_or(Peer::Relay(near));
-    let (mut forger, mut number, mut source) = (std::mem::replace(&mut world.rogue(forger).endpoint, idle()), 20, forger);
+    let (mut forger, mut number, mut source) =
+        (std::mem::replace(&mut world.rogue(forger).endpoint, idle()), 20, forger);
 
     for step in steps(input, &[]) {
         let stamp = (world.now.0 as u32).to_le_bytes();
-        let newest = (world.rogue(target).endpoint.counters().sent as u32).wrapping_sub((step.verb >> 5).into());
+        let newest =
+            (world.rogue(target).endpoint.counters().sent as u32).wrapping_sub((step.verb >> 5).into());
         let plain = match step.verb % 8 {
             0 => {
                 world.run(step.wait());
@@ -73,7 +75,13 @@ pub fn trunk(input: &[u8]) {
             4 => [&stamp, &step.bytes[..]].concat(),
             5 => [&stamp, &newest.to_le_bytes(), &step.bytes[..]].concat(),
             6 => [step.bytes.get(..4).unwrap_or(&stamp), &newest.to_le_bytes(), &step.bytes[..]].concat(),
-            _ => [&stamp[..], &[step.verb >> 5, step.verb >> 3 & 3], &(number as u32).wrapping_sub(8).to_le_bytes(), &step.bytes].concat(),
+            _ => [
+                &stamp[..],
+                &[step.verb >> 5, step.verb >> 3 & 3],
+                &(number as u32).wrapping_sub(8).to_le_bytes(),
+                &step.bytes,
+            ]
+            .concat(),
         };
         number += 1;
         if let Some(datagram) = forger.forge(forth, step.detail | 1, number, &plain) {

@@ -35,13 +35,15 @@ pub fn edge(input: &[u8]) {
 
     let end = world.now + LONGEST_STORY;
     for step in steps(input, &words) {
-        let (session, extra) = (sessions[usize::from(step.verb >> 4) % sessions.len()], usize::from(step.detail));
+        let (session, extra) =
+            (sessions[usize::from(step.verb >> 4) % sessions.len()], usize::from(step.detail));
         let rogue = world.rogue(session);
         match step.verb % 8 {
             0 => world.run(step.wait().min(end - world.now)),
             1 => rogue.say(Kind::Signal, &[&[1], &step.bytes[..]].concat()),
             2 => rogue.access.into_iter().for_each(|edge| rogue.send(edge, &[], &step.bytes)),
-            3 => (0..extra / 16).for_each(|_| rogue.say([Kind::Audio, Kind::Video, Kind::Control][extra % 3], &step.bytes)),
+            3 => (0..extra / 16)
+                .for_each(|_| rogue.say([Kind::Audio, Kind::Video, Kind::Control][extra % 3], &step.bytes)),
             4 => rogue.attach(tickets.get(extra % 3).cloned().flatten(), RELAYS.get(extra >> 5).copied()),
             5 => rogue.stand_by(),
             6 => rogue.tell(&Up::Leave),

@@ -25,7 +25,8 @@ impl Line {
             out.iter().for_each(|(_, bytes)| self.edge.handle_datagram(self.now, here, &mut bytes.to_vec()));
             out.clear();
             self.edge.advance(self.now, &mut out);
-            out.iter().for_each(|(_, bytes)| self.caller.handle_datagram(self.now, here, &mut bytes.to_vec()));
+            out.iter()
+                .for_each(|(_, bytes)| self.caller.handle_datagram(self.now, here, &mut bytes.to_vec()));
             out.clear();
             while self.caller.poll_event().is_some() {}
         }
@@ -47,7 +48,9 @@ pub fn caller(input: &[u8]) {
     line.run(Span::from_millis(60));
 
     let attach = line.edge.parcels(Kind::Signal).find_map(|body| wire::decode(body).ok());
-    let Some(Up::Attach { epoch: epoch @ Epoch { life, .. }, .. }) = attach else { panic!("it did not attach") };
+    let Some(Up::Attach { epoch: epoch @ Epoch { life, .. }, .. }) = attach else {
+        panic!("it did not attach")
+    };
     for (revision, step) in (1..).zip(steps(input, &[word(&wire::encode(&life))])) {
         let Line { now, caller, edge } = &mut line;
         let mut deliver = |parcel: &[u8]| edge.access.into_iter().for_each(|to| edge.send(to, &[], parcel));
@@ -58,7 +61,12 @@ pub fn caller(input: &[u8]) {
             3 | 4 => deliver(&other.forge(Kind::Control, false, &[&[1], &step.bytes[..]].concat())),
             5 => deliver(&other.forge(Kind::Video, step.detail & 1 == 0, &step.bytes)),
             6 => {
-                let state = State::Admitted { ticket: Ticket(step.bytes), path: vec![], backup: None, video_shed: false };
+                let state = State::Admitted {
+                    ticket: Ticket(step.bytes),
+                    path: vec![],
+                    backup: None,
+                    video_shed: false,
+                };
                 edge.say(Kind::Signal, &wire::encode(&Down::Status { epoch, revision, state }));
             }
             7 => _ = caller.send_control(*now, &step.bytes.repeat(usize::from(step.detail % 16))),

@@ -41,7 +41,8 @@ impl Sockets for Wires {
     }
 
     fn send_to_peer(&mut self, _: u16, peer: SocketAddr, _: &[u8]) {
-        let is_private = |ip| matches!(ip, IpAddr::V4(ip) if ip.is_private() || ip.is_loopback() || ip.is_link_local());
+        let is_private =
+            |ip| matches!(ip, IpAddr::V4(ip) if ip.is_private() || ip.is_loopback() || ip.is_link_local());
         assert!(!is_private(peer.ip()), "it was made to send to {peer}");
     }
 }
@@ -60,11 +61,13 @@ pub fn turn(input: &[u8]) {
     };
     let (mut now, mut wires) = (START, Wires::default());
     let mut server = Server::new(now, UNIX_START, settings, [1; 32]);
-    let peers = [address(own).ip(), address(far).ip(), [8, 8, 8, 8].into()].map(|ip| SocketAddr::new(ip, PORTS.0));
+    let peers =
+        [address(own).ip(), address(far).ip(), [8, 8, 8, 8].into()].map(|ip| SocketAddr::new(ip, PORTS.0));
 
     for step in steps(input, &peers.map(peer_attribute)) {
         let number = step.verb >> 6;
-        let client = Client { address: ([192, 0, 2, number], 5_000).into(), connection: (number == 3).then_some(1) };
+        let client =
+            Client { address: ([192, 0, 2, number], 5_000).into(), connection: (number == 3).then_some(1) };
         match step.verb % 8 {
             0 => now += step.wait() * u64::from(number).pow(6).max(1),
             1 => server.handle_client(now, now, client, &step.bytes, &mut wires),
@@ -92,8 +95,9 @@ fn write(step: &Step, nonce: Option<String>) -> Vec<u8> {
     let mut message = Message::builder(kind, u128::from(step.detail >> 4).into(), MessageWriteVec::new());
     let mut rest = &step.bytes[..];
     while let Some(&[kind, length]) = rest.split_off(..2) {
-        let value = rest.split_off(..(usize::from(length & 127) << (length >> 7) * 3).min(rest.len()));
-        message.push_attribute_unchecked(&RawAttribute::new(u16::from(kind).into(), value.unwrap_or_default()));
+        let value = rest.split_off(..(usize::from(length & 127) << ((length >> 7) * 3)).min(rest.len()));
+        message
+            .push_attribute_unchecked(&RawAttribute::new(u16::from(kind).into(), value.unwrap_or_default()));
     }
     if let Some(nonce) = nonce {
         let username = format!("{}:ada", UNIX_START + 600);

@@ -4,8 +4,8 @@
 //! crowd, those that have waited longest are the ones whose senders have given up. A hello may be a replay,
 //! so its answer is only an offer: nothing changes until a datagram comes that is sealed with the offered keys.
 
-use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
 
 use wire::{Bucket, Instant, Outbox, Rate, RelayId, Secret, Span};
 
@@ -22,6 +22,8 @@ const BATCH: u64 = 4;
 /// So many may wait, of relays and of callers, and for so long. By then they have been repeated.
 const QUEUE: [usize; 2] = [1_024, 4_096];
 const PATIENCE: Span = Span::from_secs(1);
+/// A network that has this many waiting is served after the others, so that its flood shuts nobody out.
+const FAIR_SHARE: usize = 8;
 /// How long an offer stands. With [`PACE`], this bounds their number to 20,000.
 const OFFER_LIFE: Span = Span::from_secs(5);
 /// Word of unknown sessions is sent at most 20,000 times a second, and 200 at once.
@@ -36,6 +38,16 @@ struct Knock {
     message: Vec<u8>,
 }
 
+impl Knock {
+    /// What one host can claim: an IPv4 address, or the /64 of an IPv6 one.
+    fn network(&self) -> u64 {
+        match self.from.ip().to_canonical() {
+            IpAddr::V4(ip) => ip.to_bits().into(),
+            IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
+        }
+    }
+}
+
 pub struct Offer {
     pub peer: Peer,
     pub session: Session,
@@ -46,7 +58,10 @@ pub struct Offer {
 }
 
 pub struct Door {
-    knocks: [VecDeque<Knock>; 2],
+    /// Of relays and of callers, and then the same from networks that are over their share.
+    knocks: [VecDeque<Knock>; 4],
+    /// How many each network has in them.
+    waiting: BTreeMap<u64, usize>,
     /// Whose turn it is, so that neither kind can starve the other.
     turn: usize,
     busy_until: Instant,
@@ -61,6 +76,7 @@ impl Door {
     pub fn new(offers: BySession<Box<Offer>>) -> Self {
         Self {
             knocks: Default::default(),
+            waiting: BTreeMap::new(),
             turn: 0,
             busy_until: Instant(0),
             offers,
@@ -104,15 +120,36 @@ impl Door {
         }
     }
 
+    /// Queues a hello. Says whether an older one had to make way for it.
+    fn queue(&mut self, knock: Knock) -> bool {
+        let (kind, waiting) =
+            (usize::from(knock.relay.is_none()), self.waiting.entry(knock.network()).or_default());
+        *waiting += 1;
+        let knocks = &mut self.knocks[if *waiting > FAIR_SHARE { kind + 2 } else { kind }];
+        let oldest = if knocks.len() == QUEUE[kind] { knocks.pop_front() } else { None };
+        knocks.push_back(knock);
+        oldest.inspect(|oldest| self.count_out(oldest)).is_some()
+    }
+
+    fn count_out(&mut self, knock: &Knock) {
+        match self.waiting.get_mut(&knock.network()) {
+            Some(waiting @ 2..) => *waiting -= 1,
+            _ => _ = self.waiting.remove(&knock.network()),
+        }
+    }
+
     fn next_knock(&mut self, now: Instant) -> Option<Knock> {
         if now < self.busy_until {
             return None;
         }
-        for knocks in &mut self.knocks {
-            while knocks.pop_front_if(|oldest| now - oldest.at > PATIENCE).is_some() {}
+        for queue in 0..self.knocks.len() {
+            while let Some(stale) = self.knocks[queue].pop_front_if(|oldest| now - oldest.at > PATIENCE) {
+                self.count_out(&stale);
+            }
         }
         self.turn ^= 1;
-        let knock = self.knocks[self.turn].pop_back().or_else(|| self.knocks[self.turn ^ 1].pop_back())?;
+        let knock = (0..self.knocks.len()).find_map(|place| self.knocks[place ^ self.turn].pop_back())?;
+        self.count_out(&knock);
         self.busy_until = self.busy_until.max(now - PACE * (BATCH - 1)) + PACE;
         Some(knock)
     }
@@ -127,7 +164,6 @@ impl Endpoint {
         message: &[u8],
     ) {
         let counters = &mut self.shared.counters;
-        let kind = usize::from(relay.is_none());
         if message.len() < crate::noise::OVERHEAD {
             counters.malformed += 1;
         } else if self.relay.as_ref().is_none_or(|own| relay.is_some_and(|id| own.target(id).is_none())) {
@@ -139,12 +175,8 @@ impl Endpoint {
                 self.door.replies.push((offer.session.address, offer.welcome.clone()));
             }
         } else {
-            let knocks = &mut self.door.knocks[kind];
-            if knocks.len() == QUEUE[kind] {
-                knocks.pop_front();
-                counters.turned_away += 1;
-            }
-            knocks.push_back(Knock { at: self.now, from, session, relay, message: message.to_vec() });
+            let knock = Knock { at: self.now, from, session, relay, message: message.to_vec() };
+            counters.turned_away += u64::from(self.door.queue(knock));
         }
     }
 

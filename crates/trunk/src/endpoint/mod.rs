@@ -291,6 +291,11 @@ impl Endpoint {
         self.trunk(peer).map_or(Health::Down, |trunk| trunk.health)
     }
 
+    /// Whether `peer` is silent, and says that it does not know the session.
+    pub fn has_forgotten(&self, peer: Peer) -> bool {
+        self.trunk(peer).is_some_and(Trunk::is_forgotten)
+    }
+
     /// What is known of the way to `peer`, once there has been a session.
     pub fn quality(&self, peer: Peer) -> Option<Quality> {
         let trunk = self.trunk(peer)?;

@@ -96,7 +96,7 @@ impl Trunk {
     }
 
     /// Whether the peer has lost the session. Word of that could be forged, so it counts only with silence.
-    fn is_forgotten(&self) -> bool {
+    pub fn is_forgotten(&self) -> bool {
         self.health >= Health::Silent && self.session.as_ref().is_some_and(Session::is_disowned)
     }
 

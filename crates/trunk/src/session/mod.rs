@@ -92,7 +92,7 @@ struct Outflow {
 struct Challenge {
     token: [u8; 8],
     /// The bytes that may be sent there meanwhile.
-    credit: i64,
+    credit: usize,
 }
 
 pub struct Session {
@@ -188,7 +188,7 @@ impl Session {
         self.watch.start_run(now, &outlook);
     }
 
-    /// Sends to `address` from now on, but little until the caller there has echoed `token`.
+    /// Sends to `address` from now on, but only challenges until the caller there has echoed `token`.
     pub fn roam(&mut self, address: SocketAddr, token: [u8; 8], received: usize) {
         self.address = address;
         self.challenge = Some(Challenge { token, credit: 0 });
@@ -254,10 +254,10 @@ impl Session {
         self.outflow.as_ref()?.congestion.as_deref()
     }
 
-    /// An unproven address is sent at most three times what came from it, as in RFC 9000.
+    /// An unproven address may be a victim's, so it is sent no more than came from it.
     fn credit(&mut self, received: usize) {
         if let Some(challenge) = &mut self.challenge {
-            challenge.credit += 3 * received as i64;
+            challenge.credit += received;
         }
     }
 

@@ -3,7 +3,7 @@
 use wire::{IP_UDP_OVERHEAD, Instant, MAX_DATAGRAM, Outbox, Purpose, Span};
 
 use super::flight::Answer;
-use super::{Outflow, REST_AFTER, Session, Shared, Side, outlook};
+use super::{Challenge, Outflow, REST_AFTER, Session, Shared, Side, outlook};
 use crate::Repair;
 use crate::format::{Cargo, FRAME, Label, MAX_BUNDLE};
 use crate::repair::{Encoder, Need};
@@ -12,6 +12,8 @@ use crate::repair::{Encoder, Need};
 const ACK_SPACING: Span = Span::from_millis(2);
 /// What a datagram has room for beside the longest bundle, a token and a resend's distance.
 const ACK_ROOM: usize = MAX_DATAGRAM - FRAME - MAX_BUNDLE - 8 - 5;
+/// A datagram with a token and nothing else. It is shorter than any that a caller sends.
+const CHALLENGE: usize = FRAME + 8;
 /// Bundles this near the longest of their batch are padded to it, so that one send can segment them all.
 const MOST_PADDING: usize = 40;
 /// How often resends that wait for the budget are looked at again.
@@ -102,7 +104,7 @@ impl Session {
     }
 
     fn may_send(&self) -> bool {
-        self.challenge.as_ref().is_none_or(|challenge| challenge.credit > 0)
+        self.challenge.is_none()
     }
 
     fn flush_at(&self, outflow: &Outflow) -> Instant {
@@ -209,6 +211,14 @@ impl Session {
             self.receipts.write_ack(now, &mut shared.scratch, &mut shared.ack);
         }
         let urgent = has_room && now >= self.probe_at();
+        if let Some(Challenge { credit, .. }) = self.challenge {
+            if CHALLENGE + shared.ack.len() > credit {
+                shared.ack.clear();
+            }
+            // One that has not been paid for is as good as lost on the way.
+            let out = if CHALLENGE <= credit { out } else { &mut Outbox::default() };
+            return self.seal(now, load, purpose, urgent, out, shared);
+        }
         if is_bare || shared.ack.len() <= ACK_ROOM {
             return self.seal(now, load, purpose, urgent, out, shared);
         }
@@ -265,7 +275,7 @@ impl Session {
         self.watch.note_sent(now, answer);
         self.meter.add(now, size + IP_UDP_OVERHEAD);
         if let Some(challenge) = &mut self.challenge {
-            challenge.credit -= size as i64;
+            challenge.credit = challenge.credit.saturating_sub(size);
         }
         shared.counters.sent += 1;
         shared.counters.probes += u64::from(purpose == Purpose::Probe);

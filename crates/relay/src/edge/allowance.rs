@@ -1,0 +1,95 @@
+//! What one leg may send. It outlives the leg's sessions, so that leaving and coming back wins nothing.
+
+use wire::access::Trickle;
+use wire::{Bucket, Class, Instant, Kind, Rate, Span};
+
+/// A leg may run this far ahead of its class: a key frame, and a replay from its last edge on top.
+const BURST: Span = Span::from_millis(600);
+
+/// A burst is no more than a key frame until the leg is this far ahead. Beyond that it is sure of its way only
+/// while it would fill no more than half of a link's queue.
+const KEY_FRAME: Span = Span::from_millis(200);
+const HALF_A_QUEUE: Span = Span::from_millis(50);
+
+/// Audio may run this much further, so that a leg which sends too much video loses only video.
+const AUDIO_HEADROOM: Span = Span::from_millis(100);
+
+/// Beyond its class, a leg may send this much as spare frames: enough for the richest audio codecs.
+const EXCESS: Rate = Rate::from_kbps(384);
+
+/// What a frame costs a link beyond its body, as the classes' rates count it.
+const FRAME_OVERHEAD: usize = 85;
+
+/// What a caller may send besides media. The burst holds several of the largest control messages.
+const CONTROL: Rate = Rate::from_kbps(256);
+const CONTROL_BURST: Span = Span::from_secs(2);
+
+/// Each signal counts as at least this many bytes, since it costs more than its size.
+const SIGNAL_BYTES: usize = 200;
+
+/// No room is reserved for control, so all but this much travels as spare. The burst is one largest message.
+const SURE_CONTROL: Rate = Rate::from_kbps(32);
+const SURE_CONTROL_BURST: Span = Span::from_millis(4_500);
+
+/// One small fetch brings up to 32 letters, so fetches wait while the answers run ahead of this: twice the
+/// rate at which letters can be written. The burst is 256 kB.
+const MAIL: Rate = Rate::from_kbps(512);
+const MAIL_BURST: Span = Span::from_secs(4);
+
+#[derive(Default)]
+pub(super) struct Allowance {
+    pub trickle: Trickle,
+    class: Bucket,
+    excess: Bucket,
+    control: Bucket,
+    sure_control: Bucket,
+    mail: Bucket,
+}
+
+impl Allowance {
+    /// Whether a media frame is within the leg's class.
+    pub fn covers(&mut self, now: Instant, class: Class, kind: Kind, bytes: usize) -> bool {
+        let has_claim = kind == Kind::Audio || class == Class::Video;
+        has_claim && self.class.take(now, bytes + FRAME_OVERHEAD, class.rate(), depth(kind))
+    }
+
+    /// Whether a burst that it covers has grown too long for the `thinnest` link on its way.
+    pub fn swamps(&self, now: Instant, class: Class, thinnest: impl FnOnce() -> Option<Rate>) -> bool {
+        let ahead = self.class.debt(now);
+        ahead > KEY_FRAME
+            && thinnest().is_some_and(|link| class.rate().bytes_in(ahead) > link.bytes_in(HALF_A_QUEUE))
+    }
+
+    /// Whether a frame that is not covered may go as a spare frame.
+    pub fn tolerates(&mut self, now: Instant, kind: Kind, bytes: usize) -> bool {
+        self.excess.take(now, bytes + FRAME_OVERHEAD, EXCESS, depth(kind))
+    }
+
+    /// Whether a parcel that is not media is heeded at all.
+    pub fn heeds(&mut self, now: Instant, bytes: usize) -> bool {
+        self.control.take(now, bytes.max(SIGNAL_BYTES), CONTROL, CONTROL_BURST)
+    }
+
+    /// Whether a control frame has the same right of way as admitted media.
+    pub fn assures(&mut self, now: Instant, bytes: usize) -> bool {
+        self.sure_control.take(now, bytes + FRAME_OVERHEAD, SURE_CONTROL, SURE_CONTROL_BURST)
+    }
+
+    pub fn may_fetch(&self, now: Instant) -> bool {
+        self.mail.debt(now) < MAIL_BURST
+    }
+
+    pub fn note_letter(&mut self, now: Instant, bytes: usize) {
+        self.mail.charge(now, bytes, MAIL, Span(u64::MAX));
+    }
+
+    /// Whether a new one would allow more.
+    pub fn is_in_debt(&self, now: Instant) -> bool {
+        let Self { class, excess, control, sure_control, mail, .. } = self;
+        [class, excess, control, sure_control, mail].iter().any(|it| it.debt(now) > Span::ZERO)
+    }
+}
+
+fn depth(kind: Kind) -> Span {
+    if kind == Kind::Audio { BURST + AUDIO_HEADROOM } else { BURST }
+}
