@@ -1,10 +1,13 @@
 //! Sending: `sendmmsg`, where each message may be a run of datagrams to one peer (GSO).
 
+use std::hash::BuildHasher;
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
+
+use rustc_hash::FxBuildHasher;
 
 use super::address::RawAddress;
 use super::{Control, Plain, Socket};
@@ -21,6 +24,9 @@ const RUN_BYTES: usize = 65_000;
 /// Room for one batch of output. One serves any number of sockets, in turn.
 #[derive(Default)]
 pub struct Sender {
+    /// For each datagram of a batch, a hash of its peer above its place in the batch.
+    order: Vec<u32>,
+    peers: Vec<SocketAddr>,
     runs: Vec<Run>,
     headers: Vec<libc::mmsghdr>,
 }
@@ -88,8 +94,8 @@ impl Sender {
         Self::default()
     }
 
-    /// Sends `datagrams` in order, and says how many the kernel refused. Those are lost, as they
-    /// could have been a hop later: waiting for room would only make all the others late.
+    /// Sends `datagrams`, each peer's in order, and says how many the kernel refused. Those are lost, as
+    /// they could have been a hop later: waiting for room would only make all the others late.
     pub fn send<'a>(
         &mut self,
         socket: &Socket,
@@ -98,18 +104,35 @@ impl Sender {
         let mut datagrams = datagrams.into_iter().peekable();
         let mut refused = 0;
         while datagrams.peek().is_some() {
-            let mut batch = [IoSlice::new(&[]); BATCH];
-            let segments = socket.segments.load(Relaxed);
-            self.runs.clear();
-            for (at, (to, datagram)) in datagrams.by_ref().take(BATCH).enumerate() {
-                batch[at] = IoSlice::new(datagram);
-                if !(segments && self.runs.last_mut().is_some_and(|run| run.extend(to, datagram.len()))) {
-                    self.runs.push(Run::starting(at, to, datagram.len()));
-                }
+            let mut given = [IoSlice::new(&[]); BATCH];
+            self.peers.clear();
+            for (place, (to, datagram)) in given.iter_mut().zip(&mut datagrams) {
+                *place = IoSlice::new(datagram);
+                self.peers.push(to);
             }
+            let batch = self.form_runs(&given, socket.segments.load(Relaxed));
             refused += self.flush(socket, &batch);
         }
         refused
+    }
+
+    /// Brings each peer's datagrams together: many callers may be behind one socket, as a TURN server's are.
+    fn form_runs<'a>(&mut self, given: &[IoSlice<'a>; BATCH], segments: bool) -> [IoSlice<'a>; BATCH] {
+        let key = |(to, place)| FxBuildHasher.hash_one(to) as u32 / BATCH as u32 * BATCH as u32 + place;
+        self.order.clear();
+        self.order.extend(self.peers.iter().zip(0..).map(key));
+        self.order.sort_unstable();
+
+        let mut batch = [IoSlice::new(&[]); BATCH];
+        self.runs.clear();
+        for (at, place) in self.order.iter().map(|&key| key as usize % BATCH).enumerate() {
+            let (to, size) = (self.peers[place], given[place].len());
+            batch[at] = given[place];
+            if !(segments && self.runs.last_mut().is_some_and(|run| run.extend(to, size))) {
+                self.runs.push(Run::starting(at, to, size));
+            }
+        }
+        batch
     }
 
     fn flush(&mut self, socket: &Socket, batch: &[IoSlice]) -> usize {
