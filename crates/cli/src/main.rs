@@ -76,7 +76,13 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    outcome::conclude(match Command::parse() {
+    let command = Command::parse();
+    // The first touch of a huge page can stop a thread for long enough to be heard, above all in a virtual
+    // machine. Only virtual time can afford that. See journal/huge-pages-and-stalls.md.
+    if !matches!(command, Command::Sim(_)) {
+        nix::sys::prctl::set_thp_disable(true).ok();
+    }
+    outcome::conclude(match command {
         Command::Demo(args) => args.run(),
         Command::Check(args) => args.run(),
         Command::Relay(args) => args.run(),
