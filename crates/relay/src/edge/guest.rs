@@ -234,6 +234,7 @@ impl Guest {
     pub fn attend(&mut self, cx: &mut Context) {
         let Some(host) = &mut self.host else { return };
         let Some(next) = host.attend(cx) else {
+            host.end(cx, "left");
             self.host = None;
             return;
         };

@@ -16,6 +16,9 @@ use crate::signal::Signal;
 /// How soon it asks again, whether it was denied or not answered.
 const ASK_AGAIN: Span = Span::from_secs(1);
 
+/// Always the same, so that each ask replaces the last, and a caller that keeps attaching piles up no grants.
+const ATTEMPT: u32 = u32::MAX;
+
 pub(super) struct Lodging {
     /// The link is asked for in one direction only, since the steward of the other may be dead.
     /// A call's two directions are alike, so the one stands for both.
@@ -33,7 +36,7 @@ impl Lodging {
             Path::new([here, home]).filter(|_| is_away && cx.switch.policy.steering == Steering::Reserved)?;
         let (route, held) =
             (Route { primary, backup: None }, Some(Route { primary: Path::at(home), backup: None }));
-        let ask = Ask { leg: pass.leg, attempt: cx.roll() as u32, class: pass.class, route, held };
+        let ask = Ask { leg: pass.leg, attempt: ATTEMPT, class: pass.class, route, held };
         Some(Box::new(Self { ask, is_granted: false, is_denied: false, next_ask: cx.now }))
     }
 }

@@ -139,3 +139,22 @@ fn small_fetches_can_not_draw_a_flood_of_letters_across_the_overlay() {
     let kbps = letters * MAX_LETTER * 8 / 10_000;
     assert!((400..900).contains(&kbps), "{kbps} kbit/s");
 }
+
+#[test]
+fn attaching_again_and_again_piles_up_no_grants() {
+    for is_at_home in [true, false] {
+        let mut world = three_sites(1_000.0);
+        let plot = Plot::hatch(&mut world, Class::Video, [1, 2]);
+        let caller = plot.resume(&mut world, relay(is_at_home.into(), 0));
+        world.kill(plot.parties[0]);
+        world.run(Span::from_secs(32));
+        let (before, mut most) = (streams_held(&world), 0.0_f64);
+        for turn in 0..200 {
+            world.rogue(caller).stand_by();
+            world.rogue(caller).attach((turn % 2 == 0).then(|| plot.tickets[0].clone()), None);
+            world.run(ms(20));
+            most = most.max(streams_held(&world));
+        }
+        assert!(most <= 2.0 * before, "{most} streams, where there were {before}");
+    }
+}

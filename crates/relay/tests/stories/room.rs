@@ -1,6 +1,6 @@
 //! Room comes back when its holder has gone, and is never given out twice.
 
-use siege::{World, address, directory};
+use siege::{World, address, directory, relay};
 use wire::{Class, RelayId, SiteId, Span};
 
 use crate::{ms, streams_held, three_sites};
@@ -88,4 +88,17 @@ fn a_steward_that_was_paused_grants_nothing_until_it_has_heard_the_claims_again(
         assert!(second.iter().all(|&party| world.phone(party).is_refused), "after {wait} ms");
         assert_eq!((streams_held(&world), world.lost(first)), (2.0, 0));
     }
+}
+
+#[test]
+fn a_caller_that_is_refused_away_from_home_and_lingers_leaves_no_room_held() {
+    let mut fleet = directory(&[1, 1, 1], 100.0);
+    fleet.links.extend([0, 1].map(|site| ((SiteId(site), SiteId(2)), wire::Rate::from_mbps(1.0))));
+    let mut world = World::new(fleet);
+    let [a, b] = world.mint(Class::Video, [1, 2]);
+    let parties = [(relay(0, 0), a), (relay(2, 0), b)]
+        .map(|(edge, it)| crate::attach(&mut world, edge, &it.token, None));
+    world.run(Span::from_secs(10));
+    assert!(matches!(world.rogue(parties[0]).state(), Some(wire::access::State::Refused(_))));
+    assert!(has_empty_ledgers(&world));
 }
