@@ -37,7 +37,7 @@ impl Gateway {
             && let Some(trunk) = switch.neighbours.quality(far)
             && let Some(link) = switch.links.get_mut(far.site.index()).filter(|link| link.is_served)
         {
-            link.on_congestion(now, delivered, &trunk);
+            link.on_congestion(now, delivered, &trunk, switch.egress.is_overfull(now));
         }
         self.report(now, switch, Some(far.site));
     }

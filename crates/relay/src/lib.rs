@@ -40,6 +40,9 @@ const TICK: Span = Span::from_millis(100);
 /// It is well under the time for which a new steward grants nothing.
 const ABSENCE: Span = Span::from_millis(1_500);
 
+/// A link that must shed this many more percent of its calls at once has been dropping packets.
+const OVERFLOW: u8 = 25;
+
 /// A draining relay is done when it has carried no media for this long, or in any case after `LONGEST_DRAIN`.
 const QUIET: Span = Span::from_millis(600);
 const LONGEST_DRAIN: Span = Span::from_millis(3_800);
@@ -242,7 +245,11 @@ impl Relay {
             else {
                 continue;
             };
+            let is_served = link.is_served;
             link.relief.follow(now, is.shed);
+            if is_served && is.shed.percent >= was.shed.percent + OVERFLOW {
+                self.switch.on_overflow(now, to);
+            }
             if self.steward.is_in_office() && (was.standing, was.shed) != (is.standing, is.shed) {
                 let to = self.switch.directory.site_name(to).to_owned();
                 self.switch.notice(Notice::Link { to, standing: is.standing, shed: is.shed.percent });

@@ -41,3 +41,17 @@ fn a_drain_does_not_send_away_a_caller_that_is_about_to_be_admitted() {
     let report = run(include_str!("found/sent-away-by-a-drain.toml"));
     assert_eq!(report.promises.control, Verdict::Held, "{report}");
 }
+
+/// A site's only relay paused, and its callers' video, on its way to the next site, drowned their own audio.
+#[test]
+fn callers_whose_site_is_dark_give_up_video_that_the_link_has_no_room_for() {
+    let report = run(include_str!("found/refugees-on-a-thin-link.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// Audio left a congested link as spare frames, which the next gateway had no room for.
+#[test]
+fn audio_leaves_a_congested_link_only_for_room_that_is_its_own() {
+    let report = run(include_str!("found/audio-sent-round-as-spare.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}

@@ -5,7 +5,7 @@ use wire::access::Up;
 use wire::{Instant, Span};
 
 use super::Attachment;
-use super::edges::{Edge, Session, Standing};
+use super::edges::{Edge, Merit, Session, Standing};
 use super::moving::{OWN_FAULT, STANDBY_PROBE};
 use crate::backoff::Backoff;
 
@@ -30,6 +30,9 @@ const REDIAL: [Span; 2] = [Span::from_secs(1), Span::from_secs(16)];
 /// The edge may die while the caller is cut off, so the others are asked often enough to keep that unheard.
 const PROBE_WHILE_CUT_OFF: Span = Span::from_millis(100);
 
+/// Comes after every relay.
+const NOWHERE: Merit = (usize::MAX, 0);
+
 /// What is lacking, least urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
@@ -47,8 +50,10 @@ impl Attachment {
     /// Dials, and hangs up, as the present need demands.
     pub(super) fn tend_sessions(&mut self, now: Instant) {
         let spare = self.runner_up(now).map(|at| &self.edges[at]).filter(|it| !it.is_dismissed());
-        let reach =
-            spare.map_or(usize::MAX, |it| it.distance + usize::from(it.standing(now) > Standing::Fit));
+        let reach = spare.map_or(NOWHERE, |it| match it.standing(now) {
+            Standing::Fit => it.merit(),
+            Standing::Poor | Standing::Dead => (it.distance + 1, 0),
+        });
         let need = self.need(now, reach);
         if need > self.need {
             let [least, most] = STANDBY_DELAY;
@@ -76,28 +81,28 @@ impl Attachment {
         }
     }
 
-    /// Only a relay nearer than `reach` would be better than the best that could take over now.
-    fn need(&self, now: Instant, reach: usize) -> Need {
+    /// Only a relay that comes before `reach` would be better than the best that could take over now.
+    fn need(&self, now: Instant, reach: Merit) -> Need {
         let Some(edge) = self.edge.map(|at| &self.edges[at]) else {
             return if self.runner_up(now).is_some() { Need::Standby } else { Need::Anything };
         };
         let mut others = self.edges.iter().filter(|other| other.hint.id != edge.hint.id);
         match edge.standing(now) {
             Standing::Dead => Need::Anything,
-            Standing::Poor if reach > edge.distance => Need::Successor,
-            _ if !others.any(|other| other.distance < reach) => Need::Nothing,
-            _ if reach == usize::MAX => Need::Standby,
+            Standing::Poor if reach.0 > edge.distance => Need::Successor,
+            _ if !others.any(|other| other.merit() < reach) => Need::Nothing,
+            _ if reach == NOWHERE => Need::Standby,
             _ => Need::BetterStandby,
         }
     }
 
-    fn dial_more(&mut self, now: Instant, reach: usize) {
+    fn dial_more(&mut self, now: Instant, reach: Merit) {
         let ringing = self.edges.iter().filter(|edge| edge.is_ringing()).count();
         if self.need == Need::BetterStandby && ringing > 0 {
             return;
         }
         let urgent = self.need >= Need::Successor;
-        self.dial_first(now, |edge| edge.distance < reach && (urgent || edge.redial.is_due(now)));
+        self.dial_first(now, |edge| edge.merit() < reach && (urgent || edge.redial.is_due(now)));
         if self.need == Need::Anything {
             self.dial_first(now, |edge| edge.distance == 0);
             // Siblings that fall silent together are likely to have lost their whole site.
@@ -128,11 +133,11 @@ impl Attachment {
         edge.session = Some(Session::new(now, id));
     }
 
-    fn drop_if_useless(&mut self, now: Instant, at: usize, reach: usize) {
+    fn drop_if_useless(&mut self, now: Instant, at: usize, reach: Merit) {
         let has_role = [self.edge, self.standby].contains(&Some(at));
         let unsettled = self.need == Need::Anything || !self.admission.is_attached();
         let edge = &mut self.edges[at];
-        let (standing, distance) = (edge.standing(now), edge.distance);
+        let (standing, merit) = (edge.standing(now), edge.merit());
         let Some(session) = &mut edge.session else { return };
         if has_role || unsettled {
             session.needed = now;
@@ -149,7 +154,7 @@ impl Attachment {
             }
         } else if now - session.since >= RINGING {
             self.drop_session(now, at, true);
-        } else if distance >= reach && !unsettled {
+        } else if merit >= reach && !unsettled {
             self.drop_session(now, at, false);
         }
     }

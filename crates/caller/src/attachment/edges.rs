@@ -16,6 +16,9 @@ pub enum Standing {
     Dead,
 }
 
+/// Orders the relays by how much they are wanted when all is well, best first.
+pub type Merit = (usize, usize);
+
 /// A trunk to an edge.
 pub struct Session {
     pub id: AccessId,
@@ -54,6 +57,8 @@ pub struct Edge {
     pub hint: EdgeHint,
     /// 0 at the home site, 1 at the next, and so on.
     pub distance: usize,
+    /// Its place in the credential.
+    rank: usize,
     pub session: Option<Session>,
     /// When it is worth dialling again.
     pub redial: Backoff,
@@ -66,6 +71,7 @@ impl Edge {
     pub fn all(hints: &[EdgeHint]) -> Vec<Self> {
         let edge = |(rank, hint): (usize, &EdgeHint)| Self {
             hint: hint.clone(),
+            rank,
             distance: hints[..=rank].windows(2).filter(|pair| pair[0].id.site != pair[1].id.site).count(),
             session: None,
             redial: Backoff::default(),
@@ -83,6 +89,12 @@ impl Edge {
             Some(session) if session.health == Health::Lossy => Standing::Poor,
             _ => Standing::Dead,
         }
+    }
+
+    /// At home the credential's order counts too. It spreads a site's callers and their standbys evenly,
+    /// so going back to it after a failure is what leaves room for the next one.
+    pub fn merit(&self) -> Merit {
+        (self.distance, if self.distance == 0 { self.rank } else { 0 })
     }
 
     pub fn is_connected(&self) -> bool {

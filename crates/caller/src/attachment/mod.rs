@@ -187,14 +187,14 @@ impl Attachment {
     }
 
     fn next_review(&self, now: Instant) -> Span {
-        let Some(edge) = self.edge.map(|at| &self.edges[at]) else {
+        if self.edge.is_none() {
             let choosing = !self.admission.has_asked() && self.need < Need::Anything;
             return if choosing { REVIEW_ON_JOINING } else { REVIEW };
-        };
+        }
         let roles = 1 + usize::from(self.standby.is_some());
         let mut connected = self.edges.iter().filter(|edge| edge.session.is_some());
         let calm = self.need == Need::Nothing
-            && edge.distance == 0
+            && self.edge == Some(0)
             && connected.clone().count() == roles
             && connected.all(|edge| edge.standing(now) == Standing::Fit);
         if calm { Span(u64::MAX) } else { REVIEW }

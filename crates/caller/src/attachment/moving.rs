@@ -59,7 +59,7 @@ impl Attachment {
         let working = others.filter(|&at| self.edges[at].standing(now) < Standing::Dead);
         working.min_by_key(|&at| {
             let edge = &self.edges[at];
-            (edge.is_dismissed(), edge.distance, edge.standing(now), Some(at) != self.standby)
+            (edge.is_dismissed(), edge.distance, edge.standing(now), edge.merit(), Some(at) != self.standby)
         })
     }
 
@@ -130,14 +130,15 @@ impl Attachment {
                     && self.round_trip(at) > self.round_trip(next) + WORTH_A_DETOUR
             }
             (Standing::Fit, Standing::Fit) => {
-                let is_suffering = self.admission.is_video_shed()
-                    || self.round_trip(at) > self.round_trip(next) + WORTH_A_DETOUR;
+                let is_suffering = edge.distance > 0
+                    && (self.admission.is_video_shed()
+                        || self.round_trip(at) > self.round_trip(next) + WORTH_A_DETOUR);
                 let wait = if is_suffering {
                     HOME_READY.scaled(1.0 + self.lot)
                 } else {
                     HOME_STEADY + HOME_SPREAD.scaled(self.lot)
                 };
-                candidate.distance < edge.distance && now - since >= wait
+                candidate.merit() < edge.merit() && now - since >= wait
             }
             _ => false,
         }

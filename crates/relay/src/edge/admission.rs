@@ -10,6 +10,7 @@ use super::host::Stage;
 use super::{Context, Host};
 use crate::Steering;
 use crate::signal::Signal;
+use crate::switch::{Switch, Tier};
 
 /// What a steward said was full is not asked for again for this long.
 const SHORTAGE_LIFE: Span = Span::from_secs(2);
@@ -37,6 +38,9 @@ const UNEVENNESS: f64 = 1.12;
 /// So a site's edges together make one such ask in this time, and may save up this much of them.
 const TURN: Span = Span::from_micros(50);
 const SAVED_TURNS: Span = Span::from_millis(50);
+
+/// The share of an edge's own rate beyond which it sends on the callers that flee to it.
+const OVERRUN: f64 = 0.9;
 
 /// What stewards have lately said is full. One call's answer saves the others a round trip.
 #[derive(Default)]
@@ -148,6 +152,15 @@ pub(super) fn is_crowded(cx: &Context) -> bool {
     let tariff = Tariff::of_site(directory, site);
     let share = tariff.capacity.scaled(UNEVENNESS) / (cx.switch.neighbours.mates.len() as u64 + 1);
     cx.switch.policy.steering == Steering::Reserved && tariff.price(cx.desk.holdings.load()) * 2 >= share
+}
+
+/// Whether so many callers have fled to this edge that some should go on to its siblings. The site has
+/// room for them all, but after one failure their standbys are no longer spread evenly.
+pub(super) fn is_overrun(cx: &Context) -> bool {
+    let Switch { me, directory, neighbours, .. } = &*cx.switch;
+    let load = Tariff::of_site(directory, me.site).price(cx.desk.holdings.load()) * 2;
+    directory.member(*me).is_some_and(|me| load > me.rate.scaled(OVERRUN))
+        && neighbours.mates.iter().any(|&mate| neighbours.tier(cx.now, mate) < Tier::Leaving)
 }
 
 impl Host {

@@ -177,6 +177,7 @@ impl Guest {
         ticket: Option<&Ticket>,
         hung_up: bool,
     ) {
+        let is_resuming = self.host.is_none() && ticket.is_some();
         if self.host.is_none() {
             let admission = ticket.and_then(|ticket| cx.desk.seal.open(ticket, self.pass.leg));
             cx.switch.counters.bad_tickets += u64::from(ticket.is_some() && admission.is_none());
@@ -196,7 +197,9 @@ impl Guest {
             let standby = standby.filter(|&standby| cx.switch.directory.member(standby).is_some());
             host.on_attach(cx, epoch, standby, hung_up);
         }
-        if cx.desk.is_draining && !self.awaits_admission() {
+        if (cx.desk.is_draining && !self.awaits_admission())
+            || (is_resuming && super::admission::is_overrun(cx))
+        {
             cx.switch.tell_caller(cx.now, self.id, &Down::Elsewhere);
         }
         self.attend(cx);

@@ -77,6 +77,10 @@ impl Switch {
         self.forward(now, frame)
     }
 
+    pub(super) fn has_way_round(&mut self, far: SiteId) -> bool {
+        self.way_round(far, far, 0).is_some_and(|path| self.table.delay(&path) < USABLE_AGE / 2)
+    }
+
     fn is_open(&self, now: Instant, header: &Header, backup: &Path) -> bool {
         backup.links().next().is_some_and(|(from, to)| {
             let is_cut = self.links.get(to.index()).is_none_or(Link::is_cut);

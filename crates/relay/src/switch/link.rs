@@ -182,7 +182,11 @@ impl Link {
     }
 
     /// A queue is building on the link, which delivers only this share of what it is sent.
-    pub fn on_congestion(&mut self, now: Instant, delivered: f32, trunk: &Quality) {
+    pub fn on_congestion(&mut self, now: Instant, delivered: f32, trunk: &Quality, is_relay_full: bool) {
+        // A queue at this relay's own way out shows on every trunk, and moving calls between links won't drain it.
+        if is_relay_full {
+            return;
+        }
         let (rtt, loss) = (trunk.rtt, trunk.loss);
         let is_recent = |at: Instant| now < at + rtt + SIGN_AGE;
         let (after_burst, is_stuck) = (is_recent(self.last_burst), is_recent(self.last_stuck));

@@ -64,7 +64,7 @@ pub(crate) struct Switch {
     pub events: VecDeque<Event>,
     pub last_media: Instant,
     /// What this relay may send in all.
-    egress: Room,
+    pub egress: Room,
     backlog: Backlog,
     signal_paths: Cached,
 }

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use trunk::{Health, Parcels, Peer, Repair};
-use wire::{Header, Instant, RelayId, Span};
+use wire::{Header, Instant, RelayId, SiteId, Span};
 
 use super::{Frame, Switch};
 use crate::Notice;
@@ -19,9 +19,16 @@ const LEAST_PER_TURN: usize = 16;
 /// Frames waiting to be replayed.
 #[derive(Default)]
 pub(super) struct Backlog {
-    frames: VecDeque<(Instant, Vec<u8>)>,
+    frames: VecDeque<Unanswered>,
     per_turn: usize,
     next_turn: Instant,
+}
+
+struct Unanswered {
+    born: Instant,
+    bytes: Vec<u8>,
+    /// The congested link that it must not be put on again.
+    avoids: Option<SiteId>,
 }
 
 impl Switch {
@@ -37,7 +44,7 @@ impl Switch {
         }
         self.reconsider(now, relay);
         if health >= Health::Silent {
-            self.reclaim(now, relay);
+            self.reclaim(now, relay, None);
         }
         self.notice(Notice::Trunk { peer: self.directory.relay_name(relay), health: health_name(health) });
     }
@@ -46,13 +53,23 @@ impl Switch {
     pub fn on_restart(&mut self, now: Instant, relay: RelayId) {
         self.neighbours.set_leaving(now, relay, false);
         self.reconsider(now, relay);
-        self.reclaim(now, relay);
+        self.reclaim(now, relay, None);
     }
 
     /// `relay` is draining.
     pub fn on_leaving(&mut self, now: Instant, relay: RelayId) {
         self.neighbours.set_leaving(now, relay, true);
         self.reconsider(now, relay);
+    }
+
+    /// The link to `far` has begun to shed calls. Its queue has been overflowing for a round trip
+    /// already, and has no room for resends, so what it has not acknowledged is sent round it.
+    pub fn on_overflow(&mut self, now: Instant, far: SiteId) {
+        if self.policy.makes_detours() && self.has_way_round(far) {
+            for relay in self.links[far.index()].far.ranked.clone() {
+                self.reclaim(now, relay, Some(far));
+            }
+        }
     }
 
     fn reconsider(&mut self, now: Instant, relay: RelayId) {
@@ -66,12 +83,16 @@ impl Switch {
         }
     }
 
-    fn reclaim(&mut self, now: Instant, relay: RelayId) {
+    fn reclaim(&mut self, now: Instant, relay: RelayId, avoids: Option<SiteId>) {
         let mut unanswered = Parcels::default();
         self.endpoint().reclaim(now, Peer::Relay(relay), &mut unanswered);
         if self.policy.repair != Repair::Off {
             let Backlog { frames, per_turn, .. } = &mut self.backlog;
-            frames.extend(unanswered.iter().map(|(born, bytes)| (born, bytes.to_vec())));
+            frames.extend(unanswered.iter().map(|(born, bytes)| Unanswered {
+                born,
+                bytes: bytes.to_vec(),
+                avoids,
+            }));
             *per_turn = LEAST_PER_TURN.max(frames.len() / TURNS);
         }
     }
@@ -83,7 +104,7 @@ impl Switch {
         }
         self.backlog.next_turn = now + TURN;
         for _ in 0..self.backlog.per_turn {
-            let Some((born, bytes)) = self.backlog.frames.pop_front() else {
+            let Some(Unanswered { born, bytes, avoids }) = self.backlog.frames.pop_front() else {
                 self.backlog = Backlog::default();
                 return;
             };
@@ -92,12 +113,17 @@ impl Switch {
             {
                 header.spare = header.kind.is_media();
                 let shed = self.counters.shed;
-                if self.forward(now, Frame { header, born, body, via: self.me }) {
+                let frame = Frame { header, born, body, via: self.me };
+                let was_sent = match avoids {
+                    Some(far) => self.detour(now, frame, far),
+                    None => self.forward(now, frame),
+                };
+                if was_sent {
                     self.counters.replayed += 1;
                 } else if self.counters.shed > shed {
                     // There may be room for it before it is too late.
                     self.counters.shed = shed;
-                    self.backlog.frames.push_back((born, bytes));
+                    self.backlog.frames.push_back(Unanswered { born, bytes, avoids });
                 }
             }
         }
