@@ -2,7 +2,7 @@
 //!
 //! They cover the time until the ingress edge hears of the failure, and need no word from anyone.
 
-use wire::{Address, Header, Instant, Kind, LIFETIME, Path, SiteId, Span};
+use wire::{Address, Header, Instant, LIFETIME, Path, SiteId, Span};
 
 use super::link::DETOURS;
 use super::{Frame, Link, Switch, planner};
@@ -25,13 +25,13 @@ impl Switch {
     }
 
     /// Sends a frame round a link that is only congested, if that is sure to be better than crossing it.
-    pub(super) fn relieve(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {
+    pub(super) fn relieve(&mut self, now: Instant, frame: Frame, next: SiteId, is_doomed: bool) -> bool {
         let backup = frame.header.backup.filter(|backup| self.is_open(now, &frame.header, backup));
         let by = frame.born + USABLE_AGE;
         match (backup, frame.diverted().filter(|_| self.policy.makes_detours())) {
             (Some(backup), Some(frame)) => self.send_round(now, frame, backup, by),
-            // A spare frame may be dropped further on, which audio can't afford while the link still works.
-            (None, Some(_)) if frame.header.kind == Kind::Video => self.go_round(now, frame, next, by),
+            // A spare frame may be dropped further on, which is a gain only for one that would be dropped here.
+            (None, Some(_)) if is_doomed => self.go_round(now, frame, next, by),
             _ => false,
         }
     }

@@ -96,18 +96,23 @@ impl Switch {
         }
 
         if self.is_shed(now, &frame.header, next) {
-            if self.relieve(now, frame, next) {
+            let is_doomed =
+                frame.header.kind == Kind::Video && self.links[next.index()].relief.shed(now).is_dire;
+            if self.relieve(now, frame, next, is_doomed) {
                 return true;
             }
-            let link = &mut self.links[next.index()];
-            if frame.header.kind == Kind::Video && link.relief.shed(now).is_dire {
+            if is_doomed {
                 self.counters.shed += 1;
                 return false;
             }
-            link.last_stuck = now;
+            self.links[next.index()].last_stuck = now;
         }
         match self.links[next.index()].trust(now, &self.neighbours) {
-            Trust::Clear => self.send_across(now, frame, next, true),
+            // A replay that finds its link full may find its backup empty.
+            Trust::Clear => {
+                self.send_across(now, frame, next, true)
+                    || (frame.header.spare && frame.header.backup.is_some() && self.detour(now, frame, next))
+            }
             // Either the sibling or the detour will do, and waiting to learn which costs a round trip.
             Trust::Doubted => {
                 let went_round = self.detour(now, frame, next);

@@ -14,7 +14,7 @@ use crate::observe::health_name;
 /// and slow enough not to flood the sibling that has just taken on the live traffic too.
 const TURNS: usize = 40;
 const TURN: Span = Span::from_millis(1);
-const LEAST_PER_TURN: usize = 16;
+const LEAST_PER_TURN: usize = 64;
 
 /// Frames waiting to be replayed.
 #[derive(Default)]
