@@ -21,6 +21,7 @@ pub fn align(shelf: &mut Shelf, machines: &[Machine]) -> Clocks {
     for (&[a, b], there) in &quickest {
         steps.extend(quickest.get(&[b, a]).map(|back| (a, b, (there - back) / 2, (there + back).abs() / 2)));
     }
+    let from_packets = steps.len();
     let recorded = |machine: usize| machines[machine].0.clock_error.map(time);
     steps.extend((1..machines.len()).filter_map(|b| Some((0, b, 0, recorded(0)? + recorded(b)?))));
 
@@ -40,7 +41,11 @@ pub fn align(shelf: &mut Shelf, machines: &[Machine]) -> Clocks {
             steps.iter().any(|step| step.0 == a || step.1 == a) && steps.iter().any(|step| step.1 == b);
         direct.chain(tied.then_some(errors[a] + errors[b])).min()
     };
+    // Each pair of machines has its own opinion. How far they differ shows how uneven the two ways really are.
+    let disagreement =
+        |&(a, b, offset, _): &(usize, usize, Time, Time)| (offsets[b] - offsets[a] - offset).abs();
     Clocks {
+        disagreement_ms: steps[..from_packets].iter().map(disagreement).max().map(millis),
         offsets_ms: offsets.iter().copied().map(millis).collect(),
         error_ms: quickest.keys().try_fold(0, |worst, pair| Some(error(pair)?.max(worst))).map(millis),
     }

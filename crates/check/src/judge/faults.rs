@@ -1,6 +1,6 @@
 //! The faults as the judge sees them: when each was in force, its window, and what it excuses.
 
-use scenario::{Action, RelayHarm, Scenario, World};
+use scenario::{Action, RelayHarm, Scenario, StoreTarget, World};
 use serde_json::{Value, json};
 use wire::SiteId;
 
@@ -111,6 +111,8 @@ impl Strike<'_> {
             (Target::Stores(sites), _) => names(sites),
             (Target::AsWritten, Action::Partition([left, right])) => json!([names(left), names(right)]),
             (Target::AsWritten, Action::Callers { group, .. }) => json!(scenario.groups[*group].name),
+            (Target::AsWritten, Action::Store(StoreTarget::Leader, _)) => json!("leader"),
+            (Target::AsWritten, Action::Store(..)) => json!("any"),
             (Target::AsWritten, _) => Value::Null,
         }
     }

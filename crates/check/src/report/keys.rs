@@ -143,6 +143,7 @@ pub struct LeftOut {
 pub struct Clocks {
     pub offsets_ms: Vec<f64>,
     pub error_ms: Option<f64>,
+    pub disagreement_ms: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
