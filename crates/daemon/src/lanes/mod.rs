@@ -5,6 +5,7 @@
 
 mod beat;
 mod lane;
+mod stalls;
 mod worker;
 
 use std::collections::BTreeMap;

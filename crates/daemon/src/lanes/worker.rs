@@ -10,6 +10,7 @@ use wire::{Instant, Span};
 use super::Order;
 use super::beat::Beat;
 use super::lane::{Buffers, Lane};
+use super::stalls::Stalls;
 use crate::clock::Clock;
 use crate::udp::{Bell, Waiter};
 
@@ -30,24 +31,30 @@ impl Worker {
         let mut waiter =
             Waiter::new([bell.as_fd()].into_iter().chain(sockets.iter().map(|socket| socket.as_fd())));
         let mut buffers = Buffers::default();
-        let mut beat = Beat::default();
+        let (mut beat, mut stalls) = (Beat::default(), Stalls::default());
         loop {
             let began = clock.now();
             let received = self.lanes.iter_mut().map(|(lane, _)| lane.turn(&mut buffers)).sum();
             let has_orders = self.obey();
-            match beat.next(began, received) {
-                _ if has_orders => {}
+            let worked = clock.now();
+            stalls.note("working", began, worked);
+            let due = match beat.next(began, received) {
+                _ if has_orders => continue,
                 Some(next) => {
-                    std::thread::sleep((self.earliest(Relay::firm_deadline).min(next) - clock.now()).into())
+                    let due = self.earliest(Relay::firm_deadline).min(next).max(worked);
+                    std::thread::sleep((due - worked).into());
+                    due
                 }
                 None => {
-                    waiter
-                        .wait((self.earliest(Relay::deadline) - clock.now()).min(Span::from_secs(1)).into());
+                    let due = self.earliest(Relay::deadline).clamp(worked, worked + Span::from_secs(1));
+                    waiter.wait((due - worked).into());
                     if waiter.has_input(0) {
                         bell.hush();
                     }
+                    due
                 }
-            }
+            };
+            stalls.note("waking", due, clock.now());
         }
     }
 

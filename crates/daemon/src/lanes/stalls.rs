@@ -1,0 +1,44 @@
+//! Notices when a lane's thread was held up, and logs what the kernel knows of why.
+//!
+//! Peers can't tell a stalled relay from a dead one, so the log must.
+
+use nix::sys::resource::{Usage, UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+use wire::{Instant, Span};
+
+/// A little less than the lateness at which peers begin to suspect a trunk.
+const NOTICEABLE: Span = Span::from_millis(20);
+
+/// The kernel's account is read this often, so it covers a stall and at most this much before it.
+const ACCOUNT_EVERY: Span = Span::from_millis(10);
+
+#[derive(Default)]
+pub(super) struct Stalls {
+    account: Option<(Instant, Usage)>,
+}
+
+impl Stalls {
+    /// The thread should have finished `doing` something at `due`, and did so `now`.
+    pub fn note(&mut self, doing: &str, due: Instant, now: Instant) {
+        if self.account.is_some_and(|(read, _)| now - read < ACCOUNT_EVERY) {
+            return;
+        }
+        let Ok(usage) = getrusage(UsageWho::RUSAGE_THREAD) else { return };
+        if let Some((_, before)) = self.account.replace((now, usage))
+            && now - due > NOTICEABLE
+        {
+            let grew = |figure: fn(&Usage) -> i64| figure(&usage) - figure(&before);
+            tracing::warn!(
+                target: "stall",
+                ms = (now - due).as_millis_f64().round(),
+                doing,
+                user_ms = grew(|usage| usage.user_time().num_milliseconds()),
+                kernel_ms = grew(|usage| usage.system_time().num_milliseconds()),
+                page_faults = grew(|usage| usage.minor_page_faults()),
+                disk_faults = grew(|usage| usage.major_page_faults()),
+                preempted = grew(|usage| usage.involuntary_context_switches()),
+                "a lane was held up"
+            );
+        }
+    }
+}
