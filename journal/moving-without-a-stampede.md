@@ -43,3 +43,8 @@ that has been displaced twice stays where it is for 25 s.
 **Two smaller ones.** Calls that had fled a full link could never return, because it was full of their own backups (median stretch in
 `surge.toml`: 15.8 ms; with an ask credited for what it gives back, 0.8). And the dip in Dublin's plot is displaced calls moving *again*,
 for a millisecond's gain. That low bar now applies only to going home.
+
+**Sending the overflow round.** A link that halves drops packets for a round trip before anyone knows, and has no room to resend them. Now, when it
+sheds a quarter of its calls or more at once, its gateways replay what it has not acknowledged by other paths. The most lost by any call in `herd.toml`
+fell from 61 packets to 25. Letting spare frames queue 35 ms instead of 12 was tried again afterwards: on a full link it saved nothing (40 lost either
+way in `surge.toml`), and lengthened the median gap from 126 to 145 ms.
