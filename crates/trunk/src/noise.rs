@@ -44,12 +44,12 @@ impl Terms<'_> {
         Some((Initiator(state), hello))
     }
 
-    /// Answers an authentic hello: gives its greeting, the welcome to send, and the keys.
-    pub fn respond(&self, message: &[u8]) -> Option<(Vec<u8>, Vec<u8>, Keys)> {
+    /// Answers an authentic hello with `reply`: gives its greeting, the welcome to send, and the keys.
+    pub fn respond(&self, message: &[u8], reply: &[u8]) -> Option<(Vec<u8>, Vec<u8>, Keys)> {
         let mut state = self.state(false).ok()?;
         let mut greeting = vec![0; message.len().checked_sub(OVERHEAD)?];
         state.read_message(message, &mut greeting).ok()?;
-        let welcome = write(&mut state, Opening::Welcome.write(self.session), &[])?;
+        let welcome = write(&mut state, Opening::Welcome.write(self.session), reply)?;
         let (receiving, sending) = state.dangerously_get_raw_split();
         Some((greeting, welcome, Keys { sending: Secret(sending), receiving: Secret(receiving) }))
     }
@@ -74,11 +74,12 @@ impl Terms<'_> {
 }
 
 impl Initiator {
-    /// The keys, if the welcome is authentic. A forged one leaves the handshake as it was.
-    pub fn finish(&mut self, message: &[u8]) -> Option<Keys> {
-        self.0.read_message(message, &mut []).ok()?;
+    /// The reply and the keys, if the welcome is authentic. A forged one leaves the handshake as it was.
+    pub fn finish(&mut self, message: &[u8]) -> Option<(Vec<u8>, Keys)> {
+        let mut reply = vec![0; message.len().checked_sub(OVERHEAD)?];
+        self.0.read_message(message, &mut reply).ok()?;
         let (sending, receiving) = self.0.dangerously_get_raw_split();
-        Some(Keys { sending: Secret(sending), receiving: Secret(receiving) })
+        Some((reply, Keys { sending: Secret(sending), receiving: Secret(receiving) }))
     }
 }
 

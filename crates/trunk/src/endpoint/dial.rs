@@ -3,6 +3,7 @@
 use wire::{Instant, Outbox, Span};
 
 use super::Endpoint;
+use crate::Peer;
 use crate::format::Opening;
 use crate::noise::{Initiator, Terms};
 use crate::session::{Session, Side};
@@ -58,10 +59,12 @@ impl Endpoint {
             return self.end_dial(slot);
         };
         let (longest_wait, life) = pace(trunk.side, if trunk.linked { trunk.idle_probe } else { Span::ZERO });
-        let dial = trunk.dial.get_or_insert_default();
-        if now < dial.next {
+        if now < trunk.dial.get_or_insert_default().next {
             return;
         }
+        let relay = if let Peer::Relay(relay) = trunk.peer { Some(relay) } else { None };
+        let memory = self.memory_for(relay);
+        let dial = self.trunks[slot].dial.get_or_insert_default();
         if let Some(stale) = dial.attempt.take_if(|attempt| now - attempt.began >= life) {
             self.sessions.remove(&stale.session);
         }
@@ -76,7 +79,7 @@ impl Endpoint {
                 peer: Some(&key),
                 ephemeral: wire::Secret(self.dice.bytes()),
             };
-            if let Some((initiator, hello)) = terms.initiate(&dial.greeting) {
+            if let Some((initiator, hello)) = terms.initiate(if relay.is_some() { &memory } else { &dial.greeting }) {
                 self.sessions.insert(session, slot);
                 dial.attempt = Some(Attempt { session, began: now, hello, initiator });
             }
@@ -103,9 +106,10 @@ impl Endpoint {
         else {
             return counters.replayed += 1;
         };
-        let Some(keys) = attempt.initiator.finish(message) else { return counters.forged += 1 };
+        let Some((reply, keys)) = attempt.initiator.finish(message) else { return counters.forged += 1 };
         let (peer, side, began) = (trunk.peer, trunk.side, attempt.began);
-        let session = Session::new(now, id, side, address, keys, self.margin(peer));
+        let mut session = Session::new(now, id, side, address, keys, self.margin(peer));
+        self.remind(&mut session, peer, &reply);
         self.install(now, slot, session.welcomed(now, began));
     }
 

@@ -214,7 +214,7 @@ impl Endpoint {
             peer: target.as_ref().map(|(_, key)| key),
             ephemeral: Secret(self.dice.bytes()),
         };
-        let (greeting, welcome, keys) = terms.respond(&knock.message)?;
+        let (mut greeting, welcome, keys) = terms.respond(&knock.message, &self.memory_for(knock.relay))?;
         let side = knock.relay.map_or(Side::Edge, |id| own.side(id));
         let peer = match knock.relay {
             Some(id) if self.insists_on_own_hello(now, id) => return Some(()),
@@ -222,12 +222,13 @@ impl Endpoint {
             None => {
                 let id = self.trunks.insert_access(|peer| Trunk::new(now, peer, side, None));
                 self.trunks[id.slot].offer = Some(knock.session);
-                self.events.push_back(Event::Greeted { id, greeting });
+                self.events.push_back(Event::Greeted { id, greeting: std::mem::take(&mut greeting) });
                 Peer::Access(id)
             }
         };
         let address = target.map_or(knock.from, |(address, _)| address);
-        let session = Session::new(now, knock.session, side, address, keys, self.margin(peer));
+        let mut session = Session::new(now, knock.session, side, address, keys, self.margin(peer));
+        self.remind(&mut session, peer, &greeting);
         let offer = Offer { peer, session, made: now, welcome, accepted: false };
         self.door.offers.insert(knock.session, Box::new(offer));
         self.door.expiries.push_back((now + OFFER_LIFE, knock.session));

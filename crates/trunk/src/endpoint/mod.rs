@@ -3,6 +3,7 @@
 mod arrivals;
 mod dial;
 mod door;
+mod memory;
 mod table;
 mod timers;
 mod trunk;

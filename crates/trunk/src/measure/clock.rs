@@ -2,77 +2,38 @@
 //!
 //! A raw delay is one machine's reading at arrival less the other's at sending: the true delay plus or
 //! minus the offset between the clocks. The least raw delays in the two directions, taken to be equal
-//! in truth, give the offset. Queues and pauses only raise delays, so they leave it alone.
+//! in truth, give the offset. Queues and pauses only raise delays, so they leave it alone, unless the
+//! session has never known the path without them. Most of this file is about that.
 
 use wire::{Instant, Span};
 
+use super::inflow::{CLOSE, Count, Inflow};
+
 /// Each least delay rises by one part in this many (100 ppm), as fast as two crystals drift apart.
 const CREEP: u64 = 10_000;
+/// Drift leaves a round trip alone, so the shortest rises slower, and only because paths change.
+const SHORTEST_CREEP: u64 = 40_000;
 /// Round trips after which even a path too jittery for two of them to agree has shown its best.
 const MOST_ROUNDS: u8 = 5;
 /// No real path has a longer round trip; if none was shorter, something was paused.
 const LONGEST_ROUND_TRIP: i64 = 800_000;
 
-/// A session may begin while a queue stands on the way in, and then its least delay includes the queue.
-/// Half of the longest queue, in µs, is the most that this can take off an age.
+/// Half of a full queue, in µs, is what it takes off an age if it hides in the least delay on the way in.
 const HIDDEN_QUEUE: i64 = 50_000;
-/// A queue that never drains either overflows or wanders. So it is ruled out for good by one spell this long,
-/// of so many datagrams, in which fewer than one in so many went missing and most were close to the least delay.
-const CLEAN_SPELL: Span = Span::from_secs(2);
-const CLEAN_DATAGRAMS: u64 = 200;
-/// Close, in µs: more than usual jitter, and as much as receivers allow for the error of clocks.
-const CLOSE: i64 = 8_000;
-/// A datagram that is missing for longer than this was not merely overtaken.
-const STRAGGLING: Span = Span::from_millis(50);
+/// A relay's own queue may be full as well as the link's.
+const HIDDEN_QUEUES: i64 = 2 * HIDDEN_QUEUE;
+/// A round trip shorter than this, in µs, has no room for a queue that overflows.
+const OVERFLOWING_ROUND_TRIP: i64 = 80_000;
 /// A caller that seems farther than this, one way in µs, has probably lost its own site and is crossing
 /// a link with many others. Its idle trunks send too little to show loss, so it is doubted from the start.
 const FAR_CALLER: i64 = 20_000;
 
-/// Only a queue that stood when the session began can hide in its least delay, and it shows within this long.
-const YOUTH: Span = Span::from_secs(2);
-
-/// A stretch of time in which the way in is watched.
-#[derive(Clone, Copy)]
-struct Spell {
-    began: Instant,
-    /// When it began: the datagrams sent, those missing, and the least delay.
-    sent: u64,
-    missing: u64,
-    least: i64,
-    /// The datagrams since then whose delay was close to that.
-    close: u64,
-}
-
-/// Looks for signs that the least delay on the way in is that of a standing queue.
-#[derive(Default)]
-struct Inflow {
-    spell: Option<Spell>,
-    /// When none was last missing.
-    whole: Instant,
-    has_lost: bool,
-    /// When the first datagram came, and its delay.
-    first: Option<(Instant, i64)>,
-    began_uneasily: bool,
-    has_been_clean: bool,
-}
-
-impl Inflow {
-    fn count(&mut self, now: Instant, sent: u64, missing: u64, delay: i64, least: i64) {
-        if missing == 0 {
-            self.whole = now;
-        }
-        self.has_lost = now - self.whole > STRAGGLING;
-        let (born, first_delay) = *self.first.get_or_insert((now, delay));
-        self.began_uneasily |= now - born < YOUTH && (delay - first_delay).abs() > CLOSE;
-        let spell = self.spell.get_or_insert(Spell { began: now, sent, missing, least, close: 0 });
-        spell.close += u64::from((delay - spell.least).abs() <= CLOSE);
-        let datagrams = sent - spell.sent;
-        if now - spell.began >= CLEAN_SPELL && datagrams >= CLEAN_DATAGRAMS {
-            let is_whole = missing.saturating_sub(spell.missing) * CLEAN_DATAGRAMS < datagrams;
-            self.has_been_clean |= is_whole && spell.close * 2 > datagrams && spell.least - least <= CLOSE;
-            self.spell = None;
-        }
-    }
+/// One of the round trips that are made one after another, so that no one pause can have covered two.
+#[derive(Clone, Copy, Default)]
+struct Round {
+    ended: Instant,
+    rtt: Span,
+    outward: i64,
 }
 
 #[derive(Default)]
@@ -85,15 +46,15 @@ pub struct Clock {
     inward: Option<i64>,
     outward: Option<i64>,
     crept: Instant,
-    /// Round trips made one after another, so that no one pause can have covered two of them.
+    /// The least round trip between the two sites that either end has known, in any session.
+    shortest: Option<Span>,
     rounds: u8,
-    round_ended: Instant,
-    last_round: Span,
+    last_round: Round,
 }
 
 impl Clock {
-    pub fn new(is_access: bool) -> Self {
-        Self { is_access, ..Self::default() }
+    pub fn new(now: Instant, is_access: bool) -> Self {
+        Self { is_access, crept: now, ..Self::default() }
     }
 
     /// Notes a stamp. Gives it in full, and by how much it was overtaken.
@@ -103,11 +64,12 @@ impl Clock {
         let stamp = newest + i64::from(stamp.wrapping_sub(newest as u32).cast_signed());
         self.newest = Some(newest.max(stamp));
 
-        let creep = (now - self.crept).0 / CREEP;
-        self.crept += Span(creep * CREEP);
+        let steps = (now - self.crept).0 / SHORTEST_CREEP;
+        self.crept += Span(steps * SHORTEST_CREEP);
         for least in [&mut self.inward, &mut self.outward].into_iter().flatten() {
-            *least += creep as i64;
+            *least += (steps * SHORTEST_CREEP / CREEP) as i64;
         }
+        self.shortest = self.shortest.map(|shortest| shortest + Span(steps));
         lower(&mut self.inward, now.0 as i64 - stamp);
         (stamp, Span((newest - stamp).max(0) as u64))
     }
@@ -116,17 +78,51 @@ impl Clock {
     /// as one with this `stamp` shows.
     pub fn counted(&mut self, now: Instant, stamp: i64, sent: u64, missing: u64) {
         let delay = now.0 as i64 - stamp;
-        self.inflow.count(now, sent, missing, delay, self.inward.unwrap_or(delay));
+        self.inflow.note(now, Count { sent, missing }, delay, self.inward.unwrap_or(delay));
+    }
+
+    /// Notes that of the first so many datagrams that we `sent`, the peer has had this `count`.
+    pub fn counted_by_peer(&mut self, sent: u64, count: u16) {
+        self.inflow.note_outward(sent, count);
     }
 
     /// Notes that what was `sent` by our clock `arrived` by the peer's, and took `rtt` there and back.
+    ///
+    /// If the path grew slow between the going and the answer, the way out has been seen at its best and the
+    /// way in perhaps never. So a way out that is much quicker than before is believed only in two rounds running.
     pub fn answered(&mut self, now: Instant, sent: Instant, arrived: i64, rtt: Span) {
-        lower(&mut self.outward, arrived - sent.0 as i64);
-        if !self.is_settled() && sent >= self.round_ended {
-            let agrees = rtt.0.abs_diff(self.last_round.0) <= 3_000 + rtt.0 / 32;
-            self.rounds = if self.rounds > 0 && agrees { MOST_ROUNDS } else { self.rounds + 1 };
-            (self.round_ended, self.last_round) = (now, rtt);
+        let (outward, last) = (arrived - sent.0 as i64, self.last_round);
+        if self.outward.is_none_or(|least| least - outward <= CLOSE / 2) {
+            lower(&mut self.outward, outward);
         }
+        if sent >= last.ended {
+            if self.is_settled() {
+                lower(&mut self.outward, outward.max(last.outward));
+            } else {
+                let agrees = rtt.0.abs_diff(last.rtt.0) <= 3_000 + rtt.0 / 32;
+                self.rounds = if self.rounds > 0 && agrees { MOST_ROUNDS } else { self.rounds + 1 };
+                self.outward = Some(if agrees { outward.min(last.outward) } else { outward });
+            }
+            self.last_round = Round { ended: now, rtt, outward };
+        }
+        if let Some(round_trip) = self.round_trip().filter(|_| self.is_settled()) {
+            self.recall(Span(round_trip.max(0) as u64));
+        }
+    }
+
+    /// Takes word of a round trip that was once measured between the two sites.
+    pub fn recall(&mut self, round_trip: Span) {
+        lower(&mut self.shortest, round_trip);
+    }
+
+    pub fn shortest(&self) -> Option<Span> {
+        self.shortest
+    }
+
+    /// By how much this session's least round trip is longer than the shortest known.
+    pub fn excess(&self) -> Span {
+        let both = self.round_trip().zip(self.shortest);
+        both.map_or(Span::ZERO, |(own, shortest)| Span(own.max(0) as u64) - shortest)
     }
 
     /// How much longer than the least a datagram with this `stamp` has taken.
@@ -142,20 +138,33 @@ impl Clock {
     /// When the peer's clock read `stamp`, by ours. While unsure it gives the earliest time that this
     /// can have been, as if the way out took no time at all.
     pub fn local(&self, stamp: i64) -> Instant {
-        let Some((inward, outward)) = self.inward.zip(self.outward) else { return Instant(0) };
-        let round_trip = inward + outward;
+        let Some((round_trip, outward)) = self.round_trip().zip(self.outward) else { return Instant(0) };
         let way_out = if self.is_settled() && round_trip < LONGEST_ROUND_TRIP { round_trip / 2 } else { 0 };
-        Instant((stamp - outward + way_out - self.doubt(way_out)).max(0) as u64)
+        let doubt = self.doubt_from_memory().max(self.doubt_from_signs(round_trip));
+        Instant((stamp - outward + way_out - doubt.min(way_out.max(0))).max(0) as u64)
     }
 
-    /// How much of the way out, in µs, may really be a queue on the way in.
-    fn doubt(&self, way_out: i64) -> i64 {
-        let began_badly = if self.is_access { way_out > FAR_CALLER } else { self.inflow.began_uneasily };
-        let is_suspect = self.inflow.has_lost || began_badly;
-        if is_suspect && !self.inflow.has_been_clean { way_out.clamp(0, HIDDEN_QUEUE) } else { 0 }
+    fn round_trip(&self) -> Option<i64> {
+        Some(self.inward? + self.outward?)
+    }
+
+    /// How much of the way out, in µs, may really be a queue on the way in: all that it seems to have
+    /// gained since the path was at its shortest, as far as queues can hold so much.
+    fn doubt_from_memory(&self) -> i64 {
+        let gained = self.excess().0 as i64 / 2;
+        let is_longer_path = gained > 2 * HIDDEN_QUEUES && self.inflow.has_been_clean;
+        if is_longer_path { 0 } else { gained.min(HIDDEN_QUEUES) }
+    }
+
+    /// The same where neither end remembers the path without the queue.
+    fn doubt_from_signs(&self, round_trip: i64) -> i64 {
+        let Inflow { overflows, began_uneasily, has_been_clean, .. } = self.inflow;
+        let began_badly = if self.is_access { round_trip / 2 > FAR_CALLER } else { began_uneasily };
+        let is_suspect = began_badly || (overflows && round_trip >= OVERFLOWING_ROUND_TRIP);
+        if is_suspect && !has_been_clean { HIDDEN_QUEUE } else { 0 }
     }
 }
 
-fn lower(least: &mut Option<i64>, sample: i64) {
+fn lower<T: Ord + Copy>(least: &mut Option<T>, sample: T) {
     *least = Some(least.map_or(sample, |least| least.min(sample)));
 }

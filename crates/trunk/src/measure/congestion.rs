@@ -6,9 +6,11 @@
 
 use wire::{Instant, Rate, Span};
 
+use super::overflow::{Ground, Overflow};
+
 /// Lengths of stretch, in µs. A 100 ms queue fills in 0.1 s when capacity falls to a tenth and in 5 s
 /// under 2% of overload; for any pace between, five stretches of one of these lengths fit in the ramp.
-const STRETCHES: [i64; 5] = [8_000, 20_000, 50_000, 100_000, 170_000];
+const STRETCHES: [i64; 6] = [8_000, 20_000, 32_000, 50_000, 100_000, 170_000];
 const POINTS: usize = 5;
 /// On a thin trunk a stretch is drawn out until it has this many samples.
 const FEWEST_SAMPLES: u32 = 2;
@@ -30,6 +32,23 @@ const REACTION: Span = Span::from_millis(50);
 const SECOND_LOOK: Span = Span::from_millis(60);
 /// A delay that stays high this long, with nothing lost to it, is the path's own.
 const LONGEST_CALM: Span = Span::from_secs(2);
+/// A queue that overflows holds at least this much, in µs, even at its lowest.
+const LEAST_FULL_QUEUE: i64 = 50_000;
+/// A queue that is only guessed at is reported so many times: once to move calls, and once to drop video.
+const GUESSES: u8 = 2;
+/// How far the load during a ramp is taken to have differed by chance from the usual.
+const CHANCE_LOAD: (f32, f32) = (0.85, 1.4);
+
+/// What else the session knows when it takes a sample.
+#[derive(Clone, Copy)]
+pub struct Setting {
+    pub rtt: Span,
+    /// By how much the session's least round trip is longer than the shortest known.
+    pub excess: Span,
+    pub loss: f32,
+    /// What it has lately been sending.
+    pub rate: Rate,
+}
 
 /// One datagram's way to the peer.
 #[derive(Clone, Copy, Default)]
@@ -46,8 +65,13 @@ pub struct Passage {
 }
 
 impl Passage {
-    fn delay(&self) -> i64 {
+    pub(super) fn delay(&self) -> i64 {
         self.arrived - self.sent.0 as i64
+    }
+
+    pub(super) fn lost_since(&self, earlier: &Self) -> f32 {
+        let sent = self.number.wrapping_sub(earlier.number) as u16;
+        sent.wrapping_sub(self.count.wrapping_sub(earlier.count)).cast_signed().into()
     }
 
     /// Delivered rate over sent rate since `earlier`. Loss counts only where it is clearly (by three
@@ -122,6 +146,14 @@ impl Series {
         self.filled == POINTS && self.points[POINTS - 1].delay() - self.points[0].delay() < LEAST_CLIMB / 3
     }
 
+    /// The share of the `usual` rate that got through during the ramp. A ramp is most likely to be found
+    /// where key frames happened to meet, so the share of what was sent just then would be too low.
+    fn delivered(&self, usual: Rate, loss: f32) -> f32 {
+        let (first, last) = (&self.points[1], &self.points[POINTS - 1]);
+        let load = last.bytes.wrapping_sub(first.bytes) as f32 / usual.bytes_in(last.sent - first.sent).max(1) as f32;
+        (last.delivered_since(first, loss) * load.clamp(CHANCE_LOAD.0, CHANCE_LOAD.1)).min(0.99)
+    }
+
     /// Whether the ramp was our own burst, such as a key frame, passing through a narrow place.
     fn is_burst(&self, usual: Rate) -> bool {
         let (first, last) = (&self.points[1], &self.points[POINTS - 1]);
@@ -137,6 +169,7 @@ struct Standing {
     reported: Instant,
     /// The first passage that can show the owner's remedy.
     mark: Option<Passage>,
+    is_guess: bool,
 }
 
 #[derive(Default)]
@@ -149,6 +182,8 @@ pub struct Congestion {
     latest: Passage,
     falls: Falls,
     standing: Option<Standing>,
+    overflow: Overflow,
+    guesses: u8,
 }
 
 impl Congestion {
@@ -157,10 +192,9 @@ impl Congestion {
         &mut self,
         now: Instant,
         passage: Passage,
-        rtt: Span,
-        loss: f32,
-        rate: Rate,
+        setting: Setting,
     ) -> Option<f32> {
+        let Setting { rtt, excess, loss, rate } = setting;
         if passage.arrived - self.latest.arrived > LONGEST_GAP && self.standing.is_none() {
             self.start_afresh();
         }
@@ -175,10 +209,9 @@ impl Congestion {
         let (calm, mut ramp, mut ended) = (self.standing.is_none(), None, false);
         for (series, stretch) in self.series.iter_mut().zip(STRETCHES) {
             ended = series.add(passage, stretch, calm) && calm;
-            let (early, last) = (&series.points[1], &series.points[POINTS - 1]);
-            let queue = last.delay().min(passage.delay()) - empty;
+            let queue = series.points[POINTS - 1].delay().min(passage.delay()) - empty;
             if ended && queue >= LEAST_QUEUE && series.is_ramp(jitter) && !series.is_burst(rate) {
-                ramp = ramp.or(Some(last.delivered_since(early, loss)));
+                ramp = ramp.or(Some(series.delivered(rate, loss)));
             }
         }
         // The last series is the one with the longest stretches.
@@ -186,9 +219,23 @@ impl Congestion {
             ramp = self.follow_creep(loss);
         }
         if ramp.is_some() {
-            self.standing = Some(Standing { background: loss, reported: now, mark: None });
+            self.standing = Some(Standing { background: loss, reported: now, mark: None, is_guess: false });
         }
+        if self.standing.is_none() {
+            return self.look_for_overflow(now, excess);
+        }
+        self.overflow.skip();
         ramp.or_else(|| self.look_again(now, rtt))
+    }
+
+    fn look_for_overflow(&mut self, now: Instant, excess: Span) -> Option<f32> {
+        let excess = if self.guesses < GUESSES { excess } else { Span::ZERO };
+        let verdict = self.overflow.sample(self.latest, excess)?;
+        let is_guess = verdict.ground == Ground::Longer;
+        self.guesses += u8::from(is_guess);
+        self.empty = self.empty.map(|empty| empty.min(verdict.least_delay - LEAST_FULL_QUEUE));
+        self.standing = Some(Standing { background: 0.0, reported: now, mark: None, is_guess });
+        Some(verdict.delivered)
     }
 
     /// A slight overload is a ragged ramp, since the load itself varies. So the rises of the longest
@@ -211,7 +258,8 @@ impl Congestion {
     fn look_again(&mut self, now: Instant, rtt: Span) -> Option<f32> {
         let (queue, passage) = (self.queue().0 as i64, self.latest);
         let standing = self.standing.as_mut()?;
-        if queue < LEAST_QUEUE / 2 || now - standing.reported > LONGEST_CALM + rtt {
+        let is_given_up = standing.is_guess && self.guesses >= GUESSES;
+        if is_given_up || queue < LEAST_QUEUE / 2 || now - standing.reported > LONGEST_CALM + rtt {
             self.start_afresh();
             return None;
         }
@@ -225,6 +273,7 @@ impl Congestion {
         let worse = passage.sent - mark.sent >= SECOND_LOOK && shortfall >= LEAST_CLIMB as f32;
         if worse {
             (standing.reported, standing.mark) = (now, None);
+            self.guesses += u8::from(standing.is_guess);
         }
         worse.then_some(delivered)
     }
@@ -232,6 +281,7 @@ impl Congestion {
     /// Forgets the delays, but not how they jitter.
     fn start_afresh(&mut self) {
         (self.empty, self.creep, self.standing) = (None, 0, None);
+        self.overflow.skip();
         self.series.iter_mut().for_each(|series| (series.filled, series.open, series.samples) = (0, None, 0));
     }
 

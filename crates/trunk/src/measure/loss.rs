@@ -37,6 +37,8 @@ pub struct Loss {
     /// Fading totals. Reordering makes `lost` step back as well as forth.
     sent: f32,
     lost: f32,
+    /// The share lost, as it stood a slot ago.
+    share_before: f32,
     /// How far the prior has faded, from 0 to 1.
     experience: f32,
     evidence: f32,
@@ -55,6 +57,7 @@ impl Loss {
         let fewest =
             *self.fewest_missing.insert(self.fewest_missing.map_or(missing, |fewest| fewest.min(missing)));
         if now - self.began >= SLOT {
+            self.share_before = self.share();
             self.add_slot(now - self.began, in_slot as f32, arrived);
             self.stragglers = missing - fewest;
             self.begin_slot(now, sent, count);
@@ -97,8 +100,9 @@ impl Loss {
     /// The share to prepare for: 5% on a trunk that nothing is known of, and the truth as it is learned.
     pub fn feared(&self) -> f32 {
         let prior = PRIOR_DATAGRAMS * (1.0 - self.experience);
-        let share =
-            ((self.lost - self.stragglers).max(0.0) + PRIOR_LOSS * prior) / (self.sent + prior).max(1.0);
+        // Some of what is missing for one slot was only overtaken.
+        let lost = (self.lost - self.stragglers).min(self.share_before * self.sent.max(20.0)).max(0.0);
+        let share = (lost + PRIOR_LOSS * prior) / (self.sent + prior).max(1.0);
         share.clamp(if self.lossy { 0.15 } else { 0.0 }, 1.0)
     }
 

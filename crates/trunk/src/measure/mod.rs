@@ -1,27 +1,30 @@
 //! What a trunk learns of its path from stamps and acknowledgements.
 
+mod bursts;
 mod clock;
 mod congestion;
+mod inflow;
 mod loss;
+mod overflow;
 mod round_trip;
 
+pub use bursts::Bursts;
 pub use clock::Clock;
-pub use congestion::{Congestion, Passage};
+pub use congestion::{Congestion, Passage, Setting};
 pub use loss::Loss;
 pub use round_trip::RoundTrip;
 use wire::{Instant, Rate, Span};
 
-/// The rate at which bytes were lately sent.
+/// The rate at which bytes were sent in the last so many milliseconds.
 #[derive(Default)]
-pub struct Meter {
+pub struct Meter<const MILLIS: u64> {
     window: u64,
     current: u32,
     previous: u32,
 }
 
-impl Meter {
-    /// Six video frames, so that one key frame does not look like a surge.
-    const WINDOW: Span = Span::from_millis(200);
+impl<const MILLIS: u64> Meter<MILLIS> {
+    const WINDOW: Span = Span::from_millis(MILLIS);
 
     pub fn add(&mut self, now: Instant, bytes: usize) {
         (self.previous, self.current) = self.windows(now);

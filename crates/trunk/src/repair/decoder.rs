@@ -10,7 +10,7 @@ use super::{MAX_MEMBERS, MAX_ROWS, coefficient};
 use crate::format::{Reader, widen};
 
 /// The sender's reach, and some more for jitter.
-const KEEP: Span = Span::from_millis(220);
+const KEEP: Span = Span::from_millis(260);
 
 /// A row of parity that is not enough yet. Its block is known by its first member.
 struct Held {

@@ -15,8 +15,16 @@ use crate::session::Store;
 /// How long bundles are gathered: three packets of a lone call. With the parity spread over a quarter
 /// as long again, a rebuilt packet is at most 53 ms late.
 const GATHER: Span = Span::from_millis(42);
-/// The same when loss comes in bursts, which must be short beside it.
-const GATHER_IN_BURSTS: Span = Span::from_millis(110);
+/// The same when loss comes in bursts. A block outlasts one of nearly half this length.
+const GATHER_IN_BURSTS: Span = Span::from_millis(140);
+/// The rows for a full block then: as many as keep all bytes within 1.7 times the payload.
+const ROWS_IN_BURSTS: usize = 15;
+/// A thin trunk loses too few datagrams in a row to know of bursts. So the rows of a block this small are
+/// always kept apart, by more than most bursts last, if there is time.
+const SMALL_BLOCK: usize = 4;
+const ROW_SPACING: Span = Span::from_millis(28);
+/// A bundle of a few audio packets is shorter than this, and most with video are longer.
+const SHORT: u16 = 640;
 /// Members are this close in number, so that each takes at most two bytes to name.
 const WIDEST: u64 = 8_000;
 
@@ -28,6 +36,7 @@ struct Member {
 }
 
 /// A parity datagram that is yet to be sent.
+#[derive(Clone, Copy)]
 pub struct Row {
     at: Instant,
     row: u8,
@@ -41,21 +50,28 @@ pub struct Encoder {
     opened: Instant,
     closes: Instant,
     residual: f32,
+    in_bursts: bool,
+    /// Parity is of full use until then.
+    useful_until: Instant,
     rows: VecDeque<Row>,
 }
 
 impl Encoder {
     /// How long after its sending a bundle may still be read for parity.
-    pub const REACH: Span = Span::from_millis(200);
+    pub const REACH: Span = Span::from_millis(240);
 
     /// Covers a bundle that has just been sent in the datagram with this `number`.
-    pub fn add(&mut self, now: Instant, number: u64, bundle: u32, len: u16, need: Need, bursts: bool) {
+    pub fn add(&mut self, now: Instant, number: u64, bundle: u32, len: u16, need: Need) {
         if self.gathered.is_empty() {
-            let gather = if bursts { GATHER_IN_BURSTS } else { GATHER };
+            let gather = if need.in_bursts { GATHER_IN_BURSTS } else { GATHER };
             (self.opened, self.closes, self.residual) = (now, now + gather, 1.0);
+            (self.in_bursts, self.useful_until) = (need.in_bursts, Instant::NEVER);
         }
         // One bundle that is nearly out of time must not make the blocks small for all the others.
-        self.closes = self.closes.min((now + need.slack * 3 / 4).max(self.opened + GATHER / 4));
+        // Against bursts all the slack is used: only the few that are lost at a block's very start come late.
+        let slack = if self.in_bursts { need.slack } else { need.slack * 3 / 4 };
+        self.closes = self.closes.min((now + slack).max(self.opened + GATHER / 4));
+        self.useful_until = self.useful_until.min(now + need.slack);
         self.residual = self.residual.min(need.residual);
         self.gathered.push(Member { number, bundle, len });
         if number - self.gathered[0].number > WIDEST {
@@ -77,23 +93,51 @@ impl Encoder {
     }
 
     fn close(&mut self, now: Instant, loss: f32) {
-        let blocks = self.gathered.len().div_ceil(MAX_MEMBERS);
-        let size = self.gathered.len().div_ceil(blocks);
-        // Scrambled within each length, or a block of equal bundles would be neighbours in time.
         self.gathered.sort_unstable_by_key(|member| (member.len / 128, wire::mix(member.number, 0)));
-        self.gathered.chunks_mut(size).for_each(|block| block.sort_unstable_by_key(|member| member.number));
-        let rows = rows_for(size, loss, self.residual);
-        let spread = (self.closes - self.opened) / 4;
-        for row in 0..rows {
-            for block in self.gathered.chunks(size) {
-                let mut members = [Member::default(); MAX_MEMBERS];
-                members[..block.len()].copy_from_slice(block);
-                let at = now + spread * (row as u64 + 1) / rows as u64;
-                self.rows.push_back(Row { at, row: row as u8, count: block.len() as u8, members });
-            }
+        // Parity is as long as a block's longest member, so short bundles keep to themselves.
+        let short = self.gathered.partition_point(|member| member.len < SHORT);
+        let mut gathered = std::mem::take(&mut self.gathered);
+        let (short, long) = gathered.split_at_mut(short);
+        for members in [short, long].into_iter().filter(|members| !members.is_empty()) {
+            self.plan_rows(now, loss, &deal(members));
         }
-        self.gathered.clear();
+        self.rows.make_contiguous().sort_by_key(|row| row.at);
+        gathered.clear();
+        self.gathered = gathered;
     }
+
+    fn plan_rows(&mut self, now: Instant, loss: f32, blocks: &[Row]) {
+        let size = usize::from(blocks[0].count);
+        let rows = if self.in_bursts { rows_in_bursts(size, blocks.len()) } else { rows_for(size, loss, self.residual) } as u64;
+        let spread = (self.closes - self.opened) / if self.in_bursts { 2 } else { 4 };
+        let apart = if size <= SMALL_BLOCK { ROW_SPACING.min((self.useful_until - now) / 2) } else { Span::ZERO };
+        for row in 0..rows {
+            let at = now + (spread * (row + 1) / rows).max(apart * row);
+            self.rows.extend(blocks.iter().map(|block| Row { at, row: row as u8, ..*block }));
+        }
+    }
+}
+
+/// Deals bundles, which are in order of length, into blocks. Each length fills as many as it can, by turns
+/// in order of time, so that a burst costs each the same. Its leftovers join the next length.
+fn deal(mut members: &mut [Member]) -> Vec<Row> {
+    let size = members.len().div_ceil(members.len().div_ceil(MAX_MEMBERS));
+    let empty = Row { at: Instant(0), row: 0, count: 0, members: [Member::default(); MAX_MEMBERS] };
+    let mut blocks = Vec::new();
+    while let Some(first) = members.first() {
+        let alike = members.partition_point(|member| member.len / 128 == first.len / 128);
+        let (start, hands) = (blocks.len(), (alike / size).max(1));
+        let (cards, rest) = members.split_at_mut((hands * size).min(members.len()));
+        cards.sort_unstable_by_key(|member| member.number);
+        blocks.resize(start + hands, empty);
+        for (turn, &member) in cards.iter().enumerate() {
+            let block = &mut blocks[start + turn % hands];
+            block.members[usize::from(block.count)] = member;
+            block.count += 1;
+        }
+        members = rest;
+    }
+    blocks
 }
 
 impl Row {
@@ -119,6 +163,11 @@ impl Row {
         }
         (out.len() <= wire::MAX_DATAGRAM - crate::format::FRAME).then_some(())
     }
+}
+
+/// A trunk that fills only one block has a few video frames in it, which are lost whole. It needs more rows.
+fn rows_in_bursts(size: usize, blocks: usize) -> usize {
+    if blocks == 1 { MAX_ROWS.min((size * 3).div_ceil(4)) } else { (size * ROWS_IN_BURSTS).div_ceil(MAX_MEMBERS) }
 }
 
 /// The fewest rows that leave a member of a block of `size` lost with no more than `residual` chance.

@@ -19,6 +19,10 @@ const COMFORT: Span = Span::from_millis(100);
 /// within the 1% that a call can bear.
 const TOLERABLE_LATE: f32 = 0.002_5;
 const TOLERABLE_LOST: f32 = 0.000_3;
+/// Between bursts the measured loss falls to nothing, and the next one is no less likely.
+const LEAST_IN_BURSTS: f32 = 0.05;
+/// Parity against bursts is dear, and is left out if resends can make up for this share.
+const RESENDS_OUTLAST_BURSTS: f32 = 0.004;
 /// With less time than this, a block would close before it had two members.
 const LEAST_SLACK: Span = Span::from_millis(10);
 
@@ -35,12 +39,15 @@ pub struct Need {
     pub residual: f32,
     /// How much later than the bundle it may be sent.
     pub slack: Span,
+    /// Loss comes in bursts, so what counts is not the chance but how long a burst a block can outlast.
+    pub in_bursts: bool,
 }
 
 impl Need {
     /// For a bundle that will arrive with `spare` time left, if it is not lost, where each resend
     /// takes a further `round`. It is `None` if resends are enough, or nothing can help.
-    pub fn of(loss: f32, spare: Span, round: Option<Span>) -> Option<Self> {
+    pub fn of(loss: f32, in_bursts: bool, spare: Span, round: Option<Span>) -> Option<Self> {
+        let loss = if in_bursts { loss.max(LEAST_IN_BURSTS) } else { loss };
         if loss < TOLERABLE_LATE || spare < LEAST_SLACK {
             return None;
         }
@@ -48,12 +55,12 @@ impl Need {
             let resends = round.map_or(0, |round| (within.0 / round.0).min(8));
             (0..resends).fold(1.0, |chance, _| chance * loss)
         };
-        let mut need = Self { residual: TOLERABLE_LOST / resends_fail(spare), slack: spare };
+        let mut need = Self { residual: TOLERABLE_LOST / resends_fail(spare), slack: spare, in_bursts };
         if spare - COMFORT >= LEAST_SLACK {
             need.slack = spare - COMFORT;
             need.residual = need.residual.min(TOLERABLE_LATE / resends_fail(need.slack));
         }
-        (loss > need.residual).then_some(need)
+        (need.residual < if in_bursts { RESENDS_OUTLAST_BURSTS } else { loss }).then_some(need)
     }
 }
 
@@ -73,10 +80,13 @@ impl Budget {
     const PERCENT_CONGESTED: usize = 3;
     const PERCENT_RECOVERING: usize = 15;
     const RECOVERY: Span = Span::from_secs(1);
-    /// Granted whatever is sent, so that a trunk with one call or none can repair too.
-    const ALLOWANCE: Rate = Rate::from_kbps(128);
-    /// It saves up for a long burst, and for at least a few full datagrams.
-    const SAVINGS: Span = Span::from_millis(60);
+    /// Granted whatever is sent, so that a trunk with one call or none can repair too; less after congestion.
+    const ALLOWANCE: Rate = Rate::from_kbps(512);
+    const ALLOWANCE_TIGHT: Rate = Rate::from_kbps(128);
+    /// A queue is taken to stand for this long after each sign of it.
+    const STANDING: Span = Span::from_millis(60);
+    /// It saves up for a long burst or a key frame's parity, and for at least a few full datagrams.
+    const SAVINGS: Span = Span::from_millis(150);
     const LEAST_SAVINGS: u64 = 12_000;
 
     pub fn new(now: Instant) -> Self {
@@ -86,7 +96,7 @@ impl Budget {
 
     pub fn earn(&mut self, now: Instant, fresh: usize) {
         let percent = match self.congested.map(|at| now - at) {
-            Some(since) if since < Self::SAVINGS => Self::PERCENT_CONGESTED,
+            Some(since) if since < Self::STANDING => Self::PERCENT_CONGESTED,
             Some(since) if since < Self::RECOVERY => Self::PERCENT_RECOVERING,
             _ => Self::PERCENT,
         };
@@ -96,7 +106,8 @@ impl Budget {
     /// Adds the allowance, and takes away what may not be saved by a trunk that sends at `rate`.
     pub fn top_up(&mut self, now: Instant, rate: Rate) {
         let most = if self.is_tight(now) { 0 } else { rate.bytes_in(Self::SAVINGS) };
-        let allowance = Self::ALLOWANCE.bytes_in(now - self.topped_up);
+        let allowance = if self.is_tight(now) { Self::ALLOWANCE_TIGHT } else { Self::ALLOWANCE };
+ let allowance = allowance.bytes_in(now - self.topped_up);
         self.limit = most.max(Self::LEAST_SAVINGS) as i64;
         self.bytes = (self.bytes + allowance as i64).min(self.limit);
         if allowance > 0 {

@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use wire::{Instant, Span};
 
+use crate::measure::Bursts;
+
 /// An answer later than this is not even timed.
 const MEMORY: Span = Span::from_millis(2_500);
 /// Resends on no evidence but the clock, between two acknowledgements. On a thin trunk they repair the
@@ -45,9 +47,7 @@ pub struct Flight {
     blind_resends: u8,
     /// How far the peer says that datagrams are overtaken.
     pub reordering: Span,
-    /// How often a lost bundle is followed by another.
-    streakiness: f32,
-    last_lost: u64,
+    pub bursts: Bursts,
 }
 
 impl Flight {
@@ -97,7 +97,7 @@ impl Flight {
 
     /// The next bundle found lost: because one sent well after it has come, or because its answer has
     /// taken longer than `patience`.
-    pub fn poll_lost(&mut self, now: Instant, patience: Span) -> Option<u32> {
+    pub fn poll_lost(&mut self, now: Instant, patience: Span, loss: f32) -> Option<u32> {
         self.judged = self.judged.max(self.first);
         while self.sent.get(self.position(self.judged)).is_some_and(|sent| sent.bundle.is_none()) {
             self.judged += 1;
@@ -111,10 +111,7 @@ impl Flight {
         if self.judged >= self.answered {
             self.blind_resends += 1;
         } else {
-            // Parity and acknowledgements lie between bundles, so neighbours need not be consecutive.
-            let follows = f32::from(self.judged - self.last_lost <= 2);
-            self.streakiness += (follows - self.streakiness) / 64.0;
-            self.last_lost = self.judged;
+            self.bursts.note(now, self.judged, loss);
         }
         self.judged += 1;
         self.sent[self.position(self.judged - 1)].bundle
@@ -133,11 +130,6 @@ impl Flight {
         } else {
             Instant::NEVER
         }
-    }
-
-    /// Whether losses come in runs far more often than chance would have it.
-    pub fn loses_in_bursts(&self, loss: f32) -> bool {
-        self.streakiness > 0.4 + 2.0 * loss
     }
 
     /// Forgets which bundles were carried, and frees what memory it can.

@@ -108,7 +108,10 @@ pub struct Session {
     clock: Clock,
     rtt: RoundTrip,
     loss: Loss,
-    meter: Meter,
+    /// Six video frames, so that one key frame does not look like a surge.
+    meter: Meter<200>,
+    /// For the owner, who wants the load without the ripple of key frames that happen to meet.
+    steady_meter: Meter<500>,
     /// When a parcel last passed, either way.
     worked: Option<Instant>,
     outflow: Option<Box<Outflow>>,
@@ -146,10 +149,11 @@ impl Session {
             receipts: Receipts::new(side.capacity()),
             flight: Flight::default(),
             watch: Watch::new(now, margin, Span::from_secs(1)),
-            clock: Clock::new(!side.is_relay()),
+            clock: Clock::new(now, !side.is_relay()),
             rtt: RoundTrip::at_most(HORIZON),
             loss: Loss::default(),
             meter: Meter::default(),
+ steady_meter: Meter::default(),
             worked: None,
             outflow: None,
             decoder: None,
@@ -203,6 +207,7 @@ impl Session {
         let plausible = self.flight.unanswered().contains(&number);
         if plausible && self.disowned.replace(number).is_none() {
             self.probe(now);
+            self.watch.note_disowned();
         }
         plausible
     }
@@ -230,13 +235,23 @@ impl Session {
         self.rtt = RoundTrip::at_most(self.rtt.path.min(old.rtt.path));
     }
 
+    /// Takes word of a round trip that was once measured between the two sites.
+    pub fn recall(&mut self, round_trip: Span) {
+        self.clock.recall(round_trip);
+    }
+
+    /// The least that it has measured or been told of.
+    pub fn shortest_round_trip(&self) -> Option<Span> {
+        self.clock.shortest()
+    }
+
     pub fn quality(&self, now: Instant, health: Health, since: Instant) -> Quality {
         Quality {
             health,
             since,
             rtt: self.rtt.path,
             loss: self.loss.proven(),
-            sent: self.meter.rate(now),
+            sent: self.steady_meter.rate(now),
             heard: self.heard,
             confirmed: self.flight.confirmed,
             queue: self.congestion().map_or(Span::ZERO, Congestion::queue),

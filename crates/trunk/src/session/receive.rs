@@ -6,7 +6,7 @@ use super::flight::Sent;
 use super::{Session, Shared, Side, outlook};
 use crate::Parcels;
 use crate::format::{Ack, Cargo, HEADER, Label, Reader, unbundle, widen};
-use crate::measure::Passage;
+use crate::measure::{Passage, Setting};
 use crate::repair::Decoder;
 
 /// An access trunk that sends less than this carries no video, and so has nothing to shed.
@@ -150,6 +150,7 @@ impl Session {
                 .for_each(|range| self.flight.acknowledge(range, |index| outflow.store.settle(index)));
         }
         let awaited = self.flight.awaited;
+        let several_overdue = self.watch.has_several_overdue(now, &outlook(self.side, &self.flight, &self.rtt, &self.loss));
         let sent = self.flight.answer(newest)?;
         self.flight.reordering = ack.reordering;
         self.disowned.take_if(|number| *number <= newest);
@@ -157,6 +158,7 @@ impl Session {
         let (rtt, arrived) = (now - sent.at - ack.held, stamp - ack.held.0 as i64);
         let was_settled = self.clock.is_settled();
         self.clock.answered(now, sent.at, arrived, rtt);
+        self.clock.counted_by_peer(newest + 1, ack.count);
         if let Some(awaited) = awaited.filter(|awaited| awaited.at <= sent.at)
             && was_settled
             && now >= shared.stall.excuses_until
@@ -164,7 +166,10 @@ impl Session {
             let nothing_lost =
                 in_turn && ack.ranges(newest).next().is_some_and(|run| run.start <= unanswered.start);
             let outlook = outlook(self.side, &self.flight, &self.rtt, &self.loss);
-            self.watch.note_lateness(now, &awaited, &outlook, nothing_lost);
+            // One loss on a thin trunk makes its answer a whole packet late, but the witnesses allow for that.
+            if nothing_lost || several_overdue {
+                self.watch.note_lateness(now, &awaited, &outlook, nothing_lost);
+            }
         }
 
         let queued = self.congestion().is_some_and(|congestion| congestion.is_standing());
@@ -201,7 +206,7 @@ impl Session {
             count: ack.count,
             reordering: ack.reordering,
         };
-        let delivered = congestion.sample(now, passage, self.rtt.path, self.loss.share(), rate);
+        let delivered = congestion.sample(now, passage, Setting { rtt: self.rtt.path, excess: self.clock.excess(), loss: self.loss.share(), rate });
         if congestion.queue() > Span::ZERO {
             outflow.budget.note_congestion(now);
         }

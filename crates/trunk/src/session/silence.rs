@@ -21,6 +21,8 @@ const LONGEST_HICCUP: Span = Span::from_millis(160);
 /// The chance that loss alone leaves the witnesses unanswered: once in 40 minutes of one call.
 const FALSE_ALARM: f32 = 1e-5;
 const FEWEST_WITNESSES: usize = 3;
+/// An idle trunk has too few samples to know its loss, and is in no hurry.
+const FEWEST_WHEN_IDLE: usize = 4;
 const MOST_WITNESSES: usize = 16;
 /// Between probes that are wanted in a hurry.
 const RUN_SPACING: Span = Span::from_millis(5);
@@ -76,7 +78,9 @@ impl Outlook<'_> {
     fn witnesses(&self) -> usize {
         let either_way = 1.0 - (1.0 - self.loss) * (1.0 - self.loss);
         let chances = std::iter::successors(Some(1.0), |chance| Some(chance * either_way));
-        chances.take(MOST_WITNESSES).take_while(|&chance| chance > FALSE_ALARM).count().max(FEWEST_WITNESSES)
+        let is_idle = self.flight.awaited.is_none_or(|awaited| awaited.answer == Answer::AtOnce);
+        let fewest = if is_idle { FEWEST_WHEN_IDLE } else { FEWEST_WITNESSES };
+        chances.take(MOST_WITNESSES).take_while(|&chance| chance > FALSE_ALARM).count().max(fewest)
     }
 
     /// By when that many, sent from `since` on, should have been answered.
@@ -144,6 +148,17 @@ impl Watch {
             self.run.1 = self.run.1.saturating_sub(1);
             self.followed_up |= self.suspicion.is_some();
         }
+    }
+
+    /// Whether the answers to more than one datagram are overdue.
+    pub fn has_several_overdue(&self, now: Instant, outlook: &Outlook) -> bool {
+        let second = outlook.flight.asking_since(Instant(0)).nth(1);
+        second.is_some_and(|second| now > outlook.expected(&second) + RUN_SPACING)
+    }
+
+    /// Notes word that the peer has lost the session. With that against it too, it gets half the margin.
+    pub fn note_disowned(&mut self) {
+        self.margin = self.least_margin / 2;
     }
 
     /// Learns from the lateness of the answer to `awaited`. If probes had to fetch it, and something

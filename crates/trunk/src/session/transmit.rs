@@ -119,7 +119,7 @@ impl Session {
     fn find_losses(&mut self, now: Instant, repair: Repair) {
         // On a silent trunk everything looks lost. It is for the owner to reclaim, or for later.
         while self.watch.silent_since.is_none()
-            && let Some(index) = self.flight.poll_lost(now, self.patience())
+            && let Some(index) = self.flight.poll_lost(now, self.patience(), self.loss.share())
         {
             if let (Some(outflow), Repair::Resend | Repair::Mixed) = (&mut self.outflow, repair) {
                 outflow.lost.push_back(index);
@@ -146,7 +146,7 @@ impl Session {
     fn take_bundle(&mut self, now: Instant, repair: Repair) -> Option<u32> {
         let (number, loss, arrival) = (self.flight.next_number(), self.loss.feared(), now + self.one_way());
         let round = (repair == Repair::Mixed).then(|| self.patience() + self.flight.reordering);
-        let may_send = self.may_send();
+        let (may_send, bursts) = (self.may_send(), self.flight.bursts.is_so(now));
         let outflow = self.outflow.as_mut().filter(|_| may_send)?;
         let (index, bundle) = outflow.store.take_unsent(number);
         outflow.budget.earn(now, usize::from(bundle.len) + FRAME);
@@ -154,11 +154,10 @@ impl Session {
             && !bundle.only_link_state
             && self.watch.silent_since.is_none()
             && !outflow.budget.is_tight(now)
-            && let Some(need) = Need::of(loss, bundle.first_due - arrival, round)
+            && let Some(need) = Need::of(loss, bursts, bundle.first_due - arrival, round)
         {
             bundle.covered_until = Some(now + Encoder::REACH);
-            let bursts = self.flight.loses_in_bursts(loss);
-            outflow.encoder.get_or_insert_default().add(now, number, index, bundle.len, need, bursts);
+            outflow.encoder.get_or_insert_default().add(now, number, index, bundle.len, need);
         }
         Some(index)
     }
@@ -274,6 +273,7 @@ impl Session {
         self.flight.record(now, size + IP_UDP_OVERHEAD, bundle, answer);
         self.watch.note_sent(now, answer);
         self.meter.add(now, size + IP_UDP_OVERHEAD);
+        self.steady_meter.add(now, size + IP_UDP_OVERHEAD);
         if let Some(challenge) = &mut self.challenge {
             challenge.credit = challenge.credit.saturating_sub(size);
         }

@@ -90,3 +90,42 @@ fn a_session_that_begins_behind_a_full_queue_flatters_nothing_once_it_has_seen_l
         assert!(worst_excess(&rig, since) < ms(2));
     }
 }
+
+#[test]
+fn a_relay_that_restarts_behind_queues_that_lose_nothing_flatters_nothing() {
+    for (seed, restarted, queued) in seeds().flat_map(|seed| (0..4).map(move |i| (seed, i % 2, i / 2))) {
+        let mut rig = Rig::relays(path(72), seed);
+        rig.start_calls(10, 0);
+        rig.ends[queued].wire.conditions.delay += ms(50 * (1 + seed % 4));
+        rig.restart(restarted);
+        rig.run(ms(2_000));
+        let since = rig.now;
+        rig.run(ms(8_000));
+        assert!(worst_excess(&rig, since) < ms(202));
+    }
+}
+
+#[test]
+fn a_path_that_grows_slow_at_any_point_of_the_handshake_flatters_nothing() {
+    for at in (0..240).step_by(6) {
+        let mut rig = Rig::strangers(path(72), Default::default(), 1);
+        rig.link(NEAR);
+        rig.start_calls(3, 0);
+        rig.run(ms(at));
+        rig.set_path(path(72 + 200));
+        rig.run(ms(3_000));
+        assert!(worst_excess(&rig, Instant(0)) < ms(300), "at {at} ms");
+    }
+}
+
+#[test]
+fn loss_that_is_alike_both_ways_does_not_make_ages_err_for_long() {
+    for (seed, rtt) in seeds().flat_map(|seed| [(seed, 40), (seed, 290)]) {
+        let mut rig = Rig::relays(Conditions { loss: 0.02, ..path(rtt) }, seed);
+        rig.start_calls(20, 0);
+        rig.run(ms(8_000));
+        let since = rig.now;
+        rig.run(ms(1_000));
+        assert!(worst_excess(&rig, since) < ms(2), "{rtt} ms");
+    }
+}

@@ -113,3 +113,19 @@ fn a_caller_whose_video_does_not_fit_is_told() {
         assert!(rig.run_until(|rig| !rig.congestion().is_empty()) < ms(1_000));
     }
 }
+
+#[test]
+fn a_session_that_begins_behind_a_full_queue_reports_it() {
+    for seed in seeds() {
+        let mut rig = Rig::relays(path(72), seed);
+        rig.start_calls(40, 10);
+        // Others keep the queue full, so that this trunk sees it neither fill nor drain.
+        rig.ends[NEAR].wire.conditions = Conditions { loss: 0.3, ..path(72 + 200) };
+        rig.restart(NEAR);
+        assert!(rig.run_until(|rig| !rig.congestion().is_empty()) < ms(3_000));
+        assert!((0.6..0.8).contains(&rig.congestion()[0].1), "{:?}", rig.congestion());
+        // It might be only a longer, lossy path, which no shedding would cure.
+        rig.run(ms(5_000));
+        assert!(rig.congestion().len() <= 2, "{:?}", rig.congestion());
+    }
+}

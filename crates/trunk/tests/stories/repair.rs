@@ -114,3 +114,17 @@ fn a_busy_trunk_bundles_and_holds_nothing_over_a_millisecond() {
     let (tally, ratio) = carry(&mut rig, 1_000, 0);
     assert!(tally.p99 <= ms(31) && ratio < 1.52, "{tally:?} {ratio}");
 }
+
+#[test]
+fn parity_outlasts_most_bursts_where_a_resend_would_be_too_late() {
+    for seed in seeds() {
+        let mut rig = Rig::relays(path(290), seed);
+        rig.set_path(Conditions { loss: 0.05, burst: ms(15), ..path(290) });
+        let (since, before) = (rig.now, rig.bytes());
+        rig.start_calls(40, 10);
+        rig.run(ms(60_000));
+        let tally = rig.finish(since);
+        let ratio = (rig.bytes() - before) as f64 / tally.payload as f64;
+        assert!(tally.lost < 0.01 && tally.late < 0.01 && ratio < 1.9, "{tally:?} {ratio}");
+    }
+}
