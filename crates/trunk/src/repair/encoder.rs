@@ -112,7 +112,9 @@ impl Encoder {
         let spread = (self.closes - self.opened) / if self.in_bursts { 2 } else { 4 };
         let apart = if size <= SMALL_BLOCK { ROW_SPACING.min((self.useful_until - now) / 2) } else { Span::ZERO };
         for row in 0..rows {
-            let at = now + (spread * (row + 1) / rows).max(apart * row);
+            // Most losses need only the first few rows, so those come closer together.
+            let wait = spread * ((row + 1) * (row + 1 + rows)) / (2 * rows * rows);
+            let at = now + wait.max(apart * row);
             self.rows.extend(blocks.iter().map(|block| Row { at, row: row as u8, ..*block }));
         }
     }
