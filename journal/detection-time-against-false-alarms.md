@@ -41,5 +41,8 @@ long hop. With twice the worst lateness, fading at once, it was 115 ms, but one 
   the round trip read 972 ms. A restarted relay says so itself, so dialling on silence alone now waits 10 s.
 - That two ends would settle by themselves on who probes. They locked step, at four datagrams a period instead of two.
 
-**Known misses**, from running the stories on 20 seeds (`TRUNK_SEEDS=20`): an idle trunk at 1% loss gave a false alarm in ten minutes on seed 12, bursts gave
-3 alarms in 30 s on seed 20, and a restarted relay took over two round trips to reconnect on seed 10. A story stops at its first failing seed.
+**Later changes**, made when the stories were run on 20 seeds (`TRUNK_SEEDS=20`). The table above is from before them.
+- One lost datagram on a thin trunk makes its answer a whole packet late, which widened the margin for seconds. It no longer counts. With this and the changes to
+  repair, `many-failures.toml` (seeds 101 to 103, measured world) went from 98.7% to 99.1% usable when a link fails, and stayed at 99.5% when a relay does.
+- An idle trunk wants four witnesses, not three, and a peer that has disowned the session gets half the margin. The three stories that failed on later seeds now pass.
+- The 136 ms after bursts, and the three witnesses of a lone call, were left alone. Bursts of 15 ms on average reach 80 ms once in 200, so there is little to gain.

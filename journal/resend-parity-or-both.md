@@ -71,8 +71,7 @@ rest. Up to 72 ms and 10% it is resend alone, at 1.27 where parity costs 1.58. A
 145 ms it beats both on independent loss. At 0.1% it costs about 1% on a busy trunk, and up to 4% for a lone call on a long hop.
 
 **What it does not do.**
-- Parity is poor against bursts: spread over 110 ms it still leaves about 3% of 5% on a busy trunk. A long hop that loses in bursts
-  must be routed round.
+- Parity was poor against bursts when these tables were made, and left about 3% of 5% on a busy trunk. [That has been bettered](parity-against-bursts.md).
 - At 145 ms with bursts, the mix is no surer than resend alone, and costs more. Few bursts fall in 15 s, so those cells are noisy:
   on three seeds resend alone lost 0.086, 0.464 and 0.003%, and the mix 0.274, 0.117 and 0.398%. (The first was before resends got first call on the budget.)
 - At 20% the budget (55% of fresh bytes) runs out, and loss on a long hop is several tenths of a percent.

@@ -36,8 +36,12 @@ Median / worst ms beyond a round trip until the report, of 20 runs; least and mo
   falls and the reordering say that jitter can do.
 - Key frames through a 2.5 Mbit/s access link gave 4 reports in 20 s while only a burst of four times the usual rate was excused. Now it is one and a half.
 
-**Known misses.**
+**Known misses**, as they were when the table was made.
 - A trunk with one video call is often not told: its own key frame fills the queue in one step. It relies on busier trunks of the same link, or on turning lossy.
   The same holds for a session that begins when the queue is already full.
 - The first `delivered` rests on a few tens of milliseconds, picked for being bad, so it errs low: by up to 0.16 at 400 calls (with 5% random loss), and 0.47 at 40. Later reports on the same
   queue are close (0.66 to 0.71 for a true 0.7).
+
+**Since then.** The first `delivered` is corrected by how far the load during the ramp was above the usual, a sixth time scale was added, and
+[queues that were never seen to fill](clocks-behind-a-queue.md) are looked for. With `TRUNK_SEEDS=20` one story still fails, at its sixth seed: a fall to 0.95 is
+reported after 747 ms, where it allows 700.

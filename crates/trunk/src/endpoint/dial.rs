@@ -79,7 +79,9 @@ impl Endpoint {
                 peer: Some(&key),
                 ephemeral: wire::Secret(self.dice.bytes()),
             };
-            if let Some((initiator, hello)) = terms.initiate(if relay.is_some() { &memory } else { &dial.greeting }) {
+            if let Some((initiator, hello)) =
+                terms.initiate(if relay.is_some() { &memory } else { &dial.greeting })
+            {
                 self.sessions.insert(session, slot);
                 dial.attempt = Some(Attempt { session, began: now, hello, initiator });
             }

@@ -14,7 +14,8 @@ const UNKNOWN: u32 = u32::MAX;
 impl Endpoint {
     /// What to tell `peer` in a handshake. A caller is told nothing.
     pub(super) fn memory_for(&self, peer: Option<RelayId>) -> Vec<u8> {
-        let tell = |shortest: Option<Span>| shortest.and_then(|span| span.0.try_into().ok()).unwrap_or(UNKNOWN);
+        let tell =
+            |shortest: Option<Span>| shortest.and_then(|span| span.0.try_into().ok()).unwrap_or(UNKNOWN);
         peer.map(|peer| tell(self.shortest_to(peer)).to_le_bytes().to_vec()).unwrap_or_default()
     }
 

@@ -150,7 +150,8 @@ impl Series {
     /// where key frames happened to meet, so the share of what was sent just then would be too low.
     fn delivered(&self, usual: Rate, loss: f32) -> f32 {
         let (first, last) = (&self.points[1], &self.points[POINTS - 1]);
-        let load = last.bytes.wrapping_sub(first.bytes) as f32 / usual.bytes_in(last.sent - first.sent).max(1) as f32;
+        let load = last.bytes.wrapping_sub(first.bytes) as f32
+            / usual.bytes_in(last.sent - first.sent).max(1) as f32;
         (last.delivered_since(first, loss) * load.clamp(CHANCE_LOAD.0, CHANCE_LOAD.1)).min(0.99)
     }
 
@@ -188,12 +189,7 @@ pub struct Congestion {
 
 impl Congestion {
     /// Takes a sample. Gives delivered rate over sent rate, if there is congestion to report.
-    pub fn sample(
-        &mut self,
-        now: Instant,
-        passage: Passage,
-        setting: Setting,
-    ) -> Option<f32> {
+    pub fn sample(&mut self, now: Instant, passage: Passage, setting: Setting) -> Option<f32> {
         let Setting { rtt, excess, loss, rate } = setting;
         if passage.arrived - self.latest.arrived > LONGEST_GAP && self.standing.is_none() {
             self.start_afresh();

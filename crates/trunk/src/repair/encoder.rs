@@ -108,9 +108,14 @@ impl Encoder {
 
     fn plan_rows(&mut self, now: Instant, loss: f32, blocks: &[Row]) {
         let size = usize::from(blocks[0].count);
-        let rows = if self.in_bursts { rows_in_bursts(size, blocks.len()) } else { rows_for(size, loss, self.residual) } as u64;
+        let rows = if self.in_bursts {
+            rows_in_bursts(size, blocks.len())
+        } else {
+            rows_for(size, loss, self.residual)
+        } as u64;
         let spread = (self.closes - self.opened) / if self.in_bursts { 2 } else { 4 };
-        let apart = if size <= SMALL_BLOCK { ROW_SPACING.min((self.useful_until - now) / 2) } else { Span::ZERO };
+        let apart =
+            if size <= SMALL_BLOCK { ROW_SPACING.min((self.useful_until - now) / 2) } else { Span::ZERO };
         for row in 0..rows {
             // Most losses need only the first few rows, so those come closer together.
             let wait = spread * ((row + 1) * (row + 1 + rows)) / (2 * rows * rows);
@@ -169,7 +174,11 @@ impl Row {
 
 /// A trunk that fills only one block has a few video frames in it, which are lost whole. It needs more rows.
 fn rows_in_bursts(size: usize, blocks: usize) -> usize {
-    if blocks == 1 { MAX_ROWS.min((size * 3).div_ceil(4)) } else { (size * ROWS_IN_BURSTS).div_ceil(MAX_MEMBERS) }
+    if blocks == 1 {
+        MAX_ROWS.min((size * 3).div_ceil(4))
+    } else {
+        (size * ROWS_IN_BURSTS).div_ceil(MAX_MEMBERS)
+    }
 }
 
 /// The fewest rows that leave a member of a block of `size` lost with no more than `residual` chance.

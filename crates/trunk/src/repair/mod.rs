@@ -107,7 +107,7 @@ impl Budget {
     pub fn top_up(&mut self, now: Instant, rate: Rate) {
         let most = if self.is_tight(now) { 0 } else { rate.bytes_in(Self::SAVINGS) };
         let allowance = if self.is_tight(now) { Self::ALLOWANCE_TIGHT } else { Self::ALLOWANCE };
- let allowance = allowance.bytes_in(now - self.topped_up);
+        let allowance = allowance.bytes_in(now - self.topped_up);
         self.limit = most.max(Self::LEAST_SAVINGS) as i64;
         self.bytes = (self.bytes + allowance as i64).min(self.limit);
         if allowance > 0 {

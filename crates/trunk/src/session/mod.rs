@@ -153,7 +153,7 @@ impl Session {
             rtt: RoundTrip::at_most(HORIZON),
             loss: Loss::default(),
             meter: Meter::default(),
- steady_meter: Meter::default(),
+            steady_meter: Meter::default(),
             worked: None,
             outflow: None,
             decoder: None,

@@ -150,7 +150,8 @@ impl Session {
                 .for_each(|range| self.flight.acknowledge(range, |index| outflow.store.settle(index)));
         }
         let awaited = self.flight.awaited;
-        let several_overdue = self.watch.has_several_overdue(now, &outlook(self.side, &self.flight, &self.rtt, &self.loss));
+        let several_overdue =
+            self.watch.has_several_overdue(now, &outlook(self.side, &self.flight, &self.rtt, &self.loss));
         let sent = self.flight.answer(newest)?;
         self.flight.reordering = ack.reordering;
         self.disowned.take_if(|number| *number <= newest);
@@ -206,7 +207,11 @@ impl Session {
             count: ack.count,
             reordering: ack.reordering,
         };
-        let delivered = congestion.sample(now, passage, Setting { rtt: self.rtt.path, excess: self.clock.excess(), loss: self.loss.share(), rate });
+        let delivered = congestion.sample(
+            now,
+            passage,
+            Setting { rtt: self.rtt.path, excess: self.clock.excess(), loss: self.loss.share(), rate },
+        );
         if congestion.queue() > Span::ZERO {
             outflow.budget.note_congestion(now);
         }
