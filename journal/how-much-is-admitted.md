@@ -48,3 +48,6 @@ and `many-small-relays` were redrawn, while looking for what separates the two k
 | that, and fill sites to 85% | 84%\* and 76%\* | with relays of 40 Mbit/s, under 7% of calls stayed usable |
 
 Lending would be safe if a relay dropped the calls that are on borrowed room before its own. Frames don't yet say which they are.
+
+**A later run** of the same 44, after other changes to the relay, admitted within 4 points of the table, and broke the first promise once. In `three-ways`, seed 2, the burst after an edge's death was taken for
+congestion on the full backups, and video was shed for 1,030 ms. That run holds since the changes to [congestion reports](telling-congestion-from-loss.md), but its cause was not isolated.
