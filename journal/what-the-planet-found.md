@@ -1,0 +1,31 @@
+# What only the full size showed
+
+Each of these passed every small scenario. All were found in the simulator, on the measured world.
+
+**Link state never went quiet.** An idle world of 8,400 relays sent 1,150,000 link-state datagrams a second, and links
+turned "unsettled" every second or so with no fault. A million idle trunks at 0.1% loss drop hundreds of probes a second,
+and one probe in twenty reads as 5% loss, which is worth 15 ms of delay and so was urgent news. And any change at all,
+even a millisecond of jitter, went to all 59 other relays of every site within 40 ms. Now two losses prove
+nothing, 1.25 ms is noise, and only news that can move a call is hurried. RESULT_LINK_STATE
+
+**A storm of editions.** Each steward checks the signature of every other's editions, which could come 50 times a
+second from each of 139 sites. In a troubled cold start, those checks were over a third of all the simulator's work. After four
+in a row, a site now publishes once in 2 ms for each site in the world, so no steward gets over 500 a second.
+
+**Editions crowded onto the best links.** Every site writes to every other, and the best paths share a few links. With
+only 35 sites, an idle world's fullest link carried 53 kbit/s. Editions without news now take each pair's own link. RESULT_FULLEST
+
+**A herd deafened its steward.** When congestion moved 110,000 calls, each asked for a new backup within 300 ms. London's
+steward fell so far behind that it was taken for dead, and so were its successors: the office changed hands five times in 0.8 s,
+and each new steward grants nothing for 2.2 s. A site's edges now share 20,000 such asks a second. The moves themselves never wait, since
+their room is held already. The cost is that such a herd goes without new backups for up to 5 s.
+
+**One relay was gateway for three backups.** With the steward cured, three of London's links still shed 15 to 17% of their
+calls at once, though none was full. Hashing had made `london/39` a gateway of all three, and a ledger counts a site's relays
+only together. The rule that a link takes half of each gateway had also forgotten that what comes in must be sent on. Now each
+direction takes 40%, and in a site with four relays for each link no relay serves two. RESULT_HERD
+A site with fewer, like those of the planet, still relies on most of its links being far from full.
+
+**Both parties in a dark site lost each other for 4.8 s.** They sought each other at their home site for as long as the link
+state said that it could be reached, and the last of its 139 idle links was found dead only after 3 s. A party that has had
+to leave home now also seeks where both would turn. RESULT_DARK
