@@ -11,6 +11,15 @@ const SMALL_SITE: usize = 4;
 /// the gateway has callers of its own.
 const EACH_WAY: f64 = 0.4;
 
+/// Between sites this large, whose relays each serve many links, no link may take more than this of a
+/// gateway in each direction. Then a few busy links that share one by chance still fit in it.
+const LARGE_SITE: usize = 32;
+const EACH_WAY_IF_SHARED: f64 = 0.1;
+
+/// So many gateways at one end of such a link keep trunks to as many at the other. The number of trunks
+/// then grows with the link's width, and not with its square.
+const CREW: usize = 2;
+
 /// The number by which the frames with this `key`, such as one call's, pick among the gateways at `site`.
 pub fn flow(key: u64, site: SiteId) -> u64 {
     mix(key, site.0.into()) >> 32
@@ -25,6 +34,8 @@ pub struct Gateways {
     pub width: usize,
     /// Whether they are all of their site's relays.
     pub whole_site: bool,
+    /// Whether they work in [crews](Self::facing).
+    pub in_crews: bool,
 }
 
 impl Gateways {
@@ -35,7 +46,7 @@ impl Gateways {
     pub fn of(directory: &Directory, site: SiteId, other: SiteId) -> Self {
         let relays = directory.sites.get(&site).map_or(0, |site| site.relays.len());
         let mut taken = Vec::new();
-        if relays >= SMALL_SITE * directory.sites.len().saturating_sub(1) {
+        if relays >= relays_enough(directory) {
             for &earlier in directory.sites.keys().filter(|&&earlier| earlier < other && earlier != site) {
                 taken.extend(Self::avoiding(directory, site, earlier, &taken).in_use());
             }
@@ -50,13 +61,20 @@ impl Gateways {
         ranked.sort_by_cached_key(|relay| (links_served(relay), Reverse(relay.weight(key))));
         let relays = ranked.len();
 
-        let members = directory.sites.get(&site).into_iter().flat_map(|site| site.relays.values());
-        let each = members.map(|relay| relay.rate.scaled(EACH_WAY)).min();
-        let needed = directory.capacity(site, other).0.div_ceil(each.unwrap_or(Rate::ZERO).0.max(1)) as usize;
-        ranked.truncate(needed.saturating_add(1).max(SMALL_SITE));
+        let (needed, crews) = (needed(directory, site, other, EACH_WAY), crews(directory, site, other));
+        ranked.truncate(crews.map_or(needed.saturating_add(1).max(SMALL_SITE), |crews| crews * CREW));
         ranked.shrink_to_fit();
         let whole_site = ranked.len() == relays;
-        Self { width: if whole_site { relays } else { needed.max(2) }, ranked, whole_site }
+        let width = if whole_site || crews.is_some() { ranked.len() } else { needed.max(2) };
+        Self { width, ranked, whole_site, in_crews: crews.is_some() }
+    }
+
+    /// Those that the gateway with this `rank` at the other end keeps trunks to.
+    pub fn facing(self, rank: usize) -> Self {
+        match self.ranked.chunks(CREW).nth(rank / CREW).filter(|_| self.in_crews) {
+            Some(crew) => Self { ranked: crew.to_vec(), width: CREW, ..self },
+            None => self,
+        }
     }
 
     /// Whether every relay at `site` is a gateway for each of its links.
@@ -71,6 +89,29 @@ impl Gateways {
     }
 }
 
+/// With so many, a site can give each link gateways of its own.
+fn relays_enough(directory: &Directory) -> usize {
+    SMALL_SITE * directory.sites.len().saturating_sub(1)
+}
+
+/// How many of `site`'s relays its link with `other` needs, if it may take this `share` of each.
+fn needed(directory: &Directory, site: SiteId, other: SiteId, share: f64) -> usize {
+    let members = directory.sites.get(&site).into_iter().flat_map(|site| site.relays.values());
+    let each = members.map(|relay| relay.rate).min().unwrap_or(Rate::ZERO).scaled(share);
+    directory.capacity(site, other).0.div_ceil(each.0.max(1)) as usize
+}
+
+/// How many crews a link has at each end, if it has crews. They are at most half of a site.
+fn crews(directory: &Directory, a: SiteId, b: SiteId) -> Option<usize> {
+    let relays = directory.sites.get(&a)?.relays.len().min(directory.sites.get(&b)?.relays.len());
+    if !(LARGE_SITE..relays_enough(directory)).contains(&relays) {
+        return None;
+    }
+    let at_either_end = |share| needed(directory, a, b, share).max(needed(directory, b, a, share));
+    let width = at_either_end(EACH_WAY_IF_SHARED).min(relays / 2);
+    (width > SMALL_SITE.max(at_either_end(EACH_WAY))).then_some(width.div_ceil(CREW))
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
@@ -79,20 +120,36 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn no_relay_carries_two_links_where_there_are_relays_enough() {
+    fn world(sites: u8) -> Directory {
         let (address, key, rate) = (([127, 0, 0, 1], 1).into(), PublicKey([0; 32]), Rate::from_mbps(25e3));
         let member = Member { address, exchange_key: key, signing_key: key, rate, packets: None };
         let relays = (0..60).map(|index| (index, member.clone())).collect();
         let site = Site { name: String::new(), position: (0.0, 0.0), neighbours: vec![], relays };
-        let directory = Directory {
-            sites: (0..8).map(|id| (SiteId(id), site.clone())).collect(),
+        Directory {
+            sites: (0..sites).map(|id| (SiteId(id), site.clone())).collect(),
             link_rate: Rate::from_mbps(34e3),
             links: [((SiteId(0), SiteId(4)), Rate::from_mbps(200e3))].into(),
             issuers: vec![],
             cells: [].into(),
             lanes: 1,
-        };
+        }
+    }
+
+    #[test]
+    fn where_relays_serve_many_links_each_is_wide_and_both_ends_agree_on_its_trunks() {
+        let directory = world(40);
+        let [near, far] = [(1, 2), (2, 1)].map(|(a, b)| Gateways::of(&directory, SiteId(a), SiteId(b)));
+        assert_eq!((near.width, far.width), (14, 14));
+        for (rank, relay) in near.ranked.iter().enumerate() {
+            let crew = far.clone().facing(rank).ranked;
+            let ranks = crew.iter().map(|mate| far.ranked.iter().position(|it| it == mate).unwrap());
+            assert_eq!(ranks.filter(|&rank| near.clone().facing(rank).ranked.contains(relay)).count(), 2);
+        }
+    }
+
+    #[test]
+    fn no_relay_carries_two_links_where_there_are_relays_enough() {
+        let directory = world(8);
         let in_use = (1..8).flat_map(|far| Gateways::of(&directory, SiteId(0), SiteId(far)).in_use());
         assert_eq!(in_use.collect::<BTreeSet<_>>().len(), 20 + 6 * 4);
     }

@@ -81,9 +81,10 @@ impl Link {
     pub(super) fn follow(&mut self, directory: &Directory, me: RelayId, far: SiteId) {
         if far != me.site {
             self.near = Gateways::of(directory, me.site, far);
-            self.far = Gateways::of(directory, far, me.site);
+            let rank = self.near.ranked.iter().position(|&near| near == me);
+            self.far = Gateways::of(directory, far, me.site).facing(rank.unwrap_or(0));
             self.capacity = directory.capacity(me.site, far);
-            self.is_served = self.near.ranked.contains(&me) && !self.far.ranked.is_empty();
+            self.is_served = rank.is_some() && !self.far.ranked.is_empty();
             self.reconsider();
         }
     }
