@@ -26,6 +26,9 @@ pub const MAX_PLAIN: usize = MAX_SEALED - 4 - 8 - TAG;
 /// Packets of two lives can be in flight together; the third is slack for a crash loop.
 const LIVES_KEPT: usize = 3;
 
+/// A hostile party could start a new life with each packet. No honest one restarts this often in one call.
+const MOST_LIVES: usize = 1_024;
+
 /// A packet that the other party really sealed.
 pub struct Opened {
     pub plain: Vec<u8>,
@@ -134,6 +137,9 @@ impl Seal {
         let (index, plain) = match salt {
             Some(salt) if self.forgotten.contains(&salt) => return None,
             Some(salt) if self.lives.iter().all(|life| life.salt != salt) => {
+                if self.forgotten.len() + self.lives.len() >= MOST_LIVES {
+                    return None;
+                }
                 let key = key_of(&self.root, self.party.other(), salt);
                 let plain = open_with(&key)?;
                 (self.meet(salt, key), plain)
@@ -249,5 +255,16 @@ mod tests {
         let [last, first] = [(); 2].map(|()| b.open(Kind::Audio, &packet(&mut a, Kind::Audio)).unwrap());
         assert_eq!((last.sequence, first.sequence, first.seen), (SEQUENCE, 0, Seen::Never));
         assert_ne!(last.life, first.life);
+    }
+
+    #[test]
+    fn a_party_can_not_be_reborn_without_end() {
+        let (root, mut buffer) = (Secret([1; 32]), [0; MAX_SEALED]);
+        let mut ours = Seal::new(root, Party::A, 0);
+        let mut is_heard = |salt: &u64| {
+            let packet = Seal::new(root, Party::B, *salt).seal(Kind::Audio, false, &[], &mut buffer).to_vec();
+            ours.open(Kind::Audio, &packet).is_some()
+        };
+        assert_eq!((0..2_000).filter(&mut is_heard).count(), MOST_LIVES);
     }
 }

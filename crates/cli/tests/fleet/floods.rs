@@ -19,7 +19,7 @@ const LENGTH: Duration = Duration::from_secs(7);
 /// More than the 20,000 offers that can stand at once, so that a hello is new again when it is repeated.
 const DATAGRAMS: u64 = 24_000;
 
-/// Those offers take about 60 MB.
+/// Those offers take up to 70 MB.
 const MOST_GROWTH_MB: u64 = 120;
 
 fn noise(number: u64, bytes: usize) -> Vec<u8> {
