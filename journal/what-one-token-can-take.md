@@ -2,7 +2,7 @@
 
 **The problem.** Relays keep no record of a call but at its two edges, and any edge resumes a call from its ticket at
 once. That is what makes failover fast, and it leaves nobody who sees all that one token is doing. We read the code as an
-attacker, wrote each suspicion as a story (`crates/relay/tests/stories/`), and saw it fail before mending anything.
+attacker, wrote each suspicion as a story (`crates/relay/tests/stories/`), and saw it fail before mending it.
 
 | story | before | the mend |
 |---|---|---|
@@ -16,6 +16,7 @@ attacker, wrote each suspicion as a story (`crates/relay/tests/stories/`), and s
 | a token two days dead, shown 50 times | 50 sessions | they are closed after 4 s |
 | a forged source inside a session | 217 bytes sent for 29 | only the challenge goes, until it is echoed |
 | link state sent by way of the sibling that it is forged for | it was believed | every relay drops what only its author may hand over |
+| a caller moves to a sibling | its room seemed free between the two edges' claims | the edge that it left goes on claiming it for 1.2 s |
 | a transit site is removed by reload | calls stayed on paths through it | its links are published as down |
 | relays are removed and go on running | a party heard nothing for the 6 s that the story lasts | a relay that most neighbours disown sends its callers away |
 
@@ -36,9 +37,15 @@ were removed together still heard each other, so it did nothing; and it could ha
 
 **Fuzzing** found no fault, with overflow checks on:
 
-FUZZTABLE
+| target | CPU minutes | inputs | | target | CPU minutes | inputs |
+|---|---|---|---|---|---|---|
+| `datagram` | 20 | 320,000 | | `turn` | 20 | 1.8 million |
+| `trunk` | 20 | 220,000 | | `token` | 10 | 37 million |
+| `edge` | 30 | 66,000 | | `config` | 10 | 7.4 million |
+| `signals` | 30 | 90,000 | | `directory` | 10 | 7.3 million |
+| `caller` | 20 | 940,000 | | `scenario` | 10 | 11 million |
 
 That says less than it seems to. We took three guards against overflow out again. The `caller` target found its one
 within seconds. `signals` builds a world for each input, runs 50 a second, and found neither of its two in 200 s; putting
 huge numbers into each field of each signal in turn found one at once, and those inputs were added for its last run. Every
-fault in the first table was found by reading. The committed corpus is the seeds and the ten inputs that add most to them.
+fault in the first table was found by reading or by a story. The committed corpus is the seeds and the ten inputs that add most to them.

@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wire::{Class, Leg, Route, SiteId, Span};
+use wire::{Class, Instant, Leg, Route, SiteId, Span};
 
 use crate::{Demand, Load, Resource};
 
 /// How often each claim is repeated.
 pub const REFRESH: Span = Span::from_secs(1);
+
+/// A leg that moves is claimed by its next edge within a refresh, and the rest is for that claim to arrive.
+const HANDOVER: Span = Span(REFRESH.0 * 6 / 5);
 
 /// Entries in one message. None takes over eleven bytes at any real load, so this many fit in a frame.
 const PAGE: usize = 100;
@@ -26,6 +29,8 @@ pub struct Claims {
 pub struct Holdings {
     sites: BTreeMap<SiteId, AtSite>,
     load: Load,
+    /// Legs that have moved away, and until when they are still claimed.
+    parting: BTreeMap<Leg, (Instant, Class, Route)>,
 }
 
 #[derive(Debug, Default)]
@@ -37,6 +42,7 @@ struct AtSite {
 impl Holdings {
     /// Starts to hold `route` for `leg`.
     pub fn hold(&mut self, leg: Leg, class: Class, route: &Route) {
+        self.end_handover(leg);
         self.adjust(class, route, 1);
         for site in route.sites() {
             self.sites.entry(site).or_default().settled.push(leg);
@@ -46,6 +52,26 @@ impl Holdings {
     /// Undoes [`Self::hold`].
     pub fn release(&mut self, class: Class, route: &Route) {
         self.adjust(class, route, -1);
+    }
+
+    /// Goes on claiming, for a moment, what was just released for a leg that may have moved to another edge.
+    /// Else its room would seem free between this edge's next claim and that one's.
+    pub fn hand_over(&mut self, now: Instant, leg: Leg, class: Class, route: Route) {
+        self.end_handover(leg);
+        self.adjust_demands(class, &route, 1);
+        self.parting.insert(leg, (now + HANDOVER, class, route));
+    }
+
+    /// Ends the handovers that have lasted long enough.
+    pub fn expire(&mut self, now: Instant) {
+        let over: Vec<_> = self.parting.extract_if(.., |_, (until, ..)| *until <= now).collect();
+        over.into_iter().for_each(|(_, (_, class, route))| self.adjust_demands(class, &route, -1));
+    }
+
+    fn end_handover(&mut self, leg: Leg) {
+        if let Some((_, class, route)) = self.parting.remove(&leg) {
+            self.adjust_demands(class, &route, -1);
+        }
     }
 
     /// The legs that hold anything.
@@ -78,6 +104,10 @@ impl Holdings {
 
     fn adjust(&mut self, class: Class, route: &Route, sign: i32) {
         self.load.adjust(Load::of(class), sign);
+        self.adjust_demands(class, route, sign);
+    }
+
+    fn adjust_demands(&mut self, class: Class, route: &Route, sign: i32) {
         for (resource, _, demand) in Demand::of(route, class) {
             let site = self.sites.entry(resource.owner()).or_default();
             site.demands.entry(resource).or_default().adjust(&demand, sign);

@@ -212,7 +212,9 @@ mod tests {
     fn a_hostile_party_can_not_start_lines_or_leave_letters_without_end() {
         for (lines, letters) in [(2_000, 1), (20, 2_000)] {
             let mut incoming = Incoming::new(&[], false);
-            for (line, number) in (0..lines).flat_map(|line| (2..letters + 2).map(move |number| (line, number))) {
+            for (line, number) in
+                (0..lines).flat_map(|line| (2..letters + 2).map(move |number| (line, number)))
+            {
                 let letter = Letter { number, seq: 1, mark: 0, role: Role::Continues, text: Vec::new() };
                 incoming.handle_letter(line, letter, &mut Events::new());
             }

@@ -213,7 +213,11 @@ impl Guest {
     fn detach(&mut self, cx: &mut Context, ending: &str) {
         if let Some(mut host) = self.host.take() {
             self.overheard = host.contact.peer.map(Box::new);
+            let held = host.course.filter(|course| course.is_reserved && ending != "vanished");
             host.end(cx, ending);
+            if let Some(course) = held.filter(|_| !self.is_offloaded()) {
+                cx.desk.holdings.hand_over(cx.now, self.pass.leg, self.pass.class, course.route);
+            }
         }
     }
 

@@ -272,6 +272,7 @@ impl Edge {
             }
         }
         self.desk.shortages.forget(now);
+        self.desk.holdings.expire(now);
         self.desk.orders.shrink_to_fit();
         self.desk.debts.retain(|_, allowance| allowance.is_in_debt(now));
         while let Some((_, id)) = self.overstayers.pop_front_if(|(until, _)| now >= *until) {
