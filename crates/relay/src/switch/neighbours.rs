@@ -16,8 +16,8 @@ const PROBATION: Span = Span::from_secs(5);
 /// A relay that has said that it is draining has gone by then.
 const FAREWELL: Span = Span::from_secs(6);
 
-/// A neighbour that has only restarted knows this relay again within a round trip, and so within this.
-const SHUNNED_AFTER: Span = Span::from_millis(400);
+/// A neighbour that has only restarted knows this relay again within two round trips and this.
+const SHUNNED_AFTER: Span = Span::from_millis(100);
 
 /// What each relay may spend on probing idle trunks, each second. With the answers, 8,400 idle
 /// relays send 340,000 probes a second, however many sites and relays there are.
@@ -61,6 +61,8 @@ pub(crate) struct Neighbours {
     pub across: Vec<RelayId>,
     me: RelayId,
     leaving: BTreeMap<RelayId, Instant>,
+    /// How many neighbours said, at the last look, that they did not know this relay.
+    strangers: usize,
     shunned_since: Option<Instant>,
 }
 
@@ -72,6 +74,7 @@ impl Neighbours {
             across: Vec::new(),
             me,
             leaving: BTreeMap::new(),
+            strangers: 0,
             shunned_since: None,
         }
     }
@@ -131,10 +134,17 @@ impl Neighbours {
     /// Its callers still reach it, so nothing else would tell them to leave.
     pub fn is_struck_off(&mut self, now: Instant) -> bool {
         let all = self.mates.iter().chain(&self.across);
-        let strangers = all.clone().filter(|&&relay| self.endpoint.has_forgotten(Peer::Relay(relay))).count();
-        let is_shunned = strangers > 1 && strangers * 2 > all.count();
+        let strangers = all.clone().filter(|&&relay| self.endpoint.has_forgotten(Peer::Relay(relay)));
+        let farthest =
+            strangers.clone().filter_map(|&relay| self.quality(relay)).map(|trunk| trunk.rtt).max();
+        let count = strangers.count();
+        // An idle trunk would find out only at its next probe.
+        if count > std::mem::replace(&mut self.strangers, count) {
+            all.clone().for_each(|&relay| self.endpoint.probe(now, Peer::Relay(relay)));
+        }
+        let is_shunned = count > 1 && count * 2 > all.count();
         self.shunned_since = is_shunned.then(|| self.shunned_since.unwrap_or(now));
-        self.shunned_since.is_some_and(|since| now >= since + SHUNNED_AFTER)
+        self.shunned_since.zip(farthest).is_some_and(|(since, rtt)| now >= since + rtt * 2 + SHUNNED_AFTER)
     }
 
     pub fn is_leaving(&self, now: Instant, relay: RelayId) -> bool {

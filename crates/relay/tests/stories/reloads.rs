@@ -69,3 +69,17 @@ fn a_site_that_is_removed_is_left_by_old_calls_and_avoided_by_new_ones() {
     }
     assert_eq!(lost(&mut world, &calls), 0);
 }
+
+#[test]
+fn a_relay_whose_neighbours_all_restart_at_once_keeps_its_callers() {
+    for wait in (0..200).step_by(20) {
+        let mut world = World::new(directory(&[2, 2, 2], 100.0));
+        let [a, b] = world.call(Class::Audio, [0, 0]);
+        world.run(Span::from_millis(wait));
+        let edge = world.phone(a).placement.clone().unwrap().edge;
+        let (fleet, survivor) = (world.directory.clone(), world.directory.relay_named(&edge));
+        fleet.relays().filter(|&id| Some(id) != survivor).for_each(|id| world.start(id));
+        world.run(Span::from_secs(3));
+        assert_eq!((world.total(|status| status.counters.resumed), world.lost([a, b])), (0, 0));
+    }
+}
