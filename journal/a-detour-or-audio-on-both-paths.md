@@ -4,7 +4,7 @@
 must carry the call until then. The design offered two ways: the link's gateway sends frames round it, or
 audio, a tenth of the bytes, always takes the backup too.
 
-**The yardstick** is `scenarios/many-failures.toml`: 20 sites on six continents, uneven traffic, and 18 failures,
+**The yardstick** is `scenarios/many-failures.toml` (which then had Pune for Bangalore): 20 sites on six continents, uneven traffic, and 18 failures,
 on measured round trips. Simulated at `e03f685`, on three seeds not used before:
 
     scripts/compare-policies scenarios/many-failures.toml --world WORLD "" protection=detour protection=dual-audio
