@@ -55,3 +55,11 @@ fn audio_leaves_a_congested_link_only_for_room_that_is_its_own() {
     let report = run(include_str!("found/audio-sent-round-as-spare.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
+
+/// A slow machine looks like a queue on every link. Video was sent round one link, as spare, and dropped at the
+/// next for as long as both turned calls away.
+#[test]
+fn a_moment_of_congestion_on_every_link_costs_no_call_a_second() {
+    let report = run(include_str!("found/every-link-stutters.toml"));
+    assert!(report.get("gap_ms.max").unwrap().as_f64().unwrap() < 1_000.0, "{report}");
+}

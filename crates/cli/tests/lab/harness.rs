@@ -1,5 +1,7 @@
 //! Labs and callers as an outside program sees them.
 
+use std::ffi::OsString;
+use std::fs::DirEntry;
 use std::io::{BufRead, BufReader, Write};
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
@@ -60,9 +62,12 @@ pub fn signal(name: &str, pid: u64) {
 
 /// The processes that work in `dir` or below, as all that a lab starts do.
 pub fn processes_in(dir: &Path) -> usize {
-    let folders =
-        std::fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path().join("cwd").read_link());
-    folders.flatten().filter(|folder| folder.starts_with(dir)).count()
+    pids_in(dir).count()
+}
+
+pub fn pids_in(dir: &Path) -> impl Iterator<Item = OsString> {
+    let is_there = move |process: &DirEntry| process.path().join("cwd").read_link().is_ok_and(|cwd| cwd.starts_with(dir));
+    std::fs::read_dir("/proc").unwrap().flatten().filter(is_there).map(|process| process.file_name())
 }
 
 /// A process that is killed if its test fails.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 
-use crate::harness::{Running, WORLD, eventually, meshline, processes_in, read_json, signal, take_turn};
+use crate::harness::{Running, WORLD, eventually, meshline, pids_in, processes_in, read_json, signal, take_turn};
 
 const CALLS: &str = r#"
     [[calls]]
@@ -102,14 +102,49 @@ fn every_other_kind_of_fault_strikes_and_is_undone() {
     assert!(number(&report, "/media/loss_percent") < 50.0, "{report:#}");
 }
 
+/// The lab starts its callers' threads at time 0.
+fn await_time_zero(lab: &Running) {
+    let threads = || std::fs::read_dir(format!("/proc/{}/task", lab.0.id())).unwrap().flatten();
+    let is_crowd = |name| std::fs::read_to_string(name).is_ok_and(|name| name == "crowd\n");
+    eventually("time 0", || threads().map(|thread| thread.path().join("comm")).any(is_crowd).then_some(()));
+}
+
+/// All six relays get one core, and share it with four busy loops. A storm would show as links given up,
+/// calls moved, and traffic multiplied by detours and replays.
+#[test]
+fn relays_that_are_short_of_processor_time_do_not_turn_on_each_other() {
+    let _turn = take_turn();
+    let dir = tempfile::tempdir().unwrap();
+    let mut lab = Running(lab_run(dir.path(), 10, "").arg("--redb").spawn().unwrap());
+    await_time_zero(&lab);
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let cores = status.lines().find(|line| line.starts_with("Cpus_allowed_list")).unwrap();
+    let core = cores.rsplit(|c: char| !c.is_ascii_digit()).next().unwrap();
+    let on_core = |flags| {
+        let mut command = Command::new("taskset");
+        command.args([flags, core]).stdout(Stdio::null());
+        command
+    };
+    assert_eq!(pids_in(dir.path()).filter(|pid| on_core("-apc").arg(pid).status().unwrap().success()).count(), 6);
+    let _loops = [(); 4].map(|()| Running(on_core("-c").args(["sh", "-c", "while :; do :; done"]).spawn().unwrap()));
+    lab.0.wait().unwrap();
+
+    let report = read_json(&dir.path().join("report.json")).expect("there is a report");
+    let number = |pointer| number(&report, pointer);
+    assert_eq!([number("/calls/admitted"), number("/calls/dropped")], [20.0, 0.0]);
+    assert_eq!([&report["promises"]["at_most_once"], &report["promises"]["control"]], ["held"; 2], "{report:#}");
+    assert!(number("/gap_ms/p50") < 1_000.0 && number("/media/loss_percent") < 5.0, "{report:#}");
+    // One link that is given up by mistake, and taken back, moves each call twice.
+    assert!(number("/reroutes/max_per_call") <= 4.0, "{report:#}");
+    assert!(number("/overhead/wire_ratio") < 3.0, "{report:#}");
+}
+
 #[test]
 fn a_run_in_which_the_lab_stalled_is_invalid() {
     let _turn = take_turn();
     let dir = tempfile::tempdir().unwrap();
     let mut lab = Running(lab_run(dir.path(), 5, "").arg("--redb").spawn().unwrap());
-    let threads = || std::fs::read_dir(format!("/proc/{}/task", lab.0.id())).unwrap().flatten();
-    let is_crowd = |name| std::fs::read_to_string(name).is_ok_and(|name| name == "crowd\n");
-    eventually("time 0", || threads().map(|thread| thread.path().join("comm")).any(is_crowd).then_some(()));
+    await_time_zero(&lab);
     std::thread::sleep(Duration::from_millis(1_500));
     signal("STOP", lab.0.id().into());
     std::thread::sleep(Duration::from_millis(500));
