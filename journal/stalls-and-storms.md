@@ -28,7 +28,7 @@ One congested link never shows this, and a slow machine congests them all.
 |---|---|
 | audio stays on the link, video goes round (`92f17a6`) | 900 to 4,714 |
 | video goes round only by links that are not congested | 1,042 to 1,911 |
-| video goes round only if it would be dropped anyway (`c5bb0a7`, chosen) | 268 to 348 |
+| video goes round only if it would be dropped anyway (`c5bb0a7`, chosen; measured with later changes) | 268 to 348 |
 
 It is now a test. The baseline's logs were not kept, so we can't show that this was its cause too; its gaps did come
 at the same drain.
@@ -56,3 +56,6 @@ and calls suffer; bytes sent for each one delivered rose from 4.4 to 5.7, and lo
 Nothing refuses calls for want of processor time: admission knows only the rates that a relay was told.
 
 That run also delivered four packets late, at up to 405 ms.
+**This is not fixed.** The likely cause is a caller's new session
+with a starved edge, whose wait to be read hides in the clock offset. We tried doubting every access trunk whose early delays
+wander. It did not pass a story written for the case, and it made ages too old after a pause in the handshake.

@@ -66,7 +66,9 @@ pub fn processes_in(dir: &Path) -> usize {
 }
 
 pub fn pids_in(dir: &Path) -> impl Iterator<Item = OsString> {
-    let is_there = move |process: &DirEntry| process.path().join("cwd").read_link().is_ok_and(|cwd| cwd.starts_with(dir));
+    let is_there = move |process: &DirEntry| {
+        process.path().join("cwd").read_link().is_ok_and(|cwd| cwd.starts_with(dir))
+    };
     std::fs::read_dir("/proc").unwrap().flatten().filter(is_there).map(|process| process.file_name())
 }
 

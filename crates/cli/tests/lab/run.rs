@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use serde_json::Value;
 
-use crate::harness::{Running, WORLD, eventually, meshline, pids_in, processes_in, read_json, signal, take_turn};
+use crate::harness::{
+    Running, WORLD, eventually, meshline, pids_in, processes_in, read_json, signal, take_turn,
+};
 
 const CALLS: &str = r#"
     [[calls]]
@@ -125,14 +127,22 @@ fn relays_that_are_short_of_processor_time_do_not_turn_on_each_other() {
         command.args([flags, core]).stdout(Stdio::null());
         command
     };
-    assert_eq!(pids_in(dir.path()).filter(|pid| on_core("-apc").arg(pid).status().unwrap().success()).count(), 6);
-    let _loops = [(); 4].map(|()| Running(on_core("-c").args(["sh", "-c", "while :; do :; done"]).spawn().unwrap()));
+    assert_eq!(
+        pids_in(dir.path()).filter(|pid| on_core("-apc").arg(pid).status().unwrap().success()).count(),
+        6
+    );
+    let _loops =
+        [(); 4].map(|()| Running(on_core("-c").args(["sh", "-c", "while :; do :; done"]).spawn().unwrap()));
     lab.0.wait().unwrap();
 
     let report = read_json(&dir.path().join("report.json")).expect("there is a report");
     let number = |pointer| number(&report, pointer);
     assert_eq!([number("/calls/admitted"), number("/calls/dropped")], [20.0, 0.0]);
-    assert_eq!([&report["promises"]["at_most_once"], &report["promises"]["control"]], ["held"; 2], "{report:#}");
+    assert_eq!(
+        [&report["promises"]["at_most_once"], &report["promises"]["control"]],
+        ["held"; 2],
+        "{report:#}"
+    );
     assert!(number("/gap_ms/p50") < 1_000.0 && number("/media/loss_percent") < 5.0, "{report:#}");
     // One link that is given up by mistake, and taken back, moves each call twice.
     assert!(number("/reroutes/max_per_call") <= 4.0, "{report:#}");
