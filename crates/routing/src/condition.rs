@@ -60,6 +60,11 @@ impl Condition {
         }
     }
 
+    /// The same, once it has been calm for long enough.
+    pub(crate) fn settled(self) -> Self {
+        if self.standing == Standing::Unsettled { Self { standing: Standing::Up, ..self } } else { self }
+    }
+
     /// Whether packets pass.
     pub fn works(self) -> bool {
         matches!(self.standing, Standing::Up | Standing::Unsettled)

@@ -22,6 +22,9 @@ const URGENT: Span = Span::from_millis(10);
 /// ...and one under this much is noise, which would only make every relay work out its paths again.
 const NOISE: Span = Span::from_micros(1_250);
 
+/// With more sites, hundreds of links settle together after a start or an outage, and hurrying that is a flood.
+const LARGE_WORLD: usize = 40;
+
 /// What one gateway makes of one link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reading {
@@ -47,6 +50,12 @@ impl Reading {
         })?;
         (middle.sent, middle.condition.shed) = (sent, shed);
         Some(middle)
+    }
+
+    /// Whether news can wait after all, in a world of so many `sites`: it only says that a link has settled.
+    pub(crate) fn can_wait(is: Condition, before: Condition, sites: usize) -> bool {
+        let settled = Condition::settled(before);
+        sites > LARGE_WORLD && before != settled && !Self::is_news(is, settled)
     }
 
     /// Whether others should hear at once that this follows `before`.
@@ -100,12 +109,13 @@ impl Survey {
         credit: impl Fn(RelayId) -> Option<u8>,
         capacity: impl Fn(SiteId) -> Rate,
     ) -> bool {
-        let mut urgent = false;
+        let (mut urgent, sites) = (false, self.links.len());
         for (&far, link) in &mut self.links {
             // What a gateway said before it fell silent must not count again when it returns.
             link.readings.retain(|&gateway, (_, at)| now - *at < READING_LIFE && credit(gateway).is_some());
             if let Some(condition) = link.merge(&credit, capacity(far)) {
-                urgent |= link.publish(now, condition);
+                let before = link.published;
+                urgent |= link.publish(now, condition) && !Reading::can_wait(link.published, before, sites);
             }
         }
         urgent

@@ -106,7 +106,10 @@ impl Table {
     /// Whether `row` says anything that can't wait.
     pub fn is_urgent(&self, row: &Row) -> bool {
         let mut links = (0..=u8::MAX).map(SiteId).zip(&row.links);
-        links.any(|(far, &is)| Reading::is_news(is, self.said(row.site, far)))
+        links.any(|(far, &is)| {
+            let before = self.said(row.site, far);
+            Reading::is_news(is, before) && !Reading::can_wait(is, before, self.rows.len())
+        })
     }
 
     /// Takes a whole row if it is news, and returns the difference that it made.

@@ -150,6 +150,10 @@ impl<'a> Simulation<'a> {
             return;
         };
         let lacking = STRATUM.saturating_sub((hit.len() as f64 * self.sample.least_share()) as usize);
+        let share = (STRATUM as f64 / hit.len().max(STRATUM) as f64).max(self.sample.least_share());
+        if !hit.is_empty() {
+            self.world.throngs().for_each(|throng| throng.currents.share_of_hit = share);
+        }
         let spread = RECRUITING.min((start - now) / 2).max(Span(1));
         let lot = |number: u32| mix(self.run.scenario.seed, number.into());
         hit.sort_by_cached_key(|&number| lot(number));

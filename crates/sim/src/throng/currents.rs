@@ -68,6 +68,8 @@ pub struct Currents {
     watched: Vec<SiteId>,
     changed: Vec<SiteId>,
     sample_share: f64,
+    /// The share that is measured of the calls that the latest fault hits, which are the ones replayed.
+    pub share_of_hit: f64,
 }
 
 impl Channel {
@@ -97,6 +99,7 @@ impl Currents {
             watched: Vec::new(),
             changed: Vec::new(),
             sample_share,
+            share_of_hit: sample_share,
         }
     }
 
@@ -208,8 +211,15 @@ impl Currents {
     pub(super) fn tally(&mut self, ground: &mut Ground) {
         let mut ports: Vec<_> = self.edges.iter().copied().map(rate).collect();
         let from_callers = ports.iter().copied().sum::<Rate>() / 2;
+        // Where all are gateways, no frame takes a hop inside the site.
+        let mut links = self.channels.iter().filter(|channel| !channel.gateways.ranked.is_empty());
+        let has_inner_hop = !links.all(|channel| channel.gateways.whole_site);
+        if !has_inner_hop {
+            ports.iter_mut().for_each(|port| *port = *port / 2);
+        }
         for channel in &self.channels {
-            let passed_on = rate(channel.inbound) / channel.strands.len().max(1) as u64;
+            let inbound = if has_inner_hop { rate(channel.inbound) } else { Rate::ZERO };
+            let passed_on = inbound / channel.strands.len().max(1) as u64;
             channel.strands.iter().for_each(|it| ports[usize::from(it.gateway)] += it.sent + passed_on);
         }
         ground.net.tally(ground.now, &ports, from_callers);
@@ -308,7 +318,7 @@ impl Currents {
             let room = if strand.passage.takes_spare { share - reserved } else { Rate::ZERO };
             strand.sent = reserved + spare.min(room.scaled(1.0 - self.sample_share));
             // Where room is scarce, the sample's replays must not have what all calls would compete for.
-            let kept = if (reserved + spare) * 2 > share { self.sample_share } else { 1.0 };
+            let kept = if (reserved + spare) * 2 > share { self.share_of_hit } else { 1.0 };
             if let Some((relay, _)) = ground.machines[usize::from(strand.gateway)].running(ground.now) {
                 relay.note_offloaded(far, strand.sent, kept);
             }
