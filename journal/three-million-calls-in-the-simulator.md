@@ -30,5 +30,10 @@ under the same names. The price is that "busiest" is judged 2.5 s too soon.
   within a tick. Waking a pool 10,000 times a simulated second was no quicker than one thread on a loaded machine. Now the
   island's own thread does whatever no idle thread has taken.
 
+- *Rationing replays by the world's sample.* On a full link the sample's spare frames get only the sample's share of the room.
+  That share was first the whole world's, 0.15%, though 9% of the calls on the cut link were measured. Their replays starved,
+  and only 79% stayed usable.
+- *Counting a hop inside a site of four relays*, where frames take none. It doubled their load, and overfilled them when one died.
+
 **A wrong guess.** Path-finding was expected to dominate, and most links are now ruled out by their delay before they
 are priced. After that the profile is flat: nothing is over 7%, and the largest items are cache misses on trunks.

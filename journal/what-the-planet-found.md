@@ -6,14 +6,14 @@ Each of these passed every small scenario. All were found in the simulator, on t
 turned "unsettled" every second or so with no fault. A million idle trunks at 0.1% loss drop hundreds of probes a second,
 and one probe in twenty reads as 5% loss, which is worth 15 ms of delay and so was urgent news. And any change at all,
 even a millisecond of jitter, went to all 59 other relays of every site within 40 ms. Now two losses prove
-nothing, 1.25 ms is noise, and only news that can move a call is hurried. RESULT_LINK_STATE
+nothing, 1.25 ms is noise, and only news that can move a call is hurried. That world now sends 87,000.
 
 **A storm of editions.** Each steward checks the signature of every other's editions, which could come 50 times a
 second from each of 139 sites. In a troubled cold start, those checks were over a third of all the simulator's work. After four
 in a row, a site now publishes once in 2 ms for each site in the world, so no steward gets over 500 a second.
 
 **Editions crowded onto the best links.** Every site writes to every other, and the best paths share a few links. With
-only 35 sites, an idle world's fullest link carried 53 kbit/s. Editions without news now take each pair's own link. RESULT_FULLEST
+only 35 sites, an idle world's fullest link carried 53 kbit/s. Editions without news now take each pair's own link. It now carries 8.
 
 **A herd deafened its steward.** When congestion moved 110,000 calls, each asked for a new backup within 300 ms. London's
 steward fell so far behind that it was taken for dead, and so were its successors: the office changed hands five times in 0.8 s,
@@ -23,9 +23,23 @@ their room is held already. The cost is that such a herd goes without new backup
 **One relay was gateway for three backups.** With the steward cured, three of London's links still shed 15 to 17% of their
 calls at once, though none was full. Hashing had made `london/39` a gateway of all three, and a ledger counts a site's relays
 only together. The rule that a link takes half of each gateway had also forgotten that what comes in must be sent on. Now each
-direction takes 40%, and in a site with four relays for each link no relay serves two. RESULT_HERD
-A site with fewer, like those of the planet, still relies on most of its links being far from full.
+direction takes 40%, and in a site with four relays for each link no relay serves two. The herd then shed on no link but the one that was congested.
+
+**And so were the planet's gateways.** There each relay must serve many links, and with 78% of the calls up, five of
+Tokyo's links began to shed together, and then New Delhi's. Scaling a smaller run's link loads up gave these for the fullest
+relay of 25 Gbit/s, where the mean in its site was 11:
+
+| gateways for each link | 4 | 6 | 8 | 12 | 16 |
+|---|---|---|---|---|---|
+| fullest relay, Gbit/s | 37 | 31 | 27 | 25 | 21 |
+
+Sixteen gateways that each kept a trunk to sixteen would need ten times the trunks, so they work in crews of two. With a
+tenth of the calls and of the capacity, no link then shed. It makes an overfilled relay unlikely, not impossible:
+nothing yet counts one relay's load.
+
+**Good news was a flood too.** Hundreds of links are unsettled by a cold start, and settle together five seconds later. That
+peaked at 1,210,000 datagrams a second, twice what a dark site causes. In a large world it now waits for the next edition.
 
 **Both parties in a dark site lost each other for 4.8 s.** They sought each other at their home site for as long as the link
 state said that it could be reached, and the last of its 139 idle links was found dead only after 3 s. A party that has had
-to leave home now also seeks where both would turn. RESULT_DARK
+to leave home now also seeks where both would turn. The longest gap in that outage, with 60 relays a site where there had been six, was then 482 ms.
