@@ -20,9 +20,17 @@ lab does. But faults from outside don't keep to plan: at 45 machines a partition
 trip is about 195 ms, which says next to nothing about a limit of 400 ms. So the report also gives how far the pairs' separate
 estimates disagree: 3.8 ms over 16 hosts. That is evidence and not proof, since a skew common to all pairs would hide in it.
 
+**Was it the machines?** At 200 machines as few as 14% of the calls hit stayed usable, and we blamed one-core machines that
+were throttled. The fair test is the same size with two cores in London and New York. Asked for 1,000 machines, the provider offered
+four, so `8ce817c` ran on four of eight cores each, with 18 relays. All 304 hits left their calls usable, the longest gap was 165 ms
+(171 simulated, for the same faults), and a relay stalled 3 times on average. So a real kernel and network need not cost the main
+number. It does not say what did at 200, since the commit, the size and the cores all changed at once.
+
 **Wrong guesses.**
 
 - I took `link_mbps = 400` with `relay_mbps = 150` for harmless. A link gets enough gateways that it fills at most half of each,
   which made seven at each end, and so a full mesh: 176 trunks for each of 181 relays. The probe budget held all the same.
 - I sized the machines by the relays' own CPU, about a tenth of a core. The hosts' work for the virtual network was several times
   that, and the busiest one-core machines were throttled.
+- We took 11 s between the cut's healing and the congestion for enough. It is in the simulator. On the four machines the calls
+  stayed on their detour for 20 s, so the congestion hit none, and that run's 100% says nothing about it.
