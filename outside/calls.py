@@ -1,0 +1,193 @@
+"""Calls made of two `meshline connect` processes, and the record of all that each was told and printed."""
+
+import asyncio
+import itertools
+import json
+import os
+import signal
+import subprocess
+import time
+
+from media import AUDIO, VIDEO, Stream
+
+TICK_S = 0.02  # Audio's 50 packets a second.
+VIDEO_PER_TICK = 3  # 1.44 Mbit/s, just under the class's 1.5.
+
+
+class Party:
+    """One end of a call, over all the lives of its process."""
+
+    def __init__(self, call, index, media):
+        self.call, self.name = call, f"{call.name}{'ab'[index]}"
+        self.path = call.world.folder / "calls" / self.name
+        self.streams = [Stream(call.number, index, medium) for medium in media]
+        self.said, self.events, self.exits = [], [], []
+        self.process = self.life = self.died = None
+        self.listening, self.hung_up, self.unwritten = False, False, b""
+
+    def start(self, state=False):
+        command = [self.call.program, "connect", f"{self.path}.json"]
+        for medium, ours, theirs in zip(("audio", "video"), self.streams, self.peer.streams):
+            command += [f"--{medium}-in", str(ours.inlet[1]), f"--{medium}-out", str(theirs.outlet.getsockname()[1])]
+        command += ["--state", f"{self.path}.state"] * state
+        with open(f"{self.path}.log", "a") as log:
+            self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
+        os.set_blocking(self.process.stdin.fileno(), False)
+        self.listening, self.unwritten = not (state and self.exits), b""  # Else it first says how far it had come.
+        self.life = asyncio.create_task(self.listen(self.process))
+
+    async def listen(self, process):
+        lines = asyncio.StreamReader(limit=1 << 20)
+        await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), process.stdout)
+        async for line in lines:
+            if not line.endswith(b"\n"):
+                break  # Killed in the middle of a line.
+            event = json.loads(line) | {"at": time.time(), "life": len(self.exits)}
+            self.events.append(event)
+            if event["event"] == "resumed" and self.exits:
+                self.listening = True
+                for body in self.said[event["sent"] :]:
+                    self.write({"send": body})
+        self.listening = False
+        process.stdin.close()
+        self.exits.append(await asyncio.to_thread(process.wait))
+
+    def write(self, *orders):
+        self.unwritten += b"".join(json.dumps(order).encode() + b"\n" for order in orders)
+        if self.unwritten and self.listening:
+            try:
+                self.unwritten = self.unwritten[os.write(self.process.stdin.fileno(), self.unwritten) :]
+            except (BlockingIOError, BrokenPipeError):
+                pass
+
+    def say(self, size=0):
+        if self.listening:
+            self.said.append(f"{self.name} {len(self.said) + 1} ".ljust(size, "x"))
+            self.write({"send": self.said[-1]})
+
+    def hang_up(self):
+        self.call.until = self.call.until or time.time()
+        self.write({"hangup": True})
+        self.hung_up = True
+
+    async def pause(self, for_s):
+        start = time.time()
+        self.process.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(for_s)
+        self.process.send_signal(signal.SIGCONT)
+        self.call.away.append((start, time.time()))
+
+    async def kill(self, how=signal.SIGKILL):
+        self.died = time.time()
+        self.process.send_signal(how)
+        await self.life
+
+    def revive(self, state=True):
+        self.call.away.append((self.died, time.time()))
+        self.start(state)
+
+    def saw(self, *names):
+        return [event for event in self.events if event["event"] in names]
+
+    def acked(self):
+        return max([e["seq"] for e in self.saw("acked")] + [e["acked"] for e in self.saw("resumed")], default=0)
+
+    def route(self):
+        return self.saw("admitted", "route")[-1]
+
+
+class Call:
+    numbers = itertools.count(1)
+
+    def __init__(self, world, story, video, says_per_s):
+        self.world, self.number, self.says_per_s = world, next(self.numbers), says_per_s
+        self.name, self.program = f"{story}-{self.number}", world.program
+        self.parties = self.a, self.b = [Party(self, index, [AUDIO, VIDEO][: 1 + video]) for index in (0, 1)]
+        self.a.peer, self.b.peer = self.b, self.a
+        self.since = self.until = None  # From when both were admitted, until the first hang-up.
+        self.away = []  # Spans in which we had stopped a party ourselves.
+        self.overdrive = 1  # How many times its class's rate it sends.
+        self.media_due = True  # False if its parties are never there together.
+
+    def streams(self):
+        return self.a.streams + self.b.streams
+
+    def refused(self):
+        return any(party.saw("refused") for party in self.parties)
+
+    async def end(self, patience_s=40):
+        """Hangs up, and waits for both processes; 25 s is the longest that one should linger."""
+        started = [party for party in self.parties if party.process]
+        for party in started:
+            party.hang_up()
+        await until(lambda: all(party.life.done() for party in started), patience_s)
+        for party in started:
+            party.process.kill()
+            await party.life
+
+
+class Crowd:
+    """Feeds every call, and times itself, so that its own stalls can be told from the system's."""
+
+    def __init__(self, world, random):
+        self.world, self.random, self.calls = world, random, []
+        self.stalls = []  # Spans in which we were over a tick late.
+        (world.folder / "calls").mkdir()
+        self.pump = asyncio.create_task(self.feed())
+
+    async def book(self, story, source, target, video=False, says_per_s=2):
+        """A call with credentials, that nobody has joined yet."""
+        call = Call(self.world, story, video, says_per_s)
+        files = [f"{party.path}.json" for party in call.parties]
+        await self.world.ask_lab("call", "--from", source, "--to", target, *["--video"] * video, *files)
+        self.calls.append(call)
+        return call
+
+    async def place(self, *booking, state=False, **options):
+        call = await self.book(*booking, **options)
+        for party in call.parties:
+            party.start(state)
+        await until(lambda: call.since or call.refused(), 15)
+        return call
+
+    def forget(self, call):
+        self.calls.remove(call)
+        for stream in call.streams():
+            stream.close()
+
+    def save(self, call):
+        """Keeps what a call's parties printed, for whoever must find out what went wrong."""
+        for party in call.parties:
+            with open(f"{party.path}.events", "w") as file:
+                file.writelines(json.dumps(event)[:300] + "\n" for event in party.events)
+
+    async def feed(self):
+        due = time.time()
+        for tick in itertools.count():
+            await asyncio.sleep(due - time.time())
+            if time.time() > due + TICK_S:
+                self.stalls.append((due, time.time()))
+                due = time.time()
+            due += TICK_S
+            for call in self.calls:
+                self.feed_call(call, tick)
+
+    def feed_call(self, call, tick):
+        if not call.since and all(party.saw("admitted") for party in call.parties):
+            call.since = time.time()
+        for party in call.parties:
+            party.write()
+            if not party.hung_up and self.random.random() < call.says_per_s * TICK_S:
+                party.say(self.random.choice([0] * 17 + [200, 1200, 5000]))
+            for stream, count in zip(party.streams, (1, VIDEO_PER_TICK)):
+                for _ in range(count * call.overdrive if call.since and not call.until else 0):
+                    stream.send()
+                if (tick + call.number) % 5 == 0:
+                    stream.hear()
+
+
+async def until(condition, patience_s):
+    deadline = time.time() + patience_s
+    while not condition() and time.time() < deadline:
+        await asyncio.sleep(0.02)
+    return bool(condition())

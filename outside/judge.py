@@ -1,0 +1,150 @@
+"""Holds the record of a call against the promises."""
+
+import collections
+import time
+
+from world import clock
+
+LATE_S, RECOVERY_S, NOTICED_S = 0.4, 1.0, 0.2  # Promise 2, promise 1, and the gap that makes a call unusable.
+AFTERMATH_S = 3  # A fault's window lasts this long after it is undone.
+
+
+class Verdicts:
+    """For each claim, how often it was put to the test, and each time that it failed."""
+
+    def __init__(self, loud=True):
+        self.loud = loud
+        self.tried = collections.Counter()
+        self.broken = collections.defaultdict(list)
+        self.figures = collections.defaultdict(list)
+
+    def hold(self, claim, failures, tried=1):
+        self.tried[claim] += tried
+        for failure in failures:
+            self.broken[claim].append(failure)
+            if self.loud and len(self.broken[claim]) <= 10:
+                print(f"{clock(time.time())} BROKEN {claim}: {failure}", flush=True)
+
+    def expect(self, claim, true, failure):
+        self.hold(claim, [] if true else [failure])
+
+    def failures(self):
+        return sum(map(len, self.broken.values()))
+
+    def absorb(self, other):
+        self.tried.update(other.tried)
+        for ours, theirs in ((self.broken, other.broken), (self.figures, other.figures)):
+            for name, items in theirs.items():
+                ours[name] += items
+
+    def conclude(self):
+        """Prints the table, and gives the exit status."""
+        for claim, tried in sorted(self.tried.items()):
+            failures = len(self.broken[claim])
+            print(f"{'BROKEN' if failures else 'held' if tried else 'NOT TRIED':10}{claim:72}{failures:6} of {tried}")
+        for name, values in sorted(self.figures.items()):
+            count, values = len(values), sorted(values) or [0]
+            middle, most = values[len(values) // 2], values[-1]
+            print(f"{'':10}{name:72}median {middle:.0f}, most {most:.0f}, of {count}")
+        failed = any(self.broken.values()) or not all(self.tried.values())
+        print("VERDICT:", "FAILED" if failed else "all held", flush=True)
+        return int(failed)
+
+
+def overlap(span, spans):
+    return sum(max(0, min(span[1], end) - max(span[0], start)) for start, end in spans)
+
+
+def longest_part(span, excused):
+    """The longest stretch of `span` that lies outside all of `excused`."""
+    longest, at = 0, span[0]
+    for start, end in sorted(excused):
+        longest, at = max(longest, min(start, span[1]) - at), max(at, end)
+    return max(longest, span[1] - at)
+
+
+def gaps(call, stream):
+    moments = [call.since, *(at for at in stream.arrived if at < call.until), call.until]
+    return list(zip(moments, moments[1:]))
+
+
+def harm(call, start, end, stalls):
+    """Why the call was not usable between these moments, if it was not."""
+    start, end = max(start, call.since), min(end, call.until)
+    for stream in call.streams():
+        for gap in gaps(call, stream):
+            if gap[1] - gap[0] >= NOTICED_S and overlap(gap, [(start, end)]):
+                return f"{call.name}: {describe(gap, stalls)}"
+        sent = {number for number, at in enumerate(stream.sent) if start <= at < min(end, call.until - LATE_S)}
+        ages = [at - stream.sent[number] for number, at in zip(stream.numbers, stream.arrived) if number in sent]
+        lost, slow = len(sent) - len(ages), sum(age >= 0.3 for age in ages)
+        if lost > max(5, len(sent) / 100) or slow > len(ages) / 100:
+            return f"{call.name}: of {len(sent)} from {clock(start)}, {lost} lost and {slow} took 300 ms"
+    return None
+
+
+def describe(gap, stalls):
+    return f"no media for {(gap[1] - gap[0]) * 1e3:.0f} ms from {clock(gap[0])} (we stalled {overlap(gap, stalls) * 1e3:.0f} ms)"
+
+
+def judge(call, stalls, verdicts):
+    for party in call.parties:
+        for stream in party.streams:
+            judge_media(party, stream, verdicts)
+        judge_control(party, party.peer, verdicts)
+        ends = [end for end in party.saw("ended") if end["life"] == len(party.exits) - 1]
+        fair = ("hung_up", "peer_hung_up") + ("refused",) * (not call.since)
+        clean = ends and all(end["reason"] in fair and end["at"] >= (call.since and call.until or 0) for end in ends)
+        verdicts.expect("1 a call ends only by a hang-up, and then does end", clean, f"{party.name}: {ends}")
+        status = [int(end["reason"] in ("refused", "lost")) for end in ends]
+        verdicts.hold("connect's exit status matches `ended`", [party.name] * (status not in ([], party.exits[-1:])))
+    verdicts.expect("4 a call is either admitted or refused", bool(call.since) != call.refused() or not call.media_due,
+                    f"{call.name}: {[party.saw('admitted', 'refused') for party in call.parties]}")
+    if call.since:
+        judge_recovery(call, stalls, verdicts)
+
+
+def judge_media(party, stream, verdicts):
+    name, heard = f"{party.name} {('audio', 'video')[stream.label[2]]}", len(stream.numbers)
+    twice = [number for number, times in collections.Counter(stream.numbers).items() if times > 1]
+    ages = [(at - stream.sent[number], number, at) for number, at in zip(stream.numbers, stream.arrived)]
+    late = [f"{name} #{number} took {age * 1e3:.1f} ms, at {clock(at)}" for age, number, at in ages if age > LATE_S]
+    verdicts.hold("2 at most once", [f"{name} #{number}" for number in twice], heard)
+    verdicts.hold("2 never from another call, and unchanged", [f"{name} {x}" for x in stream.strange], heard)
+    verdicts.hold("2 never after 400 ms", late, heard)
+    if ages:
+        verdicts.figures["oldest packet of a stream, ms"].append(max(ages)[0] * 1e3)
+
+
+def judge_recovery(call, stalls, verdicts):
+    faults = call.world.faults
+    excused = call.away + [(fault.start, fault.end + AFTERMATH_S) for fault in faults if not fault.single]
+    failures, longest = [], 0
+    for gap in (gap for stream in call.streams() for gap in gaps(call, stream) if gap[1] - gap[0] > 0.04):
+        length = longest_part(gap, excused)
+        longest = max(longest, length)
+        if length >= RECOVERY_S:
+            near = [fault.what for fault in faults if fault.start < gap[1] and gap[0] < fault.end + AFTERMATH_S]
+            failures.append(f"{call.name}: {describe(gap, stalls)} near {near}")
+    verdicts.hold("1 media flows again within 1 s", failures[:1])
+    verdicts.figures["longest gap of a call, ms"].append(longest * 1e3)
+
+
+def judge_control(sender, receiver, verdicts):
+    taken, disorder, resumed = 0, [], None
+    for event in receiver.saw("control", "resumed"):
+        if event["event"] == "resumed":
+            resumed = event["received"]
+        elif event["seq"] == taken and resumed == taken - 1 and event["body"] == sender.said[taken - 1]:
+            # The one repeat that docs/clients.md owns up to: killed between printing and recording.
+            verdicts.figures["messages printed again after a kill"].append(1)
+            resumed = None
+        else:
+            if event["seq"] != taken + 1 or [event["body"]] != sender.said[taken : taken + 1]:
+                disorder.append(f"{receiver.name} got {event['seq']} {event['body'][:30]!r} after {taken}")
+            taken, resumed = event["seq"], None
+    verdicts.hold("3 control is in order, unchanged and never repeated", disorder, taken)
+    lost = [f"{sender.name}: {sender.acked()} acknowledged, {taken} delivered; {receiver.saw('ended', 'error')}"]
+    verdicts.hold("3 every acknowledged message is delivered", lost * (sender.acked() > taken), sender.acked())
+    receipts = max((event["seq"] for event in sender.saw("delivered")), default=0)
+    verdicts.hold("3 `delivered` means that the other party has it", [sender.name] * (receipts > taken), receipts)

@@ -1,0 +1,71 @@
+"""Stories about promise 4: far more calls come than fit, and then the full system is struck."""
+
+import asyncio
+import time
+
+from judge import AFTERMATH_S, harm
+
+SITES = ["london", "new-york", "toronto"]
+SURGE = 24
+
+
+async def surge(stage, crowd):
+    """Starts many video calls at one moment, and gives those that were admitted."""
+    calls = await asyncio.gather(*(crowd.book("surge", "london", "new-york", video=True) for _ in range(SURGE)))
+    for call in calls:
+        for party in call.parties:
+            party.start()
+            await asyncio.sleep(0.002)  # Starting a process blocks us, and the admitted calls must be fed.
+    await asyncio.sleep(4)
+    refusals = [refusal for call in calls for party in call.parties for refusal in party.saw("refused")]
+    vague = [refusal for refusal in refusals if refusal["reason"] != "capacity" or not refusal["retry_after_ms"]]
+    stage.verdicts.hold("4 a refusal says `capacity`, and when to try again", vague, len(refusals))
+    stage.verdicts.expect("4 calls that do not fit are refused", refusals, "all were admitted")
+    return [call for call in calls if call.since]
+
+
+async def overload(stage, **capacity):
+    async with stage.world(sites=SITES, **capacity) as (world, crowd):
+        greedy, *early = await asyncio.gather(*(crowd.place("early", "london", "new-york", video=True) for _ in range(3)))
+        start = time.time()
+        admitted = early + await surge(stage, crowd)
+        stage.verdicts.figures[f"video calls admitted with {capacity}"].append(1 + len(admitted))
+        # Its own call may lose the excess and fall silent, so that is excused.
+        greedy.overdrive = 5
+        await asyncio.sleep(3)
+        greedy.overdrive = 1
+        greedy.away.append((time.time() - 3, time.time()))
+        calm = [(start, time.time())]
+
+        await world.fault("cut", 2, target=early[0].a.route()["path"][:2])
+        await asyncio.sleep(2 + AFTERMATH_S)
+        # The steward keeps its site's books, so its heir must not hand out the same room again.
+        london = [relay for relay in world.relays() if relay.startswith("london")]
+        steward = [relay for relay in london if (await world.metrics(relay))["meshline_steward"]][0]
+        await world.fault("crash", 1, target=steward, disk="empty")
+        admitted += await surge(stage, crowd)
+        admitted += await surge(stage, crowd)
+        calm.append((world.faults[-1].end + AFTERMATH_S, time.time()))
+        await world.fault("cut", 2, target="busiest")
+        await asyncio.sleep(2 + AFTERMATH_S)
+
+        await asyncio.gather(*(call.end() for call in crowd.calls))
+        await asyncio.sleep(5)  # A claim lapses in 4.5 s.
+        again = await asyncio.gather(*(crowd.place("again", "london", "new-york", video=True) for _ in range(3)))
+        stage.verdicts.hold("4 room comes back when calls end", [call.name for call in again if not call.since], 3)
+    for span in calm:
+        harms = [why for call in admitted if (why := harm(call, *span, crowd.stalls))]
+        stage.verdicts.hold("4 admitted calls stay usable beside a surge or a greedy party", harms, len(admitted))
+    for fault in world.faults:
+        harms = [why for call in admitted if (why := harm(call, fault.start, fault.end + AFTERMATH_S, crowd.stalls))]
+        stage.verdicts.figures["calls that a fault in a full system made unusable"].append(len(harms))
+        if harms:
+            print(f"noticed by {len(harms)} of {len(admitted)}, when full: {fault.what}; {harms[0]}", flush=True)
+
+
+async def full_links(stage):
+    await overload(stage, link_mbps=20)
+
+
+async def full_relays(stage):
+    await overload(stage, relay_mbps=20)

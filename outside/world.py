@@ -1,0 +1,125 @@
+"""A world of real relays, reached only through `meshline lab`, cluster.json and the admin API."""
+
+import asyncio
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+import urllib.request
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass
+class Fault:
+    what: str
+    start: float
+    end: float
+    single: bool  # One relay or link at most, so the promise of recovery stands.
+
+
+class World:
+    def __init__(self, program, folder, settings, *flags):
+        self.program, self.folder, self.settings = str(program), Path(folder), settings
+        self.flags, self.faults = flags, []
+
+    async def __aenter__(self):
+        self.folder.mkdir(parents=True)
+        scenario = self.folder / "world.toml"
+        scenario.write_text(f"duration_s = 60\n[world]\n{toml(self.settings, chr(10))}\n")
+        with open(self.folder / "lab.log", "w") as log:
+            command = [self.program, "lab", "up", scenario, "--dir", self.folder, *self.flags]
+            self.lab = subprocess.Popen(command, stdout=log, stderr=log)
+        while not (self.folder / "cluster.json").exists():
+            if self.lab.poll() is not None:
+                raise RuntimeError(f"the lab did not start: see {self.folder}/lab.log")
+            await asyncio.sleep(0.1)
+        return self
+
+    async def __aexit__(self, *_):
+        self.lab.terminate()
+        await asyncio.to_thread(self.lab.wait)
+
+    def processes(self):
+        """The relays and store nodes of cluster.json, by name."""
+        cluster = json.loads((self.folder / "cluster.json").read_text())
+        return {entry["name"]: entry for entry in cluster["relays"] + cluster.get("stores", [])}
+
+    def relays(self):
+        return [name for name, entry in self.processes().items() if "admin" in entry]
+
+    async def ask_lab(self, verb, *words):
+        command = [self.program, "lab", verb, "--dir", self.folder, *words]
+        done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+        if done.returncode:
+            raise RuntimeError(f"lab {verb} {words}: {done.stderr.strip()}")
+        return done.stdout.strip()
+
+    async def fault(self, kind, for_s, single=True, **keys):
+        """Starts a fault, which the lab undoes after `for_s`."""
+        line, start = toml({"kind": kind, **keys, "for_s": for_s}, ", "), time.time()
+        struck = await self.ask_lab("fault", line)
+        self.note(Fault(f"{struck} ({line})", start, time.time() + for_s, single))
+        return struck
+
+    async def pause(self, names, for_s, single=True):
+        """Stops relays or store nodes behind the lab's back."""
+        pids = await with_children([self.processes()[name]["pid"] for name in names])
+        self.note(Fault(f"SIGSTOP {' '.join(names)} for {for_s} s", time.time(), time.time() + for_s, single))
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        await asyncio.sleep(for_s)
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
+    def kill(self, name):
+        """Kills a relay for good, behind the lab's back."""
+        self.note(Fault(f"SIGKILL {name}", time.time(), time.time(), True))
+        os.kill(self.processes()[name]["pid"], signal.SIGKILL)
+
+    def note(self, fault):
+        self.faults.append(fault)
+        with open(self.folder / "faults.log", "a") as log:
+            print(clock(fault.start), fault.what, file=log)
+
+    async def metrics(self, relay):
+        """The relay's /metrics, or None if it does not answer."""
+
+        def fetch(url):
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=1) as page:
+                return page.read().decode()
+
+        try:
+            text = await asyncio.to_thread(fetch, self.processes()[relay]["admin"] + "/metrics")
+        except OSError:
+            return None
+        rows = (line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
+        return {name: float(value) for name, value in rows}
+
+
+def toml(keys, separator):
+    def text(value):
+        if isinstance(value, dict):
+            return "{" + toml(value, ", ") + "}"
+        return f"[{', '.join(map(text, value))}]" if isinstance(value, list) else json.dumps(value)
+
+    return separator.join(f"{key} = {text(value)}" for key, value in keys.items())
+
+
+async def with_children(pids):
+    """A store node runs etcd as its child."""
+    found = await asyncio.to_thread(subprocess.run, ["pgrep", "-P", ",".join(map(str, pids))], capture_output=True)
+    return pids + [int(child) for child in found.stdout.split()]
+
+
+def alive(pid):
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rsplit(") ")[-1][0] != "Z"
+    return False
+
+
+def clock(moment):
+    return time.strftime("%H:%M:%S", time.gmtime(moment)) + f".{int(moment % 1 * 1000):03}"
