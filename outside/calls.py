@@ -70,10 +70,11 @@ class Party:
         self.write({"hangup": True})
         self.hung_up = True
 
-    async def pause(self, for_s):
+    async def pause(self, for_s, before_waking=lambda: None):
         start = time.time()
         self.process.send_signal(signal.SIGSTOP)
         await asyncio.sleep(for_s)
+        before_waking()
         self.process.send_signal(signal.SIGCONT)
         self.call.away.append((start, time.time()))
 

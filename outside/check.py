@@ -11,7 +11,8 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from failures import late_or_twice, one_at_a_time, thin_and_far
+from commands import commands, no_state
+from failures import late_or_twice, one_at_a_time, stopped_while_writing, thin_and_far
 from judge import Verdicts
 from mayhem import mayhem
 from messages import parties, stores
@@ -19,8 +20,8 @@ from overload import full_links, full_relays
 from saboteur import sabotage
 from stage import Stage
 
-LONGEST_FIRST = [stores, one_at_a_time, late_or_twice, parties, mayhem, thin_and_far, full_links, full_relays, sabotage]
-STORIES = {story.__name__: story for story in LONGEST_FIRST}
+LONGEST_FIRST = [stores, one_at_a_time, late_or_twice, parties, mayhem, thin_and_far, full_links, full_relays]
+STORIES = {story.__name__: story for story in LONGEST_FIRST + [stopped_while_writing, commands, no_state, sabotage]}
 
 
 def tell(name, args):
@@ -40,7 +41,7 @@ if __name__ == "__main__":
     parser.add_argument("--program", type=Path, default=Path(__file__).parent.parent / "target/release/meshline")
     parser.add_argument("--out", type=Path, default=Path(tempfile.gettempdir()) / f"outside-{int(time.time())}")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
-    parser.add_argument("--jobs", type=int, default=2, help="how many worlds run at once")
+    parser.add_argument("--jobs", type=int, default=3, help="how many worlds run at once")
     args, verdicts = parser.parse_args(), Verdicts()
     print(f"seed {args.seed}; logs, faults and every party's events are in {args.out}", flush=True)
     with ProcessPoolExecutor(args.jobs) as pool:

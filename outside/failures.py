@@ -1,10 +1,12 @@
 """Stories about media: one failure at a time, and then everything that might make a packet late or double."""
 
 import asyncio
+import select
 import time
 
 from calls import until
 from judge import AFTERMATH_S, harm
+from media import VIDEO
 from world import alive
 
 ATLANTIC = ["london", "paris", "frankfurt", "new-york", "toronto"]
@@ -114,3 +116,22 @@ async def thin_and_far(stage):
             else:
                 await world.fault("crash", 1.5, target=route["edge"], disk="empty")
             await asyncio.sleep(world.faults[-1].end + AFTERMATH_S - time.time())
+
+
+async def stopped_while_writing(stage):
+    """Promise 2 at its last step: the receiver is stopped just as it is handing over a backlog."""
+    async with stage.world("--redb", sites=["london", "paris"], relays_per_site=2) as (_, crowd):
+        end = time.time() + 25
+
+        async def stutter():
+            call = await crowd.place("writing", "london", "paris", video=True)
+            video = call.a.streams[VIDEO]
+            await asyncio.sleep(1)
+            while time.time() < end:
+                await call.b.pause(0.2, before_waking=video.hear)
+                select.select([video.outlet], [], [], 0.01)
+                await call.b.pause(0.42)
+                await asyncio.sleep(stage.dice.uniform(0, 0.03))
+            await asyncio.sleep(2)
+
+        await asyncio.gather(*(stutter() for _ in range(12)))

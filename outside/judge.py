@@ -119,14 +119,17 @@ def judge_media(party, stream, verdicts):
 def judge_recovery(call, stalls, verdicts):
     faults = call.world.faults
     excused = call.away + [(fault.start, fault.end + AFTERMATH_S) for fault in faults if not fault.single]
-    failures, longest = [], 0
+    failures, returns, longest = [], [], 0
     for gap in (gap for stream in call.streams() for gap in gaps(call, stream) if gap[1] - gap[0] > 0.04):
         length = longest_part(gap, excused)
         longest = max(longest, length)
         if length >= RECOVERY_S:
             near = [fault.what for fault in faults if fault.start < gap[1] and gap[0] < fault.end + AFTERMATH_S]
-            failures.append(f"{call.name}: {describe(gap, stalls)} near {near}")
+            returning = overlap((gap[0] - LATE_S, gap[1]), call.away)  # What it sent last may arrive after it has gone.
+            (returns if returning else failures).append(f"{call.name}: {describe(gap, stalls)} near {near}")
     verdicts.hold("1 media flows again within 1 s", failures[:1])
+    if call.away:
+        verdicts.hold("a party that was paused or restarted is heard again within 1 s", returns[:1], len(call.away))
     verdicts.figures["longest gap of a call, ms"].append(longest * 1e3)
 
 

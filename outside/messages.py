@@ -100,6 +100,18 @@ async def outlived(stage, crowd):
     await until(lambda: call.b.saw("ended"), 20)
 
 
+async def latecomer(stage, crowd):
+    """One party waits and talks for a while before the other joins."""
+    call = await crowd.book("latecomer", *stage.dice.choices(SITES, k=2), says_per_s=5)
+    first, second = stage.dice.sample(call.parties, 2)
+    first.start()
+    await asyncio.sleep(stage.dice.uniform(1, 10))
+    second.start()
+    await until(lambda: call.since, 10)
+    await asyncio.sleep(2)
+    await call.end()
+
+
 async def forgetful(stage, crowd):
     """A party restarts at once with no state, while packets for its last life are still on their way."""
     call = await crowd.place("stateless", "london", "new-york", says_per_s=0)
@@ -147,5 +159,5 @@ async def parties(stage):
                 await collect(calls[0])
 
         restless = [come_and_go(stage, crowd, lambda: time.time() > end) for _ in range(4)]
-        stories = [again(story) for story in [hang_up_unheard] * 5 + [outlived] * 3]
+        stories = [again(story) for story in [hang_up_unheard] * 5 + [outlived] * 3 + [latecomer] * 3]
         await asyncio.gather(strike(), offline(crowd), forgetful(stage, crowd), *restless, *stories)

@@ -1,0 +1,49 @@
+"""The smaller things that the documents say of the commands."""
+
+import asyncio
+import subprocess
+
+from calls import until
+from judge import harm
+from world import alive, with_children
+
+
+async def commands(stage):
+    expect = stage.verdicts.expect
+    async with stage.world("--redb", sites=["london", "paris", "new-york"], relays_per_site=2) as (world, crowd):
+        call = await crowd.place("steady", "london", "new-york")
+        route, relays = call.a.route(), world.relays()
+        apart = route["edge"] != route["standby"] and not set(route["path"][1:-1]) & set(route["backup"][1:-1])
+        expect("a call has a standby edge and a disjoint backup", apart and route["path"] != route["backup"], route)
+
+        command = [world.program, "connect", world.folder / "cluster.json", "--audio-in", "1", "--audio-out", "2"]
+        done = await asyncio.to_thread(subprocess.run, command, capture_output=True, stdin=subprocess.DEVNULL)
+        expect("a bad credential gives status 2, and says why", done.returncode == 2 and done.stderr, done)
+
+        directory, spare = world.folder / "directory.toml", world.folder / "spare.toml"
+        for text, rejected in (("nonsense", 1), (directory.read_text(), 0)):
+            spare.write_text(text)
+            spare.rename(directory)
+            await asyncio.sleep(1.5)
+            wrong = [relay for relay in relays if (await world.metrics(relay))["meshline_reload_rejected"] != rejected]
+            stage.verdicts.hold("a bad directory is rejected, and a mended one taken", wrong, len(relays))
+        await call.end()
+        why = harm(call, call.since, call.until, crowd.stalls)
+        expect("a bad directory harms no call", not why, why)
+
+        pids = await with_children([entry["pid"] for entry in world.processes().values()])
+        await world.fault("pause", 60, target=relays[0])
+        world.lab.kill()
+        expect("kill -9 of a lab ends all that it started", await until(lambda: not any(map(alive, pids)), 2), pids)
+
+
+async def no_state(stage):
+    """A party changes edge, and then restarts with no memory of that."""
+    async with stage.world("--redb", sites=["london", "paris", "new-york"], relays_per_site=2) as (world, crowd):
+        call = await crowd.place("moved", "london", "new-york", says_per_s=0)
+        await asyncio.sleep(1)
+        await world.fault("pause", 1, target=call.a.route()["edge"])
+        await asyncio.sleep(2.5)
+        await call.a.kill()
+        call.a.revive(state=False)
+        await asyncio.sleep(5)
