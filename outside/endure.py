@@ -3,9 +3,11 @@
 
 import argparse
 import asyncio
+import contextlib
 import itertools
 import json
 import random
+import re
 import statistics
 import sys
 import tempfile
@@ -63,6 +65,7 @@ async def harm(world, dice, end, verdicts):
 
 
 async def churn(crowd, dice, end, video, verdicts):
+    world = crowd.world
     while time.time() < end:
         call = await crowd.place("churn", dice.choice(SITES), dice.choice(SITES), video=video)
         await asyncio.sleep(min(dice.expovariate(1 / MEAN_LENGTH_S), end - time.time()))
@@ -74,19 +77,26 @@ async def churn(crowd, dice, end, video, verdicts):
         judge(call, crowd.stalls, verdicts)
         if call.refused():
             verdicts.figures["calls refused"].append(1)
+            print(clock(time.time()), call.name, "was refused:", call.a.saw("refused"), world.faults[-1:], flush=True)
         if verdicts.failures() > before:
             crowd.save(call)
         else:
-            for file in (crowd.world.folder / "calls").glob(f"{call.name}[ab].*"):
+            for file in (world.folder / "calls").glob(f"{call.name}[ab].*"):
                 file.unlink()
 
 
+def heap_kib(pid):
+    """Not all that is resident: the kernel takes back the program's own pages, which would hide a leak."""
+    return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+
+
 async def sample(world, relay):
-    if metrics := await world.metrics(relay):
+    metrics = await world.metrics(relay)
+    with contextlib.suppress(OSError, TypeError):  # It is dead or stopped.
         row = {
             "at": time.time(),
             "relay": relay,
-            "kib": metrics["process_resident_memory_bytes"] / 1024,
+            "kib": heap_kib(world.processes()[relay]["pid"]),
             "descriptors": metrics["process_open_fds"],
             "callers": metrics["meshline_callers"] + metrics["meshline_standbys"],
             "reserved": sum(value for name, value in metrics.items() if name.startswith("meshline_reserved_ratio")),
