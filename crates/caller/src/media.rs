@@ -10,8 +10,8 @@ use crate::{Stream, Summary};
 pub const MAX_PAYLOAD: usize = 65_535;
 
 /// The oldest that a packet may be when it is handed over. The margin covers the error of the clock
-/// offsets along its path, and the last step to the application.
-pub const MAX_AGE: Span = Span(LIFETIME.0 - Span::from_millis(8).0);
+/// offsets along its path, which reached 13 ms on relays starved of time, and the last step to the application.
+pub const MAX_AGE: Span = Span(LIFETIME.0 - Span::from_millis(20).0);
 
 /// Each piece starts with its index and the number of pieces.
 const PIECE: usize = MAX_PLAIN - 2;
