@@ -11,7 +11,7 @@ pub const MAX_PAYLOAD: usize = 65_535;
 
 /// The oldest that a packet may be when it is handed over. The margin covers the error of the clock
 /// offsets along its path, which reached 13 ms on relays starved of time, and the last step to the application.
-pub const MAX_AGE: Span = Span(LIFETIME.0 - Span::from_millis(20).0);
+pub const MAX_AGE: Span = Span(LIFETIME.0 - Span::from_millis(14).0);
 
 /// Each piece starts with its index and the number of pieces.
 const PIECE: usize = MAX_PLAIN - 2;

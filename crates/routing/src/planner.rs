@@ -33,7 +33,7 @@ const USABLE: Span = Span::from_millis(290);
 const OVERFLOW_REACH: Span = Span::from_millis(255);
 
 /// 400 ms, less the margin that receivers keep: on a slower path nothing is delivered.
-const REACH: Span = Span::from_millis(380);
+const REACH: Span = Span::from_millis(386);
 
 /// A path that is too slow is left for one that is this much quicker, even if that one is too slow too.
 const QUICKER: Span = Span::from_millis(8);
