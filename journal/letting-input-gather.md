@@ -33,3 +33,6 @@ the relays started, without asking `/readyz`. The reason was not recorded, and t
 - **Allocation.** With `malloc` counted, a relay allocated about 11,500 times in 4 s while 80,000 frames passed. The sockets
   and the lane's loop allocate nothing by design; where these come from was not traced. A relay that was starved of the
   processor allocated up to 250,000 times.
+
+The allocations and the idle cost are followed up in [what a packet costs](what-a-packet-costs.md), which also
+replaced the fixed 500 µs with a beat.

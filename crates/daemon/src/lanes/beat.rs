@@ -1,5 +1,5 @@
 //! How long a thread lets input gather. A wake-up costs as much as several datagrams, and so does
-//! each half-empty bundle, so a working thread keeps a beat. See journal/letting-input-gather.md.
+//! each half-empty bundle, so a working thread keeps a beat. See journal/what-a-packet-costs.md.
 
 use wire::{Instant, Span};
 
