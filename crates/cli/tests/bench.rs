@@ -1,0 +1,17 @@
+//! The benchmark's rigs still fit the programs that they measure. How fast those are is not asked here.
+
+use std::path::Path;
+
+use bench::{Media, Rig, Role};
+use wire::Span;
+
+#[test]
+fn every_rig_carries_a_few_calls() {
+    for role in [Role::Transit(2), Role::Edge(1), Role::Coturn] {
+        let mut rig = Rig::start(Path::new(env!("CARGO_BIN_EXE_meshline")), role, Media::Audio).unwrap();
+        rig.grow(6).unwrap();
+        // A reading fails if any packet was wrong.
+        let reading = rig.read(Span::from_secs(3)).unwrap();
+        assert!(reading.tally.loss() < 0.5 && reading.cores > 0.0, "{role:?}: {reading:?}");
+    }
+}
