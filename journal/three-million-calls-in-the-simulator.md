@@ -32,8 +32,9 @@ under the same names. The price is that "busiest" is judged 2.5 s too soon.
 
 - *Rationing replays by the world's sample.* On a full link the sample's spare frames get only the sample's share of the room.
   That share was first the whole world's, 0.15%, though 9% of the calls on the cut link were measured. Their replays starved,
-  and only 79% stayed usable.
-- *Counting a hop inside a site of four relays*, where frames take none. It doubled their load, and overfilled them when one died.
+  which is the likely reason that only 79% stayed usable. The next run cut another link, so it does not prove that.
+- *Counting a hop inside a site of four relays*, where frames take none. It doubled their load, and overfilled them when one died:
+  43% of its calls stayed usable and two promises broke, against 98% and none with both rules mended.
 
 **A wrong guess.** Path-finding was expected to dominate, and most links are now ruled out by their delay before they
 are priced. After that the profile is flat: nothing is over 7%, and the largest items are cache misses on trunks.

@@ -38,7 +38,7 @@ tenth of the calls and of the capacity, no link then shed. It makes an overfille
 nothing yet counts one relay's load.
 
 **Good news was a flood too.** Hundreds of links are unsettled by a cold start, and settle together five seconds later. That
-peaked at 1,210,000 datagrams a second, twice what a dark site causes. In a large world it now waits for the next edition.
+peaked at 1,210,000 datagrams a second, twice what a dark site causes. In a large world it now waits for the next edition, and the same run peaks at 583,000.
 
 **Both parties in a dark site lost each other for 4.8 s.** They sought each other at their home site for as long as the link
 state said that it could be reached, and the last of its 139 idle links was found dead only after 3 s. A party that has had
