@@ -24,7 +24,8 @@ estimates disagree: 3.8 ms over 16 hosts. That is evidence and not proof, since 
 were throttled. The fair test is the same size with two cores in London and New York. Asked for 1,000 machines, the provider offered
 four, so `8ce817c` ran on four of eight cores each, with 18 relays. All 304 hits left their calls usable, the longest gap was 165 ms
 (171 simulated, for the same faults), and a relay stalled 3 times on average. So a real kernel and network need not cost the main
-number. It does not say what did at 200, since the commit, the size and the cores all changed at once.
+number. It does not say what did at 200, since the commit, the size and the cores all changed at once. Later requests, for four
+machines to try congestion alone and for 200 to make the fair test, were both refused.
 
 **Wrong guesses.**
 
