@@ -40,12 +40,36 @@ of 60 in which a site comes back behind a full link:
 | **the same, and for a relay whose delay wandered in the first 2 s** | **5** |
 
 Doubting every relay's trunk for good cleared those five, but adds up to 50 ms to the age on every hop.
-What is left needs knowledge from outside the trunk, such as the link's delay in the link state. **It is still open.**
+What is left needs knowledge from outside the trunk, such as the link's delay in the link state. **It is still open**, though
+receivers have since come to keep 14 ms in hand instead of 8, and those 60 runs were not repeated.
 
-**Also open.** When a whole site is dark, its callers' access legs cross links on which no room is held for them, and can
-overfill a thin one. Relays with room for only a few video calls can be overfilled by uneven hashing. Calls that flee a
+**Also open.** Relays with room for only a few video calls can be overfilled by uneven hashing. Calls that flee a
 wobbling link with no fault at all use up room that backups shared, and the ledger is then over its capacity.
+(The callers of a dark site, who used to overfill thin links, [now ask for room](room-for-callers-away-from-home.md).)
 
-After these changes, 23 of 500 fresh seeds (5000 to 5499) fail, 18 of them in tight worlds. None delivers a packet
+After these changes, 23 of 500 fresh seeds (5000 to 5499) failed, 18 of them in tight worlds. None delivered a packet
 late or twice. One (5286) left an acknowledged message undelivered: a draining relay sent away a caller that was
 about to be admitted. It now waits for the answer first.
+
+## Two thousand more
+
+Of seeds 10000 to 11999, 66 failed: 36 with links of 4 to 12 Mbit/s, 20 with relays of 10 to 25, and 10 in roomy worlds.
+None broke at-most-once or control. 28 broke recovery, 35 admission and 8 the ledgers; some broke two. The ten:
+
+| seed | what happened | verdict |
+|---|---|---|
+| 10543 | Just after a relay's isolation ended, a call was admitted on a path of 93 + 250 + 50 = 393 ms, with one of 143 ms at hand, and took 2.1 s to leave it. | **fixed** |
+| 11907 | A cut leaves only a path of 349 + 50 = 399 ms. The judge counts anything under 400 as a path, but receivers stop at 386 (then 392), and jitter is 3 ms. Calls then stayed on it for 2 s after the cut had healed. | can't be met during the cut; the 2 s are **fixed** |
+| 10444, 11105, 11709 | Two sites, so no way round. Their link falls to 53%, 43% and 32% of what it carries, which is never over 3.0, 3.0 and 1.0 Mbit/s. At least 47%, 57% and 68% must be lost. | the loss can't be helped; that it falls on a few streams for 1.1 to 2.9 s is open |
+| 10134, 11421 | A short call on a link whose capacity had just fallen lost 6 and 9 packets. It seems to have been admitted between the fall and the news of it (430 and 260 ms), so the judge does not count it as hit. | no ledger can know of an unannounced fall |
+| 10988 | A link of 102 ms falls to 34%. One end took 1.6 s to shed calls, and the other never did; video was silent for 1.3 s although there was a way round. | **a real miss, open** |
+| 11425 | Delhi's only relay dies, and its callers take the next site, Milan. From there Dallas is 54 + 345 + 50 = 449 ms away; attached at Dallas it would be 164. A caller chooses its edge knowing nothing of the far party. | **a real miss, open** |
+| 11065 | Chicago's only relay dies, and calls within Chicago go by Lusaka: 2 × (145 + 25) = 341 ms. Some calls are silent for over 4 s, their packets dropped as late. The likely cause is the doubt added to a far caller's clock, up to 50 ms, where 51 were left, less jitter. | **open** |
+
+**A path on which everything is late** was treated as merely slow: the leg waited for its next review, up to 1.5 s, and then
+for a grant. It now counts as broken once a usable path exists, and such a leg is reviewed four times as often.
+That took 11907's gap only from 5.9 s to 4.9 s, for a cut of 3.9 s: the gateways, who avoid a healed link for a second, were
+sending frames round it on the same late path. They now cross the link instead, and the gap is 4.2 s. That of 10543 is 0.76 s.
+Of seeds 10000 to 10599, 20 now fail where 21 did, and none of them is new. The other 1,400 were not swept again.
+Why 10543's good link was out of favour is not settled. The isolated relay had made itself steward and written
+"every link is down", and that row seems to have spread when it came back.

@@ -94,6 +94,16 @@ impl Planner<'_> {
             && self.any_path(trip).is_some_and(|best| self.table.delay(&best) + QUICKER < delay)
     }
 
+    /// Whether everything on `path` comes too late to be delivered.
+    pub fn is_late(&self, trip: Trip, path: &Path) -> bool {
+        self.table.delay(path) + trip.access > REACH
+    }
+
+    /// Whether `path` is late, and a usable one exists.
+    pub fn is_needlessly_late(&self, trip: Trip, path: &Path) -> bool {
+        self.is_late(trip, path) && self.any_path(trip).is_some_and(|best| self.is_usable(trip, &best))
+    }
+
     /// Whether some link of `path` is down.
     pub fn is_broken(&self, path: &Path) -> bool {
         path.links().any(|(from, to)| self.table.link(from, to).standing == Standing::Down)

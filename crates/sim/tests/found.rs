@@ -63,3 +63,17 @@ fn a_moment_of_congestion_on_every_link_costs_no_call_a_second() {
     let report = run(include_str!("found/every-link-stutters.toml"));
     assert!(report.get("gap_ms.max").unwrap().as_f64().unwrap() < 1_000.0, "{report}");
 }
+
+/// A call was admitted on a path of 393 ms while the good one was said to be down, and then waited its turn to move.
+#[test]
+fn a_call_leaves_a_path_on_which_everything_is_late_without_asking() {
+    let report = run(include_str!("found/admitted-on-a-late-path.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// The only path that delivers in time is cut for 3.88 s. Calls stayed silent for up to 2 s more.
+#[test]
+fn media_flows_within_a_second_of_the_only_timely_path_healing() {
+    let report = run(include_str!("found/waiting-on-a-late-path.toml"));
+    assert!(report.get("gap_ms.max").unwrap().as_f64().unwrap() < 3_880.0 + 1_000.0, "{report}");
+}

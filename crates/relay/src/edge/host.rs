@@ -157,7 +157,9 @@ impl Host {
         }
         let next = self.keep_in_touch(cx).min(self.asking.deadline(cx.now));
         let next = if self.is_refusal_in_doubt { next.min(self.stage_since + REFUSAL_DOUBT) } else { next };
-        Some(next.min(cx.in_about(REVIEW)))
+        // Good news wakes no leg, so one that can't be heard looks for it more often.
+        let review = if self.is_late(cx) { REVIEW / 4 } else { REVIEW };
+        Some(next.min(cx.in_about(review)))
     }
 
     /// What the caller has not been told yet.

@@ -135,6 +135,12 @@ impl Host {
         self.has_news |= before != course;
     }
 
+    /// Whether nothing that the leg sends arrives in time.
+    pub fn is_late(&self, cx: &Context) -> bool {
+        self.bearings(cx)
+            .is_some_and(|(course, trip)| cx.switch.planner().is_late(trip, &course.route.primary))
+    }
+
     fn bearings(&self, cx: &Context) -> Option<(Course, Trip)> {
         Some((self.course?, self.trip(cx, self.contact.peer?.location.edge.site)))
     }
@@ -149,14 +155,17 @@ impl Host {
         let Route { primary, backup } = course.route;
         let cost = |path: &Path| planner.cost_of_staying(path, trip.call);
         let (staying, leaving) = (cost(&primary), backup.as_ref().and_then(cost));
+        // A path that delivers nothing in time is as bad as a broken one, and an ask would cost a second more.
+        let is_lost = planner.is_broken(&primary) || planner.is_needlessly_late(trip, &primary);
         let backup_is_better = leaving.zip(backup).is_some_and(|(leaving, backup)| match staying {
+            _ if is_lost && planner.is_usable(trip, &backup) => true,
             Some(staying) => staying > course.costs.0 + WORSENED && leaving + CLEARLY_BETTER < staying,
             None => planner.is_broken(&primary) || planner.is_usable(trip, &backup),
         });
 
         if let Some(backup) = backup.filter(|_| backup_is_better && course.suits(trip)) {
             self.displace(cx, course, backup);
-        } else if !course.suits(trip) || planner.is_broken(&primary) {
+        } else if !course.suits(trip) || is_lost {
             // With no path at all, one that ends in the right place still lets gateways try detours.
             let direct = || Path::new([trip.from, trip.to]).filter(|_| !course.suits(trip));
             if let Some(path) = planner.any_path(trip).or_else(direct) {

@@ -10,10 +10,23 @@ use super::{Frame, Link, Switch, planner};
 /// A call is better off on a congested link than on a path where frames are older than this at the far site.
 const USABLE_AGE: Span = Span::from_millis(285);
 
+/// A link that answers again is still avoided, but not for a path on which frames are older than this at the
+/// far site: the receiver's margin and a long access leg would make them late.
+const TIMELY_AGE: Span = Span::from_millis(350);
+
 impl Switch {
     /// Sends a frame round the link to `next`: on its own backup, where room is held for it, or else
     /// as a spare frame on one of the quickest other paths.
     pub(super) fn detour(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {
+        self.detour_by(now, frame, next, frame.born + LIFETIME)
+    }
+
+    /// Sends a frame round a link that works again, unless it would come late that way.
+    pub(super) fn detour_in_time(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {
+        self.detour_by(now, frame, next, frame.born + TIMELY_AGE)
+    }
+
+    fn detour_by(&mut self, now: Instant, frame: Frame, next: SiteId, by: Instant) -> bool {
         if frame.header.kind.is_media() && !self.policy.makes_detours() {
             return false;
         }
@@ -21,7 +34,7 @@ impl Switch {
         let turned = matches!(frame.header.to, Address::Caller(_, location)
             if location.edge.site == next && location.standby.is_some_and(|standby| standby.site != next))
             && self.turn(now, frame);
-        self.go_round(now, frame, next, frame.born + LIFETIME) || turned
+        self.go_round(now, frame, next, by) || turned
     }
 
     /// Sends a frame round a link that is only congested, if that is sure to be better than crossing it.

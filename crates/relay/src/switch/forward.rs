@@ -123,9 +123,10 @@ impl Switch {
                 self.send_across(now, frame, next, !went_round) || went_round
             }
             Trust::Resting if !frame.header.kind.is_media() => self.send_across(now, frame, next, true),
-            Trust::Resting | Trust::Cut => {
-                self.detour(now, frame, next) || self.send_across(now, frame, next, true)
+            Trust::Resting => {
+                self.detour_in_time(now, frame, next) || self.send_across(now, frame, next, true)
             }
+            Trust::Cut => self.detour(now, frame, next) || self.send_across(now, frame, next, true),
         }
     }
 

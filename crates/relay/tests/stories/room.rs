@@ -17,7 +17,7 @@ fn has_empty_ledgers(world: &World) -> bool {
 /// Callers go back to a relay that has returned, and are then counted twice for a moment, but never not at all.
 fn assert_one_call_is_counted(world: &mut World) {
     for _ in 0..100 {
-        assert!(streams_held(world) >= 2.0);
+        assert!((2.0..=4.0).contains(&streams_held(world)));
         world.run(ms(50));
     }
     assert_eq!(streams_held(world), 2.0);
