@@ -4,7 +4,7 @@
 use wire::{Instant, Span};
 
 /// The slowest beat. Half of it is what a lightly loaded relay adds to the average packet.
-const SLOWEST: Span = Span::from_micros(1_200);
+const SLOWEST: Span = Span::from_micros(900);
 
 /// The quickest. Any quicker, and waking would cost a tenth of the core.
 const QUICKEST: Span = Span::from_micros(500);

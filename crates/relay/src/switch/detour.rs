@@ -2,7 +2,7 @@
 //!
 //! They cover the time until the ingress edge hears of the failure, and need no word from anyone.
 
-use wire::{Address, Header, Instant, LIFETIME, Path, SiteId, Span};
+use wire::{Address, Header, Instant, Kind, LIFETIME, Path, SiteId, Span};
 
 use super::link::DETOURS;
 use super::{Frame, Link, Switch, planner};
@@ -95,10 +95,13 @@ impl Switch {
     }
 
     fn is_open(&self, now: Instant, header: &Header, backup: &Path) -> bool {
-        backup.links().next().is_some_and(|(from, to)| {
-            let is_cut = self.links.get(to.index()).is_none_or(Link::is_cut);
-            from == self.me.site && !is_cut && !self.is_shed(now, header, to)
-        })
+        let is_dropped_further_on = header.kind == Kind::Video
+            && matches!(header.to, Address::Caller(leg, _) if self.planner().sheds_video(backup, leg.call));
+        !is_dropped_further_on
+            && backup.links().next().is_some_and(|(from, to)| {
+                let is_cut = self.links.get(to.index()).is_none_or(Link::is_cut);
+                from == self.me.site && !is_cut && !self.is_shed(now, header, to)
+            })
     }
 
     pub fn way_round(&mut self, to: SiteId, next: SiteId, variant: usize) -> Option<Path> {

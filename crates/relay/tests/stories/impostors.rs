@@ -33,7 +33,7 @@ fn a_host_that_is_not_listed_or_lacks_the_listed_key_is_counted_and_never_answer
         let before = refusals(&world)[counter];
         world.pose(name, &identity(relay(0, 7)));
         assert!(!is_ever_answered(&mut world, name));
-        assert!(refusals(&world)[counter] >= before + 3);
+        assert!(refusals(&world)[counter] >= before + 5);
     }
 }
 
