@@ -1,0 +1,54 @@
+# Journal
+
+One file for each decision: the problem, the options with their figures, the choice, and what we got wrong on the way.
+
+**Failing over**
+- [A detour, or audio on both paths](a-detour-or-audio-on-both-paths.md)
+- [Braiding long hops](braiding-long-hops.md)
+- [Short hops against stretch](short-hops-against-stretch.md)
+- [Detection time against false alarms](detection-time-against-false-alarms.md)
+- [When a caller changes edge](when-a-caller-changes-edge.md)
+
+**One hop**
+- [Resend, parity, or both](resend-parity-or-both.md)
+- [Parity against bursts](parity-against-bursts.md)
+- [Telling congestion from loss](telling-congestion-from-loss.md)
+- [Clocks behind a queue](clocks-behind-a-queue.md)
+
+**Room**
+- [One steward for each site](one-steward-for-each-site.md)
+- [Moving without a stampede](moving-without-a-stampede.md)
+- [How much is admitted](how-much-is-admitted.md)
+- [Room for callers away from home](room-for-callers-away-from-home.md)
+
+**Call control**
+- [Control messages: directly first, or always through the store?](direct-first-or-always-store.md)
+- [Hanging up without losing an acknowledged message](hanging-up-without-losing-messages.md)
+- [The gate before etcd](the-gate-before-etcd.md)
+- [Keys, leases and compaction](keys-leases-and-compaction.md)
+
+**Keys and attackers**
+- [Media keys across restarts](media-keys-across-restarts.md)
+- [Changing keys under calls](changing-keys-under-calls.md)
+- [What one token can take](what-one-token-can-take.md)
+
+**Speed**
+- [The baseline](the-baseline.md)
+- [Lanes instead of shared state](lanes-instead-of-shared-state.md)
+- [Letting input gather](letting-input-gather.md)
+- [What a packet costs](what-a-packet-costs.md)
+- [Huge pages and stalls](huge-pages-and-stalls.md)
+- [Stalls and storms](stalls-and-storms.md)
+
+**Clients and operators**
+- [TURN on the overlay](turn-on-the-overlay.md)
+- [A dashboard for 8,400 relays](a-dashboard-for-8400-relays.md)
+
+**Finding out whether it works**
+- [Records that are cheap to write and hard to fool](records-and-the-checker.md)
+- [Emulating the network outside the relays](emulating-the-network.md)
+- [Simulating on many cores, with the same result on any number](simulating-on-many-cores.md)
+- [What the sweep found](what-the-sweep-found.md)
+- [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
+- [What only the full size showed](what-the-planet-found.md)
+- [Load from hosts that do not confer](load-from-hosts-that-do-not-confer.md)
