@@ -151,7 +151,7 @@ pub struct Counters {
     pub strangers: u64,
     /// Handshakes that were answered.
     pub handshakes: u64,
-    /// Handshakes that were dropped because too many were waiting.
+    /// Handshakes that were dropped because too many were waiting, or they had waited too long.
     pub turned_away: u64,
     /// Datagrams sent only to measure or to check liveness, or to answer such a one.
     pub probes: u64,

@@ -138,13 +138,14 @@ impl Door {
         }
     }
 
-    fn next_knock(&mut self, now: Instant) -> Option<Knock> {
+    fn next_knock(&mut self, now: Instant, turned_away: &mut u64) -> Option<Knock> {
         if now < self.busy_until {
             return None;
         }
         for queue in 0..self.knocks.len() {
             while let Some(stale) = self.knocks[queue].pop_front_if(|oldest| now - oldest.at > PATIENCE) {
                 self.count_out(&stale);
+                *turned_away += 1;
             }
         }
         self.turn ^= 1;
@@ -189,7 +190,7 @@ impl Endpoint {
                 self.events.push_back(Event::Closed(id));
             }
         }
-        while let Some(knock) = self.door.next_knock(now) {
+        while let Some(knock) = self.door.next_knock(now, &mut self.shared.counters.turned_away) {
             if self.sessions.contains_key(&knock.session) || self.door.has_offered(knock.session) {
                 self.shared.counters.replayed += 1;
                 self.door.busy_until = self.door.busy_until - PACE;
