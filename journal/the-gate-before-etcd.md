@@ -58,3 +58,9 @@ was between 40 and 130 on 32 cores.
 - That when the disks don't say whose a free vote is, trying both guests in turn would do. Faults of that
   kind were silent for 12.9 and 14.0 s. A rejoining node now leaves a mark on its disk and is tried last,
   and the same kind of fault was silent for 8.2 s at worst.
+
+**A cell that stayed down.** Once, the random fault test left a cell waiting for good, though it lost nothing: one node was a learner, and the
+leader had come back with an empty disk. Invited as guest, that node's etcd exited silently each time, within a second and with an empty log.
+The likely cause, from the logs alone, is that it asked for its seat while the host was still replaying its log, and was given one that had since
+been removed. The gate retried such a guest only if it had made no files at all; now it does so whenever its log is still empty. We have not
+reproduced the failure, so the fix is unproven.

@@ -222,9 +222,10 @@ impl Gate {
                 }
             }
             if !self.etcd.is_running() {
-                // A blank guest exits untouched if it asks for its seat before the host can answer.
+                // A blank guest exits with an empty log if it asks for its seat too soon: before the host
+                // can answer, or while the host is still replaying its log and names a seat since removed.
                 let untouched = matches!(entry, Entry::Guest(Start::Blank { .. }))
-                    && !self.config.member_dir().join("wal").exists();
+                    && matches!(Wal::read(&self.config.member_dir()), Ok(None));
                 if !untouched || give_up.is_none_or(|deadline| Instant::now() > deadline) {
                     warn!("etcd exited");
                     return Ok(());
