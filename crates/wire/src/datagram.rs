@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::MAX_HEADER;
+use crate::{Batch, MAX_HEADER};
 
 /// The largest UDP payload that Meshline sends. With IPv6 headers it leaves room for a tunnel in 1,500.
 pub const MAX_DATAGRAM: usize = 1_400;
@@ -39,50 +39,5 @@ impl Purpose {
     }
 }
 
-/// Datagrams waiting for a socket, end to end in one buffer that is used again and again.
-#[derive(Debug, Default)]
-pub struct Outbox {
-    bytes: Vec<u8>,
-    ends: Vec<(SocketAddr, usize)>,
-}
-
-impl Outbox {
-    /// Adds a datagram.
-    pub fn push(&mut self, to: SocketAddr, datagram: &[u8]) {
-        self.write(to, |bytes| bytes.extend_from_slice(datagram));
-    }
-
-    /// Adds whatever `append` puts at the end of the buffer, as one datagram.
-    pub fn write(&mut self, to: SocketAddr, append: impl FnOnce(&mut Vec<u8>)) {
-        append(&mut self.bytes);
-        self.ends.push((to, self.bytes.len()));
-    }
-
-    /// The datagrams, in the order written.
-    pub fn iter(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
-        self.since(0)
-    }
-
-    /// Those written since there were `count`.
-    pub fn since(&self, count: usize) -> impl Iterator<Item = (SocketAddr, &[u8])> {
-        let (earlier, later) = self.ends.split_at(count);
-        let mut start = earlier.last().map_or(0, |&(_, end)| end);
-        later.iter().map(move |&(to, end)| (to, &self.bytes[std::mem::replace(&mut start, end)..end]))
-    }
-
-    /// How many there are.
-    pub fn len(&self) -> usize {
-        self.ends.len()
-    }
-
-    /// Whether there are none.
-    pub fn is_empty(&self) -> bool {
-        self.ends.is_empty()
-    }
-
-    /// Forgets them, and keeps the memory.
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.ends.clear();
-    }
-}
+/// Datagrams waiting for a socket, each with where it is to go.
+pub type Outbox = Batch<SocketAddr>;

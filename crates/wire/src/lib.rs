@@ -1,6 +1,7 @@
 //! The words that every other layer speaks: identifiers, units, formats and tokens.
 
 pub mod access;
+mod batch;
 mod credential;
 mod datagram;
 mod directory;
@@ -11,6 +12,7 @@ pub mod mail;
 mod path;
 mod units;
 
+pub use batch::Batch;
 pub use credential::{Claims, Credential, EdgeHint, Invitation, Issuer, TokenError};
 pub use datagram::{IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PARCEL, MAX_SEALED, Outbox, Purpose};
 pub use directory::{Cell, Directory, Member, Site};

@@ -1,0 +1,55 @@
+//! Many short byte strings in one buffer, so that the packet path allocates nothing.
+
+/// Byte strings end to end, each with a tag, in memory that is used again and again.
+#[derive(Clone, Debug)]
+pub struct Batch<Tag> {
+    bytes: Vec<u8>,
+    ends: Vec<(Tag, usize)>,
+}
+
+impl<Tag> Default for Batch<Tag> {
+    fn default() -> Self {
+        Self { bytes: Vec::new(), ends: Vec::new() }
+    }
+}
+
+impl<Tag: Copy> Batch<Tag> {
+    /// Adds one.
+    pub fn push(&mut self, tag: Tag, item: &[u8]) {
+        self.write(tag, |bytes| bytes.extend_from_slice(item));
+    }
+
+    /// Adds whatever `append` puts at the end of the buffer, as one item.
+    pub fn write(&mut self, tag: Tag, append: impl FnOnce(&mut Vec<u8>)) {
+        append(&mut self.bytes);
+        self.ends.push((tag, self.bytes.len()));
+    }
+
+    /// All of them, in the order added.
+    pub fn iter(&self) -> impl Iterator<Item = (Tag, &[u8])> {
+        self.since(0)
+    }
+
+    /// Those added since there were `count`.
+    pub fn since(&self, count: usize) -> impl Iterator<Item = (Tag, &[u8])> {
+        let (earlier, later) = self.ends.split_at(count);
+        let mut start = earlier.last().map_or(0, |&(_, end)| end);
+        later.iter().map(move |&(tag, end)| (tag, &self.bytes[std::mem::replace(&mut start, end)..end]))
+    }
+
+    /// How many there are.
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    /// Forgets them, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.ends.clear();
+    }
+}
