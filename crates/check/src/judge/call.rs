@@ -86,7 +86,7 @@ impl<'a> Examination<'a> {
         self.flows.iter().all(|flow| flow.trace.judge(&terms).is_usable(None)).then_some(*worst)
     }
 
-    fn might_cross(&self, [enter, leave]: [SiteId; 2]) -> bool {
+    pub fn might_cross(&self, [enter, leave]: [SiteId; 2]) -> bool {
         let (world, [a, b]) = (&self.setting.scenario.world, self.story.call.homes);
         let between = |from, to| self.setting.paths.best([from, to]) - 2 * time(world.access);
         let through =

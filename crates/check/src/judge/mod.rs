@@ -4,6 +4,7 @@
 mod call;
 mod census;
 mod clocks;
+mod close_up;
 mod control;
 mod faults;
 mod figures;
@@ -25,11 +26,13 @@ use rayon::prelude::*;
 use scenario::Scenario;
 
 use crate::{Figures, Network, Report, Run, WINDOW};
+use call::Examination;
 use census::{Concurrency, Head};
+use close_up::CloseUp;
 use faults::Faults;
 use outcome::{Delays, Outcome, Tally};
 use paths::Paths;
-use queues::Place;
+use queues::{Place, Queue};
 use shelf::{Machine, Shelf};
 use time::{Periods, Time, millis, time};
 
@@ -84,6 +87,7 @@ pub fn report(machines: &[Machine]) -> Report {
         clocks,
         promises,
         broken,
+        close_ups: close_ups(&setting, &queues, &outcomes),
         expect: Vec::new(),
         all: figures::of_calls(&heads.iter().collect::<Vec<_>>(), &outcomes, &delays, &up),
         control: figures::control(&outcomes),
@@ -116,6 +120,21 @@ fn examine<'a>(heads: &'a [Head], setting: &Setting) -> (Vec<Outcome<'a>>, Tally
             (outcomes, tally)
         });
     all.unwrap_or_else(|| batch(&[]))
+}
+
+/// A close look at the first few calls for which recovery or admission failed.
+fn close_ups(setting: &Setting, queues: &[Queue], outcomes: &[&Outcome]) -> Option<String> {
+    let unrecovered =
+        outcomes.iter().filter(|outcome| outcome.unrecovered.is_some()).take(promises::EXAMPLES);
+    let crowded_out =
+        outcomes.iter().filter(|outcome| outcome.crowded_out.is_some()).take(promises::EXAMPLES);
+    let describe = |outcome: &&Outcome| {
+        let (call, trouble) =
+            (&Examination::new(outcome.head, setting), outcome.unrecovered.map(|gap| gap.0.start));
+        format!("\n{}", CloseUp { call, queues, world: &setting.scenario.world, trouble })
+    };
+    let text: String = unrecovered.chain(crowded_out).map(describe).collect();
+    (!text.is_empty()).then(|| close_up::LEGEND.to_owned() + &text)
 }
 
 fn groups(

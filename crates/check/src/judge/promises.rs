@@ -7,7 +7,7 @@ use super::time::seconds;
 use crate::{Promises, Verdict};
 
 /// Enough to see a pattern, and few enough to read.
-const EXAMPLES: usize = 3;
+pub const EXAMPLES: usize = 3;
 
 /// The verdicts, and some of the evidence for those that are broken.
 pub fn judge(setting: &Setting, heads: &[Head], outcomes: &[Outcome]) -> (Promises, Vec<String>) {

@@ -13,13 +13,20 @@ const RUN: &str = "run.json";
 const NETWORK: &str = "network.bin";
 const TAPE: &str = "tape";
 pub(crate) const REPORT_JSON: &str = "report.json";
+pub(crate) const BROKEN: &str = "broken.txt";
 pub(crate) const REPORT_HTML: &str = "report.html";
 
 /// Readies `dir` for a run. It removes an earlier run's records and reports, and nothing else.
 pub fn clear(dir: &Path) -> io::Result<()> {
     let records = dir.join(RECORDS);
     fs::create_dir_all(&records)?;
-    let named = [dir.join(REPORT_JSON), dir.join(REPORT_HTML), records.join(RUN), records.join(NETWORK)];
+    let named = [
+        dir.join(REPORT_JSON),
+        dir.join(REPORT_HTML),
+        dir.join(BROKEN),
+        records.join(RUN),
+        records.join(NETWORK),
+    ];
     named.into_iter().filter(|path| path.exists()).chain(tapes_in(&records)?).try_for_each(fs::remove_file)
 }
 

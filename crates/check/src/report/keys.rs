@@ -24,6 +24,9 @@ pub struct Report {
     pub clocks: Option<Clocks>,
     pub promises: Promises,
     pub broken: Vec<String>,
+    /// The text of `broken.txt`.
+    #[serde(skip)]
+    pub close_ups: Option<String>,
     pub expect: Vec<Expected>,
     #[serde(flatten)]
     pub all: Figures,

@@ -1,0 +1,101 @@
+//! The seconds in which a promise broke, as text: one call's streams above the queues on its way.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::call::{Examination, Flow};
+use super::queues::{Queue, window};
+use super::story::PARTIES;
+use super::stream::SLOW;
+use super::time::{LIFETIME, Period, SECOND, Time, seconds, time};
+use crate::WINDOW;
+
+/// A line shows this long, a character for each window, from a little before the trouble.
+const SHOWN: Time = 10 * SECOND;
+const BEFORE: Time = 2 * SECOND;
+
+pub const LEGEND: &str = "One character is 100 ms.
+Streams, by when packets were sent: . all came, s some took 300 ms, 1-9 so many were lost, # all were.
+Queues: 0-9 tenths of the capacity in use, F full, X dropping.
+";
+
+pub struct CloseUp<'a> {
+    pub call: &'a Examination<'a>,
+    pub queues: &'a [Queue<'a>],
+    pub world: &'a scenario::World,
+    /// When the trouble began, if it is known better than from the call's own packets.
+    pub trouble: Option<Time>,
+}
+
+impl CloseUp<'_> {
+    fn trouble(&self) -> Time {
+        let flows = self.call.flows.iter().filter(|flow| !flow.findings.is_usable(None));
+        let fates = flows.flat_map(|flow| &flow.trace.fates);
+        let harmed = fates.filter(|fate| fate.delay.is_none_or(|delay| delay >= SLOW)).map(|fate| fate.sent);
+        self.trouble.or(harmed.min()).unwrap_or(self.call.terms.life.start)
+    }
+
+    fn routes(&self, f: &mut Formatter<'_>, until: Time) -> fmt::Result {
+        for (party, side) in PARTIES.iter().zip(&self.call.story.sides) {
+            let mut routes: Vec<_> = side.routes.iter().filter(|route| route.since < until).collect();
+            routes.dedup_by_key(|route| (route.edge, &route.path));
+            for route in routes {
+                let edge = route.edge.map(|edge| self.world.relay_name(edge)).unwrap_or_default();
+                let path: Vec<_> = route.path.iter().map(|&site| self.world.name(site)).collect();
+                writeln!(f, "  {party:?} from {} at {edge} by {}", seconds(route.since), path.join(" › "))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Display for CloseUp<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (story, life) = (&self.call.story, self.call.terms.life);
+        let [a, b] = story.call.homes.map(|site| self.world.name(site));
+        let (from, to) = (seconds(life.start), seconds(life.end));
+        writeln!(f, "Call {}, {a} and {b}, up from {from} to {to}", story.call.number)?;
+
+        let start = (self.trouble() - BEFORE).max(0) / SECOND * SECOND;
+        self.routes(f, start + SHOWN)?;
+        let windows = || (start / time(WINDOW)) as usize..((start + SHOWN) / time(WINDOW)) as usize;
+        let mut line = |name: String, marks: String| writeln!(f, "  {name:<34} {}", marks.trim_end());
+        line(
+            String::new(),
+            (start / SECOND..(start + SHOWN) / SECOND).map(|s| format!("|{s:<9}")).collect(),
+        )?;
+        for flow in self.call.flows.iter().filter(|flow| !flow.trace.fates.is_empty()) {
+            let marks = windows().map(|index| stream_mark(flow, window(index))).collect();
+            line(format!("{:?}'s {}", flow.sender, format!("{:?}", flow.stream).to_lowercase()), marks)?;
+        }
+        for queue in self.queues.iter().filter(|queue| self.call.might_cross(queue.place.sites())) {
+            let marks: String = windows().map(|index| queue_mark(queue, index)).collect();
+            if marks.contains(['F', 'X']) {
+                line(queue.place.name(self.world), marks)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn stream_mark(flow: &Flow, period: Period) -> char {
+    let fates = || flow.trace.fates.iter().filter(|fate| period.contains(fate.sent));
+    match (fates().count(), fates().filter(|fate| fate.delay.is_none_or(|delay| delay > LIFETIME)).count()) {
+        (0, _) => ' ',
+        (_, 0) if fates().any(|fate| fate.delay >= Some(SLOW)) => 's',
+        (_, 0) => '.',
+        (sent, lost) if lost == sent => '#',
+        (_, lost) => digit(lost as u64),
+    }
+}
+
+fn queue_mark(queue: &Queue, index: usize) -> char {
+    match queue.meter.bytes.at(index) * 10 / queue.capacity(window(index)).bytes_in(WINDOW).max(1) {
+        _ if queue.meter.drops.at(index) > 0 => 'X',
+        10.. => 'F',
+        tenths => digit(tenths),
+    }
+}
+
+fn digit(number: u64) -> char {
+    char::from(b'0' + number.min(9) as u8)
+}
