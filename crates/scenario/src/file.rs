@@ -20,6 +20,8 @@ pub struct File {
     pub calls: Vec<Calls>,
     #[serde(default, rename = "fault", skip_serializing_if = "Vec::is_empty")]
     pub faults: Vec<Fault>,
+    #[serde(default, rename = "stall", skip_serializing_if = "Vec::is_empty")]
+    pub stalls: Vec<Stall>,
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
     pub expect: toml::Table,
 }
@@ -108,6 +110,15 @@ pub struct Fault {
     pub load_share: Option<f64>,
     pub sides: Option<Vec<Names>>,
     pub share: Option<f64>,
+}
+
+/// `[[stall]]`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Stall {
+    pub of: crate::Stalled,
+    pub every_s: f64,
+    pub longest_ms: f64,
 }
 
 /// One name, or a list of them.

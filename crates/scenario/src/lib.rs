@@ -11,6 +11,7 @@ mod fault;
 mod fault_keys;
 pub mod file;
 mod modelled;
+mod stall;
 mod world;
 
 use std::path::Path;
@@ -26,6 +27,7 @@ pub use fault::{
     Action, CallerHarm, Degradation, Disk, Fault, LinkHarm, LinkTarget, RelayHarm, RelayTarget, SiteTarget,
     StoreHarm, StoreTarget,
 };
+pub use stall::{Stall, Stalled};
 pub use world::{INSIDE_SITE, Link, QUEUE, Site, World};
 
 use error::{Key, Mistake};
@@ -46,6 +48,9 @@ pub struct Scenario {
     pub groups: Vec<Group>,
     /// One for each start, repeats included, in order of time.
     pub faults: Vec<Fault>,
+    /// How the simulator's hosts stall.
+    #[serde(default)]
+    pub stalls: Vec<Stall>,
     /// Bounds on the report, in the order written.
     pub expect: Vec<Expectation>,
     /// The relays' settings, which mean nothing at this layer.
@@ -101,8 +106,9 @@ impl Scenario {
         let world = World::resolve(&file.world, atlas)?;
         let groups = Group::resolve_all(&file.calls, &world)?;
         let faults = fault_keys::timeline(&file.faults, &world, &groups, duration)?;
+        let stalls = Stall::resolve_all(&file.stalls)?;
         let expect = Expectation::resolve_all(&file.expect, &groups, faults.len())?;
         let policy = file.policy.clone();
-        Ok(Self { name, seed: file.seed, duration, world, groups, faults, expect, policy })
+        Ok(Self { name, seed: file.seed, duration, world, groups, faults, stalls, expect, policy })
     }
 }

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use scenario::{INSIDE_SITE, Scenario, Stalled};
 use stage::{Actor, Call, Fleet, Log, Script};
 use wire::{Instant, Outbox, Party, SiteId, Span};
 
 use crate::engine::{Alarms, Envelope, Island, Post, Sack, Tick};
 use crate::layout::{Address, Layout, Seat, v4};
 use crate::machine::unix_time;
+use crate::stalls::Stalls;
 
 /// Tokens are good for an hour, as an app might make them.
 const TOKEN_SECONDS: u64 = 3_600;
@@ -37,15 +39,18 @@ pub struct Crowd {
     seated: BTreeMap<Who, usize>,
     alarms: Alarms,
     outbox: Outbox,
+    stalls: Stalls,
+    /// What has come since a stall began.
+    unread: Sack,
 }
 
 impl Crowd {
-    /// The crowd with this number at `site`, which is `access` away.
-    pub fn new(fleet: Arc<Fleet>, site: SiteId, crowd: u8, access: Span) -> Self {
+    /// The crowd with this number at `site`.
+    pub fn new(scenario: &Scenario, fleet: Arc<Fleet>, site: SiteId, crowd: u8) -> Self {
         Self {
             log: Log::default(),
             first_seat: Seat { site, crowd, number: 0, port: FIRST_PORT },
-            access,
+            access: scenario.world.access.max(INSIDE_SITE),
             fleet,
             expected: VecDeque::new(),
             places: Vec::new(),
@@ -53,6 +58,8 @@ impl Crowd {
             seated: BTreeMap::new(),
             alarms: Alarms::default(),
             outbox: Outbox::default(),
+            stalls: Stalls::new(scenario, Stalled::Callers, u16::from_be_bytes([site.0, crowd]).into()),
+            unread: Sack::default(),
         }
     }
 
@@ -133,6 +140,13 @@ impl Crowd {
 
 impl Island for Crowd {
     fn tick(&mut self, now: Tick, arrivals: &mut Sack, post: &mut Post) {
+        if self.stalls.delay(now.time()) > now.time() {
+            return arrivals.pour_into(&mut self.unread);
+        }
+        if !self.unread.is_empty() {
+            arrivals.pour_into(&mut self.unread);
+            *arrivals = std::mem::take(&mut self.unread);
+        }
         while let Some((call, party, script)) = self.expected.pop_front_if(|next| next.0.join <= now.time()) {
             self.join(now, call, party, &script);
         }

@@ -11,6 +11,7 @@ mod sample;
 pub mod scale;
 mod simulation;
 mod site;
+mod stalls;
 pub mod sweep;
 mod throng;
 mod world;

@@ -5,12 +5,14 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 
 use relay::{Event, Notice, Offloaded, Policy, Relay, ReplyTo, Setup};
+use scenario::{Scenario, Stalled};
 use stage::{Act, Clock, Dice, Fleet, Use};
 use wire::{Identity, Instant, Leg, Outbox, Purpose, Rate, RelayId, Span};
 
 use crate::cell::{Answer, Question};
 use crate::engine::{Envelope, Sack, TICK};
 use crate::layout::Address;
+use crate::stalls::Stalls;
 
 /// What a process's socket holds before the kernel drops datagrams, as the daemon sizes it.
 const SOCKET_BUFFER: usize = 8 << 20;
@@ -101,6 +103,7 @@ pub struct Machine {
     policy: Policy,
     costs: Costs,
     dice: Dice,
+    stalls: Stalls,
     process: Option<Process>,
     /// Start the relay as soon as none is running, and whether to pause it at once.
     start: Option<bool>,
@@ -109,8 +112,8 @@ pub struct Machine {
 
 impl Machine {
     /// A host that starts its relay when it is first advanced.
-    pub fn new(id: RelayId, fleet: Arc<Fleet>, policy: Policy, costs: Costs, seed: u64) -> Self {
-        let dice = Dice::new(seed, Use::Clock, id.weight(0));
+    pub fn new(id: RelayId, fleet: Arc<Fleet>, policy: Policy, costs: Costs, scenario: &Scenario) -> Self {
+        let dice = Dice::new(scenario.seed, Use::Clock, id.weight(0));
         Self {
             id,
             wall_clock_offset: 0,
@@ -118,6 +121,7 @@ impl Machine {
             policy,
             costs,
             dice,
+            stalls: Stalls::new(scenario, Stalled::Relay, id.weight(0)),
             process: None,
             start: Some(false),
             questions: 0,
@@ -180,8 +184,9 @@ impl Machine {
         let Some(process) = self.process.as_mut().filter(|process| !process.paused) else {
             return Instant::NEVER;
         };
-        if process.busy_until >= now + TICK {
-            return process.busy_until;
+        let free = process.busy_until.max(self.stalls.delay(now));
+        if free >= now + TICK {
+            return free;
         }
         let (reading, mut socket) = (process.clock.read(now), std::mem::take(&mut process.socket));
         socket.drain(|envelope, datagram| process.take_in(now, envelope, datagram));

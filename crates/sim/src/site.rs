@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use relay::{Notice, Policy};
-use scenario::Scenario;
+use scenario::{Scenario, Stalled};
 use stage::{Fleet, Host, SiteNet};
 use wire::{Instant, Outbox, RelayId, SiteId};
 
@@ -13,6 +13,7 @@ use crate::cell::HALF_SERVICE;
 use crate::engine::{Alarms, Envelope, Island, Post, Sack, Tick};
 use crate::layout::{Address, Layout, Seat, v4};
 use crate::machine::{Costs, Machine};
+use crate::stalls::Stalls;
 use crate::throng::{Ground, Throng};
 
 /// Real relays are not started in the same instant, so their timers should not beat as one here.
@@ -46,6 +47,7 @@ pub struct Site {
     id: SiteId,
     layout: Arc<Layout>,
     alarms: Alarms,
+    stalls: Stalls,
     /// The machines whose turn it is, and how many datagrams have come for them.
     due: Vec<usize>,
     landed: usize,
@@ -70,12 +72,27 @@ impl Site {
         let mut alarms = Alarms::default();
         let machine = |relay: RelayId| {
             alarms.set(relay.index.into(), Tick(relay.weight(scenario.seed) % START_SPREAD_TICKS));
-            Machine::new(relay, fleet.clone(), policy, costs, scenario.seed)
+            Machine::new(relay, fleet.clone(), policy, costs, scenario)
         };
         let machines: Vec<_> = fleet.directory.relays_at(id).map(machine).collect();
         let (net, turns) = (SiteNet::new(scenario, id), machines.iter().map(|_| Turn::default()).collect());
         let (notices, due, copy) = Default::default();
-        Self { net, machines, notices, throng, id, layout, alarms, due, landed: 0, turns, shares_work, copy }
+        let stalls = Stalls::new(scenario, Stalled::Network, id.0.into());
+        Self {
+            net,
+            machines,
+            notices,
+            throng,
+            id,
+            layout,
+            alarms,
+            stalls,
+            due,
+            landed: 0,
+            turns,
+            shares_work,
+            copy,
+        }
     }
 
     /// The host of one relay, which will be advanced in the next tick.
@@ -96,6 +113,8 @@ impl Site {
             Address::Throng(_) => unreachable!("only throngs know of each other"),
         };
         for arrival in self.net.send(now.time(), from, to, datagram) {
+            let is_between_relays = matches!((from, to), (Host::Relay(_), Host::Relay(_)));
+            let arrival = if is_between_relays { self.stalls.delay(arrival) } else { arrival };
             let envelope = Envelope { at: Tick::nearest(arrival), ..envelope };
             match to {
                 _ if to.site() != self.id => post.send(Layout::site(to.site()), envelope, datagram),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use relay::{Policy, Relay, Sighting};
-use scenario::{INSIDE_SITE, Scenario};
+use scenario::Scenario;
 use stage::{Action, Call, Fleet, Log, Script, Trail, Witness};
 use wire::{Instant, Party, RelayId, Secret, SiteId};
 
@@ -72,7 +72,7 @@ impl World {
         let mut parts: Vec<_> = world.ids().map(site).collect();
         parts.extend((0..world.stores.len()).map(|cell| Part::Cell(Box::new(Cell::new(scenario, cell)))));
         for site in world.ids() {
-            let crowd = |number| Crowd::new(fleet.clone(), site, number as u8, world.access.max(INSIDE_SITE));
+            let crowd = |number| Crowd::new(scenario, fleet.clone(), site, number as u8);
             parts.extend((0..layout.crowds(site).len()).map(|number| Part::Crowd(Box::new(crowd(number)))));
         }
         Self { engine: Engine::new(parts, &layout.ferries(scenario), threads, share_work), layout }

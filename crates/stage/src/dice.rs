@@ -23,6 +23,8 @@ pub enum Use {
     Sweep,
     /// The parties at one site that send no packets.
     Extras,
+    /// One stall of a simulated host.
+    Stalls,
 }
 
 /// A stream of draws. It is a counter put through [`mix`]: 16 bytes, so every link and party has its own.
