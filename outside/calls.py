@@ -25,10 +25,14 @@ class Party:
         self.process = self.life = self.died = None
         self.listening, self.hung_up, self.unwritten = False, False, b""
 
+    def __getstate__(self):
+        return vars(self) | {"process": None, "life": None}
+
     def start(self, state=False):
         command = [self.call.program, "connect", f"{self.path}.json"]
         for medium, ours, theirs in zip(("audio", "video"), self.streams, self.peer.streams):
             command += [f"--{medium}-in", str(ours.inlet[1]), f"--{medium}-out", str(theirs.outlet.getsockname()[1])]
+        self.call.joined = self.call.joined if self.exits else time.time()
         command += ["--state", f"{self.path}.state"] * state
         with open(f"{self.path}.log", "a") as log:
             self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
@@ -100,15 +104,19 @@ class Party:
 class Call:
     numbers = itertools.count(1)
 
-    def __init__(self, world, story, video, says_per_s):
+    def __init__(self, world, story, sites, video, says_per_s):
         self.world, self.number, self.says_per_s = world, next(self.numbers), says_per_s
-        self.name, self.program = f"{story}-{self.number}", world.program
+        self.name, self.program, self.sites = f"{story}-{self.number}", world.program, sites
         self.parties = self.a, self.b = [Party(self, index, [AUDIO, VIDEO][: 1 + video]) for index in (0, 1)]
         self.a.peer, self.b.peer = self.b, self.a
+        self.joined = None  # When the later party first started.
         self.since = self.until = None  # From when both were admitted, until the first hang-up.
         self.away = []  # Spans in which we had stopped a party ourselves.
         self.overdrive = 1  # How many times its class's rate it sends.
         self.media_due = True  # False if its parties are never there together.
+
+    def __getstate__(self):
+        return vars(self) | {"world": None}
 
     def streams(self):
         return self.a.streams + self.b.streams
@@ -138,9 +146,9 @@ class Crowd:
 
     async def book(self, story, source, target, video=False, says_per_s=2):
         """A call with credentials, that nobody has joined yet."""
-        call = Call(self.world, story, video, says_per_s)
+        call = Call(self.world, story, (source, target), video, says_per_s)
         files = [f"{party.path}.json" for party in call.parties]
-        await self.world.ask_lab("call", "--from", source, "--to", target, *["--video"] * video, *files)
+        await self.world.mint("--from", source, "--to", target, *["--video"] * video, *files)
         self.calls.append(call)
         return call
 

@@ -47,4 +47,4 @@ if __name__ == "__main__":
     with ProcessPoolExecutor(args.jobs) as pool:
         for told in pool.map(tell, args.stories, [args] * len(args.stories)):
             verdicts.absorb(told)
-    sys.exit(verdicts.conclude())
+    sys.exit(verdicts.conclude(args.out))

@@ -20,7 +20,7 @@ from world import World, clock
 
 SITES = ["london", "paris", "frankfurt", "new-york"]
 SETTINGS = {"sites": SITES, "relays_per_site": 3, "relay_mbps": 200, "link_mbps": 100, "loss_percent": 0.1}
-CALLS, MEAN_LENGTH_S = 16, 12
+CALLS = 16
 QUIET_S = 45  # Time for soft state to run out once the last call has gone.
 
 
@@ -64,11 +64,11 @@ async def harm(world, dice, end, verdicts):
         await asyncio.sleep(AFTERMATH_S + dice.uniform(0, 2))
 
 
-async def churn(crowd, dice, end, video, verdicts):
+async def churn(crowd, dice, end, length_s, video, verdicts):
     world = crowd.world
     while time.time() < end:
         call = await crowd.place("churn", dice.choice(SITES), dice.choice(SITES), video=video)
-        await asyncio.sleep(min(dice.expovariate(1 / MEAN_LENGTH_S), end - time.time()))
+        await asyncio.sleep(min(dice.expovariate(1 / length_s), end - time.time()))
         dice.choice(call.parties).hang_up()
         await asyncio.sleep(dice.uniform(0, 0.3))
         await call.end()
@@ -76,8 +76,7 @@ async def churn(crowd, dice, end, video, verdicts):
         before = verdicts.failures()
         judge(call, crowd.stalls, verdicts)
         if call.refused():
-            verdicts.figures["calls refused"].append(1)
-            print(clock(time.time()), call.name, "was refused:", call.a.saw("refused"), world.faults[-1:], flush=True)
+            print("refused:", verdicts.refusals[-1], flush=True)
         if verdicts.failures() > before:
             crowd.save(call)
         else:
@@ -134,13 +133,13 @@ async def endure(args):
     async with World(args.program, args.out / "world", SETTINGS) as world:
         crowd, end = Crowd(world, fork()), time.time() + args.minutes * 60
         print(clock(time.time()), f"seed {args.seed}, in {args.out}, until {clock(end + QUIET_S)}", flush=True)
-        callers = [churn(crowd, fork(), end, slot < 2, verdicts) for slot in range(CALLS)]
+        callers = [churn(crowd, fork(), end, args.length_s, slot < 2, verdicts) for slot in range(CALLS)]
         rows, *_ = await asyncio.gather(watch(world, end, verdicts), harm(world, fork(), end, verdicts), *callers)
         await asyncio.sleep(QUIET_S)
         for relay in world.relays():
             judge_levels(relay, [row for row in rows if row["relay"] == relay], await sample(world, relay), verdicts)
     verdicts.figures["our own stalls, ms"] = [(end - start) * 1e3 for start, end in crowd.stalls]
-    return verdicts.conclude()
+    return verdicts.conclude(args.out)
 
 
 if __name__ == "__main__":
@@ -148,5 +147,6 @@ if __name__ == "__main__":
     parser.add_argument("--program", type=Path, default=Path(__file__).parent.parent / "target/release/meshline")
     parser.add_argument("--out", type=Path, default=Path(tempfile.gettempdir()) / f"endure-{int(time.time())}")
     parser.add_argument("--minutes", type=float, default=60)
+    parser.add_argument("--length-s", type=float, default=12, help="of the mean call; shorter ones test admission more")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     sys.exit(asyncio.run(endure(parser.parse_args())))

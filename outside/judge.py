@@ -6,6 +6,7 @@ import time
 from world import clock
 
 LATE_S, RECOVERY_S, NOTICED_S = 0.4, 1.0, 0.2  # Promise 2, promise 1, and the gap that makes a call unusable.
+MEMORY_S = 15  # A refusal is listed with the faults of this long before it.
 AFTERMATH_S = 3  # A fault's window lasts this long after it is undone.
 
 
@@ -17,6 +18,7 @@ class Verdicts:
         self.tried = collections.Counter()
         self.broken = collections.defaultdict(list)
         self.figures = collections.defaultdict(list)
+        self.refusals = []
 
     def hold(self, claim, failures, tried=1):
         self.tried[claim] += tried
@@ -33,12 +35,14 @@ class Verdicts:
 
     def absorb(self, other):
         self.tried.update(other.tried)
+        self.refusals += other.refusals
         for ours, theirs in ((self.broken, other.broken), (self.figures, other.figures)):
             for name, items in theirs.items():
                 ours[name] += items
 
-    def conclude(self):
-        """Prints the table, and gives the exit status."""
+    def conclude(self, folder):
+        """Prints the table, lists the refusals in `folder`, and gives the exit status."""
+        (folder / "refusals.log").write_text("".join(f"{line}\n" for line in sorted(self.refusals)))
         for claim, tried in sorted(self.tried.items()):
             failures = len(self.broken[claim])
             print(f"{'BROKEN' if failures else 'held' if tried else 'NOT TRIED':10}{claim:72}{failures:6} of {tried}")
@@ -66,6 +70,11 @@ def longest_part(span, excused):
 def gaps(call, stream):
     moments = [call.since, *(at for at in stream.arrived if at < call.until), call.until]
     return list(zip(moments, moments[1:]))
+
+
+def longest_gap(call, start, end):
+    spans = (gap for stream in call.streams() for gap in gaps(call, stream))
+    return max((after - before for before, after in spans if before < end and start < after), default=0)
 
 
 def harm(call, start, end, stalls):
@@ -102,6 +111,21 @@ def judge(call, stalls, verdicts):
                     f"{call.name}: {[party.saw('admitted', 'refused') for party in call.parties]}")
     if call.since:
         judge_recovery(call, stalls, verdicts)
+    if call.refused():
+        note_refusal(call, verdicts)
+
+
+def note_refusal(call, verdicts):
+    """A refusal breaks no promise, but each should have an explanation."""
+    first = min(call.a.saw("refused") + call.b.saw("refused"), key=lambda event: event["at"])
+    at, waited_ms = first["at"], (first["at"] - call.joined) * 1e3
+    recent = [fault for fault in call.world.faults if fault.start < at < fault.end + MEMORY_S]
+    verdicts.figures[f"time to be refused for `{first['reason']}`, ms"].append(waited_ms)
+    verdicts.refusals.append(
+        f"{clock(at)} {call.name} {'video' if call.a.streams[1:] else 'audio'} {' to '.join(call.sites)}: "
+        f"{first['reason']} after {waited_ms:.0f} ms, retry in {first.get('retry_after_ms')} ms"
+        + "".join(f"\n    from {fault.start - at:+.1f} to {fault.end - at:+.1f} s: {fault.what}" for fault in recent)
+    )
 
 
 def judge_media(party, stream, verdicts):

@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+import math
 import socket
 import struct
 import time
@@ -11,6 +12,7 @@ AUDIO, VIDEO = 0, 1
 SIZES = {AUDIO: 100, VIDEO: 1200}
 LABEL = struct.Struct("!IBBI")  # Call, sending party, medium, number.
 SO_TIMESTAMPNS = 35  # Linux's. The kernel stamps each arrival, so our own stalls make nothing look late.
+GRAIN_S = 1e-4  # Of the times in a record that is sent elsewhere to be judged.
 PORTS = itertools.cycle(range(30000, 32768))  # Just below those that the kernel hands out.
 
 
@@ -24,6 +26,11 @@ def reserve():
             return sock, lock
         except OSError:
             sock.close(), lock.close()
+
+
+def steps(values):
+    """Differences, which compress well."""
+    return [after - before for before, after in itertools.pairwise([0, *values])]
 
 
 class Stream:
@@ -41,6 +48,16 @@ class Stream:
         self.outlet.setblocking(False)
         self.outlet.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.outlet.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 21)
+
+    def __getstate__(self):
+        """Rounds so that no packet looks younger than it was."""
+        sent, arrived = (math.floor(at / GRAIN_S) for at in self.sent), (math.ceil(at / GRAIN_S) for at in self.arrived)
+        return self.label, self.strange, steps(self.numbers), steps(sent), steps(arrived)
+
+    def __setstate__(self, state):
+        self.label, self.strange, numbers, *times = state
+        self.numbers = array("I", itertools.accumulate(numbers))
+        self.sent, self.arrived = (array("d", (at * GRAIN_S for at in itertools.accumulate(part))) for part in times)
 
     def packet(self, number):
         label = LABEL.pack(*self.label, number)

@@ -10,14 +10,15 @@ SITES = ["london", "paris", "frankfurt", "new-york"]
 LETTERS = 25
 
 
-async def leave_messages(stage, crowd):
+async def leave_messages(stage, crowd, patience_s=20):
     """A call whose party A has had its messages acknowledged and gone, before B has ever joined."""
-    call = await crowd.book("left", *stage.dice.choices(SITES, k=2), says_per_s=0)
+    call = await crowd.book("left", *stage.dice.choices(crowd.world.sites, k=2), says_per_s=0)
     call.media_due = False
     call.a.start()
     for size in [0, 3000, 16384] + [0] * (LETTERS - 3):
         call.a.say(size)
-    stored = await until(lambda: call.a.acked() == LETTERS, 20)
+    stored = await until(lambda: call.a.acked() == LETTERS, patience_s)
+    stage.verdicts.figures["time to leave messages for an absent party, ms"].append((time.time() - call.joined) * 1e3)
     stage.verdicts.expect("3 messages to an absent party are acknowledged", stored, f"{call.name}: {call.a.acked()}")
     call.a.hang_up()
     await call.a.life
@@ -32,7 +33,7 @@ async def collect(call):
 
 async def come_and_go(stage, crowd, done):
     """A talkative call whose parties are killed at any moment, and resume from their state files."""
-    call = await crowd.place("resumed", *stage.dice.choices(SITES, k=2), state=True, says_per_s=15)
+    call = await crowd.place("resumed", *stage.dice.choices(crowd.world.sites, k=2), state=True, says_per_s=15)
     while not done():
         party = stage.dice.choice(call.parties)
         await party.kill(stage.dice.choice([signal.SIGKILL] * 3 + [signal.SIGTERM]))

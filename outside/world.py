@@ -23,7 +23,7 @@ class Fault:
 class World:
     def __init__(self, program, folder, settings, *flags):
         self.program, self.folder, self.settings = str(program), Path(folder), settings
-        self.flags, self.faults = flags, []
+        self.flags, self.sites, self.faults = flags, settings["sites"], []
 
     async def __aenter__(self):
         self.folder.mkdir(parents=True)
@@ -56,6 +56,9 @@ class World:
         if done.returncode:
             raise RuntimeError(f"lab {verb} {words}: {done.stderr.strip()}")
         return done.stdout.strip()
+
+    async def mint(self, *words):
+        await self.ask_lab("call", *words)
 
     async def fault(self, kind, for_s, single=True, **keys):
         """Starts a fault, which the lab undoes after `for_s`."""
