@@ -59,8 +59,19 @@ was between 40 and 130 on 32 cores.
   kind were silent for 12.9 and 14.0 s. A rejoining node now leaves a mark on its disk and is tried last,
   and the same kind of fault was silent for 8.2 s at worst.
 
-**A cell that stayed down.** Once, the random fault test left a cell waiting for good, though it lost nothing: one node was a learner, and the
-leader had come back with an empty disk. Invited as guest, that node's etcd exited silently each time, within a second and with an empty log.
-The likely cause, from the logs alone, is that it asked for its seat while the host was still replaying its log, and was given one that had since
-been removed. The gate retried such a guest only if it had made no files at all; now it does so whenever its log is still empty. We have not
-reproduced the failure, so the fix is unproven.
+## Two ways to stay down
+
+Neither lost a letter. Both need a voter to die while the third node is a learner, which random faults
+seldom arrange. `mid_rejoin.rs` holds a node there, by freezing its gate as its etcd starts.
+
+**The guest was given a seat that had been removed.** The random test did this once. A blank guest asks the
+host which seat is its own. The question waits at the host's port and is answered just as the host starts
+to replay its log, so the answer is the membership of the last snapshot. If the guest has rejoined since,
+that seat is gone; the host then says so, and the guest exits. The timing was the same at every try. The
+gate now starts a blank guest again for as long as its log is empty. Without that, the test stayed down in
+6 runs of 6, and etcd's warnings named the removed seat. With no snapshot before the change of seat it
+came up at the third try, which is why the test makes one.
+
+**The learner never came to the gate.** This one was found by reading. A node stayed inside while it knew a
+leader, but a learner holds no elections, so it goes on naming a leader that has died. The other two waited
+for it for good. A node now stays inside only while it serves, which takes a vote.

@@ -2,6 +2,7 @@
 
 mod forgetful_quorum;
 mod lifecycle;
+mod mid_rejoin;
 mod random_faults;
 
 use std::collections::BTreeSet;

@@ -25,7 +25,7 @@ use crate::etcd::{self, Client};
 const LOOK: Duration = Duration::from_millis(50);
 /// The same, while all is well.
 const GLANCE: Duration = Duration::from_millis(250);
-/// Election timeouts without a leader after which a running node comes back to the gate, if another
+/// Election timeouts without serving after which a running node comes back to the gate, if another
 /// waits there. An election takes two at most.
 const ELECTIONS_TO_GIVE_UP: u32 = 3;
 /// The same for a node that has just started. It doubles with each failure, as a large disk is slow to load.
@@ -47,7 +47,7 @@ pub struct Gate {
     tls: Option<TlsConnector>,
     etcd: Etcd,
     report: watch::Sender<Report>,
-    /// Starts in a row that never found a leader.
+    /// Starts in a row after which it never served.
     failures: u32,
     /// How many of those were as host.
     failures_as_host: u32,
@@ -211,7 +211,9 @@ impl Gate {
             let status =
                 timeout(GLANCE * 2, self.clients[self.place].status()).await.ok().and_then(Result::ok);
             self.note(status.as_ref())?;
-            if status.as_ref().is_some_and(|status| status.leader != 0) {
+            // It is not enough to know a leader: a learner holds no elections, so it never forgets a dead one.
+            let is_serving = status.is_some_and(|status| status.is_serving());
+            if is_serving {
                 (give_up, self.failures, self.failures_as_host) = (None, 0, 0);
             } else {
                 let deadline =
@@ -232,11 +234,11 @@ impl Gate {
                 }
                 self.etcd.start(&self.config, self.place, start)?;
             }
-            sleep(if status.is_some_and(|status| status.is_serving()) { GLANCE } else { LOOK }).await;
+            sleep(if is_serving { GLANCE } else { LOOK }).await;
         }
     }
 
-    /// Whether this node, which has no leader, should stop so that the three can compare their logs.
+    /// Whether this node, which is not serving, should stop so that the three can compare their logs.
     async fn is_needed_at_gate(&self, overdue: bool) -> bool {
         let Some(others) = self.look().await else { return false };
         let visits: Vec<_> = others.iter().filter_map(Report::visit).collect();

@@ -1,0 +1,72 @@
+//! A voter is lost while the third node is still a learner, so that the cell has no vote to spare.
+//! Each of these once left a cell down for good.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::thread::sleep;
+
+use super::*;
+
+fn rig() -> Rig {
+    let etcd = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/rigged-etcd");
+    Rig::serving(|config| Config { etcd: etcd.into(), ..config })
+}
+
+/// Has the store at `place` rejoin, and freezes its gate as etcd starts. So etcd catches up and follows
+/// the leader, but nobody asks for its vote.
+fn hold_as_learner(rig: &mut Rig, place: usize) {
+    rig.crash(place, Disk::Kept);
+    let order = rig.cell.config(place).data_dir.with_extension("freeze");
+    std::fs::write(&order, "").unwrap();
+    rig.start(place);
+    wait_until(|| !order.exists());
+}
+
+fn wait_until(is_so: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !is_so() {
+        assert!(began.elapsed() < AGES, "the learner never came up");
+        sleep(Duration::from_millis(10));
+    }
+}
+
+/// etcd answers no client until it has found its cell's leader.
+fn ask_version(etcd: SocketAddr) -> std::io::Result<()> {
+    let mut stream = TcpStream::connect(etcd)?;
+    stream.set_read_timeout(Some(AGES))?;
+    stream.write_all(b"GET /version HTTP/1.1\r\nHost: etcd\r\n\r\n")?;
+    stream.read_exact(&mut [0])
+}
+
+/// A learner never stands for election, so it goes on naming a leader that is long dead.
+#[test]
+fn a_learner_whose_leader_died_comes_to_the_gate() {
+    let (mut rig, letters) = (rig(), [(1, 1)].into());
+    let leader = rig.settle();
+    let learner = (leader + 1) % 3;
+    store(&rig.office(leader, 1), &letters);
+    hold_as_learner(&mut rig, learner);
+    wait_until(|| ask_version(rig.cell.config(learner).listen.client).is_ok());
+    rig.crash(leader, Disk::Kept);
+    rig.cell.resume(learner);
+    rig.start(leader);
+    rig.settle();
+    assert_eq!(count_lost(&rig.office(0, 3), &letters), 0);
+}
+
+/// A host that has just started names the members of its last snapshot, until it has replayed its log.
+#[test]
+fn a_blank_guest_gets_its_seat_from_a_host_that_is_still_replaying() {
+    // These take about 490 entries. So 4 MB lie between the one snapshot and the guest's change of seat.
+    let (mut rig, letters) = (rig(), (0..10_000).map(|call| (call, 1)).collect());
+    let host = rig.settle();
+    let [guest, learner] = [(host + 1) % 3, (host + 2) % 3];
+    store(&rig.office(host, 1), &letters);
+    rig.crash(guest, Disk::Kept);
+    rig.start(guest);
+    rig.settle();
+    hold_as_learner(&mut rig, learner);
+    (0..3).for_each(|place| rig.crash(place, if place == guest { Disk::Empty } else { Disk::Kept }));
+    (0..3).for_each(|place| rig.start(place));
+    assert_eq!(count_lost(&rig.office(0, 3), &letters), 0);
+}
