@@ -11,6 +11,11 @@ const STALE: Span = Span::from_millis(240);
 /// A rise worth a few extra probes, since it could change a route.
 const NOTABLE: Span = Span::from_millis(20);
 
+/// More than jitter adds to the mean, and less than half of what one full queue does.
+const SWOLLEN: Span = Span::from_millis(40);
+/// The least round trip is forgotten at this pace, a hundredth of the time that passes, since paths do change.
+const FORGETTING: u64 = 100;
+
 pub struct RoundTrip {
     /// The least of late.
     pub path: Span,
@@ -21,6 +26,8 @@ pub struct RoundTrip {
     /// What `path` was when it last held steady.
     before_queue: Span,
     rise: Option<Rise>,
+    /// The least of the last several seconds, and when it was last looked at.
+    floor: (Span, Instant),
 }
 
 /// An unbroken run of samples above `path`.
@@ -33,12 +40,20 @@ struct Rise {
 
 impl RoundTrip {
     pub fn at_most(bound: Span) -> Self {
-        Self { path: bound, usual: bound, spread: Span::ZERO, before_queue: bound, rise: None }
+        Self {
+            path: bound,
+            usual: bound,
+            spread: Span::ZERO,
+            before_queue: bound,
+            rise: None,
+            floor: (bound, Instant(0)),
+        }
     }
 
     /// Takes a sample, and says whether it was a timely one. A queue that is known of (`queued`) is not
     /// mistaken for a longer path.
     pub fn sample(&mut self, now: Instant, sent: Instant, rtt: Span, queued: bool) -> bool {
+        self.floor = (rtt.min(self.floor.0 + (now - self.floor.1) / FORGETTING), now);
         if rtt <= self.path {
             self.usual -= self.path - rtt;
             (self.path, self.before_queue, self.rise) = (rtt, self.before_queue.min(rtt), None);
@@ -55,6 +70,11 @@ impl RoundTrip {
             self.usual = (self.usual * 3 + rtt) / 4;
         }
         timely
+    }
+
+    /// Whether answers take so much longer than they lately did that a queue is the likely cause.
+    pub fn is_swollen(&self) -> bool {
+        self.usual > self.floor.0 + SWOLLEN
     }
 
     /// Whether the path may have grown much longer, which more samples would settle.

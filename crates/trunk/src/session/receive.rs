@@ -195,6 +195,10 @@ impl Session {
 
     fn watch_queue(&mut self, now: Instant, sent: &Sent, arrived: i64, ack: &Ack) -> Option<f32> {
         let (outflow, rate) = (self.outflow.as_mut()?, self.meter.rate(now));
+        // One call is too thin to show a queue's ramp, and the parity of many such would keep the queue full.
+        if !self.side.is_relay() && self.rtt.is_swollen() {
+            outflow.budget.note_congestion(now);
+        }
         if outflow.congestion.is_none() && rate < if self.side.is_relay() { BUSY } else { SHEDDABLE } {
             return None;
         }
