@@ -22,7 +22,7 @@ impl Args {
     pub fn run(self) -> Outcome {
         let stop = Stop::on_signals()?;
         let dashboard =
-            Dashboard::start(self.listen, self.fleet.console()?, None).map_err(miette::Report::new)?;
+            Dashboard::start(self.listen, self.fleet.console()?, None)?;
         println!("The dashboard is at {}", dashboard.url());
         while !stop.is_asked() {
             std::thread::sleep(Duration::from_millis(50));

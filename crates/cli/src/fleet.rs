@@ -47,7 +47,7 @@ impl Args {
                 .map(|city| (city.name.clone(), (city.lat, city.lon)))
                 .collect(),
         };
-        for relay in fleet::write(&self.hosts, &self.out, &options).map_err(miette::Report::new)? {
+        for relay in fleet::write(&self.hosts, &self.out, &options)? {
             let change = if relay.is_new { "new" } else { "kept" };
             println!("{:<20} {:<24} {change:<4} {}", relay.name, relay.address, relay.folder.display());
         }

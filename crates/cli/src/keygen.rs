@@ -31,8 +31,7 @@ enum Kind {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let secret = if self.show { secrets::read(&self.file) } else { secrets::create(&self.file) };
-        let secret = secret.map_err(miette::Report::new)?;
+        let secret = if self.show { secrets::read(&self.file)? } else { secrets::create(&self.file)? };
         // These are lines of the directory file, ready to paste.
         match self.kind {
             Kind::Relay => {

@@ -1,19 +1,16 @@
 //! `meshline lab`
 
 use std::ffi::OsString;
-use std::fs::File;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use lab::{Cluster, Lab, Options, Progress, Remote, Stop, Store};
 use scenario::Scenario;
-use wire::{Class, Credential};
 
+use crate::arguments::{NewCall, ScenarioFile};
+use crate::outcome::show_logs;
 use crate::{Exit, Outcome};
 
 #[derive(clap::Subcommand)]
@@ -53,19 +50,8 @@ pub enum Args {
         /// The world's folder
         #[arg(long)]
         dir: PathBuf,
-        /// Where party A is
-        #[arg(long, value_name = "SITE")]
-        from: String,
-        /// Where party B is
-        #[arg(long, value_name = "SITE")]
-        to: String,
-        /// Let the call carry video as well as audio
-        #[arg(long)]
-        video: bool,
-        /// The file for party A's credential
-        a: PathBuf,
-        /// The file for party B's
-        b: PathBuf,
+        #[command(flatten)]
+        call: NewCall,
     },
     /// Become a program that dies with the lab that started it
     #[command(hide = true)]
@@ -74,11 +60,8 @@ pub enum Args {
 
 #[derive(clap::Args)]
 pub struct Setting {
-    /// The scenario's file
-    scenario: PathBuf,
-    /// A folder with sites.csv and rtt.csv, instead of the built-in world
-    #[arg(long, value_name = "DIR")]
-    world: Option<PathBuf>,
+    #[command(flatten)]
+    scenario: ScenarioFile,
     /// Store control messages in redb even if etcd is installed
     #[arg(long)]
     redb: bool,
@@ -87,7 +70,7 @@ pub struct Setting {
 impl Setting {
     fn load(&self, dir: PathBuf) -> anyhow::Result<(Scenario, Options)> {
         let store = if self.redb { Store::Redb } else { Store::best_installed() };
-        Ok((Scenario::load(&self.scenario, self.world.as_deref())?, Options::new(dir, store)?))
+        Ok((self.scenario.load()?, Options::new(dir, store)?))
     }
 }
 
@@ -107,12 +90,7 @@ impl Args {
                 Err(lab::tether(lab, Command::new(program).args(arguments)))?
             }
             Self::Fault { dir, fault } => println!("{}", Remote::at(&dir).fault(&fault)?),
-            Self::Call { dir, from, to, video, a, b } => {
-                let class = if video { Class::Video } else { Class::Audio };
-                for (credential, path) in Remote::at(&dir).call(&from, &to, class)?.iter().zip([a, b]) {
-                    write(credential, &path).with_context(|| format!("writing {}", path.display()))?;
-                }
-            }
+            Self::Call { dir, call } => call.write(&Remote::at(&dir).call(&call.from, &call.to, call.class())?)?,
         }
         Ok(Exit::OK)
     }
@@ -131,7 +109,7 @@ fn run(scenario: &Scenario, options: &Options) -> Outcome {
 }
 
 fn up(scenario: &Scenario, options: &Options) -> anyhow::Result<()> {
-    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).with_target(false).init();
+    show_logs();
     let stop = Stop::on_signals()?;
     let lab = Lab::up(scenario, options, &stop)?;
     let (relays, file) = (lab.handle().cluster().relays.len(), options.dir.join(Cluster::FILE));
@@ -141,10 +119,4 @@ fn up(scenario: &Scenario, options: &Options) -> anyhow::Result<()> {
         std::thread::sleep(Duration::from_millis(50));
     }
     lab.stop()
-}
-
-/// A credential has the call's secret in it, so only its owner may read it.
-fn write(credential: &Credential, path: &Path) -> std::io::Result<()> {
-    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-    writeln!(file, "{}", serde_json::to_string_pretty(credential)?)
 }

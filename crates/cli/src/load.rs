@@ -6,21 +6,18 @@ use std::path::PathBuf;
 use daemon::admin::Console;
 use daemon::secrets;
 use lab::{Load, Shard, Stop};
-use miette::Report;
-use scenario::Scenario;
 use wire::Span;
 
+use crate::arguments::{ScenarioFile, USUAL_DIRECTORY};
 use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The scenario's file. Its sites and relays must be in the fleet, under the same names
-    scenario: PathBuf,
-    /// A folder with sites.csv and rtt.csv, instead of the built-in world
-    #[arg(long, value_name = "DIR")]
-    world: Option<PathBuf>,
-    /// The fleet's directory file, with issuer.key and any admin.key beside it
-    #[arg(long, value_name = "FILE", default_value = "fleet/directory.toml")]
+    #[command(flatten)]
+    scenario: ScenarioFile,
+    /// The fleet's directory file, with issuer.key and any admin.key beside it. It must list the scenario's
+    /// sites and relays, under the same names
+    #[arg(long, value_name = "FILE", default_value = USUAL_DIRECTORY)]
     directory: PathBuf,
     /// Time 0 in seconds since 1970, the same on every host: $(($(date +%s) + 30))
     #[arg(long, value_name = "SECONDS")]
@@ -44,13 +41,13 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let scenario = Scenario::load(&self.scenario, self.world.as_deref())?;
+        let scenario = self.scenario.load()?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let load = Load {
             shard: Shard::new(&scenario.world, &self.sites, &self.shard)?,
             scenario,
-            console: Console::open(&self.directory, None).map_err(Report::new)?,
-            issuer: secrets::read(&self.directory.with_file_name("issuer.key")).map_err(Report::new)?,
+            console: Console::open(&self.directory, None)?,
+            issuer: secrets::read(&self.directory.with_file_name("issuer.key"))?,
             start: Span::from_secs(self.start.into()),
             clock_error: self.clock_error_ms.map(Span::from_millis_f64),
             threads: self.threads.map_or(cores.div_ceil(2), usize::from),

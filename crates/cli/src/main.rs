@@ -20,6 +20,7 @@ mod status;
 mod store;
 mod trace;
 
+mod arguments;
 mod operator;
 mod outcome;
 

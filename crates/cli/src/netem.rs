@@ -7,19 +7,16 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use daemon::Listing;
 use lab::netem;
-use scenario::Scenario;
 
+use crate::arguments::{ScenarioFile, USUAL_DIRECTORY};
 use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The scenario's file
-    scenario: PathBuf,
-    /// A folder with sites.csv and rtt.csv, instead of the built-in world
-    #[arg(long, value_name = "DIR")]
-    world: Option<PathBuf>,
+    #[command(flatten)]
+    scenario: ScenarioFile,
     /// The fleet's directory file
-    #[arg(long, value_name = "FILE", default_value = "fleet/directory.toml")]
+    #[arg(long, value_name = "FILE", default_value = USUAL_DIRECTORY)]
     directory: PathBuf,
     /// Where this host is
     #[arg(long)]
@@ -37,8 +34,8 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let world = Scenario::load(&self.scenario, self.world.as_deref())?.world;
-        let directory = Listing::read(&self.directory).map_err(miette::Report::new)?.directory;
+        let world = self.scenario.load()?.world;
+        let directory = Listing::read(&self.directory)?.directory;
         let site = |name: &str| world.find(name).with_context(|| format!("the scenario has no site {name}"));
         let other = |text: &String| {
             let parts = text.split_once('=').and_then(|(address, name)| Some((address.parse().ok()?, name)));

@@ -2,13 +2,16 @@
 
 use std::path::PathBuf;
 
+use daemon::Problem;
 use daemon::admin::Console;
 use relay::{Hop, Standing};
+
+use crate::arguments::USUAL_DIRECTORY;
 
 #[derive(clap::Args)]
 pub struct Whereabouts {
     /// The fleet's directory file
-    #[arg(long, value_name = "FILE", default_value = "fleet/directory.toml")]
+    #[arg(long, value_name = "FILE", default_value = USUAL_DIRECTORY)]
     directory: PathBuf,
     /// Or the folder of a running lab
     #[arg(long, conflicts_with = "directory")]
@@ -19,9 +22,9 @@ pub struct Whereabouts {
 }
 
 impl Whereabouts {
-    pub fn console(&self) -> miette::Result<Console> {
+    pub fn console(&self) -> Result<Console, Problem> {
         let directory = self.dir.as_ref().map_or(self.directory.clone(), |lab| lab.join("directory.toml"));
-        Ok(Console::open(&directory, self.token_file.as_deref())?)
+        Console::open(&directory, self.token_file.as_deref())
     }
 }
 
@@ -36,7 +39,7 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    pub fn console(&self) -> miette::Result<Console> {
+    pub fn console(&self) -> Result<Console, Problem> {
         self.whereabouts.console()
     }
 }

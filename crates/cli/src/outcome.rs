@@ -1,7 +1,9 @@
-//! How a command ends: its exit status, and its error on standard error.
+//! What a command leaves besides its output: its exit status, and its logs and error on standard error.
 
-use std::io::Write;
+use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
+
+use daemon::Problem;
 
 /// What a command returns. An error means that it could not do its job, and exits with 2.
 pub type Outcome = Result<Exit, Failure>;
@@ -27,23 +29,30 @@ impl Exit {
     }
 }
 
-/// Any error, by way of `?`.
-///
-/// A `miette::Report` keeps its pointer into a file and its remedy, so turn a `Diagnostic` into
-/// one first: `.map_err(miette::Report::new)?`.
+/// Any error, by way of `?`. A [`Problem`] or a `miette::Report` keeps its remedy, and its pointer into a file.
 pub struct Failure(miette::Report);
 
 impl<E: Into<Box<dyn std::error::Error + Send + Sync>> + 'static> From<E> for Failure {
     fn from(error: E) -> Self {
         let mut error = Some(error);
+        // Boxed as a plain error, a report would be left with nothing but its message.
         let any: &mut dyn std::any::Any = &mut error;
         if let Some(report) = any.downcast_mut::<Option<miette::Report>>().and_then(Option::take) {
             return Self(report);
         }
-        let error = error.expect("only a report is taken").into();
+        let error = match error.expect("only a report is taken").into().downcast::<Problem>() {
+            Ok(problem) => return Self(miette::Report::new(*problem)),
+            Err(error) => error,
+        };
         let chain = std::iter::successors(Some(&*error as &dyn std::error::Error), |error| error.source());
         Self(miette::Report::msg(chain.map(ToString::to_string).collect::<Vec<_>>().join(": ")))
     }
+}
+
+/// Sends what the libraries log to standard error.
+pub fn show_logs() {
+    let is_terminal = std::io::stderr().is_terminal();
+    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(is_terminal).with_target(false).init();
 }
 
 /// Reports `outcome` to the user.

@@ -18,9 +18,11 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let outcome =
-            if self.check { Settings::load(&self.config).map(drop) } else { daemon::run(&self.config) };
-        outcome.map_err(miette::Report::new)?;
+        if self.check {
+            Settings::load(&self.config)?;
+        } else {
+            daemon::run(&self.config)?;
+        }
         Ok(Exit::OK)
     }
 }

@@ -1,6 +1,5 @@
 //! `meshline route`
 
-use miette::Report;
 
 use crate::operator::{Fleet, print_path};
 use crate::{Exit, Outcome};
@@ -18,9 +17,9 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Outcome {
         let console = self.fleet.console()?;
-        let from = console.listing.site(&self.from).map_err(Report::new)?;
-        console.listing.site(&self.to).map_err(Report::new)?;
-        let route = console.ask_one(from, |relay| relay.route(&self.to)).map_err(Report::new)?;
+        let from = console.listing.site(&self.from)?;
+        console.listing.site(&self.to)?;
+        let route = console.ask_one(from, |relay| relay.route(&self.to))?;
         if self.fleet.json {
             println!("{}", serde_json::to_string_pretty(&route)?);
         } else {

@@ -19,7 +19,7 @@ impl Args {
     pub fn run(self) -> Outcome {
         let console = self.fleet.console()?;
         let sites = self.sites.iter().map(|name| console.listing.site(name));
-        let sites = sites.collect::<Result<Vec<_>, _>>().map_err(miette::Report::new)?;
+        let sites = sites.collect::<Result<Vec<_>, _>>()?;
         let answers = console.ask_all(&sites, Client::status).into_iter();
         let answers: Vec<_> =
             answers.map(|(id, answer)| (console.listing.directory.relay_name(id), answer)).collect();
@@ -46,18 +46,12 @@ impl Args {
 }
 
 fn print_relay(name: &str, answer: &Result<Report, Problem>) {
-    let Report { status, reloads, .. } = match answer {
+    let report @ Report { status, reloads, .. } = match answer {
         Ok(report) => report,
         Err(problem) => return println!("{name:<20} {:<9} {}", "unknown", problem.in_full()),
     };
-    let state = match (status.ready, status.draining) {
-        (true, _) => "ready",
-        (false, true) => "draining",
-        (false, false) => "starting",
-    };
-    let good = status.trunks.iter().filter(|trunk| trunk.health == "good").count();
-    let trunks = format!("{good}/{}", status.trunks.len());
-    let mbps = status.trunks.iter().fold(0.0, |sum, trunk| sum + trunk.mbps);
+    let (state, mbps) = (report.state(), report.mbps());
+    let trunks = format!("{}/{}", report.good_trunks(), status.trunks.len());
     let role = if status.steward { "  steward" } else { "" };
     println!(
         "{name:<20} {state:<9} {:>9.0} {:>8} {:>8} {trunks:>8} {mbps:>8.1}{role}",

@@ -1,10 +1,10 @@
 //! `meshline store`
 
-use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use mailbox::store;
 
+use crate::outcome::show_logs;
 use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
@@ -16,11 +16,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        tracing_subscriber::fmt()
-            .with_writer(io::stderr)
-            .with_ansi(io::stderr().is_terminal())
-            .with_target(false)
-            .init();
+        show_logs();
         store::run(store::Config::read(&self.config)?)?;
         Ok(Exit::OK)
     }

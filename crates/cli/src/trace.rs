@@ -1,6 +1,5 @@
 //! `meshline trace`
 
-use miette::Report;
 use relay::CallStatus;
 
 use crate::operator::{Fleet, print_path};
@@ -21,7 +20,7 @@ impl Args {
     pub fn run(self) -> Outcome {
         let console = self.fleet.console()?;
         let sites = self.site.iter().map(|name| console.listing.site(name));
-        let sites = sites.collect::<Result<Vec<_>, _>>().map_err(Report::new)?;
+        let sites = sites.collect::<Result<Vec<_>, _>>()?;
         let mut legs = Vec::new();
         for answer in console.ask_all(&sites, |relay| relay.call(&self.call)).into_values() {
             answer.map_or_else(|problem| eprintln!("{}", problem.in_full()), |found| legs.extend(found));

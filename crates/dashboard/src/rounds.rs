@@ -52,21 +52,17 @@ struct Seen {
 impl Seen {
     const SILENT: &str = "silent";
 
-    fn of(Report { status, reloads, .. }: &Report) -> Self {
+    fn of(report @ Report { status, reloads, .. }: &Report) -> Self {
         Self {
             name: status.name.clone(),
-            state: match (status.ready, status.draining) {
-                (true, _) => "ready",
-                (false, true) => "draining",
-                (false, false) => "starting",
-            },
+            state: report.state(),
             problem: reloads.problem.clone(),
             steward: status.steward,
             callers: status.callers,
             standbys: status.standbys,
             trunks: status.trunks.len(),
-            good_trunks: status.trunks.iter().filter(|trunk| trunk.health == "good").count(),
-            mbps: status.trunks.iter().map(|trunk| trunk.mbps).sum(),
+            good_trunks: report.good_trunks(),
+            mbps: report.mbps(),
         }
     }
 }

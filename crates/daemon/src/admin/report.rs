@@ -28,6 +28,28 @@ pub struct Report {
     pub reloads: Reloads,
 }
 
+impl Report {
+    /// `ready`, `draining` or `starting`.
+    pub fn state(&self) -> &'static str {
+        match (self.status.ready, self.status.draining) {
+            (true, _) => "ready",
+            (false, true) => "draining",
+            (false, false) => "starting",
+        }
+    }
+
+    /// How many of its trunks are in good health.
+    pub fn good_trunks(&self) -> usize {
+        self.status.trunks.iter().filter(|trunk| trunk.health == "good").count()
+    }
+
+    /// What all its trunks carry.
+    pub fn mbps(&self) -> f64 {
+        // The sum of no numbers is -0.0, which would be printed so.
+        self.status.trunks.iter().fold(0.0, |sum, trunk| sum + trunk.mbps)
+    }
+}
+
 /// How a relay has followed its files.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reloads {

@@ -1,0 +1,60 @@
+//! Arguments that several commands take.
+
+use std::path::PathBuf;
+
+use daemon::secrets;
+use scenario::Scenario;
+use wire::{Class, Credential};
+
+use crate::outcome::Failure;
+
+/// Where `meshline fleet` puts the directory, unless it is told otherwise.
+pub const USUAL_DIRECTORY: &str = "fleet/directory.toml";
+
+/// A scenario, and the world that it is set in.
+#[derive(clap::Args)]
+pub struct ScenarioFile {
+    /// The scenario's file
+    scenario: PathBuf,
+    /// A folder with sites.csv and rtt.csv, instead of the built-in world
+    #[arg(long, value_name = "DIR")]
+    world: Option<PathBuf>,
+}
+
+impl ScenarioFile {
+    pub fn load(&self) -> Result<Scenario, scenario::Error> {
+        Scenario::load(&self.scenario, self.world.as_deref())
+    }
+}
+
+/// A call to write credentials for.
+#[derive(clap::Args)]
+pub struct NewCall {
+    /// Party A's home site
+    #[arg(long, value_name = "SITE")]
+    pub from: String,
+    /// Party B's home site
+    #[arg(long, value_name = "SITE")]
+    pub to: String,
+    /// Let the call carry video as well as audio
+    #[arg(long)]
+    video: bool,
+    /// Where to write party A's credential
+    a: PathBuf,
+    /// Where to write party B's
+    b: PathBuf,
+}
+
+impl NewCall {
+    pub fn class(&self) -> Class {
+        if self.video { Class::Video } else { Class::Audio }
+    }
+
+    /// A credential has the call's secret in it, so only the file's owner may read it.
+    pub fn write(&self, credentials: &[Credential; 2]) -> Result<(), Failure> {
+        for (path, credential) in [&self.a, &self.b].into_iter().zip(credentials) {
+            secrets::write_private(path, &serde_json::to_string_pretty(credential)?)?;
+        }
+        Ok(())
+    }
+}
