@@ -3,12 +3,15 @@
 //! etcd won't say either without a quorum, so the gate reads its write-ahead log, whose format has not
 //! changed since version 3.0: a run of length-prefixed records, each with a running checksum.
 
+mod format;
+
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, BufReader, ErrorKind, Read};
+use std::io::{self, BufReader, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use format::{Change, Entry, HardState, Metadata, Record, SnapshotFile, SnapshotMark, frame, next_record};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
@@ -147,127 +150,6 @@ impl Wal {
         }
         Ok(())
     }
-}
-
-/// A frame is a word that holds the record's length and (in its top byte) the padding, then both.
-fn frame(record: &Record) -> Vec<u8> {
-    let length = record.encoded_len() as u64;
-    let padding = length.next_multiple_of(8) - length;
-    let word = if padding == 0 { length } else { length | (0x80 | padding) << 56 };
-    [&word.to_le_bytes()[..], &record.encode_to_vec(), &[0; 8][..padding as usize]].concat()
-}
-
-/// The next record and the length of its frame, or nothing where the file ends or turns to zeros.
-fn next_record(file: &mut impl Read) -> io::Result<Option<(Record, u64)>> {
-    let mut take = |length| {
-        let mut bytes = Vec::new();
-        file.by_ref().take(length).read_to_end(&mut bytes).map(|_| bytes)
-    };
-    let Ok(word) = take(8)?.try_into().map(u64::from_le_bytes) else { return Ok(None) };
-    let (length, padding) = (word & !(0xff << 56), word >> 56 & 7);
-    let bytes = take(length + padding)?;
-    if length == 0 || bytes.len() as u64 != length + padding {
-        return Ok(None);
-    }
-    Ok(Record::decode(&bytes[..length as usize]).ok().map(|record| (record, 8 + length + padding)))
-}
-
-#[derive(Message)]
-struct Record {
-    #[prost(int64, tag = "1")]
-    kind: i64,
-    #[prost(uint32, tag = "2")]
-    checksum: u32,
-    #[prost(bytes = "vec", tag = "3")]
-    data: Vec<u8>,
-}
-
-impl Record {
-    const METADATA: i64 = 1;
-    const ENTRY: i64 = 2;
-    const STATE: i64 = 3;
-    const CHECKSUM: i64 = 4;
-    const SNAPSHOT: i64 = 5;
-}
-
-#[derive(Message)]
-struct Metadata {
-    #[prost(uint64, tag = "1")]
-    member: u64,
-}
-
-#[derive(Message)]
-struct Entry {
-    #[prost(int32, tag = "1")]
-    kind: i32,
-    #[prost(uint64, tag = "2")]
-    term: u64,
-    #[prost(uint64, tag = "3")]
-    index: u64,
-    #[prost(bytes = "vec", tag = "4")]
-    data: Vec<u8>,
-}
-
-impl Entry {
-    const MEMBERSHIP: i32 = 1;
-}
-
-#[derive(Clone, Copy, Message)]
-struct Change {
-    #[prost(int32, tag = "2")]
-    kind: i32,
-    #[prost(uint64, tag = "3")]
-    member: u64,
-}
-
-impl Change {
-    const ADD_VOTER: i32 = 0;
-    const REMOVE: i32 = 1;
-    const ADD_LEARNER: i32 = 3;
-}
-
-#[derive(Clone, Copy, Message)]
-struct HardState {
-    #[prost(uint64, tag = "1")]
-    term: u64,
-    #[prost(uint64, tag = "2")]
-    vote: u64,
-    #[prost(uint64, tag = "3")]
-    commit: u64,
-}
-
-#[derive(Clone, Copy, Message)]
-struct SnapshotMark {
-    #[prost(uint64, tag = "1")]
-    index: u64,
-    #[prost(uint64, tag = "2")]
-    term: u64,
-}
-
-#[derive(Message)]
-struct SnapshotFile {
-    #[prost(message, required, tag = "2")]
-    snapshot: Snapshot,
-}
-
-#[derive(Message)]
-struct Snapshot {
-    #[prost(message, required, tag = "2")]
-    metadata: SnapshotMetadata,
-}
-
-#[derive(Message)]
-struct SnapshotMetadata {
-    #[prost(message, required, tag = "1")]
-    seats: Seats,
-}
-
-#[derive(Message)]
-struct Seats {
-    #[prost(uint64, repeated, tag = "1")]
-    voters: Vec<u64>,
-    #[prost(uint64, repeated, tag = "2")]
-    learners: Vec<u64>,
 }
 
 #[cfg(test)]

@@ -1,0 +1,126 @@
+//! The gate's round: wait until it is safe to start etcd, watch it run, and come back when it stops.
+
+mod inside;
+mod waiting;
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use tokio_rustls::TlsConnector;
+
+use super::node::{Etcd, Start};
+use super::rejoin::Learner;
+use super::report::{self, Phase, Report, Standing};
+use super::{Config, janitor};
+use crate::Error;
+use crate::etcd::{self, Client};
+
+/// How often a gate looks around. Small beside an election, which is what it waits for.
+const LOOK: Duration = Duration::from_millis(50);
+/// The same, while all is well.
+const GLANCE: Duration = Duration::from_millis(250);
+
+/// The ways in.
+enum Entry {
+    /// All three waited, and this node has the highest log.
+    Host(Start),
+    /// All three waited, and the host invited this one.
+    Guest(Start),
+    /// The other two are serving.
+    Learner(Learner),
+}
+
+pub struct Gate {
+    config: Config,
+    /// This node's index in the configuration's `nodes`.
+    place: usize,
+    /// The places of the other two.
+    others: [usize; 2],
+    /// To each node's etcd, by place.
+    clients: Vec<Client>,
+    tls: Option<TlsConnector>,
+    etcd: Etcd,
+    report: watch::Sender<Report>,
+    /// Starts in a row after which it never served.
+    failures: u32,
+    /// How many of those were as host.
+    failures_as_host: u32,
+    _chores: JoinSet<()>,
+}
+
+impl Gate {
+    pub async fn open(config: Config) -> Result<Self, Error> {
+        let place = config.place()?;
+        let mut addresses = config.nodes.clone().map(|node| node.client);
+        if config.tls.is_none() {
+            // Straight to our own etcd, unless a certificate has to match the name.
+            addresses[place] = config.listen.client.to_string();
+        }
+        let clients: Vec<_> =
+            etcd::endpoints(&addresses, config.tls.as_ref())?.iter().map(Client::new).collect();
+        let (tls, acceptor) = config.tls.as_ref().map(|tls| tls.for_gates()).transpose()?.unzip();
+        let etcd = Etcd::claim(&config).await?;
+        let listener = TcpListener::bind(config.listen.gate).await;
+        let listener = listener.map_err(Error::system(format!("listen on {}", config.listen.gate)))?;
+
+        let phase = Phase::Inside { invitation: None };
+        let first = Report {
+            cell: config.cell.clone(),
+            place,
+            witness: false,
+            rejoining: false,
+            phase,
+            standing: Standing::default(),
+        };
+        let (report, reports) = watch::channel(first);
+        let mut _chores = JoinSet::new();
+        _chores.spawn(report::publish(listener, acceptor, reports));
+        _chores.spawn(janitor::tend(clients[place].clone(), config.quota_bytes()));
+        let others = [(place + 1) % 3, (place + 2) % 3];
+        Ok(Self {
+            config,
+            place,
+            others,
+            clients,
+            tls,
+            etcd,
+            report,
+            failures: 0,
+            failures_as_host: 0,
+            _chores,
+        })
+    }
+
+    pub async fn keep(&mut self) -> Result<Infallible, Error> {
+        loop {
+            if let Some(entry) = self.wait().await? {
+                self.run(&entry).await?;
+                self.etcd.kill().await;
+                self.report.send_modify(|report| report.standing = Standing::default());
+                sleep(GLANCE).await;
+            }
+        }
+    }
+
+    pub async fn close(mut self) {
+        self.etcd.stop().await;
+    }
+
+    fn announce(&self, phase: Phase) {
+        self.report.send_modify(|report| report.phase = phase);
+    }
+
+    /// The other two gates' reports, if both answer.
+    async fn look(&self) -> Option<[Report; 2]> {
+        let ask = |place: usize| async move {
+            let report =
+                report::ask(&self.config.nodes[place].gate, self.tls.as_ref()).await.map_err(drop)?;
+            if (&report.cell, report.place) == (&self.config.cell, place) { Ok(report) } else { Err(()) }
+        };
+        tokio::try_join!(ask(self.others[0]), ask(self.others[1])).ok().map(Into::into)
+    }
+}

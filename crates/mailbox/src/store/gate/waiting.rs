@@ -1,0 +1,93 @@
+//! At the gate: etcd is dead, and stays so until the other two nodes show that it is safe to start.
+
+use std::fs;
+
+use tokio::time::sleep;
+use tracing::info;
+
+use super::{Entry, Gate, LOOK};
+use crate::Error;
+use crate::store::node::Start;
+use crate::store::plan::plan;
+use crate::store::rejoin;
+use crate::store::report::{Invitation, Phase, Report};
+use crate::store::wal::Wal;
+
+impl Gate {
+    /// One visit to the gate. It ends with a way in, or with none if an invitation was withdrawn.
+    pub(super) async fn wait(&mut self) -> Result<Option<Entry>, Error> {
+        let wal = Wal::read(&self.config.member_dir()).map_err(Error::file(&self.config.data_dir))?;
+        let (visit, log) = (rand::random(), wal.as_ref().map(|wal| wal.log.clone()));
+        info!(log = ?log.as_ref().map(|log| (log.term, log.index)), "waiting at the gate");
+        self.announce(Phase::Waiting { visit, log });
+        let (mut before, mut told) = (None, "");
+        loop {
+            let witness = self.config.witness.as_ref().is_some_and(|file| file.exists());
+            let rejoining = self.config.rejoining_mark().exists();
+            self.report.send_modify(|report| (report.witness, report.rejoining) = (witness, rejoining));
+            let others = self.look().await;
+            let hindrance = match &others {
+                None => "both of the other stores must be up before this one can start",
+                Some(others) if others.iter().any(|other| other.invites(visit).is_some()) => {
+                    return Ok(self.accept(visit).await);
+                }
+                Some(others) if others.iter().all(|other| other.standing.serving) => {
+                    _ = fs::write(self.config.rejoining_mark(), "");
+                    let own_url = self.config.url(&self.config.nodes[self.place].peer);
+                    if let Ok(learner) =
+                        rejoin::enrol(self.others.map(|other| &self.clients[other]), &own_url).await
+                    {
+                        self.announce(Phase::Inside { invitation: None });
+                        return Ok(Some(Entry::Learner(learner)));
+                    }
+                    "the other stores can't commit a write yet"
+                }
+                // Two looks that find the same visits prove that all three waited at one moment.
+                Some(both) if both.iter().all(|other| other.visit().is_some()) && others == before => {
+                    match self.host(both) {
+                        Ok(entry) => {
+                            if let (Entry::Host(Start::Resume), Some(wal)) = (&entry, &wal) {
+                                wal.settle_membership().map_err(Error::file(&self.config.data_dir))?;
+                            }
+                            return Ok(Some(entry));
+                        }
+                        Err(hindrance) => hindrance,
+                    }
+                }
+                Some(_) => told,
+            };
+            if std::mem::replace(&mut told, hindrance) != hindrance {
+                info!("{hindrance}");
+            }
+            before = others;
+            sleep(LOOK).await;
+        }
+    }
+
+    /// Invites a guest if this node has the highest log, or says what stands in the way.
+    fn host(&self, others: &[Report; 2]) -> Result<Entry, &'static str> {
+        let own = self.report.borrow().clone();
+        let mut all = [&own, &others[0], &others[1]];
+        all.rotate_right(self.place);
+        let plan = plan(all.map(Report::log), all.map(|report| report.rejoining), self.failures_as_host)
+            .ok_or("both voters' disks are lost: to start an empty cell, empty the third data_dir too")?;
+        if plan.host_start == Start::Found && all.iter().any(|report| report.witness) {
+            return Err("all three disks are empty, yet this cell has served: restore a disk, \
+                        or delete the witness files to start an empty cell");
+        }
+        if plan.host != self.place {
+            return Err("all three are at the gate, and another store starts first");
+        }
+        let visit = all[plan.guest].visit().expect("all three are waiting");
+        let invitation = Invitation { visit, start: plan.guest_start };
+        self.announce(Phase::Inside { invitation: Some(invitation) });
+        Ok(Entry::Host(plan.host_start))
+    }
+
+    /// Leaves the gate first and then checks that the invitation still stands. From then on the host
+    /// can't see all three waiting, and so can't invite the third as well.
+    async fn accept(&self, visit: u64) -> Option<Entry> {
+        self.announce(Phase::Inside { invitation: None });
+        self.look().await?.iter().find_map(|other| other.invites(visit)).map(Entry::Guest)
+    }
+}
