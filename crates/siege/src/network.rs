@@ -3,14 +3,12 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
+use scenario::{INSIDE_SITE, QUEUE};
 use wire::{Bucket, IP_UDP_OVERHEAD, Instant, Rate, Span};
 
 /// One way, in milliseconds. From London to Madrid it is 20 through Paris, and 40 direct.
 const DELAYS: [[u64; 5]; 5] =
     [[0, 10, 40, 30, 25], [10, 0, 10, 25, 30], [40, 10, 0, 25, 45], [30, 25, 25, 0, 35], [25, 30, 45, 35, 0]];
-
-const INSIDE_SITE: Span = Span::from_micros(200);
-const QUEUE: Span = Span::from_millis(100);
 
 /// From, to, and what.
 pub type Datagram = (SocketAddr, SocketAddr, Vec<u8>);

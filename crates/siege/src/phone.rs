@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use caller::{Caller, Event, Placement, Stream};
 use wire::{CallId, Instant, LIFETIME, Outbox, Span};
 
+/// A scenario's audio: 100 bytes, 50 times a second.
 const FRAME: Span = Span::from_millis(20);
 const AUDIO_BYTES: usize = 100;
 

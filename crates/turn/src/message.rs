@@ -23,6 +23,7 @@ pub const MAX_PAYLOAD: usize = 16 * 1_024;
 /// Room for the header and attributes around a payload.
 const WRAPPING: usize = 128;
 
+/// A channel's number and the length (RFC 8656, section 12.4).
 const CHANNEL_HEADER: usize = 4;
 
 /// The attributes that a client may insist on. DONT-FRAGMENT is left out, which is how a server declines it.

@@ -78,6 +78,7 @@ impl Directory {
     /// Whether `relay` is one that a credential for `call` from `home` would name, or nearly: there is room
     /// for sites to have doubled since it was minted.
     pub fn is_near(&self, home: SiteId, call: CallId, relay: RelayId) -> bool {
+        /// Twice the most that a credential names at one site.
         const NEAREST: usize = 8;
         let is_neighbour = self.sites.get(&home).is_some_and(|home| home.neighbours.contains(&relay.site));
         let heavier = self.relays_at(relay.site).filter(|other| other.weight(call.0) > relay.weight(call.0));

@@ -2,6 +2,7 @@
 
 pub mod access;
 mod batch;
+mod bucket;
 mod credential;
 mod datagram;
 mod directory;
@@ -13,6 +14,7 @@ mod path;
 mod units;
 
 pub use batch::Batch;
+pub use bucket::Bucket;
 pub use credential::{Claims, Credential, EdgeHint, Invitation, Issuer, TokenError};
 pub use datagram::{IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PARCEL, MAX_SEALED, Outbox, Purpose};
 pub use directory::{Cell, Directory, Member, Site};
@@ -20,7 +22,7 @@ pub use frame::{Address, Header, Kind, MAX_HEADER};
 pub use ids::{CallId, CellId, Class, Leg, Location, Party, RelayId, SiteId, mix};
 pub use keys::{Identity, PublicKey, Secret};
 pub use path::{Path, Route};
-pub use units::{Bucket, Instant, Rate, Span};
+pub use units::{Instant, Rate, Span};
 
 /// No media packet is delivered later than this after it was sent.
 pub const LIFETIME: Span = Span::from_millis(400);

@@ -13,53 +13,68 @@ use super::stream::Trace;
 use super::time::{Time, millis, time};
 use crate::{Clocks, Stream};
 
+/// What is known of one machine's clock against another's.
+#[derive(Clone, Copy)]
+struct Comparison {
+    from: usize,
+    to: usize,
+    ahead: Offset,
+}
+
+/// How far a clock is ahead, give or take `error`.
+#[derive(Clone, Copy, Default)]
+struct Offset {
+    by: Time,
+    error: Time,
+}
+
 /// Moves each machine's time 0 to match the first's, and says how far off the result can be.
 pub fn align(shelf: &mut Shelf, machines: &[Machine]) -> Clocks {
     let quickest = quickest_packets(shelf);
-    // Each step says that the second machine's clock is ahead of the first's by so much, give or take.
-    let mut steps = Vec::new();
-    for (&[a, b], there) in &quickest {
-        steps.extend(quickest.get(&[b, a]).map(|back| (a, b, (there - back) / 2, (there + back).abs() / 2)));
-    }
-    let from_packets = steps.len();
+    let measured = quickest.iter().filter_map(|(&[from, to], there)| {
+        let back = quickest.get(&[to, from])?;
+        Some(Comparison { from, to, ahead: Offset { by: (there - back) / 2, error: (there + back).abs() / 2 } })
+    });
     let recorded = |machine: usize| machines[machine].0.clock_error.map(time);
-    steps.extend((1..machines.len()).filter_map(|b| Some((0, b, 0, recorded(0)? + recorded(b)?))));
+    let stated = (1..machines.len()).filter_map(|to| {
+        Some(Comparison { from: 0, to, ahead: Offset { by: 0, error: recorded(0)? + recorded(to)? } })
+    });
+    let comparisons: Vec<_> = measured.clone().chain(stated).collect();
 
-    let mut known: Vec<Option<(Time, Time)>> = vec![None; machines.len()];
+    let mut known = vec![None; machines.len()];
     for origin in 0..machines.len() {
         // A machine that nothing ties to the earlier ones keeps its own time 0.
-        known[origin].get_or_insert((0, 0));
-        spread_from_known(&steps, &mut known);
+        known[origin].get_or_insert_default();
+        spread_from_known(&comparisons, &mut known);
     }
-    let (offsets, errors): (Vec<_>, Vec<_>) = known.into_iter().flatten().unzip();
-    shelf.zeros.iter_mut().zip(&offsets).for_each(|(zero, offset)| *zero += offset);
+    let offsets: Vec<Offset> = known.into_iter().flatten().collect();
+    shelf.zeros.iter_mut().zip(&offsets).for_each(|(zero, offset)| *zero += offset.by);
+
+    // Each pair of machines has its own opinion. How far they differ shows how uneven the two ways really are.
+    let disagreement = |it: Comparison| (offsets[it.to].by - offsets[it.from].by - it.ahead.by).abs();
     // Only a packet between two machines has a delay that depends on their clocks.
     let error = |&[a, b]: &[usize; 2]| {
-        let direct = steps.iter().filter(|step| (step.0, step.1) == (a, b));
-        let direct = direct.map(|&(_, _, offset, error)| (offsets[b] - offsets[a] - offset).abs() + error);
-        let tied =
-            steps.iter().any(|step| step.0 == a || step.1 == a) && steps.iter().any(|step| step.1 == b);
-        direct.chain(tied.then_some(errors[a] + errors[b])).min()
+        let direct = comparisons.iter().filter(|it| (it.from, it.to) == (a, b));
+        let direct = direct.map(|&it| disagreement(it) + it.ahead.error);
+        let is_tied =
+            comparisons.iter().any(|it| it.from == a || it.to == a) && comparisons.iter().any(|it| it.to == b);
+        direct.chain(is_tied.then_some(offsets[a].error + offsets[b].error)).min()
     };
-    // Each pair of machines has its own opinion. How far they differ shows how uneven the two ways really are.
-    let disagreement =
-        |&(a, b, offset, _): &(usize, usize, Time, Time)| (offsets[b] - offsets[a] - offset).abs();
     Clocks {
-        disagreement_ms: steps[..from_packets].iter().map(disagreement).max().map(millis),
-        offsets_ms: offsets.iter().copied().map(millis).collect(),
+        disagreement_ms: measured.map(disagreement).max().map(millis),
+        offsets_ms: offsets.iter().map(|offset| millis(offset.by)).collect(),
         error_ms: quickest.keys().try_fold(0, |worst, pair| Some(error(pair)?.max(worst))).map(millis),
     }
 }
 
 /// Dijkstra's method: gives each machine that can be reached the offset with the least error.
-fn spread_from_known(steps: &[(usize, usize, Time, Time)], known: &mut [Option<(Time, Time)>]) {
+fn spread_from_known(comparisons: &[Comparison], known: &mut [Option<Offset>]) {
     loop {
-        let onward =
-            steps.iter().filter(|step| known[step.1].is_none()).filter_map(|&(a, b, offset, error)| {
-                known[a].map(|(offset_of_a, error_of_a)| (error_of_a + error, b, offset_of_a + offset))
-            });
-        let Some((error, machine, offset)) = onward.min() else { return };
-        known[machine] = Some((offset, error));
+        let onward = comparisons.iter().filter(|it| known[it.to].is_none()).filter_map(|it| {
+            known[it.from].map(|from| (from.error + it.ahead.error, it.to, from.by + it.ahead.by))
+        });
+        let Some((error, machine, by)) = onward.min() else { return };
+        known[machine] = Some(Offset { by, error });
     }
 }
 

@@ -94,14 +94,12 @@ impl Course {
     }
 
     fn link_state_pps(&self, totals: &Totals, period: Period) -> u64 {
-        let windows = (period.start / time(WINDOW)) as usize..(period.end / time(WINDOW)) as usize;
-        let count: u64 = windows.map(|window| totals.datagrams[Purpose::LinkState as usize].at(window)).sum();
+        let link_state = &totals.datagrams[Purpose::LinkState as usize];
+        let count: u64 = windows(period).map(|window| link_state.at(window)).sum();
         count * Span::from_secs(1).0 / self.step as u64
     }
 
     fn load(&self, queue: &Queue, world: &World) -> Load {
-        let windows =
-            |period: Period| (period.start / time(WINDOW)) as usize..(period.end / time(WINDOW)) as usize;
         let bytes = |period| windows(period).map(|window| queue.meter.bytes.at(window)).sum();
         let mbps = |rate: Rate| rounded(rate.as_mbps());
         Load {
@@ -127,6 +125,11 @@ impl Course {
         let index = (moment / self.step).clamp(0, self.steps.len() as Time - 1);
         &mut self.steps[index as usize]
     }
+}
+
+/// The network's counting windows that make up `period`.
+fn windows(period: Period) -> std::ops::Range<usize> {
+    (period.start / time(WINDOW)) as usize..(period.end / time(WINDOW)) as usize
 }
 
 /// Three decimals are more than a plot shows, and keep the report short.

@@ -21,6 +21,7 @@ impl Stream {
     pub(crate) const ALL: [Self; 2] = [Self::Audio, Self::Video];
 }
 
+// The kinds of entry.
 const SENT: u64 = 0;
 const RECEIVED: u64 = 1;
 const RESIZED: u64 = 2;

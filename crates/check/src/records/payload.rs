@@ -5,6 +5,7 @@
 
 use wire::{Party, mix};
 
+/// call(4) number(4) length(2) party(1) channel(1)
 const LABEL: usize = 12;
 
 /// The shortest payload: a label, and 32 bits by which to check it.

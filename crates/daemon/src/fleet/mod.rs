@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use cells::NewCell;
 use hosts::{Host, RELAY_PORT};
-use wire::{Cell, CellId, Directory, Identity, Issuer, Member, Rate, RelayId, Secret};
+use wire::{Cell, CellId, Directory, Identity, Issuer, Member, Rate, RelayId, Secret, SiteId};
 
 use crate::document::Document;
 use crate::{ADMIN_PORT, AdminConfig, Config, Listing, Office, Problem, TurnConfig, secrets};
@@ -55,6 +55,13 @@ pub struct Placed {
     pub is_new: bool,
 }
 
+/// A relay that this run adds.
+struct Newcomer<'a> {
+    id: RelayId,
+    host: &'a Host,
+    key: Secret,
+}
+
 /// Writes or updates the fleet in `out`. Hosts that were there keep their names, keys and
 /// configuration. The folder of one that has left stays too, and its name is not given to another.
 pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, Problem> {
@@ -66,49 +73,17 @@ pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, 
     let old = if is_first { blank(out)? } else { Listing::read(&path)? };
     let mut listing =
         Listing { directory: numbering::sites(&list, &hosts, &old.directory, options)?, ..old.clone() };
-    let mut newcomers = Vec::new();
-    for host in &hosts {
-        let site = listing.site(&host.site)?;
-        let known = old.directory.relays_at(site).find_map(|id| {
-            old.directory
-                .member(id)
-                .filter(|member| member.address == host.address)
-                .map(|member| (id, member.clone()))
-        });
-        let (id, mut member) = match known {
-            Some(known) => known,
-            None => {
-                let is_free = |id| {
-                    let listed = |listing: &Listing| listing.directory.member(id).is_some();
-                    !listed(&old) && !listed(&listing) && !folder(out, &listing.directory, id).exists()
-                };
-                let id = (0..=u8::MAX).map(|index| RelayId { site, index }).find(|&id| is_free(id));
-                let full = || {
-                    list.problem_at(
-                        host.line.clone(),
-                        "this site has used all 256 numbers",
-                        "split it in two",
-                    )
-                };
-                let (id, key) = (id.ok_or_else(full)?, secrets::random());
-                listing.admin.extend(admin_url(host, options).map(|url| (id, url)));
-                newcomers.push((id, host, key));
-                (id, member(host, &key))
-            }
-        };
-        member.rate = host.rate.or(options.relay_rate).unwrap_or(member.rate);
-        listing.directory.sites.get_mut(&site).expect("it was found by name").relays.insert(id.index, member);
-    }
-    let new_relays: Vec<_> = newcomers.iter().map(|newcomer| newcomer.0).collect();
+    let newcomers = seat(&list, &hosts, &old.directory, &mut listing, out, options)?;
+    let new_relays: Vec<_> = newcomers.iter().map(|newcomer| newcomer.id).collect();
     let cells = cells::found(&list, &stores, &new_relays, &mut listing.directory, out)?;
     if is_first && cells.is_empty() {
-        listing.directory.cells.insert(CellId(0), Cell { offices: vec![newcomers[0].0] });
+        listing.directory.cells.insert(CellId(0), Cell { offices: vec![newcomers[0].id] });
     }
     forget_leavers(&mut listing, &old, &path)?;
     listing.check()?;
 
-    for (id, host, key) in &newcomers {
-        furnish(out, &listing.directory, *id, host, key, &cells, options)?;
+    for newcomer in &newcomers {
+        furnish(out, &listing.directory, newcomer, &cells, options)?;
     }
     let nodes = cells.iter().map(|cell| cell.furnish(out)).collect::<Result<Vec<_>, _>>()?;
     listing.write(&path)?;
@@ -127,6 +102,43 @@ pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, 
         })
     };
     listing.directory.relays().map(place).chain(nodes.into_iter().flatten().map(Ok)).collect()
+}
+
+/// Lists each of `hosts` as a relay: as it was in `old`, or else under a number that its site has never used.
+fn seat<'a>(
+    list: &Document,
+    hosts: &'a [Host],
+    old: &Directory,
+    listing: &mut Listing,
+    out: &Path,
+    options: &Options,
+) -> Result<Vec<Newcomer<'a>>, Problem> {
+    let mut newcomers = Vec::new();
+    for host in hosts {
+        let site = listing.site(&host.site)?;
+        let mut known = old.relays_at(site).filter_map(|id| Some((id, old.member(id)?)));
+        let (id, mut member) = match known.find(|(_, member)| member.address == host.address) {
+            Some((id, member)) => (id, member.clone()),
+            None => {
+                let full = "this site has used all 256 numbers";
+                let id = unused_number(site, old, &listing.directory, out);
+                let id = id.ok_or_else(|| list.problem_at(host.line.clone(), full, "split it in two"))?;
+                let key = secrets::random();
+                listing.admin.extend(admin_url(host, options).map(|url| (id, url)));
+                newcomers.push(Newcomer { id, host, key });
+                (id, member(host, &key))
+            }
+        };
+        member.rate = host.rate.or(options.relay_rate).unwrap_or(member.rate);
+        listing.directory.sites.get_mut(&site).expect("it was found by name").relays.insert(id.index, member);
+    }
+    Ok(newcomers)
+}
+
+/// A relay that left on an earlier run is remembered by its folder.
+fn unused_number(site: SiteId, old: &Directory, new: &Directory, out: &Path) -> Option<RelayId> {
+    let is_used = |id| old.member(id).or(new.member(id)).is_some() || folder(out, new, id).exists();
+    (0..=u8::MAX).map(|index| RelayId { site, index }).find(|&id| !is_used(id))
 }
 
 /// A fleet with its shared keys, and no relays yet.
@@ -172,9 +184,7 @@ fn forget_leavers(listing: &mut Listing, old: &Listing, path: &Path) -> Result<(
 fn furnish(
     out: &Path,
     directory: &Directory,
-    id: RelayId,
-    host: &Host,
-    key: &Secret,
+    &Newcomer { id, host, ref key }: &Newcomer,
     new_cells: &[NewCell],
     options: &Options,
 ) -> Result<(), Problem> {

@@ -197,7 +197,7 @@ impl Reader<'_> {
                 key,
                 "offices",
                 "nothing can reach this cell",
-                "list the relays that have its [mailbox]",
+                "list the relays that have its [[mailbox]]",
             );
         }
         if self.directory.cells.insert(cell.id, Cell { offices }).is_some() {

@@ -105,6 +105,7 @@ fn misbehave(world: &mut World, (thief, me): (Handle, RelayId), step: &Step) {
         3 => step.patch(step.pick(&signals).copied().unwrap_or_default()),
         4 => [&[1], &step.bytes[..]].concat(),
         5 => {
+            /// The place of `Edition` among the relay's signals, which are private to it.
             const EDITION: u8 = 2;
             let row = [&wire::encode(&me.site), &step.bytes[..]].concat();
             wire::encode(&(me, EDITION, &row, identity(me).sign(&row)))

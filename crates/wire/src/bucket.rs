@@ -1,0 +1,49 @@
+//! Holding traffic to a rate.
+
+use crate::{Instant, Rate, Span};
+
+/// A token bucket, kept as the moment at which it will be full again.
+///
+/// The rate and the depth are arguments rather than fields: both often come from shared settings,
+/// and an edge holds several buckets for each of its callers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Bucket {
+    full_at_nanos: u64,
+}
+
+impl Bucket {
+    /// Takes `bytes` unless the bucket already owes `depth`'s worth of `rate`.
+    pub fn take(&mut self, now: Instant, bytes: usize, rate: Rate, depth: Span) -> bool {
+        let fits = self.debt(now) < depth;
+        if fits {
+            self.charge(now, bytes, rate, Span(u64::MAX));
+        }
+        fits
+    }
+
+    /// Takes `bytes` whether or not they are there, but never owes more than `limit`.
+    pub fn charge(&mut self, now: Instant, bytes: usize, rate: Rate, limit: Span) {
+        let cost = bytes as u64 * 8_000_000_000 / rate.0.max(1);
+        let owed = self.full_at_nanos.max(now.0 * 1_000) + cost;
+        self.full_at_nanos = owed.min((now + limit).0.saturating_mul(1_000));
+    }
+
+    /// How long the bucket needs to fill again.
+    pub fn debt(&self, now: Instant) -> Span {
+        Instant(self.full_at_nanos / 1_000) - now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bucket_passes_its_depth_at_once_and_then_its_rate() {
+        let (rate, depth) = (Rate::from_kbps(800), Span::from_millis(100));
+        let mut bucket = Bucket::default();
+        let mut offer =
+            |ms: u64| (0..99).filter(|_| bucket.take(Instant(ms * 1_000), 1_000, rate, depth)).count();
+        assert_eq!([offer(0), offer(0), offer(30), offer(5_000)], [10, 0, 3, 10]);
+    }
+}
