@@ -21,8 +21,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Outcome {
         let stop = Stop::on_signals()?;
-        let dashboard =
-            Dashboard::start(self.listen, self.fleet.console()?, None)?;
+        let dashboard = Dashboard::start(self.listen, self.fleet.console()?, None)?;
         println!("The dashboard is at {}", dashboard.url());
         while !stop.is_asked() {
             std::thread::sleep(Duration::from_millis(50));

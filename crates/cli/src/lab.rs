@@ -90,7 +90,9 @@ impl Args {
                 Err(lab::tether(lab, Command::new(program).args(arguments)))?
             }
             Self::Fault { dir, fault } => println!("{}", Remote::at(&dir).fault(&fault)?),
-            Self::Call { dir, call } => call.write(&Remote::at(&dir).call(&call.from, &call.to, call.class())?)?,
+            Self::Call { dir, call } => {
+                call.write(&Remote::at(&dir).call(&call.from, &call.to, call.class())?)?
+            }
         }
         Ok(Exit::OK)
     }

@@ -34,16 +34,14 @@ impl Args {
         let issuer = Issuer::new(&secrets::read(&key_file)?);
         if !listing.directory.issuers.contains(&issuer.public_key()) {
             let what = format!("no relay would honour tokens signed with {}", key_file.display());
-            let remedy = format!("add \"{}\" to the directory's `issuers`", String::from(issuer.public_key()));
+            let remedy =
+                format!("add \"{}\" to the directory's `issuers`", String::from(issuer.public_key()));
             return Err(Problem::new(what, remedy).into());
         }
         let invitation = Invitation {
             call: self.call.unwrap_or_else(random_name),
             class: self.new_call.class(),
-            homes: [
-                listing.site(&self.new_call.from)?,
-                listing.site(&self.new_call.to)?,
-            ],
+            homes: [listing.site(&self.new_call.from)?, listing.site(&self.new_call.to)?],
             expires: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() + u64::from(self.valid_s),
             secret: secrets::random(),
         };

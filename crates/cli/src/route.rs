@@ -1,6 +1,5 @@
 //! `meshline route`
 
-
 use crate::operator::{Fleet, print_path};
 use crate::{Exit, Outcome};
 

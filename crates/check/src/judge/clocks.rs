@@ -33,7 +33,11 @@ pub fn align(shelf: &mut Shelf, machines: &[Machine]) -> Clocks {
     let quickest = quickest_packets(shelf);
     let measured = quickest.iter().filter_map(|(&[from, to], there)| {
         let back = quickest.get(&[to, from])?;
-        Some(Comparison { from, to, ahead: Offset { by: (there - back) / 2, error: (there + back).abs() / 2 } })
+        Some(Comparison {
+            from,
+            to,
+            ahead: Offset { by: (there - back) / 2, error: (there + back).abs() / 2 },
+        })
     });
     let recorded = |machine: usize| machines[machine].0.clock_error.map(time);
     let stated = (1..machines.len()).filter_map(|to| {
@@ -56,8 +60,8 @@ pub fn align(shelf: &mut Shelf, machines: &[Machine]) -> Clocks {
     let error = |&[a, b]: &[usize; 2]| {
         let direct = comparisons.iter().filter(|it| (it.from, it.to) == (a, b));
         let direct = direct.map(|&it| disagreement(it) + it.ahead.error);
-        let is_tied =
-            comparisons.iter().any(|it| it.from == a || it.to == a) && comparisons.iter().any(|it| it.to == b);
+        let is_tied = comparisons.iter().any(|it| it.from == a || it.to == a)
+            && comparisons.iter().any(|it| it.to == b);
         direct.chain(is_tied.then_some(offsets[a].error + offsets[b].error)).min()
     };
     Clocks {

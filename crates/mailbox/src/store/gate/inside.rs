@@ -36,8 +36,10 @@ impl Gate {
             promotion
                 .spawn(learner.earn_vote(self.config.member_dir(), self.clients[self.others[0]].clone()));
         }
-        let mut give_up =
-            Some(Instant::now() + self.config.election() * (ELECTIONS_TO_START << self.failures.min(MOST_DOUBLINGS)));
+        let mut give_up = Some(
+            Instant::now()
+                + self.config.election() * (ELECTIONS_TO_START << self.failures.min(MOST_DOUBLINGS)),
+        );
         self.failures += 1;
         self.failures_as_host += u32::from(matches!(entry, Entry::Host(_)));
         loop {
