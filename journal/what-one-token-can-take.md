@@ -16,7 +16,7 @@ attacker, wrote each suspicion as a story (`crates/relay/tests/stories/`), and s
 | a token two days dead, shown 50 times | 50 sessions | they are closed after 4 s |
 | a forged source inside a session | 217 bytes sent for 29 | only the challenge goes, until it is echoed |
 | link state sent by way of the sibling that it is forged for | it was believed | every relay drops what only its author may hand over |
-| a caller moves to a sibling | its room seemed free between the two edges' claims | the edge that it left goes on claiming it for 1.2 s |
+| a caller moves to a sibling | its room seemed free between the two edges' claims | the stewards keep it until the next edge claims it |
 | a transit site is removed by reload | calls stayed on paths through it | its links are published as down |
 | relays are removed and go on running | a party heard nothing for the 6 s that the story lasts | a relay that most neighbours disown sends its callers away |
 

@@ -141,7 +141,7 @@ impl Relay {
         self.switch.replay(now);
         self.handle_signals(now);
 
-        self.switch.endpoint().advance(now, out);
+        self.switch.transmit(now, out);
         self.handle_trunk_events(now);
         self.handle_signals(now);
     }
@@ -149,14 +149,13 @@ impl Relay {
     /// When [`Self::advance`] is next needed.
     pub fn deadline(&self) -> Instant {
         let own = [self.edge.deadline(), self.steward.deadline(), self.sharing.deadline(), self.next_tick];
-        own.into_iter()
-            .fold(self.switch.neighbours.endpoint.deadline().min(self.switch.replay_deadline()), Ord::min)
+        own.into_iter().fold(self.switch.neighbours.endpoint.deadline().min(self.paced_deadline()), Ord::min)
     }
 
-    /// The deadline of the work that must not wait: what the last advance left over, a replay, and
-    /// handshakes. All else may be done a millisecond or two late, together with the next input.
+    /// The deadline of the work that must not wait: what the last advance left over, a replay, frames
+    /// that wait their turn, and handshakes. All else may be done a millisecond or two late, together with the next input.
     pub fn firm_deadline(&self) -> Instant {
-        let paced = self.switch.replay_deadline().min(self.switch.neighbours.endpoint.handshake_deadline());
+        let paced = self.paced_deadline().min(self.switch.neighbours.endpoint.handshake_deadline());
         Some(self.deadline()).filter(|&deadline| deadline <= self.now).unwrap_or(paced)
     }
 
@@ -189,6 +188,10 @@ impl Relay {
     pub fn is_drained(&self) -> bool {
         let is_idle = || self.now >= self.switch.last_media + QUIET && self.edge.population().0 == 0;
         self.draining_since.is_some_and(|since| self.now >= since + LONGEST_DRAIN || is_idle())
+    }
+
+    fn paced_deadline(&self) -> Instant {
+        self.switch.replay_deadline().min(self.switch.egress.deadline(self.now))
     }
 
     fn tick(&mut self, now: Instant) {
@@ -266,6 +269,7 @@ impl Relay {
                 self.steward.review(now, switch);
             }
             Signal::Local(local) if from.site == switch.me.site => self.handle_local(now, from, local),
+            Signal::Burden(burden) => switch.on_burden(now, from, burden),
             Signal::Local(_) => switch.counters.bad_link_state += 1,
             Signal::Edition { row, signature } => {
                 self.sharing.on_edition(now, switch, from, &row, &signature)
@@ -275,7 +279,7 @@ impl Relay {
             Signal::Ask(ask) => self.steward.on_ask(now, switch, from, ask),
             Signal::Answer { ask, short } => self.edge.on_answer(now, switch, from.site, &ask, &short),
             Signal::Withdraw(ask) => self.steward.on_withdraw(&ask),
-            Signal::Claims(claims) => self.steward.on_claims(now, from, claims),
+            Signal::Claims(claims) => self.steward.on_claims(now, switch.me.site, from, claims),
 
             Signal::Hello(hello) => self.edge.on_hello(now, switch, hello, true),
             Signal::Seek(hello) => self.meeting.on_seek(now, switch, hello),

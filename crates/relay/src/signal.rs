@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, Leg, RelayId, SiteId, mail};
 
 use crate::edge::Hello;
+use crate::switch::Burden;
 
 /// A signal and its author.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +48,9 @@ pub(crate) enum Signal {
     Mail { cell: CellId, leg: Leg, request: mail::Request },
     /// Office to edge.
     MailReply { leg: Leg, reply: mail::Reply },
+
+    /// To the trunk peers that choose between the author and its mates: "I am busy."
+    Burden(Burden),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,14 +71,31 @@ impl Envelope {
     /// Whether `body` is a signal that only its author may hand over, and `via` is someone else. Every relay
     /// checks it, and not only the last: else the one in whose name it was forged could be made to pass it on.
     pub fn is_hearsay(body: &[u8], via: RelayId) -> bool {
-        /// [`Signal::Leaving`] and [`Signal::Local`] come first.
-        const FIRST_HAND: u32 = 2;
-        wire::decode(body).is_ok_and(|(from, variant): (RelayId, u32)| variant < FIRST_HAND && from != via)
+        /// The places of [`Signal::Leaving`], [`Signal::Local`] and [`Signal::Burden`].
+        const FIRST_HAND: [u32; 3] = [0, 1, 13];
+        wire::decode(body)
+            .is_ok_and(|(from, variant): (RelayId, u32)| FIRST_HAND.contains(&variant) && from != via)
     }
 }
 
 impl Signal {
     pub fn is_link_state(&self) -> bool {
         matches!(self, Self::Local(_) | Self::Edition { .. } | Self::Outdated { .. })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_a_relay_says_of_itself_is_believed_only_from_its_own_trunk() {
+        let [from, other] = [0, 1].map(|index| RelayId { site: SiteId(0), index });
+        for signal in
+            [Signal::Leaving, Signal::Local(Local::Look(from.site)), Signal::Burden(Burden::default())]
+        {
+            let body = wire::encode(&Envelope { from, signal });
+            assert_eq!([from, other].map(|via| Envelope::is_hearsay(&body, via)), [false, true]);
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! A steward's ledgers: one for its site's relays, and one for each link out of the site.
 //!
 //! Room is first *granted* to one leg for a few seconds, and then *claimed* by that leg's edge along
-//! with all its others. Both lapse unless repeated, so whatever vanishes gives its room back.
+//! with all its others. A leg that changes edge has a grant again meanwhile. Both lapse unless repeated, so
+//! whatever vanishes gives its room back.
 
 use std::collections::BTreeMap;
 
@@ -9,22 +10,8 @@ use serde::{Deserialize, Serialize};
 use wire::{Class, Directory, Instant, Leg, Rate, RelayId, Route, SiteId, Span};
 
 use crate::demand::resources;
-use crate::{Claims, Demand, Gateways, Load, REFRESH, Resource, Role, Table};
-
-/// The share of a link that is given out. The rest is for key frames, repair, replays and signals.
-const LINK_FILL: f64 = 0.88;
-
-/// The least that is left free however thin the link: it drains a key frame in a tenth of a second.
-const BURST_ROOM: Rate = Rate::from_kbps(2_400);
-
-/// Less for a site, because hashing spreads its load over the relays only roughly.
-const SITE_FILL: f64 = 0.8;
-
-/// A last relay has nobody to share with unevenly, so it is filled nearly as a link is.
-const LAST_RELAY_FILL: f64 = 0.86;
-
-/// Repair that must work without a resend costs about this many times the loss.
-const REPAIR_PER_LOSS: f64 = 4.0;
+use crate::sequence::Sequence;
+use crate::{Claims, Demand, REFRESH, Resource, Role, Table, Tariff};
 
 /// Three refreshes may be lost before a claim lapses.
 const CLAIM_LIFE: Span = Span(REFRESH.0 * 9 / 2);
@@ -66,13 +53,14 @@ pub struct Balance {
     pub capacity: Rate,
     /// What primaries hold.
     pub primary: Rate,
-    /// That, plus the backups that the worst single failure would trigger.
+    /// That, plus the backups that the worst single failure would trigger, beyond a site's spare relay.
     pub peak: Rate,
 }
 
 #[derive(Debug)]
 struct Grant {
-    attempt: u32,
+    /// The ask that it answers, unless it is kept for a leg between two edges.
+    attempt: Option<u32>,
     until: Instant,
     demands: Vec<(Resource, Demand)>,
 }
@@ -82,6 +70,7 @@ struct Grant {
 pub struct Books {
     totals: BTreeMap<Resource, Demand>,
     claims: BTreeMap<(RelayId, Resource), (Demand, Instant)>,
+    sequence: Sequence,
     /// Oldest first. A leg may ask for a change before its edge has claimed what it was first granted.
     grants: BTreeMap<Leg, Vec<Grant>>,
 }
@@ -126,7 +115,7 @@ impl Books {
     ) -> Result<(), Vec<Shortage>> {
         let mut short = Vec::new();
         for (leg, route) in ask.streams() {
-            self.revoke(leg, |_, grant| ask.held.is_none() || grant.attempt == ask.attempt);
+            self.revoke(leg, |_, grant| ask.held.is_none() || grant.attempt == Some(ask.attempt));
             let mut demands = Vec::new();
             for (resource, role, demand) in
                 ask.needs(&route).filter(|(resource, ..)| resource.owner() == site)
@@ -144,7 +133,7 @@ impl Books {
                 }
                 demands.push((resource, net));
             }
-            let grant = Grant { attempt: ask.attempt, until: now + GRANT_LIFE, demands };
+            let grant = Grant { attempt: Some(ask.attempt), until: now + GRANT_LIFE, demands };
             self.grants.entry(leg).or_default().push(grant);
         }
         if short.is_empty() {
@@ -157,12 +146,18 @@ impl Books {
     /// Takes back what `ask` was granted, unless a later attempt has replaced it.
     pub fn withdraw(&mut self, ask: &Ask) {
         for (leg, _) in ask.streams() {
-            self.revoke(leg, |_, grant| grant.attempt == ask.attempt);
+            self.revoke(leg, |_, grant| grant.attempt == Some(ask.attempt));
         }
     }
 
-    /// Records what `edge` holds. These calls are already admitted, so it is never refused.
-    pub fn claim(&mut self, now: Instant, edge: RelayId, claims: Claims) {
+    /// Records what `edge` holds at `site`. These calls are already admitted, so it is never refused.
+    pub fn claim(&mut self, now: Instant, site: SiteId, edge: RelayId, claims: Claims) {
+        for claims in self.sequence.take(now, edge, claims) {
+            self.record(now, site, edge, claims);
+        }
+    }
+
+    fn record(&mut self, now: Instant, site: SiteId, edge: RelayId, claims: Claims) {
         for (resource, demand) in claims.demands {
             self.totals.entry(resource).or_default().adjust(&demand, 1);
             if let Some((old, _)) = self.claims.insert((edge, resource), (demand, now + CLAIM_LIFE)) {
@@ -171,10 +166,22 @@ impl Books {
         }
         // A leg is named once for each route that it took up, so a grant that it still waits for stays.
         claims.settled.into_iter().for_each(|leg| self.revoke(leg, |place, _| place == 0));
+        for (leg, class, route) in claims.parted {
+            self.revoke(leg, |_, _| true);
+            let here = Demand::of(&route, class).filter(|(resource, ..)| resource.owner() == site);
+            let demands: Vec<_> = here.map(|(resource, _, demand)| (resource, demand)).collect();
+            for (resource, demand) in &demands {
+                self.totals.entry(*resource).or_default().adjust(demand, 1);
+            }
+            self.grants.insert(leg, vec![Grant { attempt: None, until: now + GRANT_LIFE, demands }]);
+        }
     }
 
     /// Returns the room of whatever was not repeated in time.
-    pub fn expire(&mut self, now: Instant) {
+    pub fn expire(&mut self, now: Instant, site: SiteId) {
+        for (edge, claims) in self.sequence.overdue(now) {
+            self.record(now, site, edge, claims);
+        }
         for ((_, resource), (demand, _)) in self.claims.extract_if(.., |_, (_, until)| *until <= now) {
             take_from(&mut self.totals, resource, &demand);
         }
@@ -188,13 +195,9 @@ impl Books {
     pub fn balances(&self, directory: &Directory, table: &Table) -> Vec<Balance> {
         let balance = |(&resource, total): (&Resource, &Demand)| {
             let tariff = Tariff::of(resource, directory, table);
-            let primary = tariff.price(total.primary);
-            Balance {
-                resource,
-                capacity: tariff.capacity,
-                primary,
-                peak: primary + tariff.worst(total.triggered()),
-            }
+            let (primary, peak) =
+                (tariff.price(total.primary), tariff.peak(total.primary, total.triggered()));
+            Balance { resource, capacity: tariff.capacity, primary, peak }
         };
         self.totals.iter().filter(|(_, total)| !total.is_empty()).map(balance).collect()
     }
@@ -217,71 +220,6 @@ impl Books {
 fn take_from(totals: &mut BTreeMap<Resource, Demand>, resource: Resource, demand: &Demand) {
     if let Some(total) = totals.get_mut(&resource) {
         total.adjust(demand, -1);
-    }
-}
-
-/// What a resource can give out, and what a stream of each class takes from it.
-#[derive(Clone, Copy, Debug)]
-pub struct Tariff {
-    /// What it can give out.
-    pub capacity: Rate,
-    /// What must stay free of that, on top of what never is given out, while video streams share it.
-    burst_room: Rate,
-    audio: Rate,
-    video: Rate,
-}
-
-impl Tariff {
-    fn of(resource: Resource, directory: &Directory, table: &Table) -> Self {
-        match resource {
-            Resource::Site(site) => Self::of_site(directory, site),
-            Resource::Link(from, to) => {
-                let repair = REPAIR_PER_LOSS * f64::from(table.said(from, to).loss());
-                let whole = directory.capacity(from, to);
-                let capacity = whole.scaled(LINK_FILL.min(0.96 / (1.0 + repair)));
-                let burst_room = BURST_ROOM - whole.scaled(1.0 - LINK_FILL);
-                Self { capacity, burst_room, audio: Class::Audio.rate(), video: Class::Video.rate() }
-            }
-        }
-    }
-
-    /// All of a site's relays but one, since any of them may die and leave its calls to the others.
-    pub fn of_site(directory: &Directory, site: SiteId) -> Self {
-        let members = || directory.sites.get(&site).into_iter().flat_map(|site| site.relays.values());
-        let relays = directory.sites.get(&site).map_or(0, |site| site.relays.len() as u64);
-        let least = members().map(|relay| relay.rate).min().unwrap_or_default();
-        let packets = members().filter_map(|relay| relay.packets).min();
-        // A stream is sent once in a site where all are gateways, and else by an edge and a gateway.
-        let sends = if Gateways::are_whole_site(directory, site) { 1 } else { 2 };
-        let price = |class: Class| {
-            let by_packets = packets.map_or(Rate::ZERO, |packets| least * class.packets() / packets.max(1));
-            class.rate().max(by_packets) * sends
-        };
-        let capacity =
-            if relays > 2 { (least * (relays - 1)).scaled(SITE_FILL) } else { least.scaled(LAST_RELAY_FILL) };
-        Self { capacity, burst_room: Rate::ZERO, audio: price(Class::Audio), video: price(Class::Video) }
-    }
-
-    /// What `load` takes.
-    pub fn price(&self, load: Load) -> Rate {
-        self.audio * load.audio.max(0) as u64 + self.video * load.video.max(0) as u64
-    }
-
-    fn worst<'a>(&self, loads: impl Iterator<Item = &'a Load>) -> Rate {
-        loads.map(|&load| self.price(load)).max().unwrap_or_default()
-    }
-
-    /// Whether `total` fits after every failure in which its newest part, `added`, is carried here.
-    fn allows(&self, total: &Demand, added: &Demand) -> bool {
-        let triggered = if added.backups.is_empty() {
-            self.worst(total.triggered())
-        } else {
-            self.worst(added.backups.iter().filter_map(|&(risk, _)| total.triggered_by(risk)))
-        };
-        let videos =
-            total.primary.video.saturating_add(total.triggered().map(|load| load.video).max().unwrap_or(0));
-        let bursts = if videos > 1 { self.burst_room } else { Rate::ZERO };
-        self.price(total.primary) + triggered + bursts <= self.capacity
     }
 }
 
@@ -361,7 +299,7 @@ mod tests {
         let (mut steward, mut edge, route) =
             (Steward::new(), Holdings::default(), route(&[0, 1], &[0, 2, 1]));
         let refresh = |steward: &mut Steward, edge: &mut Holdings| {
-            edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), EDGE, claims));
+            edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims));
             steward.held(1)
         };
         steward.admits(0..3, route);
@@ -372,8 +310,27 @@ mod tests {
         edge.release(Class::Video, &route);
         assert_eq!(refresh(&mut steward, &mut edge), 2);
 
-        steward.0.expire(Instant(0) + CLAIM_LIFE);
+        steward.0.expire(Instant(0) + CLAIM_LIFE, HERE);
         assert_eq!(steward.0.balances(&steward.1, &Table::new(4)), []);
+    }
+
+    #[test]
+    fn a_call_that_changes_edge_is_counted_once_throughout() {
+        let (mut steward, route) = (Steward::new(), route(&[0, 1], &[0, 2, 1]));
+        let (leg, [mut old, mut new]) = (ask(0, route).leg, <[Holdings; 2]>::default());
+        let mut refresh = |edge: &mut Holdings, index| {
+            for claims in edge.claims(HERE) {
+                steward.0.claim(Instant(0), HERE, RelayId { index, ..EDGE }, claims);
+            }
+            steward.held(1)
+        };
+        old.hold(leg, Class::Video, &route);
+        assert_eq!(refresh(&mut old, 0), 1);
+        old.release(Class::Video, &route);
+        old.hand_over(leg, Class::Video, route);
+        assert_eq!(refresh(&mut old, 0), 1);
+        new.hold(leg, Class::Video, &route);
+        assert_eq!([refresh(&mut new, 1), refresh(&mut old, 0)], [1, 1]);
     }
 
     #[test]
@@ -381,7 +338,7 @@ mod tests {
         let (mut steward, mut edge) = (Steward::new(), Holdings::default());
         let (away, home) = (route(&[0, 2, 1], &[0, 1]), route(&[0, 1], &[0, 2, 1]));
         (0..10).for_each(|call| edge.hold(ask(call, away).leg, Class::Video, &away));
-        edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), EDGE, claims));
+        edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims));
         assert_eq!(steward.admits(10..11, home), 0);
 
         for call in 0..10 {
@@ -401,7 +358,7 @@ mod tests {
 
         let mut edge = Holdings::default();
         edge.hold(change.leg, Class::Video, &first);
-        edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), EDGE, claims));
+        edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims));
         assert_eq!([steward.held(1), steward.held(3)], [1, 1]);
     }
 

@@ -3,46 +3,52 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wire::{Class, Instant, Leg, Route, SiteId, Span};
+use wire::{Class, Leg, Route, SiteId, Span};
 
 use crate::{Demand, Load, Resource};
 
 /// How often each claim is repeated.
 pub const REFRESH: Span = Span::from_secs(1);
 
-/// A leg that moves is claimed by its next edge within a refresh, and the rest is for that claim to arrive.
-const HANDOVER: Span = Span(REFRESH.0 * 6 / 5);
+/// An edge claims a leg that has moved to it only after this long. By then the stewards have heard that the last
+/// edge let it go, even if that had to be sent twice, so they never count it at both.
+pub const HANDOVER: Span = Span::from_millis(600);
 
 /// Entries in one message. None takes over eleven bytes at any real load, so this many fit in a frame.
 const PAGE: usize = 100;
 
+/// A leg with its route takes as much as this many.
+const PARTING: usize = 3;
+
 /// What one edge holds at one site. Each claim replaces the last one for its resource.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claims {
+    /// Counts the edge's claims at this site, since it last held nothing there.
+    pub(crate) number: u32,
     pub(crate) demands: Vec<(Resource, Demand)>,
     /// Legs that are now counted in the claims, so that their grants can be forgotten.
     pub(crate) settled: Vec<Leg>,
+    /// Legs that are no longer counted in them, but may have moved to another edge.
+    pub(crate) parted: Vec<(Leg, Class, Route)>,
 }
 
 /// The sum of an edge's routes.
 #[derive(Debug, Default)]
 pub struct Holdings {
     sites: BTreeMap<SiteId, AtSite>,
-    load: Load,
-    /// Legs that have moved away, and until when they are still claimed.
-    parting: BTreeMap<Leg, (Instant, Class, Route)>,
 }
 
 #[derive(Debug, Default)]
 struct AtSite {
+    claims_made: u32,
     demands: BTreeMap<Resource, Demand>,
     settled: Vec<Leg>,
+    parted: Vec<(Leg, Class, Route)>,
 }
 
 impl Holdings {
     /// Starts to hold `route` for `leg`.
     pub fn hold(&mut self, leg: Leg, class: Class, route: &Route) {
-        self.end_handover(leg);
         self.adjust(class, route, 1);
         for site in route.sites() {
             self.sites.entry(site).or_default().settled.push(leg);
@@ -54,34 +60,17 @@ impl Holdings {
         self.adjust(class, route, -1);
     }
 
-    /// Goes on claiming, for a moment, what was just released for a leg that may have moved to another edge.
-    /// Else its room would seem free between this edge's next claim and that one's.
-    pub fn hand_over(&mut self, now: Instant, leg: Leg, class: Class, route: Route) {
-        self.end_handover(leg);
-        self.adjust_demands(class, &route, 1);
-        self.parting.insert(leg, (now + HANDOVER, class, route));
-    }
-
-    /// Ends the handovers that have lasted long enough.
-    pub fn expire(&mut self, now: Instant) {
-        let over: Vec<_> = self.parting.extract_if(.., |_, (until, ..)| *until <= now).collect();
-        over.into_iter().for_each(|(_, (_, class, route))| self.adjust_demands(class, &route, -1));
-    }
-
-    fn end_handover(&mut self, leg: Leg) {
-        if let Some((_, class, route)) = self.parting.remove(&leg) {
-            self.adjust_demands(class, &route, -1);
+    /// Has the stewards keep what was just released for a leg, until the edge that it may have moved to claims it.
+    pub fn hand_over(&mut self, leg: Leg, class: Class, route: Route) {
+        for site in route.sites() {
+            self.sites.entry(site).or_default().parted.push((leg, class, route));
         }
     }
 
-    /// The legs that hold anything.
-    pub fn load(&self) -> Load {
-        self.load
-    }
-
-    /// The sites where anything is held, or was until now.
-    pub fn sites(&self) -> impl Iterator<Item = SiteId> + '_ {
-        self.sites.keys().copied()
+    /// The sites whose turn it is to be told what is held there, and those that must hear of a handover.
+    pub fn sites_to_tell(&self, has_turn: impl Fn(SiteId) -> bool) -> Vec<SiteId> {
+        let due = self.sites.iter().filter(|&(&site, held)| has_turn(site) || !held.parted.is_empty());
+        due.map(|(&site, _)| site).collect()
     }
 
     /// The messages for `site`'s steward. What has fallen to nothing is said once, then forgotten.
@@ -95,6 +84,13 @@ impl Holdings {
         for leg in held.settled.drain(..) {
             book.with_room_for(1).settled.push(leg);
         }
+        for parted in held.parted.drain(..) {
+            book.with_room_for(PARTING).parted.push(parted);
+        }
+        for page in &mut book.pages {
+            page.number = held.claims_made;
+            held.claims_made = held.claims_made.wrapping_add(1);
+        }
         held.demands.retain(|_, demand| !demand.is_empty());
         if held.demands.is_empty() {
             self.sites.remove(&site);
@@ -103,11 +99,6 @@ impl Holdings {
     }
 
     fn adjust(&mut self, class: Class, route: &Route, sign: i32) {
-        self.load.adjust(Load::of(class), sign);
-        self.adjust_demands(class, route, sign);
-    }
-
-    fn adjust_demands(&mut self, class: Class, route: &Route, sign: i32) {
         for (resource, _, demand) in Demand::of(route, class) {
             let site = self.sites.entry(resource.owner()).or_default();
             site.demands.entry(resource).or_default().adjust(&demand, sign);

@@ -56,6 +56,8 @@ pub enum Down {
     Detached,
     /// From the call's mailbox.
     Mail(mail::Reply),
+    /// "This sibling has more room: make it your first choice, and move there." Media is still carried meanwhile.
+    Prefer(RelayId),
 }
 
 /// Where a call stands.

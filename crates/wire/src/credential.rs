@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 use crate::{CallId, CellId, Class, Directory, Leg, Party, PublicKey, RelayId, Secret, SiteId, mix};
 
 /// How many edges a credential names at the home site, and then at each of its nearest neighbours.
-const EDGES_BY_SITE: [usize; 3] = [4, 2, 1];
+const EDGES_BY_SITE: [usize; 3] = [EDGES_AT_HOME, 2, 1];
+
+/// How many relays of its home site a credential names: those that weigh most for the call.
+pub const EDGES_AT_HOME: usize = 4;
 
 /// The body of a token (a JWT, signed with EdDSA).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -60,6 +60,8 @@ pub struct Header {
     pub backup: Option<Path>,
     /// No room was reserved for it, so it yields to everything that was admitted.
     pub spare: bool,
+    /// A failure has driven its call to where the room may be only lent, so a full relay serves other video first.
+    pub borrowed: bool,
     /// How often it was sent round a failure. The limit of three is what rules out loops.
     pub detours: u8,
     /// It is the link state that relays share, and is counted as such.
@@ -69,13 +71,16 @@ pub struct Header {
 const SPARE: u8 = 1 << 6;
 const LINK_STATE: u8 = 1 << 7;
 
+/// In the byte of the lengths.
+const BORROWED: u8 = 1 << 7;
+
 impl Header {
     /// The most that `detours` can be.
     pub const MAX_DETOURS: u8 = 3;
 
     /// An ordinary frame.
     pub fn new(kind: Kind, to: Address, path: Path) -> Self {
-        Self { kind, to, path, backup: None, spare: false, detours: 0, link_state: false }
+        Self { kind, to, path, backup: None, spare: false, borrowed: false, detours: 0, link_state: false }
     }
 
     /// Writes the header at the start of `buffer`, and returns that part of it.
@@ -106,7 +111,7 @@ impl Header {
         };
         let marks = if self.spare { SPARE } else { 0 } | if self.link_state { LINK_STATE } else { 0 };
         buffer[0] = self.kind as u8 | form << 2 | self.detours.min(Self::MAX_DETOURS) << 4 | marks;
-        buffer[1] = path.len() as u8 | (backup.len() as u8) << 4;
+        buffer[1] = path.len() as u8 | (backup.len() as u8) << 4 | if self.borrowed { BORROWED } else { 0 };
         &buffer[..len]
     }
 
@@ -115,7 +120,7 @@ impl Header {
         let mut rest = frame;
         let [flags, lengths] = take(&mut rest)?;
         let path = take_path(&mut rest, lengths & 15)?.ok_or(Malformed)?;
-        let backup = take_path(&mut rest, lengths >> 4)?;
+        let backup = take_path(&mut rest, lengths >> 4 & 7)?;
         let to = match flags >> 2 & 3 {
             2 => Address::Relay(u8::from_be_bytes(take(&mut rest)?)),
             3 => Address::Role(u64::from_be_bytes(take(&mut rest)?)),
@@ -129,7 +134,19 @@ impl Header {
         };
         let kind = Kind::from_byte(flags & 3).ok_or(Malformed)?;
         let (spare, link_state) = (flags & SPARE != 0, flags & LINK_STATE != 0);
-        Ok((Self { kind, to, path, backup, spare, detours: flags >> 4 & 3, link_state }, rest))
+        Ok((
+            Self {
+                kind,
+                to,
+                path,
+                backup,
+                spare,
+                borrowed: lengths & BORROWED != 0,
+                detours: flags >> 4 & 3,
+                link_state,
+            },
+            rest,
+        ))
     }
 }
 

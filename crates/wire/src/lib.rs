@@ -15,7 +15,7 @@ mod units;
 
 pub use batch::Batch;
 pub use bucket::Bucket;
-pub use credential::{Claims, Credential, EdgeHint, Invitation, Issuer, TokenError};
+pub use credential::{Claims, Credential, EDGES_AT_HOME, EdgeHint, Invitation, Issuer, TokenError};
 pub use datagram::{IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PARCEL, MAX_SEALED, Outbox, Purpose};
 pub use directory::{Cell, Directory, Member, Site};
 pub use frame::{Address, Header, Kind, MAX_HEADER};

@@ -57,8 +57,8 @@ pub struct Edge {
     pub hint: EdgeHint,
     /// 0 at the home site, 1 at the next, and so on.
     pub distance: usize,
-    /// Its place in the credential.
-    rank: usize,
+    /// Its place in the credential, or ahead of all that if another edge has recommended it.
+    pub rank: usize,
     pub session: Option<Session>,
     /// When it is worth dialling again.
     pub redial: Backoff,

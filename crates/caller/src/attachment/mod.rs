@@ -44,6 +44,8 @@ pub struct Attachment {
     standby: Option<usize>,
     /// The last edge that answered before this one, and when it was left.
     former: Option<(usize, Instant)>,
+    /// The relay that the edge has asked to be left for.
+    recommended: Option<usize>,
     /// This caller's place, from 0 to 1, in any crowd that has to be spread over time.
     lot: f64,
     need: Need,
@@ -67,6 +69,7 @@ impl Attachment {
             edge: None,
             standby: None,
             former: None,
+            recommended: None,
             need: Need::Anything,
             rounds: Backoff::default(),
             stranded: Instant::default(),
@@ -130,6 +133,8 @@ impl Attachment {
             Down::Detached if from_edge => self.admission.detached(now),
             Down::Detached => {}
             Down::Elsewhere => self.dismiss(now, at, Reason::Capacity),
+            Down::Prefer(sibling) if from_edge => self.prefer(now, sibling),
+            Down::Prefer(_) => {}
         }
         self.review_at = now;
         None
@@ -194,7 +199,7 @@ impl Attachment {
         let roles = 1 + usize::from(self.standby.is_some());
         let mut connected = self.edges.iter().filter(|edge| edge.session.is_some());
         let calm = self.need == Need::Nothing
-            && self.edge == Some(0)
+            && self.edge.is_some_and(|at| self.edges[at].merit() == (0, 0))
             && connected.clone().count() == roles
             && connected.all(|edge| edge.standing(now) == Standing::Fit);
         if calm { Span(u64::MAX) } else { REVIEW }

@@ -2,7 +2,7 @@
 
 use trunk::{Health, Parcels, Peer};
 use wire::access::Up;
-use wire::{Instant, Kind, Span};
+use wire::{Instant, Kind, RelayId, Span};
 
 use super::Attachment;
 use super::dialling::Need;
@@ -79,6 +79,19 @@ impl Attachment {
         }
     }
 
+    /// The edge has more than its share of callers, and its `sibling` less. That becomes the first choice for
+    /// good, or the caller would soon come back.
+    pub(super) fn prefer(&mut self, now: Instant, sibling: RelayId) {
+        let Some(at) = self.edges.iter().position(|edge| edge.hint.id == sibling && edge.distance == 0)
+        else {
+            return;
+        };
+        let rank = self.edges[at].rank;
+        self.edges.iter_mut().filter(|edge| edge.rank < rank).for_each(|edge| edge.rank += 1);
+        (self.edges[at].rank, self.recommended) = (0, Some(at));
+        self.dial_first(now, |edge| edge.hint.id == sibling);
+    }
+
     /// The edge to go back to when no relay has answered since it was left. Then the fault is probably our own,
     /// and it is that edge which will carry the very first packets when our network returns.
     fn former_edge(&self, now: Instant) -> Option<usize> {
@@ -129,6 +142,7 @@ impl Attachment {
                     && now - since >= HOME_READY
                     && self.round_trip(at) > self.round_trip(next) + WORTH_A_DETOUR
             }
+            (Standing::Fit, Standing::Fit) if self.recommended == Some(next) => true,
             (Standing::Fit, Standing::Fit) => {
                 let is_suffering = edge.distance > 0
                     && (self.admission.is_video_shed()
@@ -151,6 +165,7 @@ impl Attachment {
     /// Attaches to `next`, and replays there whatever the old edge has not acknowledged.
     fn move_to(&mut self, now: Instant, next: usize) {
         let old = self.edge.replace(next);
+        self.recommended = None;
         if self.admission.is_attached() {
             self.former = old.map(|old| (old, now));
         }

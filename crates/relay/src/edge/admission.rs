@@ -1,7 +1,7 @@
 //! Asking for room. A call is admitted when the steward of every site on its primary and its backup
 //! has granted it; a shortage sends it to the next best route, and it is refused when none is left.
 
-use routing::{Ask, Resource, Role, Shortage, Tariff, Trip};
+use routing::{Ask, Resource, Role, Shortage, Trip};
 use rustc_hash::FxHashMap;
 use wire::access::{Reason, Refusal};
 use wire::{Class, Instant, Party, Path, Route, SiteId, Span};
@@ -10,7 +10,6 @@ use super::host::Stage;
 use super::{Context, Host};
 use crate::Steering;
 use crate::signal::Signal;
-use crate::switch::{Switch, Tier};
 
 /// What a steward said was full is not asked for again for this long.
 const SHORTAGE_LIFE: Span = Span::from_secs(2);
@@ -31,16 +30,10 @@ const NO_PATH_RETRY: Span = Span::from_millis(250);
 /// By then, calls that have ended have given their room back.
 const RETRY_AFTER: Span = Span::from_secs(5);
 
-/// How far beyond an even share of its site's room one edge may go.
-const UNEVENNESS: f64 = 1.12;
-
 /// A failure may displace 200,000 calls, whose asks for new backups would deafen one steward for seconds.
 /// So a site's edges together make one such ask in this time, and may save up this much of them.
 const TURN: Span = Span::from_micros(50);
 const SAVED_TURNS: Span = Span::from_millis(50);
-
-/// The share of an edge's own rate beyond which it sends on the callers that flee to it.
-const OVERRUN: f64 = 0.9;
 
 /// What stewards have lately said is full. One call's answer saves the others a round trip.
 #[derive(Default)]
@@ -144,23 +137,6 @@ impl Asking {
                 .for_each(|site| cx.switch.tell_steward(cx.now, site, Signal::Withdraw(ask)));
         }
     }
-}
-
-/// Whether this edge has more than its share of its site's room, so that its death would overfill the others.
-pub(super) fn is_crowded(cx: &Context) -> bool {
-    let (directory, site) = (&cx.switch.directory, cx.switch.me.site);
-    let tariff = Tariff::of_site(directory, site);
-    let share = tariff.capacity.scaled(UNEVENNESS) / (cx.switch.neighbours.mates.len() as u64 + 1);
-    cx.switch.policy.steering == Steering::Reserved && tariff.price(cx.desk.holdings.load()) * 2 >= share
-}
-
-/// Whether so many callers have fled to this edge that some should go on to its siblings. The site has
-/// room for them all, but after one failure their standbys are no longer spread evenly.
-pub(super) fn is_overrun(cx: &Context) -> bool {
-    let Switch { me, directory, neighbours, .. } = &*cx.switch;
-    let load = Tariff::of_site(directory, me.site).price(cx.desk.holdings.load()) * 2;
-    directory.member(*me).is_some_and(|me| load > me.rate.scaled(OVERRUN))
-        && neighbours.mates.iter().any(|&mate| neighbours.tier(cx.now, mate) < Tier::Leaving)
 }
 
 impl Host {

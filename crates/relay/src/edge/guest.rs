@@ -94,7 +94,7 @@ impl Guest {
         if self.is_void(cx) || cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
             return None;
         }
-        let port = Port { id: self.id, last_frame: cx.now, frames: 0, trickle: None };
+        let port = Port { id: self.id, last_frame: cx.now, frames: 0, trickle: None, is_surplus: false };
         cx.switch.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
     }
 
@@ -177,7 +177,6 @@ impl Guest {
         ticket: Option<&Ticket>,
         hung_up: bool,
     ) {
-        let is_resuming = self.host.is_none() && ticket.is_some();
         if self.host.is_none() {
             let admission = ticket.and_then(|ticket| cx.desk.seal.open(ticket, self.pass.leg));
             cx.switch.counters.bad_tickets += u64::from(ticket.is_some() && admission.is_none());
@@ -197,9 +196,7 @@ impl Guest {
             let standby = standby.filter(|&standby| cx.switch.directory.member(standby).is_some());
             host.on_attach(cx, epoch, standby, hung_up);
         }
-        if (cx.desk.is_draining && !self.awaits_admission())
-            || (is_resuming && super::admission::is_overrun(cx))
-        {
+        if cx.desk.is_draining && !self.awaits_admission() {
             cx.switch.tell_caller(cx.now, self.id, &Down::Elsewhere);
         }
         self.attend(cx);
@@ -216,7 +213,7 @@ impl Guest {
             let held = host.course.filter(|course| course.is_reserved && ending != "vanished");
             host.end(cx, ending);
             if let Some(course) = held.filter(|_| !self.is_offloaded()) {
-                cx.desk.holdings.hand_over(cx.now, self.pass.leg, self.pass.class, course.route);
+                cx.desk.holdings.hand_over(self.pass.leg, self.pass.class, course.route);
             }
         }
     }

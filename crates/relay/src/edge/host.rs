@@ -10,6 +10,7 @@ use super::admission::Asking;
 use super::allowance::Allowance;
 use super::contact::{Contact, Hello};
 use super::guest::Pass;
+use super::levelling::Seat;
 use super::lodging::Lodging;
 use super::steering::Course;
 use super::ticket::Admission;
@@ -50,8 +51,12 @@ pub(super) struct Host {
     pub contact: Contact,
     pub asking: Asking,
     pub lodging: Option<Box<Lodging>>,
+    pub seat: Seat,
     /// How its media crosses the overlay, while it is admitted.
     pub course: Option<Course>,
+    /// The route that this edge claims for it, and when it may begin to.
+    pub claimed: Option<Route>,
+    pub claim_from: Instant,
     /// The caller's status and ticket are out of date.
     pub has_news: bool,
     pub reroutes: u32,
@@ -85,11 +90,14 @@ impl Host {
             pass,
             epoch,
             location: Location { edge: cx.switch.me, standby: None },
-            stage: if super::admission::is_crowded(cx) { Stage::Crowded } else { Stage::Waiting },
+            stage: if super::levelling::is_crowded(cx) { Stage::Crowded } else { Stage::Waiting },
             contact: Contact::new(cx, newer.or(remembered)),
             asking: Asking::new(cx),
             lodging: Lodging::needed(cx, &pass),
+            seat: Seat::default(),
             course: None,
+            claimed: None,
+            claim_from: cx.now,
             has_news: true,
             reroutes: 0,
             is_refusal_in_doubt: false,
@@ -101,6 +109,9 @@ impl Host {
         if let Some(Admission { course, .. }) = admission {
             cx.switch.counters.resumed += 1;
             host.stage = Stage::Admitted(course.route);
+            if pass.offloaded.is_none() {
+                host.claim_from = cx.now + routing::HANDOVER;
+            }
             host.resume(cx, course);
         }
         host
@@ -141,6 +152,7 @@ impl Host {
         }
         self.set_course(cx, None);
         self.end_lodging(cx);
+        self.level(cx);
     }
 
     /// Does whatever is due. Returns when to come again, or nothing if the leg is over.
@@ -155,8 +167,10 @@ impl Host {
             Stage::Refused(_) if cx.now >= self.stage_since + REFUSAL_DOUBT => self.pass_on_refusal(cx),
             Stage::Refused(_) | Stage::HungUp => {}
         }
+        self.level(cx);
         let next = self.keep_in_touch(cx).min(self.asking.deadline(cx.now));
         let next = if self.is_refusal_in_doubt { next.min(self.stage_since + REFUSAL_DOUBT) } else { next };
+        let next = if cx.now < self.claim_from { next.min(self.claim_from) } else { next };
         // Good news wakes no leg, so one that can't be heard looks for it more often.
         let review = if self.is_late(cx) { REVIEW / 4 } else { REVIEW };
         Some(next.min(cx.in_about(review)))
@@ -209,6 +223,7 @@ impl Host {
         if kind.is_media() {
             let Some(is_excess) = self.police(cx, allowance, kind, body.len()) else { return };
             header.spare |= is_excess;
+            header.borrowed = self.seat.is_surplus || course.is_displaced();
             if kind == Kind::Video && (course.is_video_shed || !course.is_reserved) {
                 match (allowance.trickle.lets_through(cx.now, body.len()), course.is_video_shed) {
                     // It has been thinned already, so no gateway may turn it away.

@@ -5,6 +5,7 @@
 //! - `allowance`: what a leg may send
 //! - `contact`: keeping in touch with the other party's edge
 //! - `admission`: asking the stewards for room
+//! - `levelling`: sending callers to a mate that has more room
 //! - `lodging`: room for a caller whose own site is dark
 //! - `steering`: leaving a bad path at once, and coming back slowly
 //! - `offloaded`: legs whose media is carried by other means
@@ -15,6 +16,7 @@ mod allowance;
 mod contact;
 mod guest;
 mod host;
+mod levelling;
 mod lodging;
 mod offloaded;
 mod steering;
@@ -34,6 +36,7 @@ use self::allowance::Allowance;
 pub(crate) use self::contact::Hello;
 use self::guest::Guest;
 use self::host::Host;
+use self::levelling::Seats;
 use self::ticket::Seal;
 use crate::signal::Signal;
 use crate::switch::{Cached, Switch};
@@ -60,6 +63,7 @@ pub(crate) struct Edge {
 /// What all legs share.
 struct Desk {
     holdings: Holdings,
+    seats: Seats,
     shortages: Shortages,
     /// The allowances of legs that have just left.
     debts: FxHashMap<Leg, Allowance>,
@@ -104,6 +108,7 @@ impl Edge {
     pub fn new(now: Instant, unix_time: u64, fleet_secrets: &[Secret], dice: u64) -> Self {
         let desk = Desk {
             holdings: Holdings::default(),
+            seats: Seats::default(),
             shortages: Shortages::default(),
             debts: FxHashMap::default(),
             best_paths: Cached::default(),
@@ -264,15 +269,14 @@ impl Edge {
         let phases = routing::REFRESH.0 / TICK.0;
         self.ticks += 1;
         let phase = self.ticks % phases;
-        let sites: Vec<_> =
-            self.desk.holdings.sites().filter(|site| u64::from(site.0) % phases == phase).collect();
-        for site in sites {
+        for site in self.desk.holdings.sites_to_tell(|site| u64::from(site.0) % phases == phase) {
             for claims in self.desk.holdings.claims(site) {
                 switch.tell_steward(now, site, Signal::Claims(claims));
             }
         }
+        switch.weigh_burden(now);
+        switch.tell_burden(now, self.desk.seats.staying());
         self.desk.shortages.forget(now);
-        self.desk.holdings.expire(now);
         self.desk.orders.shrink_to_fit();
         self.desk.debts.retain(|_, allowance| allowance.is_in_debt(now));
         while let Some((_, id)) = self.overstayers.pop_front_if(|(until, _)| now >= *until) {

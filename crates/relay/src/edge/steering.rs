@@ -7,6 +7,7 @@ use routing::Trip;
 use serde::{Deserialize, Serialize};
 use wire::{Class, Instant, Path, Route, SiteId, Span};
 
+use super::guest::Pass;
 use super::{Context, Host};
 use crate::{Protection, Steering};
 
@@ -56,6 +57,11 @@ impl Course {
         self.route.primary.sites().last() == Some(&site)
     }
 
+    /// Whether it is where a failure drove it. The sites there may have only lent it their spare relays.
+    pub fn is_displaced(&self) -> bool {
+        self.home.is_some()
+    }
+
     fn suits(&self, trip: Trip) -> bool {
         self.route.primary.sites().first() == Some(&trip.from) && self.leads_to(trip.to)
     }
@@ -94,11 +100,12 @@ impl Host {
     pub fn resume(&mut self, cx: &mut Context, course: Course) {
         let is_reserved = course.is_reserved && !self.pass.is_stray;
         self.set_course(cx, Some(Course { is_reserved, stay_until: cx.now + course.stay(), ..course }));
-        self.asking.not_before = cx.in_about(REPROTECT);
+        self.asking.not_before = cx.in_about(REPROTECT).max(self.claim_from);
         self.escape(cx);
     }
 
     pub fn steer(&mut self, cx: &mut Context) {
+        self.claim(cx);
         self.escape(cx);
         if cx.switch.policy.steering == Steering::Reserved
             && !self.pass.is_stray
@@ -112,6 +119,9 @@ impl Host {
     /// The stewards have granted `route` to a leg that is under way.
     pub fn take_granted(&mut self, cx: &mut Context, route: Route) {
         let Some(course) = self.course else { return };
+        // Each route that is claimed settles one grant, and the handover has left one too.
+        self.claim_from = cx.now;
+        self.claim(cx);
         let home = course.home.filter(|_| route.primary == course.route.primary);
         self.follow(cx, Course { is_reserved: true, home, ..course }, route);
     }
@@ -122,17 +132,22 @@ impl Host {
             course.is_audio_doubled = doubles_audio(cx, &course.route);
         }
         let before = std::mem::replace(&mut self.course, course);
-        let held =
-            |course: Option<Course>| course.filter(|course| course.is_reserved).map(|course| course.route);
-        if held(before) != held(course) {
-            held(before).inspect(|route| cx.desk.holdings.release(self.pass.class, route));
-            held(course).inspect(|route| cx.desk.holdings.hold(self.pass.leg, self.pass.class, route));
-        }
+        self.claim(cx);
         if before.zip(course).is_some_and(|(before, after)| before.route.primary != after.route.primary) {
             self.reroutes += 1;
             cx.switch.counters.reroutes += 1;
         }
         self.has_news |= before != course;
+    }
+
+    /// Has the edge claim the room that the course holds, unless its last edge may still be claiming that.
+    pub fn claim(&mut self, cx: &mut Context) {
+        let held = self.course.filter(|course| course.is_reserved && cx.now >= self.claim_from);
+        let (held, Pass { leg, class, .. }) = (held.map(|course| course.route), self.pass);
+        if held != self.claimed {
+            self.claimed.inspect(|route| cx.desk.holdings.release(class, route));
+            self.claimed = held.inspect(|route| cx.desk.holdings.hold(leg, class, route));
+        }
     }
 
     /// Whether nothing that the leg sends arrives in time.

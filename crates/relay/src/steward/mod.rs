@@ -120,9 +120,9 @@ impl Steward {
         }
     }
 
-    pub fn on_claims(&mut self, now: Instant, edge: RelayId, claims: Claims) {
+    pub fn on_claims(&mut self, now: Instant, site: SiteId, edge: RelayId, claims: Claims) {
         if let Some(office) = &mut self.office {
-            office.books.claim(now, edge, claims);
+            office.books.claim(now, site, edge, claims);
         }
     }
 
@@ -132,7 +132,7 @@ impl Steward {
         office.survey(now, switch);
         if now >= office.next_sweep {
             office.next_sweep = now + REFRESH / 2;
-            office.books.expire(now);
+            office.books.expire(now, switch.me.site);
         }
     }
 

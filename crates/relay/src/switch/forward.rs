@@ -117,7 +117,7 @@ impl Switch {
             Trust::Doubted => {
                 let went_round = self.detour(now, frame, next);
                 // But a second copy must not crowd out admitted calls.
-                if went_round && !self.egress.fits(now, &Header { spare: true, ..frame.header }) {
+                if went_round && !self.egress.fits(&Header { spare: true, ..frame.header }) {
                     return true;
                 }
                 self.send_across(now, frame, next, !went_round) || went_round
@@ -165,7 +165,7 @@ impl Switch {
     /// Sends over the link itself. A frame that also went round it is not worth repairing.
     fn send_across(&mut self, now: Instant, mut frame: Frame, next: SiteId, repair: bool) -> bool {
         let link = &mut self.links[next.index()];
-        if !self.egress.fits(now, &frame.header) || !link.takes(now, &frame) {
+        if !self.egress.fits(&frame.header) || !link.takes(now, &frame) {
             self.counters.shed += 1;
             return false;
         }
@@ -187,15 +187,14 @@ impl Switch {
     /// Puts a frame on the trunk to a neighbour.
     pub(super) fn pass(&mut self, now: Instant, to: RelayId, frame: Frame, due: Instant) -> bool {
         let Frame { header, born, body, .. } = frame;
-        if !self.egress.fits(now, &header) {
+        if !self.egress.fits(&header) {
             self.counters.shed += 1;
             return false;
         }
-        self.egress.spend(now, body);
         let mut buffer = [0; MAX_HEADER];
         let parcel =
             Parcel { born, due, link_state: header.link_state, head: header.encode(&mut buffer), body };
-        if !self.endpoint().send(now, Peer::Relay(to), parcel) {
+        if !self.egress.send(now, &mut self.neighbours.endpoint, Peer::Relay(to), &header, parcel) {
             return self.strand();
         }
         self.counters.forwarded += 1;
@@ -220,7 +219,7 @@ impl Switch {
     }
 
     fn deliver(&mut self, now: Instant, frame: Frame, leg: Leg) -> bool {
-        let Frame { header, born, body, .. } = frame;
+        let Frame { mut header, born, body, .. } = frame;
         let Some(port) = self.ports.get_mut(&leg).filter(|_| header.kind != Kind::Signal) else {
             return false;
         };
@@ -231,12 +230,12 @@ impl Switch {
             self.counters.shed += 1;
             return true;
         }
-        self.egress.spend(now, body);
+        header.borrowed |= port.is_surplus;
         let due = if header.kind.is_media() { born + LIFETIME } else { now + SIGNAL_PATIENCE };
         let parcel = Parcel { born, due, link_state: false, head: &[header.kind as u8], body };
         self.counters.delivered += 1;
         self.census.saw(&header, true, None);
-        self.neighbours.endpoint.send(now, Peer::Access(port.id), parcel)
+        self.egress.send(now, &mut self.neighbours.endpoint, Peer::Access(port.id), &header, parcel)
     }
 
     fn reach_relay(&mut self, now: Instant, frame: Frame, relay: RelayId) -> bool {

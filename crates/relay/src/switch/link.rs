@@ -1,9 +1,10 @@
 //! One link out of this site: which gateways to use at each end, and whether it can be trusted.
 
-use routing::{Gateways, Relief, Sign};
+use routing::{Gateways, Relief, Sign, SiteTariff};
 use trunk::{Peer, Quality};
 use wire::{Address, Directory, Header, Instant, Kind, Rate, RelayId, SiteId, Span};
 
+use super::burden::Dealer;
 use super::{Cached, Frame, Neighbours, Room, Tier};
 
 /// Choices are made again at every change of health, and this often for the sake of probation.
@@ -47,6 +48,8 @@ pub(crate) struct Link {
     pub near: Gateways,
     pub far: Gateways,
     pub capacity: Rate,
+    /// What each far gateway can give out, if they are their whole site.
+    far_room: Rate,
     /// Whether this relay is one of its gateways.
     pub is_served: bool,
     pub relief: Relief,
@@ -72,7 +75,9 @@ struct Choice {
     /// Far gateways that are fit to be sent what is addressed to them.
     sound: Vec<RelayId>,
     far_tier: Tier,
-    is_long: bool,
+    /// The hop is long, and the far gateways have room for the strands that they must pass to each other.
+    is_braided: bool,
+    dealer: Dealer,
     /// This relay's place among the near gateways, if each of them keeps to one far gateway.
     partner: Option<usize>,
 }
@@ -84,6 +89,9 @@ impl Link {
             let rank = self.near.ranked.iter().position(|&near| near == me);
             self.far = Gateways::of(directory, far, me.site).facing(rank.unwrap_or(0));
             self.capacity = directory.capacity(me.site, far);
+            if self.far.whole_site {
+                self.far_room = SiteTariff::of(directory, far).each;
+            }
             self.is_served = rank.is_some() && !self.far.ranked.is_empty();
             self.reconsider();
         }
@@ -107,7 +115,11 @@ impl Link {
         choice.far_tier = best_of(&self.far, now, neighbours, &mut choice.far);
         choice.sound.clear();
         choice.sound.extend(self.far.ranked.iter().filter(|&&far| neighbours.tier(now, far).is_sound()));
-        choice.is_long = neighbours.quality(choice.far[0]).is_some_and(|trunk| trunk.rtt > LONG_HOP);
+        choice.dealer.shuffle(now, &choice.far, self.far_room, &neighbours.burdens);
+        let is_full = |&far: &RelayId| neighbours.burdens.of(now, far).is_some_and(|it| it.is_full);
+        let is_short_handed = choice.dealer.is_dealing() && choice.sound.len() < self.far.ranked.len();
+        choice.is_braided = neighbours.quality(choice.far[0]).is_some_and(|trunk| trunk.rtt > LONG_HOP)
+            && !(is_short_handed || choice.far.iter().any(is_full));
         let paired = !self.far.whole_site && choice.near.len() >= choice.far.len();
         choice.partner =
             paired.then(|| choice.near.iter().position(|&near| near == me).unwrap_or(me.index.into()));
@@ -168,16 +180,21 @@ impl Link {
 
     /// The far gateway for a frame. In a small site it is the very relay that the frame is for, which
     /// saves a hop; if that is a caller's edge and is unfit, the frame is turned to the standby.
-    pub(super) fn far_gateway(&self, frame: &mut Frame, braid: bool) -> RelayId {
-        let Choice { far, sound, partner, is_long, .. } = &self.choice;
+    pub(super) fn far_gateway(&mut self, frame: &mut Frame, braid: bool) -> RelayId {
+        let Choice { far, sound, partner, is_braided, dealer, .. } = &mut self.choice;
         let place = partner.unwrap_or(frame.flow() as usize);
         let addressee = (self.far.whole_site && frame.header.path.sites().len() == 2)
             .then(|| addressee(&mut frame.header, sound))
             .flatten();
+        let is_media = frame.header.kind.is_media();
+        let second_strand = braid && *is_braided && is_media && frame.born.0 / STRAND.0 % 2 == 1;
+        if is_media
+            && (addressee.is_none() || second_strand)
+            && let Some(dealt) = dealer.deal(frame.body.len(), addressee)
+        {
+            return dealt;
+        }
         let first = addressee.unwrap_or(far[place % far.len()]);
-
-        let second_strand =
-            braid && *is_long && frame.header.kind.is_media() && frame.born.0 / STRAND.0 % 2 == 1;
         let mut others = (1..=far.len()).map(|step| far[(place + step) % far.len()]);
         if second_strand { others.find(|&other| other != first).unwrap_or(first) } else { first }
     }

@@ -5,9 +5,13 @@
 //! - `link`: the gateways of one link, and whether it can be trusted
 //! - `detour`: the way round a link that can't
 //! - `silence`: what happens when a neighbour goes silent
+//! - `egress`: who goes first when this relay's own way out is full
+//! - `burden`: spreading frames over a busy site's relays
 
+mod burden;
 mod census;
 mod detour;
+mod egress;
 mod forward;
 mod link;
 mod neighbours;
@@ -17,13 +21,15 @@ mod silence;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use routing::{Planner, Standing, Table, Tree};
+use routing::{Planner, SiteTariff, Standing, Table, Tree};
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Endpoint, Parcel, Peer};
 use wire::access::{Down, Trickle};
-use wire::{Address, Directory, Header, Instant, Kind, Leg, Path, Rate, RelayId, SiteId, Span};
+use wire::{Address, Directory, Header, Instant, Kind, Leg, Outbox, Path, Rate, RelayId, SiteId, Span};
 
+pub(crate) use self::burden::Burden;
 pub(crate) use self::census::Census;
+use self::egress::Egress;
 pub(crate) use self::forward::Frame;
 pub(crate) use self::link::Link;
 pub(crate) use self::neighbours::{Neighbours, Tier};
@@ -46,6 +52,8 @@ pub(crate) struct Port {
     pub frames: u64,
     /// All that it gets of video, if the way to it has no room for more.
     pub trickle: Option<Trickle>,
+    /// This relay has no room for it, so its video counts as borrowed.
+    pub is_surplus: bool,
 }
 
 /// Trunks, link state and forwarding: what every role of a relay stands on.
@@ -63,8 +71,9 @@ pub(crate) struct Switch {
     pub inbox: VecDeque<Envelope>,
     pub events: VecDeque<Event>,
     pub last_media: Instant,
-    /// What this relay may send in all.
-    pub egress: Room,
+    pub egress: Egress,
+    /// That of this site.
+    pub tariff: SiteTariff,
     backlog: Backlog,
     signal_paths: Cached,
 }
@@ -101,7 +110,8 @@ impl Switch {
             inbox: VecDeque::new(),
             events: VecDeque::new(),
             last_media: now,
-            egress: Room::default(),
+            egress: Egress::default(),
+            tariff: SiteTariff::default(),
             backlog: Backlog::default(),
             signal_paths: Cached::default(),
         };
@@ -118,12 +128,21 @@ impl Switch {
             link.follow(&directory, self.me, far);
         }
         self.egress.resize(directory.member(self.me).map_or(Rate(u64::MAX), |me| me.rate));
+        self.tariff = SiteTariff::of(&directory, self.me.site);
         self.neighbours.follow(now, &directory, &self.links);
         self.directory = directory;
     }
 
     pub fn endpoint(&mut self) -> &mut Endpoint {
         &mut self.neighbours.endpoint
+    }
+
+    /// Sends what was waiting for its turn, and has the trunks write out all that is due.
+    pub fn transmit(&mut self, now: Instant, out: &mut Outbox) {
+        let (endpoint, before) = (&mut self.neighbours.endpoint, out.len());
+        self.counters.shed += self.egress.release(now, endpoint);
+        endpoint.advance(now, out);
+        self.egress.note_sent(now, out.since(before).map(|(_, datagram)| datagram));
     }
 
     pub fn planner(&self) -> Planner<'_> {

@@ -9,6 +9,7 @@ use trunk::{Endpoint, Health, Peer, Quality};
 use wire::{Directory, Instant, Rate, RelayId, Span};
 
 use super::Link;
+use super::burden::Burdens;
 
 /// For this long, a relay that has returned is used only if nothing better is left.
 const PROBATION: Span = Span::from_secs(5);
@@ -59,6 +60,7 @@ pub(crate) struct Neighbours {
     pub mates: Vec<RelayId>,
     /// The far gateways of the links that this relay serves.
     pub across: Vec<RelayId>,
+    pub burdens: Burdens,
     me: RelayId,
     leaving: BTreeMap<RelayId, Instant>,
     /// How many neighbours said, at the last look, that they did not know this relay.
@@ -72,6 +74,7 @@ impl Neighbours {
             endpoint,
             mates: Vec::new(),
             across: Vec::new(),
+            burdens: Burdens::default(),
             me,
             leaving: BTreeMap::new(),
             strangers: 0,

@@ -1,4 +1,4 @@
-//! What is left for spare frames, on a link or on the relay's own way out, after all that was admitted.
+//! What is left for spare frames, on a link after all that was admitted.
 
 use wire::{Bucket, Header, Instant, Kind, MAX_HEADER, Rate, Span};
 
@@ -11,9 +11,6 @@ const SPARE_AUDIO_QUEUE: Span = Span::from_millis(25);
 /// The share is only an estimate, so a debt beyond this is forgiven.
 const QUEUE_MEMORY: Span = Span::from_millis(30);
 
-/// For this long after a queue overflowed, acknowledgements may still tell of it.
-const QUEUE_ECHO: Span = Span::from_millis(500);
-
 /// A frame's headers and those of its datagram, as a rule.
 const OVERHEAD: usize = MAX_HEADER + 70;
 
@@ -21,7 +18,6 @@ const OVERHEAD: usize = MAX_HEADER + 70;
 pub(crate) struct Room {
     rate: Rate,
     bucket: Bucket,
-    overfull_until: Instant,
 }
 
 impl Room {
@@ -35,15 +31,7 @@ impl Room {
         !header.spare || self.bucket.debt(now) < allowed
     }
 
-    /// Whether more than it can carry has lately been put on it.
-    pub fn is_overfull(&self, now: Instant) -> bool {
-        now < self.overfull_until
-    }
-
     pub fn spend(&mut self, now: Instant, body: &[u8]) {
         self.bucket.charge(now, body.len() + OVERHEAD, self.rate, QUEUE_MEMORY);
-        if self.bucket.debt(now) >= QUEUE_MEMORY {
-            self.overfull_until = now + QUEUE_ECHO;
-        }
     }
 }

@@ -86,6 +86,9 @@ impl Switch {
     fn reclaim(&mut self, now: Instant, relay: RelayId, avoids: Option<SiteId>) {
         let mut unanswered = Parcels::default();
         self.endpoint().reclaim(now, Peer::Relay(relay), &mut unanswered);
+        for held in self.egress.recall(Peer::Relay(relay)) {
+            unanswered.push(held.born, &held.bytes);
+        }
         if self.policy.repair != Repair::Off {
             let Backlog { frames, per_turn, .. } = &mut self.backlog;
             frames.extend(unanswered.iter().map(|(born, bytes)| Unanswered {

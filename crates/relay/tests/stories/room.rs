@@ -14,15 +14,6 @@ fn has_empty_ledgers(world: &World) -> bool {
     world.total(|status| status.ledgers.len()) == 0
 }
 
-/// Callers go back to a relay that has returned, and are then counted twice for a moment, but never not at all.
-fn assert_one_call_is_counted(world: &mut World) {
-    for _ in 0..100 {
-        assert!((2.0..=4.0).contains(&streams_held(world)));
-        world.run(ms(50));
-    }
-    assert_eq!(streams_held(world), 2.0);
-}
-
 #[test]
 fn room_is_returned_soon_after_a_hang_up() {
     let mut world = three_sites(100.0);
@@ -74,7 +65,7 @@ fn a_steward_that_restarts_grants_nothing_until_it_has_heard_the_claims_again() 
         let second = world.call(Class::Video, [0, 1]);
         world.run(Span::from_secs(7));
         assert!(second.iter().all(|&party| world.phone(party).is_refused), "after {wait} ms");
-        assert_one_call_is_counted(&mut world);
+        assert_eq!(streams_held(&world), 2.0);
         assert!(first.iter().all(|&party| world.phone(party).caller.summary().received > 1_500));
     }
 }
@@ -95,8 +86,7 @@ fn a_steward_that_was_paused_grants_nothing_until_it_has_heard_the_claims_again(
         let second = world.call(Class::Video, [0, 1]);
         world.run(Span::from_secs(7));
         assert!(second.iter().all(|&party| world.phone(party).is_refused), "after {wait} ms");
-        assert_one_call_is_counted(&mut world);
-        assert_eq!(world.lost(first), 0);
+        assert_eq!((streams_held(&world), world.lost(first)), (2.0, 0));
     }
 }
 

@@ -1,0 +1,190 @@
+//! The relay's own way out.
+//!
+//! The network's queue serves whatever comes first, so a burst of video there holds up acknowledgements
+//! until callers take their edge for dead, and a replay pushes out calls that no failure touched. That queue
+//! is therefore kept short. What does not fit waits here instead, where the most deserving goes first.
+
+use std::collections::VecDeque;
+
+use trunk::{Endpoint, Parcel, Peer};
+use wire::{Bucket, Header, IP_UDP_OVERHEAD, Instant, Kind, Rate, Span};
+
+/// How much is let into the network's queue: a third of the margin after which a trunk is called silent.
+const DEPTH: Span = Span::from_millis(8);
+
+/// A frame that has waited this long is dropped, as the network's queue would have done.
+const LONGEST_WAIT: Span = Span::from_millis(100);
+
+/// Spare frames fill the way out only to this share, so that admitted ones soon get over a burst.
+const SPARE_FILL: f64 = 0.95;
+
+/// So much of them may wait. A replay keeps the rest until there is room.
+const SPARE_QUEUE: Span = Span::from_millis(30);
+
+/// Frames that never wait can still fill the network's queue. Beyond this it counts as overfull,
+/// and acknowledgements may tell of it for the second span.
+const OVERFULL: Span = Span::from_millis(30);
+const ECHO: Span = Span::from_millis(500);
+
+/// A datagram's own bytes, until the trunks have said what was really sent.
+const DATAGRAM: usize = IP_UDP_OVERHEAD + 40;
+
+/// The frames that may have to wait, most deserving first. Admitted audio, control and signals never do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Video,
+    Borrowed,
+    Spare,
+    SpareVideo,
+}
+
+impl Rank {
+    fn of(header: &Header) -> Option<Self> {
+        match (header.kind == Kind::Video, header.spare) {
+            (true, false) => Some(if header.borrowed { Self::Borrowed } else { Self::Video }),
+            (true, true) => Some(Self::SpareVideo),
+            (false, spare) => spare.then_some(Self::Spare),
+        }
+    }
+}
+
+/// A parcel that waits for its turn.
+pub(super) struct Held {
+    to: Peer,
+    since: Instant,
+    due: Instant,
+    pub born: Instant,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Line {
+    held: VecDeque<Held>,
+    bytes: usize,
+}
+
+impl Line {
+    fn pop_if(&mut self, is_due: impl FnOnce(&mut Held) -> bool) -> Option<Held> {
+        self.held.pop_front_if(is_due).inspect(|held| self.bytes -= held.bytes.len())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Egress {
+    rate: Rate,
+    /// What was sent, against the whole rate and against the share that spare frames may fill.
+    whole: Bucket,
+    share: Bucket,
+    /// Bytes that the trunks were given and have yet to write out.
+    handed: usize,
+    lines: [Line; 4],
+    overfull_until: Instant,
+    /// Every byte so far.
+    pub sent: u64,
+}
+
+impl Egress {
+    pub fn resize(&mut self, rate: Rate) {
+        self.rate = rate;
+    }
+
+    pub fn rate(&self) -> Rate {
+        self.rate
+    }
+
+    /// Whether a frame may be sent. One that was admitted always may.
+    pub fn fits(&self, header: &Header) -> bool {
+        let ahead = |rank| self.lines[..=rank as usize].iter().map(|line| line.bytes as u64).sum::<u64>();
+        !header.spare || Rank::of(header).map_or(0, ahead) < self.rate.bytes_in(SPARE_QUEUE)
+    }
+
+    /// Whether more than it can carry has lately been put on it.
+    pub fn is_overfull(&self, now: Instant) -> bool {
+        now < self.overfull_until
+    }
+
+    /// Gives a frame to the trunk to `to`, now or in its turn. Returns whether there is such a trunk.
+    pub(super) fn send(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        to: Peer,
+        header: &Header,
+        parcel: Parcel,
+    ) -> bool {
+        let must_wait = |&rank: &Rank| {
+            self.lines[..=rank as usize].iter().any(|line| line.bytes > 0) || !self.has_room(now, rank)
+        };
+        let Some(rank) = Rank::of(header).filter(must_wait) else {
+            return self.hand(now, endpoint, to, parcel);
+        };
+        let has_trunk = endpoint.quality(to).is_some();
+        if has_trunk {
+            let (line, bytes) = (&mut self.lines[rank as usize], [parcel.head, parcel.body].concat());
+            line.bytes += bytes.len();
+            line.held.push_back(Held { to, since: now, due: parcel.due, born: parcel.born, bytes });
+        }
+        has_trunk
+    }
+
+    /// Sends the frames whose turn has come. Returns how many were dropped for waiting too long.
+    pub(super) fn release(&mut self, now: Instant, endpoint: &mut Endpoint) -> u64 {
+        let mut dropped = 0;
+        for rank in [Rank::Video, Rank::Borrowed, Rank::Spare, Rank::SpareVideo] {
+            while self.lines[rank as usize].pop_if(|held| now - held.since > LONGEST_WAIT).is_some() {
+                dropped += 1;
+            }
+            while let has_room = self.has_room(now, rank)
+                && let Some(Held { to, due, born, bytes, .. }) =
+                    self.lines[rank as usize].pop_if(|_| has_room)
+            {
+                self.hand(
+                    now,
+                    endpoint,
+                    to,
+                    Parcel { born, due, link_state: false, head: &[], body: &bytes },
+                );
+            }
+        }
+        dropped
+    }
+
+    /// Takes back what waits for `peer`, which has gone silent.
+    pub(super) fn recall(&mut self, peer: Peer) -> Vec<Held> {
+        let mut recalled = Vec::new();
+        for line in &mut self.lines {
+            let (theirs, others) = line.held.drain(..).partition::<Vec<_>, _>(|held| held.to == peer);
+            *line = Line { bytes: others.iter().map(|held| held.bytes.len()).sum(), held: others.into() };
+            recalled.extend(theirs);
+        }
+        recalled
+    }
+
+    /// Counts the datagrams that the trunks have just written, repair and acknowledgements among them.
+    pub fn note_sent<'a>(&mut self, now: Instant, datagrams: impl Iterator<Item = &'a [u8]>) {
+        let bytes = datagrams.map(|datagram| datagram.len() + IP_UDP_OVERHEAD).sum();
+        (self.handed, self.sent) = (0, self.sent + bytes as u64);
+        self.whole.charge(now, bytes, self.rate, LONGEST_WAIT);
+        self.share.charge(now, bytes, self.rate.scaled(SPARE_FILL), self.whole.debt(now) + DEPTH);
+        if self.whole.debt(now) >= OVERFULL {
+            self.overfull_until = now + ECHO;
+        }
+    }
+
+    /// When the next frame's turn comes: once the network's queue is half empty, so that several go together.
+    pub fn deadline(&self, now: Instant) -> Instant {
+        let Some(first) = self.lines.iter().position(|line| line.bytes > 0) else { return Instant::NEVER };
+        let bucket = if first < Rank::Spare as usize { &self.whole } else { &self.share };
+        now + (bucket.debt(now) - DEPTH / 2)
+    }
+
+    fn has_room(&self, now: Instant, rank: Rank) -> bool {
+        let debt = if rank < Rank::Spare { &self.whole } else { &self.share }.debt(now);
+        debt < DEPTH && self.handed as u64 <= self.rate.bytes_in(DEPTH - debt)
+    }
+
+    fn hand(&mut self, now: Instant, endpoint: &mut Endpoint, to: Peer, parcel: Parcel) -> bool {
+        self.handed += parcel.head.len() + parcel.body.len() + DATAGRAM;
+        endpoint.send(now, to, parcel)
+    }
+}

@@ -1,0 +1,127 @@
+//! What each resource can give out, and what a stream takes from it.
+
+use wire::{Class, Directory, Rate, SiteId};
+
+use crate::{Demand, Gateways, Load, Resource, Table};
+
+/// The share of a link or a relay that is given out. The rest is for key frames, repair, replays and signals.
+const FILL: f64 = 0.88;
+
+/// Less where only some relays are gateways, since links are spread over those only roughly.
+const ROUGH_FILL: f64 = 0.8;
+
+/// The least that is left free however thin the link: it drains a key frame in a tenth of a second.
+const BURST_ROOM: Rate = Rate::from_kbps(2_400);
+
+/// The same for a relay, which also acknowledges what it is sent. It is never more than a third of its rate.
+const RELAY_ROOM: Rate = Rate::from_kbps(3_000);
+
+/// Repair that must work without a resend costs about this many times the loss.
+const REPAIR_PER_LOSS: f64 = 4.0;
+
+/// What an audio stream costs when its frames share datagrams, and what those datagrams cost a trunk at most:
+/// one that is not full leaves only once a millisecond.
+const BUNDLED_AUDIO: Rate = Rate::from_kbps(68);
+const BUNDLES: Rate = Rate::from_kbps(560);
+
+/// What a resource can give out, and what a stream of each class takes from it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tariff {
+    /// What it can give out.
+    pub capacity: Rate,
+    /// What must stay free of that, on top of what never is given out, while video streams share it.
+    burst_room: Rate,
+    /// What backups may have beyond it.
+    loan: Rate,
+    audio: Rate,
+    video: Rate,
+    /// What bundles cost all of a link's trunks at most.
+    bundles: Option<Rate>,
+}
+
+/// A site's tariff, and each relay's part in it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SiteTariff {
+    /// That of all its relays together.
+    pub site: Tariff,
+    /// What one relay can give out.
+    pub each: Rate,
+    relays: u64,
+}
+
+impl SiteTariff {
+    /// All of a site's relays but one, since any of them may die and leave its calls to the others.
+    /// That one is lent to backups, which are needed only when it is something else that has failed.
+    pub fn of(directory: &Directory, site: SiteId) -> Self {
+        let members = || directory.sites.get(&site).into_iter().flat_map(|site| site.relays.values());
+        let relays = members().count() as u64;
+        let least = members().map(|relay| relay.rate).min().unwrap_or_default();
+        let packets = members().filter_map(|relay| relay.packets).min();
+        // A stream is sent once in a site where all are gateways, and else by an edge and a gateway.
+        let (sends, fill) =
+            if Gateways::are_whole_site(directory, site) { (1, FILL) } else { (2, ROUGH_FILL) };
+        let price = |class: Class| {
+            let by_packets = packets.map_or(Rate::ZERO, |packets| least * class.packets() / packets.max(1));
+            class.rate().max(by_packets) * sends
+        };
+        let each = least.scaled(fill).min(least - RELAY_ROOM.min(least / 3));
+        let (capacity, loan) = if relays > 1 { (each * (relays - 1), each) } else { (each, Rate::ZERO) };
+        let (audio, video) = (price(Class::Audio), price(Class::Video));
+        Self { site: Tariff { capacity, loan, audio, video, ..Tariff::default() }, each, relays }
+    }
+
+    /// What each relay has when the site is full and level.
+    pub fn even_share(&self) -> Rate {
+        self.site.capacity / self.relays.max(1)
+    }
+}
+
+impl Tariff {
+    pub(crate) fn of(resource: Resource, directory: &Directory, table: &Table) -> Self {
+        let (from, to) = match resource {
+            Resource::Site(site) => return SiteTariff::of(directory, site).site,
+            Resource::Link(from, to) => (from, to),
+        };
+        let repair = REPAIR_PER_LOSS * f64::from(table.said(from, to).loss());
+        let whole = directory.capacity(from, to);
+        let trunks = directory.relays_at(from).count() * directory.relays_at(to).count();
+        Self {
+            capacity: whole.scaled(FILL.min(0.96 / (1.0 + repair))),
+            burst_room: BURST_ROOM - whole.scaled(1.0 - FILL),
+            loan: Rate::ZERO,
+            audio: Class::Audio.rate(),
+            video: Class::Video.rate(),
+            bundles: Some(BUNDLES * trunks as u64),
+        }
+    }
+
+    /// What `load` takes.
+    pub fn price(&self, load: Load) -> Rate {
+        let (audio, video) = (load.audio.max(0) as u64, load.video.max(0) as u64);
+        let bundled = self.bundles.map_or(Rate(u64::MAX), |bundles| BUNDLED_AUDIO * audio + bundles);
+        (self.audio * audio).min(bundled) + self.video * video
+    }
+
+    /// What `primary` takes after the worst of the failures that each trigger one of `backups`, less the loan.
+    pub(crate) fn peak<'a>(&self, primary: Load, backups: impl Iterator<Item = &'a Load>) -> Rate {
+        let after = |&backup: &Load| {
+            let mut both = primary;
+            both.adjust(backup, 1);
+            self.price(both) - self.loan
+        };
+        backups.map(after).fold(self.price(primary), Rate::max)
+    }
+
+    /// Whether `total` fits after every failure in which its newest part, `added`, is carried here.
+    pub(crate) fn allows(&self, total: &Demand, added: &Demand) -> bool {
+        let peak = if added.backups.is_empty() {
+            self.peak(total.primary, total.triggered())
+        } else {
+            self.peak(total.primary, added.backups.iter().filter_map(|&(risk, _)| total.triggered_by(risk)))
+        };
+        let videos =
+            total.primary.video.saturating_add(total.triggered().map(|load| load.video).max().unwrap_or(0));
+        let bursts = if videos > 1 { self.burst_room } else { Rate::ZERO };
+        peak + bursts <= self.capacity
+    }
+}
