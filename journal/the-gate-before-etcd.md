@@ -36,6 +36,8 @@ more, and a rejoin of a small cell then takes 0.2 to 0.7 s.
 
 **A new cell or three lost disks?** The disks can't say. A flag for the first start would be a manual
 step, and left on it protects nothing. An optional witness file on another disk needs no step.
+One log that the gate can't read counts as a lost disk, but two stop the cell. At first they counted as empty,
+so three of them and no witness founded a new cell over the old.
 
 ## Random faults
 

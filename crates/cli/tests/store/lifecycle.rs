@@ -49,3 +49,25 @@ fn a_witness_tells_three_lost_disks_from_a_new_cell() {
     (0..3).for_each(|place| std::fs::remove_file(rig.cell.config(place).witness.as_ref().unwrap()).unwrap());
     rig.settle();
 }
+
+#[test]
+fn logs_that_cannot_be_read_are_not_taken_for_a_new_cell() {
+    let (mut rig, letters) = (Rig::serving(|config| config), [(1, 1)].into());
+    store(&rig.office(0, 3), &letters);
+    (0..3).for_each(|place| rig.crash(place, Disk::Kept));
+    let files = [0, 1, 2].map(|place| {
+        let folder = rig.cell.config(place).data_dir.join("member/wal");
+        (folder.join("0000000000000000-0000000000000000.wal"), folder.join("stray.wal"))
+    });
+    files.iter().for_each(|(log, stray)| std::fs::hard_link(log, stray).unwrap());
+    (0..3).for_each(|place| rig.start(place));
+    let (began, refusal) = (Instant::now(), || rig.cell.settle(Duration::from_millis(100)));
+    while !refusal().expect_err("an empty cell was founded").to_string().contains("letters may be only") {
+        assert!(began.elapsed() < AGES, "the gates never said why they wait");
+    }
+
+    (0..3).for_each(|place| rig.crash(place, Disk::Kept));
+    files.iter().for_each(|(_, stray)| std::fs::remove_file(stray).unwrap());
+    (0..3).for_each(|place| rig.start(place));
+    assert_eq!(count_lost(&rig.office(0, 3), &letters), 0);
+}

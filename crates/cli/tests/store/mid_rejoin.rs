@@ -7,9 +7,9 @@ use std::thread::sleep;
 
 use super::*;
 
-fn rig() -> Rig {
+fn rig(election_ms: u64) -> Rig {
     let etcd = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/rigged-etcd");
-    Rig::serving(|config| Config { etcd: etcd.into(), ..config })
+    Rig::serving(|config| Config { etcd: etcd.into(), election_ms, ..config })
 }
 
 /// Has the store at `place` rejoin, and freezes its gate as etcd starts. So etcd catches up and follows
@@ -41,7 +41,7 @@ fn ask_version(etcd: SocketAddr) -> std::io::Result<()> {
 /// A learner never stands for election, so it goes on naming a leader that is long dead.
 #[test]
 fn a_learner_whose_leader_died_comes_to_the_gate() {
-    let (mut rig, letters) = (rig(), [(1, 1)].into());
+    let (mut rig, letters) = (rig(500), [(1, 1)].into());
     let leader = rig.settle();
     let learner = (leader + 1) % 3;
     store(&rig.office(leader, 1), &letters);
@@ -58,7 +58,7 @@ fn a_learner_whose_leader_died_comes_to_the_gate() {
 #[test]
 fn a_blank_guest_gets_its_seat_from_a_host_that_is_still_replaying() {
     // These take about 490 entries. So 4 MB lie between the one snapshot and the guest's change of seat.
-    let (mut rig, letters) = (rig(), (0..10_000).map(|call| (call, 1)).collect());
+    let (mut rig, letters) = (rig(1_000), (0..10_000).map(|call| (call, 1)).collect());
     let host = rig.settle();
     let [guest, learner] = [(host + 1) % 3, (host + 2) % 3];
     store(&rig.office(host, 1), &letters);

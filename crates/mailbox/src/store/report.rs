@@ -28,6 +28,9 @@ pub struct Report {
     pub witness: bool,
     /// Whether it set out to trade its seat for a learner's, and has not served since. Only a hint.
     pub rejoining: bool,
+    /// Whether its disk has a log that it could not read, and so says nothing of in `phase`.
+    #[serde(default)]
+    pub unreadable: bool,
     pub phase: Phase,
     pub standing: Standing,
 }

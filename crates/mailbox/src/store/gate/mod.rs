@@ -73,6 +73,7 @@ impl Gate {
             place,
             witness: false,
             rejoining: false,
+            unreadable: false,
             phase,
             standing: Standing::default(),
         };

@@ -1,9 +1,10 @@
 //! At the gate: etcd is dead, and stays so until the other two nodes show that it is safe to start.
 
 use std::fs;
+use std::io::ErrorKind;
 
 use tokio::time::sleep;
-use tracing::info;
+use tracing::{info, warn};
 
 use super::{Entry, Gate, LOOK};
 use crate::Error;
@@ -16,7 +17,7 @@ use crate::store::wal::Wal;
 impl Gate {
     /// One visit to the gate. It ends with a way in, or with none if an invitation was withdrawn.
     pub(super) async fn wait(&mut self) -> Result<Option<Entry>, Error> {
-        let wal = Wal::read(&self.config.member_dir()).map_err(Error::file(&self.config.data_dir))?;
+        let wal = self.read_disk()?;
         let (visit, log) = (rand::random(), wal.as_ref().map(|wal| wal.log.clone()));
         info!(log = ?log.as_ref().map(|log| (log.term, log.index)), "waiting at the gate");
         self.announce(Phase::Waiting { visit, log });
@@ -64,6 +65,19 @@ impl Gate {
         }
     }
 
+    /// A log that can't be read counts as a lost disk, which the other two make up for.
+    fn read_disk(&self) -> Result<Option<Wal>, Error> {
+        let read = Wal::read(&self.config.member_dir());
+        self.report.send_modify(|report| report.unreadable = read.is_err());
+        match read {
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                warn!(%error, "this store's log can't be read");
+                Ok(None)
+            }
+            read => read.map_err(Error::file(&self.config.data_dir)),
+        }
+    }
+
     /// Invites a guest if this node has the highest log, or says what stands in the way.
     fn host(&self, others: &[Report; 2]) -> Result<Entry, &'static str> {
         let own = self.report.borrow().clone();
@@ -71,6 +85,11 @@ impl Gate {
         all.rotate_right(self.place);
         let plan = plan(all.map(Report::log), all.map(|report| report.rejoining), self.failures_as_host)
             .ok_or("both voters' disks are lost: to start an empty cell, empty the third data_dir too")?;
+        // Such a log is about to be emptied, yet it may be sound: a later etcd may write another format.
+        let unreadable = all.iter().filter(|report| report.unreadable).count();
+        if unreadable > 1 || (unreadable == 1 && plan.host_start == Start::Found) {
+            return Err("letters may be only in logs that can't be read: restore those disks, or empty them");
+        }
         if plan.host_start == Start::Found && all.iter().any(|report| report.witness) {
             return Err("all three disks are empty, yet this cell has served: restore a disk, \
                         or delete the witness files to start an empty cell");

@@ -44,26 +44,19 @@ pub struct Wal {
 }
 
 impl Wal {
-    /// Reads etcd's `member` folder. One that etcd couldn't start from counts as empty.
+    /// Reads etcd's `member` folder, which may hold no log. One that makes no sense is `InvalidData`.
     pub fn read(member_dir: &Path) -> io::Result<Option<Self>> {
-        let read = || {
-            let mut wal = Self::default();
-            let mut files = fs::read_dir(member_dir.join("wal"))?
-                .map(|file| Ok(file?.path()))
-                .collect::<io::Result<Vec<_>>>()?;
-            files.retain(|file| file.extension().is_some_and(|extension| extension == "wal"));
-            files.sort();
-            for file in files {
-                wal.read_file(file)?;
-            }
-            wal.find_members(member_dir)?;
-            Ok::<_, io::Error>(wal)
+        let folder = match fs::read_dir(member_dir.join("wal")) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            folder => folder?,
         };
-        match read() {
-            Ok(wal) => Ok(Some(wal).filter(|wal| wal.log.index > 0)),
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => Ok(None),
-            Err(error) => Err(error),
-        }
+        let mut files = folder.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?;
+        files.retain(|file| file.extension().is_some_and(|extension| extension == "wal"));
+        files.sort();
+        let mut wal = Self::default();
+        files.into_iter().try_for_each(|file| wal.read_file(file))?;
+        wal.find_members(member_dir)?;
+        Ok(Some(wal).filter(|wal| wal.log.index > 0))
     }
 
     /// Marks the last change of membership as committed, if it isn't. Only for a log that is known to
@@ -92,7 +85,7 @@ impl Wal {
             if record.kind == Record::CHECKSUM {
                 // It opens each file, and links it to the end of the one before.
                 if self.checksum != 0 && self.checksum != record.checksum {
-                    return Err(ErrorKind::InvalidData.into());
+                    return Err(damaged("a file does not follow the one before"));
                 }
             } else if crc32c::crc32c_append(self.checksum, &record.data) != record.checksum {
                 // A torn write, which was never synced and so never acknowledged.
@@ -130,7 +123,12 @@ impl Wal {
         let usable = self.snapshots.iter().filter(|mark| (1..=self.state.commit).contains(&mark.index));
         let log = &mut self.log;
         if let Some(&SnapshotMark { index, term }) = usable.max_by_key(|mark| mark.index) {
-            let file = fs::read(member_dir.join(format!("snap/{term:016x}-{index:016x}.snap")))?;
+            let file = match fs::read(member_dir.join(format!("snap/{term:016x}-{index:016x}.snap"))) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    return Err(damaged("a snapshot is missing"));
+                }
+                file => file?,
+            };
             let seats = SnapshotFile::decode(&file[..])?.snapshot.metadata.seats;
             (log.voters, log.learners) =
                 (seats.voters.into_iter().collect(), seats.learners.into_iter().collect());
@@ -150,6 +148,10 @@ impl Wal {
         }
         Ok(())
     }
+}
+
+fn damaged(how: &str) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, how)
 }
 
 #[cfg(test)]
