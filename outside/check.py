@@ -11,17 +11,17 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from commands import commands, no_state
+from commands import commands, no_state, tokens
 from failures import late_or_twice, one_at_a_time, stopped_while_writing, thin_and_far
 from judge import Verdicts
 from mayhem import mayhem
 from messages import parties, stores
-from overload import full_links, full_relays
+from overload import full_links, full_relays, ring_and_refuse
 from saboteur import sabotage
 from stage import Stage
 
 LONGEST_FIRST = [stores, one_at_a_time, late_or_twice, parties, mayhem, thin_and_far, full_links, full_relays]
-STORIES = {story.__name__: story for story in LONGEST_FIRST + [stopped_while_writing, commands, no_state, sabotage]}
+STORIES = {story.__name__: story for story in LONGEST_FIRST + [stopped_while_writing, ring_and_refuse, commands, tokens, no_state, sabotage]}
 
 
 def tell(name, args):

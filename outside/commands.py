@@ -1,10 +1,11 @@
 """The smaller things that the documents say of the commands."""
 
 import asyncio
+import os
 import subprocess
 
 from calls import until
-from judge import harm
+from judge import AFTERMATH_S, harm
 from world import alive, with_children
 
 
@@ -35,6 +36,30 @@ async def commands(stage):
         await world.fault("pause", 60, target=relays[0])
         world.lab.kill()
         expect("kill -9 of a lab ends all that it started", await until(lambda: not any(map(alive, pids)), 2), pids)
+
+
+async def tokens(stage):
+    """A token's expiry is the last moment to join, and nothing to a call that has been admitted."""
+    async with stage.world("--redb", sites=["london", "paris", "new-york"], relays_per_site=2) as (world, crowd):
+        prompt, tardy = calls = [await crowd.book("token", "london", "new-york") for _ in range(2)]
+        for call in calls:
+            command = [world.program, "mint", "--directory", world.folder / "directory.toml", "--valid-s", "3"]
+            command += ["--issuer", world.folder / "hosts/issuer.key"]
+            command += ["--from", "london", "--to", "new-york", *(f"{party.path}.json" for party in call.parties)]
+            await asyncio.to_thread(subprocess.run, command, capture_output=True, check=True)
+        prompt.a.start(state=True), prompt.b.start()
+        await asyncio.sleep(5)
+        tardy.a.start(), tardy.b.start()
+        await until(lambda: tardy.a.saw("ended") and tardy.b.saw("ended"), 5)
+        reasons = [refusal["reason"] for party in tardy.parties for refusal in party.saw("refused")]
+        stage.verdicts.expect("an expired token is refused as `expired`", reasons == ["expired"] * 2, reasons)
+        mode = os.stat(f"{prompt.a.path}.state").st_mode & 0o777
+        stage.verdicts.expect("a state file is readable only by its owner", not mode & 0o077, oct(mode))
+        await world.fault("crash", 1, target=prompt.b.route()["edge"], disk="empty")
+        await asyncio.sleep(1 + AFTERMATH_S)
+        await prompt.a.kill()
+        prompt.a.revive()
+        await asyncio.sleep(2)
 
 
 async def no_state(stage):

@@ -2,17 +2,20 @@
 
 import asyncio
 import contextlib
+import http.client
 import json
 import os
 import shutil
 import signal
 import subprocess
 import time
+import urllib.request
 
 from timetable import END_AT, timetable
 
 LINGER_S = 90  # After the end, for the last letters to be collected.
-GATE_PORT, TABLE, FIRST_RULE = 2381, 77, 1000
+ETCD_STATUS = "http://127.0.0.1:2379/v3/maintenance/status"
+TABLE, FIRST_RULE = 77, 1000
 SINK = "outside-sink"
 
 
@@ -106,20 +109,26 @@ class Server:
         elif disk == "empty":
             await asyncio.to_thread(shutil.rmtree, self.disk)
 
-    async def watch_gate(self):
+    async def watch_seat(self):
         last = None
         while True:
-            try:
-                reader, writer = await asyncio.open_connection("127.0.0.1", GATE_PORT)
-                with contextlib.closing(writer):
-                    state = json.loads(await asyncio.wait_for(reader.read(), 1))
-                state["standing"] = [key for key, value in (state["standing"] or {}).items() if value is True]
-            except (OSError, ValueError):
-                state = None
-            if state != last:
-                self.diary.note("gate", state=state)
-            last = state
+            seat = await asyncio.to_thread(ask_seat)
+            if seat != last:
+                self.diary.note("seat", seat=seat)
+            last = seat
             await asyncio.sleep(0.5)
+
+
+def ask_seat():
+    """What this machine's etcd says that it is."""
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(ETCD_STATUS, b"{}", timeout=1) as page:
+            status = json.load(page)
+    except (OSError, ValueError, http.client.HTTPException):
+        return "away"
+    if status.get("isLearner") or "leader" not in status:
+        return "learner" if status.get("isLearner") else "leaderless"
+    return "leader" if status["leader"] == status["header"]["member_id"] else "follower"
 
 
 async def copy(source, target):
@@ -149,7 +158,7 @@ async def play(plan, host, program, data, out):
             if server:
                 server.start()
             if host.role == "store":
-                watchers.append(tasks.create_task(server.watch_gate()))
+                watchers.append(tasks.create_task(server.watch_seat()))
             for number, step in enumerate(timetable(plan)):
                 if step.at > plan.now() and step.kind != "power":
                     tasks.create_task(perform(number, step))

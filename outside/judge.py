@@ -104,7 +104,8 @@ def judge(call, stalls, verdicts):
         ends = [end for end in party.saw("ended") if end["life"] == len(party.exits) - 1]
         fair = ("hung_up", "peer_hung_up") + ("refused",) * (not call.since)
         clean = ends and all(end["reason"] in fair and end["at"] >= (call.since and call.until or 0) for end in ends)
-        verdicts.expect("1 a call ends only by a hang-up, and then does end", clean, f"{party.name}: {ends}")
+        verdicts.expect("1 a call ends only by a hang-up, and then does end", clean, f"{party.name}: {ends}, exits {party.exits[-3:]}")
+        verdicts.expect("connect accepts our credentials, ports and state files", 2 not in party.exits, party.name)
         status = [int(end["reason"] in ("refused", "lost")) for end in ends]
         verdicts.hold("connect's exit status matches `ended`", [party.name] * (status not in ([], party.exits[-1:])))
     verdicts.expect("4 a call is either admitted or refused", bool(call.since) != call.refused() or not call.media_due,
@@ -171,7 +172,11 @@ def judge_control(sender, receiver, verdicts):
                 disorder.append(f"{receiver.name} got {event['seq']} {event['body'][:30]!r} after {taken}")
             taken, resumed = event["seq"], None
     verdicts.hold("3 control is in order, unchanged and never repeated", disorder, taken)
-    lost = [f"{sender.name}: {sender.acked()} acknowledged, {taken} delivered; {receiver.saw('ended', 'error')}"]
+    last_words = [event.get("message") or (event["reason"], f"settled={event['settled']}") for event in receiver.saw("ended", "error")]
+    lost = [f"{sender.name}: {sender.acked()} acknowledged, {taken} delivered; the receiver said {last_words}"]
     verdicts.hold("3 every acknowledged message is delivered", lost * (sender.acked() > taken), sender.acked())
+    if receiver.saw("peer_hung_up"):
+        last = receiver.saw("control", "peer_hung_up")[-1]
+        verdicts.expect("3 no message comes after `peer_hung_up`", last["event"] != "control", receiver.name)
     receipts = max((event["seq"] for event in sender.saw("delivered")), default=0)
     verdicts.hold("3 `delivered` means that the other party has it", [sender.name] * (receipts > taken), receipts)

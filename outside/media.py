@@ -7,13 +7,15 @@ import socket
 import struct
 import time
 from array import array
+from pathlib import Path
 
 AUDIO, VIDEO = 0, 1
 SIZES = {AUDIO: 100, VIDEO: 1200}
 LABEL = struct.Struct("!IBBI")  # Call, sending party, medium, number.
 SO_TIMESTAMPNS = 35  # Linux's. The kernel stamps each arrival, so our own stalls make nothing look late.
 GRAIN_S = 1e-4  # Of the times in a record that is sent elsewhere to be judged.
-PORTS = itertools.cycle(range(30000, 32768))  # Just below those that the kernel hands out.
+EPHEMERAL = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+PORTS = itertools.cycle(range(EPHEMERAL - 2768, EPHEMERAL))  # Just below those that the kernel hands out.
 
 
 def reserve():

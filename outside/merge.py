@@ -52,14 +52,23 @@ def faults_done(plan, diaries, verdicts):
             yield step, Fault(str(step), start, end, step.single)
 
 
+def judge_seat(host, changes, verdicts):
+    left = None
+    for change in changes:
+        if change["seat"] not in ("leader", "follower"):
+            left = left or change["at"]
+        elif left:
+            verdicts.figures["time that a store node was without a vote or a leader, ms"].append((change["at"] - left) * 1e3)
+            left = None
+    verdicts.expect("every store node has its vote again at the end", not left, f"{host.name}: {changes[-1]}")
+
+
 def judge_hosts(diaries, verdicts):
     for host, diary in diaries.items():
         alive = not entries(diary, "found dead") and [end["running"] for end in entries(diary, "end")] == [True]
         verdicts.expect("no relay or store ends by itself", alive, host.name)
         if host.role == "store":
-            last = entries(diary, "gate")[-1]["state"]
-            back = last and "serving" in last["standing"] and not last["rejoining"]
-            verdicts.expect("every store node is back in its cell at the end", back, f"{host.name}: {last}")
+            judge_seat(host, entries(diary, "seat"), verdicts)
         for drained in entries(diary, "drained"):
             verdicts.expect("SIGTERM ends a relay within 5 s", drained["in_time"], host.name)
         verdicts.figures[f"stalls of {host.role} machines, ms"] += [(s["at"] - s["since"]) * 1e3 for s in entries(diary, "stall")]

@@ -3,6 +3,7 @@
 import asyncio
 import time
 
+from calls import until
 from judge import AFTERMATH_S, harm
 
 SITES = ["london", "new-york", "toronto"]
@@ -61,6 +62,22 @@ async def overload(stage, **capacity):
         stage.verdicts.figures["calls that a fault in a full system made unusable"].append(len(harms))
         if harms:
             print(f"noticed by {len(harms)} of {len(admitted)}, when full: {fault.what}; {harms[0]}", flush=True)
+
+
+async def ring_and_refuse(stage):
+    """One party rings, and is told that its message is safe. Then the other joins, and there is no room for the call."""
+    async with stage.world("--redb", sites=SITES, link_mbps=1) as (_, crowd):
+        for turn in range(4):
+            call = await crowd.book("rung", "london", "new-york", video=True, says_per_s=0)
+            first, second = call.parties[:: -1 if turn % 2 else 1]
+            first.start()
+            for size in [0] if turn < 2 else [16384] * 4:
+                first.say(size)
+            await until(lambda: first.acked() == len(first.said), 10)
+            second.start()
+            told = await until(lambda: first.saw("refused") and second.saw("refused"), 5)
+            stage.verdicts.expect("4 both parties are told of a refusal", told, call.name)
+            await until(lambda: first.saw("ended") and second.saw("ended"), 30)
 
 
 async def full_links(stage):
