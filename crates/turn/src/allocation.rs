@@ -11,6 +11,7 @@ use wire::{Bucket, Instant, Span};
 use crate::Client;
 use crate::gate::Login;
 use crate::message::{Code, Question};
+use crate::overlay::Near;
 use crate::ports::Grant;
 
 /// RFC 8656, sections 9 and 12.
@@ -30,7 +31,7 @@ pub struct Allocation {
     /// The request that made it, whose repeats get the same answer.
     pub made_by: TransactionId,
     /// Tells it from every other owner of its port.
-    pub life: u64,
+    life: u64,
     pub expires: Instant,
     pub traffic: Bucket,
     pub held: Vec<Held>,
@@ -76,6 +77,11 @@ impl Allocation {
             channels: Vec::new(),
             alarm: Instant::NEVER,
         }
+    }
+
+    /// How the overlay knows it.
+    pub fn near(&self) -> Near {
+        Near { port: self.grant.port, life: self.life }
     }
 
     pub fn permits(&self, now: Instant, peer: SocketAddr) -> bool {

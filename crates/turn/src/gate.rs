@@ -111,11 +111,11 @@ impl Gate {
         if expiry.is_none_or(|expiry| expiry < unix_time) || realm.realm() != self.realm {
             return Err(Denial::BadCredential);
         }
-        let keys = self.shared_secrets.iter().map(|secret| {
+        let mut keys = self.shared_secrets.iter().map(|secret| {
             LongTermKeyCredentials::new(username.into(), password(secret, username), self.realm.clone())
                 .make_key(IntegrityAlgorithm::Sha1)
         });
-        let key = { keys }.find(is_signed_by).ok_or(Denial::BadCredential)?;
+        let key = keys.find(is_signed_by).ok_or(Denial::BadCredential)?;
         Ok(Login { username: username.into(), key })
     }
 

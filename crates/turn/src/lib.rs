@@ -69,6 +69,7 @@ pub struct Server {
     overlay: Overlay,
     /// All traffic with peers outside the fleet, for which no room is reserved.
     direct: Bucket,
+    /// Seconds since 1970, and when the wall clock read so.
     wall_clock: (u64, Instant),
     dice: ChaCha20Rng,
     is_draining: bool,

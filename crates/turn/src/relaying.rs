@@ -9,6 +9,7 @@ use turn_types::channel::ChannelData;
 use wire::{IP_UDP_OVERHEAD, Instant, Rate, Span};
 
 use crate::message::{self, MAX_PAYLOAD};
+use crate::overlay::{Far, Near};
 use crate::peers::Way;
 use crate::{Client, Server, Sockets};
 
@@ -66,7 +67,7 @@ impl Server {
             self.counters.unpermitted += 1;
             return;
         };
-        let (port, life) = (allocation.grant.port, allocation.life);
+        let near @ Near { port, .. } = allocation.near();
         let (way, payload) = (self.peers.way_to(peer), packet.payload);
         if !self.police(now, port, way, payload) {
             return;
@@ -77,7 +78,7 @@ impl Server {
                 self.deliver(now, port, peer, payload, sockets)
             }
             Way::Overlay(site) => {
-                self.overlay.send(now, (port, life), (peer, site), packet, &mut self.counters)
+                self.overlay.send(now, near, Far { address: peer, site }, packet, &mut self.counters)
             }
             Way::Direct => {
                 self.counters.sent_direct += 1;
@@ -99,7 +100,7 @@ impl Server {
         match self.peers.way_to(peer) {
             // Data from the fleet comes only by the overlay, so a forged source address gets nothing in.
             Way::Overlay(site) => {
-                if !self.overlay.handle_knock(now, (port, allocation.life), (peer, site), datagram) {
+                if !self.overlay.handle_knock(now, allocation.near(), Far { address: peer, site }, datagram) {
                     self.counters.unpermitted += 1;
                 }
             }

@@ -17,7 +17,7 @@ use wire::{Instant, Span};
 use crate::allocation::{Allocation, Held, MOST_PEERS};
 use crate::gate::{Denial, Login};
 use crate::message::{self, Answer, Code, Question, optional, required};
-use crate::overlay::Verdict;
+use crate::overlay::{Far, Near, Verdict};
 use crate::peers::Way;
 use crate::ports::Wish;
 use crate::{Client, Server, Sockets};
@@ -57,7 +57,7 @@ impl Server {
             if self.may_answer(now, client) {
                 self.counters.bindings += 1;
                 let seen = XorMappedAddress::new(client.address, question.transaction);
-                let answer = object(message).unwrap_or_else(|| question.success().with(&seen));
+                let answer = objection(message).unwrap_or_else(|| question.success().with(&seen));
                 sockets.send_to_client(client, &answer.finish(None));
             }
             return;
@@ -87,7 +87,7 @@ impl Server {
     }
 
     fn serve(&mut self, request: &Request, sockets: &mut dyn Sockets) {
-        let outcome = match (object(request.message), request.message.method()) {
+        let outcome = match (objection(request.message), request.message.method()) {
             (Some(objection), _) => Ok(Some(objection)),
             (None, ALLOCATE) => self.allocate(request, sockets).map(Some),
             (None, REFRESH) => self.refresh(request, sockets).map(Some),
@@ -200,10 +200,10 @@ impl Server {
             (Some(number), &[peer]) if CHANNELS.contains(&number) => allocation.bind(now, number, peer)?,
             _ => return Err(ErrorCode::BAD_REQUEST),
         }
-        let (port, life) = (allocation.grant.port, allocation.life);
+        let near @ Near { port, .. } = allocation.near();
         peers.retain(|&peer| match self.peers.way_to(peer) {
             Way::Overlay(site) if peer != (self.peers.own, port).into() => {
-                self.overlay.expect(now, (port, life), (peer, site));
+                self.overlay.expect(now, near, Far { address: peer, site });
                 true
             }
             _ => false,
@@ -265,10 +265,10 @@ impl Server {
 }
 
 /// The answer to a request that insists on something unknown.
-fn object(message: &Message) -> Option<Answer> {
+fn objection(message: &Message) -> Option<Answer> {
     let unknown: Vec<_> = message::not_understood(message).take(MOST_UNKNOWN).collect();
-    let objection = || Question::of(message).failure(ErrorCode::UNKNOWN_ATTRIBUTE);
-    (!unknown.is_empty()).then(|| objection().with(&UnknownAttributes::new(&unknown)))
+    let failure = || Question::of(message).failure(ErrorCode::UNKNOWN_ATTRIBUTE);
+    (!unknown.is_empty()).then(|| failure().with(&UnknownAttributes::new(&unknown)))
 }
 
 /// The seconds to grant. Zero asks for the allocation to end.

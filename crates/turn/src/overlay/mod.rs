@@ -35,14 +35,28 @@ const MOST_KNOCKED: usize = MOST_PAIRS / 2;
 /// many again for the pairs that ICE tries and does not choose.
 const CALLS_PER_ALLOCATION: usize = 4;
 
-/// An allocation of this server: its port and its life.
-pub type Near = (u16, u64);
+/// An allocation of this server.
+#[derive(Clone, Copy)]
+pub struct Near {
+    pub port: u16,
+    /// Tells it from every other owner of its port.
+    pub life: u64,
+}
 
-/// A relayed address of the fleet, and the site that it is at.
-pub type Far = (SocketAddr, SiteId);
+/// An allocation anywhere in the fleet.
+#[derive(Clone, Copy)]
+pub struct Far {
+    /// Its relayed address.
+    pub address: SocketAddr,
+    pub site: SiteId,
+}
 
 /// A pair, by its port here and its address there.
-type PairId = (u16, SocketAddr);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct PairId {
+    port: u16,
+    peer: SocketAddr,
+}
 
 /// Whether the overlay will carry a pair's traffic. Of several, the greatest decides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,7 +134,7 @@ impl Overlay {
     }
 
     pub fn verdict(&self, port: u16, peer: SocketAddr) -> Verdict {
-        let pair = self.pairs.get(&port).and_then(|pairs| pairs.iter().find(|pair| pair.id().1 == peer));
+        let pair = self.pairs.get(&port).and_then(|pairs| pairs.iter().find(|pair| pair.id().peer == peer));
         pair.map_or(Verdict::Refused, Pair::verdict)
     }
 
@@ -133,7 +147,7 @@ impl Overlay {
 
     /// Joins the call that `far` has opened. False if `datagram` is no knock for this very allocation.
     pub fn handle_knock(&mut self, now: Instant, near: Near, far: Far, datagram: &[u8]) -> bool {
-        let is_knock = self.desk.papers.is_knock(near, far.0, datagram);
+        let is_knock = self.desk.papers.is_knock(near, far.address, datagram);
         if is_knock && let Some(pair) = self.stir_or_make(near, far, MOST_KNOCKED) {
             pair.want(now);
         }
@@ -161,7 +175,7 @@ impl Overlay {
         self.stirred.dedup();
         let mut cx = Context { now, unix_time, desk: &mut self.desk, out, counters };
         for id in self.stirred.drain(..) {
-            let Some(pairs) = self.pairs.get_mut(&id.0) else { continue };
+            let Some(pairs) = self.pairs.get_mut(&id.port) else { continue };
             let Some(at) = pairs.iter().position(|pair| pair.id() == id) else { continue };
             let pair = &mut pairs[at];
             self.alarms.remove(&(pair.alarm, id));
@@ -172,7 +186,7 @@ impl Overlay {
                 pairs.remove(at);
             }
             if pairs.is_empty() {
-                self.pairs.remove(&id.0);
+                self.pairs.remove(&id.port);
             }
         }
     }
@@ -188,14 +202,15 @@ impl Overlay {
 
     /// Finds a pair, and has it advanced at the next turn.
     fn stir(&mut self, id: PairId) -> Option<&mut Pair> {
-        let pair = self.pairs.get_mut(&id.0)?.iter_mut().find(|pair| pair.id() == id)?;
+        let pair = self.pairs.get_mut(&id.port)?.iter_mut().find(|pair| pair.id() == id)?;
         self.stirred.push(id);
         Some(pair)
     }
 
     /// A new pair is made if the allocation has fewer than `most` at work. The oldest idle one makes way.
     fn stir_or_make(&mut self, near: Near, far: Far, most: usize) -> Option<&mut Pair> {
-        let (id, pairs) = ((near.0, far.0), self.pairs.entry(near.0).or_default());
+        let (id, pairs) =
+            (PairId { port: near.port, peer: far.address }, self.pairs.entry(near.port).or_default());
         if !pairs.iter().any(|pair| pair.id() == id) && pairs.iter().filter(|it| !it.is_idle()).count() < most
         {
             if pairs.len() == MOST_PAIRS {

@@ -76,7 +76,7 @@ impl Pair {
     }
 
     pub fn id(&self) -> PairId {
-        (self.near.0, self.far.0)
+        PairId { port: self.near.port, peer: self.far.address }
     }
 
     /// A pair that was once admitted is never refused a request, since that would only be a refresh.
@@ -179,7 +179,7 @@ impl Pair {
             let call = self.open(cx, None);
             self.audio.fill(cx.now, call);
             self.knock_at = cx.now;
-            self.say(cx.now, &Note::Life(self.near.1));
+            self.say(cx.now, &Note::Life(self.near.life));
         }
         if self.video.is_wanted && self.audio.admitted().is_some() {
             // By the clock, so that it is higher than any that the far end remembers and this one has forgotten.
@@ -199,7 +199,7 @@ impl Pair {
     }
 
     fn open(&self, cx: &mut Context, video: Option<u64>) -> Option<Box<Call>> {
-        let credential = cx.desk.papers.credential(cx.unix_time, self.near.0, self.far, video);
+        let credential = cx.desk.papers.credential(cx.unix_time, self.near.port, self.far, video);
         Call::open(cx, self.id(), &credential)
     }
 
@@ -218,7 +218,7 @@ impl Pair {
             self.knock_at = Instant::NEVER;
         } else if cx.now >= self.knock_at {
             self.knock_at = cx.now + KNOCK_EVERY;
-            let knock = cx.desk.papers.knock(self.near.0, self.far.0, self.met);
+            let knock = cx.desk.papers.knock(self.near.port, self.far.address, self.met);
             self.tell(cx, News::Knock(knock));
         }
     }
@@ -263,7 +263,7 @@ impl Pair {
 
     fn tell(&self, cx: &mut Context, news: News) {
         if !self.is_released {
-            cx.desk.news.push_back((self.near.0, self.far.0, news));
+            cx.desk.news.push_back((self.near.port, self.far.address, news));
         }
     }
 }

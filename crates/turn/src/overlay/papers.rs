@@ -47,7 +47,7 @@ impl Papers {
         &self,
         unix_time: u64,
         port: u16,
-        (peer, peer_home): Far,
+        Far { address: peer, site: peer_home }: Far,
         video: Option<u64>,
     ) -> Credential {
         let near = SocketAddr::new(self.own, port);
@@ -80,7 +80,7 @@ impl Papers {
         tag(&self.knock_secrets[0], SocketAddr::new(self.own, port), peer, meant).to_vec()
     }
 
-    pub fn is_knock(&self, (port, life): Near, peer: SocketAddr, datagram: &[u8]) -> bool {
+    pub fn is_knock(&self, Near { port, life }: Near, peer: SocketAddr, datagram: &[u8]) -> bool {
         let near = SocketAddr::new(self.own, port);
         let mut ways = self.knock_secrets.iter().flat_map(|secret| [(secret, None), (secret, Some(life))]);
         datagram.len() == size_of::<Secret>()
