@@ -253,6 +253,9 @@ impl Relay {
             if is_served && is.shed.percent >= was.shed.percent + OVERFLOW {
                 self.switch.on_overflow(now, to);
             }
+            if was.standing != Standing::Unknown && was.works() != is.works() {
+                self.steward.on_upheaval(now);
+            }
             if self.steward.is_in_office() && (was.standing, was.shed) != (is.standing, is.shed) {
                 let to = self.switch.directory.site_name(to).to_owned();
                 self.switch.notice(Notice::Link { to, standing: is.standing, shed: is.shed.percent });

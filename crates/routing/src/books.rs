@@ -33,6 +33,19 @@ pub struct Ask {
     /// The route that the leg holds already, and will give up for this one. A new call holds nothing,
     /// and asks for both of its directions at once, so that it gets both or neither.
     pub held: Option<Route>,
+    /// How badly it is needed.
+    pub claimant: Claimant,
+}
+
+/// Who asks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claimant {
+    /// A call that is not yet admitted.
+    New,
+    /// An admitted one that has room, and would like better.
+    Settled,
+    /// An admitted one that a failure has left without any.
+    Stranded,
 }
 
 /// What an ask could not have.
@@ -277,6 +290,7 @@ mod tests {
             class: Class::Video,
             route,
             held: None,
+            claimant: Claimant::New,
         }
     }
 

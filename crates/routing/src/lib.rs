@@ -18,7 +18,7 @@ mod survey;
 mod table;
 mod tariff;
 
-pub use books::{Ask, Balance, Books, Shortage};
+pub use books::{Ask, Balance, Books, Claimant, Shortage};
 pub use condition::{Condition, Standing};
 pub use demand::{Demand, Load, Resource, Risk, Role, resources};
 pub use gateways::{Gateways, flow};

@@ -1,7 +1,7 @@
 //! Asking for room. A call is admitted when the steward of every site on its primary and its backup
 //! has granted it; a shortage sends it to the next best route, and it is refused when none is left.
 
-use routing::{Ask, Resource, Role, Shortage, Trip};
+use routing::{Ask, Claimant, Resource, Role, Shortage, Trip};
 use rustc_hash::FxHashMap;
 use wire::access::{Reason, Refusal};
 use wire::{Class, Instant, Party, Path, Route, SiteId, Span};
@@ -189,9 +189,14 @@ impl Host {
         if self.course.is_some() && !self.asking.take_turn(cx) {
             return;
         }
+        let claimant = match self.course {
+            None => Claimant::New,
+            Some(course) if course.is_reserved => Claimant::Settled,
+            Some(_) => Claimant::Stranded,
+        };
         let asking = &mut self.asking;
         asking.attempt = asking.attempt.wrapping_add(1);
-        let ask = Ask { leg: self.pass.leg, attempt: asking.attempt, class: self.pass.class, route, held };
+        let ask = Ask { leg: self.pass.leg, attempt: asking.attempt, class: self.pass.class, route, held, claimant };
         let unanswered = ask.sites();
         if unanswered.is_empty() {
             return self.on_grant(cx, route);

@@ -93,7 +93,7 @@ impl Host {
             stage: if super::levelling::is_crowded(cx) { Stage::Crowded } else { Stage::Waiting },
             contact: Contact::new(cx, newer.or(remembered)),
             asking: Asking::new(cx),
-            lodging: Lodging::needed(cx, &pass),
+            lodging: Lodging::needed(cx, &pass, admission.is_some()),
             seat: Seat::default(),
             course: None,
             claimed: None,
@@ -159,6 +159,10 @@ impl Host {
     pub fn attend(&mut self, cx: &mut Context) -> Option<Instant> {
         if matches!(self.stage, Stage::Waiting | Stage::Admitted(_)) {
             self.seek_lodging(cx);
+        }
+        // Until the other party's edge hears of it, the call can't be admitted.
+        if let Some(next) = self.awaits_lodging().filter(|_| self.contact.peer.is_none_or(|peer| peer.stage == Stage::Waiting)) {
+            return Some(next);
         }
         match self.stage {
             Stage::Waiting | Stage::Crowded => self.seek_admission(cx),

@@ -4,7 +4,7 @@
 //! this site's steward for room on that link. Without it a new call is refused, and an admitted one
 //! keeps its audio but not its video, so that a dark site's callers don't drown each other.
 
-use routing::Ask;
+use routing::{Ask, Claimant};
 use wire::{Class, Instant, Path, Route, Span};
 
 use super::guest::Pass;
@@ -15,6 +15,9 @@ use crate::signal::Signal;
 
 /// How soon it asks again, whether it was denied or not answered.
 const ASK_AGAIN: Span = Span::from_secs(1);
+
+/// A new call asks only after this long, by when the callers who were admitted at its home have come and asked.
+const GIVING_WAY: Span = Span::from_millis(400);
 
 /// Always the same, so that each ask replaces the last, and a caller that keeps attaching piles up no grants.
 const ATTEMPT: u32 = u32::MAX;
@@ -29,15 +32,17 @@ pub(super) struct Lodging {
 }
 
 impl Lodging {
-    pub fn needed(cx: &mut Context, pass: &Pass) -> Option<Box<Self>> {
+    pub fn needed(cx: &mut Context, pass: &Pass, is_admitted: bool) -> Option<Box<Self>> {
         let (here, home) = (cx.switch.me.site, pass.homes[0]);
         let is_away = home != here && !pass.is_stray && cx.switch.directory.sites.contains_key(&home);
         let primary =
             Path::new([here, home]).filter(|_| is_away && cx.switch.policy.steering == Steering::Reserved)?;
         let (route, held) =
             (Route { primary, backup: None }, Some(Route { primary: Path::at(home), backup: None }));
-        let ask = Ask { leg: pass.leg, attempt: ATTEMPT, class: pass.class, route, held };
-        Some(Box::new(Self { ask, is_granted: false, is_denied: false, next_ask: cx.now }))
+        let (claimant, next_ask) =
+            if is_admitted { (Claimant::Stranded, cx.now) } else { (Claimant::New, cx.now + GIVING_WAY) };
+        let ask = Ask { leg: pass.leg, attempt: ATTEMPT, class: pass.class, route, held, claimant };
+        Some(Box::new(Self { ask, is_granted: false, is_denied: false, next_ask }))
     }
 }
 
@@ -63,6 +68,12 @@ impl Host {
         }
         (lodging.is_granted, lodging.is_denied) = (is_granted, !is_granted);
         self.thin_downlink(cx, !is_granted);
+    }
+
+    /// When a new call that must have room on the link home, before anything else, will next ask for it.
+    pub fn awaits_lodging(&self) -> Option<Instant> {
+        let lodging = self.lodging.as_ref().filter(|it| !it.is_granted && self.stage == Stage::Waiting)?;
+        Some(lodging.next_ask)
     }
 
     /// Whether the link to the caller has no room for its video.

@@ -4,11 +4,13 @@
 //! Nobody is elected. The steward is the heaviest relay that answers, and all that it knows is soft
 //! state that a successor hears again. No call's media, and no repair, ever waits for it.
 
+mod precedence;
 mod sharing;
 
 use routing::{Ask, Books, Claims, Condition, REFRESH, Reading, Row, Standing, Survey};
 use wire::{Identity, Instant, RelayId, SiteId, Span};
 
+use self::precedence::{Precedence, Turn};
 pub(crate) use self::sharing::Sharing;
 use crate::signal::{Local, Signal};
 use crate::switch::{Switch, Tier};
@@ -44,6 +46,7 @@ struct Office {
     since: Instant,
     survey: Survey,
     books: Books,
+    precedence: Precedence,
     /// The highest edition of this site's row that another site is known to hold.
     known_edition: u64,
     /// No edition is published before this.
@@ -110,7 +113,22 @@ impl Steward {
             && let Some(office) = &mut self.office
         {
             let short = office.books.ask(now, &ask, switch.me.site, &switch.directory, &switch.table).err();
-            switch.tell(now, edge, Signal::Answer { ask, short: short.unwrap_or_default() });
+            let turn = office.precedence.review(now, &ask, short.unwrap_or_default(), &office.books, switch);
+            if !matches!(turn, Turn::Now) {
+                office.books.withdraw(&ask);
+            }
+            match turn {
+                Turn::Now => switch.tell(now, edge, Signal::Answer { ask, short: Vec::new() }),
+                Turn::Never(short) => switch.tell(now, edge, Signal::Answer { ask, short }),
+                Turn::Later => {}
+            }
+        }
+    }
+
+    /// One of this site's links has failed, or has come back.
+    pub fn on_upheaval(&mut self, now: Instant) {
+        if let Some(office) = &mut self.office {
+            office.precedence.stir(now);
         }
     }
 
@@ -199,6 +217,7 @@ impl Office {
             since: now,
             survey: Survey::resume(now, &row),
             books: Books::default(),
+            precedence: Precedence::default(),
             known_edition: 0,
             paced_until: now,
             paid_by: now,
