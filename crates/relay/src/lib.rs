@@ -254,7 +254,7 @@ impl Relay {
                 self.switch.on_overflow(now, to);
             }
             if was.standing != Standing::Unknown && was.works() != is.works() {
-                self.steward.on_upheaval(now);
+                self.steward.on_upheaval(now, from, to);
             }
             if self.steward.is_in_office() && (was.standing, was.shed) != (is.standing, is.shed) {
                 let to = self.switch.directory.site_name(to).to_owned();

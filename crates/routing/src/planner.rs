@@ -54,6 +54,8 @@ pub struct Trip {
     pub admitted: bool,
     /// The delay of both access legs, which is not the overlay's to spend.
     pub access: Span,
+    /// How long its own bursts hold it up on each link. On a thin one a key frame is worth a thousand miles.
+    pub burst: Span,
 }
 
 /// A table, and a taste in paths.
@@ -84,7 +86,7 @@ impl Planner<'_> {
 
     /// Whether `path` is quick enough for a usable call.
     pub fn is_usable(&self, trip: Trip, path: &Path) -> bool {
-        self.table.delay(path) + trip.access <= USABLE
+        self.journey(trip, path) <= USABLE
     }
 
     /// Whether `path` is too slow for a usable call, and a quicker one exists.
@@ -154,7 +156,7 @@ impl Planner<'_> {
         if [trip.from, trip.to].iter().any(|&site| full(Resource::Site(site), None)) {
             return Err(Reason::Capacity);
         }
-        let limit = OVERFLOW_REACH.max(self.table.delay(&best) + trip.access);
+        let limit = OVERFLOW_REACH.max(self.journey(trip, &best));
         let mut tried = Vec::new();
         for _ in 0..PRIMARIES {
             let open =
@@ -199,6 +201,11 @@ impl Planner<'_> {
         }
     }
 
+    /// How long the last packet of a burst takes from caller to caller.
+    fn journey(&self, trip: Trip, path: &Path) -> Span {
+        self.table.delay(path) + trip.access + trip.burst * path.links().count() as u64
+    }
+
     fn has_room(&self, trip: Trip, from: SiteId, to: SiteId, full: impl Fn(Resource) -> bool) -> bool {
         let shed = self.table.said(from, to).shed.percent;
         let uncongested = if trip.admitted {
@@ -218,7 +225,7 @@ impl Planner<'_> {
         open: impl Fn(SiteId, SiteId) -> bool,
     ) -> Option<Path> {
         let taste = |to| salt.filter(|_| to != trip.to).map_or(Span::ZERO, |salt| taste(salt, to));
-        let in_time = |path: &Path| self.table.delay(path) + trip.access <= limit;
+        let in_time = |path: &Path| self.journey(trip, path) <= limit;
         let cheapest = self.find(trip, &open, |link, to| self.cost(link) + wariness(link) + taste(to))?;
         if in_time(&cheapest) { Some(cheapest) } else { self.quickest(trip, &open).filter(in_time) }
     }
@@ -278,6 +285,7 @@ mod tests {
             to: SiteId(1),
             admitted: false,
             access: Span::from_millis(20),
+            burst: Span::ZERO,
         };
         let full = |resource, _: Option<&Path>| {
             full.iter().any(|&(a, b)| resource == Resource::Link(SiteId(a), SiteId(b)))

@@ -35,6 +35,9 @@ const RETRY_AFTER: Span = Span::from_secs(5);
 const TURN: Span = Span::from_micros(50);
 const SAVED_TURNS: Span = Span::from_millis(50);
 
+/// A key frame with its headers, and half of another that happens to be ahead of it.
+const KEY_FRAME_BITS: u64 = 375_000;
+
 /// What stewards have lately said is full. One call's answer saves the others a round trip.
 #[derive(Default)]
 pub(super) struct Shortages(FxHashMap<(Resource, Class, Option<Path>), Instant>);
@@ -175,12 +178,18 @@ impl Host {
 
     pub fn trip(&self, cx: &Context, to: SiteId) -> Trip {
         let access = self.access_delay(cx) + self.contact.peer.map_or(Span::ZERO, |peer| peer.access);
+        // Links differ, but the direct one is a fair sample of those that the call may take.
+        let capacity = cx.switch.directory.capacity(cx.switch.me.site, to);
         Trip {
             call: self.pass.leg.call,
             from: cx.switch.me.site,
             to,
             admitted: self.course.is_some(),
             access,
+            burst: match self.pass.class {
+                Class::Audio => Span::ZERO,
+                Class::Video => Span(KEY_FRAME_BITS * 1_000_000 / capacity.0.max(1)),
+            },
         }
     }
 

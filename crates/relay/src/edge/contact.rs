@@ -108,8 +108,11 @@ impl Host {
                     .chain(standby)
                     .for_each(|relay| cx.switch.tell(cx.now, relay, Signal::Hello(hello)));
             }
-            let has_fled_too = |peer: Hello| self.is_away(cx) && peer.location.edge.site == self.home();
-            if is_due && (self.contact.peer.is_none_or(has_fled_too) || self.contact.tries > 1) {
+            // What drove this party from a site drove the other too, and one that is away may have gone home.
+            let may_have_moved = |Hello { location: Location { edge, .. }, .. }| {
+                edge.site != self.pass.homes[1] || (self.is_away(cx) && edge.site == self.home())
+            };
+            if is_due && (self.contact.peer.is_none_or(may_have_moved) || self.contact.tries > 1) {
                 for site in self.meeting_places(cx) {
                     cx.switch.signal(cx.now, site, Address::Role(hello.leg.call.0), Signal::Seek(hello));
                 }

@@ -3,7 +3,7 @@
 //! It leaves a bad primary at once, for the backup whose room it holds already, and asks for a new
 //! backup afterwards. Every other move waits for a grant, and waits longer each time the leg was displaced.
 
-use routing::Trip;
+use routing::{Resource, Trip};
 use serde::{Deserialize, Serialize};
 use wire::{Class, Instant, Path, Route, SiteId, Span};
 
@@ -260,8 +260,14 @@ impl Host {
                 .any(|own| own == resource)
                 && !self.asking.was_denied()
         };
+        // A lot says which of a congested link's own calls may stay, or come back. It invites no others.
+        let is_closed = |resource| {
+            matches!(resource, Resource::Link(from, to) if planner.table.said(from, to).shed.percent > 0)
+                && ![primary, course.home.unwrap_or_default()].iter().flat_map(routing::resources).any(|it| it == resource)
+        };
         let is_full = |resource, backup_of: Option<&Path>| {
-            cx.desk.shortages.of(self.pass.class)(resource, backup_of) && !is_own(resource)
+            (cx.desk.shortages.of(self.pass.class)(resource, backup_of) && !is_own(resource))
+                || (backup_of.is_none() && is_closed(resource))
         };
         let route = planner.route(trip, is_full).ok();
         let route = route.filter(|route| {

@@ -126,9 +126,9 @@ impl Steward {
     }
 
     /// One of this site's links has failed, or has come back.
-    pub fn on_upheaval(&mut self, now: Instant) {
+    pub fn on_upheaval(&mut self, now: Instant, from: SiteId, to: SiteId) {
         if let Some(office) = &mut self.office {
-            office.precedence.stir(now);
+            office.precedence.on_upheaval(now, routing::Resource::Link(from, to));
         }
     }
 

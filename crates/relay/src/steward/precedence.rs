@@ -34,19 +34,22 @@ pub(super) enum Turn {
 pub(super) struct Precedence {
     turmoil_until: Instant,
     wanted: BTreeMap<Resource, Instant>,
+    /// Gateways send frames round a link that has only just healed, and a new call's would have no room there.
+    healing: BTreeMap<Resource, Instant>,
 }
 
 impl Precedence {
-    /// A link has failed or come back, or a call has been stranded.
-    pub fn stir(&mut self, now: Instant) {
+    /// One of this site's links has failed, or has come back.
+    pub fn on_upheaval(&mut self, now: Instant, link: Resource) {
         self.turmoil_until = now + TURMOIL;
+        self.healing.insert(link, now + TURMOIL);
     }
 
     /// Notes what the ledgers made of `ask`, and says whether that stands.
     pub fn review(&mut self, now: Instant, ask: &Ask, short: Vec<Shortage>, books: &Books, switch: &Switch) -> Turn {
         match (ask.claimant, short.is_empty()) {
             (Claimant::New, true) => return self.turn_of_newcomer(now, ask, books, switch),
-            (Claimant::Stranded, true) => self.stir(now),
+            (Claimant::Stranded, true) => self.turmoil_until = now + TURMOIL,
             (Claimant::Stranded, false) => {
                 self.wanted.extend(short.iter().map(|shortage| (shortage.resource, now + WAITING_LIST)));
             }
@@ -73,9 +76,10 @@ impl Precedence {
             let mut balances = books.balances(&switch.directory, &switch.table).into_iter();
             balances.any(|it| it.primary > it.capacity.scaled(SLACK_FILL) && used.iter().any(|&(_, own)| own == it.resource))
         };
+        let is_healing = || used.iter().any(|(_, own)| self.healing.get(own).is_some_and(|&until| now < until));
         match () {
             () if !short.is_empty() => Turn::Never(short),
-            () if now < self.turmoil_until && is_tight() => Turn::Later,
+            () if now < self.turmoil_until && (is_healing() || is_tight()) => Turn::Later,
             () => Turn::Now,
         }
     }
