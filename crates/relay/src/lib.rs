@@ -309,6 +309,7 @@ impl Relay {
             Local::Digest(editions) => {
                 self.sharing.on_digest(now, switch, from, &editions, self.steward.is_in_office())
             }
+            Local::Row(row) if self.steward.overrules(now, switch, &row) => {}
             Local::Row(row) => self.sharing.on_row(now, switch, &row),
         }
     }

@@ -87,8 +87,14 @@ impl Relay {
 
     /// The route that a new call from this site would ask for first.
     pub fn route_to(&self, to: SiteId) -> Option<Route> {
-        let trip =
-            Trip { call: CallId(0), from: self.switch.me.site, to, admitted: false, access: Span::ZERO, burst: Span::ZERO };
+        let trip = Trip {
+            call: CallId(0),
+            from: self.switch.me.site,
+            to,
+            admitted: false,
+            access: Span::ZERO,
+            burst: Span::ZERO,
+        };
         self.switch.planner().route(trip, |_, _| false).ok()
     }
 

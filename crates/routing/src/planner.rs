@@ -173,8 +173,10 @@ impl Planner<'_> {
     /// The best path on which anything would arrive in time, whatever room it has.
     pub fn any_path(&self, trip: Trip) -> Option<Path> {
         let quickest = || self.quickest(trip, |_, _| true);
+        // An admitted caller may yet shorten its access leg by changing edge.
+        let access = if trip.admitted { Span::ZERO } else { trip.access };
         self.search(trip, USABLE, None, |_, _| true)
-            .or_else(|| quickest().filter(|path| self.table.delay(path) <= REACH))
+            .or_else(|| quickest().filter(|path| self.table.delay(path) + access <= REACH))
     }
 
     /// A backup for `primary`: `Ok(None)` if the world has none, and an error if it has no room for one.

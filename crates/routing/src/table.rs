@@ -1,7 +1,7 @@
 //! Every relay's copy of the world's link state: one row for each site, written only by that site.
 
 use serde::{Deserialize, Serialize};
-use wire::{Path, SiteId, Span};
+use wire::{Path, RelayId, SiteId, Span};
 
 use crate::{Condition, Reading, Standing};
 
@@ -14,6 +14,14 @@ pub struct Row {
     pub edition: u64,
     /// By the far site's number.
     pub links: Vec<Condition>,
+}
+
+impl Row {
+    /// The edition that `author` writes after `last`. Two relays that both take themselves for the steward
+    /// never write the same one, so a difference is never applied to a row that it was not taken from.
+    pub fn edition_after(last: u64, author: RelayId) -> u64 {
+        (last | u64::from(u8::MAX)).saturating_add(1 + u64::from(author.index))
+    }
 }
 
 /// The difference between two editions of a row, which is how link state travels inside a site.

@@ -77,3 +77,39 @@ fn media_flows_within_a_second_of_the_only_timely_path_healing() {
     let report = run(include_str!("found/waiting-on-a-late-path.toml"));
     assert!(report.get("gap_ms.max").unwrap().as_f64().unwrap() < 3_880.0 + 1_000.0, "{report}");
 }
+
+/// An isolated relay made itself steward and wrote that every link was down. Back among its mates it went on
+/// believing that, since the true steward's edition had the same number.
+#[test]
+fn what_a_relay_wrote_while_it_was_cut_off_is_forgotten_when_it_returns() {
+    let report = run(include_str!("found/row-written-alone.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// The callers of a dark site overfilled a link for a moment, and their parity against that loss kept it overfilled.
+#[test]
+fn callers_stop_their_parity_when_it_is_what_fills_the_link() {
+    let report = run(include_str!("found/parity-fills-the-link.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// When a partition healed, new calls were given the room before those that had been cut off could ask for it.
+#[test]
+fn calls_that_a_failure_stranded_get_room_before_new_ones() {
+    let report = run(include_str!("found/new-calls-after-a-partition.toml"));
+    assert_eq!(report.promises.admission, Verdict::Held, "{report}");
+}
+
+/// Shedding had made room in a congested link's ledger, and a call that was well elsewhere moved there.
+#[test]
+fn a_congested_link_draws_no_call_that_was_not_on_it() {
+    let report = run(include_str!("found/drawn-to-a-congested-link.toml"));
+    assert_eq!(report.promises.admission, Verdict::Held, "{report}");
+}
+
+/// A video call overflowed onto two thin links, which were quick enough for all but its key frames.
+#[test]
+fn a_video_call_is_not_sent_where_its_key_frames_would_be_slow() {
+    let report = run(include_str!("found/key-frames-on-a-long-path.toml"));
+    assert_eq!(report.promises.admission, Verdict::Held, "{report}");
+}

@@ -205,7 +205,14 @@ impl Host {
         };
         let asking = &mut self.asking;
         asking.attempt = asking.attempt.wrapping_add(1);
-        let ask = Ask { leg: self.pass.leg, attempt: asking.attempt, class: self.pass.class, route, held, claimant };
+        let ask = Ask {
+            leg: self.pass.leg,
+            attempt: asking.attempt,
+            class: self.pass.class,
+            route,
+            held,
+            claimant,
+        };
         let unanswered = ask.sites();
         if unanswered.is_empty() {
             return self.on_grant(cx, route);

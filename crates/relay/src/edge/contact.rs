@@ -43,6 +43,8 @@ pub(super) struct Contact {
     version: u32,
     /// The other edge has this version.
     pub is_known: bool,
+    /// What it knows of the other party is from a ticket or a meeting place.
+    is_hearsay: bool,
     owes_answer: bool,
     tries: u8,
     next_try: Instant,
@@ -54,6 +56,7 @@ impl Contact {
             peer,
             version: cx.roll() as u32,
             is_known: false,
+            is_hearsay: true,
             owes_answer: false,
             tries: 0,
             next_try: cx.now,
@@ -81,7 +84,7 @@ impl Host {
         let has_moved =
             known.is_none_or(|known| (known.location, known.epoch) != (hello.location, hello.epoch));
         let contact = &mut self.contact;
-        contact.peer = Some(hello);
+        (contact.peer, contact.is_hearsay) = (Some(hello), !first_hand);
         if first_hand && hello.heard == Some(contact.version) {
             contact.is_known = true;
         } else if has_moved {
@@ -110,7 +113,8 @@ impl Host {
             }
             // What drove this party from a site drove the other too, and one that is away may have gone home.
             let may_have_moved = |Hello { location: Location { edge, .. }, .. }| {
-                edge.site != self.pass.homes[1] || (self.is_away(cx) && edge.site == self.home())
+                (self.contact.is_hearsay && edge.site != self.pass.homes[1])
+                    || (self.is_away(cx) && edge.site == self.home())
             };
             if is_due && (self.contact.peer.is_none_or(may_have_moved) || self.contact.tries > 1) {
                 for site in self.meeting_places(cx) {

@@ -161,7 +161,10 @@ impl Host {
             self.seek_lodging(cx);
         }
         // Until the other party's edge hears of it, the call can't be admitted.
-        if let Some(next) = self.awaits_lodging().filter(|_| self.contact.peer.is_none_or(|peer| peer.stage == Stage::Waiting)) {
+        if let Some(next) = self
+            .awaits_lodging()
+            .filter(|_| self.contact.peer.is_none_or(|peer| peer.stage == Stage::Waiting))
+        {
             return Some(next);
         }
         match self.stage {

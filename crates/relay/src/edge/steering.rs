@@ -263,7 +263,10 @@ impl Host {
         // A lot says which of a congested link's own calls may stay, or come back. It invites no others.
         let is_closed = |resource| {
             matches!(resource, Resource::Link(from, to) if planner.table.said(from, to).shed.percent > 0)
-                && ![primary, course.home.unwrap_or_default()].iter().flat_map(routing::resources).any(|it| it == resource)
+                && ![primary, course.home.unwrap_or_default()]
+                    .iter()
+                    .flat_map(routing::resources)
+                    .any(|it| it == resource)
         };
         let is_full = |resource, backup_of: Option<&Path>| {
             (cx.desk.shortages.of(self.pass.class)(resource, backup_of) && !is_own(resource))

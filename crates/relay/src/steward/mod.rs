@@ -51,10 +51,13 @@ struct Office {
     known_edition: u64,
     /// No edition is published before this.
     paced_until: Instant,
+    /// Until then it keeps its editions to itself.
+    mute_until: Instant,
     /// When those that were published will have been paid for.
     paid_by: Instant,
     next_edition: Instant,
     has_news: bool,
+    has_published: bool,
     next_sweep: Instant,
 }
 
@@ -95,6 +98,16 @@ impl Steward {
             }
         }
         office.survey(now, switch);
+    }
+
+    /// Whether `row` is a mate's idea of this site's links, which this steward knows better. It is outbid.
+    pub fn overrules(&mut self, now: Instant, switch: &Switch, row: &Row) -> bool {
+        let knows_better =
+            row.site == switch.me.site && self.office.as_ref().is_some_and(|it| it.has_published);
+        if knows_better {
+            self.on_outdated(now, row.edition);
+        }
+        knows_better
     }
 
     pub fn on_outdated(&mut self, now: Instant, edition: u64) {
@@ -170,7 +183,8 @@ impl Steward {
         office.next_edition = now + if has_news { ECHO } else { quiet_gap };
 
         let site = switch.me.site;
-        let edition = switch.table.edition(site).max(office.known_edition).saturating_add(1);
+        let edition = Row::edition_after(switch.table.edition(site).max(office.known_edition), switch.me);
+        office.has_published = true;
         let mut row = Row { site, edition, links: office.survey.conditions() };
         for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut row.links) {
             match link.standing {
@@ -184,6 +198,13 @@ impl Steward {
                 }
                 _ => {}
             }
+        }
+        // It is far likelier that this relay is cut off than that all the others have died. Its mates have
+        // a steward then, and what this one wrote would be taken for news when it came back.
+        if now < office.mute_until {
+            switch.table.insert(&row);
+            office.next_edition = office.next_edition.min(office.mute_until);
+            return;
         }
         sharing.learn(now, switch, &row);
         let row = wire::encode(&row);
@@ -220,14 +241,19 @@ impl Office {
             precedence: Precedence::default(),
             known_edition: 0,
             paced_until: now,
+            mute_until: now,
             paid_by: now,
             next_edition: now + HESITATION,
             has_news: false,
+            has_published: false,
             next_sweep: now,
         }
     }
 
     fn survey(&mut self, now: Instant, switch: &Switch) {
+        if switch.neighbours.is_alone() {
+            self.mute_until = now + HESITATION;
+        }
         let credit = |gateway| match switch.neighbours.tier(now, gateway) {
             Tier::Silent | Tier::Down => None,
             tier => Some(u8::from(tier == Tier::Lossy)),

@@ -46,7 +46,14 @@ impl Precedence {
     }
 
     /// Notes what the ledgers made of `ask`, and says whether that stands.
-    pub fn review(&mut self, now: Instant, ask: &Ask, short: Vec<Shortage>, books: &Books, switch: &Switch) -> Turn {
+    pub fn review(
+        &mut self,
+        now: Instant,
+        ask: &Ask,
+        short: Vec<Shortage>,
+        books: &Books,
+        switch: &Switch,
+    ) -> Turn {
         match (ask.claimant, short.is_empty()) {
             (Claimant::New, true) => return self.turn_of_newcomer(now, ask, books, switch),
             (Claimant::Stranded, true) => self.turmoil_until = now + TURMOIL,
@@ -62,7 +69,9 @@ impl Precedence {
         let here = switch.me.site;
         // The way back uses the same links the other way, and it is their near ends that answer for them.
         let used = routing::resources(&ask.route.primary).filter_map(|resource| match resource {
-            Resource::Link(from, to) if to == here && ask.held.is_none() => Some((resource, Resource::Link(to, from))),
+            Resource::Link(from, to) if to == here && ask.held.is_none() => {
+                Some((resource, Resource::Link(to, from)))
+            }
             _ => (resource.owner() == here).then_some((resource, resource)),
         });
         let used: Vec<_> = used.collect();
@@ -74,9 +83,12 @@ impl Precedence {
         let short: Vec<_> = taken.map(|&(resource, _)| Shortage { resource, role: Role::Primary }).collect();
         let is_tight = || {
             let mut balances = books.balances(&switch.directory, &switch.table).into_iter();
-            balances.any(|it| it.primary > it.capacity.scaled(SLACK_FILL) && used.iter().any(|&(_, own)| own == it.resource))
+            balances.any(|it| {
+                it.primary > it.capacity.scaled(SLACK_FILL) && used.iter().any(|&(_, own)| own == it.resource)
+            })
         };
-        let is_healing = || used.iter().any(|(_, own)| self.healing.get(own).is_some_and(|&until| now < until));
+        let is_healing =
+            || used.iter().any(|(_, own)| self.healing.get(own).is_some_and(|&until| now < until));
         match () {
             () if !short.is_empty() => Turn::Never(short),
             () if now < self.turmoil_until && (is_healing() || is_tight()) => Turn::Later,

@@ -133,6 +133,12 @@ impl Neighbours {
         best.2
     }
 
+    /// Whether this relay has mates, and hears neither them nor anyone else.
+    pub fn is_alone(&self) -> bool {
+        !self.mates.is_empty()
+            && self.mates.iter().chain(&self.across).all(|&it| self.health(it) >= Health::Silent)
+    }
+
     /// Whether most neighbours go on saying that they don't know this relay, as when it has been struck off.
     /// Its callers still reach it, so nothing else would tell them to leave.
     pub fn is_struck_off(&mut self, now: Instant) -> bool {
