@@ -138,6 +138,7 @@ impl Relay {
         self.steward.publish(now, &mut self.switch, &mut self.sharing);
         self.sharing.flush(now, &mut self.switch);
         self.edge.advance(now, &mut self.switch);
+        self.switch.pace(now);
         self.switch.replay(now);
         self.handle_signals(now);
 
@@ -191,7 +192,10 @@ impl Relay {
     }
 
     fn paced_deadline(&self) -> Instant {
-        self.switch.replay_deadline().min(self.switch.egress.deadline(self.now))
+        self.switch
+            .replay_deadline()
+            .min(self.switch.pace_deadline())
+            .min(self.switch.egress.deadline(self.now))
     }
 
     fn tick(&mut self, now: Instant) {
@@ -311,6 +315,7 @@ impl Relay {
             }
             Local::Row(row) if self.steward.overrules(now, switch, &row) => {}
             Local::Row(row) => self.sharing.on_row(now, switch, &row),
+            Local::Need { far, need, is_short } => switch.on_need(now, from, far, need, is_short),
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use routing::{Ask, Claims, Delta, Reading, Row, Shortage};
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Leg, RelayId, SiteId, mail};
+use wire::{CellId, Leg, Rate, RelayId, SiteId, mail};
 
 use crate::edge::Hello;
 use crate::switch::Burden;
@@ -65,6 +65,8 @@ pub(crate) enum Local {
     Digest(Vec<u64>),
     /// In answer to a digest.
     Row(Row),
+    /// Gateway to the other gateways of the link to `far`. One that `is_short` wants to hear their needs too.
+    Need { far: SiteId, need: Rate, is_short: bool },
 }
 
 impl Envelope {

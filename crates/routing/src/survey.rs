@@ -10,6 +10,10 @@ use crate::{Condition, Row, Shed, Standing};
 /// Gateways report each second, so a reading this old comes from one that has gone.
 const READING_LIFE: Span = Span::from_millis(3_500);
 
+/// A silence may be only a host that has stalled, until it has lasted this long. Stalls on a noisy one reach
+/// 150 ms, of which noticing takes 30. Gateways cover the wait by sending both over the link and round it.
+pub const STALL: Span = Span::from_millis(120);
+
 /// How long a link is unsettled after it fails. Each further failure doubles it, until a long calm.
 const FIRST_HOLD: Span = Span::from_secs(5);
 const LONGEST_HOLD: Span = Span::from_secs(80);
@@ -68,6 +72,8 @@ impl Reading {
 struct Link {
     readings: BTreeMap<RelayId, (Reading, Instant)>,
     published: Condition,
+    /// Since when some gateway has been unable to cross it.
+    failing_since: Option<Instant>,
     hold: Span,
     unsettled_until: Instant,
 }
@@ -76,6 +82,7 @@ struct Link {
 #[derive(Debug, Default)]
 pub struct Survey {
     links: BTreeMap<SiteId, Link>,
+    next_verdict: Option<Instant>,
 }
 
 impl Survey {
@@ -85,7 +92,10 @@ impl Survey {
             let hold = if published.standing == Standing::Unsettled { FIRST_HOLD } else { Span::ZERO };
             Link { published, hold, unsettled_until: now + hold, ..Link::default() }
         };
-        Self { links: (0..=u8::MAX).map(SiteId).zip(row.links.iter().map(link)).collect() }
+        Self {
+            links: (0..=u8::MAX).map(SiteId).zip(row.links.iter().map(link)).collect(),
+            next_verdict: None,
+        }
     }
 
     /// Takes a reading. If it is bad news, returns the other gateways, who should look for themselves.
@@ -110,15 +120,26 @@ impl Survey {
         capacity: impl Fn(SiteId) -> Rate,
     ) -> bool {
         let (mut urgent, sites) = (false, self.links.len());
+        self.next_verdict = None;
         for (&far, link) in &mut self.links {
             // What a gateway said before it fell silent must not count again when it returns.
             link.readings.retain(|&gateway, (_, at)| now - *at < READING_LIFE && credit(gateway).is_some());
-            if let Some(condition) = link.merge(&credit, capacity(far)) {
-                let before = link.published;
+            let verdict = link.verdict(now);
+            let (before, Some(condition)) = (link.published, link.merge(&credit, capacity(far))) else {
+                continue;
+            };
+            if before.works() && !condition.works() && now < verdict {
+                self.next_verdict = Some(self.next_verdict.map_or(verdict, |next| next.min(verdict)));
+            } else {
                 urgent |= link.publish(now, condition) && !Reading::can_wait(link.published, before, sites);
             }
         }
         urgent
+    }
+
+    /// When [`Self::update`] may find a link down with no further reading.
+    pub fn deadline(&self) -> Instant {
+        self.next_verdict.unwrap_or(Instant::NEVER)
     }
 
     /// The row, by far site.
@@ -131,6 +152,13 @@ impl Survey {
 }
 
 impl Link {
+    /// When its trouble will have outlasted a stall. News of a failure moves every call, and can't be taken back.
+    fn verdict(&mut self, now: Instant) -> Instant {
+        let is_failing = self.readings.values().any(|(reading, _)| !reading.condition.works());
+        self.failing_since = is_failing.then(|| self.failing_since.unwrap_or(now));
+        self.failing_since.unwrap_or(now) + STALL
+    }
+
     /// A link is down only when no gateway can cross it: evict slowly.
     fn merge(&self, credit: impl Fn(RelayId) -> Option<u8>, capacity: Rate) -> Option<Condition> {
         let heard =
@@ -184,6 +212,11 @@ mod tests {
         /// Gateway `index` reads the link at `second`; gives the standing that is then published.
         fn reads(&mut self, second: u64, index: u8, up: bool) -> Standing {
             let now = Instant(second * 1_000_000);
+            let standing = self.reads_at(now, index, up);
+            if up { standing } else { self.reads_at(now + STALL, index, up) }
+        }
+
+        fn reads_at(&mut self, now: Instant, index: u8, up: bool) -> Standing {
             let condition = if up { Condition::up(Span::from_millis(30), 0.0, 0.0) } else { Condition::DOWN };
             self.0.record(
                 now,
@@ -202,6 +235,14 @@ mod tests {
         site.reads(0, 1, true);
         assert_eq!(site.reads(1, 0, false), Standing::Up);
         assert_eq!(site.reads(1, 1, false), Standing::Down);
+    }
+
+    #[test]
+    fn a_silence_no_longer_than_a_stall_is_no_news() {
+        let mut site = Site(Survey::default());
+        let story = [(0, true), (1_000, false), (1_110, true), (1_200, false), (1_319, false)];
+        assert_eq!(story.map(|(ms, up)| site.reads_at(Instant(ms * 1_000), 0, up)), [Standing::Up; 5]);
+        assert_eq!(site.0.deadline(), Instant(1_320_000));
     }
 
     #[test]

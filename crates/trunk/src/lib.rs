@@ -95,12 +95,16 @@ pub struct Quality {
     pub health: Health,
     /// When the trunk last came back from silence, or got a new session.
     pub since: Instant,
+    /// When it fell silent; never, if it is not.
+    pub silent_since: Instant,
     /// The path's own round trip, without queues or the wait for an acknowledgement.
     pub rtt: Span,
     /// The share of datagrams lost on the way out, before repair.
     pub loss: f32,
     /// What was sent lately, with every header.
     pub sent: Rate,
+    /// The low bits of the total of bytes that its session has sent, likewise.
+    pub bytes: u32,
     /// When the last authentic datagram came.
     pub heard: Instant,
     /// When the newest acknowledged datagram was sent.

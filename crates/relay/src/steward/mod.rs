@@ -168,11 +168,16 @@ impl Steward {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.office.as_ref().map_or(Instant::NEVER, |office| office.next_edition)
+        self.office
+            .as_ref()
+            .map_or(Instant::NEVER, |office| office.next_edition.min(office.survey.deadline()))
     }
 
     /// Sends this site's row to every other steward, if an edition is due.
     pub fn publish(&mut self, now: Instant, switch: &mut Switch, sharing: &mut Sharing) {
+        if let Some(office) = self.office.as_mut().filter(|office| now >= office.survey.deadline()) {
+            office.survey(now, switch);
+        }
         let Some(office) = self.office.as_mut().filter(|office| now >= office.next_edition) else { return };
         let sites: Vec<SiteId> = switch.directory.sites.keys().copied().collect();
         let quiet_gap = QUIET_GAP.max(QUIET_GAP_PER_SITE * sites.len() as u64);

@@ -1,5 +1,6 @@
 //! The next step for one frame.
 
+use routing::Table;
 use trunk::{Health, Parcel, Peer};
 use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span};
 
@@ -30,6 +31,15 @@ impl Frame<'_> {
             Address::Relay(_) | Address::Role(_) => self.born.0,
         };
         routing::flow(key, self.header.path.sites()[0])
+    }
+
+    /// The last moment at which it is any use at the site `ahead` places along its path.
+    pub(super) fn due(&self, now: Instant, table: &Table, ahead: usize) -> Instant {
+        if !self.header.kind.is_media() {
+            return now + SIGNAL_PATIENCE;
+        }
+        let beyond = self.header.path.links().skip(ahead).map(|(from, to)| table.said(from, to).delay());
+        self.born + LIFETIME - ACCESS_DELAY - beyond.sum::<Span>()
     }
 
     /// This frame after one more departure from its plan, unless it has had too many.
@@ -157,31 +167,9 @@ impl Switch {
         let second_hand = frame.via.site == self.me.site && frame.via != self.me;
         let frame = if second_hand { frame.diverted() } else { Some(frame) };
         match (gateway.filter(|&gateway| self.neighbours.health(gateway) < Health::Down), frame) {
-            (Some(gateway), Some(frame)) => self.pass(now, gateway, frame, self.due(now, &frame, 0)),
+            (Some(gateway), Some(frame)) => self.pass(now, gateway, frame, frame.due(now, &self.table, 0)),
             _ => false,
         }
-    }
-
-    /// Sends over the link itself. A frame that also went round it is not worth repairing.
-    fn send_across(&mut self, now: Instant, mut frame: Frame, next: SiteId, repair: bool) -> bool {
-        let link = &mut self.links[next.index()];
-        if !self.egress.fits(&frame.header) || !link.takes(now, &frame) {
-            self.counters.shed += 1;
-            return false;
-        }
-        let far = link.far_gateway(&mut frame, self.policy.braid);
-        let due = if repair { self.due(now, &frame, 1) } else { now };
-        self.pass(now, far, frame, due)
-    }
-
-    /// The last moment at which a frame is any use at the site `ahead` places along its path.
-    fn due(&self, now: Instant, frame: &Frame, ahead: usize) -> Instant {
-        if !frame.header.kind.is_media() {
-            return now + SIGNAL_PATIENCE;
-        }
-        let beyond =
-            frame.header.path.links().skip(ahead).map(|(from, to)| self.table.said(from, to).delay());
-        frame.born + LIFETIME - ACCESS_DELAY - beyond.sum::<Span>()
     }
 
     /// Puts a frame on the trunk to a neighbour.
@@ -215,7 +203,7 @@ impl Switch {
         if standby_is_fitter && self.turn(now, frame) {
             return true;
         }
-        self.pass(now, edge, frame, self.due(now, &frame, 0))
+        self.pass(now, edge, frame, frame.due(now, &self.table, 0))
     }
 
     fn deliver(&mut self, now: Instant, frame: Frame, leg: Leg) -> bool {
@@ -240,7 +228,7 @@ impl Switch {
 
     fn reach_relay(&mut self, now: Instant, frame: Frame, relay: RelayId) -> bool {
         if relay != self.me {
-            return self.pass(now, relay, frame, self.due(now, &frame, 0));
+            return self.pass(now, relay, frame, frame.due(now, &self.table, 0));
         }
         match wire::decode(frame.body) {
             Ok(envelope) if frame.header.kind == Kind::Signal => self.inbox.push_back(envelope),

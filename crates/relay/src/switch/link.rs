@@ -5,7 +5,9 @@ use trunk::{Peer, Quality};
 use wire::{Address, Directory, Header, Instant, Kind, Rate, RelayId, SiteId, Span};
 
 use super::burden::Dealer;
-use super::{Cached, Frame, Neighbours, Room, Tier};
+use super::gate::Gate;
+use super::shares::Shares;
+use super::{Cached, Frame, Neighbours, Tier};
 
 /// Choices are made again at every change of health, and this often for the sake of probation.
 const CHOICE_LIFE: Span = Span::from_millis(250);
@@ -28,6 +30,9 @@ const STRAND: Span = Span::from_millis(20);
 /// A sign of congestion tells of what was sent up to a round trip and this long ago.
 const SIGN_AGE: Span = Span::from_millis(200);
 
+/// The gateways pace their frames to this share of the link, so that its queue drains if they are a little out.
+const FILL: f64 = 0.99;
+
 /// How many different detours a link's traffic is spread over.
 pub(super) const DETOURS: usize = 4;
 
@@ -35,11 +40,11 @@ pub(super) const DETOURS: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Trust {
     Clear,
-    /// A far gateway is silent, and it is too soon to know whether it or the link has failed.
+    /// A far gateway is silent, and it is too soon to know whether it or the link has failed, or only stalled.
     Doubted,
     /// It answers again, but only just.
     Resting,
-    /// No far gateway answers.
+    /// No far gateway has answered for longer than a stall lasts.
     Cut,
 }
 
@@ -58,9 +63,9 @@ pub(crate) struct Link {
     choice: Choice,
     doubted_since: Option<Instant>,
     resting_until: Instant,
-    /// This gateway's share of it.
-    share: Room,
-    /// When it was last sent a frame that a failure had driven here, and one that it had turned away.
+    pub(super) gate: Gate,
+    pub(super) shares: Shares,
+    /// When it was last sent video that no room was ever held for, and one that it had turned away.
     last_burst: Instant,
     pub(super) last_stuck: Instant,
     pub(super) detours: Option<Box<[Cached; DETOURS]>>,
@@ -78,6 +83,10 @@ struct Choice {
     /// The hop is long, and the far gateways have room for the strands that they must pass to each other.
     is_braided: bool,
     dealer: Dealer,
+    /// When the last far gateway was, or will be, given up.
+    cut_at: Option<Instant>,
+    /// The other gateways at this end, but for those that have been given up.
+    siblings: Vec<RelayId>,
     /// This relay's place among the near gateways, if each of them keeps to one far gateway.
     partner: Option<usize>,
 }
@@ -105,7 +114,7 @@ impl Link {
         if now < self.choice.until {
             return;
         }
-        let was_cut = !self.choice.far_tier.answers();
+        let was_cut = self.is_given_up(now);
         let choice = &mut self.choice;
         choice.until = now + CHOICE_LIFE;
         best_of(&self.near, now, neighbours, &mut choice.near);
@@ -123,14 +132,55 @@ impl Link {
         let paired = !self.far.whole_site && choice.near.len() >= choice.far.len();
         choice.partner =
             paired.then(|| choice.near.iter().position(|&near| near == me).unwrap_or(me.index.into()));
-        let share = self.capacity / choice.near.len() as u64;
-        self.share.resize(match self.offloaded {
-            (Rate::ZERO, _) => share,
-            (sent, kept) => (share - sent).min(share.scaled(kept)),
-        });
+        let given_up = |&relay: &RelayId| neighbours.given_up_at(relay);
+        choice.cut_at = self.far.ranked.iter().map(given_up).max().filter(|_| !choice.far_tier.answers());
+        choice.siblings.clear();
+        choice.siblings.extend(self.near.ranked.iter().filter(|&near| *near != me && now < given_up(near)));
+        choice.until = choice.siblings.iter().map(given_up).fold(choice.until, Ord::min);
         if was_cut && choice.far_tier.answers() && self.doubted_since.is_some() {
             self.resting_until = now + REST;
         }
+        self.divide(now, neighbours);
+    }
+
+    /// What the gateways together may put on it.
+    fn usable(&self) -> Rate {
+        self.capacity.scaled(FILL)
+    }
+
+    /// Works out this gateway's share again.
+    pub(super) fn divide(&mut self, now: Instant, neighbours: &Neighbours) {
+        let (usable, Choice { near, siblings, .. }) = (self.usable(), &self.choice);
+        self.gate.is_blind = self.offloaded.0 > Rate::ZERO;
+        match self.offloaded {
+            (Rate::ZERO, _) => {
+                let even = usable / self.near.width.min(siblings.len() + 1) as u64;
+                self.gate.resize(now, self.shares.divide(usable, siblings, neighbours), even);
+            }
+            (sent, kept) => {
+                let even = usable / near.len() as u64;
+                let left = (even - sent).min(even.scaled(kept));
+                self.gate.resize(now, left, left);
+            }
+        }
+    }
+
+    /// Charges the gate with what the trunks have really sent, if it is time to.
+    pub(super) fn audit(&mut self, now: Instant, neighbours: &Neighbours) {
+        if self.gate.is_audit_due(now) {
+            let trunks = self.far.ranked.iter().filter_map(|&far| neighbours.quality(far));
+            let unforeseen = self.gate.audit(now, trunks.fold(0, |sum, trunk| sum.wrapping_add(trunk.bytes)));
+            self.shares.note_taken(now, unforeseen);
+        }
+    }
+
+    pub(super) fn siblings(&self) -> &[RelayId] {
+        &self.choice.siblings
+    }
+
+    /// Whether it is time to tell the siblings of this gateway's need again.
+    pub(super) fn may_ask(&mut self, now: Instant) -> bool {
+        self.shares.may_ask(now, self.choice.siblings.len())
     }
 
     /// The trunk to `far` has fallen silent. Its siblings are asked at once whether the link has too.
@@ -150,7 +200,7 @@ impl Link {
 
     pub(super) fn trust(&mut self, now: Instant, neighbours: &Neighbours) -> Trust {
         if self.is_cut() {
-            return Trust::Cut;
+            return if self.is_given_up(now) { Trust::Cut } else { Trust::Doubted };
         }
         let mut trunks = self.far.ranked.iter().filter_map(|&far| neighbours.quality(far));
         self.doubted_since.take_if(|since| trunks.any(|trunk| trunk.confirmed >= *since));
@@ -163,6 +213,10 @@ impl Link {
 
     pub(super) fn is_cut(&self) -> bool {
         self.is_served && !self.choice.far_tier.answers()
+    }
+
+    fn is_given_up(&self, now: Instant) -> bool {
+        self.choice.cut_at.is_some_and(|at| now >= at)
     }
 
     /// Whether this relay has no trunk at all over a link that it serves, as when it has just started.
@@ -211,18 +265,19 @@ impl Link {
         self.relief.congested(now, Sign { delivered, rtt, after_burst, is_stuck, loss });
     }
 
-    /// Counts a frame against this gateway's share of the link, unless it is spare and there is no room.
+    /// Whether a frame may cross. One that was admitted there always may.
     pub(super) fn takes(&mut self, now: Instant, frame: &Frame) -> bool {
-        let Frame { header, body, .. } = frame;
+        let header = &frame.header;
         // Audio on a detour has no other way, and is too little to be what congests a link.
         let is_dispensable = header.kind == Kind::Video || header.detours == 0;
-        if !self.share.fits(now, header) || (header.spare && is_dispensable && self.relief.is_cautious(now)) {
+        if !self.gate.admits(now, header) || (header.spare && is_dispensable && self.relief.is_cautious(now))
+        {
             return false;
         }
-        if header.spare && header.kind == Kind::Video {
+        // A replay is over too soon to be worth waiting out, and after a stall there is always one.
+        if header.spare && header.kind == Kind::Video && header.detours == 0 {
             self.last_burst = now;
         }
-        self.share.spend(now, body);
         true
     }
 }

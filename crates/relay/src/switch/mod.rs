@@ -3,6 +3,7 @@
 //!
 //! - `forward`: the next step for one frame
 //! - `link`: the gateways of one link, and whether it can be trusted
+//! - `pacing`, `gate`, `shares`: the way onto a link, which no burst can overfill
 //! - `detour`: the way round a link that can't
 //! - `silence`: what happens when a neighbour goes silent
 //! - `egress`: who goes first when this relay's own way out is full
@@ -13,9 +14,11 @@ mod census;
 mod detour;
 mod egress;
 mod forward;
+mod gate;
 mod link;
 mod neighbours;
-mod room;
+mod pacing;
+mod shares;
 mod silence;
 
 use std::collections::VecDeque;
@@ -33,7 +36,6 @@ use self::egress::Egress;
 pub(crate) use self::forward::Frame;
 pub(crate) use self::link::Link;
 pub(crate) use self::neighbours::{Neighbours, Tier};
-use self::room::Room;
 use self::silence::Backlog;
 use crate::signal::{Envelope, Signal};
 use crate::{Counters, Event, Notice, Policy};
@@ -75,6 +77,8 @@ pub(crate) struct Switch {
     /// That of this site.
     pub tariff: SiteTariff,
     backlog: Backlog,
+    /// The links at whose gates frames wait.
+    paced: Vec<SiteId>,
     signal_paths: Cached,
 }
 
@@ -113,6 +117,7 @@ impl Switch {
             egress: Egress::default(),
             tariff: SiteTariff::default(),
             backlog: Backlog::default(),
+            paced: Vec::new(),
             signal_paths: Cached::default(),
         };
         switch.follow(now, directory);

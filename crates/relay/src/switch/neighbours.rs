@@ -108,6 +108,15 @@ impl Neighbours {
         if relay == self.me { Health::Good } else { self.endpoint.health(Peer::Relay(relay)) }
     }
 
+    /// When the silence of `relay` has lasted, or will have, for longer than a stall does.
+    pub fn given_up_at(&self, relay: RelayId) -> Instant {
+        match self.quality(relay) {
+            Some(trunk) if trunk.health < Health::Silent => Instant::NEVER,
+            Some(trunk) if trunk.health == Health::Silent => trunk.silent_since + routing::STALL,
+            _ => Instant(0),
+        }
+    }
+
     pub fn tier(&self, now: Instant, relay: RelayId) -> Tier {
         match self.health(relay) {
             Health::Down => Tier::Down,

@@ -1,6 +1,7 @@
 //! What happens when a neighbour goes silent: new frames avoid it at once, and those that it never
 //! acknowledged are forwarded again, as if they had only now arrived.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use trunk::{Health, Parcels, Peer, Repair};
@@ -96,6 +97,8 @@ impl Switch {
                 bytes: bytes.to_vec(),
                 avoids,
             }));
+            // The newest end every call's gap, and are the surest to be lost: of the oldest, often only the answer is.
+            frames.make_contiguous().sort_by_key(|frame| Reverse(frame.born));
             *per_turn = LEAST_PER_TURN.max(frames.len() / TURNS);
         }
     }
@@ -114,7 +117,11 @@ impl Switch {
             if let Ok((mut header, body)) = Header::decode(&bytes)
                 && (header.kind.is_media() || now - born < super::SIGNAL_PATIENCE * 2)
             {
-                header.spare = header.kind.is_media();
+                if header.kind.is_media() {
+                    // It ranks above frames that never had room, unless it was one of them.
+                    header.detours = header.detours.max(u8::from(!header.spare));
+                    header.spare = true;
+                }
                 let shed = self.counters.shed;
                 let frame = Frame { header, born, body, via: self.me };
                 let was_sent = match avoids {

@@ -50,18 +50,16 @@ impl<const MILLIS: u64> Meter<MILLIS> {
     }
 }
 
-/// The worst of something lately, fading.
+/// The worst of something lately. It holds for so many seconds, and then fades over half as many again.
 #[derive(Default)]
-pub struct Peak {
+pub struct Peak<const SECONDS: u64> {
     height: Span,
     at: Instant,
 }
 
-impl Peak {
-    /// It holds for the first and fades over the second: long enough to remember the worst of some
-    /// thirty bursts, short enough that one hiccup does not slow detection for long.
-    const HOLD: Span = Span::from_secs(4);
-    const FADE: Span = Span::from_secs(6);
+impl<const SECONDS: u64> Peak<SECONDS> {
+    const HOLD: Span = Span::from_secs(SECONDS);
+    const FADE: Span = Span::from_millis(SECONDS * 1_500);
 
     pub fn note(&mut self, now: Instant, height: Span) {
         if height > self.get(now) {

@@ -35,7 +35,8 @@ pub struct Sent {
 pub struct Flight {
     sent: VecDeque<Sent>,
     first: u64,
-    bytes: u32,
+    /// The low bits of the total of bytes sent.
+    pub bytes: u32,
     /// One more than the highest number acknowledged.
     answered: u64,
     /// When that datagram was sent.

@@ -249,9 +249,11 @@ impl Session {
         Quality {
             health,
             since,
+            silent_since: self.silent_since(),
             rtt: self.rtt.path,
             loss: self.loss.proven(),
             sent: self.steady_meter.rate(now),
+            bytes: self.flight.bytes,
             heard: self.heard,
             confirmed: self.flight.confirmed,
             queue: self.congestion().map_or(Span::ZERO, Congestion::queue),

@@ -32,7 +32,7 @@ pub struct Receipts {
     newest: u64,
     newest_at: Instant,
     count: u64,
-    reordering: Peak,
+    reordering: Peak<4>,
     /// Something has come since the last acknowledgement.
     news: bool,
     /// By when one must go, and what it would be for.

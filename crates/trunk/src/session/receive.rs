@@ -164,8 +164,8 @@ impl Session {
             && was_settled
             && now >= shared.stall.excuses_until
         {
-            let nothing_lost =
-                in_turn && ack.ranges(newest).next().is_some_and(|run| run.start <= unanswered.start);
+            // What was lost after the first of them is not why that one's answer is late.
+            let nothing_lost = in_turn && ack.ranges(newest).any(|run| run.contains(&unanswered.start));
             let outlook = outlook(self.side, &self.flight, &self.rtt, &self.loss);
             // One loss on a thin trunk makes its answer a whole packet late, but the witnesses allow for that.
             if nothing_lost || several_overdue {

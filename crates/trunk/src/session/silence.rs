@@ -98,7 +98,10 @@ pub struct Watch {
     pub silent_since: Option<Instant>,
     least_margin: Span,
     margin: Span,
-    allowance: Peak,
+    /// Long enough to remember the worst of some thirty bursts of loss.
+    for_bursts: Peak<4>,
+    /// A peer that is short of time is late again and again. One stall says nothing of the next second.
+    for_stalls: Peak<1>,
     answered_at: Instant,
     /// When anything that asks for an answer was last sent, and when a probe was.
     asked_at: Instant,
@@ -119,7 +122,8 @@ impl Watch {
             silent_since: None,
             least_margin: margin,
             margin,
-            allowance: Peak::default(),
+            for_bursts: Peak::default(),
+            for_stalls: Peak::default(),
             answered_at: now,
             asked_at: now,
             probed_at: Instant(0),
@@ -165,8 +169,14 @@ impl Watch {
     /// was lost, then that lateness is of our own making.
     pub fn note_lateness(&mut self, now: Instant, awaited: &Sent, outlook: &Outlook, nothing_lost: bool) {
         let late = now - outlook.expected(awaited).max(self.answered_at);
-        if late <= LONGEST_HICCUP && (nothing_lost || !self.followed_up) {
-            self.allowance.note(now, late.scaled(if nothing_lost { AFTER_DELAY } else { AFTER_LOSS }));
+        if late > LONGEST_HICCUP {
+            return;
+        }
+        if nothing_lost {
+            // One step for each stall: a false alarm is cheap, and a real failure found late is heard.
+            self.for_stalls.note(now, late.min(self.margin).scaled(AFTER_DELAY));
+        } else if !self.followed_up {
+            self.for_bursts.note(now, late.scaled(AFTER_LOSS));
         }
     }
 
@@ -174,7 +184,8 @@ impl Watch {
     pub fn note_answer(&mut self, now: Instant, sent: &Sent, scatter: Span) {
         (self.silent_since, self.suspicion, self.followed_up, self.answered_at) = (None, None, false, now);
 
-        self.margin = self.allowance.get(now).max(scatter).min(WIDEST_MARGIN).max(self.least_margin);
+        let allowance = self.for_bursts.get(now).max(self.for_stalls.get(now));
+        self.margin = allowance.max(scatter).min(WIDEST_MARGIN).max(self.least_margin);
         if sent.at >= self.run.0 {
             self.run.1 = 0;
         }

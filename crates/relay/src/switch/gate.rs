@@ -1,0 +1,226 @@
+//! The way onto a link, at one gateway.
+//!
+//! A backlog that a stall has released, a key frame, a replay or a second copy would fill the link's own queue,
+//! where it holds up audio and acknowledgements, looks like congestion, and in the end overflows. So that queue is
+//! kept short, and video waits here instead. The length of the wait says who may still join it, so what a
+//! failure or a false alarm adds can delay an admitted call by a bounded time, and can't cost it a packet.
+
+use std::collections::VecDeque;
+
+use wire::{Header, Instant, Kind, Rate, RelayId, Span};
+
+use super::Frame;
+
+/// What the gateways together let into the link's queue: half of the least that a trunk calls congestion.
+const DEPTH: Span = Span::from_millis(10);
+
+/// On a thin link, each may still send a small video frame in one go.
+const LEAST_DEPTH: u64 = 4_000;
+
+/// What went ahead of its turn is held against the gateway only as far as a link's queue could have kept it.
+const MEMORY: Span = Span::from_millis(100);
+
+/// After this long a frame goes whether or not there is room. Then more was admitted than the link has, and
+/// its own queue must show that, so that calls are moved.
+const LONGEST_WAIT: Span = Span::from_millis(150);
+
+/// A frame's header, and that of its parcel. Its part of a full datagram's is one byte in so many.
+const HEADERS: u64 = 36;
+const BYTES_PER_DATAGRAM_BYTE: u64 = 20;
+
+/// What it reckons to have sent is put right this often.
+const AUDIT_EVERY: Span = Span::from_millis(5);
+
+/// Waiting frames leave in batches, this far apart.
+const TURN: Span = Span::from_millis(1);
+
+/// What right a frame has to a link.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Right {
+    /// Its call was admitted there.
+    Admitted,
+    /// It is on its backup, whose room is held for one failure at a time. False alarms come several at once.
+    Backup,
+    /// It has none, but is replayed or sent round in place of a frame that had.
+    Rescued,
+    Spare,
+}
+
+impl Right {
+    /// It is turned away when the wait is this long. Audio is the last to yield.
+    fn patience(self, kind: Kind) -> Span {
+        let video = match self {
+            Self::Admitted => return Span(u64::MAX),
+            // Beside a replay, there is room for a stall of the usual length.
+            Self::Backup => Span::from_millis(110),
+            // A cut loses half a round trip of frames, and the time taken to notice it.
+            Self::Rescued => Span::from_millis(60),
+            Self::Spare => Span::from_millis(15),
+        };
+        if kind == Kind::Video { video } else { video + Span::from_millis(15) }
+    }
+}
+
+/// A frame that waits for its turn.
+pub(super) struct Waiting {
+    header: Header,
+    born: Instant,
+    body: Vec<u8>,
+    via: RelayId,
+    leaves_by: Instant,
+    /// No copy of it went another way.
+    pub is_only_copy: bool,
+}
+
+impl Waiting {
+    pub fn frame(&self) -> Frame<'_> {
+        Frame { header: self.header, born: self.born, body: &self.body, via: self.via }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Gate {
+    /// Most of the link's load is offloaded, and passes no gate. So nothing waits here; spare frames are only kept out.
+    pub is_blind: bool,
+    /// This gateway's share of the link just now, and what it would be if all had the same.
+    share: Rate,
+    even: Rate,
+    /// The bytes that it reckons to have in the link's queue, and as of when.
+    level: u64,
+    drained: Instant,
+    line: VecDeque<Waiting>,
+    waiting: u64,
+    /// When its trunks' bytes were last counted, that count, and what it reckons to have sent since.
+    audited: (Instant, u32),
+    reckoned: u64,
+    next_turn: Instant,
+}
+
+impl Gate {
+    pub fn resize(&mut self, now: Instant, share: Rate, even: Rate) {
+        self.drain(now);
+        (self.share, self.even) = (share, even);
+    }
+
+    /// Whether a frame may cross, now or in its turn.
+    pub fn admits(&mut self, now: Instant, header: &Header) -> bool {
+        self.drain(now);
+        let right = self.right(header);
+        right == Right::Admitted || self.wait() < right.patience(header.kind)
+    }
+
+    /// Lets a frame through at once, or else keeps it. After `comfortable` it is in a hurry.
+    pub fn lets_through(
+        &mut self,
+        now: Instant,
+        frame: &Frame,
+        is_only_copy: bool,
+        comfortable: impl FnOnce() -> Instant,
+    ) -> bool {
+        let &Frame { header, born, body, via } = frame;
+        if !self.is_blind && (!self.line.is_empty() || self.level >= self.depth()) {
+            let (comfortable, is_admitted) = (comfortable(), self.right(&header) == Right::Admitted);
+            let is_hurried = header.kind != Kind::Video || now + self.wait() > comfortable;
+            if !(is_hurried && (is_admitted || self.level < 2 * self.depth())) {
+                let longest = now + LONGEST_WAIT;
+                let leaves_by = if is_admitted { comfortable.min(longest) } else { longest };
+                self.line.push_back(Waiting {
+                    header,
+                    born,
+                    body: body.to_vec(),
+                    via,
+                    leaves_by,
+                    is_only_copy,
+                });
+                self.waiting += cost(body);
+                return false;
+            }
+        }
+        self.spend(body);
+        true
+    }
+
+    pub fn is_audit_due(&self, now: Instant) -> bool {
+        now >= self.audited.0 + AUDIT_EVERY
+    }
+
+    /// Its trunks have `sent` so many bytes in all. Returns how many it had not foreseen: repair, as a rule.
+    pub fn audit(&mut self, now: Instant, sent: u32) -> u64 {
+        self.drain(now);
+        let (then, before) = std::mem::replace(&mut self.audited, (now, sent));
+        let (truth, reckoned) = (u64::from(sent.wrapping_sub(before)), std::mem::take(&mut self.reckoned));
+        // A trunk with a new session counts from nothing again.
+        if now - then > MEMORY || truth > u64::from(u32::MAX / 2) {
+            return 0;
+        }
+        self.level = (self.level + truth).saturating_sub(reckoned);
+        truth.saturating_sub(reckoned)
+    }
+
+    /// The next frame whose turn has come.
+    pub fn release(&mut self, now: Instant) -> Option<Waiting> {
+        self.drain(now);
+        self.next_turn = now + TURN;
+        let has_room = self.level < self.depth();
+        let next = self.line.pop_front_if(|next| has_room || now >= next.leaves_by)?;
+        self.waiting -= cost(&next.body);
+        self.spend(&next.body);
+        if self.line.is_empty() {
+            self.line = VecDeque::new();
+        }
+        Some(next)
+    }
+
+    pub fn next_turn(&self) -> Instant {
+        if self.line.is_empty() { Instant::NEVER } else { self.next_turn }
+    }
+
+    /// The bytes that it has taken on, beyond what the link's queue is meant to hold.
+    pub fn backlog(&self) -> u64 {
+        (self.waiting + self.level).saturating_sub(self.depth())
+    }
+
+    /// Whether a larger share would do much good.
+    pub fn is_short(&self) -> bool {
+        self.backlog() > self.share.bytes_in(DEPTH / 2)
+    }
+
+    fn right(&self, header: &Header) -> Right {
+        let is_displaced = header.kind.is_media() && header.detours > 0 && !self.is_blind;
+        match (header.spare, is_displaced) {
+            // At the limit of detours a frame has nowhere else to go.
+            (false, true) if header.detours < Header::MAX_DETOURS => Right::Backup,
+            (false, _) => Right::Admitted,
+            (true, true) => Right::Rescued,
+            (true, false) => Right::Spare,
+        }
+    }
+
+    /// How long a frame that came now would take to be through. A small share grows as soon as it is used.
+    fn wait(&self) -> Span {
+        Span((self.waiting + self.level) * 8_000_000 / self.share.max(self.even).0.max(1))
+    }
+
+    fn depth(&self) -> u64 {
+        self.even.bytes_in(DEPTH).max(LEAST_DEPTH)
+    }
+
+    fn spend(&mut self, body: &[u8]) {
+        self.level += cost(body);
+        self.reckoned += cost(body);
+    }
+
+    fn drain(&mut self, now: Instant) {
+        if now > self.drained {
+            let most = self.share.max(self.even).bytes_in(MEMORY) + LEAST_DEPTH;
+            self.level = self.level.min(most).saturating_sub(self.share.bytes_in(now - self.drained));
+            self.drained = now;
+        }
+    }
+}
+
+/// The bytes that a frame with this body takes on a busy link.
+pub(super) fn cost(body: &[u8]) -> u64 {
+    let bytes = body.len() as u64 + HEADERS;
+    bytes + bytes / BYTES_PER_DATAGRAM_BYTE
+}
