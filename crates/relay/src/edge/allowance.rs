@@ -14,6 +14,9 @@ const HALF_A_QUEUE: Span = Span::from_millis(50);
 /// Audio may run this much further, so that a leg which sends too much video loses only video.
 const AUDIO_HEADROOM: Span = Span::from_millis(100);
 
+/// Audio goes ahead of everything, so only this much of a class may be spent on it: Opus at 128 kbit/s.
+const SPEECH: Rate = Rate::from_kbps(176);
+
 /// Beyond its class, a leg may send this much as spare frames: enough for the richest audio codecs.
 const EXCESS: Rate = Rate::from_kbps(384);
 
@@ -40,6 +43,7 @@ const MAIL_BURST: Span = Span::from_secs(4);
 pub(super) struct Allowance {
     pub trickle: Trickle,
     class: Bucket,
+    speech: Bucket,
     excess: Bucket,
     control: Bucket,
     sure_control: Bucket,
@@ -51,6 +55,11 @@ impl Allowance {
     pub fn covers(&mut self, now: Instant, class: Class, kind: Kind, bytes: usize) -> bool {
         let has_claim = kind == Kind::Audio || class == Class::Video;
         has_claim && self.class.take(now, bytes + FRAME_OVERHEAD, class.rate(), depth(kind))
+    }
+
+    /// Whether audio that it covers is no more than speech.
+    pub fn is_speech(&mut self, now: Instant, bytes: usize) -> bool {
+        self.speech.take(now, bytes + FRAME_OVERHEAD, SPEECH, depth(Kind::Audio))
     }
 
     /// Whether a burst that it covers has grown too long for the `thinnest` link on its way.
@@ -85,8 +94,8 @@ impl Allowance {
 
     /// Whether a new one would allow more.
     pub fn is_in_debt(&self, now: Instant) -> bool {
-        let Self { class, excess, control, sure_control, mail, .. } = self;
-        [class, excess, control, sure_control, mail].iter().any(|it| it.debt(now) > Span::ZERO)
+        let Self { class, speech, excess, control, sure_control, mail, .. } = self;
+        [class, speech, excess, control, sure_control, mail].iter().any(|it| it.debt(now) > Span::ZERO)
     }
 }
 

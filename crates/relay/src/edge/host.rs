@@ -27,9 +27,6 @@ const REFUSAL_LIFE: Span = Span::from_secs(2);
 /// party is not told until this one has left, or for this long, in which news of such a move gets ahead.
 const REFUSAL_DOUBT: Span = Span::from_secs(1);
 
-/// 60 ms of Opus at 64 kbit/s, with redundancy.
-const LARGEST_SPEECH: usize = 700;
-
 /// Where a leg stands, as its edge tells the other party's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Stage {
@@ -262,9 +259,11 @@ impl Host {
         if allowance.covers(cx.now, self.pass.class, kind, bytes) {
             let links = self.course.iter().flat_map(|course| course.route.primary.links());
             let thinnest = || links.map(|(from, to)| cx.switch.directory.capacity(from, to)).min();
-            // Speech must not pay for the video beside it.
-            let may_yield = kind == Kind::Video || bytes > LARGEST_SPEECH;
-            return Some(may_yield && allowance.swamps(cx.now, self.pass.class, thinnest));
+            // Speech must not pay for the video beside it, and nothing else may pass for speech.
+            return Some(match kind {
+                Kind::Audio => !allowance.is_speech(cx.now, bytes),
+                _ => allowance.swamps(cx.now, self.pass.class, thinnest),
+            });
         }
         self.policed += 1;
         cx.switch.counters.policed += 1;

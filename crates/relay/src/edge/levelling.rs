@@ -23,6 +23,9 @@ const MOVING: Span = Span::from_secs(1);
 /// One that has not is left alone for this long, so that others are asked instead.
 const ASK_AGAIN: Span = Span::from_secs(6);
 
+/// A relay that has returned has its trunks over the links again by then.
+const RECONNECTED: Span = Span::from_millis(1_500);
+
 /// What all of an edge's callers take of its way out.
 #[derive(Default)]
 pub(super) struct Seats {
@@ -51,6 +54,12 @@ pub(super) struct Seat {
 /// Whether this edge has no room for another caller, whatever room its site has.
 pub(super) fn is_crowded(cx: &Context) -> bool {
     cx.switch.policy.steering == Steering::Reserved && cx.desk.seats.staying() >= cx.switch.tariff.each
+}
+
+fn is_ready(cx: &Context, mate: RelayId) -> bool {
+    let neighbours = &cx.switch.neighbours;
+    neighbours.tier(cx.now, mate) <= Tier::Returned
+        && neighbours.quality(mate).is_some_and(|trunk| cx.now >= trunk.since + RECONNECTED)
 }
 
 impl Host {
@@ -115,9 +124,8 @@ impl Host {
 
     /// Party B follows party A, if they were parted while this edge is busy.
     fn to_rejoin(&self, cx: &Context, sibling: RelayId) -> Option<RelayId> {
-        let neighbours = &cx.switch.neighbours;
-        let is_wanted = sibling != cx.switch.me && neighbours.burdens.is_busy(cx.now);
-        (is_wanted && neighbours.tier(cx.now, sibling) <= Tier::Returned).then_some(sibling)
+        let is_wanted = sibling != cx.switch.me && cx.switch.neighbours.burdens.is_busy(cx.now);
+        (is_wanted && is_ready(cx, sibling)).then_some(sibling)
     }
 
     /// A mate that the caller knows, and that would still have less than this edge has now if it took `more`.
@@ -131,7 +139,7 @@ impl Host {
         let theirs = |mate| neighbours.burdens.callers_of(cx.now, mate);
         let mates = known.into_iter().take(EDGES_AT_HOME).filter(|&mate| mate != cx.switch.me);
         mates
-            .filter(|&mate| neighbours.tier(cx.now, mate) <= Tier::Returned)
+            .filter(|&mate| is_ready(cx, mate))
             .filter(|&mate| theirs(mate) + more + tariff.each.scaled(LEVEL) < mine)
             .min_by_key(|&mate| (Some(mate) != self.location.standby, theirs(mate)))
     }

@@ -9,8 +9,7 @@ use crate::{Plot, attach, ms, streams_held, three_sites};
 
 /// Two sites whose link is full, with a plot of this class and with as many honest calls as fit beside it.
 fn full_link(class: Class) -> (World, Plot, Vec<[Handle; 2]>) {
-    // The thinnest links whose queues hold the bursts that each class is entitled to.
-    let mut world = World::new(directory(&[1, 1], if class == Class::Video { 6.0 } else { 2.5 }));
+    let mut world = World::new(directory(&[1, 1], 2.5));
     let plot = Plot::hatch(&mut world, class, [0, 1]);
     let mut honest = Vec::new();
     for class in [Class::Video, Class::Audio] {
