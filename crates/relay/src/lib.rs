@@ -167,8 +167,7 @@ impl Relay {
 
     /// Follows a new directory.
     pub fn set_directory(&mut self, now: Instant, directory: Arc<Directory>) {
-        self.switch.endpoint().set_directory(now, directory.clone());
-        self.switch.follow(now, directory);
+        self.switch.reload(now, directory);
     }
 
     /// Changes the secrets that seal and open tickets. There must be at least one.
@@ -206,6 +205,7 @@ impl Relay {
                 switch.tell_neighbour(now, neighbour, Signal::Leaving);
             }
         }
+        switch.see_off(now);
         self.steward.tick(now, switch);
         self.gateway.report(now, switch, None);
         self.sharing.tick(now, switch);
@@ -277,6 +277,7 @@ impl Relay {
             }
             Signal::Local(local) if from.site == switch.me.site => self.handle_local(now, from, local),
             Signal::Burden(burden) => switch.on_burden(now, from, burden),
+            Signal::StruckOff => switch.neighbours.note_struck_off(now, from),
             Signal::Local(_) => switch.counters.bad_link_state += 1,
             Signal::Edition { row, signature } => {
                 self.sharing.on_edition(now, switch, from, &row, &signature)

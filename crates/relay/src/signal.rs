@@ -51,6 +51,8 @@ pub(crate) enum Signal {
 
     /// To the trunk peers that choose between the author and its mates: "I am busy."
     Burden(Burden),
+    /// To a trunk peer: "my directory no longer lists you."
+    StruckOff,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,8 +75,8 @@ impl Envelope {
     /// Whether `body` is a signal that only its author may hand over, and `via` is someone else. Every relay
     /// checks it, and not only the last: else the one in whose name it was forged could be made to pass it on.
     pub fn is_hearsay(body: &[u8], via: RelayId) -> bool {
-        /// The places of [`Signal::Leaving`], [`Signal::Local`] and [`Signal::Burden`].
-        const FIRST_HAND: [u32; 3] = [0, 1, 13];
+        /// The places of [`Signal::Leaving`], [`Signal::Local`], [`Signal::Burden`] and [`Signal::StruckOff`].
+        const FIRST_HAND: [u32; 4] = [0, 1, 13, 14];
         wire::decode(body)
             .is_ok_and(|(from, variant): (RelayId, u32)| FIRST_HAND.contains(&variant) && from != via)
     }
@@ -94,7 +96,7 @@ mod tests {
     fn what_a_relay_says_of_itself_is_believed_only_from_its_own_trunk() {
         let [from, other] = [0, 1].map(|index| RelayId { site: SiteId(0), index });
         for signal in
-            [Signal::Leaving, Signal::Local(Local::Look(from.site)), Signal::Burden(Burden::default())]
+            [Signal::Leaving, Signal::Local(Local::Look(from.site)), Signal::Burden(Burden::default()), Signal::StruckOff]
         {
             let body = wire::encode(&Envelope { from, signal });
             assert_eq!([from, other].map(|via| Envelope::is_hearsay(&body, via)), [false, true]);

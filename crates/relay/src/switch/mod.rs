@@ -6,6 +6,7 @@
 //! - `pacing`, `gate`, `shares`: the way onto a link, which no burst can overfill
 //! - `detour`: the way round a link that can't
 //! - `silence`: what happens when a neighbour goes silent
+//! - `parting`: seeing off relays that have left the directory
 //! - `egress`: who goes first when this relay's own way out is full
 //! - `burden`: spreading frames over a busy site's relays
 
@@ -19,6 +20,7 @@ mod link;
 mod neighbours;
 mod pacing;
 mod shares;
+mod parting;
 mod silence;
 
 use std::collections::VecDeque;
@@ -36,6 +38,7 @@ use self::egress::Egress;
 pub(crate) use self::forward::Frame;
 pub(crate) use self::link::Link;
 pub(crate) use self::neighbours::{Neighbours, Tier};
+use self::parting::Parting;
 use self::silence::Backlog;
 use crate::signal::{Envelope, Signal};
 use crate::{Counters, Event, Notice, Policy};
@@ -79,6 +82,7 @@ pub(crate) struct Switch {
     backlog: Backlog,
     /// The links at whose gates frames wait.
     paced: Vec<SiteId>,
+    parting: Parting,
     signal_paths: Cached,
 }
 
@@ -118,6 +122,7 @@ impl Switch {
             tariff: SiteTariff::default(),
             backlog: Backlog::default(),
             paced: Vec::new(),
+            parting: Parting::default(),
             signal_paths: Cached::default(),
         };
         switch.follow(now, directory);
@@ -125,7 +130,7 @@ impl Switch {
     }
 
     /// Works out this relay's links and trunks from `directory`.
-    pub fn follow(&mut self, now: Instant, directory: Arc<Directory>) {
+    fn follow(&mut self, now: Instant, directory: Arc<Directory>) {
         let sites = directory.sites.last_key_value().map_or(0, |(last, _)| last.index() + 1);
         self.table.grow(sites);
         self.links.resize_with(sites, Link::default);

@@ -66,6 +66,8 @@ pub(crate) struct Neighbours {
     /// How many neighbours said, at the last look, that they did not know this relay.
     strangers: usize,
     shunned_since: Option<Instant>,
+    /// When each neighbour last said that its directory does not list this relay.
+    struck_off_by: BTreeMap<RelayId, Instant>,
 }
 
 impl Neighbours {
@@ -79,6 +81,7 @@ impl Neighbours {
             leaving: BTreeMap::new(),
             strangers: 0,
             shunned_since: None,
+            struck_off_by: BTreeMap::new(),
         }
     }
 
@@ -148,11 +151,19 @@ impl Neighbours {
             && self.mates.iter().chain(&self.across).all(|&it| self.health(it) >= Health::Silent)
     }
 
-    /// Whether most neighbours go on saying that they don't know this relay, as when it has been struck off.
+    pub fn note_struck_off(&mut self, now: Instant, by: RelayId) {
+        self.struck_off_by.insert(by, now);
+    }
+
+    /// Whether most neighbours say that this relay is struck off, or go on saying that they don't know it.
     /// Its callers still reach it, so nothing else would tell them to leave.
     pub fn is_struck_off(&mut self, now: Instant) -> bool {
         let all = self.mates.iter().chain(&self.across);
-        let strangers = all.clone().filter(|&&relay| self.endpoint.has_forgotten(Peer::Relay(relay)));
+        self.struck_off_by.retain(|_, said| now < *said + FAREWELL);
+        let is_stranger = |&relay: &RelayId| {
+            self.struck_off_by.contains_key(&relay) || self.endpoint.has_forgotten(Peer::Relay(relay))
+        };
+        let strangers = all.clone().filter(|relay| is_stranger(relay));
         let farthest =
             strangers.clone().filter_map(|&relay| self.quality(relay)).map(|trunk| trunk.rtt).max();
         let count = strangers.count();
@@ -162,7 +173,9 @@ impl Neighbours {
         }
         let is_shunned = count > 1 && count * 2 > all.count();
         self.shunned_since = is_shunned.then(|| self.shunned_since.unwrap_or(now));
-        self.shunned_since.zip(farthest).is_some_and(|(since, rtt)| now >= since + rtt * 2 + SHUNNED_AFTER)
+        // Neighbours that have only restarted would not have said so in words.
+        let was_told = is_shunned && !self.struck_off_by.is_empty();
+        was_told || self.shunned_since.zip(farthest).is_some_and(|(since, rtt)| now >= since + rtt * 2 + SHUNNED_AFTER)
     }
 
     pub fn is_leaving(&self, now: Instant, relay: RelayId) -> bool {

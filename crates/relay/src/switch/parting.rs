@@ -1,0 +1,56 @@
+//! What happens when a new directory leaves out relays that are still running.
+//!
+//! They were not drained, and may never be given that directory. So the trunks on which they carry calls
+//! are kept for a moment, in which they are told, and send their callers elsewhere with nothing lost. All their
+//! other trunks end at once, and no new frame is routed by way of them.
+
+use std::sync::Arc;
+
+use wire::{Directory, Instant, Rate, RelayId, Site, Span};
+
+use super::Switch;
+use crate::signal::Signal;
+
+/// Time for the directory to reach most of their neighbours, and for their callers to move. A relay whose keys
+/// were stolen is heard for this much longer.
+const GRACE: Span = Span::from_secs(2);
+
+/// More than probes and signals take, and less than the acknowledgements of one audio stream.
+const IDLE: Rate = Rate::from_kbps(20);
+
+/// The relays that were struck off lately.
+#[derive(Default)]
+pub(super) struct Parting {
+    relays: Vec<RelayId>,
+    until: Instant,
+}
+
+impl Switch {
+    /// Follows a new directory.
+    pub fn reload(&mut self, now: Instant, directory: Arc<Directory>) {
+        let carries_calls = |&relay: &RelayId| self.neighbours.quality(relay).is_some_and(|trunk| trunk.sent > IDLE);
+        let gone = self.directory.relays().filter(|&relay| directory.member(relay).is_none());
+        self.parting = Parting { relays: gone.filter(carries_calls).collect(), until: now + GRACE };
+
+        let mut with_them = directory.clone();
+        for relay in &self.parting.relays {
+            let old = &self.directory.sites[&relay.site];
+            let emptied = || Site { relays: [].into(), ..old.clone() };
+            let site = Arc::make_mut(&mut with_them).sites.entry(relay.site).or_insert_with(emptied);
+            site.relays.insert(relay.index, old.relays[&relay.index].clone());
+        }
+        self.endpoint().set_directory(now, with_them);
+        self.follow(now, directory);
+        self.see_off(now);
+    }
+
+    /// Tells the relays that were struck off, or drops their trunks if their time is up.
+    pub fn see_off(&mut self, now: Instant) {
+        if now >= self.parting.until && !std::mem::take(&mut self.parting.relays).is_empty() {
+            self.neighbours.endpoint.set_directory(now, self.directory.clone());
+        }
+        for relay in self.parting.relays.clone() {
+            self.tell_neighbour(now, relay, Signal::StruckOff);
+        }
+    }
+}
