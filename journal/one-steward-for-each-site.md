@@ -21,13 +21,15 @@ whole probe budget, and still too slow. Instead, a message for the steward goes 
 dead, the trunk says so in 30 ms and the message is replayed to the next, who checks in the same way. Messages only ever move up
 the ranking, so they can't circle.
 
-**Why two stewards never both grant.** A relay that takes office grants nothing for 2.2 s, two rounds of claims. One that has heard
+**Why two stewards never both grant.** A relay that takes office grants nothing that could be short for 2.2 s, two rounds of claims. One that has heard
 from nobody for 1.5 s, because it was paused or cut off, starts that wait again. A moment's false suspicion is over long before the wait is.
 
 **What it costs.** A call placed through a site whose steward has just changed waits for it. In a rolling restart with call churn, set-up
 took 188 ms at the median and 2.7 s at p99. No call was refused, and no admitted call waits for a steward for anything but a new backup.
 Copying the ledgers to an understudy would hide that wait, but a grant made in the last moment before a death would be missing from the
-copy, and that is just the moment of a surge. We kept the wait.
+copy, and that is just the moment of a surge. So a steward tells its mates only which ledgers are over half full, in the same breath as the
+grant that makes one so, and its successor gives out up to a quarter of any other at once (`relay/steward/legacy.rs`). The wait remains for
+calls that need a ledger which is over half full, and after a site's only steward restarts before anyone has stood in.
 
 **Tickets are sealed, not signed.** The design asked for a signature. When an edge dies, 40,000 tickets reach a few standbys in the same
 few milliseconds, and at some tens of microseconds each they would stall media for longer than the failure did. A keyed hash under a

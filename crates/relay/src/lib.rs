@@ -310,6 +310,7 @@ impl Relay {
                     link.probe(now, &mut switch.neighbours);
                 }
             }
+            Local::Tight(tight) => self.steward.on_legacy(now, tight),
             Local::Deltas(deltas) => self.sharing.on_deltas(now, switch, &deltas),
             Local::Digest(editions) => {
                 self.sharing.on_digest(now, switch, from, &editions, self.steward.is_in_office())

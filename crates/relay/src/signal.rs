@@ -3,7 +3,9 @@
 //! Hops repair their loss, but any signal may still be lost, repeated or overtaken. So each states a
 //! whole fact, and is said again until it is answered or for as long as it is true.
 
-use routing::{Ask, Claims, Delta, Reading, Row, Shortage};
+use std::collections::BTreeSet;
+
+use routing::{Ask, Claims, Delta, Reading, Resource, Row, Shortage};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Leg, Rate, RelayId, SiteId, mail};
 
@@ -67,6 +69,8 @@ pub(crate) enum Local {
     Digest(Vec<u64>),
     /// In answer to a digest.
     Row(Row),
+    /// Steward to all: the ledgers that are over half full.
+    Tight(BTreeSet<Resource>),
     /// Gateway to the other gateways of the link to `far`. One that `is_short` wants to hear their needs too.
     Need { far: SiteId, need: Rate, is_short: bool },
 }
@@ -95,9 +99,12 @@ mod tests {
     #[test]
     fn what_a_relay_says_of_itself_is_believed_only_from_its_own_trunk() {
         let [from, other] = [0, 1].map(|index| RelayId { site: SiteId(0), index });
-        for signal in
-            [Signal::Leaving, Signal::Local(Local::Look(from.site)), Signal::Burden(Burden::default()), Signal::StruckOff]
-        {
+        for signal in [
+            Signal::Leaving,
+            Signal::Local(Local::Look(from.site)),
+            Signal::Burden(Burden::default()),
+            Signal::StruckOff,
+        ] {
             let body = wire::encode(&Envelope { from, signal });
             assert_eq!([from, other].map(|via| Envelope::is_hearsay(&body, via)), [false, true]);
         }

@@ -4,7 +4,7 @@
 //! with all its others. A leg that changes edge has a grant again meanwhile. Both lapse unless repeated, so
 //! whatever vanishes gives its room back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wire::{Class, Directory, Instant, Leg, Rate, RelayId, Route, SiteId, Span};
@@ -84,6 +84,10 @@ pub struct Books {
     totals: BTreeMap<Resource, Demand>,
     claims: BTreeMap<(RelayId, Resource), (Demand, Instant)>,
     sequence: Sequence,
+    /// Those that are over half full, or have been since [`Self::find_tight`].
+    tight: BTreeSet<Resource>,
+    /// All that was granted before the claims had been heard.
+    early: BTreeMap<Resource, Demand>,
     /// Oldest first. A leg may ask for a change before its edge has claimed what it was first granted.
     grants: BTreeMap<Leg, Vec<Grant>>,
 }
@@ -137,7 +141,11 @@ impl Books {
                 let mut net = demand.clone();
                 ask.gives_back(resource).inspect(|back| net.adjust(back, -1));
                 total.adjust(&net, 1);
-                if !Tariff::of(resource, directory, table).allows(total, &demand) {
+                let tariff = Tariff::of(resource, directory, table);
+                if !self.tight.contains(&resource) && tariff.is_tight(total) {
+                    self.tight.insert(resource);
+                }
+                if !tariff.allows(total, &demand) {
                     let resource = match resource {
                         Resource::Link(from, to) if leg != ask.leg => Resource::Link(to, from),
                         resource => resource,
@@ -154,6 +162,44 @@ impl Books {
         }
         self.withdraw(ask);
         Err(short)
+    }
+
+    /// Whether `ask` is sure to fit although earlier calls are not yet in these books, given which ledgers the last
+    /// steward called `tight`. If so, it counts against the quarter of each other one that may be given out thus.
+    pub fn is_safe_unheard(
+        &mut self,
+        ask: &Ask,
+        site: SiteId,
+        tight: &BTreeSet<Resource>,
+        directory: &Directory,
+        table: &Table,
+    ) -> bool {
+        let mut with_it = BTreeMap::new();
+        for (_, route) in ask.streams() {
+            for (resource, _, demand) in ask.needs(&route).filter(|(resource, ..)| resource.owner() == site) {
+                let so_far = || self.early.get(&resource).cloned().unwrap_or_default();
+                with_it.entry(resource).or_insert_with(so_far).adjust(&demand, 1);
+            }
+        }
+        let is_safe = with_it.iter().all(|(&resource, early)| {
+            !tight.contains(&resource) && Tariff::of(resource, directory, table).is_within_a_quarter(early)
+        });
+        if is_safe {
+            self.early.extend(with_it);
+        }
+        is_safe
+    }
+
+    /// The ledgers that may be over half full.
+    pub fn tight(&self) -> &BTreeSet<Resource> {
+        &self.tight
+    }
+
+    /// Looks at all ledgers afresh. In between, an ask can only make one tight.
+    pub fn find_tight(&mut self, directory: &Directory, table: &Table) {
+        let is_tight =
+            |(it, total): &(&Resource, &Demand)| Tariff::of(**it, directory, table).is_tight(total);
+        self.tight = self.totals.iter().filter(is_tight).map(|(&resource, _)| resource).collect();
     }
 
     /// Takes back what `ask` was granted, unless a later attempt has replaced it.

@@ -112,6 +112,16 @@ impl Tariff {
         backups.map(after).fold(self.price(primary), Rate::max)
     }
 
+    /// Whether `total` takes more than half.
+    pub(crate) fn is_tight(&self, total: &Demand) -> bool {
+        self.peak(total.primary, total.triggered()) > self.capacity / 2
+    }
+
+    /// Whether `part` takes at most a quarter, without the loan, which the rest may have used.
+    pub(crate) fn is_within_a_quarter(&self, part: &Demand) -> bool {
+        Self { loan: Rate::ZERO, ..*self }.peak(part.primary, part.triggered()) <= self.capacity / 4
+    }
+
     /// Whether `total` fits after every failure in which its newest part, `added`, is carried here.
     pub(crate) fn allows(&self, total: &Demand, added: &Demand) -> bool {
         let peak = if added.backups.is_empty() {

@@ -60,7 +60,8 @@ pub struct Header {
     pub backup: Option<Path>,
     /// No room was reserved for it, so it yields to everything that was admitted.
     pub spare: bool,
-    /// A failure has driven its call to where the room may be only lent, so a full relay serves other video first.
+    /// It may be using room that is only lent: a failure drove its call here, or it is part of a backlog.
+    /// A full relay serves other video first.
     pub borrowed: bool,
     /// How often it was sent round a failure. The limit of three is what rules out loops.
     pub detours: u8,

@@ -3,6 +3,8 @@
 use wire::access::Trickle;
 use wire::{Bucket, Class, Instant, Kind, Rate, Span};
 
+use crate::switch::Pace;
+
 /// A leg may run this far ahead of its class: a key frame, and a replay from its last edge on top.
 const BURST: Span = Span::from_millis(600);
 
@@ -42,6 +44,7 @@ const MAIL_BURST: Span = Span::from_secs(4);
 #[derive(Default)]
 pub(super) struct Allowance {
     pub trickle: Trickle,
+    pub pace: Pace,
     class: Bucket,
     speech: Bucket,
     excess: Bucket,

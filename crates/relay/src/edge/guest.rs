@@ -10,7 +10,7 @@ use super::host::Stage;
 use super::{Context, Hello, Host};
 use crate::Offloaded;
 use crate::signal::Signal;
-use crate::switch::{Port, Switch};
+use crate::switch::{Pace, Port, Switch};
 
 /// A token's expiry is the last moment to join. An admitted call may go on for a day after it.
 const LONGEST_CALL_S: u64 = 24 * 3_600;
@@ -94,7 +94,14 @@ impl Guest {
         if self.is_void(cx) || cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
             return None;
         }
-        let port = Port { id: self.id, last_frame: cx.now, frames: 0, trickle: None, is_surplus: false };
+        let port = Port {
+            id: self.id,
+            last_frame: cx.now,
+            frames: 0,
+            trickle: None,
+            is_surplus: false,
+            pace: Pace::default(),
+        };
         cx.switch.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
     }
 
@@ -210,10 +217,10 @@ impl Guest {
     fn detach(&mut self, cx: &mut Context, ending: &str) {
         if let Some(mut host) = self.host.take() {
             self.overheard = host.contact.peer.map(Box::new);
-            let held = host.course.filter(|course| course.is_reserved && ending != "vanished");
+            let held = host.claimed.filter(|_| ending != "vanished" && !self.is_offloaded());
             host.end(cx, ending);
-            if let Some(course) = held.filter(|_| !self.is_offloaded()) {
-                cx.desk.holdings.hand_over(self.pass.leg, self.pass.class, course.route);
+            if let Some(route) = held {
+                cx.desk.holdings.hand_over(self.pass.leg, self.pass.class, route);
             }
         }
     }

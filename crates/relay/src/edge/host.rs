@@ -227,7 +227,8 @@ impl Host {
         if kind.is_media() {
             let Some(is_excess) = self.police(cx, allowance, kind, body.len()) else { return };
             header.spare |= is_excess;
-            header.borrowed = self.seat.is_surplus || course.is_displaced();
+            header.borrowed = kind == Kind::Video
+                && (allowance.pace.is_behind(cx.now, born) || self.seat.is_surplus || course.is_displaced());
             if kind == Kind::Video && (course.is_video_shed || !course.is_reserved) {
                 match (allowance.trickle.lets_through(cx.now, body.len()), course.is_video_shed) {
                     // It has been thinned already, so no gateway may turn it away.

@@ -4,19 +4,23 @@
 //! Nobody is elected. The steward is the heaviest relay that answers, and all that it knows is soft
 //! state that a successor hears again. No call's media, and no repair, ever waits for it.
 
+mod legacy;
 mod precedence;
 mod sharing;
 
-use routing::{Ask, Books, Claims, Condition, REFRESH, Reading, Row, Standing, Survey};
+use std::collections::BTreeSet;
+
+use routing::{Ask, Books, Claims, Condition, REFRESH, Reading, Resource, Row, Standing, Survey};
 use wire::{Identity, Instant, RelayId, SiteId, Span};
 
+use self::legacy::Legacy;
 use self::precedence::{Precedence, Turn};
 pub(crate) use self::sharing::Sharing;
 use crate::signal::{Local, Signal};
 use crate::switch::{Switch, Tier};
 use crate::{Ledger, Notice, Steering};
 
-/// A new steward grants nothing until every edge has had two chances to repeat its claims.
+/// Until every edge has had two chances to repeat its claims, a new steward grants only by its [`Legacy`].
 const REHEARING: Span = Span(REFRESH.0 * 11 / 5);
 
 /// It publishes nothing for this long, so that a moment's false suspicion makes no second voice.
@@ -40,6 +44,7 @@ const QUIET_GAP_PER_SITE: Span = Span::from_millis(25);
 pub(crate) struct Steward {
     identity: Identity,
     office: Option<Office>,
+    legacy: Legacy,
 }
 
 struct Office {
@@ -63,7 +68,7 @@ struct Office {
 
 impl Steward {
     pub fn new(identity: Identity) -> Self {
-        Self { identity, office: None }
+        Self { identity, office: None, legacy: Legacy::default() }
     }
 
     pub fn is_in_office(&self) -> bool {
@@ -78,6 +83,7 @@ impl Steward {
     pub fn review(&mut self, now: Instant, switch: &mut Switch) {
         let in_office = switch.steward(now) == switch.me;
         if in_office != self.is_in_office() {
+            self.bequeath(now, switch);
             self.office = in_office.then(|| Office::new(now, switch));
             switch.notice(Notice::Steward { in_office });
         }
@@ -87,6 +93,22 @@ impl Steward {
     pub fn start_over(&mut self, now: Instant, switch: &Switch) {
         if let Some(office) = &mut self.office {
             *office = Office::new(now, switch);
+        }
+        self.legacy.forget();
+    }
+
+    /// A mate that is steward, or was until now, has said which ledgers are tight.
+    pub fn on_legacy(&mut self, now: Instant, tight: BTreeSet<Resource>) {
+        self.legacy.hear(now, tight);
+    }
+
+    /// Says the same to whoever may be next, if it knows.
+    fn bequeath(&mut self, now: Instant, switch: &mut Switch) {
+        if !self.is_rehearing(now)
+            && let Some(office) = &mut self.office
+        {
+            office.books.find_tight(&switch.directory, &switch.table);
+            self.legacy.leave(now, switch, office.books.tight());
         }
     }
 
@@ -122,26 +144,31 @@ impl Steward {
 
     /// An ask that can't be answered yet is ignored; the edge asks again.
     pub fn on_ask(&mut self, now: Instant, switch: &mut Switch, edge: RelayId, ask: Ask) {
-        if !self.is_rehearing(now)
-            && let Some(office) = &mut self.office
-        {
-            let short = office.books.ask(now, &ask, switch.me.site, &switch.directory, &switch.table).err();
-            let turn = office.precedence.review(now, &ask, short.unwrap_or_default(), &office.books, switch);
-            if !matches!(turn, Turn::Now) {
-                office.books.withdraw(&ask);
-            }
-            match turn {
-                Turn::Now => switch.tell(now, edge, Signal::Answer { ask, short: Vec::new() }),
-                Turn::Never(short) => switch.tell(now, edge, Signal::Answer { ask, short }),
-                Turn::Later => {}
-            }
+        let (is_rehearing, site) = (self.is_rehearing(now), switch.me.site);
+        let Some(Office { since, books, precedence, .. }) = &mut self.office else { return };
+        let mut is_safe = |tight| books.is_safe_unheard(&ask, site, tight, &switch.directory, &switch.table);
+        if is_rehearing && !self.legacy.tight(*since).is_some_and(&mut is_safe) {
+            return;
+        }
+        let short = books.ask(now, &ask, site, &switch.directory, &switch.table).err();
+        let turn = precedence.review(now, &ask, short.unwrap_or_default(), books, switch);
+        if !matches!(turn, Turn::Now) {
+            books.withdraw(&ask);
+        }
+        if !is_rehearing && self.legacy.is_news(books.tight()) {
+            self.legacy.leave(now, switch, books.tight());
+        }
+        match turn {
+            Turn::Now => switch.tell(now, edge, Signal::Answer { ask, short: Vec::new() }),
+            Turn::Never(short) => switch.tell(now, edge, Signal::Answer { ask, short }),
+            Turn::Later => {}
         }
     }
 
     /// One of this site's links has failed, or has come back.
     pub fn on_upheaval(&mut self, now: Instant, from: SiteId, to: SiteId) {
         if let Some(office) = &mut self.office {
-            office.precedence.on_upheaval(now, routing::Resource::Link(from, to));
+            office.precedence.on_upheaval(now, Resource::Link(from, to));
         }
     }
 
@@ -159,6 +186,9 @@ impl Steward {
 
     pub fn tick(&mut self, now: Instant, switch: &mut Switch) {
         self.review(now, switch);
+        if self.legacy.is_due(now) {
+            self.bequeath(now, switch);
+        }
         let Some(office) = &mut self.office else { return };
         office.survey(now, switch);
         if now >= office.next_sweep {
@@ -225,8 +255,8 @@ impl Steward {
             self.office.iter().flat_map(|office| office.books.balances(&switch.directory, &switch.table));
         let ledger = |balance: routing::Balance| Ledger {
             to: match balance.resource {
-                routing::Resource::Site(_) => None,
-                routing::Resource::Link(_, to) => Some(switch.directory.site_name(to).to_owned()),
+                Resource::Site(_) => None,
+                Resource::Link(_, to) => Some(switch.directory.site_name(to).to_owned()),
             },
             capacity_mbps: balance.capacity.as_mbps(),
             primary_mbps: balance.primary.as_mbps(),

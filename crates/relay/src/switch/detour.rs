@@ -14,9 +14,6 @@ const USABLE_AGE: Span = Span::from_millis(285);
 /// far site: the receiver's margin and a long access leg would make them late.
 const TIMELY_AGE: Span = Span::from_millis(350);
 
-/// Nor for one that is this much longer. Calls that had begun to cross the link again would hear the change.
-const UNHEARD_DETOUR: Span = Span::from_millis(150);
-
 impl Switch {
     /// Sends a frame round the link to `next`: on its own backup, where room is held for it, or else
     /// as a spare frame on one of the quickest other paths.
@@ -24,10 +21,9 @@ impl Switch {
         self.detour_by(now, frame, next, frame.born + LIFETIME)
     }
 
-    /// Sends a frame round a link that works again, unless it would come late that way, or so much later as to be heard.
+    /// Sends a frame round a link that works again, unless it would come late that way.
     pub(super) fn detour_in_time(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {
-        let across = now + self.table.said(self.me.site, next).delay();
-        self.detour_by(now, frame, next, (frame.born + TIMELY_AGE).min(across + UNHEARD_DETOUR))
+        self.detour_by(now, frame, next, frame.born + TIMELY_AGE)
     }
 
     fn detour_by(&mut self, now: Instant, frame: Frame, next: SiteId, by: Instant) -> bool {

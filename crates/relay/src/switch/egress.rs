@@ -16,7 +16,7 @@ const DEPTH: Span = Span::from_millis(8);
 const LONGEST_WAIT: Span = Span::from_millis(100);
 
 /// Spare frames fill the way out only to this share, so that admitted ones soon get over a burst.
-const SPARE_FILL: f64 = 0.95;
+const SPARE_FILL: f64 = 0.92;
 
 /// So much of them may wait. A replay keeps the rest until there is room.
 const SPARE_QUEUE: Span = Span::from_millis(30);

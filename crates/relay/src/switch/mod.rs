@@ -18,9 +18,10 @@ mod forward;
 mod gate;
 mod link;
 mod neighbours;
+mod pace;
 mod pacing;
-mod shares;
 mod parting;
+mod shares;
 mod silence;
 
 use std::collections::VecDeque;
@@ -38,6 +39,7 @@ use self::egress::Egress;
 pub(crate) use self::forward::Frame;
 pub(crate) use self::link::Link;
 pub(crate) use self::neighbours::{Neighbours, Tier};
+pub(crate) use self::pace::Pace;
 use self::parting::Parting;
 use self::silence::Backlog;
 use crate::signal::{Envelope, Signal};
@@ -59,6 +61,7 @@ pub(crate) struct Port {
     pub trickle: Option<Trickle>,
     /// This relay has no room for it, so its video counts as borrowed.
     pub is_surplus: bool,
+    pub pace: Pace,
 }
 
 /// Trunks, link state and forwarding: what every role of a relay stands on.

@@ -175,7 +175,11 @@ impl Neighbours {
         self.shunned_since = is_shunned.then(|| self.shunned_since.unwrap_or(now));
         // Neighbours that have only restarted would not have said so in words.
         let was_told = is_shunned && !self.struck_off_by.is_empty();
-        was_told || self.shunned_since.zip(farthest).is_some_and(|(since, rtt)| now >= since + rtt * 2 + SHUNNED_AFTER)
+        was_told
+            || self
+                .shunned_since
+                .zip(farthest)
+                .is_some_and(|(since, rtt)| now >= since + rtt * 2 + SHUNNED_AFTER)
     }
 
     pub fn is_leaving(&self, now: Instant, relay: RelayId) -> bool {

@@ -28,7 +28,8 @@ pub(super) struct Parting {
 impl Switch {
     /// Follows a new directory.
     pub fn reload(&mut self, now: Instant, directory: Arc<Directory>) {
-        let carries_calls = |&relay: &RelayId| self.neighbours.quality(relay).is_some_and(|trunk| trunk.sent > IDLE);
+        let carries_calls =
+            |&relay: &RelayId| self.neighbours.quality(relay).is_some_and(|trunk| trunk.sent > IDLE);
         let gone = self.directory.relays().filter(|&relay| directory.member(relay).is_none());
         self.parting = Parting { relays: gone.filter(carries_calls).collect(), until: now + GRACE };
 

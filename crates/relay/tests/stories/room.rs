@@ -102,3 +102,44 @@ fn a_caller_that_is_refused_away_from_home_and_lingers_leaves_no_room_held() {
     assert!(matches!(world.rogue(parties[0]).state(), Some(wire::access::State::Refused(_))));
     assert!(has_empty_ledgers(&world));
 }
+
+#[test]
+fn calls_are_admitted_promptly_while_a_steward_dies_and_while_it_returns() {
+    let mut world = three_sites(100.0);
+    world.run(Span::from_secs(3));
+    let dead = steward(&mut world, 1);
+    world.kill(address(dead));
+    let during = world.call(Class::Video, [0, 2]);
+    assert!(during.iter().all(|&party| world.phone(party).placement.is_some()));
+
+    world.run(Span::from_secs(3));
+    world.start(dead);
+    world.run(ms(300));
+    let after = world.call(Class::Video, [0, 2]);
+    assert!(after.iter().all(|&party| world.phone(party).placement.is_some()));
+    assert_eq!(steward(&mut world, 1), dead);
+}
+
+/// The link has room for ten video calls. The successor has heard of none when the next ten ask.
+#[test]
+fn a_steward_that_dies_as_a_link_fills_leaves_no_room_to_be_given_out_twice() {
+    for (early, wait) in [(0, 0), (4, 0), (4, 40), (5, 1_000), (6, 25), (10, 25), (10, 40), (10, 70)] {
+        let mut world = World::new(directory(&[2, 2], 20.0));
+        let mut parties = Vec::new();
+        let mut place = |world: &mut World, calls| {
+            for credential in (0..calls).flat_map(|_| world.mint(Class::Video, [0, 1])).collect::<Vec<_>>() {
+                parties.push(world.join(&credential, Class::Video));
+            }
+        };
+        place(&mut world, early);
+        world.run(ms(wait));
+        for site in [0, 1] {
+            let dead = steward(&mut world, site);
+            world.kill(address(dead));
+        }
+        place(&mut world, 10);
+        world.run(Span::from_secs(5));
+        let admitted = parties.iter().filter(|&&party| world.phone(party).placement.is_some()).count();
+        assert!((2..=2 * 10).contains(&admitted), "{admitted} parties, with {early} calls {wait} ms before");
+    }
+}
