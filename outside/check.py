@@ -21,7 +21,8 @@ from saboteur import sabotage
 from stage import Stage
 
 LONGEST_FIRST = [stores, one_at_a_time, late_or_twice, parties, mayhem, thin_and_far, full_links, full_relays]
-STORIES = {story.__name__: story for story in LONGEST_FIRST + [stopped_while_writing, ring_and_refuse, commands, tokens, no_state, sabotage]}
+SHORT = [stopped_while_writing, ring_and_refuse, commands, tokens, no_state, sabotage]
+STORIES = {story.__name__: story for story in LONGEST_FIRST + SHORT}
 
 
 def tell(name, args):

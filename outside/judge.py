@@ -172,7 +172,7 @@ def judge_control(sender, receiver, verdicts):
                 disorder.append(f"{receiver.name} got {event['seq']} {event['body'][:30]!r} after {taken}")
             taken, resumed = event["seq"], None
     verdicts.hold("3 control is in order, unchanged and never repeated", disorder, taken)
-    last_words = [event.get("message") or (event["reason"], f"settled={event['settled']}") for event in receiver.saw("ended", "error")]
+    last_words = [e.get("message") or f"{e['reason']}, settled={e['settled']}" for e in receiver.saw("ended", "error")]
     lost = [f"{sender.name}: {sender.acked()} acknowledged, {taken} delivered; the receiver said {last_words}"]
     verdicts.hold("3 every acknowledged message is delivered", lost * (sender.acked() > taken), sender.acked())
     if receiver.saw("peer_hung_up"):

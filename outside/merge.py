@@ -9,13 +9,13 @@ import gzip
 import json
 import pickle
 from concurrent.futures import ProcessPoolExecutor
-from itertools import repeat
+from itertools import pairwise, repeat
 from types import SimpleNamespace
 
 from callers import STORIES
 from judge import AFTERMATH_S, Verdicts, harm, judge, longest_gap
 from plan import LINK_MBPS
-from timetable import POWER_SLACK_S, SURGE_AT, SURGE_STRUCK_AT, timetable
+from timetable import MAYHEM_AT, POWER_SLACK_S, SURGE_AT, SURGE_STRUCK_AT, timetable
 from world import Fault, clock
 
 RESERVED_MBPS = {1: 0.086, 2: 1.74}  # By the number of a party's streams; from docs/sizing.md.
@@ -92,6 +92,28 @@ def is_hit(call, step, moment):
     return any(route["edge"] == host.name for route in routes(call, moment) for host in step.targets)
 
 
+def judge_steady(calls, faults, verdicts):
+    """What the documents say of a call while all the stores are dead, and while a whole site is."""
+    calls = [call for call in calls if call.since]
+    for step, fault in faults:
+        roles = [host.role for host in step.targets]
+        if step.kind == "kill" and roles == ["store"] * 3:
+            heard = [event["at"] for call in calls for party in call.parties for event in party.saw("control")]
+            passed = sum(fault.start + 1 < at < fault.end for at in heard)
+            verdicts.expect("3 a call keeps its control channel while the store is down", passed >= len(calls), passed)
+        if step.at == MAYHEM_AT:
+            for call in calls:
+                heard = all(any(fault.start + 3 < at < fault.end for at in stream.arrived) for stream in call.streams())
+                verdicts.expect("the callers of a dark site carry on at another", heard, call.name)
+
+
+def note_silences(calls, verdicts):
+    """Each machine leaves messages every 2 s or so, and so sees every outage of the store that is longer than 4 s."""
+    moments = sorted(event["at"] for call in calls for event in call.a.saw("acked"))
+    silences = [(after - before) * 1e3 for before, after in pairwise(moments) if after - before > 4]
+    verdicts.figures["time for which the store acknowledged nothing, ms"] += silences
+
+
 def judge_record(path, plan, faults):
     """Gives the verdicts on one story, what each fault did to the calls that it hit, and the links' load when full."""
     with gzip.open(path) as file:
@@ -113,9 +135,21 @@ def judge_record(path, plan, faults):
             if step.single and is_hit(call, step, fault.start - PUNCTUAL_S):
                 window = fault.start - PUNCTUAL_S, fault.end + AFTERMATH_S
                 felt.append((number, longest_gap(call, *window), harm(call, *window, stalls)))
-    if path.stem == "surge":
-        verdicts.figures["calls of the surge, admitted"] += [1 for call in calls if call.since and "surge" in call.name]
+    if path.stem == "steady":
+        judge_steady(calls, faults, verdicts)
+    elif path.stem == "letters":
+        note_silences(calls, verdicts)
     return verdicts, felt, load
+
+
+def judge_surge(load, verdicts):
+    overbooked = [f"{hop}: {mbps:.1f} Mbit/s" for hop, mbps in load.items() if mbps > LINK_MBPS]
+    verdicts.hold("4 the calls admitted to a link fit it", overbooked, len(load))
+    verdicts.figures["load of a link in the surge, Mbit/s"] += load.values()
+    turned_away = [line for line in verdicts.refusals if " surge-" in line]
+    verdicts.expect("4 calls that do not fit are refused", turned_away, "all were admitted")
+    vague = [line for line in turned_away if ": capacity" not in line]
+    verdicts.hold("4 a refusal in a surge says `capacity`", vague, len(turned_away))
 
 
 def tabulate(plan, faults, felt, verdicts):
@@ -143,15 +177,11 @@ def merge(plan, folder):
     records = [written[host] / f"{story.__name__}.record" for story in STORIES for host in plan.having("callers")]
     verdicts.hold("every story left its record", [path for path in records if not path.exists()], len(records))
     with ProcessPoolExecutor(8) as pool:
-        for told, its_felt, its_load in pool.map(judge_record, filter(lambda path: path.exists(), records), repeat(plan), repeat(faults)):
+        found = [path for path in records if path.exists()]
+        for told, its_felt, its_load in pool.map(judge_record, found, repeat(plan), repeat(faults)):
             verdicts.absorb(told)
             felt += its_felt
             load += its_load
-    overbooked = [f"{hop}: {mbps:.1f} Mbit/s" for hop, mbps in load.items() if mbps > LINK_MBPS]
-    verdicts.hold("4 the calls admitted to a link fit it", overbooked, len(load))
-    verdicts.figures["load of a link in the surge, Mbit/s"] += load.values()
-    turned_away = [line for line in verdicts.refusals if " surge-" in line]
-    verdicts.expect("4 calls that do not fit are refused", turned_away, "all were admitted")
-    verdicts.hold("4 a refusal in a surge says `capacity`", [line for line in turned_away if ": capacity" not in line], len(turned_away))
+    judge_surge(load, verdicts)
     tabulate(plan, faults, felt, verdicts)
     return verdicts.conclude(folder)

@@ -75,7 +75,7 @@ def stores(plan, dice):
     for at, kind, node in zip((64, 72, 80), ("mute", "deafen", "isolate"), nodes):
         yield cut_off(plan, kind, at, 4, node)
     yield Step(90, 2, "kill", tuple(nodes))
-    for at, disk, (sleeper, forgetter, witness) in zip((110, 145, 180), ("empty", "old", "empty"), ((a, b, c), (b, c, a), (c, a, b))):
+    for at, disk, sleeper, forgetter, witness in ((110, "empty", a, b, c), (145, "old", b, c, a), (180, "empty", c, a, b)):
         # Two acknowledge while the third is cut off. Then one of the two forgets, and the other is silent:
         # the forgetful one and the sleeper are a majority that has never seen these letters.
         yield Step(at - 2, 0, "copy", (forgetter,))
