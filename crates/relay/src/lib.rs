@@ -121,6 +121,11 @@ impl Relay {
         self.handle_signals(now);
     }
 
+    /// Notes that the shell has had to leave datagrams unread, so that the wait is not taken for congestion.
+    pub fn note_backlog(&mut self, now: Instant) {
+        self.switch.endpoint().note_backlog(now);
+    }
+
     /// Takes a mailbox's reply to a [`MailJob`].
     pub fn handle_mail(&mut self, now: Instant, to: ReplyTo, reply: mail::Reply) {
         self.switch.tell(now, to.edge, Signal::MailReply { leg: to.leg, reply });

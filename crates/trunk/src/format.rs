@@ -193,6 +193,8 @@ pub struct Ack<'a> {
     pub count: u16,
     /// How far datagrams have lately been overtaken.
     pub reordering: Span,
+    /// The receiver is late with its work, so `newest` may have waited to be read.
+    pub is_behind: bool,
     /// From `newest` downwards, varints: so many are here or repaired, so many are not, and so on.
     pub runs: &'a [u8],
 }
@@ -200,12 +202,14 @@ pub struct Ack<'a> {
 impl<'a> Ack<'a> {
     /// `held` is in units of 4 µs, so that the usual wait takes two bytes.
     const HELD_UNIT: u64 = 4;
+    /// It shares a byte with `reordering`, which is in milliseconds.
+    const BEHIND: u8 = 1 << 7;
 
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.newest.to_le_bytes());
         put_varint(out, self.held.0 / Self::HELD_UNIT);
         out.extend_from_slice(&self.count.to_le_bytes());
-        out.push(self.reordering.0.div_ceil(1_000).min(255) as u8);
+        out.push(self.reordering.0.div_ceil(1_000).min(127) as u8 | if self.is_behind { Self::BEHIND } else { 0 });
         put_varint(out, self.runs.len() as u64);
         out.extend_from_slice(self.runs);
     }
@@ -214,9 +218,10 @@ impl<'a> Ack<'a> {
         let newest = u32::from_le_bytes(reader.array()?);
         let held = Span(reader.varint()? * Self::HELD_UNIT);
         let count = u16::from_le_bytes(reader.array()?);
-        let reordering = Span::from_millis(u8::from_le_bytes(reader.array()?).into());
+        let [byte] = reader.array()?;
+        let (reordering, is_behind) = (Span::from_millis((byte & !Self::BEHIND).into()), byte & Self::BEHIND != 0);
         let len = reader.varint()?;
-        Ok(Self { newest, held, count, reordering, runs: reader.take(len as usize)? })
+        Ok(Self { newest, held, count, reordering, is_behind, runs: reader.take(len as usize)? })
     }
 
     /// The numbers that need no resend, highest first, given all the bits of `newest`.

@@ -86,7 +86,11 @@ impl Lane {
             }
             now = clock.now();
             let caught_up = !inbox.is_full() && now - asked < STALE_AFTER;
-            if caught_up || received + batches > MOST_IN_A_TURN {
+            if caught_up {
+                break;
+            }
+            if received + batches > MOST_IN_A_TURN {
+                self.relay.note_backlog(now);
                 break;
             }
         }

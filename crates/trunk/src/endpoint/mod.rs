@@ -303,6 +303,11 @@ impl Endpoint {
         Some(trunk.session.as_ref()?.quality(self.now, trunk.health, trunk.since))
     }
 
+    /// Notes that the owner has left datagrams unread. Peers are told, so that they don't blame the path.
+    pub fn note_backlog(&mut self, now: Instant) {
+        self.shared.stall.note_backlog(now);
+    }
+
     /// When any relay was last heard; before that, when the endpoint began.
     pub fn last_heard(&self) -> Instant {
         self.last_heard

@@ -118,11 +118,11 @@ impl Receipts {
     }
 
     /// Writes an acknowledgement, using `runs` as scratch.
-    pub fn write_ack(&mut self, now: Instant, runs: &mut Vec<u8>, out: &mut Vec<u8>) {
+    pub fn write_ack(&mut self, now: Instant, is_behind: bool, runs: &mut Vec<u8>, out: &mut Vec<u8>) {
         runs.clear();
         self.write_runs(now, runs);
         let (held, reordering) = (now - self.newest_at, self.reordering.get(now));
-        Ack { newest: self.newest as u32, held, count: self.count as u16, reordering, runs }.write(out);
+        Ack { newest: self.newest as u32, held, count: self.count as u16, reordering, is_behind, runs }.write(out);
         (self.news, self.owed, self.acked_at, self.last_ack_len) = (false, None, now, out.len());
     }
 

@@ -162,7 +162,7 @@ impl Session {
         self.clock.counted_by_peer(newest + 1, ack.count);
         if let Some(awaited) = awaited.filter(|awaited| awaited.at <= sent.at)
             && was_settled
-            && now >= shared.stall.excuses_until
+            && !shared.stall.is_recent(now)
         {
             // What was lost after the first of them is not why that one's answer is late.
             let nothing_lost = in_turn && ack.ranges(newest).any(|run| run.contains(&unanswered.start));
@@ -173,7 +173,9 @@ impl Session {
             }
         }
 
-        let queued = self.congestion().is_some_and(|congestion| congestion.is_standing());
+        // A machine that falls behind makes the delay climb just as a queue does, on every path to it.
+        let is_machines = ack.is_behind || shared.stall.is_recent(now);
+        let queued = is_machines || self.congestion().is_some_and(|congestion| congestion.is_standing());
         // An answer that was kept all through an outage does not show that the way out is open again.
         let kept = sent.at < self.silent_since() && ack.held > self.side.ack_delay() * 2;
         let timely =
@@ -190,7 +192,7 @@ impl Session {
         } else {
             self.flight.awaited = awaited;
         }
-        self.watch_queue(now, &sent, arrived, ack)
+        if is_machines { None } else { self.watch_queue(now, &sent, arrived, ack) }
     }
 
     fn watch_queue(&mut self, now: Instant, sent: &Sent, arrived: i64, ack: &Ack) -> Option<f32> {

@@ -45,6 +45,16 @@ impl Stall {
     const SHORT: Span = Span::from_millis(8);
     const LONG: Span = Span::from_millis(100);
 
+    /// Whether the machine may still be working off what a stall left waiting.
+    pub fn is_recent(self, now: Instant) -> bool {
+        now < self.excuses_until
+    }
+
+    /// Notes that input was left waiting, although no deadline may have been missed.
+    pub fn note_backlog(&mut self, now: Instant) {
+        self.excuses_until = self.excuses_until.max(now + Self::SHORT);
+    }
+
     /// Notes that the machine runs `now`, having asked to at `deadline`. Says whether a stall has ended.
     pub fn note(&mut self, now: Instant, deadline: Instant) -> bool {
         let late = now - deadline;

@@ -207,7 +207,7 @@ impl Session {
 
         shared.ack.clear();
         if must_ack || (has_room && self.wants_ack(now)) {
-            self.receipts.write_ack(now, &mut shared.scratch, &mut shared.ack);
+            self.receipts.write_ack(now, shared.stall.is_recent(now), &mut shared.scratch, &mut shared.ack);
         }
         let urgent = has_room && now >= self.probe_at();
         if let Some(Challenge { credit, .. }) = self.challenge {

@@ -94,6 +94,24 @@ fn loss_jitter_and_steps_in_delay_are_not_congestion_even_together() {
 }
 
 #[test]
+fn a_peer_that_reads_too_slowly_is_neither_a_queue_nor_a_longer_path() {
+    for seed in seeds() {
+        let mut rig = Rig::relays(path(72), seed);
+        rig.start_calls(400, 100);
+        rig.run(ms(2_000));
+        let rtt = rig.quality(NEAR).rtt;
+        // About four fifths of what comes.
+        rig.ends[FAR].turns = Some((280, ms(20)));
+        rig.run(ms(700));
+        assert!(rig.ends[NEAR].clock(rig.now) - rig.quality(NEAR).confirmed > rtt + ms(60), "it did not fall behind");
+        assert!(rig.quality(NEAR).rtt < rtt + ms(5));
+        rig.ends[FAR].turns = None;
+        rig.run(ms(1_000));
+        assert_eq!(rig.congestion(), []);
+    }
+}
+
+#[test]
 fn key_frames_through_a_narrow_access_link_are_not_congestion() {
     for (seed, mbps) in seeds().flat_map(|seed| [(seed, 2.5), (seed, 4.0), (seed, 10.0)]) {
         let mut rig = Rig::access(Conditions { rate: Some(Rate::from_mbps(mbps)), ..path(20) }, seed);

@@ -84,6 +84,8 @@ pub struct Machine {
     pub address: SocketAddr,
     /// Until then it does nothing, and datagrams wait for it.
     pub paused_until: Instant,
+    /// While it is short of processor time: how many datagrams it reads in a turn, and how long a turn takes.
+    pub turns: Option<(usize, Span)>,
     /// Its clock's lead over true time, and how many parts per million fast it runs.
     pub lead: Span,
     pub drift: u64,
@@ -159,6 +161,7 @@ impl Rig {
                 peer: Some(Peer::Relay(relay_id(1 - end))),
                 address: address(end),
                 paused_until: Instant(0),
+                turns: None,
                 lead,
                 drift: 0,
                 events: Vec::new(),
@@ -368,9 +371,11 @@ impl Rig {
 
     fn run_machine(&mut self, end: usize) {
         let (now, mut parcels) = (self.ends[end].clock(self.now), Parcels::default());
-        while let Some(next) =
-            self.ends[1 - end].wire.travelling.first_entry().filter(|next| next.key().0 <= self.now)
-        {
+        let (most, takes) = self.ends[end].turns.unwrap_or((usize::MAX, Span::ZERO));
+        self.pause(end, takes);
+        for _ in 0..most {
+            let first = self.ends[1 - end].wire.travelling.first_entry();
+            let Some(next) = first.filter(|next| next.key().0 <= self.now) else { break };
             let (from, to, mut datagram) = next.remove();
             if to == self.ends[end].address {
                 self.ends[end].endpoint.handle_datagram(now, from, &mut datagram, &mut parcels);
