@@ -16,6 +16,9 @@ const REPORT_EVERY: Span = Span::from_secs(1);
 /// A relay that has just started gives its handshakes this long before it calls a link down.
 const GRACE: Span = Span::from_secs(2);
 
+/// More than a link loses by chance, as a rule.
+const LOSING: f32 = 0.015;
+
 /// Readings in one signal; each takes at most twelve bytes.
 const PAGE: usize = 96;
 
@@ -35,6 +38,8 @@ impl Gateway {
     pub fn on_congestion(&mut self, now: Instant, switch: &mut Switch, far: RelayId, delivered: f32) {
         if switch.policy.steering == Steering::Reserved
             && let Some(trunk) = switch.neighbours.quality(far)
+            // A link that is truly short ends by losing packets, and its trunks report it again.
+            && (trunk.loss >= LOSING || !switch.neighbours.is_slow_elsewhere(now, far.site))
             && let Some(link) = switch.links.get_mut(far.site.index()).filter(|link| link.is_served)
         {
             link.on_congestion(now, delivered, &trunk, switch.egress.is_overfull(now));

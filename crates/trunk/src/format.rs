@@ -209,7 +209,9 @@ impl<'a> Ack<'a> {
         out.extend_from_slice(&self.newest.to_le_bytes());
         put_varint(out, self.held.0 / Self::HELD_UNIT);
         out.extend_from_slice(&self.count.to_le_bytes());
-        out.push(self.reordering.0.div_ceil(1_000).min(127) as u8 | if self.is_behind { Self::BEHIND } else { 0 });
+        out.push(
+            self.reordering.0.div_ceil(1_000).min(127) as u8 | if self.is_behind { Self::BEHIND } else { 0 },
+        );
         put_varint(out, self.runs.len() as u64);
         out.extend_from_slice(self.runs);
     }
@@ -219,7 +221,8 @@ impl<'a> Ack<'a> {
         let held = Span(reader.varint()? * Self::HELD_UNIT);
         let count = u16::from_le_bytes(reader.array()?);
         let [byte] = reader.array()?;
-        let (reordering, is_behind) = (Span::from_millis((byte & !Self::BEHIND).into()), byte & Self::BEHIND != 0);
+        let (reordering, is_behind) =
+            (Span::from_millis((byte & !Self::BEHIND).into()), byte & Self::BEHIND != 0);
         let len = reader.varint()?;
         Ok(Self { newest, held, count, reordering, is_behind, runs: reader.take(len as usize)? })
     }

@@ -111,6 +111,8 @@ pub struct Quality {
     pub confirmed: Instant,
     /// The queue on the way out, while the trunk is congested.
     pub queue: Span,
+    /// How much longer a round trip takes than it lately did. A queue either way does that, and so does a longer path.
+    pub swelling: Span,
 }
 
 /// What an [`Endpoint`] tells its owner.

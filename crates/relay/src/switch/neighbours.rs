@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use trunk::{Endpoint, Health, Peer, Quality};
-use wire::{Directory, Instant, Rate, RelayId, Span};
+use wire::{Directory, Instant, Rate, RelayId, SiteId, Span};
 
 use super::Link;
 use super::burden::Burdens;
@@ -31,6 +31,11 @@ const FASTEST_PROBE: Span = Span::from_millis(200);
 /// A probe and the answer to the far end's, with their headers. They may take 0.4% of a link.
 const PROBE_BYTES: u64 = 2 * 80;
 const PROBE_SHARE: u64 = 250;
+
+/// A round trip is slow if it has grown by more than a gate lets into a link's queue. A trunk with even one
+/// call has measured it within the second span.
+const SLOW: Span = Span::from_millis(12);
+const FRESH: Span = Span::from_millis(50);
 
 /// How good a choice a relay is; the first is best.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -131,6 +136,19 @@ impl Neighbours {
             }
             Health::Good => Tier::Settled,
         }
+    }
+
+    /// Whether the round trips to most sites but `far`, this one included, have just grown. Then the delay is in
+    /// something that the links share, such as a slow host, and moving calls between them won't cure it.
+    pub fn is_slow_elsewhere(&self, now: Instant, far: SiteId) -> bool {
+        let others = self.mates.iter().chain(&self.across).filter(|relay| relay.site != far);
+        let mut sites = BTreeMap::new();
+        for (site, trunk) in others.filter_map(|&relay| Some((relay.site, self.quality(relay)?))) {
+            if now < trunk.confirmed + trunk.rtt + trunk.swelling + FRESH {
+                *sites.entry(site).or_insert(false) |= trunk.swelling >= SLOW;
+            }
+        }
+        2 * sites.values().filter(|&&is_slow| is_slow).count() > sites.len()
     }
 
     /// The relay of this site that holds the role named by `key`.

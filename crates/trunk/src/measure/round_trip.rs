@@ -74,7 +74,11 @@ impl RoundTrip {
 
     /// Whether answers take so much longer than they lately did that a queue is the likely cause.
     pub fn is_swollen(&self) -> bool {
-        self.usual > self.floor.0 + SWOLLEN
+        self.swelling() > SWOLLEN
+    }
+
+    pub fn swelling(&self) -> Span {
+        self.usual - self.floor.0
     }
 
     /// Whether the path may have grown much longer, which more samples would settle.

@@ -254,6 +254,7 @@ impl Session {
             loss: self.loss.proven(),
             sent: self.steady_meter.rate(now),
             bytes: self.flight.bytes,
+            swelling: self.rtt.swelling(),
             heard: self.heard,
             confirmed: self.flight.confirmed,
             queue: self.congestion().map_or(Span::ZERO, Congestion::queue),

@@ -122,7 +122,8 @@ impl Receipts {
         runs.clear();
         self.write_runs(now, runs);
         let (held, reordering) = (now - self.newest_at, self.reordering.get(now));
-        Ack { newest: self.newest as u32, held, count: self.count as u16, reordering, is_behind, runs }.write(out);
+        Ack { newest: self.newest as u32, held, count: self.count as u16, reordering, is_behind, runs }
+            .write(out);
         (self.news, self.owed, self.acked_at, self.last_ack_len) = (false, None, now, out.len());
     }
 

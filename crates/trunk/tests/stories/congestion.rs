@@ -103,7 +103,10 @@ fn a_peer_that_reads_too_slowly_is_neither_a_queue_nor_a_longer_path() {
         // About four fifths of what comes.
         rig.ends[FAR].turns = Some((280, ms(20)));
         rig.run(ms(700));
-        assert!(rig.ends[NEAR].clock(rig.now) - rig.quality(NEAR).confirmed > rtt + ms(60), "it did not fall behind");
+        assert!(
+            rig.ends[NEAR].clock(rig.now) - rig.quality(NEAR).confirmed > rtt + ms(60),
+            "it did not fall behind"
+        );
         assert!(rig.quality(NEAR).rtt < rtt + ms(5));
         rig.ends[FAR].turns = None;
         rig.run(ms(1_000));

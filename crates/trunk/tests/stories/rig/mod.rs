@@ -381,6 +381,9 @@ impl Rig {
                 self.ends[end].endpoint.handle_datagram(now, from, &mut datagram, &mut parcels);
             }
         }
+        if self.ends[1 - end].wire.travelling.keys().next().is_some_and(|key| key.0 <= self.now) {
+            self.ends[end].endpoint.note_backlog(now);
+        }
         parcels.iter().for_each(|(born, parcel)| self.check(now - born, parcel));
 
         let (machine, mut out) = (&mut self.ends[end], Outbox::default());
