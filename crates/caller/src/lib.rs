@@ -20,6 +20,7 @@ mod window;
 use std::net::SocketAddr;
 
 use trunk::{Endpoint, Parcels, Peer};
+use wire::prefetch::{Pass, Way};
 use wire::{CallId, Claims, Credential, Instant, Kind, Leg, MAX_SEALED, Outbox, Secret, Span};
 
 use crate::attachment::{Admission, Attachment};
@@ -309,6 +310,17 @@ impl Caller {
     pub fn forge(&mut self, kind: Kind, piece: bool, plain: &[u8]) -> Vec<u8> {
         let plain = &plain[..plain.len().min(MAX_PLAIN)];
         [&[kind as u8], self.seal.seal(kind, piece, &[plain], &mut [0; MAX_SEALED])].concat()
+    }
+
+    /// Asks for the memory that its next packet will need, which lies up to five pointers away. That pays only
+    /// where one thread runs thousands of callers.
+    pub fn prefetch(&self, pass: Pass) {
+        self.attachment.prefetch(pass);
+        self.seal.prefetch(pass);
+        if pass.way == Way::In {
+            self.parcels.prefetch(pass);
+            pass.fetch_ends(&self.events, 1);
+        }
     }
 
     /// The figures so far.

@@ -9,7 +9,8 @@
 //! round trip. Once the other's salt is known, media is *bound* to it, as associated data: a receiver that
 //! restarts can't open what its last life may have delivered.
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use wire::prefetch::{Pass, Way};
 use wire::{Kind, MAX_SEALED, Party, Secret, mix};
 
 use crate::window::{Seen, Window};
@@ -65,6 +66,17 @@ impl Seal {
     pub fn new(root: Secret, party: Party, salt: u64) -> Self {
         let key = key_of(&root, party, salt);
         Self { root, party, salt, key, next: [0; 3], lives: Vec::new(), forgotten: Vec::new() }
+    }
+
+    pub fn prefetch(&self, pass: Pass) {
+        match (self.lives.first(), pass.way) {
+            (Some(life), Way::In) => pass.fetch(life),
+            (Some(life), Way::Out) => {
+                pass.fetch(&life.salt);
+                pass.fetch(&life.knows_us);
+            }
+            (None, _) => {}
+        }
     }
 
     /// The salt of the other party's present life.
@@ -180,7 +192,8 @@ fn key_of(root: &Secret, sender: Party, salt: u64) -> LessSafeKey {
 
 /// The flags are part of the nonce, which authenticates them.
 fn nonce(kind: Kind, head: u32) -> Nonce {
-    Nonce::from(&[0, (kind as u32).to_be(), head.to_be()])
+    let [a, b, c, d] = head.to_be_bytes();
+    Nonce::assume_unique_for_key([0, 0, 0, 0, 0, 0, 0, kind as u8, a, b, c, d])
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ use caller::{Caller, Event, Options, Placement};
 use check::{Diary, Recorder};
 use relay::Policy;
 use scenario::{Scenario, World};
+use wire::prefetch::Pass;
 use wire::{Credential, Instant, LIFETIME, Outbox, Party, Span};
 
 use crate::pattern::Pattern;
@@ -89,6 +90,9 @@ pub struct Actor {
 }
 
 impl Actor {
+    /// How many passes [`Self::prefetch`] takes.
+    pub const DEPTH: u8 = 6;
+
     /// A party that joins `now`.
     pub fn new(
         now: Instant,
@@ -154,6 +158,14 @@ impl Actor {
             Phase::Done => return Instant::NEVER,
         };
         own.min(self.clock.when(self.caller.deadline()))
+    }
+
+    /// Asks for the memory that its next packet will need.
+    pub fn prefetch(&self, pass: Pass) {
+        if let Some(pass) = pass.follow(self) {
+            self.caller.prefetch(pass);
+            self.diary.prefetch(pass);
+        }
     }
 
     /// Whether its call is over and its diary is closed.

@@ -1,6 +1,7 @@
 //! Encryption of one direction of a session.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use wire::prefetch::Pass;
 use wire::Secret;
 
 use crate::format::HEADER;
@@ -9,11 +10,11 @@ use crate::format::HEADER;
 /// (2^28, RFC 9001 appendix B). The number says which key, so the change needs no signal.
 const EPOCH_BITS: u32 = 24;
 
-/// AES-256-GCM with the datagram's number as nonce.
+/// AES-256-GCM with the datagram's number as nonce. It is `ring`'s, whose keys lie where they can be prefetched.
 pub struct Cipher {
     secret: Secret,
     /// An expanded key is larger than all the rest of an idle trunk, so only a working one keeps it.
-    expanded: Option<(u64, LessSafeKey)>,
+    expanded: Option<Box<(u64, LessSafeKey)>>,
 }
 
 impl Cipher {
@@ -34,6 +35,10 @@ impl Cipher {
         Some(self.key(number).open_in_place(nonce(number), Aad::from(header), sealed).ok()?)
     }
 
+    pub fn prefetch(&self, pass: Pass) {
+        self.expanded.iter().for_each(|key| pass.fetch(&**key));
+    }
+
     /// Frees the expanded key.
     pub fn rest(&mut self) {
         self.expanded = None;
@@ -41,10 +46,11 @@ impl Cipher {
 
     fn key(&mut self, number: u64) -> &LessSafeKey {
         let epoch = number >> EPOCH_BITS;
-        self.expanded.take_if(|(expanded, _)| *expanded != epoch);
+        self.expanded.take_if(|expanded| expanded.0 != epoch);
         let expand = || {
             let secret = self.secret.derive(&epoch.to_le_bytes());
-            (epoch, LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &secret.0).expect("the key has 32 bytes")))
+            let key = UnboundKey::new(&AES_256_GCM, &secret.0).expect("the key has 32 bytes");
+Box::new((epoch, LessSafeKey::new(key)))
         };
         &self.expanded.get_or_insert_with(expand).1
     }

@@ -3,7 +3,7 @@
 //! `snow` runs the protocol. It is given aws-lc's primitives, and an ephemeral key from the
 //! endpoint's seeded generator, so that a simulation replays.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, UnboundKey};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, UnboundKey};
 use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
 use aws_lc_rs::digest::{Context, SHA256};
 use snow::params::{CipherChoice, DHChoice, HashChoice};

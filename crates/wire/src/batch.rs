@@ -1,5 +1,7 @@
 //! Many short byte strings in one buffer, so that the packet path allocates nothing.
 
+use crate::prefetch::{Pass, USUAL_PACKET};
+
 /// Byte strings end to end, each with a tag, in memory that is used again and again.
 #[derive(Clone, Debug)]
 pub struct Batch<Tag> {
@@ -45,6 +47,12 @@ impl<Tag: Copy> Batch<Tag> {
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.ends.is_empty()
+    }
+
+    /// Asks for the memory that the next one will take.
+    pub fn prefetch(&self, pass: Pass) {
+        pass.fetch_end(&self.bytes, USUAL_PACKET);
+        pass.fetch_end(&self.ends, 1);
     }
 
     /// Forgets them, and keeps the memory.

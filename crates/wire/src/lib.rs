@@ -11,6 +11,7 @@ mod ids;
 mod keys;
 pub mod mail;
 mod path;
+pub mod prefetch;
 mod units;
 
 pub use batch::Batch;

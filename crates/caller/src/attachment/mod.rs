@@ -9,6 +9,7 @@ mod edges;
 mod moving;
 
 use trunk::{AccessId, Endpoint, Health, Parcel, Peer};
+use wire::prefetch::Pass;
 use wire::access::{Down, Reason, Up};
 use wire::{Credential, Instant, Kind, Span, mail};
 
@@ -91,6 +92,15 @@ impl Attachment {
     pub fn has_confirmed(&self, time: Instant) -> bool {
         let quality = self.edge.and_then(|at| self.trunks.quality(Peer::Access(self.session(at).id)));
         quality.is_some_and(|quality| quality.confirmed >= time)
+    }
+
+    pub fn prefetch(&self, pass: Pass) {
+        self.trunks.prefetch(pass);
+        if let Some(at) = self.edge
+            && let Some(pass) = pass.follow(&self.edges[at].session)
+        {
+            self.trunks.prefetch_trunk(pass, self.session(at).id);
+        }
     }
 
     /// Sends a parcel through the edge. Without one it is lost, like any other packet.

@@ -1,6 +1,7 @@
 //! What one party of one call did and saw.
 
 use serde::{Deserialize, Serialize};
+use wire::prefetch::Pass;
 use wire::{Class, Instant, Party, RelayId, SiteId};
 
 use super::packets::{Cursor, Stream};
@@ -158,6 +159,11 @@ impl Diary {
         let expected = u32::try_from(seq).map(|number| self.label(self.party.other(), CONTROL, number));
         let genuine = expected.is_ok_and(|expected| Label::read(body) == Some(expected));
         self.note(now, &if genuine { Entry::ControlReceived { seq } } else { Entry::ControlGarbled });
+    }
+
+    /// Asks for the memory in which the next packet will be noted.
+    pub fn prefetch(&self, pass: Pass) {
+        pass.fetch_end(&self.packets, 1);
     }
 
     /// Hands over a page, if one is full. It is cheap enough to call after every packet.

@@ -37,6 +37,8 @@ pub(crate) struct Heading {
 /// Collects pages for one thread. The default one keeps them in memory.
 #[derive(Debug)]
 pub struct Recorder {
+    /// Without a file, the batches so far. One buffer would have to be copied as it grew, which stalls the thread.
+    kept: Vec<Vec<u8>>,
     bytes: Vec<u8>,
     /// The first failure to write is kept for [`Self::finish`], since the packet path can't deal with it.
     file: Option<io::Result<File>>,
@@ -44,7 +46,7 @@ pub struct Recorder {
 
 impl Default for Recorder {
     fn default() -> Self {
-        Self { bytes: MAGIC.to_vec(), file: None }
+        Self { kept: Vec::new(), bytes: MAGIC.to_vec(), file: None }
     }
 }
 
@@ -59,7 +61,10 @@ impl Recorder {
     /// Ends the recording.
     pub fn finish(mut self) -> io::Result<Tape> {
         self.bytes.extend(END);
-        let Some(file) = self.file else { return Ok(Tape(Medium::Memory(self.bytes))) };
+        let Some(file) = self.file else {
+            self.kept.push(self.bytes);
+            return Ok(Tape(Medium::Memory(self.kept.concat())));
+        };
         let mut file = file?;
         file.write_all(&self.bytes)?;
         Tape::map(&file)
@@ -70,14 +75,18 @@ impl Recorder {
         let whose = (topic as u8) << 1 | party as u8;
         postcard::to_io(&(call, whose, number, page.len()), &mut self.bytes).expect("numbers are plain data");
         self.bytes.extend_from_slice(page);
-        if let Some(file) = &mut self.file
-            && self.bytes.len() >= BATCH
-        {
-            if let Ok(Err(error)) = file.as_mut().map(|file| file.write_all(&self.bytes)) {
-                *file = Err(error);
-            }
-            self.bytes.clear();
+        if self.bytes.len() < BATCH {
+            return;
         }
+        match &mut self.file {
+            None => self.kept.push(self.bytes.clone()),
+            Some(file) => {
+                if let Ok(Err(error)) = file.as_mut().map(|file| file.write_all(&self.bytes)) {
+                    *file = Err(error);
+                }
+            }
+        }
+        self.bytes.clear();
     }
 }
 

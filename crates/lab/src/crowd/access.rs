@@ -9,7 +9,7 @@ use std::sync::Arc;
 use stage::Host;
 use wire::{Instant, RelayId, SiteId};
 
-use super::{Legs, TICK};
+use super::{Delivery, Legs, TICK};
 use crate::net::{Arrival, Batch, Ends, Network, Pace, Slot, Socket, Wheel};
 use crate::time;
 
@@ -85,7 +85,7 @@ impl Legs for Access {
         pace.lost += self.socket.take_losses();
     }
 
-    fn let_in(&mut self, pace: &mut Pace, mut deliver: impl FnMut(Ends, SocketAddr, &mut [u8])) {
+    fn let_in(&mut self, arrived: &mut Batch<Delivery>) {
         let Self { network, socket, down, .. } = self;
         socket.drain(|Arrival { ends, sent, datagrams }| {
             let sender = network.addresses.private_owner(ends.remote);
@@ -99,14 +99,13 @@ impl Legs for Access {
         });
 
         let now = time::now();
-        while let Some((due, mut batch)) = down.take(now) {
+        while let Some((due, batch)) = down.take(now) {
             for index in 0..batch.len() {
-                let (ends, datagram) = batch.get_mut(index);
+                let (ends, datagram) = batch.get(index);
                 let (relay, lane) =
                     network.addresses.private_owner(ends.remote).expect("it was checked above");
-                deliver(ends, network.addresses.advertised(relay, lane), datagram);
+                arrived.push(Delivery { ends, from: network.addresses.advertised(relay, lane), due }, datagram);
             }
-            pace.note(batch.len(), time::now() - due);
             down.hand_back(batch);
         }
     }

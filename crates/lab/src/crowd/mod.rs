@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use stage::{Actor, Call, Log, News, Script};
 use wire::{Credential, Instant, Party, Span};
 
-use crate::net::{Ends, Pace};
+use crate::net::{Batch, Ends, Pace, Slot};
 use crate::sizing::Sizing;
 use crate::threads::{Stop, Threads, be_punctual};
 use crate::time;
@@ -44,8 +44,17 @@ pub trait Legs: Send + 'static {
     /// Hands to the relays what has come through.
     fn let_out(&mut self, pace: &mut Pace);
 
-    /// Hands to `deliver` what has come through, with its ends and the address by which callers know its sender.
-    fn let_in(&mut self, pace: &mut Pace, deliver: impl FnMut(Ends, SocketAddr, &mut [u8]));
+    /// Adds to `arrived` what has come through.
+    fn let_in(&mut self, arrived: &mut Batch<Delivery>);
+}
+
+/// How a datagram came to a caller.
+#[derive(Clone, Copy)]
+pub struct Delivery {
+    pub ends: Ends,
+    /// The address by which callers know its sender.
+    pub from: SocketAddr,
+    pub due: Instant,
 }
 
 /// Gives the credentials of those of a call's parties that are played here.
@@ -194,14 +203,15 @@ struct Crowd<L> {
 impl<L: Legs> Crowd<L> {
     fn run(mut self, stop: &Stop) -> io::Result<Tape> {
         be_punctual();
+        let mut arrived = Batch::default();
         while !stop.is_asked() {
             let mut pace = Pace::default();
             self.take_orders();
             self.let_one_join(&mut pace);
             // Input comes before timers, or a late round would look to the callers like a silent edge.
-            let deliver =
-                |ends, from, datagram: &mut [u8]| self.seats.deliver(ends, from, datagram, &mut self.log);
-            self.access.let_in(&mut pace, deliver);
+            self.access.let_in(&mut arrived);
+            self.seats.deliver(&mut arrived, &mut self.log, &mut pace);
+            arrived.clear();
             self.seats.advance(&mut self.access, &mut self.log, &mut pace);
             self.access.let_out(&mut pace);
             self.publish(pace);

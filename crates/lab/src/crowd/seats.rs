@@ -1,18 +1,22 @@
 //! The parties in one crowd: where each is, which datagrams are its own, and when it must be woken.
 
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use rustc_hash::FxHashMap;
 use stage::{Actor, Call, Log};
+use wire::prefetch::{BATCH, Pass, Way, in_batches};
 use wire::{Instant, Outbox, Party, Purpose, SiteId, Span};
 
 use super::access::caller_ip;
-use super::{Legs, TICK};
-use crate::net::{Ends, Pace, Wheel};
+use super::{Delivery, Legs, TICK};
+use crate::net::{Batch, Pace, Wheel};
 use crate::time;
 
 /// A party with nothing to do is still woken this often, which keeps the wheel short.
 const LONGEST_SLEEP: Span = Span::from_secs(1);
+
+/// A party that is due this soon is talking. What it hears can wait for that, unless it says otherwise.
+const NEXT_PACKET: Span = Span::from_millis(21);
 
 /// A trunk's session, with the relay at its far end. Parties that share an address are told apart by it.
 type Session = (SocketAddrV4, u32);
@@ -26,7 +30,7 @@ struct Seat {
 }
 
 pub struct Seats {
-    seats: Vec<Option<Seat>>,
+    seats: Vec<Option<Box<Seat>>>,
     vacant: Vec<usize>,
     by_leg: FxHashMap<(u32, Party), usize>,
     by_session: FxHashMap<Session, usize>,
@@ -75,7 +79,7 @@ impl Seats {
         });
         let (leg, home) = ((call.number, party), call.homes[party as usize]);
         let ip = if self.shared_addresses { caller_ip(home, 0) } else { self.fresh_ip(home) };
-        self.seats[index] = Some(Seat { actor, leg, home, ip, sessions: Vec::new() });
+        self.seats[index] = Some(Box::new(Seat { actor, leg, home, ip, sessions: Vec::new() }));
         self.by_leg.insert(leg, index);
         self.stir(index);
     }
@@ -89,25 +93,40 @@ impl Seats {
     /// What is sent to the party's old address is lost from now on.
     pub fn roam(&mut self, leg: (u32, Party)) {
         let Some(&index) = self.by_leg.get(&leg) else { return };
-        if let Some(seat) = self.seats[index].take() {
-            self.seats[index] = Some(Seat { ip: self.fresh_ip(seat.home), ..seat });
+        if let Some(mut seat) = self.seats[index].take() {
+            seat.ip = self.fresh_ip(seat.home);
+            self.seats[index] = Some(seat);
         }
     }
 
-    pub fn deliver(&mut self, ends: Ends, from: SocketAddr, datagram: &mut [u8], log: &mut Log) {
-        let owner =
-            trunk::session_of(datagram).and_then(|session| self.by_session.get(&(ends.remote, session)));
-        if let Some(&index) = owner
-            && let Some(seat) = self.seats[index].as_mut().filter(|seat| seat.ip == ends.local)
-        {
-            let now = time::now();
-            seat.actor.handle_datagram(now, from, datagram);
-            seat.actor.listen(now, log);
+    /// Hands each datagram to the party whose it is.
+    pub fn deliver(&mut self, arrived: &mut Batch<Delivery>, log: &mut Log, pace: &mut Pace) {
+        in_batches(0..arrived.len(), |places| {
+            let mut owners = [None; BATCH];
+            owners.iter_mut().zip(&*places).for_each(|(owner, &place)| *owner = self.owner(arrived.get(place)));
+            self.prefetch(Way::In, owners.iter().flatten());
+            for (&place, owner) in places.iter().zip(owners) {
+                let (now, (delivery, datagram)) = (time::now(), arrived.get_mut(place));
+                pace.note(1, now - delivery.due);
+                owner.into_iter().for_each(|index| self.hand_over(now, index, delivery, datagram, log));
+            }
+        });
+    }
+
+    fn owner(&self, (delivery, datagram): (Delivery, &[u8])) -> Option<usize> {
+        self.by_session.get(&(delivery.ends.remote, trunk::session_of(datagram)?)).copied()
+    }
+
+    fn hand_over(&mut self, now: Instant, index: usize, by: Delivery, datagram: &mut [u8], log: &mut Log) {
+        let Some(seat) = self.seats[index].as_mut().filter(|seat| seat.ip == by.ends.local) else { return };
+        seat.actor.handle_datagram(now, by.from, datagram);
+        seat.actor.listen(now, log);
+        if seat.actor.deadline() < self.alarms[index] || self.alarms[index] > now + NEXT_PACKET {
             self.stir(index);
         }
     }
 
-    /// Runs every party that has had input or is due.
+    /// Runs every party that input has given something to do, or that is due.
     pub fn advance(&mut self, access: &mut impl Legs, log: &mut Log, pace: &mut Pace) {
         let mut stirred = std::mem::take(&mut self.stirred);
         stirred.drain(..).for_each(|index| self.run(index, access, log));
@@ -115,15 +134,26 @@ impl Seats {
 
         let now = time::now();
         while let Some((due, mut sleepers)) = self.wheel.take(now) {
+            // A party may be listed twice, and its first entry takes the alarm.
             sleepers.retain(|&index| {
                 let is_due = self.alarms[index] <= due;
                 if is_due {
-                    self.run(index, access, log);
+                    self.alarms[index] = Instant::NEVER;
                 }
                 is_due
             });
+            for batch in sleepers.chunks(BATCH) {
+                self.prefetch(Way::Out, batch.iter());
+                batch.iter().for_each(|&index| self.run(index, access, log));
+            }
             pace.note(sleepers.len(), time::now() - due);
             self.wheel.hand_back(sleepers);
+        }
+    }
+
+    fn prefetch<'a>(&self, way: Way, batch: impl Iterator<Item = &'a usize> + Clone) {
+        for pass in Pass::all(way, Actor::DEPTH) {
+            batch.clone().flat_map(|&index| &self.seats[index]).for_each(|seat| seat.actor.prefetch(pass));
         }
     }
 

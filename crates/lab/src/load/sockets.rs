@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use wire::{IP_UDP_OVERHEAD, Instant, MAX_DATAGRAM, Span};
 
-use crate::crowd::Legs;
-use crate::net::{Ends, Pace};
+use crate::crowd::{Delivery, Legs};
+use crate::net::{Batch, Ends, Pace};
 use crate::time;
 
 /// A caller that has sent nothing for this long has left. One that was only offline gets a new port.
@@ -78,14 +78,15 @@ impl Legs for Sockets {
         }
     }
 
-    fn let_in(&mut self, _pace: &mut Pace, mut deliver: impl FnMut(Ends, SocketAddr, &mut [u8])) {
+    fn let_in(&mut self, arrived: &mut Batch<Delivery>) {
         self.ready.resize(self.open.len().max(1), EpollEvent::empty());
         // After an interruption the next round will do.
         let count = self.epoll.wait(&mut self.ready, EpollTimeout::ZERO).unwrap_or(0);
         let mut buffer = [0; MAX_DATAGRAM];
         for local in self.ready[..count].iter().map(|event| Ipv4Addr::from_bits(event.data() as u32)) {
             while let Ok((length, SocketAddr::V4(remote))) = self.open[&local].0.recv_from(&mut buffer) {
-                deliver(Ends { local, remote }, remote.into(), &mut buffer[..length]);
+                let delivery = Delivery { ends: Ends { local, remote }, from: remote.into(), due: time::now() };
+arrived.push(delivery, &buffer[..length]);
             }
         }
     }

@@ -20,6 +20,7 @@ use rustc_hash::FxSeededState;
 use table::Table;
 use timers::Timers;
 use trunk::Trunk;
+use wire::prefetch::Pass;
 use wire::{Directory, Identity, Instant, MAX_PARCEL, Outbox, PublicKey, RelayId, Secret, Span};
 
 use crate::session::{Session, Shared, Side, WIDEST_MARGIN};
@@ -311,6 +312,18 @@ impl Endpoint {
     /// When any relay was last heard; before that, when the endpoint began.
     pub fn last_heard(&self) -> Instant {
         self.last_heard
+    }
+
+    /// Asks for the memory that any packet will need, for an owner that is one of thousands in its thread.
+    pub fn prefetch(&self, pass: Pass) {
+        self.timers.prefetch(pass);
+        self.shared.prefetch(pass);
+        pass.fetch_end(&self.ready, 1);
+    }
+
+    /// Asks for the memory that the next packet on one trunk will need. It lies up to four pointers away.
+    pub fn prefetch_trunk(&self, pass: Pass, id: AccessId) {
+        self.trunks.prefetch(pass, id.slot());
     }
 
     /// Totals since the start.

@@ -3,6 +3,7 @@
 use std::ops::{Index, IndexMut};
 
 use rustc_hash::FxHashMap;
+use wire::prefetch::Pass;
 use wire::RelayId;
 
 use super::Trunk;
@@ -29,6 +30,14 @@ impl Table {
 
     pub fn get(&self, slot: u32) -> Option<&Trunk> {
         self.slots.get(slot as usize)?.as_deref()
+    }
+
+    pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
+        let entry = self.slots.get(slot)?;
+        let (pass, trunk) = (pass.follow(entry)?, entry.as_deref()?);
+        let pass = pass.follow(trunk)?;
+        trunk.session.as_ref()?.prefetch(pass);
+        Some(())
     }
 
     /// Every slot that may be in use.

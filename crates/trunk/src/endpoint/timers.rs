@@ -1,5 +1,6 @@
 //! One deadline for each trunk, in a binary heap that knows where each trunk's entry is.
 
+use wire::prefetch::Pass;
 use wire::Instant;
 
 const ABSENT: u32 = u32::MAX;
@@ -18,6 +19,11 @@ impl Timers {
 
     pub fn deadline(&self) -> Instant {
         self.first().map_or(Instant::NEVER, |(at, _)| at)
+    }
+
+    pub fn prefetch(&self, pass: Pass) {
+        self.heap.first().into_iter().for_each(|first| pass.fetch(first));
+        self.positions.first().into_iter().for_each(|first| pass.fetch(first));
     }
 
     /// Sets the deadline of `slot`. [`Instant::NEVER`] sinks to the bottom, and so cancels it.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use wire::prefetch::Pass;
 use wire::{Instant, Span};
 
 use crate::measure::Bursts;
@@ -52,6 +53,10 @@ pub struct Flight {
 }
 
 impl Flight {
+    pub fn prefetch(&self, pass: Pass) {
+        pass.fetch_ends(&self.sent, 1);
+    }
+
     pub fn next_number(&self) -> u64 {
         self.first + self.sent.len() as u64
     }

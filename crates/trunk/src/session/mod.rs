@@ -16,6 +16,7 @@ pub use receive::Rejected;
 pub use silence::{DOWN_AFTER, Stall, WIDEST_MARGIN};
 use silence::{Outlook, Watch};
 pub use store::{HORIZON, Store};
+use wire::prefetch::{Pass, Way};
 use wire::{Instant, Purpose, Span};
 
 use crate::cipher::Cipher;
@@ -73,6 +74,13 @@ pub struct Shared {
 impl Shared {
     pub fn new(settings: Settings) -> Self {
         Self { settings, ..Self::default() }
+    }
+
+    pub fn prefetch(&self, pass: Pass) {
+        if pass.way == Way::Out {
+            pass.fetch_end(&self.ack, 1);
+            pass.fetch_end(&self.scratch, 1);
+        }
     }
 }
 
@@ -177,6 +185,20 @@ impl Session {
             })
         });
         outflow.store.push(now, parcel)
+    }
+
+    pub fn prefetch(&self, pass: Pass) {
+        match pass.way {
+            Way::In => self.opener.prefetch(pass),
+            Way::Out => self.sealer.prefetch(pass),
+        }
+        self.receipts.prefetch(pass);
+        self.flight.prefetch(pass);
+        if let Some(outflow) = self.outflow.as_deref()
+            && let Some(pass) = pass.follow(outflow)
+        {
+            outflow.store.prefetch(pass);
+        }
     }
 
     pub fn store(&mut self) -> Option<&mut Store> {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use wire::prefetch::Pass;
 use wire::{Instant, Purpose, Span};
 
 use super::store::HORIZON;
@@ -57,6 +58,10 @@ impl Receipts {
             acked_at: Instant(0),
             last_ack_len: 0,
         }
+    }
+
+    pub fn prefetch(&self, pass: Pass) {
+        pass.fetch_ends(&self.words, 0);
     }
 
     pub fn newest(&self) -> u64 {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use wire::prefetch::{Pass, USUAL_PACKET, Way};
 use wire::{Instant, Span};
 
 use crate::format::{MAX_BUNDLE, PARCEL_HEADER, parcel_header, unbundle};
@@ -69,6 +70,13 @@ impl Store {
             self.bytes.extend(part);
         }
         begins
+    }
+
+    pub fn prefetch(&self, pass: Pass) {
+        pass.fetch_ends(&self.bundles, 1);
+        if pass.way == Way::Out {
+            pass.fetch_ends(&self.bytes, USUAL_PACKET);
+        }
     }
 
     pub fn unsent(&self) -> usize {
