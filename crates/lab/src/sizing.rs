@@ -46,7 +46,6 @@ impl Sizing {
         let lanes = threads(busiest_edge, PER_LANE, (cores / 8).min(MAX_LANES.into())) as u8;
         let lanes = world.lanes.unwrap_or(lanes);
         let crowds = threads(total, PER_CROWD, cores / 2);
-        let crowds = std::env::var("CROWDS").map_or(crowds, |n| n.parse().unwrap()); // PROBE
         Self {
             lanes,
             switches_per_lane: threads(total, PER_SWITCH, cores / 8).div_ceil(lanes.into()),

@@ -45,7 +45,7 @@ pub trait Legs: Send + 'static {
     fn let_out(&mut self, pace: &mut Pace);
 
     /// Adds to `arrived` what has come through.
-    fn let_in(&mut self, arrived: &mut Batch<Delivery>);
+    fn let_in(&mut self, arrived: &mut Batch<Delivery>, pace: &mut Pace);
 }
 
 /// How a datagram came to a caller.
@@ -209,7 +209,7 @@ impl<L: Legs> Crowd<L> {
             self.take_orders();
             self.let_one_join(&mut pace);
             // Input comes before timers, or a late round would look to the callers like a silent edge.
-            self.access.let_in(&mut arrived);
+            self.access.let_in(&mut arrived, &mut pace);
             self.seats.deliver(&mut arrived, &mut self.log, &mut pace);
             arrived.clear();
             self.seats.advance(&mut self.access, &mut self.log, &mut pace);

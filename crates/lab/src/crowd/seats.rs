@@ -103,7 +103,10 @@ impl Seats {
     pub fn deliver(&mut self, arrived: &mut Batch<Delivery>, log: &mut Log, pace: &mut Pace) {
         in_batches(0..arrived.len(), |places| {
             let mut owners = [None; BATCH];
-            owners.iter_mut().zip(&*places).for_each(|(owner, &place)| *owner = self.owner(arrived.get(place)));
+            owners
+                .iter_mut()
+                .zip(&*places)
+                .for_each(|(owner, &place)| *owner = self.owner(arrived.get(place)));
             self.prefetch(Way::In, owners.iter().flatten());
             for (&place, owner) in places.iter().zip(owners) {
                 let (now, (delivery, datagram)) = (time::now(), arrived.get_mut(place));

@@ -78,15 +78,16 @@ impl Legs for Sockets {
         }
     }
 
-    fn let_in(&mut self, arrived: &mut Batch<Delivery>) {
+    fn let_in(&mut self, arrived: &mut Batch<Delivery>, _pace: &mut Pace) {
         self.ready.resize(self.open.len().max(1), EpollEvent::empty());
         // After an interruption the next round will do.
         let count = self.epoll.wait(&mut self.ready, EpollTimeout::ZERO).unwrap_or(0);
         let mut buffer = [0; MAX_DATAGRAM];
         for local in self.ready[..count].iter().map(|event| Ipv4Addr::from_bits(event.data() as u32)) {
             while let Ok((length, SocketAddr::V4(remote))) = self.open[&local].0.recv_from(&mut buffer) {
-                let delivery = Delivery { ends: Ends { local, remote }, from: remote.into(), due: time::now() };
-arrived.push(delivery, &buffer[..length]);
+                let delivery =
+                    Delivery { ends: Ends { local, remote }, from: remote.into(), due: time::now() };
+                arrived.push(delivery, &buffer[..length]);
             }
         }
     }

@@ -42,6 +42,10 @@ impl<L: Copy> Batch<L> {
         self.entries.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     pub fn get(&self, index: usize) -> (L, &[u8]) {
         let (label, ref range) = self.entries[index];
         (label, &self.bytes[range.start as usize..range.end as usize])
@@ -59,10 +63,6 @@ impl<L: Copy> Batch<L> {
 }
 
 impl<L> Slot for Batch<L> {
-    fn is_empty(&self) -> bool {
-        self.entries.is_empty()
-    }
-
     fn clear(&mut self) {
         // Every slot of a wheel sees a burst sooner or later, and they can't all keep room for one.
         self.bytes.shrink_to(KEPT.max(self.bytes.len() * 4));

@@ -1,6 +1,7 @@
 //! The emulated wide-area network. `stage` says what becomes of each datagram; this makes it so.
 
 mod batch;
+mod entrance;
 mod guests;
 mod pace;
 mod socket;
@@ -13,10 +14,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 use scenario::{Scenario, World};
-use stage::{Change, Host, SiteNet, StoreNode};
-use wire::{Instant, RelayId, SiteId, Span};
+use stage::{Change, SiteNet, StoreNode};
+use wire::{Instant, RelayId, SiteId};
 
 pub use batch::{Batch, Ends};
+pub use entrance::{Entrance, Trip};
 pub use pace::Pace;
 pub use socket::{Arrival, Socket};
 pub use switch::Switch;
@@ -36,14 +38,10 @@ pub struct Network {
     world: World,
     /// Whether it is past time 0.
     has_begun: AtomicBool,
-    /// Each site's queues and outgoing links. A lock is held for arithmetic and copying, never for a
-    /// system call, and is taken once for a run of datagrams.
+    /// Each site's queues and outgoing links. Traffic reaches them through an [`Entrance`].
     sites: Vec<Mutex<SiteNet>>,
     guests: Mutex<Guests>,
 }
-
-/// One site's part of the network, held for a moment.
-pub struct WayOut<'a>(MutexGuard<'a, SiteNet>);
 
 impl Network {
     pub fn new(scenario: &Scenario, addresses: Addresses) -> Self {
@@ -66,8 +64,14 @@ impl Network {
         site.index() < self.sites.len()
     }
 
-    pub fn way_out(&self, site: SiteId) -> WayOut<'_> {
-        WayOut(self.sites[site.index()].lock())
+    /// One site's part, if it can be had by `until`.
+    fn try_site(&self, site: SiteId, until: Instant) -> Option<MutexGuard<'_, SiteNet>> {
+        loop {
+            match self.sites[site.index()].try_lock() {
+                None if crate::time::now() < until => std::hint::spin_loop(),
+                held => return held,
+            }
+        }
     }
 
     /// Each site's part in turn.
@@ -84,20 +88,5 @@ impl Network {
 
     pub fn apply(&self, now: Instant, change: &Change) {
         self.sites().for_each(|mut site| site.apply(now, change));
-    }
-}
-
-impl WayOut<'_> {
-    /// When each copy of a datagram arrives, a caller's access leg included. Its bytes may be corrupted.
-    pub fn send(
-        &mut self,
-        now: Instant,
-        from: Host,
-        to: Host,
-        datagram: &mut [u8],
-    ) -> impl Iterator<Item = Instant> + use<> {
-        let has_caller = matches!(from, Host::Caller(_)) || matches!(to, Host::Caller(_));
-        let access = if has_caller { self.0.access() } else { Span::ZERO };
-        self.0.send(now, from, to, datagram).map(move |arrival| arrival + access)
     }
 }

@@ -6,7 +6,7 @@ use stage::Host;
 use wire::{Instant, Span};
 
 use super::guests::Guest;
-use super::{Arrival, Batch, Ends, Network, Pace, Socket, Wheel};
+use super::{Arrival, Batch, Ends, Entrance, Network, Pace, Socket, Trip, Wheel};
 use crate::addresses::{Name, guest_ip, relay_ip};
 use crate::threads::Stop;
 use crate::time;
@@ -22,19 +22,21 @@ pub struct Switch {
     network: Arc<Network>,
     lane: u8,
     socket: Socket,
+    entrance: Entrance,
     held: Wheel<Batch>,
 }
 
 impl Switch {
     pub fn bind(network: Arc<Network>, lane: u8) -> std::io::Result<Self> {
         let socket = Socket::bind(network.addresses.switch_port(lane))?;
-        Ok(Self { network, lane, socket, held: Wheel::new(time::now(), TICK) })
+        Ok(Self { network, lane, socket, entrance: Entrance::default(), held: Wheel::new(time::now(), TICK) })
     }
 
     pub fn run(mut self, stop: &Stop) {
         while !stop.is_asked() {
-            let busy = self.take_in();
-            let pace = self.let_out();
+            let mut pace = Pace::default();
+            let busy = self.take_in(&mut pace);
+            self.let_out(&mut pace);
             self.network.switches_pace.lock().merge(pace);
             if busy {
                 time::sleep_until(self.held.next_tick());
@@ -45,24 +47,19 @@ impl Switch {
     }
 
     /// Puts what is waiting into the wheel, and says whether there was any.
-    fn take_in(&mut self) -> bool {
-        let Self { network, lane, socket, held } = self;
-        let mut any = false;
+    fn take_in(&mut self, pace: &mut Pace) -> bool {
+        let Self { network, lane, socket, entrance, held } = self;
+        let mut any = !entrance.is_empty();
         socket.drain(|Arrival { ends, sent, datagrams }| {
             any = true;
-            let Some((from, to, onward)) = route(network, *lane, ends) else { return };
-            let mut way = network.way_out(from.site());
-            for datagram in datagrams {
-                for due in way.send(sent, from, to, datagram) {
-                    held.near(due).push(onward, datagram);
-                }
-            }
+            let Some((from, to, ends)) = route(network, *lane, ends) else { return };
+            datagrams.for_each(|datagram| entrance.push(Trip { sent, from, to, ends }, datagram));
         });
+        entrance.enter(network, held, pace);
         any
     }
 
-    fn let_out(&mut self) -> Pace {
-        let mut pace = Pace::default();
+    fn let_out(&mut self, pace: &mut Pace) {
         let now: Instant = time::now();
         while let Some((due, mut batch)) = self.held.take(now) {
             batch.sort_by_key(|ends, _| ends);
@@ -70,7 +67,7 @@ impl Switch {
             pace.note(batch.len(), time::now() - due);
             self.held.hand_back(batch);
         }
-        Pace { lost: self.socket.take_losses(), ..pace }
+        pace.lost += self.socket.take_losses();
     }
 }
 

@@ -6,15 +6,10 @@ use wire::{Instant, Span};
 
 /// What a wheel holds for one tick. Its memory is used again once it has been emptied.
 pub trait Slot: Default {
-    fn is_empty(&self) -> bool;
     fn clear(&mut self);
 }
 
 impl<T> Slot for Vec<T> {
-    fn is_empty(&self) -> bool {
-        self.is_empty()
-    }
-
     fn clear(&mut self) {
         self.clear();
     }
@@ -25,7 +20,9 @@ pub struct Wheel<S> {
     tick: Span,
     /// The number of the tick at the front of `slots`.
     first: u64,
-    slots: VecDeque<S>,
+    /// A tick with nothing due holds no memory. Otherwise each of a long delay's thousands would in time keep room
+    /// for the largest burst, and the page faults of that growth make the thread late just when traffic surges.
+    slots: VecDeque<Option<S>>,
     spare: Vec<S>,
 }
 
@@ -37,10 +34,10 @@ impl<S: Slot> Wheel<S> {
     /// The slot of the first tick at or after `due` that has not been taken yet.
     pub fn at(&mut self, due: Instant) -> &mut S {
         let index = due.0.div_ceil(self.tick.0).saturating_sub(self.first) as usize;
-        while self.slots.len() <= index {
-            self.slots.push_back(self.spare.pop().unwrap_or_default());
+        if self.slots.len() <= index {
+            self.slots.resize_with(index + 1, || None);
         }
-        &mut self.slots[index]
+        self.slots[index].get_or_insert_with(|| self.spare.pop().unwrap_or_default())
     }
 
     /// The slot of the tick nearest to `due`, so that delays are right on average.
@@ -57,10 +54,9 @@ impl<S: Slot> Wheel<S> {
                 break;
             };
             self.first += 1;
-            if !slot.is_empty() {
+            if let Some(slot) = slot {
                 return Some((due, slot));
             }
-            self.spare.push(slot);
         }
         None
     }
@@ -70,6 +66,10 @@ impl<S: Slot> Wheel<S> {
         self.spare.push(slot);
     }
 
+    pub fn tick(&self) -> Span {
+        self.tick
+    }
+
     /// The next tick, whether or not anything is due then.
     pub fn next_tick(&self) -> Instant {
         Instant(self.first * self.tick.0)
@@ -77,7 +77,7 @@ impl<S: Slot> Wheel<S> {
 
     /// The next tick at which something is due.
     pub fn deadline(&self) -> Instant {
-        let ahead = self.slots.iter().position(|slot| !slot.is_empty());
+        let ahead = self.slots.iter().position(Option::is_some);
         ahead.map_or(Instant::NEVER, |ticks| self.next_tick() + self.tick * ticks as u64)
     }
 }
