@@ -46,6 +46,13 @@ impl Switch {
         self.reconsider(now, relay);
         if health >= Health::Silent {
             self.reclaim(now, relay, None);
+        } else if let Some(link) = self.links.get(relay.site.index()) {
+            // While no far gateway answered, frames went to those that still don't, too.
+            for sibling in link.far.ranked.clone() {
+                if self.neighbours.health(sibling) >= Health::Silent {
+                    self.reclaim(now, sibling, None);
+                }
+            }
         }
         self.notice(Notice::Trunk { peer: self.directory.relay_name(relay), health: health_name(health) });
     }
