@@ -31,6 +31,7 @@ pub use self::offload::{Dispatch, Offloaded, Orders, Passage};
 pub use self::policy::{Policy, Protection, Steering};
 use self::signal::{Envelope, Local, Signal};
 use self::steward::{Sharing, Steward};
+pub use self::switch::Census;
 use self::switch::Switch;
 
 /// The pace of the chores that no failure waits for.

@@ -5,7 +5,7 @@ use wire::{CallId, Instant, Route, SiteId, Span};
 
 use crate::observe::health_name;
 use crate::switch::Switch;
-use crate::{CallStatus, Hop, Relay, Sighting, Status, TrunkStatus};
+use crate::{CallStatus, Census, Hop, Relay, Status, TrunkStatus};
 
 /// A relay is not ready until its site's steward can have heard the claims that were made before it.
 const WARM_UP: Span = Span::from_millis(2_800);
@@ -104,8 +104,8 @@ impl Relay {
     }
 
     /// The calls seen since [`Self::start_census`].
-    pub fn take_census(&mut self) -> Vec<Sighting> {
-        self.switch.census.take()
+    pub fn take_census(&mut self) -> Census {
+        std::mem::take(&mut self.switch.census)
     }
 }
 

@@ -197,7 +197,7 @@ impl Witness for World {
     }
 
     fn take_census(&mut self) -> Vec<(RelayId, Vec<Sighting>)> {
-        self.running().map(|(id, relay, _)| (id, relay.take_census())).collect()
+        self.running().map(|(id, relay, _)| (id, relay.take_census().sightings())).collect()
     }
 
     fn trails(&mut self) -> Vec<Trail> {

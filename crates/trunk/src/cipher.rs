@@ -1,8 +1,8 @@
 //! Encryption of one direction of a session.
 
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use wire::prefetch::Pass;
 use wire::Secret;
+use wire::prefetch::Pass;
 
 use crate::format::HEADER;
 
@@ -50,7 +50,7 @@ impl Cipher {
         let expand = || {
             let secret = self.secret.derive(&epoch.to_le_bytes());
             let key = UnboundKey::new(&AES_256_GCM, &secret.0).expect("the key has 32 bytes");
-Box::new((epoch, LessSafeKey::new(key)))
+            Box::new((epoch, LessSafeKey::new(key)))
         };
         &self.expanded.get_or_insert_with(expand).1
     }

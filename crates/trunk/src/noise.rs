@@ -3,9 +3,9 @@
 //! `snow` runs the protocol. It is given aws-lc's primitives, and an ephemeral key from the
 //! endpoint's seeded generator, so that a simulation replays.
 
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, UnboundKey};
 use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
 use aws_lc_rs::digest::{Context, SHA256};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, UnboundKey};
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::CryptoResolver;
 use snow::types::{Cipher, Dh, Hash, Random};

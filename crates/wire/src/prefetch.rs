@@ -66,7 +66,8 @@ impl Pass {
 
     fn lines(self, start: usize, bytes: usize) {
         if self.pointers == 0 {
-            (start / CACHE_LINE..(start + bytes).div_ceil(CACHE_LINE)).for_each(|line| hint(line * CACHE_LINE));
+            (start / CACHE_LINE..(start + bytes).div_ceil(CACHE_LINE))
+                .for_each(|line| hint(line * CACHE_LINE));
         }
     }
 }
@@ -89,7 +90,9 @@ fn hint(address: usize) {
 #[cfg(target_arch = "aarch64")]
 fn hint(address: usize) {
     // SAFETY: every arm64 has the instruction, which reads nothing and can't fault, whatever the address.
-    unsafe { std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags)) }
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags))
+    }
 }
 
 #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]

@@ -9,8 +9,8 @@ mod edges;
 mod moving;
 
 use trunk::{AccessId, Endpoint, Health, Parcel, Peer};
-use wire::prefetch::Pass;
 use wire::access::{Down, Reason, Up};
+use wire::prefetch::Pass;
 use wire::{Credential, Instant, Kind, Span, mail};
 
 pub use self::admission::{Admission, RETRY_AFTER};

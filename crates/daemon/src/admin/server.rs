@@ -203,5 +203,5 @@ async fn start_census(State(node): Shared, Extension(timer): Extension<CensusTim
 
 async fn take_census(State(node): Shared) -> Answer<Json<Vec<census::Group>>> {
     let lanes = promptly(node.lanes.ask(|lane, _| lane.relay.take_census())).await?;
-    Ok(Json(census::pack(lanes.into_iter().flatten())))
+    Ok(Json(census::pack(lanes.into_iter().flat_map(relay::Census::sightings))))
 }

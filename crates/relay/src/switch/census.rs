@@ -1,34 +1,41 @@
 //! Which calls pass through this relay. Transit keeps nothing for a call, so it must be asked to look.
 
-use std::collections::BTreeMap;
-
+use rustc_hash::FxHashSet;
 use wire::{Address, CallId, Header, SiteId};
 
 use crate::Sighting;
 
+/// What a relay has seen: each call, whether for its own caller, and the site that it went to.
+///
+/// A busy relay fills it at every frame, so all sorting is left to whoever reads it, on another thread.
 #[derive(Default)]
-pub(crate) struct Census(Option<BTreeMap<CallId, Sighting>>);
+pub struct Census(Option<FxHashSet<(CallId, bool, Option<SiteId>)>>);
 
 impl Census {
-    pub fn start(&mut self) {
-        self.0 = Some(BTreeMap::new());
-    }
-
-    pub fn take(&mut self) -> Vec<Sighting> {
-        self.0.take().unwrap_or_default().into_values().collect()
+    pub(crate) fn start(&mut self) {
+        self.0 = Some(FxHashSet::default());
     }
 
     /// Spare frames are copies and strays, which a call does not depend on.
-    pub fn saw(&mut self, header: &Header, own_caller: bool, link: Option<SiteId>) {
+    pub(crate) fn saw(&mut self, header: &Header, own_caller: bool, link: Option<SiteId>) {
         if let Some(seen) = &mut self.0
             && let Address::Caller(leg, _) = header.to
             && header.kind.is_media()
             && !header.spare
         {
-            let call = leg.call;
-            let sighting = seen.entry(call).or_insert(Sighting { call, own_caller, links: Vec::new() });
-            sighting.own_caller |= own_caller;
-            sighting.links.extend(link.filter(|link| !sighting.links.contains(link)));
+            seen.insert((leg.call, own_caller, link));
         }
+    }
+
+    /// One for each call, in order.
+    pub fn sightings(self) -> Vec<Sighting> {
+        let mut seen = Vec::from_iter(self.0.unwrap_or_default());
+        seen.sort_unstable_by_key(|&(call, _, link)| (call, link));
+        let sighting = |seen: &[(CallId, bool, Option<SiteId>)]| {
+            let mut links: Vec<_> = seen.iter().filter_map(|&(.., link)| link).collect();
+            links.dedup();
+            Sighting { call: seen[0].0, own_caller: seen.iter().any(|&(_, is_own, _)| is_own), links }
+        };
+        seen.chunk_by(|a, b| a.0 == b.0).map(sighting).collect()
     }
 }

@@ -34,7 +34,7 @@ use wire::access::{Down, Trickle};
 use wire::{Address, Directory, Header, Instant, Kind, Leg, Outbox, Path, Rate, RelayId, SiteId, Span};
 
 pub(crate) use self::burden::Burden;
-pub(crate) use self::census::Census;
+pub use self::census::Census;
 use self::egress::Egress;
 pub(crate) use self::forward::Frame;
 pub(crate) use self::link::Link;

@@ -3,8 +3,8 @@
 use std::ops::{Index, IndexMut};
 
 use rustc_hash::FxHashMap;
-use wire::prefetch::Pass;
 use wire::RelayId;
+use wire::prefetch::Pass;
 
 use super::Trunk;
 use crate::{AccessId, Peer};

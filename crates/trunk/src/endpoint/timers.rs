@@ -1,7 +1,7 @@
 //! One deadline for each trunk, in a binary heap that knows where each trunk's entry is.
 
-use wire::prefetch::Pass;
 use wire::Instant;
+use wire::prefetch::Pass;
 
 const ABSENT: u32 = u32::MAX;
 
