@@ -43,6 +43,8 @@ pub struct World {
     hosts: BTreeMap<Handle, Host>,
     /// They run no timers, and lose what is sent to them.
     paused: BTreeSet<Handle>,
+    /// They run and send, but nothing reaches them.
+    deaf: BTreeSet<Handle>,
     network: Network,
     serial: u32,
 }
@@ -50,8 +52,8 @@ pub struct World {
 impl World {
     /// A fleet of which no relay runs yet.
     pub fn empty(directory: Directory) -> Self {
-        let (hosts, paused, network, mail) = Default::default();
-        Self { now: START, directory: directory.into(), tap: None, mail, hosts, paused, network, serial: 0 }
+        let (hosts, paused, deaf, network, mail) = Default::default();
+        Self { now: START, directory: directory.into(), tap: None, mail, hosts, paused, deaf, network, serial: 0 }
     }
 
     /// A fleet that is ready for calls.
@@ -88,8 +90,14 @@ impl World {
         self.paused.insert(host);
     }
 
-    /// Lets it run again.
+    /// Loses all that is sent to a host.
+    pub fn deafen(&mut self, host: Handle) {
+        self.deaf.insert(host);
+    }
+
+    /// Lets it run and hear again.
     pub fn wake(&mut self, host: Handle) {
+        self.deaf.remove(&host);
         self.paused.remove(&host);
     }
 
@@ -214,7 +222,7 @@ impl World {
     fn turn(&mut self) -> Instant {
         let (now, mut woken) = (self.now, Vec::new());
         while let Some((from, to, mut datagram)) = self.network.poll(now) {
-            match self.hosts.get_mut(&to).filter(|_| !self.paused.contains(&to)) {
+            match self.hosts.get_mut(&to).filter(|_| !self.paused.contains(&to) && !self.deaf.contains(&to)) {
                 Some(Host::Relay(relay)) => relay.handle_datagram(now, from, &mut datagram),
                 Some(Host::Phone(phone)) => phone.caller.handle_datagram(now, from, &mut datagram),
                 Some(Host::Rogue(rogue)) => rogue.handle_datagram(now, from, &mut datagram),

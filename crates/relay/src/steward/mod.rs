@@ -190,6 +190,10 @@ impl Steward {
             self.bequeath(now, switch);
         }
         let Some(office) = &mut self.office else { return };
+        // Its trunks will come back one by one, and it must not speak of the rest meanwhile.
+        if switch.neighbours.is_alone() {
+            office.mute_until = now + HESITATION;
+        }
         office.survey(now, switch);
         if now >= office.next_sweep {
             office.next_sweep = now + REFRESH / 2;
@@ -234,11 +238,10 @@ impl Steward {
                 _ => {}
             }
         }
-        // It is far likelier that this relay is cut off than that all the others have died. Its mates have
-        // a steward then, and what this one wrote would be taken for news when it came back.
-        if now < office.mute_until {
+        // If the fault is this relay's own, its mates have another steward, who knows better.
+        if now < office.mute_until || switch.neighbours.is_alone() {
             switch.table.insert(&row);
-            office.next_edition = office.next_edition.min(office.mute_until);
+            office.next_edition = office.mute_until.max(office.paced_until);
             return;
         }
         sharing.learn(now, switch, &row);
@@ -286,9 +289,6 @@ impl Office {
     }
 
     fn survey(&mut self, now: Instant, switch: &Switch) {
-        if switch.neighbours.is_alone() {
-            self.mute_until = now + HESITATION;
-        }
         let credit = |gateway| match switch.neighbours.tier(now, gateway) {
             Tier::Silent | Tier::Down => None,
             tier => Some(u8::from(tier == Tier::Lossy)),

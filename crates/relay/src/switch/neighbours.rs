@@ -66,6 +66,8 @@ pub(crate) struct Neighbours {
     /// The far gateways of the links that this relay serves.
     pub across: Vec<RelayId>,
     pub burdens: Burdens,
+    /// When a trunk last fell silent.
+    pub last_silence: Instant,
     me: RelayId,
     leaving: BTreeMap<RelayId, Instant>,
     /// How many neighbours said, at the last look, that they did not know this relay.
@@ -83,6 +85,7 @@ impl Neighbours {
             across: Vec::new(),
             burdens: Burdens::default(),
             me,
+            last_silence: Instant(0),
             leaving: BTreeMap::new(),
             strangers: 0,
             shunned_since: None,
@@ -163,10 +166,12 @@ impl Neighbours {
         best.2
     }
 
-    /// Whether this relay has mates, and hears neither them nor anyone else.
+        /// Whether it is likelier that this relay is cut off, or deaf, than that the others have failed: all its
+    /// mates are silent, and nobody at all has been heard since the last trunk fell silent.
     pub fn is_alone(&self) -> bool {
         !self.mates.is_empty()
-            && self.mates.iter().chain(&self.across).all(|&it| self.health(it) >= Health::Silent)
+            && self.endpoint.last_heard() < self.last_silence
+            && self.mates.iter().all(|&mate| self.health(mate) >= Health::Silent)
     }
 
     pub fn note_struck_off(&mut self, now: Instant, by: RelayId) {

@@ -35,6 +35,9 @@ struct Unanswered {
 impl Switch {
     /// The trunk to `relay` has changed its health.
     pub fn on_health(&mut self, now: Instant, relay: RelayId, health: Health) {
+        if health == Health::Silent {
+            self.neighbours.last_silence = now;
+        }
         if health == Health::Down {
             self.neighbours.set_leaving(now, relay, false);
         }

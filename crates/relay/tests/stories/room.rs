@@ -14,6 +14,22 @@ fn has_empty_ledgers(world: &World) -> bool {
     world.total(|status| status.ledgers.len()) == 0
 }
 
+/// It finds every link silent, and its editions would still get out.
+#[test]
+fn a_steward_that_goes_deaf_does_not_tell_the_world_that_its_links_are_down() {
+    let mut world = World::new(directory(&[3, 2, 2], 100.0));
+    let calls = [1, 2, 1, 2, 1, 2, 1, 2].map(|far| world.call(Class::Video, [0, far]));
+    world.run(Span::from_secs(6));
+    let deaf = address(steward(&mut world, 0));
+    world.deafen(deaf);
+    world.run(Span::from_secs(1));
+    world.wake(deaf);
+    world.run(Span::from_secs(2));
+    let others: Vec<_> = world.directory.relays().filter(|&relay| address(relay) != deaf).collect();
+    let reroutes: u64 = others.into_iter().map(|relay| world.status(relay).counters.reroutes).sum();
+    assert_eq!((reroutes, calls.map(|call| world.lost(call))), (0, [0; 8]));
+}
+
 #[test]
 fn room_is_returned_soon_after_a_hang_up() {
     let mut world = three_sites(100.0);
