@@ -36,15 +36,24 @@ impl Gateway {
 
     /// A queue is building on the trunk to `far`.
     pub fn on_congestion(&mut self, now: Instant, switch: &mut Switch, far: RelayId, delivered: f32) {
+        // A queue at this relay's own way out shows on every trunk, and moving calls between links won't drain it.
         if switch.policy.steering == Steering::Reserved
+            && !switch.egress.is_overfull(now)
             && let Some(trunk) = switch.neighbours.quality(far)
             // A link that is truly short ends by losing packets, and its trunks report it again.
             && (trunk.loss >= LOSING || !switch.neighbours.is_slow_elsewhere(now, far.site))
             && let Some(link) = switch.links.get_mut(far.site.index()).filter(|link| link.is_served)
         {
-            link.on_congestion(now, delivered, &trunk, switch.egress.is_overfull(now));
+            link.on_congestion(now, delivered, trunk.rtt);
+            switch.review_congestion(now, far.site);
         }
         self.report(now, switch, Some(far.site));
+    }
+
+    /// Looks at its links again, and reports.
+    pub fn tick(&mut self, now: Instant, switch: &mut Switch) {
+        (0..=u8::MAX).take(switch.links.len()).for_each(|far| switch.review_congestion(now, SiteId(far)));
+        self.report(now, switch, None);
     }
 
     /// Reports what is news of the link to `only`, or of every link; and all, if the steward is new.

@@ -213,7 +213,7 @@ impl Relay {
         }
         switch.see_off(now);
         self.steward.tick(now, switch);
-        self.gateway.report(now, switch, None);
+        self.gateway.tick(now, switch);
         self.sharing.tick(now, switch);
         self.edge.tick(now, switch);
         self.meeting.tick(now);

@@ -111,6 +111,16 @@ impl Planner<'_> {
         path.links().any(|(from, to)| self.table.link(from, to).standing == Standing::Down)
     }
 
+    /// Whether `path` works, and sheds no calls either way.
+    pub fn welcomes(&self, path: &Path) -> bool {
+        !self.is_broken(path) && !path.links().any(|(from, to)| self.is_congested(from, to))
+    }
+
+    /// Whether a link sheds calls, either way.
+    pub fn is_congested(&self, from: SiteId, to: SiteId) -> bool {
+        self.table.said(from, to).shed.percent > 0 || self.table.said(to, from).shed.percent > 0
+    }
+
     /// What moving to `path` costs, if it works.
     pub fn cost_of_moving(&self, path: &Path) -> Option<Span> {
         path.links().map(|(from, to)| self.price(from, to)).sum()
@@ -209,11 +219,10 @@ impl Planner<'_> {
     }
 
     fn has_room(&self, trip: Trip, from: SiteId, to: SiteId, full: impl Fn(Resource) -> bool) -> bool {
-        let shed = self.table.said(from, to).shed.percent;
         let uncongested = if trip.admitted {
-            shed <= trip.call.lot()
+            self.table.said(from, to).shed.percent <= trip.call.lot()
         } else {
-            shed + self.table.said(to, from).shed.percent == 0
+            !self.is_congested(from, to)
         };
         uncongested && !full(Resource::Link(from, to)) && !full(Resource::Site(to))
     }

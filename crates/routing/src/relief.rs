@@ -3,17 +3,14 @@
 //! The gateway names a threshold, and each call compares it with its own lot. So only the excess
 //! moves, the same calls move whoever is asked, and nobody has to count or to coordinate them.
 //!
-//! The remedies are tried from the cheapest up, and each needs a fresh sign of congestion: stop spare
-//! frames; move calls that have somewhere to go; and only then drop the video of those that don't.
+//! The remedies are tried from the cheapest up: stop spare frames; move calls that have somewhere to go; and
+//! only if the link is losing packets, drop the video of those that don't.
 
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Span};
 
 /// What stays is held this far under what was delivered, so that the queue drains and repair has room.
 const UNDERSHOOT: f32 = 0.92;
-
-/// A link that is truly short ends by losing packets. A slow thread, or a burst, only delays them.
-const OVERFLOWING: f32 = 0.015;
 
 /// A remedy shows in the acknowledgements after a round trip and about this much measuring.
 const REACTION: Span = Span::from_millis(80);
@@ -56,8 +53,6 @@ pub struct Sign {
     pub after_burst: bool,
     /// Calls that were told to leave are still being sent, for want of another path.
     pub is_stuck: bool,
-    /// The share of packets being lost.
-    pub loss: f32,
 }
 
 /// One gateway's verdict on one link.
@@ -113,20 +108,26 @@ impl Relief {
         if sign.after_burst && !was_cautious {
             return;
         }
-        // If those who were told to leave could not, the link was measured with them still on it.
-        let turns_dire = sign.is_stuck && before.percent > 0 && !before.is_dire;
-        if turns_dire && sign.loss < OVERFLOWING {
+        // If those who were told to leave could not, telling more to would change nothing.
+        if sign.is_stuck && before.percent > 0 {
             return;
         }
-        let staying = if turns_dire { 100.0 } else { f32::from(100 - before.percent.min(100)) };
+        let staying = f32::from(100 - before.percent.min(100));
         let percent = 100 - (staying * sign.delivered.clamp(0.0, 1.0) * UNDERSHOOT).round() as u8;
+        self.demand(now, Shed { percent, is_dire: false });
+    }
+
+    /// The link is losing packets, and what is left on it fits only without the video of this many percent of calls.
+    pub fn overflowing(&mut self, now: Instant, percent: u8) {
+        (self.raised, self.cautious_until) = (Some(now), now + CAUTION);
+        self.demand(now, Shed { percent, is_dire: true });
+    }
+
+    fn demand(&mut self, now: Instant, shed: Shed) {
         // Calls come back a second or two behind the threshold, so a relapse says little of where it
         // should be. The last one that held says more.
         let last_that_held = if self.own(now).percent > 0 { self.shed.percent } else { 0 };
-        self.shed = Shed {
-            percent: percent.max(before.percent).max(last_that_held),
-            is_dire: before.is_dire || turns_dire,
-        };
+        self.shed = Shed { percent: shed.percent.max(last_that_held), ..shed }.or(self.shed(now));
 
         if self.shed.is_dire || self.hold == Span::ZERO || now > self.held_until + LONGEST_HOLD {
             self.hold = FIRST_HOLD;
@@ -142,7 +143,7 @@ mod tests {
     use super::*;
 
     const HALVED: Sign =
-        Sign { delivered: 0.5, rtt: Span::from_millis(60), after_burst: false, is_stuck: false, loss: 0.1 };
+        Sign { delivered: 0.5, rtt: Span::from_millis(60), after_burst: false, is_stuck: false };
 
     fn at(millis: u64) -> Instant {
         Instant(millis * 1_000)
@@ -176,14 +177,15 @@ mod tests {
             let Shed { percent, is_dire } = relief.shed(at(ms));
             (relief.is_cautious(at(ms)), percent, is_dire)
         });
-        assert_eq!(remedies, [(true, 0, false), (true, 54, false), (true, 54, true)]);
+        assert_eq!(remedies, [(true, 0, false), (true, 54, false), (true, 54, false)]);
+        relief.overflowing(at(1_450), 40);
+        assert_eq!(relief.shed(at(1_450)), Shed { percent: 54, is_dire: true });
     }
 
     #[test]
     fn delay_alone_never_costs_a_call_its_video() {
         let mut relief = Relief::default();
-        (1..20)
-            .for_each(|step| relief.congested(at(step * 200), Sign { is_stuck: true, loss: 0.0, ..HALVED }));
+        (1..20).for_each(|step| relief.congested(at(step * 200), Sign { is_stuck: true, ..HALVED }));
         assert!(!relief.shed(at(4_000)).is_dire);
     }
 }

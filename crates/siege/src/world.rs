@@ -53,7 +53,17 @@ impl World {
     /// A fleet of which no relay runs yet.
     pub fn empty(directory: Directory) -> Self {
         let (hosts, paused, deaf, network, mail) = Default::default();
-        Self { now: START, directory: directory.into(), tap: None, mail, hosts, paused, deaf, network, serial: 0 }
+        Self {
+            now: START,
+            directory: directory.into(),
+            tap: None,
+            mail,
+            hosts,
+            paused,
+            deaf,
+            network,
+            serial: 0,
+        }
     }
 
     /// A fleet that is ready for calls.

@@ -103,8 +103,8 @@ pub struct Quality {
     pub loss: f32,
     /// What was sent lately, with every header.
     pub sent: Rate,
-    /// The low bits of the total of bytes that its session has sent, likewise.
-    pub bytes: u32,
+    /// What its session has sent in all.
+    pub totals: Totals,
     /// When the last authentic datagram came.
     pub heard: Instant,
     /// When the newest acknowledged datagram was sent.
@@ -113,6 +113,41 @@ pub struct Quality {
     pub queue: Span,
     /// How much longer a round trip takes than it lately did. A queue either way does that, and so does a longer path.
     pub swelling: Span,
+}
+
+/// The low bits of running totals, so only their differences mean anything. A new session starts them afresh.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// With every header.
+    pub bytes_sent: u32,
+    /// Those of them that were acknowledged.
+    pub bytes_delivered: u32,
+    /// Datagrams whose fate is known.
+    pub answered: u16,
+    /// Those of them that came.
+    pub arrived: u16,
+}
+
+impl Totals {
+    /// What has been added since they were `earlier`.
+    pub fn since(self, earlier: Self) -> Self {
+        self.join(earlier, u32::wrapping_sub)
+    }
+
+    fn join(self, other: Self, by: fn(u32, u32) -> u32) -> Self {
+        Self {
+            bytes_sent: by(self.bytes_sent, other.bytes_sent),
+            bytes_delivered: by(self.bytes_delivered, other.bytes_delivered),
+            answered: by(self.answered.into(), other.answered.into()) as u16,
+            arrived: by(self.arrived.into(), other.arrived.into()) as u16,
+        }
+    }
+}
+
+impl std::iter::Sum for Totals {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, one| sum.join(one, u32::wrapping_add))
+    }
 }
 
 /// What an [`Endpoint`] tells its owner.

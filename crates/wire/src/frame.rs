@@ -63,6 +63,8 @@ pub struct Header {
     /// It may be using room that is only lent: a failure drove its call here, or it is part of a backlog.
     /// A full relay serves other video first.
     pub borrowed: bool,
+    /// It is of the trickle of video that is kept when the rest is shed.
+    pub vital: bool,
     /// How often it was sent round a failure. The limit of three is what rules out loops.
     pub detours: u8,
     /// It is the link state that relays share, and is counted as such.
@@ -73,6 +75,7 @@ const SPARE: u8 = 1 << 6;
 const LINK_STATE: u8 = 1 << 7;
 
 /// In the byte of the lengths.
+const VITAL: u8 = 1 << 3;
 const BORROWED: u8 = 1 << 7;
 
 impl Header {
@@ -81,7 +84,22 @@ impl Header {
 
     /// An ordinary frame.
     pub fn new(kind: Kind, to: Address, path: Path) -> Self {
-        Self { kind, to, path, backup: None, spare: false, borrowed: false, detours: 0, link_state: false }
+        Self {
+            kind,
+            to,
+            path,
+            backup: None,
+            spare: false,
+            borrowed: false,
+            vital: false,
+            detours: 0,
+            link_state: false,
+        }
+    }
+
+    /// Whether it is video that a call can be made to go without.
+    pub fn is_dispensable(&self) -> bool {
+        self.kind == Kind::Video && !self.vital
     }
 
     /// Writes the header at the start of `buffer`, and returns that part of it.
@@ -112,7 +130,8 @@ impl Header {
         };
         let marks = if self.spare { SPARE } else { 0 } | if self.link_state { LINK_STATE } else { 0 };
         buffer[0] = self.kind as u8 | form << 2 | self.detours.min(Self::MAX_DETOURS) << 4 | marks;
-        buffer[1] = path.len() as u8 | (backup.len() as u8) << 4 | if self.borrowed { BORROWED } else { 0 };
+        let marks = if self.vital { VITAL } else { 0 } | if self.borrowed { BORROWED } else { 0 };
+        buffer[1] = path.len() as u8 | (backup.len() as u8) << 4 | marks;
         &buffer[..len]
     }
 
@@ -120,7 +139,7 @@ impl Header {
     pub fn decode(frame: &[u8]) -> Result<(Self, &[u8]), Malformed> {
         let mut rest = frame;
         let [flags, lengths] = take(&mut rest)?;
-        let path = take_path(&mut rest, lengths & 15)?.ok_or(Malformed)?;
+        let path = take_path(&mut rest, lengths & 7)?.ok_or(Malformed)?;
         let backup = take_path(&mut rest, lengths >> 4 & 7)?;
         let to = match flags >> 2 & 3 {
             2 => Address::Relay(u8::from_be_bytes(take(&mut rest)?)),
@@ -143,6 +162,7 @@ impl Header {
                 backup,
                 spare,
                 borrowed: lengths & BORROWED != 0,
+                vital: lengths & VITAL != 0,
                 detours: flags >> 4 & 3,
                 link_state,
             },

@@ -232,6 +232,10 @@ impl Host {
             self.asking.denials = self.asking.denials.saturating_add(1);
             self.asking.abandon(cx);
         } else if open.unanswered.is_empty() {
+            // The answers took a round trip, and the route may have come to grief meanwhile.
+            if self.course.is_none() && !cx.switch.planner().welcomes(&ask.route.primary) {
+                return self.asking.abandon(cx);
+            }
             self.asking.open = None;
             self.on_grant(cx, ask.route);
         }

@@ -98,7 +98,7 @@ impl Guest {
             id: self.id,
             last_frame: cx.now,
             frames: 0,
-            trickle: None,
+            is_thinned: false,
             is_surplus: false,
             pace: Pace::default(),
         };

@@ -226,18 +226,16 @@ impl Host {
             Header { backup: course.route.backup, spare, ..Header::new(kind, to, course.route.primary) };
         if kind.is_media() {
             let Some(is_excess) = self.police(cx, allowance, kind, body.len()) else { return };
-            header.spare |= is_excess;
             header.borrowed = kind == Kind::Video
                 && (allowance.pace.is_behind(cx.now, born) || self.seat.is_surplus || course.is_displaced());
-            if kind == Kind::Video && (course.is_video_shed || !course.is_reserved) {
-                match (allowance.trickle.lets_through(cx.now, body.len()), course.is_video_shed) {
-                    // It has been thinned already, so no gateway may turn it away.
-                    (true, true) => header.detours = Header::MAX_DETOURS,
-                    (true, false) => {}
-                    (false, false) => header.spare = true,
-                    (false, true) => return cx.switch.counters.shed += 1,
-                }
+            // It is always marked, so that any relay can shed the rest without a word to this one.
+            header.vital = (kind, self.pass.class) == (Kind::Video, wire::Class::Video)
+                && allowance.trickle.lets_through(cx.now, body.len());
+            header.spare |= is_excess && !header.vital;
+            if header.is_dispensable() && course.is_video_shed {
+                return cx.switch.counters.shed += 1;
             }
+            header.spare |= header.is_dispensable() && !course.is_reserved;
             cx.switch.census.saw(&header, true, None);
         }
         cx.switch.forward(cx.now, Frame { header, born, body, via });

@@ -90,7 +90,7 @@ impl Host {
 
     fn thin_downlink(&self, cx: &mut Context, is_thinned: bool) {
         if let Some(port) = cx.switch.ports.get_mut(&self.pass.leg) {
-            port.trickle = is_thinned.then(|| port.trickle.unwrap_or_default());
+            port.is_thinned = is_thinned;
         }
     }
 }

@@ -262,7 +262,7 @@ impl Host {
         };
         // A lot says which of a congested link's own calls may stay, or come back. It invites no others.
         let is_closed = |resource| {
-            matches!(resource, Resource::Link(from, to) if planner.table.said(from, to).shed.percent > 0)
+            matches!(resource, Resource::Link(from, to) if planner.is_congested(from, to))
                 && ![primary, course.home.unwrap_or_default()]
                     .iter()
                     .flat_map(routing::resources)

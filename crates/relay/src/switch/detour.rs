@@ -2,7 +2,7 @@
 //!
 //! They cover the time until the ingress edge hears of the failure, and need no word from anyone.
 
-use wire::{Address, Header, Instant, Kind, LIFETIME, Path, SiteId, Span};
+use wire::{Address, Header, Instant, LIFETIME, Path, SiteId, Span};
 
 use super::link::DETOURS;
 use super::{Frame, Link, Switch, planner};
@@ -95,7 +95,7 @@ impl Switch {
     }
 
     fn is_open(&self, now: Instant, header: &Header, backup: &Path) -> bool {
-        let is_dropped_further_on = header.kind == Kind::Video
+        let is_dropped_further_on = header.is_dispensable()
             && matches!(header.to, Address::Caller(leg, _) if self.planner().sheds_video(backup, leg.call));
         !is_dropped_further_on
             && backup.links().next().is_some_and(|(from, to)| {

@@ -107,15 +107,15 @@ impl Switch {
 
         if self.is_shed(now, &frame.header, next) {
             let is_doomed =
-                frame.header.kind == Kind::Video && self.links[next.index()].relief.shed(now).is_dire;
+                frame.header.is_dispensable() && self.links[next.index()].relief.shed(now).is_dire;
             if self.relieve(now, frame, next, is_doomed) {
                 return true;
             }
+            self.links[next.index()].last_stuck = now;
             if is_doomed {
                 self.counters.shed += 1;
                 return false;
             }
-            self.links[next.index()].last_stuck = now;
         }
         match self.links[next.index()].trust(now, &self.neighbours) {
             // A replay that finds its link full may find its backup empty.
@@ -136,7 +136,11 @@ impl Switch {
             Trust::Resting => {
                 self.detour_in_time(now, frame, next) || self.send_across(now, frame, next, true)
             }
-            Trust::Cut => self.detour(now, frame, next) || self.send_across(now, frame, next, true),
+            // If it is the far site that has died, its callers need the link to reach this one.
+            Trust::Cut => {
+                self.detour(now, frame, next)
+                    || (!frame.header.is_dispensable() && self.send_across(now, frame, next, true))
+            }
         }
     }
 
@@ -212,9 +216,7 @@ impl Switch {
             return false;
         };
         (port.last_frame, port.frames) = (now, port.frames + 1);
-        if header.kind == Kind::Video
-            && port.trickle.as_mut().is_some_and(|trickle| !trickle.lets_through(now, body.len()))
-        {
+        if port.is_thinned && header.is_dispensable() {
             self.counters.shed += 1;
             return true;
         }

@@ -24,6 +24,9 @@ const MEMORY: Span = Span::from_millis(100);
 /// its own queue must show that, so that calls are moved.
 const LONGEST_WAIT: Span = Span::from_millis(150);
 
+/// No key frame keeps the line waiting for this long. More is being sent than fits, and repair is first to go.
+const SWAMPED: Span = Span::from_millis(200);
+
 /// A frame's header, and that of its parcel. Its part of a full datagram's is one byte in so many.
 const HEADERS: u64 = 36;
 const BYTES_PER_DATAGRAM_BYTE: u64 = 20;
@@ -90,6 +93,8 @@ pub(super) struct Gate {
     drained: Instant,
     line: VecDeque<Waiting>,
     waiting: u64,
+    /// When the line was last empty.
+    formed: Instant,
     /// When its trunks' bytes were last counted, that count, and what it reckons to have sent since.
     audited: (Instant, u32),
     reckoned: u64,
@@ -124,6 +129,9 @@ impl Gate {
             if !(is_hurried && (is_admitted || self.level < 2 * self.depth())) {
                 let longest = now + LONGEST_WAIT;
                 let leaves_by = if is_admitted { comfortable.min(longest) } else { longest };
+                if self.line.is_empty() {
+                    self.formed = now;
+                }
                 self.line.push_back(Waiting {
                     header,
                     born,
@@ -178,6 +186,10 @@ impl Gate {
     /// The bytes that it has taken on, beyond what the link's queue is meant to hold.
     pub fn backlog(&self) -> u64 {
         (self.waiting + self.level).saturating_sub(self.depth())
+    }
+
+    pub fn is_swamped(&self, now: Instant) -> bool {
+        !self.line.is_empty() && now >= self.formed + SWAMPED
     }
 
     /// Whether a larger share would do much good.

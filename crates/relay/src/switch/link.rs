@@ -1,12 +1,13 @@
 //! One link out of this site: which gateways to use at each end, and whether it can be trusted.
 
-use routing::{Gateways, Relief, Sign, SiteTariff};
-use trunk::{Peer, Quality};
+use routing::{Condition, Gateways, Relief, Sign, SiteTariff};
+use trunk::{Peer, Totals};
 use wire::{Address, Directory, Header, Instant, Kind, Rate, RelayId, SiteId, Span};
 
 use super::burden::Dealer;
 use super::gate::Gate;
 use super::shares::Shares;
+use super::triage::Triage;
 use super::{Cached, Frame, Neighbours, Tier};
 
 /// Choices are made again at every change of health, and this often for the sake of probation.
@@ -65,6 +66,8 @@ pub(crate) struct Link {
     resting_until: Instant,
     pub(super) gate: Gate,
     pub(super) shares: Shares,
+    /// From the first sign of congestion until it is over.
+    triage: Option<Box<Triage>>,
     /// When it was last sent video that no room was ever held for, and one that it had turned away.
     last_burst: Instant,
     pub(super) last_stuck: Instant,
@@ -169,7 +172,8 @@ impl Link {
     pub(super) fn audit(&mut self, now: Instant, neighbours: &Neighbours) {
         if self.gate.is_audit_due(now) {
             let trunks = self.far.ranked.iter().filter_map(|&far| neighbours.quality(far));
-            let unforeseen = self.gate.audit(now, trunks.fold(0, |sum, trunk| sum.wrapping_add(trunk.bytes)));
+            let unforeseen =
+                self.gate.audit(now, trunks.map(|trunk| trunk.totals).sum::<Totals>().bytes_sent);
             self.shares.note_taken(now, unforeseen);
         }
     }
@@ -254,24 +258,51 @@ impl Link {
     }
 
     /// A queue is building on the link, which delivers only this share of what it is sent.
-    pub fn on_congestion(&mut self, now: Instant, delivered: f32, trunk: &Quality, is_relay_full: bool) {
-        // A queue at this relay's own way out shows on every trunk, and moving calls between links won't drain it.
-        if is_relay_full {
-            return;
-        }
-        let (rtt, loss) = (trunk.rtt, trunk.loss);
+    pub fn on_congestion(&mut self, now: Instant, delivered: f32, rtt: Span) {
         let is_recent = |at: Instant| now < at + rtt + SIGN_AGE;
         let (after_burst, is_stuck) = (is_recent(self.last_burst), is_recent(self.last_stuck));
-        self.relief.congested(now, Sign { delivered, rtt, after_burst, is_stuck, loss });
+        self.relief.congested(now, Sign { delivered, rtt, after_burst, is_stuck });
+    }
+
+    /// Sheds what has no other way, once the link is losing packets. It is `said` to be in this state, there and back.
+    ///
+    /// A thin trunk may never see its queue fill, and a full one looks like a longer, lossy path. So that is
+    /// believed only once some gateway, at either end, has seen more.
+    pub fn review_congestion(&mut self, now: Instant, said: [Condition; 2], neighbours: &Neighbours) {
+        if !self.is_served || !(self.relief.is_cautious(now) || said[1].shed.percent > 0) {
+            return self.triage = None;
+        }
+        let trunks: Vec<_> = self.far.ranked.iter().filter_map(|&far| neighbours.quality(far)).collect();
+        let triage = self.triage.get_or_insert_with(|| Triage::new(now, said[0].loss(), &trunks).into());
+        match triage.review(now, &trunks) {
+            Some(overflow) if now < self.last_stuck + SIGN_AGE => {
+                self.relief.overflowing(now, triage.cut(now, overflow))
+            }
+            Some(overflow) if self.relief.shed(now).percent == 0 => {
+                self.on_congestion(now, overflow.delivered, overflow.rtt)
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn is_review_due(&self, now: Instant) -> bool {
+        self.triage.as_ref().is_some_and(|triage| triage.is_due(now))
+    }
+
+    pub(super) fn is_overflowing(&self, now: Instant) -> bool {
+        self.triage.as_ref().is_some_and(|triage| triage.is_austere(now))
     }
 
     /// Whether a frame may cross. One that was admitted there always may.
     pub(super) fn takes(&mut self, now: Instant, frame: &Frame) -> bool {
         let header = &frame.header;
         // Audio on a detour has no other way, and is too little to be what congests a link.
-        let is_dispensable = header.kind == Kind::Video || header.detours == 0;
+        let is_dispensable = header.is_dispensable() || header.detours == 0;
         if !self.gate.admits(now, header) || (header.spare && is_dispensable && self.relief.is_cautious(now))
         {
+            return false;
+        }
+        if self.triage.as_mut().is_some_and(|triage| !triage.lets_through(now, frame)) {
             return false;
         }
         // A replay is over too soon to be worth waiting out, and after a stall there is always one.

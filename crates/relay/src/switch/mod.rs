@@ -7,6 +7,7 @@
 //! - `detour`: the way round a link that can't
 //! - `silence`: what happens when a neighbour goes silent
 //! - `parting`: seeing off relays that have left the directory
+//! - `triage`: who goes without when a link has lost capacity, and there is no way round
 //! - `egress`: who goes first when this relay's own way out is full
 //! - `burden`: spreading frames over a busy site's relays
 
@@ -23,6 +24,7 @@ mod pacing;
 mod parting;
 mod shares;
 mod silence;
+mod triage;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -30,7 +32,7 @@ use std::sync::Arc;
 use routing::{Planner, SiteTariff, Standing, Table, Tree};
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Endpoint, Parcel, Peer};
-use wire::access::{Down, Trickle};
+use wire::access::Down;
 use wire::{Address, Directory, Header, Instant, Kind, Leg, Outbox, Path, Rate, RelayId, SiteId, Span};
 
 pub(crate) use self::burden::Burden;
@@ -57,8 +59,8 @@ pub(crate) struct Port {
     pub id: AccessId,
     pub last_frame: Instant,
     pub frames: u64,
-    /// All that it gets of video, if the way to it has no room for more.
-    pub trickle: Option<Trickle>,
+    /// The way to it has room for only a trickle of video.
+    pub is_thinned: bool,
     /// This relay has no room for it, so its video counts as borrowed.
     pub is_surplus: bool,
     pub pace: Pace,

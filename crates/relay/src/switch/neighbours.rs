@@ -166,7 +166,7 @@ impl Neighbours {
         best.2
     }
 
-        /// Whether it is likelier that this relay is cut off, or deaf, than that the others have failed: all its
+    /// Whether it is likelier that this relay is cut off, or deaf, than that the others have failed: all its
     /// mates are silent, and nobody at all has been heard since the last trunk fell silent.
     pub fn is_alone(&self) -> bool {
         !self.mates.is_empty()

@@ -1,5 +1,6 @@
 //! Frames go onto a link through its [gate](super::gate), at the pace of this gateway's [share](super::shares).
 
+use trunk::Peer;
 use wire::{Instant, Rate, RelayId, SiteId, Span};
 
 use super::link::Trust;
@@ -14,6 +15,9 @@ impl Switch {
     /// Sends over the link itself, now or in its turn. A frame that also went round it is not worth repairing.
     pub(super) fn send_across(&mut self, now: Instant, frame: Frame, next: SiteId, repair: bool) -> bool {
         self.links[next.index()].audit(now, &self.neighbours);
+        if self.links[next.index()].is_review_due(now) {
+            self.review_congestion(now, next);
+        }
         if !self.egress.fits(&frame.header) || !self.links[next.index()].takes(now, &frame) {
             self.counters.shed += 1;
             return false;
@@ -48,6 +52,12 @@ impl Switch {
         self.paced.iter().map(|far| self.links[far.index()].gate.next_turn()).min().unwrap_or(Instant::NEVER)
     }
 
+    /// Looks at whether the link to `far` is overflowing, if it is suspect.
+    pub fn review_congestion(&mut self, now: Instant, far: SiteId) {
+        let said = [self.table.said(self.me.site, far), self.table.said(far, self.me.site)];
+        self.links[far.index()].review_congestion(now, said, &self.neighbours);
+    }
+
     /// Another gateway of the link to `far` says what it needs, and wants to hear the same if it `is_short`.
     pub fn on_need(&mut self, now: Instant, sibling: RelayId, far: SiteId, need: Rate, is_short: bool) {
         let Some(link) = self.links.get_mut(far.index()).filter(|link| link.is_served) else { return };
@@ -72,6 +82,9 @@ impl Switch {
             self.put_on_link(now, waiting.frame(), next, !went_round);
         }
         let link = &mut self.links[next.index()];
+        if link.gate.is_swamped(now) {
+            link.far.ranked.iter().for_each(|&far| self.neighbours.endpoint.economise(now, Peer::Relay(far)));
+        }
         if link.gate.is_short() && link.may_ask(now) {
             self.declare_need(now, next, true);
         }
@@ -92,6 +105,7 @@ impl Switch {
             return false;
         }
         let far = link.far_gateway(&mut frame, self.policy.braid);
+        let repair = repair && !(link.is_overflowing(now) && frame.header.kind.is_media());
         let due = if repair { frame.due(now, &self.table, 1) } else { now };
         self.pass(now, far, frame, due)
     }

@@ -228,6 +228,13 @@ impl Endpoint {
         }
     }
 
+    /// The way to `peer` is known to be full. Parity stops for a second, and resends are rationed.
+    pub fn economise(&mut self, now: Instant, peer: Peer) {
+        if let Some(session) = self.trunks.find(peer).and_then(|slot| self.trunks[slot].session.as_mut()) {
+            session.economise(now);
+        }
+    }
+
     /// Takes a parcel, unless it is too long or there is no session. A silent trunk still sends.
     pub fn send(&mut self, now: Instant, to: Peer, parcel: Parcel) -> bool {
         let fits = parcel.head.len() + parcel.body.len() <= MAX_PARCEL;

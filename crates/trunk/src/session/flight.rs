@@ -6,6 +6,7 @@ use std::ops::Range;
 use wire::prefetch::Pass;
 use wire::{Instant, Span};
 
+use crate::Totals;
 use crate::measure::Bursts;
 
 /// An answer later than this is not even timed.
@@ -27,6 +28,8 @@ pub struct Sent {
     pub at: Instant,
     /// The low bits of the total of bytes sent, up to and with this datagram.
     pub bytes: u32,
+    /// Its own length, while it is not known to have come.
+    len: u16,
     /// Its bundle, while that is not known to have come.
     pub bundle: Option<u32>,
     pub answer: Answer,
@@ -36,8 +39,7 @@ pub struct Sent {
 pub struct Flight {
     sent: VecDeque<Sent>,
     first: u64,
-    /// The low bits of the total of bytes sent.
-    pub bytes: u32,
+    pub totals: Totals,
     /// One more than the highest number acknowledged.
     answered: u64,
     /// When that datagram was sent.
@@ -67,8 +69,8 @@ impl Flight {
     }
 
     pub fn record(&mut self, now: Instant, bytes: usize, bundle: Option<u32>, answer: Answer) {
-        self.bytes = self.bytes.wrapping_add(bytes as u32);
-        let sent = Sent { at: now, bytes: self.bytes, bundle, answer };
+        self.totals.bytes_sent = self.totals.bytes_sent.wrapping_add(bytes as u32);
+        let sent = Sent { at: now, bytes: self.totals.bytes_sent, len: bytes as u16, bundle, answer };
         // The last one stays, since an idle peer acknowledges it only with its next probe.
         while self.sent.len() > 1 && self.sent.pop_front_if(|oldest| now - oldest.at > MEMORY).is_some() {
             self.first += 1;
@@ -80,9 +82,13 @@ impl Flight {
     }
 
     /// Notes that `range` has come, and passes on the bundles that it carried.
-    pub fn acknowledge(&mut self, range: Range<u64>, settle: impl FnMut(u32)) {
+    pub fn acknowledge(&mut self, range: Range<u64>, mut settle: impl FnMut(u32)) {
         let positions = self.position(range.start)..self.position(range.end);
-        self.sent.range_mut(positions).filter_map(|sent| sent.bundle.take()).for_each(settle);
+        for sent in self.sent.range_mut(positions) {
+            let total = &mut self.totals.bytes_delivered;
+            *total = total.wrapping_add(std::mem::take(&mut sent.len).into());
+            sent.bundle.take().into_iter().for_each(&mut settle);
+        }
     }
 
     /// Notes the highest number that has come, and gives its record if that is news.
@@ -120,7 +126,10 @@ impl Flight {
             self.bursts.note(now, self.judged, loss);
         }
         self.judged += 1;
-        self.sent[self.position(self.judged - 1)].bundle
+        // A resend will have it acknowledged after all, which says nothing of what the path delivers.
+        let lost = &mut self.sent[(self.judged - 1 - self.first) as usize];
+        lost.len = 0;
+        lost.bundle
     }
 
     /// When [`Self::poll_lost`] will next give something, if no acknowledgement comes first.

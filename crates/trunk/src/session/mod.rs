@@ -214,6 +214,16 @@ impl Session {
         self.watch.start_run(now, &outlook);
     }
 
+    pub fn economise(&mut self, now: Instant) {
+        self.outflow.iter_mut().for_each(|outflow| outflow.budget.note_congestion(now));
+    }
+
+    /// The share of loss to send parity against. The callers of a dark site all come over one link at once,
+    /// and would fill it if they took it for lossy until they knew better.
+    fn loss_to_cover(&self) -> f32 {
+        if self.side.is_relay() || self.loss.proven() > 0.0 { self.loss.feared() } else { 0.0 }
+    }
+
     /// Sends to `address` from now on, but only challenges until the caller there has echoed `token`.
     pub fn roam(&mut self, address: SocketAddr, token: [u8; 8], received: usize) {
         self.address = address;
@@ -275,7 +285,7 @@ impl Session {
             rtt: self.rtt.path,
             loss: self.loss.proven(),
             sent: self.steady_meter.rate(now),
-            bytes: self.flight.bytes,
+            totals: self.flight.totals,
             swelling: self.rtt.swelling(),
             heard: self.heard,
             confirmed: self.flight.confirmed,

@@ -154,6 +154,7 @@ impl Session {
             self.watch.has_several_overdue(now, &outlook(self.side, &self.flight, &self.rtt, &self.loss));
         let sent = self.flight.answer(newest)?;
         self.flight.reordering = ack.reordering;
+        (self.flight.totals.answered, self.flight.totals.arrived) = (newest as u16, ack.count);
         self.disowned.take_if(|number| *number <= newest);
 
         let (rtt, arrived) = (now - sent.at - ack.held, stamp - ack.held.0 as i64);

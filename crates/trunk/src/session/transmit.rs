@@ -144,7 +144,7 @@ impl Session {
 
     /// Takes the next unsent bundle, and has parity cover it if it needs that.
     fn take_bundle(&mut self, now: Instant, repair: Repair) -> Option<u32> {
-        let (number, loss, arrival) = (self.flight.next_number(), self.loss.feared(), now + self.one_way());
+        let (number, loss, arrival) = (self.flight.next_number(), self.loss_to_cover(), now + self.one_way());
         let round = (repair == Repair::Mixed).then(|| self.patience() + self.flight.reordering);
         let (may_send, bursts) = (self.may_send(), self.flight.bursts.is_so(now));
         let outflow = self.outflow.as_mut().filter(|_| may_send)?;

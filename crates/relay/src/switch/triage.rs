@@ -1,0 +1,150 @@
+//! A link that has lost capacity, and calls that have no other way.
+//!
+//! Left to itself its queue drops large packets before small ones, and the same unlucky streams time after time,
+//! so that some are silent for seconds. The gateway therefore sends no more than it has seen get through, and
+//! chooses: repair goes first, then whole video streams, by lot, and only then some of everyone's audio.
+
+use trunk::{Quality, Totals};
+use wire::{Address, Instant, Kind, Span};
+
+use super::{Frame, gate};
+
+/// What is sent is held this far under what was delivered, so that the queue drains.
+const UNDERSHOOT: f32 = 0.82;
+
+/// A link that is truly short ends with a long queue, and loses this much more than it did. A slow thread, or a
+/// burst, only delays packets.
+const LONG_QUEUE: Span = Span::from_millis(60);
+const OVERFLOWING: f32 = 0.015;
+const FEWEST_LOST: f32 = 1.5;
+
+/// What it takes to see every stream a few times.
+const LEAST_LOOK: Span = Span::from_millis(90);
+
+/// A remedy shows in the acknowledgements after a round trip, and the time that a full queue takes to drain.
+const DRAINING: Span = Span::from_millis(150);
+
+/// Lots are counted in bands this wide.
+const BAND: u8 = 5;
+
+/// Nothing is repaired for this long after the link last overflowed. Then audio comes back, this share each second.
+const AUSTERITY: Span = Span::from_secs(1);
+const RECOVERY: f32 = 0.3;
+
+/// Audio is thinned by the time of its birth, in slots as long as its packets, and never to less than this.
+const SLOT: Span = Span::from_millis(20);
+const LEAST_AUDIO: f32 = 0.2;
+
+/// On a link this short of room, an audio frame has a datagram to itself, and draws an acknowledgement.
+const DATAGRAM: u64 = 80;
+
+/// What has been put on the link lately.
+#[derive(Default)]
+struct Look {
+    began: Instant,
+    /// The trunks' totals when it began.
+    totals: Totals,
+    video: [u64; 100 / BAND as usize],
+    audio: u64,
+}
+
+/// More was sent than got through.
+pub(super) struct Overflow {
+    pub delivered: f32,
+    pub rtt: Span,
+    excess: u64,
+    look: Look,
+}
+
+pub(super) struct Triage {
+    /// The share of datagrams that the link lost before its queue grew.
+    background: f32,
+    look: Look,
+    deaf_until: Instant,
+    austere_until: Instant,
+    /// The share of audio that is kept until then.
+    audio_kept: f32,
+}
+
+impl Triage {
+    pub fn new(now: Instant, background: f32, trunks: &[Quality]) -> Self {
+        Self {
+            background,
+            look: Look::begin(now, trunks),
+            deaf_until: now,
+            austere_until: now,
+            audio_kept: 1.0,
+        }
+    }
+
+    /// Whether the link has lately overflowed, so that a resend would only push out something else.
+    pub fn is_austere(&self, now: Instant) -> bool {
+        now < self.austere_until
+    }
+
+    /// Says whether a frame that has no other way may take the link, and counts it if so.
+    pub fn lets_through(&mut self, now: Instant, frame: &Frame) -> bool {
+        let (Address::Caller(leg, _), cost) = (frame.header.to, gate::cost(frame.body)) else { return true };
+        if frame.header.is_dispensable() {
+            self.look.video[usize::from(leg.call.lot() / BAND)] += cost;
+        } else if frame.header.kind == Kind::Audio {
+            // Each stream's losses are evenly spaced, and those of different streams fall at different times.
+            let (slot, kept) = ((frame.born.0 / SLOT.0 + frame.flow()) % 1_000, self.audio_kept(now));
+            if (slot as f32 * kept).fract() >= kept {
+                return false;
+            }
+            self.look.audio += cost + DATAGRAM;
+        }
+        true
+    }
+
+    pub fn is_due(&self, now: Instant) -> bool {
+        now >= self.look.began + LEAST_LOOK
+    }
+
+    /// Ends the present look if it has lasted long enough, and says what it found wrong.
+    pub fn review(&mut self, now: Instant, trunks: &[Quality]) -> Option<Overflow> {
+        if !self.is_due(now) {
+            return None;
+        }
+        let look = std::mem::replace(&mut self.look, Look::begin(now, trunks));
+        let queued = trunks.iter().find(|trunk| trunk.queue.max(trunk.swelling) >= LONG_QUEUE);
+        let rtt = queued.filter(|_| look.began >= self.deaf_until)?.rtt;
+        let Totals { bytes_sent, bytes_delivered, answered, arrived } = self.look.totals.since(look.totals);
+        let (lost, answered) = (f32::from(answered) - f32::from(arrived), f32::from(answered));
+        let is_losing = lost >= FEWEST_LOST + answered * (2.0 * self.background + OVERFLOWING);
+        let (sent, delivered) = (bytes_sent as f32, bytes_delivered as f32);
+        // A trunk with a new session counts from nothing again.
+        (is_losing && delivered * UNDERSHOOT < sent && bytes_sent < u32::MAX / 2).then(|| Overflow {
+            delivered: (delivered / sent).min(0.99),
+            rtt,
+            excess: (sent - delivered * UNDERSHOOT) as u64,
+            look,
+        })
+    }
+
+    /// Makes what is sent fit. Returns the percentage of calls whose video must go, and thins audio if that is not enough.
+    pub fn cut(&mut self, now: Instant, Overflow { rtt, mut excess, look, .. }: Overflow) -> u8 {
+        let mut percent = 0;
+        for (band, &bytes) in (1..).zip(&look.video) {
+            if excess > 0 && bytes > 0 {
+                (percent, excess) = (band * BAND, excess.saturating_sub(bytes));
+            }
+        }
+        let kept = 1.0 - excess as f32 / look.audio.max(1) as f32;
+        self.audio_kept = (self.audio_kept(now) * kept.max(0.5)).max(LEAST_AUDIO);
+        self.deaf_until = now + rtt + DRAINING;
+        self.austere_until = self.deaf_until + AUSTERITY;
+        percent
+    }
+
+    fn audio_kept(&self, now: Instant) -> f32 {
+        (self.audio_kept + RECOVERY * (now - self.austere_until).as_millis_f64() as f32 / 1e3).min(1.0)
+    }
+}
+
+impl Look {
+    fn begin(now: Instant, trunks: &[Quality]) -> Self {
+        Self { began: now, totals: trunks.iter().map(|trunk| trunk.totals).sum(), ..Self::default() }
+    }
+}
