@@ -45,7 +45,7 @@ pub enum Event {
         stream: Stream,
         /// What was sent.
         payload: Vec<u8>,
-        /// When it was sent, by this machine's clock. Whoever queues it must check it again.
+        /// The earliest that it can have been sent, by this machine's clock. Whoever queues it must check it again.
         born: Instant,
     },
     /// Whether this party's video is being dropped for lack of room.

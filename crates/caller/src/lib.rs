@@ -4,13 +4,14 @@
 //! [`Caller::advance`], send what it wrote, and take its events.
 //!
 //! - `attachment` keeps an edge and a standby, and fails over between them.
-//! - `seal` and `media` keep the promises about packets: never foreign, at most once, never late.
+//! - `seal`, `media` and `dating` keep the promises about packets: never foreign, at most once, never late.
 //! - `control` keeps the promise about messages: exactly once and in order.
 //! - `ending` decides when it is over.
 
 mod attachment;
 mod backoff;
 mod control;
+mod dating;
 mod ending;
 mod event;
 mod media;
@@ -30,8 +31,8 @@ use crate::ending::Phase;
 use crate::event::Events;
 pub use crate::event::{ControlError, EndReason, Event, Placement, SendError, Stream, Summary};
 use crate::media::Arrivals;
-pub use crate::media::{MAX_AGE, MAX_PAYLOAD};
-use crate::seal::{MAX_PLAIN, Opened, Seal};
+pub use crate::media::MAX_PAYLOAD;
+use crate::seal::{Opened, Seal};
 use crate::window::Seen;
 
 /// How a caller behaves.
@@ -159,7 +160,7 @@ impl Caller {
             }
         };
         let Some(packet) = self.open(now, kind, body) else { return };
-        if let Some(payload) = self.arrivals.judge(now, born, stream, packet, &mut self.summary) {
+        if let Some((payload, born)) = self.arrivals.judge(now, born, stream, packet, &mut self.summary) {
             self.events.push_back(Event::Media { stream, payload, born });
         }
     }
@@ -225,10 +226,11 @@ impl Caller {
         let mut send = |piece, parts: &[&[u8]]| {
             self.attachment.send(now, born, kind, self.seal.seal(kind, piece, parts, &mut buffer));
         };
-        if payload.len() <= MAX_PLAIN {
-            send(false, &[payload]);
+        let stamp = dating::stamp(born);
+        if payload.len() <= media::MAX_WHOLE {
+            send(false, &[&stamp, payload]);
         } else {
-            media::pieces(payload).for_each(|(head, piece)| send(true, &[&head, piece]));
+            media::pieces(payload).for_each(|(head, piece)| send(true, &[&stamp, &head, piece]));
         }
         // Video may be shed on the way, so only audio shows the other party that we are here.
         if stream == Stream::Audio {
@@ -308,7 +310,7 @@ impl Caller {
     /// Seals any bytes that fit, as a hostile party can. It gives the parcel that an edge would pass on.
     #[cfg(feature = "forgery")]
     pub fn forge(&mut self, kind: Kind, piece: bool, plain: &[u8]) -> Vec<u8> {
-        let plain = &plain[..plain.len().min(MAX_PLAIN)];
+        let plain = &plain[..plain.len().min(seal::MAX_PLAIN)];
         [&[kind as u8], self.seal.seal(kind, piece, &[plain], &mut [0; MAX_SEALED])].concat()
     }
 

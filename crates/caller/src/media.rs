@@ -1,20 +1,20 @@
 //! The receiver's last word on media: whole, at most once, and in time.
 
-use wire::{Instant, LIFETIME, Span};
+use wire::{Instant, MAX_AGE};
 
+use crate::dating::{Dating, Stamp};
 use crate::seal::{MAX_PLAIN, Opened};
 use crate::window::Seen;
 use crate::{Stream, Summary};
 
-/// The largest media packet: whatever a UDP datagram can hold. Over 1,234 bytes it travels in pieces.
+/// The largest media packet: whatever a UDP datagram can hold. Over 1,232 bytes it travels in pieces.
 pub const MAX_PAYLOAD: usize = 65_535;
 
-/// The oldest that a packet may be when it is handed over. The margin covers the error of the clock
-/// offsets along its path, which reached 13 ms on relays starved of time, and the last step to the application.
-pub const MAX_AGE: Span = Span(LIFETIME.0 - Span::from_millis(14).0);
+/// The most that travels whole, after its stamp.
+pub const MAX_WHOLE: usize = MAX_PLAIN - size_of::<Stamp>();
 
 /// Each piece starts with its index and the number of pieces.
-const PIECE: usize = MAX_PLAIN - 2;
+const PIECE: usize = MAX_WHOLE - 2;
 
 /// A packet's lifetime of video in pieces is about 60 packets, and few of those are incomplete at once.
 const MAX_INCOMPLETE: usize = 64;
@@ -35,23 +35,27 @@ struct Incomplete {
 /// Judges and counts what arrives.
 pub struct Arrivals {
     started: Instant,
+    /// The life of the other party that was heard last, and what is known of its clock.
+    dating: (u64, Dating),
     incomplete: Vec<Incomplete>,
 }
 
 impl Arrivals {
     pub fn new(now: Instant) -> Self {
-        Self { started: now, incomplete: Vec::new() }
+        Self { started: now, dating: Default::default(), incomplete: Vec::new() }
     }
 
-    /// The payload to deliver, if `packet` completes one that may be delivered.
+    /// The payload to deliver and when it was sent, if `packet` completes one that may be delivered.
     pub fn judge(
         &mut self,
         now: Instant,
         born: Instant,
         stream: Stream,
-        packet: Opened,
+        mut packet: Opened,
         summary: &mut Summary,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<(Vec<u8>, Instant)> {
+        let stamp: Stamp = *packet.plain.first_chunk()?;
+        packet.plain.drain(..stamp.len());
         let counts = u64::from(!packet.piece || packet.plain.first() == Some(&0));
         match packet.seen {
             Seen::Before => summary.duplicates_dropped += counts,
@@ -59,10 +63,14 @@ impl Arrivals {
             // It is older than this life and not addressed to it, so the last life may have delivered it.
             Seen::Never if !packet.bound && born < self.started => summary.unreadable_dropped += counts,
             Seen::Never => {
+                if self.dating.0 != packet.life {
+                    self.dating = (packet.life, Dating::default());
+                }
+                let born = self.dating.1.date(now, born, stamp, (stream, packet.sequence));
                 let payload = if packet.piece { self.join(stream, &packet)? } else { packet.plain };
                 if now - born <= MAX_AGE {
                     summary.received += 1;
-                    return Some(payload);
+                    return Some((payload, born));
                 }
                 summary.late_dropped += 1;
             }

@@ -76,7 +76,7 @@ impl Args {
         let Session { call, bridge } = &*session;
         thread::scope(|scope| {
             scope.spawn(|| bridge.carry_input(call));
-            scope.spawn(|| bridge.carry_output(call));
+            scope.spawn(|| bridge.carry_output(call).unwrap_or_else(|error| give_up(&error.to_string())));
             session.report_events();
         });
 
@@ -130,10 +130,7 @@ impl Session {
             }
             // Asking for another event would count this one as delivered.
             if let Some(Err(error)) = describe(event).as_ref().map(print) {
-                eprintln!(
-                    "meshline: cannot write to standard output ({error}); keep reading it until `ended`"
-                );
-                std::process::exit(2);
+                give_up(&format!("cannot write to standard output ({error}); keep reading it until `ended`"));
             }
         }
         self.bridge.close();
@@ -173,6 +170,11 @@ fn tagged(name: &str, mut fields: Value) -> Value {
 fn complaint(message: &str) -> Value {
     eprintln!("meshline: {message}");
     json!({"event": "error", "message": message})
+}
+
+fn give_up(message: &str) -> ! {
+    eprintln!("meshline: {message}");
+    std::process::exit(2)
 }
 
 fn complain(message: &str) {

@@ -1,7 +1,7 @@
 //! Picks a call's primary and its backup.
 
 use wire::access::Reason;
-use wire::{CallId, Path, Route, SiteId, Span, mix};
+use wire::{CallId, MAX_AGE, Path, Route, SiteId, Span, mix};
 
 use crate::{Condition, Resource, Standing, Table, Tree};
 
@@ -31,9 +31,6 @@ const USABLE: Span = Span::from_millis(290);
 /// A call that finds the best path full is not sent on a slower one than this. Links that are nearly full
 /// have queues, above all while a failure is being repaired, and those must fit under 300 ms too.
 const OVERFLOW_REACH: Span = Span::from_millis(255);
-
-/// 400 ms, less the margin that receivers keep: on a slower path nothing is delivered.
-const REACH: Span = Span::from_millis(386);
 
 /// A path that is too slow is left for one that is this much quicker, even if that one is too slow too.
 const QUICKER: Span = Span::from_millis(8);
@@ -98,7 +95,7 @@ impl Planner<'_> {
 
     /// Whether everything on `path` comes too late to be delivered.
     pub fn is_late(&self, trip: Trip, path: &Path) -> bool {
-        self.table.delay(path) + trip.access > REACH
+        self.table.delay(path) + trip.access > MAX_AGE
     }
 
     /// Whether `path` is late, and a usable one exists.
@@ -186,7 +183,7 @@ impl Planner<'_> {
         // An admitted caller may yet shorten its access leg by changing edge.
         let access = if trip.admitted { Span::ZERO } else { trip.access };
         self.search(trip, USABLE, None, |_, _| true)
-            .or_else(|| quickest().filter(|path| self.table.delay(path) + access <= REACH))
+            .or_else(|| quickest().filter(|path| self.table.delay(path) + access <= MAX_AGE))
     }
 
     /// A backup for `primary`: `Ok(None)` if the world has none, and an error if it has no room for one.
@@ -206,9 +203,9 @@ impl Planner<'_> {
         let salt = Some(trip.call.0);
         let found = self
             .search(trip, USABLE, salt, |from, to| roomy(from, to) && other_site(to))
-            .or_else(|| self.search(trip, REACH, salt, roomy));
+            .or_else(|| self.search(trip, MAX_AGE, salt, roomy));
         match found {
-            None if self.search(trip, REACH, None, other_link).is_some() => Err(Reason::Capacity),
+            None if self.search(trip, MAX_AGE, None, other_link).is_some() => Err(Reason::Capacity),
             found => Ok(found),
         }
     }

@@ -1,7 +1,7 @@
 //! Joins a call to local UDP ports, so that any program that speaks RTP can use it.
 
 use std::io::{self, IoSliceMut};
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -11,6 +11,7 @@ use mio::{Events, Poll, Token, Waker};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use nix::sys::time::{TimeVal, TimeValLike};
 
+use crate::outlet::Outlet;
 use crate::{Call, Error, MAX_PAYLOAD, Stream, network};
 
 /// One stream's ports, at 127.0.0.1.
@@ -27,7 +28,6 @@ pub struct Ports {
 /// Local ports, and the loops that move packets between them and a call.
 pub struct Bridge {
     inputs: Vec<(Ports, mio::net::UdpSocket)>,
-    output: UdpSocket,
     poll: Mutex<Poll>,
     waker: Waker,
     /// Held while a datagram is between its socket and the call, so that a flush leaves none behind.
@@ -50,7 +50,6 @@ impl Bridge {
         };
         Ok(Self {
             inputs: streams.into_iter().map(listen).collect::<Result<_, _>>()?,
-            output: UdpSocket::bind(local(0)).map_err(Error::System)?,
             waker: Waker::new(poll.registry(), Token(1)).map_err(Error::System)?,
             poll: poll.into(),
             buffer: vec![0; MAX_PAYLOAD].into(),
@@ -91,7 +90,7 @@ impl Bridge {
         let mut buffer = self.buffer.lock().expect("nothing panics here");
         let mut carry_one = |(ports, socket): &&(Ports, mio::net::UdpSocket)| {
             let Ok((len, age)) = socket.try_io(|| receive(socket, &mut buffer)) else { return false };
-            if age > caller::MAX_AGE.into() {
+            if age > wire::MAX_AGE.into() {
                 self.stale.fetch_add(1, Ordering::Relaxed);
             } else {
                 // It fails only once the call is over, when the packet is of no use.
@@ -103,14 +102,17 @@ impl Bridge {
         while self.inputs.iter().filter(&mut carry_one).count() > 0 {}
     }
 
-    /// Passes the other party's media to the output ports, until the call is over.
-    pub fn carry_output(&self, call: &Call) {
+    /// Passes the other party's media to the output ports, until the call is over. It takes over `SIGURG`.
+    pub fn carry_output(&self, call: &Call) -> Result<(), Error> {
+        let mut outlet = Outlet::open().map_err(Error::System)?;
         while let Some(packet) = call.next_media(None) {
-            if let Some((ports, _)) = self.inputs.iter().find(|(ports, _)| ports.stream == packet.stream) {
-                // Nobody need be listening.
-                self.output.send_to(&packet.payload, local(ports.output)).ok();
+            if let Some((ports, _)) = self.inputs.iter().find(|(ports, _)| ports.stream == packet.stream)
+                && !outlet.send(ports.output, &packet.payload, packet.due())
+            {
+                call.count_as_late();
             }
         }
+        Ok(())
     }
 
     /// How many datagrams grew too old at the input ports, before admission or while this process was paused.

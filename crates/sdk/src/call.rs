@@ -109,6 +109,11 @@ impl Call {
         })
     }
 
+    /// A packet that was taken could not be passed on in time.
+    pub(crate) fn count_as_late(&self) {
+        self.shared.lock().expired += 1;
+    }
+
     /// The next event. `None` means that the `timeout` has passed, or that [`Event::Ended`] was taken.
     ///
     /// Asking says that the last event has been dealt with. With a state file, that is when a message counts

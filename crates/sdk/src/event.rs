@@ -1,8 +1,11 @@
 //! What a call hands to the app.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crate::{ControlError, Placement, Refusal, Stream, Summary};
+
+/// What is left of a packet's lifetime for the app to be scheduled, and take it.
+const LAST_STEP: Duration = Duration::from_millis(4);
 
 /// A media packet from the other party.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,8 +14,15 @@ pub struct Packet {
     pub stream: Stream,
     /// What was sent.
     pub payload: Vec<u8>,
-    /// When it was sent, by this machine's clock. It is handed over within 400 ms of that, or not at all.
+    /// The earliest that it can have been sent, by this machine's clock.
     pub sent: Instant,
+}
+
+impl Packet {
+    /// The last moment to use it. It is handed over by then, or not at all.
+    pub fn due(&self) -> Instant {
+        self.sent + Duration::from(wire::MAX_AGE) - LAST_STEP
+    }
 }
 
 /// Something that happened to the call, other than media.

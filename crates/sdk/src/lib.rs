@@ -23,6 +23,7 @@ mod call;
 mod error;
 mod event;
 mod network;
+mod outlet;
 mod saver;
 mod shared;
 mod state_file;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use caller::{Caller, MAX_AGE};
+use caller::Caller;
 
 use crate::{Event, Packet, Summary};
 
@@ -13,8 +13,8 @@ pub struct Inner {
     pub caller: Caller,
     pub media: VecDeque<Packet>,
     pub events: VecDeque<Event>,
-    /// Packets that grew too old in `media`.
-    expired: u64,
+    /// Packets that grew too old after the machine had delivered them.
+    pub expired: u64,
     pub must_save: bool,
     /// The call has ended, or was dropped.
     pub over: bool,
@@ -23,7 +23,7 @@ pub struct Inner {
 impl Inner {
     /// Drops the packets at the front that can no longer be handed over in time.
     pub fn expire_media(&mut self) {
-        while self.media.pop_front_if(|packet| packet.sent.elapsed() > MAX_AGE.into()).is_some() {
+        while self.media.pop_front_if(|packet| Instant::now() > packet.due()).is_some() {
             self.expired += 1;
         }
     }

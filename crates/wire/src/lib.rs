@@ -28,6 +28,9 @@ pub use units::{Instant, Rate, Span};
 /// No media packet is delivered later than this after it was sent.
 pub const LIFETIME: Span = Span::from_millis(400);
 
+/// The oldest that a receiver may find a packet, and deliver it. The rest is for the error of its dating.
+pub const MAX_AGE: Span = Span(LIFETIME.0 - Span::from_millis(4).0);
+
 /// Leads every encoded message, so that a fleet can be upgraded one relay at a time.
 const VERSION: u8 = 1;
 

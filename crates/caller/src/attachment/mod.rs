@@ -193,6 +193,9 @@ impl Attachment {
         (session.health, session.since) = (health, now);
         if returned {
             (session.connected, session.needed) = (session.connected.or(Some(now)), now);
+            if self.edges[at].distance > 0 {
+                self.trunks.crosses_a_link(self.session(at).id);
+            }
             if self.edge == Some(at) {
                 self.admission.hurry(now);
             } else if self.session(at).attached {

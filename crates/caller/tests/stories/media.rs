@@ -10,7 +10,7 @@ fn payloads_of_every_size_arrive_unchanged_through_reordering_and_duplication() 
     world.apps[A].talks = false;
     let mut world = world.joined();
     (world.weather.jitter, world.weather.duplication) = (ms(15), 0.5);
-    let sizes = [0, 1, 1_200, 1_234, 1_235, 1_472, 2_464, 2_465, MAX_PAYLOAD];
+    let sizes = [0, 1, 1_200, 1_232, 1_233, 1_472, 2_460, 2_461, MAX_PAYLOAD];
     let payloads = sizes.map(|size| (0..size).map(|at| (at % 251) as u8).collect::<Vec<_>>());
     for payload in &payloads {
         let now = world.now;
@@ -29,7 +29,7 @@ fn payloads_of_every_size_arrive_unchanged_through_reordering_and_duplication() 
 fn late_packets_and_copies_are_dropped_and_counted() {
     let mut world = World::talking(2);
     world.weather.duplication = 1.0;
-    for delay in [365, 380, 30] {
+    for delay in [375, 380, 30] {
         world.weather.delay = ms(delay);
         world.run(ms(1_000));
     }

@@ -94,6 +94,9 @@ impl Guest {
         if self.is_void(cx) || cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
             return None;
         }
+        if self.pass.homes[0] != cx.switch.me.site {
+            cx.switch.endpoint().crosses_a_link(self.id);
+        }
         let port = Port {
             id: self.id,
             last_frame: cx.now,

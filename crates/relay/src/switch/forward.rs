@@ -12,6 +12,9 @@ use crate::signal::Envelope;
 /// What is assumed of the last leg, from the far edge to its caller.
 const ACCESS_DELAY: Span = Span::from_millis(15);
 
+/// Hops that doubt their clocks err old, by 50 ms each. The receiver may know better, and has the last word.
+const SURELY_LATE: Span = Span(LIFETIME.0 + Span::from_millis(100).0);
+
 /// A frame on its way through this relay.
 #[derive(Clone, Copy)]
 pub(crate) struct Frame<'a> {
@@ -75,7 +78,7 @@ impl Switch {
     pub fn forward(&mut self, now: Instant, frame: Frame) -> bool {
         if frame.header.kind.is_media() {
             self.last_media = now;
-            if now - frame.born >= LIFETIME {
+            if now - frame.born >= SURELY_LATE {
                 self.counters.late += 1;
                 return false;
             }

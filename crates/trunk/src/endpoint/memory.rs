@@ -5,13 +5,21 @@
 use wire::{RelayId, Span};
 
 use super::Endpoint;
-use crate::Peer;
 use crate::session::Session;
+use crate::{AccessId, Peer};
 
 /// Stands for a round trip that is not known. Any other value is in µs.
 const UNKNOWN: u32 = u32::MAX;
 
 impl Endpoint {
+    /// Says that an access trunk, which has just connected, crosses a link between sites. Neither end has
+    /// a memory of that link, and a trunk so thin can slip through a full queue with no sign of it.
+    pub fn crosses_a_link(&mut self, id: AccessId) {
+        if let Some(slot) = self.trunks.find(Peer::Access(id)) {
+            self.trunks[slot].session.iter_mut().for_each(Session::suspect_queue);
+        }
+    }
+
     /// What to tell `peer` in a handshake. A caller is told nothing.
     pub(super) fn memory_for(&self, peer: Option<RelayId>) -> Vec<u8> {
         let tell =

@@ -3,7 +3,8 @@
 //! A raw delay is one machine's reading at arrival less the other's at sending: the true delay plus or
 //! minus the offset between the clocks. The least raw delays in the two directions, taken to be equal
 //! in truth, give the offset. Queues and pauses only raise delays, so they leave it alone, unless the
-//! session has never known the path without them. Most of this file is about that.
+//! session has never known the path without them. Most of this file is about that. What it can't
+//! see, the receiving caller does (`caller/dating.rs`).
 
 use wire::{Instant, Span};
 
@@ -24,9 +25,8 @@ const HIDDEN_QUEUE: i64 = 50_000;
 const HIDDEN_QUEUES: i64 = 2 * HIDDEN_QUEUE;
 /// A round trip shorter than this, in µs, has no room for a queue that overflows.
 const OVERFLOWING_ROUND_TRIP: i64 = 80_000;
-/// A caller that seems farther than this, one way in µs, has probably lost its own site and is crossing
-/// a link with many others. Its idle trunks send too little to show loss, so it is doubted from the start.
-const FAR_CALLER: i64 = 20_000;
+/// One shorter than this hides less than receivers allow for, and is that of most callers, whose delays do wander.
+const TELLING_ROUND_TRIP: i64 = 40_000;
 
 /// One of the round trips that are made one after another, so that no one pause can have covered two.
 #[derive(Clone, Copy, Default)]
@@ -38,8 +38,6 @@ struct Round {
 
 #[derive(Default)]
 pub struct Clock {
-    /// It is a caller's, or an edge's for a caller.
-    is_access: bool,
     inflow: Inflow,
     /// The peer's latest stamp, with the bits that the wire leaves out.
     newest: Option<i64>,
@@ -50,11 +48,13 @@ pub struct Clock {
     shortest: Option<Span>,
     rounds: u8,
     last_round: Round,
+    /// By how much the latest round trip was slower on the way out than on the way in, in raw delays.
+    tilt: i64,
 }
 
 impl Clock {
-    pub fn new(now: Instant, is_access: bool) -> Self {
-        Self { is_access, crept: now, ..Self::default() }
+    pub fn new(now: Instant) -> Self {
+        Self { crept: now, ..Self::default() }
     }
 
     /// Notes a stamp. Gives it in full, and by how much it was overtaken.
@@ -105,6 +105,7 @@ impl Clock {
             }
             self.last_round = Round { ended: now, rtt, outward };
         }
+        self.tilt = 2 * outward - rtt.0 as i64;
         if let Some(round_trip) = self.round_trip().filter(|_| self.is_settled()) {
             self.recall(Span(round_trip.max(0) as u64));
         }
@@ -113,6 +114,11 @@ impl Clock {
     /// Takes word of a round trip that was once measured between the two sites.
     pub fn recall(&mut self, round_trip: Span) {
         lower(&mut self.shortest, round_trip);
+    }
+
+    /// Takes word that a queue may have stood on the way in from the start, though there was no sign of it.
+    pub fn suspect_queue(&mut self) {
+        self.inflow.began_uneasily = true;
     }
 
     pub fn shortest(&self) -> Option<Span> {
@@ -140,7 +146,7 @@ impl Clock {
     pub fn local(&self, stamp: i64) -> Instant {
         let Some((round_trip, outward)) = self.round_trip().zip(self.outward) else { return Instant(0) };
         let way_out = if self.is_settled() && round_trip < LONGEST_ROUND_TRIP { round_trip / 2 } else { 0 };
-        let doubt = self.doubt_from_memory().max(self.doubt_from_signs(round_trip));
+        let doubt = self.doubt_from_memory().max(self.doubt_from_signs(round_trip)).max(self.doubt_from_latest());
         Instant((stamp - outward + way_out - doubt.min(way_out.max(0))).max(0) as u64)
     }
 
@@ -156,11 +162,17 @@ impl Clock {
         if is_longer_path { 0 } else { gained.min(HIDDEN_QUEUES) }
     }
 
+    /// The same by the latest round trip alone. A queue in the least delay is found out when it drains, but
+    /// not if the path has grown longer meanwhile: then the way out only seems to have grown more.
+    fn doubt_from_latest(&self) -> i64 {
+        let least = self.outward.zip(self.inward).filter(|_| self.inflow.began_uneasily);
+        least.map_or(0, |(outward, inward)| ((self.tilt - (outward - inward)) / 2).clamp(0, HIDDEN_QUEUES))
+    }
+
     /// The same where neither end remembers the path without the queue.
     fn doubt_from_signs(&self, round_trip: i64) -> i64 {
         let Inflow { overflows, began_uneasily, has_been_clean, .. } = self.inflow;
-        let began_badly = if self.is_access { round_trip / 2 > FAR_CALLER } else { began_uneasily };
-        let is_suspect = began_badly || (overflows && round_trip >= OVERFLOWING_ROUND_TRIP);
+        let is_suspect = (began_uneasily && round_trip >= TELLING_ROUND_TRIP) || (overflows && round_trip >= OVERFLOWING_ROUND_TRIP);
         if is_suspect && !has_been_clean { HIDDEN_QUEUE } else { 0 }
     }
 }

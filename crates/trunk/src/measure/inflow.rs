@@ -6,8 +6,10 @@ use wire::{Instant, Span};
 /// of so many datagrams, in which the queue lost fewer than one in so many and most were close to the least delay.
 const CLEAN_SPELL: Span = Span::from_secs(2);
 const CLEAN_DATAGRAMS: u64 = 200;
-/// Close, in µs: more than usual jitter, and as much as receivers allow for the error of clocks.
+/// Close, in µs: more than usual jitter.
 pub const CLOSE: i64 = 8_000;
+/// More loss than this is put down to queues even if it is alike both ways. Two that overflow need not cancel.
+const MOST_OWN_LOSS: f32 = 0.04;
 /// A datagram that is missing for longer than this was not merely overtaken.
 const STRAGGLING: Span = Span::from_millis(50);
 /// Only a queue that stood when the session began can hide in its least delay, and it shows within this long.
@@ -73,10 +75,10 @@ impl Inflow {
         self.outward = Count { sent, missing: self.outward.missing.saturating_add_signed(step.into()) };
     }
 
-    /// What is missing beyond the share that the way out loses too. A path's own loss is alike both ways,
-    /// and if queues overflow both ways, they cancel.
+    /// What is missing beyond the share that the way out loses too. A path's own loss is alike both ways.
     fn unexplained(&self, count: Count) -> f32 {
         let outward = self.outward.missing as f32 / self.outward.sent.max(1) as f32;
+        let outward = outward.min(MOST_OWN_LOSS);
         count.missing as f32 - count.sent as f32 * (outward + 1.0 / CLEAN_DATAGRAMS as f32)
     }
 

@@ -157,7 +157,7 @@ impl Session {
             receipts: Receipts::new(side.capacity()),
             flight: Flight::default(),
             watch: Watch::new(now, margin, Span::from_secs(1)),
-            clock: Clock::new(now, !side.is_relay()),
+            clock: Clock::new(now),
             rtt: RoundTrip::at_most(HORIZON),
             loss: Loss::default(),
             meter: Meter::default(),
@@ -270,6 +270,10 @@ impl Session {
     /// Takes word of a round trip that was once measured between the two sites.
     pub fn recall(&mut self, round_trip: Span) {
         self.clock.recall(round_trip);
+    }
+
+    pub fn suspect_queue(&mut self) {
+        self.clock.suspect_queue();
     }
 
     /// The least that it has measured or been told of.

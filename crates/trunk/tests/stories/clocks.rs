@@ -106,6 +106,22 @@ fn a_relay_that_restarts_behind_queues_that_lose_nothing_flatters_nothing() {
 }
 
 #[test]
+fn a_queue_that_drains_only_after_the_path_has_grown_longer_is_still_found_out() {
+    for longer in [30, 80, 200] {
+        let mut rig = Rig::strangers(path(240), Default::default(), 1);
+        rig.ends[NEAR].wire.conditions = Conditions { delay: ms(120 + 80), jitter: ms(20), ..path(240) };
+        rig.flattery = ms(55);
+        rig.link(NEAR);
+        rig.start_calls(10, 0);
+        rig.run(ms(3_000));
+        rig.set_path(path(240 + 2 * longer));
+        rig.run(ms(700));
+        rig.flattery = ms(3);
+        rig.run(ms(10_000));
+    }
+}
+
+#[test]
 fn a_path_that_grows_slow_at_any_point_of_the_handshake_flatters_nothing() {
     for at in (0..240).step_by(6) {
         let mut rig = Rig::strangers(path(72), Default::default(), 1);

@@ -7,9 +7,9 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use caller::{Event, MAX_AGE, Stream};
+use caller::{Event, Stream};
 use serde::{Deserialize, Serialize};
-use wire::{Instant, Span};
+use wire::{MAX_AGE, Instant, Span};
 
 use super::call::{Call, Stage};
 use super::slot::Slot;

@@ -1,0 +1,256 @@
+//! When a packet was sent, by the receiver's clock.
+//!
+//! The hops tell an age for each packet. A hop that has only known its path with a queue on it takes half of
+//! that queue for distance, so its ages are too low: but by no more than half of what the packet itself queued.
+//! A queue that stands either wanders or overflows. So in a *calm* spell, in which most packets take the same
+//! time and none is missing, ages are true. (Small packets can slip through a full queue, so hops
+//! that may have begun behind one still err old.)
+//!
+//! Each packet also bears its sender's clock. One calm spell gives the offset between the two callers' clocks,
+//! which no failover changes, and from then on packets are dated by that, whatever new hops may think.
+
+use wire::{Instant, Span};
+
+use crate::Stream;
+
+/// The sender's clock in ticks of 2^6 µs, which comes round in 4.2 s. The hops are never that far out.
+pub type Stamp = [u8; 2];
+const TICK_BITS: u32 = 6;
+
+/// Until there has been a calm, this much is added to what the hops tell: half of a full queue.
+const DOUBT: Span = Span::from_millis(50);
+
+/// Two crystals drift apart by at most one part in this many, so an offset's doubt grows that fast.
+const DRIFT: u64 = 10_000;
+
+/// No queues hide this much, in µs. If the hops differ from the offset by more, a clock has stood still.
+const WILD: u64 = 250_000;
+
+/// Packets take the same time if they differ by no more, in µs: the jitter of a few sound links.
+const CLOSE: i64 = 5_000;
+
+/// A spell needs so many packets that are close. It ends when those that are not lead by `UNEASY`.
+const WITNESSES: u32 = 12;
+const UNEASY: u32 = 8;
+
+/// How long a spell must last; and how long, if it contradicts one that saw quicker packets: more
+/// than a new hop takes to lose its doubts.
+const SPELL: Span = Span::from_millis(600);
+const SPELL_IN_DISPUTE: Span = Span::from_secs(8);
+
+/// Offsets agree if they differ by no more, in µs.
+const AGREEMENT: u64 = 1_000;
+
+/// A spell may begin with a change of path, which a hop has measured only one way's delay later.
+const SETTLING: Span = Span::from_millis(400);
+
+pub fn stamp(time: Instant) -> Stamp {
+    ((time.0 >> TICK_BITS) as u16).to_be_bytes()
+}
+
+/// The time between a reading of the sender's clock and one of ours, as far as stamps can tell it.
+#[derive(Clone, Copy)]
+struct Lead(u16);
+
+impl Lead {
+    fn of(ours: Instant, theirs: Stamp) -> Self {
+        Self(u16::from_be_bytes(stamp(ours)).wrapping_sub(u16::from_be_bytes(theirs)))
+    }
+
+    /// By how many µs it is more than `other`.
+    fn over(self, other: Self) -> i64 {
+        i64::from(self.0.wrapping_sub(other.0).cast_signed()) << TICK_BITS
+    }
+}
+
+/// What one packet shows.
+#[derive(Clone, Copy)]
+struct Sample {
+    at: Instant,
+    /// Its delay, plus the offset.
+    transit: Lead,
+    /// The offset, if the hops told its age truly.
+    offset: Lead,
+}
+
+/// Packets of one stream that have come in turn.
+#[derive(Clone, Copy)]
+struct Spell {
+    first: Sample,
+    next: u32,
+    close: u32,
+    far: u32,
+    /// The best that a close one showed, after settling. A hop that is unsure errs old, so that is the greatest.
+    offset: Lead,
+}
+
+impl Spell {
+    fn begin(first: Sample, sequence: u32) -> Self {
+        Self { first, next: sequence, close: 0, far: 0, offset: first.offset }
+    }
+
+    /// The spell with one more packet, unless that ends it.
+    fn extended(mut self, sample: Sample, sequence: u32) -> Option<Self> {
+        let later = sample.transit.over(self.first.transit);
+        if later > CLOSE {
+            self.far += 1;
+        } else {
+            self.close += 1;
+            if sample.at - self.first.at < SETTLING || sample.offset.over(self.offset) > 0 {
+                self.offset = sample.offset;
+            }
+        }
+        let goes_on = sequence == self.next && later >= -CLOSE && self.far < self.close + UNEASY;
+        goes_on.then_some(Self { next: sequence + 1, ..self })
+    }
+}
+
+/// What calm spells have shown.
+#[derive(Clone, Copy)]
+struct Calm {
+    at: Instant,
+    offset: Lead,
+    /// The least delay of the spells that agreed on it, in µs.
+    quickest: i64,
+}
+
+impl Calm {
+    fn doubt(&self, now: Instant) -> Span {
+        (now - self.at) / DRIFT
+    }
+
+    /// Whether it still knows better than the hops.
+    fn outweighs(&self, sample: Sample) -> bool {
+        self.doubt(sample.at) < DOUBT && self.offset.over(sample.offset).unsigned_abs() < WILD
+    }
+}
+
+/// What is known of the clock of one life of the other party.
+#[derive(Default)]
+pub struct Dating {
+    spells: [Option<Spell>; 2],
+    calm: Option<Calm>,
+}
+
+impl Dating {
+    /// The earliest that a packet can have been sent, which the hops say was `born` then.
+    pub fn date(&mut self, now: Instant, born: Instant, stamp: Stamp, place: (Stream, u32)) -> Instant {
+        let sample = Sample { at: now, transit: Lead::of(now, stamp), offset: Lead::of(born, stamp) };
+        self.watch(sample, place);
+        let Some(calm) = self.calm.filter(|calm| calm.outweighs(sample)) else { return born - DOUBT };
+        Instant(born.0.saturating_add_signed(calm.offset.over(sample.offset))).min(now) - calm.doubt(now)
+    }
+
+    fn watch(&mut self, sample: Sample, (stream, sequence): (Stream, u32)) {
+        let slot = &mut self.spells[stream as usize];
+        let extend = |spell: Spell| spell.extended(sample, sequence);
+        *slot = slot.and_then(extend).or_else(|| extend(Spell::begin(sample, sequence)));
+        let Some(Spell { first, offset, close, far, .. }) = *slot else { return };
+        let lasted = sample.at - first.at;
+        if lasted < SPELL || close < WITNESSES.max(far) {
+            return;
+        }
+        let mut quickest = first.transit.over(offset);
+        if let Some(calm) = self.calm.filter(|calm| calm.outweighs(sample)) {
+            let is_slower = first.transit.over(calm.offset) > calm.quickest + 2 * CLOSE;
+            if offset.over(calm.offset).unsigned_abs() <= AGREEMENT + calm.doubt(sample.at).0 {
+                quickest = quickest.min(calm.quickest);
+            } else if is_slower && lasted < SPELL_IN_DISPUTE {
+                return;
+            }
+        }
+        (*slot, self.calm) = (None, Some(Calm { at: sample.at, offset, quickest }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A party's audio, and the errors in the ages found for it.
+    struct Talk {
+        dating: Dating,
+        now: Instant,
+        sequence: u32,
+        /// The sender's clock less the receiver's, in µs, and what that gains with each packet.
+        lead: u64,
+        gain: i64,
+    }
+
+    impl Talk {
+        fn new() -> Self {
+            Self { dating: Dating::default(), now: Instant(9_000_000), sequence: 0, lead: 1 << 40, gain: 0 }
+        }
+
+        /// Talks for so many ms. `way` gives each packet's delay, and what the hops tell, unless it is lost.
+        /// Returns the least and the most by which an age was too high, in whole ms.
+        fn run(&mut self, millis: u64, way: impl Fn(u64) -> Option<(u64, u64)>) -> (i64, i64) {
+            let mut errors = Vec::new();
+            for _ in 0..millis / 20 {
+                (self.now, self.sequence) = (self.now + Span::from_millis(20), self.sequence + 1);
+                self.lead = self.lead.saturating_add_signed(self.gain);
+                let Some((delay, told)) = way(self.sequence.into()) else { continue };
+                let arrived = self.now + Span::from_millis(delay);
+                let (born, stamp) = (arrived - Span::from_millis(told), stamp(self.now + Span(self.lead)));
+                let dated = self.dating.date(arrived, born, stamp, (Stream::Audio, self.sequence));
+                errors.push((self.now.0 as i64 - dated.0 as i64) / 1_000);
+            }
+            (*errors.iter().min().unwrap(), *errors.iter().max().unwrap())
+        }
+
+        fn after_a_calm() -> Self {
+            let mut talk = Self::new();
+            talk.run(700, |n| Some((80 + n % 4, 80 + n % 4)));
+            talk
+        }
+    }
+
+    /// Paths of 280 ms with a queue of about 100, half of which the hops take for distance.
+    fn overflowing(n: u64) -> Option<(u64, u64)> {
+        (!n.is_multiple_of(20)).then_some((380, 330))
+    }
+
+    fn wandering(n: u64) -> Option<(u64, u64)> {
+        let more = n * 7 % 19;
+        Some((370 + more, 325 + more))
+    }
+
+    #[test]
+    fn a_call_that_begins_behind_a_queue_is_never_flattered() {
+        assert_eq!(Talk::new().run(60_000, overflowing), (0, 0));
+        assert_eq!(Talk::new().run(60_000, wandering), (5, 5));
+    }
+
+    #[test]
+    fn after_a_calm_it_does_not_matter_what_new_hops_think() {
+        for way in [overflowing, wandering, |n| Some((390, 490 + n % 2)).filter(|_| n % 50 > 0)] {
+            assert_eq!(Talk::after_a_calm().run(8_000, way), (0, 0));
+        }
+        assert_eq!(Talk::after_a_calm().run(7_900, |_| Some((380, 280))), (0, 0));
+    }
+
+    #[test]
+    fn clocks_that_drift_make_no_age_too_low_and_are_followed_while_there_is_calm() {
+        for gain in [-2, 2] {
+            let mut talk = Talk { gain, ..Talk::after_a_calm() };
+            assert_eq!(talk.run(600_000, |_| Some((390, 390))), (0, 0));
+            let (least, most) = talk.run(3_600_000, overflowing);
+            assert!(least == 0 && most <= 100, "{least} to {most}");
+        }
+    }
+
+    #[test]
+    fn a_sender_whose_clock_stood_still_is_soon_dated_truly_again() {
+        for stood in [100_000, 3_000_000, 4_100_000, 60_000_000] {
+            let mut talk = Talk::after_a_calm();
+            talk.lead -= stood;
+            talk.run(8_700, |_| Some((80, 80)));
+            assert_eq!(talk.run(1_000, |_| Some((80, 80))), (0, 0));
+        }
+    }
+
+    #[test]
+    fn a_packet_that_waited_while_the_stamps_came_round_is_still_old() {
+        assert_eq!(Talk::after_a_calm().run(100, |_| Some((4_300, 4_300))), (0, 0));
+    }
+}

@@ -1,0 +1,107 @@
+//! Sends a datagram to a local port by a deadline, or not at all.
+//!
+//! Looking at the clock first is not enough: the thread may be stopped, frozen or pre-empted between the look
+//! and the send. So a timer is set for the deadline, and its signal spoils the address that the kernel is about
+//! to read. However long the thread is kept from running, it takes the signal before its next instruction.
+
+use std::io;
+use std::net::{Ipv4Addr, UdpSocket};
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::time::Instant;
+
+use nix::libc;
+use nix::sys::signal::{SaFlags, SigAction, SigEvent, SigHandler, SigSet, SigevNotify, Signal, sigaction};
+use nix::sys::timer::{Expiration, Timer, TimerSetTimeFlags};
+use nix::time::ClockId;
+
+/// Ignored by default, and meant for a feature of TCP that has fallen out of use.
+const SIGNAL: Signal = Signal::SIGURG;
+
+/// A `sockaddr_in` whose port a signal handler may change.
+#[repr(C, align(4))]
+struct Address {
+    family: libc::sa_family_t,
+    port: AtomicU16,
+    host: [u8; 4],
+    padding: [u8; 8],
+}
+
+thread_local! {
+    static ADDRESS: Address = const {
+        let host = Ipv4Addr::LOCALHOST.octets();
+        Address { family: libc::AF_INET as _, port: AtomicU16::new(0), host, padding: [0; 8] }
+    };
+}
+
+/// The kernel refuses to send to port 0.
+extern "C" fn spoil_address(_: libc::c_int) {
+    ADDRESS.with(|address| address.port.store(0, Ordering::SeqCst));
+}
+
+/// It belongs to the thread that opened it.
+pub struct Outlet {
+    socket: UdpSocket,
+    timer: Timer,
+}
+
+impl Outlet {
+    pub fn open() -> io::Result<Self> {
+        let action = SigAction::new(SigHandler::Handler(spoil_address), SaFlags::SA_RESTART, SigSet::empty());
+        // SAFETY: the handler only stores to an atomic, in a thread-local that needs no setting up.
+        unsafe { sigaction(SIGNAL, &action) }?;
+        SigSet::from(SIGNAL).thread_unblock()?;
+        let thread_id = nix::unistd::gettid().as_raw();
+        let event = SigEvent::new(SigevNotify::SigevThreadId { signal: SIGNAL, thread_id, si_value: 0 });
+        let timer = Timer::new(ClockId::CLOCK_MONOTONIC, event)?;
+        Ok(Self { socket: UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?, timer })
+    }
+
+    /// Says whether it was in time. Nobody need be listening.
+    pub fn send(&mut self, port: u16, payload: &[u8], deadline: Instant) -> bool {
+        self.aim(port, deadline).unwrap_or(false) && self.release(payload)
+    }
+
+    /// Makes the address good until the deadline, and says whether that is still to come.
+    fn aim(&mut self, port: u16, deadline: Instant) -> nix::Result<bool> {
+        // The clocks are read in this order, so that a stop between the two can only make the timer early.
+        let expiry = ClockId::CLOCK_MONOTONIC.now()? + deadline.saturating_duration_since(Instant::now()).into();
+        self.timer.set(Expiration::OneShot(expiry), TimerSetTimeFlags::TFD_TIMER_ABSTIME)?;
+        // Only now, or the last packet's timer could spoil it. If this one's has already run out, the clock shows it.
+        ADDRESS.with(|address| address.port.store(port.to_be(), Ordering::SeqCst));
+        Ok(ClockId::CLOCK_MONOTONIC.now()? < expiry)
+    }
+
+    /// Sends, unless the address was spoilt.
+    fn release(&self, payload: &[u8]) -> bool {
+        ADDRESS.with(|address| {
+            let (to, size) = (std::ptr::from_ref(address).cast(), size_of::<Address>() as _);
+            // SAFETY: both pointers are good for the lengths given, and `Address` is laid out as a `sockaddr_in`.
+            let sent =
+                unsafe { libc::sendto(self.socket.as_raw_fd(), payload.as_ptr().cast(), payload.len(), 0, to, size) };
+            sent >= 0 || address.port.load(Ordering::SeqCst) != 0
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_thread_that_is_held_up_after_its_last_look_at_the_clock_sends_nothing() {
+        let (mut outlet, listener) = (Outlet::open().unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let (port, soon) = (listener.local_addr().unwrap().port(), Duration::from_millis(50));
+        while !outlet.aim(port, Instant::now() + soon).unwrap() {}
+        std::thread::sleep(soon * 2);
+        assert!(!outlet.release(b"held up"));
+        assert!(!outlet.send(port, b"late", Instant::now()));
+        assert!(outlet.send(port, b"in time", Instant::now() + Duration::from_secs(60)));
+
+        let mut buffer = [0; 16];
+        let len = listener.recv(&mut buffer).unwrap();
+        assert_eq!(&buffer[..len], b"in time");
+    }
+}
