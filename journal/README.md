@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their figures, the cho
 - [Parity against bursts](parity-against-bursts.md)
 - [Telling congestion from loss](telling-congestion-from-loss.md)
 - [Clocks behind a queue](clocks-behind-a-queue.md)
+- [Dating from end to end](dating-from-end-to-end.md)
 
 **Room**
 - [One steward for each site](one-steward-for-each-site.md)

@@ -21,7 +21,8 @@ The stories restart a relay behind 50 to 200 ms of one-way delay with no loss, a
 low. With 2% lost both ways, ages are true within 2 ms after 8 s.
 
 **What is still not proved.** A caller has no memory, nor have two relays that have both just started; there the guess stands alone. A queue that stands one way for
-over ten minutes outlasts the memory, which has to fade because paths change.
+over ten minutes outlasts the memory, which has to fade because paths change. [Dating from end to end](dating-from-end-to-end.md) later took
+most of the weight off these guesses.
 
 **The same memory finds congestion.** A session that loses packets, and whose round trip is a full queue longer than the shortest, reports it, but only twice, since a longer, lossy path looks the same.
 A trunk that has a narrow link to itself needs no memory: its datagrams arrive at one steady rate however they are sent (`measure/overflow.rs`). That cured a caller who was never

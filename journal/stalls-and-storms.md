@@ -56,6 +56,6 @@ and calls suffer; bytes sent for each one delivered rose from 4.4 to 5.7, and lo
 Nothing refuses calls for want of processor time: admission knows only the rates that a relay was told.
 
 That run also delivered four packets late, at up to 405 ms.
-**This is not fixed.** The likely cause is a caller's new session
+It led to [dating from end to end](dating-from-end-to-end.md). The likely cause is a caller's new session
 with a starved edge, whose wait to be read hides in the clock offset. We tried doubting every access trunk whose early delays
 wander. It did not pass a story written for the case, and it made ages too old after a pause in the handshake.

@@ -40,8 +40,7 @@ of 60 in which a site comes back behind a full link:
 | **the same, and for a relay whose delay wandered in the first 2 s** | **5** |
 
 Doubting every relay's trunk for good cleared those five, but adds up to 50 ms to the age on every hop.
-What is left needs knowledge from outside the trunk, such as the link's delay in the link state. **It is still open**, though
-receivers have since come to keep 14 ms in hand instead of 8, and those 60 runs were not repeated.
+What was left needed knowledge from outside the trunk: see [dating from end to end](dating-from-end-to-end.md).
 
 **Also open.** Relays with room for only a few video calls can be overfilled by uneven hashing. Calls that flee a
 wobbling link with no fault at all use up room that backups shared, and the ledger is then over its capacity.
@@ -64,7 +63,7 @@ None broke at-most-once or control. 28 broke recovery, 35 admission and 8 the le
 | 10134, 11421 | A short call on a link whose capacity had just fallen lost 6 and 9 packets. It seems to have been admitted between the fall and the news of it (430 and 260 ms), so the judge does not count it as hit. | no ledger can know of an unannounced fall |
 | 10988 | A link of 102 ms falls to 34%. One end took 1.6 s to shed calls, and the other never did; video was silent for 1.3 s although there was a way round. | **a real miss, open** |
 | 11425 | Delhi's only relay dies, and its callers take the next site, Milan. From there Dallas is 54 + 345 + 50 = 449 ms away; attached at Dallas it would be 164. A caller chooses its edge knowing nothing of the far party. | **a real miss, open** |
-| 11065 | Chicago's only relay dies, and calls within Chicago go by Lusaka: 2 × (145 + 25) = 341 ms. Some calls are silent for over 4 s, their packets dropped as late. The likely cause is the doubt added to a far caller's clock, up to 50 ms, where 51 were left, less jitter. | **open** |
+| 11065 | Chicago's only relay dies, and calls within Chicago go by Lusaka: 2 × (145 + 25) = 341 ms. Some calls are silent for over 4 s, their packets dropped as late. The likely cause is the doubt added to a far caller's clock, up to 50 ms, where 51 were left, less jitter. | [**fixed**](dating-from-end-to-end.md) |
 
 **A path on which everything is late** was treated as merely slow: the leg waited for its next review, up to 1.5 s, and then
 for a grant. It now counts as broken once a usable path exists, and such a leg is reviewed four times as often.

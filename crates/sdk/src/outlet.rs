@@ -65,7 +65,8 @@ impl Outlet {
     /// Makes the address good until the deadline, and says whether that is still to come.
     fn aim(&mut self, port: u16, deadline: Instant) -> nix::Result<bool> {
         // The clocks are read in this order, so that a stop between the two can only make the timer early.
-        let expiry = ClockId::CLOCK_MONOTONIC.now()? + deadline.saturating_duration_since(Instant::now()).into();
+        let expiry =
+            ClockId::CLOCK_MONOTONIC.now()? + deadline.saturating_duration_since(Instant::now()).into();
         self.timer.set(Expiration::OneShot(expiry), TimerSetTimeFlags::TFD_TIMER_ABSTIME)?;
         // Only now, or the last packet's timer could spoil it. If this one's has already run out, the clock shows it.
         ADDRESS.with(|address| address.port.store(port.to_be(), Ordering::SeqCst));
@@ -77,8 +78,9 @@ impl Outlet {
         ADDRESS.with(|address| {
             let (to, size) = (std::ptr::from_ref(address).cast(), size_of::<Address>() as _);
             // SAFETY: both pointers are good for the lengths given, and `Address` is laid out as a `sockaddr_in`.
-            let sent =
-                unsafe { libc::sendto(self.socket.as_raw_fd(), payload.as_ptr().cast(), payload.len(), 0, to, size) };
+            let sent = unsafe {
+                libc::sendto(self.socket.as_raw_fd(), payload.as_ptr().cast(), payload.len(), 0, to, size)
+            };
             sent >= 0 || address.port.load(Ordering::SeqCst) != 0
         })
     }

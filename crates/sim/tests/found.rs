@@ -117,8 +117,10 @@ fn a_video_call_is_not_sent_where_its_key_frames_would_be_slow() {
 /// Trunks that began behind a full queue took half of it for distance, and the path then grew slower still.
 #[test]
 fn nothing_is_delivered_late_when_trunks_or_calls_begin_behind_a_full_link() {
-    let stories =
-        [include_str!("found/back-behind-a-full-link.toml"), include_str!("found/joined-behind-a-full-link.toml")];
+    let stories = [
+        include_str!("found/back-behind-a-full-link.toml"),
+        include_str!("found/joined-behind-a-full-link.toml"),
+    ];
     for report in stories.map(run) {
         assert!(report.get("media.late_dropped").unwrap().as_u64().unwrap() > 100, "{report}");
         assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");

@@ -146,7 +146,8 @@ impl Clock {
     pub fn local(&self, stamp: i64) -> Instant {
         let Some((round_trip, outward)) = self.round_trip().zip(self.outward) else { return Instant(0) };
         let way_out = if self.is_settled() && round_trip < LONGEST_ROUND_TRIP { round_trip / 2 } else { 0 };
-        let doubt = self.doubt_from_memory().max(self.doubt_from_signs(round_trip)).max(self.doubt_from_latest());
+        let doubt =
+            self.doubt_from_memory().max(self.doubt_from_signs(round_trip)).max(self.doubt_from_latest());
         Instant((stamp - outward + way_out - doubt.min(way_out.max(0))).max(0) as u64)
     }
 
@@ -172,7 +173,8 @@ impl Clock {
     /// The same where neither end remembers the path without the queue.
     fn doubt_from_signs(&self, round_trip: i64) -> i64 {
         let Inflow { overflows, began_uneasily, has_been_clean, .. } = self.inflow;
-        let is_suspect = (began_uneasily && round_trip >= TELLING_ROUND_TRIP) || (overflows && round_trip >= OVERFLOWING_ROUND_TRIP);
+        let is_suspect = (began_uneasily && round_trip >= TELLING_ROUND_TRIP)
+            || (overflows && round_trip >= OVERFLOWING_ROUND_TRIP);
         if is_suspect && !has_been_clean { HIDDEN_QUEUE } else { 0 }
     }
 }

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 
 use caller::{Event, Stream};
 use serde::{Deserialize, Serialize};
-use wire::{MAX_AGE, Instant, Span};
+use wire::{Instant, MAX_AGE, Span};
 
 use super::call::{Call, Stage};
 use super::slot::Slot;

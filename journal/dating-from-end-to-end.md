@@ -1,0 +1,40 @@
+# Dating from end to end
+
+**The problem.** Ages were only ever the sum of what each hop thought. A hop that begins [behind a queue](clocks-behind-a-queue.md) thinks
+too little, and packets came late; doubting it more thinks too much, and a path of 341 ms fell silent. Failures make new hops
+just when queues are full and paths are long, so no amount of doubt suited both.
+
+**What does not change in a failure** is the offset between the two callers' clocks. And a call is admitted on a path of under
+290 ms, so at its start it can afford any doubt. The receiver now learns the offset from the hops once, while the call is calm, and keeps it
+(`caller/src/dating.rs`). It costs two bytes a packet.
+
+| option | why, or why not |
+|---|---|
+| bound the error by a round trip | rigorous, but the bound is the whole way back. Not built |
+| halve the callers' own round trip | wrong for as long as the two directions take different paths. Not built |
+| carry each hop's doubt beside the age | tells the receiver how unsure to be, and makes it no surer. Not built |
+| keep the offset that the hops gave during a calm | chosen |
+
+**Measured** in the simulator, on worlds of three sites made to provoke it: a site goes dark, and comes back behind links that have fallen to 2 to 8 Mbit/s
+and then grow slower, while calls come and go. `crates/sim/tests/found/back-behind-a-full-link.toml` is one of them.
+
+| | seeds | runs with a late packet | oldest, ms |
+|---|---|---|---|
+| hops alone, limit 386 ms (`e059e12`) | 0 to 59, 1000 to 1299 | 3 | 435 |
+| the offset, and hops that doubt only a one-sided loss; limit 396 | 0 to 59 | 2 | 437 |
+| and hops that compare the latest round trip with the least | 0 to 399 | 1 | 401 |
+| and that take heavy loss for a queue even if it is alike both ways | 0 to 699 | 2 | 438 |
+| **and that doubt a caller who is away from home** | 100 to 599 | **0** | 395.9 |
+
+**Wrong guesses.** That the hops' doubts could go. Every late packet above was in a call that *began* in the trouble, and so had no calm to remember.
+That a full queue always shows as loss: it drops by bytes, so audio slips through whole and at a steady delay, which looks like calm.
+That a queue in a hop's least delay is found out when it drains: not if the path has grown longer meanwhile.
+
+**What is not proved.** A call that begins on a new hop behind a queue which, for seconds, neither wanders nor loses anything, and that
+no relay remembers the link without. No measurement can tell that from a longer path.
+
+## The last step
+
+`connect` looked at the clock and then sent; stopped in between, it delivered up to 727 ms late. A handler for `SIGCONT` would catch only that kind of
+stop. A timer set for the packet's deadline catches them all, frozen groups and pre-emption too: its signal spoils the address before the thread
+runs again (`sdk/src/outlet.rs`). What remains is a delay inside the system call itself, for which 4 ms are kept.
