@@ -59,7 +59,7 @@ pub(super) fn is_crowded(cx: &Context) -> bool {
 fn is_ready(cx: &Context, mate: RelayId) -> bool {
     let neighbours = &cx.switch.neighbours;
     neighbours.tier(cx.now, mate) <= Tier::Returned
-        && neighbours.quality(mate).is_some_and(|trunk| cx.now >= trunk.since + RECONNECTED)
+        && neighbours.quality(mate).is_some_and(|trunk| cx.now >= trunk.reborn + RECONNECTED)
 }
 
 impl Host {

@@ -15,6 +15,10 @@ use crate::{Protection, Steering};
 const WORSENED: Span = Span::from_millis(25);
 const CLEARLY_BETTER: Span = Span::from_millis(10);
 
+/// It is left without asking only when it has got this much worse, as by 12% of loss. Less can be a thin trunk's bad
+/// luck, and calls that fled for that would take the room which all backups share.
+const MUCH_WORSE: Span = Span::from_millis(50);
+
 /// A leg moves of its own accord for this much gain; for any, to go back to where a failure drove it from.
 const WORTH_MOVING: Span = Span::from_millis(15);
 const WORTH_RETURNING: Span = Span::from_millis(1);
@@ -174,7 +178,10 @@ impl Host {
         let is_lost = planner.is_broken(&primary) || planner.is_needlessly_late(trip, &primary);
         let backup_is_better = leaving.zip(backup).is_some_and(|(leaving, backup)| match staying {
             _ if is_lost && planner.is_usable(trip, &backup) => true,
-            Some(staying) => staying > course.costs.0 + WORSENED && leaving + CLEARLY_BETTER < staying,
+            Some(staying) => {
+                let bearable = if planner.is_usable(trip, &primary) { MUCH_WORSE } else { WORSENED };
+                staying > course.costs.0 + bearable && leaving + CLEARLY_BETTER < staying
+            }
             None => planner.is_broken(&primary) || planner.is_usable(trip, &backup),
         });
 

@@ -12,6 +12,9 @@ use wire::{Bucket, Header, IP_UDP_OVERHEAD, Instant, Kind, Rate, Span};
 /// How much is let into the network's queue: a third of the margin after which a trunk is called silent.
 const DEPTH: Span = Span::from_millis(8);
 
+/// Repair is in a hurry, and may fill it further: so it goes first, until admitted video has waited half its time.
+const REPAIR_DEPTH: Span = Span::from_millis(14);
+
 /// A frame that has waited this long is dropped, as the network's queue would have done.
 const LONGEST_WAIT: Span = Span::from_millis(100);
 
@@ -147,6 +150,12 @@ impl Egress {
             }
         }
         dropped
+    }
+
+    /// The bytes of resends and parity that may be sent now.
+    pub(super) fn room_for_repair(&self, now: Instant) -> u64 {
+        let is_video_overdue = self.lines[Rank::Video as usize].held.front().is_some_and(|it| now - it.since > LONGEST_WAIT / 2);
+        if is_video_overdue { 0 } else { self.rate.bytes_in(REPAIR_DEPTH - self.whole.debt(now)) }
     }
 
     /// Takes back what waits for `peer`, which has gone silent.

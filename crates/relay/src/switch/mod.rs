@@ -156,6 +156,7 @@ impl Switch {
     pub fn transmit(&mut self, now: Instant, out: &mut Outbox) {
         let (endpoint, before) = (&mut self.neighbours.endpoint, out.len());
         self.counters.shed += self.egress.release(now, endpoint);
+        endpoint.limit_repair(self.egress.room_for_repair(now));
         endpoint.advance(now, out);
         self.egress.note_sent(now, out.since(before).map(|(_, datagram)| datagram));
     }

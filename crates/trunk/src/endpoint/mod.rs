@@ -260,6 +260,12 @@ impl Endpoint {
         }
     }
 
+    /// Lets all trunks together send only so many `bytes` of resends and parity until this is called again.
+    /// Each has a budget of its own, but many that spend theirs at once can flood the machine's way out.
+    pub fn limit_repair(&mut self, bytes: u64) {
+        self.shared.repair_room = Some(bytes);
+    }
+
     /// Runs the timers that are due, and writes out the datagrams that are.
     pub fn advance(&mut self, now: Instant, out: &mut Outbox) {
         self.tick(now);
@@ -308,7 +314,7 @@ impl Endpoint {
     /// What is known of the way to `peer`, once there has been a session.
     pub fn quality(&self, peer: Peer) -> Option<Quality> {
         let trunk = self.trunk(peer)?;
-        Some(trunk.session.as_ref()?.quality(self.now, trunk.health, trunk.since))
+        Some(trunk.session.as_ref()?.quality(self.now, trunk.health, trunk.since, trunk.reborn))
     }
 
     /// Notes that the owner has left datagrams unread. Peers are told, so that they don't blame the path.

@@ -67,11 +67,21 @@ pub struct Shared {
     pub settings: Settings,
     pub counters: Counters,
     pub stall: Stall,
+    /// The bytes of repair that the machine's own way out has room for just now, if its owner has said.
+    pub repair_room: Option<u64>,
     ack: Vec<u8>,
     scratch: Vec<u8>,
 }
 
 impl Shared {
+    fn has_room_for_repair(&self) -> bool {
+        self.repair_room != Some(0)
+    }
+
+    fn note_repair(&mut self, bytes: usize) {
+        self.repair_room = self.repair_room.map(|room| room.saturating_sub(bytes as u64));
+    }
+
     pub fn new(settings: Settings) -> Self {
         Self { settings, ..Self::default() }
     }
@@ -92,6 +102,8 @@ struct Outflow {
     /// Bundles that wait to be resent.
     lost: VecDeque<u32>,
     budget: Budget,
+    /// Parity that is due waits until then, for room on the way out.
+    parity_from: Instant,
     encoder: Option<Box<Encoder>>,
     congestion: Option<Box<Congestion>>,
 }
@@ -180,6 +192,7 @@ impl Session {
                 flushed: Instant(0),
                 lost: VecDeque::new(),
                 budget: Budget::new(now),
+                parity_from: now,
                 encoder: None,
                 congestion: None,
             })
@@ -281,10 +294,11 @@ impl Session {
         self.clock.shortest()
     }
 
-    pub fn quality(&self, now: Instant, health: Health, since: Instant) -> Quality {
+    pub fn quality(&self, now: Instant, health: Health, since: Instant, reborn: Instant) -> Quality {
         Quality {
             health,
             since,
+            reborn,
             silent_since: self.silent_since(),
             rtt: self.rtt.path,
             loss: self.loss.proven(),

@@ -71,7 +71,7 @@ impl Session {
                 }
             }
             let parity = outflow.encoder.as_ref().map_or(Instant::NEVER, |encoder| encoder.deadline());
-            deadline = deadline.min(parity).min(self.flush_at(outflow));
+            deadline = deadline.min(parity.max(outflow.parity_from)).min(self.flush_at(outflow));
         }
         deadline
     }
@@ -173,10 +173,11 @@ impl Session {
                 outflow.lost.pop_front();
                 continue;
             };
-            if is_silent || !may_send || !outflow.budget.allows_resend() {
+            if is_silent || !may_send || !outflow.budget.allows_resend() || !shared.has_room_for_repair() {
                 break;
             }
             outflow.budget.spend(usize::from(bundle.len) + FRAME);
+            shared.note_repair(usize::from(bundle.len) + FRAME);
             outflow.lost.pop_front();
             shared.counters.resent += 1;
             self.emit(now, Load::Bundle { index, pad_to: 0 }, true, out, shared);
@@ -185,6 +186,7 @@ impl Session {
 
     fn send_parity(&mut self, now: Instant, out: &mut Outbox, shared: &mut Shared) {
         while let Some(outflow) = &mut self.outflow
+            && shared.has_room_for_repair()
             && let Some(row) =
                 outflow.encoder.as_mut().and_then(|encoder| encoder.poll(now, self.loss.feared()))
         {
@@ -192,9 +194,13 @@ impl Session {
             let may_send = self.challenge.is_none() && outflow.budget.allows_parity();
             if may_send && row.write(&outflow.store, &mut shared.scratch).is_some() {
                 outflow.budget.spend(shared.scratch.len() + FRAME);
+                shared.note_repair(shared.scratch.len() + FRAME);
                 shared.counters.parity += 1;
                 self.emit(now, Load::Parity, false, out, shared);
             }
+        }
+        if let Some(outflow) = self.outflow.as_mut().filter(|_| !shared.has_room_for_repair()) {
+            outflow.parity_from = now + BUDGET_RETRY;
         }
     }
 
