@@ -85,8 +85,11 @@ impl Tariff {
         let repair = REPAIR_PER_LOSS * f64::from(table.said(from, to).loss());
         let whole = directory.capacity(from, to);
         let trunks = directory.relays_at(from).count() * directory.relays_at(to).count();
+        let share = whole.scaled(FILL.min(0.96 / (1.0 + repair)));
+        // Video comes in whole streams. Their number is rounded to the nearest, if that leaves room for bursts.
+        let rounded = Class::Video.rate() * ((share + Class::Video.rate() / 2).0 / Class::Video.rate().0);
         Self {
-            capacity: whole.scaled(FILL.min(0.96 / (1.0 + repair))),
+            capacity: if rounded + BURST_ROOM <= whole { share.max(rounded) } else { share },
             burst_room: BURST_ROOM - whole.scaled(1.0 - FILL),
             loan: Rate::ZERO,
             audio: Class::Audio.rate(),
