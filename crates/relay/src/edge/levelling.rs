@@ -1,7 +1,7 @@
 //! Keeping a site's callers spread evenly over its edges.
 //!
 //! Credentials spread them by a hash, which is even only on average, and a failure sends them to standbys that
-//! were picked in the same way. So an edge with more than its share asks some to move to a mate that has less.
+//! were picked in the same way. So an edge with more than its share asks newcomers to move to a mate that has less.
 //! They lose nothing by it, for the old edge carries their media until they have gone.
 
 use std::cmp::Reverse;
@@ -16,6 +16,15 @@ use crate::switch::Tier;
 
 /// Edges that differ by less than this share of their room are level enough.
 const LEVEL: f64 = 0.04;
+
+/// A move is a small risk, so only a caller that came this lately is asked, or one for which there is no room.
+const NEWCOMER: Span = Span::from_millis(1_600);
+
+/// A mate that loses this share is no refuge, and may be the very relay that the caller has fled.
+const LOSING: f32 = 0.03;
+
+/// An edge that sends this share of its rate is full, whatever the ledgers say: they do not know what parity costs it.
+const BRIMMING: f64 = 0.94;
 
 /// A caller that was asked has moved by then, even if it had to shake hands first.
 const MOVING: Span = Span::from_secs(1);
@@ -46,6 +55,7 @@ impl Seats {
 pub(super) struct Seat {
     taken: Rate,
     leaving: Rate,
+    since: Instant,
     asked: Option<Instant>,
     /// It came when the edge was full already, so its video yields to that of the others.
     pub is_surplus: bool,
@@ -53,13 +63,14 @@ pub(super) struct Seat {
 
 /// Whether this edge has no room for another caller, whatever room its site has.
 pub(super) fn is_crowded(cx: &Context) -> bool {
-    cx.switch.policy.steering == Steering::Reserved && cx.desk.seats.staying() >= cx.switch.tariff.each
+    let is_brimming = cx.switch.neighbours.burdens.sending() > cx.switch.egress.rate().scaled(BRIMMING);
+    cx.switch.policy.steering == Steering::Reserved && (is_brimming || cx.desk.seats.staying() >= cx.switch.tariff.each)
 }
 
 fn is_ready(cx: &Context, mate: RelayId) -> bool {
     let neighbours = &cx.switch.neighbours;
     neighbours.tier(cx.now, mate) <= Tier::Returned
-        && neighbours.quality(mate).is_some_and(|trunk| cx.now >= trunk.reborn + RECONNECTED)
+        && neighbours.quality(mate).is_some_and(|trunk| cx.now >= trunk.reborn + RECONNECTED && trunk.loss < LOSING)
 }
 
 impl Host {
@@ -69,6 +80,7 @@ impl Host {
         if self.course.is_some()
             && self.pass.offloaded.is_none()
             && cx.switch.policy.steering == Steering::Reserved
+            && (self.seat.is_surplus || cx.now < self.seat.since + NEWCOMER)
             && self.seat.asked.is_none_or(|at| cx.now >= at + ASK_AGAIN)
         {
             self.offer_a_move(cx);
@@ -90,6 +102,9 @@ impl Host {
         let sends = if self.sibling(cx).is_some() { 1 } else { 2 };
         let taken = self.course.map_or(Rate::ZERO, |_| self.stream(cx) * sends);
         let is_new = self.seat.taken == Rate::ZERO;
+        if is_new {
+            self.seat.since = cx.now;
+        }
         let is_moving = self.course.is_some() && self.seat.asked.is_some_and(|at| cx.now < at + MOVING);
         self.reseat(cx, taken, if is_moving { self.seat.leaving } else { Rate::ZERO });
 

@@ -74,6 +74,11 @@ impl Burdens {
         self.sent.get(&mate).filter(|(_, at)| now < *at + ON_THE_WAY).map_or(Rate::ZERO, |&(rate, _)| rate)
     }
 
+    /// How fast this relay has been sending.
+    pub fn sending(&self) -> Rate {
+        self.sending
+    }
+
     pub fn is_busy(&self, now: Instant) -> bool {
         now < self.busy_until
     }
