@@ -72,6 +72,7 @@ macro_rules! worlds {
 }
 
 worlds!(three_ways: 0.75, two_shores: 0.75, uneven_mesh: 0.75, weak_source: 0.75, weak_and_far: 0.75);
+worlds!(audio_only: 0.75, many_small_relays: 0.75, weak_ends: 0.75, weak_hub: 0.75, weak_everywhere: 0.75);
 
-// These fall short, for reasons that the journal gives. They must at least get no worse.
-worlds!(audio_only: 0.7, far_apart: 0.65, many_small_relays: 0.6, weak_ends: 0.6, weak_hub: 0.55, weak_everywhere: 0.45);
+// This one falls short on most seeds, for reasons that the journal gives. It must at least get no worse.
+worlds!(far_apart: 0.7);

@@ -94,7 +94,9 @@ impl Loss {
     /// The same, once it rests on more than a mishap or two. Among a world's million idle trunks, hundreds
     /// lose a probe each second, and none of them should move a call.
     pub fn proven(&self) -> f32 {
-        if self.lost - self.stragglers > MISHAPS { self.share() } else { 0.0 }
+        // Among a young trunk's first twenty datagrams, a third mishap would otherwise read as 15%.
+        let luck = MISHAPS * (1.0 - self.experience) / self.sent.max(20.0);
+        if self.lost - self.stragglers > MISHAPS { (self.share() - luck).max(0.0) } else { 0.0 }
     }
 
     /// The share to prepare for: 5% on a trunk that nothing is known of, and the truth as it is learned.

@@ -1,0 +1,54 @@
+//! Bugs that the sweep found in worlds whose relays have room for only a few video calls.
+
+use std::path::Path;
+
+use relay::Policy;
+use scenario::{Atlas, Scenario};
+
+/// All four promises hold, and the ledgers are right.
+fn holds(text: &str) {
+    let scenario = Scenario::parse(text, Path::new("crowded"), Atlas::built_in()).unwrap();
+    assert_eq!(meshline_sim::sweep::trial(&scenario, Policy::default()).failures, [""; 0]);
+}
+
+/// Calls that came in the same instant all passed the edge's own check, and most were hashed to one relay of three.
+#[test]
+fn callers_that_come_together_are_spread_over_a_sites_edges() {
+    holds(include_str!("callers-hashed-to-one-edge.toml"));
+}
+
+/// No ledger counted the strands that a far gateway passes to its mates, or the parity of a long lossy hop.
+#[test]
+fn a_full_relay_is_not_sent_second_strands() {
+    holds(include_str!("braids-fill-small-relays.toml"));
+}
+
+/// After a short cut, the replay stood in the relay's own queue ahead of its answers to callers, who all left.
+#[test]
+fn a_replay_does_not_make_callers_take_their_edge_for_dead() {
+    holds(include_str!("replay-buries-acknowledgements.toml"));
+}
+
+/// A claim was lost and sent again, and the next one was recorded first, with its legs' grants still standing.
+#[test]
+fn a_claim_that_overtakes_another_does_not_overbook_the_ledger() {
+    holds(include_str!("claims-out-of-order.toml"));
+}
+
+/// Sixteen callers came back at once, and each trunk spent its whole budget for repair in the same moment.
+#[test]
+fn callers_that_come_back_together_do_not_flood_their_edge_with_resends() {
+    holds(include_str!("resends-flood-a-relay.toml"));
+}
+
+/// A lossy relay had lost its callers, so its full mates sent it those of theirs that no fault had touched.
+#[test]
+fn callers_are_not_sent_to_a_relay_that_is_empty_because_it_is_lossy() {
+    holds(include_str!("levelled-onto-a-lossy-relay.toml"));
+}
+
+/// They read as 15% of a new trunk's first twenty, and the calls that fled overbooked the sites of their backups.
+#[test]
+fn calls_do_not_flee_a_link_for_three_lost_datagrams() {
+    holds(include_str!("three-mishaps-on-a-young-trunk.toml"));
+}
