@@ -97,8 +97,6 @@ pub struct Quality {
     pub since: Instant,
     /// When it fell silent; never, if it is not.
     pub silent_since: Instant,
-    /// When it last came back from being down, or got a new session.
-    pub reborn: Instant,
     /// The path's own round trip, without queues or the wait for an acknowledgement.
     pub rtt: Span,
     /// The share of datagrams lost on the way out, before repair.

@@ -62,6 +62,8 @@ pub struct Edge {
     pub session: Option<Session>,
     /// When it is worth dialling again.
     pub redial: Backoff,
+    /// When the caller last had to leave it.
+    pub fled: Option<Instant>,
     /// Why it would not take the call.
     pub refused: Option<Reason>,
 }
@@ -75,6 +77,7 @@ impl Edge {
             distance: hints[..=rank].windows(2).filter(|pair| pair[0].id.site != pair[1].id.site).count(),
             session: None,
             redial: Backoff::default(),
+            fled: None,
             refused: None,
         };
         hints.iter().enumerate().map(edge).collect()

@@ -86,6 +86,10 @@ impl Attachment {
         else {
             return;
         };
+        // It may have so few callers only because all have fled it, as this one has.
+        if self.edges[at].fled.is_some_and(|fled| now - fled < HOME_STEADY) {
+            return;
+        }
         let rank = self.edges[at].rank;
         self.edges.iter_mut().filter(|edge| edge.rank < rank).for_each(|edge| edge.rank += 1);
         (self.edges[at].rank, self.recommended) = (0, Some(at));
@@ -175,6 +179,9 @@ impl Attachment {
         let mut unacknowledged = Parcels::default();
         if let Some(old) = old {
             let id = self.session(old).id;
+            if self.edges[old].standing(now) != Standing::Fit {
+                self.edges[old].fled = Some(now);
+            }
             if self.session(old).health == Health::Lossy {
                 self.session_mut(old).doubted_until = now + DOUBT;
                 self.next_free_move.tried(now, BETWEEN_MOVES);

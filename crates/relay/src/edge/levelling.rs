@@ -20,9 +20,6 @@ const LEVEL: f64 = 0.04;
 /// A move is a small risk, so only a caller that came this lately is asked, or one for which there is no room.
 const NEWCOMER: Span = Span::from_millis(1_600);
 
-/// A mate that loses this share is no refuge, and may be the very relay that the caller has fled.
-const LOSING: f32 = 0.03;
-
 /// An edge that sends this share of its rate is full, whatever the ledgers say: they do not know what parity costs it.
 const BRIMMING: f64 = 0.94;
 
@@ -32,8 +29,9 @@ const MOVING: Span = Span::from_secs(1);
 /// One that has not is left alone for this long, so that others are asked instead.
 const ASK_AGAIN: Span = Span::from_secs(6);
 
-/// A relay that has returned has its trunks over the links again by then.
-const RECONNECTED: Span = Span::from_millis(1_500);
+/// A mate must have answered for this long. One that has returned then has its trunks over the links again, and
+/// one that is losing packets would have fallen silent.
+const STEADY: Span = Span::from_millis(1_500);
 
 /// What all of an edge's callers take of its way out.
 #[derive(Default)]
@@ -64,13 +62,14 @@ pub(super) struct Seat {
 /// Whether this edge has no room for another caller, whatever room its site has.
 pub(super) fn is_crowded(cx: &Context) -> bool {
     let is_brimming = cx.switch.neighbours.burdens.sending() > cx.switch.egress.rate().scaled(BRIMMING);
-    cx.switch.policy.steering == Steering::Reserved && (is_brimming || cx.desk.seats.staying() >= cx.switch.tariff.each)
+    cx.switch.policy.steering == Steering::Reserved
+        && (is_brimming || cx.desk.seats.staying() >= cx.switch.tariff.each)
 }
 
 fn is_ready(cx: &Context, mate: RelayId) -> bool {
     let neighbours = &cx.switch.neighbours;
     neighbours.tier(cx.now, mate) <= Tier::Returned
-        && neighbours.quality(mate).is_some_and(|trunk| cx.now >= trunk.reborn + RECONNECTED && trunk.loss < LOSING)
+        && neighbours.quality(mate).is_some_and(|trunk| cx.now >= trunk.since + STEADY)
 }
 
 impl Host {

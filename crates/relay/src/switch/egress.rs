@@ -154,7 +154,8 @@ impl Egress {
 
     /// The bytes of resends and parity that may be sent now.
     pub(super) fn room_for_repair(&self, now: Instant) -> u64 {
-        let is_video_overdue = self.lines[Rank::Video as usize].held.front().is_some_and(|it| now - it.since > LONGEST_WAIT / 2);
+        let is_video_overdue =
+            self.lines[Rank::Video as usize].held.front().is_some_and(|it| now - it.since > LONGEST_WAIT / 2);
         if is_video_overdue { 0 } else { self.rate.bytes_in(REPAIR_DEPTH - self.whole.debt(now)) }
     }
 

@@ -102,7 +102,7 @@ impl Endpoint {
         self.sessions.insert(session.id, slot);
         let trunk = &mut self.trunks[slot];
         session.set_idle_probe(trunk.idle_probe);
-        (trunk.began, trunk.since, trunk.reborn, trunk.offer) = (now, now, now, None);
+        (trunk.began, trunk.since, trunk.offer) = (now, now, None);
         if let Some(mut old) = trunk.session.take() {
             session.inherit(&old);
             self.sessions.remove(&old.id);

@@ -314,7 +314,7 @@ impl Endpoint {
     /// What is known of the way to `peer`, once there has been a session.
     pub fn quality(&self, peer: Peer) -> Option<Quality> {
         let trunk = self.trunk(peer)?;
-        Some(trunk.session.as_ref()?.quality(self.now, trunk.health, trunk.since, trunk.reborn))
+        Some(trunk.session.as_ref()?.quality(self.now, trunk.health, trunk.since))
     }
 
     /// Notes that the owner has left datagrams unread. Peers are told, so that they don't blame the path.

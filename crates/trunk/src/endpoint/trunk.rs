@@ -26,7 +26,6 @@ pub struct Trunk {
     pub linked: bool,
     pub health: Health,
     pub since: Instant,
-    pub reborn: Instant,
     pub session: Option<Session>,
     /// When the session began; before there is one, when the trunk did.
     pub began: Instant,
@@ -52,7 +51,6 @@ impl Trunk {
             linked: false,
             health: Health::Down,
             since: now,
-            reborn: now,
             session: None,
             began: now,
             dial: None,
@@ -82,9 +80,6 @@ impl Trunk {
         if health != self.health {
             if self.health >= Health::Silent && health < Health::Silent {
                 self.since = now;
-            }
-            if self.health == Health::Down {
-                self.reborn = now;
             }
             self.health = health;
             events.push_back(Event::Health(self.peer, health));

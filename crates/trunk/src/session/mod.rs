@@ -294,11 +294,10 @@ impl Session {
         self.clock.shortest()
     }
 
-    pub fn quality(&self, now: Instant, health: Health, since: Instant, reborn: Instant) -> Quality {
+    pub fn quality(&self, now: Instant, health: Health, since: Instant) -> Quality {
         Quality {
             health,
             since,
-            reborn,
             silent_since: self.silent_since(),
             rtt: self.rtt.path,
             loss: self.loss.proven(),
