@@ -3,9 +3,10 @@
 use std::fs;
 
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use super::patience::Patience;
 use super::{Entry, GLANCE, Gate, LOOK};
 use crate::Error;
 use crate::etcd::proto::NodeStatus;
@@ -13,19 +14,11 @@ use crate::store::node::Start;
 use crate::store::report::{Report, Standing};
 use crate::store::wal::Wal;
 
-/// Election timeouts without serving after which a running node comes back to the gate, if another
-/// waits there. An election takes two at most.
-const ELECTIONS_TO_GIVE_UP: u32 = 3;
-/// The same for a node that has just started. It doubles with each failure, as a large disk is slow to load.
-const ELECTIONS_TO_START: u32 = 6;
-/// That is over six minutes, at the default election timeout.
-const MOST_DOUBLINGS: u32 = 6;
-
 impl Gate {
     /// Runs etcd until it exits, or until the cell needs this node back at the gate.
     pub(super) async fn run(&mut self, entry: &Entry) -> Result<(), Error> {
         let (role, start) = match *entry {
-            Entry::Host(start) => ("host", start),
+            Entry::Host { start, .. } => ("host", start),
             Entry::Guest(start) => ("guest", start),
             Entry::Learner(_) => ("learner", Start::Blank { without: None }),
         };
@@ -36,12 +29,9 @@ impl Gate {
             promotion
                 .spawn(learner.earn_vote(self.config.member_dir(), self.clients[self.others[0]].clone()));
         }
-        let mut give_up = Some(
-            Instant::now()
-                + self.config.election() * (ELECTIONS_TO_START << self.failures.min(MOST_DOUBLINGS)),
-        );
+        let mut patience = Patience::new(self.config.election(), self.failures);
         self.failures += 1;
-        self.failures_as_host += u32::from(matches!(entry, Entry::Host(_)));
+        self.failures_as_host += u32::from(matches!(entry, Entry::Host { .. }));
         loop {
             let status =
                 timeout(GLANCE * 2, self.clients[self.place].status()).await.ok().and_then(Result::ok);
@@ -49,27 +39,36 @@ impl Gate {
             // It is not enough to know a leader: a learner holds no elections, so it never forgets a dead one.
             let is_serving = status.is_some_and(|status| status.is_serving());
             if is_serving {
-                (give_up, self.failures, self.failures_as_host) = (None, 0, 0);
-            } else {
-                let deadline =
-                    *give_up.get_or_insert(Instant::now() + self.config.election() * ELECTIONS_TO_GIVE_UP);
-                if self.is_needed_at_gate(Instant::now() > deadline).await {
-                    warn!("the cell can't commit, so all three stores come to the gate");
-                    return Ok(());
-                }
+                patience.note_serving();
+                (self.failures, self.failures_as_host) = (0, 0);
+            } else if self.is_needed_at_gate(patience.has_run_out(|| self.may_be_copying(entry))).await {
+                warn!("the cell can't commit, so all three stores come to the gate");
+                return Ok(());
             }
             if !self.etcd.is_running() {
                 // A blank guest exits with an empty log if it asks for its seat too soon: before the host
                 // can answer, or while the host is still replaying its log and names a seat since removed.
                 let untouched = matches!(entry, Entry::Guest(Start::Blank { .. }))
                     && matches!(Wal::read(&self.config.member_dir()), Ok(None));
-                if !untouched || give_up.is_none_or(|deadline| Instant::now() > deadline) {
+                if !untouched || !patience.is_early() {
                     warn!("etcd exited");
                     return Ok(());
                 }
                 self.etcd.start(&self.config, self.place, start)?;
             }
             sleep(if is_serving { GLANCE } else { LOOK }).await;
+        }
+    }
+
+    /// Whether the silence may be that of a guest catching up. etcd won't say, but an election shows in the log.
+    fn may_be_copying(&self, entry: &Entry) -> bool {
+        match *entry {
+            Entry::Host { term, .. } => {
+                matches!(Wal::read(&self.config.member_dir()), Ok(Some(wal)) if wal.log.term > term)
+            }
+            Entry::Guest(_) => true,
+            // If another node waits, a learner has no leader to copy from.
+            Entry::Learner(_) => false,
         }
     }
 

@@ -1,6 +1,7 @@
 //! The gate's round: wait until it is safe to start etcd, watch it run, and come back when it stops.
 
 mod inside;
+mod patience;
 mod waiting;
 
 use std::convert::Infallible;
@@ -26,8 +27,8 @@ const GLANCE: Duration = Duration::from_millis(250);
 
 /// The ways in.
 enum Entry {
-    /// All three waited, and this node has the highest log.
-    Host(Start),
+    /// All three waited, and this node has the highest log, which ends in `term`.
+    Host { start: Start, term: u64 },
     /// All three waited, and the host invited this one.
     Guest(Start),
     /// The other two are serving.

@@ -47,7 +47,7 @@ impl Gate {
                 Some(both) if both.iter().all(|other| other.visit().is_some()) && others == before => {
                     match self.host(both) {
                         Ok(entry) => {
-                            if let (Entry::Host(Start::Resume), Some(wal)) = (&entry, &wal) {
+                            if let (Entry::Host { start: Start::Resume, .. }, Some(wal)) = (&entry, &wal) {
                                 wal.settle_membership().map_err(Error::file(&self.config.data_dir))?;
                             }
                             return Ok(Some(entry));
@@ -100,7 +100,8 @@ impl Gate {
         let visit = all[plan.guest].visit().expect("all three are waiting");
         let invitation = Invitation { visit, start: plan.guest_start };
         self.announce(Phase::Inside { invitation: Some(invitation) });
-        Ok(Entry::Host(plan.host_start))
+        // A new cell's first entries name its founders, and are of term 1.
+        Ok(Entry::Host { start: plan.host_start, term: own.log().map_or(1, |log| log.term) })
     }
 
     /// Leaves the gate first and then checks that the invitation still stands. From then on the host
