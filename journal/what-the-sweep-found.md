@@ -62,7 +62,7 @@ None broke at-most-once or control. 28 broke recovery, 35 admission and 8 the le
 | 10444, 11105, 11709 | Two sites, so no way round. Their link falls to 53%, 43% and 32% of what it carries, which is never over 3.0, 3.0 and 1.0 Mbit/s. At least 47%, 57% and 68% must be lost. | the loss can't be helped; that it falls on a few streams for 1.1 to 2.9 s is open |
 | 10134, 11421 | A short call on a link whose capacity had just fallen lost 6 and 9 packets. It seems to have been admitted between the fall and the news of it (430 and 260 ms), so the judge does not count it as hit. | no ledger can know of an unannounced fall |
 | 10988 | A link of 102 ms falls to 34%. One end took 1.6 s to shed calls, and the other never did; video was silent for 1.3 s although there was a way round. | **a real miss, open** |
-| 11425 | Delhi's only relay dies, and its callers take the next site, Milan. From there Dallas is 54 + 345 + 50 = 449 ms away; attached at Dallas it would be 164. A caller chooses its edge knowing nothing of the far party. | **a real miss, open** |
+| 11425 | Delhi's only relay dies, and its callers take the next site, Milan. From there Dallas is 54 + 345 + 50 = 449 ms away; attached at Dallas it would be 164. A caller chooses its edge knowing nothing of the far party. | **fixed**: its edge now names a better site beforehand (`edge/refuge.rs`) |
 | 11065 | Chicago's only relay dies, and calls within Chicago go by Lusaka: 2 × (145 + 25) = 341 ms. Some calls are silent for over 4 s, their packets dropped as late. The likely cause is the doubt added to a far caller's clock, up to 50 ms, where 51 were left, less jitter. | [**fixed**](dating-from-end-to-end.md) |
 
 **A path on which everything is late** was treated as merely slow: the leg waited for its next review, up to 1.5 s, and then

@@ -1,4 +1,4 @@
-//! How a call ends: by a refusal, by a hang-up once the messages are settled, or by giving up.
+//! How a call ends: by a refusal or a hang-up, once the messages are settled, or by giving up.
 
 use wire::access::{Reason, Refusal};
 use wire::{Instant, Span};
@@ -16,8 +16,8 @@ const WAIT_FOR_PEER: Span = Span::from_secs(600);
 /// The wait for any edge at all to answer. It outlasts a 20 s outage that begins as the party joins.
 const WAIT_FOR_EDGE: Span = Span::from_secs(25);
 
-/// A lost call stays this long at most, to look in the mailbox a last time.
-const LOST_LINGER: Span = Span::from_secs(5);
+/// A call that is lost or refused stays only this long while its messages get nowhere.
+const SHORT_LINGER: Span = Span::from_secs(5);
 
 /// The wait for the edge to acknowledge the last receipt. Without it the other party only leaves later.
 const PARTING: Span = Span::from_millis(300);
@@ -43,9 +43,34 @@ impl Caller {
     pub(crate) fn close(&mut self, now: Instant, reason: EndReason) {
         if self.phase == Phase::Live {
             self.summary.reason = reason;
-            self.control.close(now, &mut self.events);
             self.attachment.hang_up(now);
+            self.control.close(now, self.refusal(), &mut self.events);
             self.phase = Phase::Closing { since: now, progress: self.control.progress() };
+        }
+    }
+
+    /// The other party may have been told that messages are safe, so a refusal is settled like a hang-up.
+    pub(crate) fn close_refused(&mut self, now: Instant, refusal: Refusal) {
+        self.attachment.admission.refusal = Some(refusal);
+        self.events.push_back(Event::Refused(refusal));
+        // The edges have met, so the parties can, and the mailbox is spared.
+        self.control.expect(now);
+        self.close(now, EndReason::Refused);
+    }
+
+    /// The refusal that this party is leaving on, if it is.
+    pub(crate) fn refusal(&self) -> Option<Refusal> {
+        let admission = &self.attachment.admission;
+        admission.refusal.filter(|_| admission.hung_up && self.summary.reason == EndReason::Refused)
+    }
+
+    /// Answers the other party's goodbye, if there is one. It may bring the news of a refusal.
+    pub(crate) fn heed_goodbye(&mut self, now: Instant) {
+        if self.phase == Phase::Live && self.control.peer_has_hung_up() {
+            match self.control.peer_refusal().filter(|_| self.attachment.admission.ticket.is_none()) {
+                Some(refusal) => self.close_refused(now, refusal),
+                None => self.close(now, EndReason::PeerHungUp),
+            }
         }
     }
 
@@ -72,14 +97,18 @@ impl Caller {
         let admission = &self.attachment.admission;
         let unreachable = Refusal { reason: Reason::Unreachable, retry_after: RETRY_AFTER };
         let refusal = admission.refusal.or((timed_out && !self.was_online).then_some(unreachable));
-        if let Some(refusal) = refusal {
-            self.summary.reason = EndReason::Refused;
-            self.events.push_back(Event::Refused(refusal));
-            self.end(now);
-        } else if self.control.peer_has_hung_up() {
-            self.close(now, EndReason::PeerHungUp);
-        } else if timed_out {
-            self.close(now, EndReason::Lost);
+        match refusal {
+            Some(refusal) if admission.is_attached() && refusal.reason != Reason::Expired => {
+                self.close_refused(now, refusal);
+            }
+            // No edge let it in, so it is as if it had not joined: its messages wait, and it may come again.
+            Some(refusal) => {
+                self.summary.reason = EndReason::Refused;
+                self.events.push_back(Event::Refused(refusal));
+                self.end(now);
+            }
+            None if timed_out => self.close(now, EndReason::Lost),
+            None => {}
         }
     }
 
@@ -91,8 +120,10 @@ impl Caller {
                 None => self.heard + WAIT_FOR_PEER,
                 Some(since) => since + if self.was_online { LOST_AFTER } else { WAIT_FOR_EDGE },
             },
-            Phase::Closing { since, .. } if self.summary.reason == EndReason::Lost => since + LOST_LINGER,
-            Phase::Closing { since, .. } => since + self.linger,
+            Phase::Closing { since, .. } => match self.summary.reason {
+                EndReason::Lost | EndReason::Refused => since + SHORT_LINGER,
+                EndReason::HungUp | EndReason::PeerHungUp => since + self.linger,
+            },
             Phase::Parting { since } => since + PARTING,
             Phase::Ended => Instant::NEVER,
         }

@@ -37,7 +37,7 @@ pub enum Event {
     Admitted(Placement),
     /// The edge, the standby or a path changed.
     Route(Placement),
-    /// The call was not admitted. [`Event::Ended`] follows.
+    /// The call was not admitted. [`Event::Ended`] follows, once any messages are settled.
     Refused(Refusal),
     /// A packet from the other party.
     Media {

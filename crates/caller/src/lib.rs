@@ -95,6 +95,7 @@ impl Caller {
 
         let resumed = options.resume.filter(|checkpoint| checkpoint.leg == leg);
         let checkpoint = resumed.unwrap_or_else(|| Checkpoint::blank(leg, life));
+        let refusal = checkpoint.refusal;
         let mailbox = match Claims::peek(&credential.token) {
             Ok(Claims { cell: None, .. }) => Mailbox::Absent,
             _ if options.always_store => Mailbox::Always,
@@ -124,7 +125,9 @@ impl Caller {
             events: Events::new(),
             parcels: Parcels::default(),
         };
-        if caller.control.peer_has_hung_up() {
+        if let Some(refusal) = refusal {
+            caller.close_refused(now, refusal);
+        } else if caller.control.peer_has_hung_up() {
             caller.close(now, EndReason::PeerHungUp);
         } else if caller.control.has_hung_up() {
             caller.close(now, EndReason::HungUp);
@@ -144,6 +147,7 @@ impl Caller {
         parcels.clear();
         self.parcels = parcels;
         self.attachment.handle_trunk_events(now);
+        self.heed_goodbye(now);
     }
 
     fn handle_parcel(&mut self, now: Instant, relay: Peer, born: Instant, parcel: &[u8]) {
@@ -249,8 +253,7 @@ impl Caller {
 
     /// Stops sending. The caller stays until the messages of both parties are settled, and then ends.
     pub fn hang_up(&mut self, now: Instant) {
-        let first = !self.control.peer_has_hung_up();
-        self.close(now, if first { EndReason::HungUp } else { EndReason::PeerHungUp });
+        self.close(now, EndReason::HungUp);
     }
 
     /// Runs the timers that are due, and writes out datagrams.
@@ -336,7 +339,7 @@ impl Caller {
     /// dealt with. After that, and after an [`Event::Save`], it writes a checkpoint to disk and then calls
     /// [`Self::saved`]. One checkpoint may cover many such events, and media never waits for it.
     pub fn checkpoint(&self) -> Checkpoint {
-        self.control.checkpoint(self.leg, self.attachment.admission.ticket.clone())
+        self.control.checkpoint(self.leg, self.attachment.admission.ticket.clone(), self.refusal())
     }
 
     /// The oldest message or hang-up that was not yet dealt with has been, and is not to be delivered again.

@@ -186,6 +186,30 @@ impl Planner<'_> {
             .or_else(|| quickest().filter(|path| self.table.delay(path) + access <= MAX_AGE))
     }
 
+    /// The best site for a caller to attach at if `trip.from` goes dark, when that is not its `standby`.
+    pub fn refuge(
+        &self,
+        trip: Trip,
+        standby: SiteId,
+        others: impl Iterator<Item = SiteId>,
+    ) -> Option<SiteId> {
+        let link = |from, to| match self.table.link(from, to) {
+            _ if from == to => Some(Span::ZERO),
+            link => link.works().then(|| link.delay()),
+        };
+        // The usual case needs no search.
+        let straight = link(trip.from, standby).zip(link(standby, trip.to));
+        if straight.is_some_and(|(there, onward)| there + onward + trip.access <= USABLE) {
+            return None;
+        }
+        let delay_by = |site| {
+            let onward = self.quickest(Trip { from: site, ..trip }, |_, to| to != trip.from)?;
+            Some(link(trip.from, site)? + self.table.delay(&onward) + trip.access)
+        };
+        let (best, site) = others.filter_map(|site| Some((delay_by(site)?, site))).min()?;
+        delay_by(standby).is_none_or(|delay| delay > USABLE.max(best + QUICKER)).then_some(site)
+    }
+
     /// A backup for `primary`: `Ok(None)` if the world has none, and an error if it has no room for one.
     pub fn backup(
         &self,

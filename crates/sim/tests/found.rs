@@ -127,6 +127,13 @@ fn nothing_is_delivered_late_when_trunks_or_calls_begin_behind_a_full_link() {
     }
 }
 
+/// Delhi's only relay died. Its callers took Milan, from where Dallas was 449 ms away; by Dallas itself it was 164.
+#[test]
+fn a_caller_whose_site_goes_dark_turns_to_one_from_which_its_call_works() {
+    let report = run(include_str!("found/nearest-site-too-far.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
 /// A site's only relay died, which left a path of 341 ms. The doubts of two new hops made it seem too slow.
 #[test]
 fn a_path_that_is_slow_but_in_time_carries_media() {

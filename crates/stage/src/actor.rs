@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use caller::{Caller, Event, Options, Placement};
+use caller::{Caller, EndReason, Event, Options, Placement};
 use check::{Diary, Recorder};
 use relay::Policy;
 use scenario::{Scenario, World};
@@ -235,6 +235,7 @@ impl Actor {
             }
             Event::Acked { seq } => self.diary.control_acked(now, seq),
             Event::Control { seq, body } => self.diary.control_received(now, seq, &body),
+            Event::PeerHungUp if self.caller.summary().reason == EndReason::Refused => {}
             Event::PeerHungUp => self.leave(News::Ended(number, now), log),
             Event::Ended(_) => {
                 if !matches!(self.phase, Phase::Leaving) {

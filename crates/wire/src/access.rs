@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Instant, Rate, RelayId, Span, mail};
+use crate::{Bucket, Instant, Rate, RelayId, SiteId, Span, mail};
 
 /// From a caller. An edge that has been told nothing is a standby.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +58,8 @@ pub enum Down {
     Mail(mail::Reply),
     /// "This sibling has more room: make it your first choice, and move there." Media is still carried meanwhile.
     Prefer(RelayId),
+    /// "If you must leave home, go to this site: from your standby's the other party is too far."
+    Refuge(SiteId),
 }
 
 /// Where a call stands.

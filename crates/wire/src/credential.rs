@@ -1,6 +1,5 @@
 //! What the app's backend gives each party: a token for the relays, and a secret that they never see.
 
-use std::cmp::Reverse;
 use std::net::SocketAddr;
 
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
@@ -9,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{CallId, CellId, Class, Directory, Leg, Party, PublicKey, RelayId, Secret, SiteId, mix};
 
 /// How many edges a credential names at the home site, and then at each of its nearest neighbours.
-const EDGES_BY_SITE: [usize; 3] = [EDGES_AT_HOME, 2, 1];
+pub(crate) const EDGES_BY_SITE: [usize; 3] = [EDGES_AT_HOME, 2, 1];
 
 /// How many relays of its home site a credential names: those that weigh most for the call.
 pub const EDGES_AT_HOME: usize = 4;
@@ -157,21 +156,11 @@ impl Issuer {
         [Party::A, Party::B].map(|party| {
             let (home, peer_home) = (homes[party as usize], homes[party.other() as usize]);
             let claims = Claims { call: call.clone(), party, class, exp: expires, home, peer_home, cell };
-            let edges = edges_near(directory, home, id);
+            let edges =
+                directory.edges_for(home, id).filter_map(|edge| EdgeHint::new(directory, edge, id)).collect();
             Credential { call: call.clone(), party, token: self.sign(&claims), secret, edges }
         })
     }
-}
-
-/// Ranked by the call alone, so that two parties at one site share an edge and save a hop.
-fn edges_near(directory: &Directory, home: SiteId, call: CallId) -> Vec<EdgeHint> {
-    let neighbours = directory.sites.get(&home).into_iter().flat_map(|site| &site.neighbours).copied();
-    let ranked = [home].into_iter().chain(neighbours).zip(EDGES_BY_SITE).flat_map(|(site, count)| {
-        let mut relays: Vec<_> = directory.relays_at(site).collect();
-        relays.sort_by_key(|relay| Reverse(relay.weight(call.0)));
-        relays.into_iter().take(count)
-    });
-    ranked.filter_map(|id| EdgeHint::new(directory, id, call)).collect()
 }
 
 #[cfg(test)]

@@ -1,8 +1,10 @@
 //! Who is in the fleet. Reading it from a file is the daemon's business.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use crate::credential::EDGES_BY_SITE;
 use crate::{CallId, CellId, PublicKey, Rate, RelayId, SiteId};
 
 /// The sites, relays and capacities that all relays agree on.
@@ -73,6 +75,22 @@ impl Directory {
     /// Every relay.
     pub fn relays(&self) -> impl Iterator<Item = RelayId> + '_ {
         self.sites.keys().flat_map(|&site| self.relays_at(site))
+    }
+
+    /// The relays that a credential for `call` from `home` names, best first. They are ranked by the call
+    /// alone, so that two parties at one site share an edge and save a hop.
+    pub fn edges_for(&self, home: SiteId, call: CallId) -> impl Iterator<Item = RelayId> {
+        self.edge_sites(home).zip(EDGES_BY_SITE).flat_map(move |(site, count)| {
+            let mut relays: Vec<_> = self.relays_at(site).collect();
+            relays.sort_by_key(|relay| Reverse(relay.weight(call.0)));
+            relays.into_iter().take(count)
+        })
+    }
+
+    /// Their sites, starting with `home`.
+    pub fn edge_sites(&self, home: SiteId) -> impl Iterator<Item = SiteId> {
+        let neighbours = self.sites.get(&home).into_iter().flat_map(|site| &site.neighbours).copied();
+        [home].into_iter().chain(neighbours).take(EDGES_BY_SITE.len())
     }
 
     /// Whether `relay` is one that a credential for `call` from `home` would name, or nearly: there is room

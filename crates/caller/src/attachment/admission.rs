@@ -167,8 +167,10 @@ impl Attachment {
             State::Refused(refusal) if admission.is_open() && refusal.reason != Reason::Expired => {
                 admission.refusal = Some(refusal);
             }
-            State::Refused(refusal) => self.dismiss(now, at, refusal.reason),
-            State::Admitted { .. } | State::Waiting => {}
+            State::Refused(refusal) if admission.refusal != Some(refusal) => {
+                self.dismiss(now, at, refusal.reason)
+            }
+            State::Admitted { .. } | State::Waiting | State::Refused(_) => {}
         }
     }
 

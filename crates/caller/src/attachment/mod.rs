@@ -144,7 +144,8 @@ impl Attachment {
             Down::Detached => {}
             Down::Elsewhere => self.dismiss(now, at, Reason::Capacity),
             Down::Prefer(sibling) if from_edge => self.prefer(now, sibling),
-            Down::Prefer(_) => {}
+            Down::Refuge(site) if from_edge => self.take_refuge_at(now, site),
+            Down::Prefer(_) | Down::Refuge(_) => {}
         }
         self.review_at = now;
         None

@@ -2,7 +2,7 @@
 
 use trunk::{Health, Parcels, Peer};
 use wire::access::Up;
-use wire::{Instant, Kind, RelayId, Span};
+use wire::{Instant, Kind, RelayId, SiteId, Span};
 
 use super::Attachment;
 use super::dialling::Need;
@@ -94,6 +94,16 @@ impl Attachment {
         self.edges.iter_mut().filter(|edge| edge.rank < rank).for_each(|edge| edge.rank += 1);
         (self.edges[at].rank, self.recommended) = (0, Some(at));
         self.dial_first(now, |edge| edge.hint.id == sibling);
+    }
+
+    /// From now on `site` counts as the nearest to home, so the standby will be there.
+    pub(super) fn take_refuge_at(&mut self, now: Instant, site: SiteId) {
+        let distance = self.edges.iter().find(|edge| edge.hint.id.site == site).map(|edge| edge.distance);
+        let Some(distance @ 2..) = distance else { return };
+        for edge in self.edges.iter_mut().filter(|edge| (1..=distance).contains(&edge.distance)) {
+            edge.distance = if edge.distance == distance { 1 } else { edge.distance + 1 };
+        }
+        self.dial_first(now, |edge| edge.distance == 1);
     }
 
     /// The edge to go back to when no relay has answered since it was left. Then the fault is probably our own,

@@ -1,7 +1,7 @@
 //! What a party must remember across a restart.
 
 use serde::{Deserialize, Serialize};
-use wire::access::Ticket;
+use wire::access::{Refusal, Ticket};
 use wire::{Credential, Leg};
 
 use super::letter::{Cursor, Letter, LineId};
@@ -13,6 +13,8 @@ pub struct Checkpoint {
     pub(crate) ticket: Option<Ticket>,
     pub(crate) sent: Sent,
     pub(crate) received: Vec<Cursor>,
+    /// What its goodbye was for, if not for a hang-up.
+    pub(crate) refusal: Option<Refusal>,
 }
 
 /// The sender's part of a [`Checkpoint`].
@@ -29,7 +31,7 @@ impl Checkpoint {
     pub(crate) fn blank(leg: Leg, line: LineId) -> Self {
         let start = Cursor::start(line);
         let sent = Sent { written: start, acked: start, delivered: start, letters: Vec::new() };
-        Self { leg, ticket: None, sent, received: Vec::new() }
+        Self { leg, ticket: None, sent, received: Vec::new(), refusal: None }
     }
 
     /// Whether it was made by the party that `credential` is for. No other can resume from it.

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use wire::access::Refusal;
+
 use super::letter::{Cursor, Letter, LineId, Receipt, Role};
 use super::outgoing::WINDOW_LETTERS;
 use crate::event::{ControlError, Event, Events};
@@ -31,11 +33,21 @@ struct Line {
     handled: Cursor,
     /// and up to here that is on disk.
     saved: Cursor,
+    /// What its goodbye gave as the reason.
+    refusal: Option<Refusal>,
 }
 
 impl Line {
     fn new(at: Cursor) -> Self {
-        Self { held: BTreeMap::new(), arrived: at.number, offered: (0, 0), read: at, handled: at, saved: at }
+        Self {
+            held: BTreeMap::new(),
+            arrived: at.number,
+            offered: (0, 0),
+            read: at,
+            handled: at,
+            saved: at,
+            refusal: None,
+        }
     }
 
     /// Takes the next whole message, or the goodbye, out of `held`.
@@ -50,7 +62,11 @@ impl Line {
         while let Some(letter) = self.held.first_entry().filter(|entry| *entry.key() <= self.read.number) {
             body.append(&mut letter.remove().text);
         }
-        Some(if self.read.closed { Event::PeerHungUp } else { Event::Control { seq: self.read.seq, body } })
+        if self.read.closed {
+            self.refusal = wire::decode(&body).ok();
+            return Some(Event::PeerHungUp);
+        }
+        Some(Event::Control { seq: self.read.seq, body })
     }
 }
 
@@ -188,6 +204,11 @@ impl Incoming {
     /// Whether the goodbye was read.
     pub fn is_closed(&self) -> bool {
         self.lines.iter().any(|line| line.read.closed)
+    }
+
+    /// The refusal that the other party left on, if it did.
+    pub fn refusal(&self) -> Option<Refusal> {
+        self.lines.iter().find_map(|line| line.refusal)
     }
 
     /// Whether all that was read has been dealt with and saved.

@@ -31,7 +31,7 @@ pub enum Role {
     /// The message goes on in the next letter.
     Continues,
     Completes,
-    /// The party has hung up. No letter follows.
+    /// The party has hung up, or was refused: then the text is the refusal. No letter follows.
     Goodbye,
 }
 

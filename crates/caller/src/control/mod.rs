@@ -12,6 +12,7 @@ mod outgoing;
 mod post;
 mod storing;
 
+use wire::access::{Refusal, Ticket};
 use wire::mail::Reply;
 use wire::{Instant, Span};
 
@@ -98,8 +99,8 @@ impl Control {
     }
 
     /// Says goodbye, after all that was sent.
-    pub fn close(&mut self, now: Instant, events: &mut Events) {
-        self.outgoing.close();
+    pub fn close(&mut self, now: Instant, refusal: Option<Refusal>, events: &mut Events) {
+        self.outgoing.close(&refusal.map(|refusal| wire::encode(&refusal)).unwrap_or_default());
         self.wrote(now, events);
     }
 
@@ -119,13 +120,23 @@ impl Control {
         self.incoming.is_closed()
     }
 
+    pub fn peer_refusal(&self) -> Option<Refusal> {
+        self.incoming.refusal()
+    }
+
     /// A number that grows whenever a letter gets anywhere.
     pub fn progress(&self) -> u64 {
         self.outgoing.acked.number + self.incoming.wanted().sum::<u64>()
     }
 
-    pub fn checkpoint(&self, leg: wire::Leg, ticket: Option<wire::access::Ticket>) -> Checkpoint {
-        Checkpoint { leg, ticket, sent: self.outgoing.snapshot(), received: self.incoming.snapshot() }
+    pub fn checkpoint(&self, leg: wire::Leg, ticket: Option<Ticket>, refusal: Option<Refusal>) -> Checkpoint {
+        Checkpoint {
+            leg,
+            ticket,
+            sent: self.outgoing.snapshot(),
+            received: self.incoming.snapshot(),
+            refusal,
+        }
     }
 
     pub fn handled(&mut self) {

@@ -76,10 +76,10 @@ impl Outgoing {
         Ok(seq)
     }
 
-    /// Ends the line.
-    pub fn close(&mut self) {
+    /// Ends the line, with these last words.
+    pub fn close(&mut self, words: &[u8]) {
         if !self.written.closed {
-            self.append(self.written.seq, Role::Goodbye, &[]);
+            self.append(self.written.seq, Role::Goodbye, words);
         }
     }
 

@@ -73,6 +73,8 @@ pub enum Mood {
     /// Draining or full.
     Elsewhere,
     Refusing(Reason),
+    /// It keeps callers waiting.
+    Undecided,
 }
 
 struct Guest {

@@ -66,7 +66,33 @@ fn a_refusal_ends_the_call_and_frees_its_edges() {
     world.join(A);
     world.run(ms(100));
     assert_eq!(refusals(&world), [Reason::Capacity]);
+    world.run(ms(1_000));
     assert!(world.edges.values().all(|edge| edge.guests() == 0));
+}
+
+#[test]
+fn a_party_that_is_refused_collects_what_was_acknowledged_and_tells_the_other() {
+    for (seed, refused) in [(1, A), (2, B)] {
+        let (mut world, ringing) = (World::new(3, true, seed), 1 - refused);
+        world.apps[refused].durable = true;
+        world.join(ringing);
+        (0..4).for_each(|_| world.send(ringing, &[7; 16_000]));
+        world.run(ms(6_000));
+        assert_eq!(world.apps[ringing].acked(), 4);
+
+        let edge = world.apps[refused].credential.edges[0].id;
+        world.relay(edge).mood = Mood::Refusing(Reason::Capacity);
+        world.relay(world.apps[ringing].credential.edges[0].id).mood = Mood::Undecided;
+        world.join(refused);
+        world.run(ms(5_000));
+        assert_eq!(world.apps[refused].messages().len(), 4);
+        // It is still a refusal after a restart.
+        world.join(refused);
+        world.run(ms(6_000));
+        for summary in world.apps.iter().map(|app| app.ended().unwrap()) {
+            assert_eq!((summary.reason, summary.settled), (EndReason::Refused, true));
+        }
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use trunk::Peer;
 use wire::access::Epoch;
-use wire::{Address, Instant, Leg, Location, SiteId, Span, mix};
+use wire::{Address, Instant, Leg, Location, RelayId, SiteId, Span, mix};
 
 use super::host::Stage;
 use super::{Context, Host};
@@ -105,11 +105,8 @@ impl Host {
         }
         if (is_due || owes_answer) && self.is_present(cx) {
             let hello = self.hello(cx);
-            if let Some(Hello { location: Location { edge, standby }, .. }) = self.contact.peer {
-                [edge]
-                    .into_iter()
-                    .chain(standby)
-                    .for_each(|relay| cx.switch.tell(cx.now, relay, Signal::Hello(hello)));
+            for relay in self.addressees(cx) {
+                cx.switch.tell(cx.now, relay, Signal::Hello(hello));
             }
             // What drove this party from a site drove the other too, and one that is away may have gone home.
             let may_have_moved = |Hello { location: Location { edge, .. }, .. }| {
@@ -123,6 +120,18 @@ impl Host {
             }
         }
         if is_lost { self.contact.next_try } else { Instant::NEVER }
+    }
+
+    /// Where the other party is. A caller that has restarted without its ticket can't say, and the other edge
+    /// won't come to a meeting place until it has missed it. So the first hello goes wherever that may be.
+    fn addressees(&self, cx: &Context) -> Vec<RelayId> {
+        match self.contact.peer.map(|peer| peer.location) {
+            Some(Location { edge, standby }) => [edge].into_iter().chain(standby).collect(),
+            None if self.contact.tries == 1 && self.pass.offloaded.is_none() && !self.pass.is_stray => {
+                cx.switch.directory.edges_for(self.pass.homes[1], self.pass.leg.call).collect()
+            }
+            None => Vec::new(),
+        }
     }
 
     fn hello(&self, cx: &Context) -> Hello {

@@ -228,11 +228,6 @@ impl Guest {
         }
     }
 
-    /// The other party, while this is the edge of an admitted call.
-    pub fn peer_in_call(&self) -> Option<Hello> {
-        self.host.as_ref().filter(|host| host.course.is_some())?.contact.peer
-    }
-
     pub fn on_hello(&mut self, cx: &mut Context, hello: Hello, first_hand: bool) {
         if let Some(host) = &mut self.host {
             host.on_hello(cx, hello, first_hand);

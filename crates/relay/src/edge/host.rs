@@ -120,6 +120,7 @@ impl Host {
             self.contact.changed(cx.now);
         }
         if hung_up && self.stage != Stage::HungUp {
+            self.pass_on_refusal(cx);
             self.end(cx, "hung-up");
             self.enter(cx, Stage::HungUp);
         }
@@ -132,7 +133,7 @@ impl Host {
         self.contact.changed(cx.now);
     }
 
-    /// The caller has gone for good, so if it was refused, the other party can be too.
+    /// The caller has left or hung up, so if it was refused, the other party can be too.
     pub fn pass_on_refusal(&mut self, cx: &mut Context) {
         if std::mem::take(&mut self.is_refusal_in_doubt) {
             self.contact.changed(cx.now);
@@ -172,6 +173,7 @@ impl Host {
             Stage::Refused(_) | Stage::HungUp => {}
         }
         self.level(cx);
+        self.advise_refuge(cx);
         let next = self.keep_in_touch(cx).min(self.asking.deadline(cx.now));
         let next = if self.is_refusal_in_doubt { next.min(self.stage_since + REFUSAL_DOUBT) } else { next };
         let next = if cx.now < self.claim_from { next.min(self.claim_from) } else { next };

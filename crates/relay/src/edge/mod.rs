@@ -7,6 +7,7 @@
 //! - `admission`: asking the stewards for room
 //! - `levelling`: sending callers to a mate that has more room
 //! - `lodging`: room for a caller whose own site is dark
+//! - `refuge`: where a caller should go if its site goes dark
 //! - `steering`: leaving a bad path at once, and coming back slowly
 //! - `offloaded`: legs whose media is carried by other means
 //! - `ticket`: what lets another edge carry on
@@ -19,6 +20,7 @@ mod host;
 mod levelling;
 mod lodging;
 mod offloaded;
+mod refuge;
 mod steering;
 mod ticket;
 
@@ -170,10 +172,6 @@ impl Edge {
     pub fn on_proof(&mut self, now: Instant, switch: &mut Switch, id: AccessId) {
         let earlier = self.with(now, switch, id, |guest, cx| guest.open_port(cx)).flatten();
         if let Some(earlier) = earlier {
-            // A caller that restarted without its ticket would wait seconds for the other edge to miss it.
-            if let Some(peer) = self.with(now, switch, earlier, |guest, _| guest.peer_in_call()).flatten() {
-                self.with(now, switch, id, |guest, cx| guest.on_hello(cx, peer, true));
-            }
             self.on_closed(now, switch, earlier, "moved");
         }
         self.with(now, switch, id, |guest, cx| guest.inherit(cx));

@@ -4,6 +4,7 @@ mod greed;
 mod impostors;
 mod reflection;
 mod reloads;
+mod restarts;
 mod room;
 mod tokens;
 
