@@ -50,6 +50,7 @@ was between 40 and 130 on 32 cores.
 | first version, seed 1 | 8 | 56,354 | 0 | 5.8 s |
 | promotion by disk, seeds 1 to 3 | 48 | 241,083 | 0 | 14.0 s |
 | with the mark of a rejoin, seeds 2, 4 and 5 | 72 | 515,179 | 0 | 9.3 s, in a fault that lasted 5.7 s |
+| at `4084659`, seeds 11 to 13, load average about 35 | 72 | 598,611 | 0 | 9.9 s, in a fault that lasted 1.0 s |
 
 ## Wrong guesses
 
@@ -77,3 +78,23 @@ came up at the third try, which is why the test makes one.
 **The learner never came to the gate.** This one was found by reading. A node stayed inside while it knew a
 leader, but a learner holds no elections, so it goes on naming a leader that has died. The other two waited
 for it for good. A node now stays inside only while it serves, which takes a vote.
+
+## Giving up too soon
+
+Between machines 16 to 86 ms apart, a cell of 15 MB acknowledged nothing for 48 s, 35 of them after the last fault (`2f26951`).
+A host and its guest went back to the gate if they were not serving within six election timeouts, in case the guest had no vote.
+But neither etcd answers until the guest has caught up, which there took 8 s. So the gates threw the copy away, tried the
+other guest in vain, and succeeded only when their patience had doubled twice.
+
+| sign of progress | verdict |
+|---|---|
+| the guest's log grows | a snapshot in flight adds nothing to it until it is whole. Not built |
+| the host's log has a new term | chosen. It proves that the guest has a vote, and after that nothing is gained by starting over |
+
+The guest now has no short limit of its own, and follows its host back. A learner that is interrupted still begins its copy again.
+
+**Why the copy is so slow is not mended.** `slow_copy.rs` first held the peers' connections to 400 kB/s throughout, with a heartbeat of
+20 ms, and 1 MB of letters had not crossed after a minute. The gates waited, as they should. But etcd sends far more than the log: 18 MB
+for 300 letters of 1 kB, over 2.5 s of a slow path. It seems to send its first megabyte again at each heartbeat until one copy is
+answered, and all the rest waits behind those. We know of no setting for that in 3.4. So the test now slows the path only until the old
+limit has well passed. It shows that the gates wait, and not that a copy over a slow path ends soon.

@@ -2,7 +2,6 @@
 
 use std::net::TcpStream;
 use std::process::Stdio;
-use std::thread::sleep;
 
 use super::*;
 
@@ -19,11 +18,7 @@ fn etcd_dies_with_its_gate() {
     gate.wait().unwrap();
     settled.unwrap();
 
-    let killed = Instant::now();
-    while TcpStream::connect(config.listen.client).is_ok() {
-        assert!(killed.elapsed() < AGES, "etcd outlived its gate");
-        sleep(Duration::from_millis(10));
-    }
+    wait_until("etcd to die with its gate", || TcpStream::connect(config.listen.client).is_err());
 }
 
 #[test]
@@ -61,10 +56,8 @@ fn logs_that_cannot_be_read_are_not_taken_for_a_new_cell() {
     });
     files.iter().for_each(|(log, stray)| std::fs::hard_link(log, stray).unwrap());
     (0..3).for_each(|place| rig.start(place));
-    let (began, refusal) = (Instant::now(), || rig.cell.settle(Duration::from_millis(100)));
-    while !refusal().expect_err("an empty cell was founded").to_string().contains("letters may be only") {
-        assert!(began.elapsed() < AGES, "the gates never said why they wait");
-    }
+    let refusal = || rig.cell.settle(Duration::from_millis(100)).expect_err("an empty cell was founded");
+    wait_until("the gates to say why they wait", || refusal().to_string().contains("letters may be only"));
 
     (0..3).for_each(|place| rig.crash(place, Disk::Kept));
     files.iter().for_each(|(_, stray)| std::fs::remove_file(stray).unwrap());

@@ -4,6 +4,7 @@ mod forgetful_quorum;
 mod lifecycle;
 mod mid_rejoin;
 mod random_faults;
+mod slow_copy;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -92,6 +93,14 @@ impl Rig {
 
 fn run(command: &mut Command) {
     assert!(command.status().unwrap().success(), "{command:?} failed");
+}
+
+fn wait_until(what: &str, is_so: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !is_so() {
+        assert!(began.elapsed() < AGES, "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }
 
 fn sender(call: u64) -> Leg {

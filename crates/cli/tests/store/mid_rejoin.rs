@@ -3,7 +3,6 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::thread::sleep;
 
 use super::*;
 
@@ -19,15 +18,7 @@ fn hold_as_learner(rig: &mut Rig, place: usize) {
     let order = rig.cell.config(place).data_dir.with_extension("freeze");
     std::fs::write(&order, "").unwrap();
     rig.start(place);
-    wait_until(|| !order.exists());
-}
-
-fn wait_until(is_so: impl Fn() -> bool) {
-    let began = Instant::now();
-    while !is_so() {
-        assert!(began.elapsed() < AGES, "the learner never came up");
-        sleep(Duration::from_millis(10));
-    }
+    wait_until("etcd to start", || !order.exists());
 }
 
 /// etcd answers no client until it has found its cell's leader.
@@ -46,7 +37,7 @@ fn a_learner_whose_leader_died_comes_to_the_gate() {
     let learner = (leader + 1) % 3;
     store(&rig.office(leader, 1), &letters);
     hold_as_learner(&mut rig, learner);
-    wait_until(|| ask_version(rig.cell.config(learner).listen.client).is_ok());
+    wait_until("the learner to answer", || ask_version(rig.cell.config(learner).listen.client).is_ok());
     rig.crash(leader, Disk::Kept);
     rig.cell.resume(learner);
     rig.start(leader);

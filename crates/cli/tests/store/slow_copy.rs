@@ -1,0 +1,76 @@
+//! A guest needs longer to copy the store than its host would wait for an election.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::thread::{sleep, spawn};
+
+use super::*;
+
+/// 100 kB a second on each connection, so 300 letters take over 3 s.
+const TIME_PER_BYTE: Duration = Duration::from_micros(10);
+/// A host allows six of these for its election: 1.2 s.
+const ELECTION_MS: u64 = 200;
+
+/// The paths between the nodes' etcd.
+#[derive(Default)]
+struct Paths {
+    are_slow: AtomicBool,
+    /// The bytes that have crossed slowly.
+    crossed: AtomicUsize,
+}
+
+impl Paths {
+    fn lead(self: Arc<Self>, from: TcpListener, to: SocketAddr) {
+        for near in from.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(to) else { continue };
+            for (from, to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
+                let paths = self.clone();
+                spawn(move || _ = (paths.carry(&from, &to), to.shutdown(Shutdown::Both)));
+            }
+        }
+    }
+
+    fn carry(&self, mut from: &TcpStream, mut to: &TcpStream) -> io::Result<()> {
+        to.set_nodelay(true)?;
+        let mut buffer = [0; 16_384];
+        while let length @ 1.. = from.read(&mut buffer)? {
+            if self.are_slow.load(Relaxed) {
+                sleep(TIME_PER_BYTE * length as u32);
+                self.crossed.fetch_add(length, Relaxed);
+            }
+            to.write_all(&buffer[..length])?;
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn a_host_waits_for_a_guest_that_is_still_copying() {
+    let paths = Arc::new(Paths::default());
+    let mut rig = Rig::serving(|mut config| {
+        // etcd moves to another port, and the one that its peers know leads there.
+        let (known, paths) = (TcpListener::bind(config.listen.peer).unwrap(), paths.clone());
+        config.listen.peer.set_port(config.listen.peer.port() + 100);
+        spawn(move || paths.lead(known, config.listen.peer));
+        Config { election_ms: ELECTION_MS, ..config }
+    });
+    let (host, letters) = (rig.settle(), (0..300).map(|call| (call, 1)).collect());
+    store(&rig.office(host, 1), &letters);
+    (0..3).for_each(|place| rig.crash(place, if place == host { Disk::Kept } else { Disk::Empty }));
+    paths.are_slow.store(true, Relaxed);
+    (0..3).for_each(|place| rig.start(place));
+
+    // A busy machine may need several tries for the election, so only what follows it is judged.
+    wait_until("the copy to begin", || paths.crossed.load(Relaxed) > 30_000);
+    let log = || std::fs::read_to_string(rig.cell.config(host).data_dir.with_extension("log")).unwrap();
+    let before = log().len();
+    // It can't stay slow to the end, since etcd queues another copy of the log at each heartbeat.
+    sleep(Duration::from_secs(2));
+    paths.are_slow.store(false, Relaxed);
+    wait_until("the host to serve", || log()[before..].contains("serving"));
+    let meanwhile = log()[before..].split("serving").next().unwrap().to_owned();
+    assert!(!meanwhile.contains("at the gate"), "the host gave up:\n{meanwhile}");
+    assert_eq!(count_lost(&rig.office(host, 3), &letters), 0);
+}
