@@ -140,3 +140,18 @@ fn a_path_that_is_slow_but_in_time_carries_media() {
     let report = run(include_str!("found/doubted-on-a-slow-path.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
+/// Callers away from home who were denied room for video held none for their audio, and it was given to others.
+#[test]
+fn a_caller_that_is_denied_video_still_holds_room_for_its_audio() {
+    let report = run(include_str!("found/audio-of-denied-lodgers.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// The only link fell to a third. Its queue dropped the same streams every time, audio in one world and video in the other.
+#[test]
+fn no_stream_is_locked_out_of_the_only_link_when_that_overflows() {
+    for text in [include_str!("found/audio-locked-out.toml"), include_str!("found/video-locked-out.toml")] {
+        let report = run(text);
+        assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+    }
+}

@@ -102,6 +102,7 @@ impl Guest {
             last_frame: cx.now,
             frames: 0,
             is_thinned: false,
+            repeats: None,
             is_surplus: false,
             pace: Pace::default(),
         };

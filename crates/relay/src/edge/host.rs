@@ -174,7 +174,8 @@ impl Host {
         }
         self.level(cx);
         self.advise_refuge(cx);
-        let next = self.keep_in_touch(cx).min(self.asking.deadline(cx.now));
+        let next =
+            self.keep_in_touch(cx).min(self.asking.deadline(cx.now)).min(self.lodging_deadline(cx.now));
         let next = if self.is_refusal_in_doubt { next.min(self.stage_since + REFUSAL_DOUBT) } else { next };
         let next = if cx.now < self.claim_from { next.min(self.claim_from) } else { next };
         // Good news wakes no leg, so one that can't be heard looks for it more often.

@@ -5,6 +5,7 @@
 //! keeps its audio but not its video, so that a dark site's callers don't drown each other.
 
 use routing::{Ask, Claimant};
+use trunk::Peer;
 use wire::{Class, Instant, Path, Route, Span};
 
 use super::guest::Pass;
@@ -16,6 +17,14 @@ use crate::signal::Signal;
 /// How soon it asks again, whether it was denied or not answered.
 const ASK_AGAIN: Span = Span::from_secs(1);
 
+/// The ledger knows nothing of the caller's own direction, or of what a failure adds. So video is also given up,
+/// for the second span, when the round trip to the caller has grown by the first.
+const QUEUED: Span = Span::from_millis(70);
+const GIVEN_UP: Span = Span::from_secs(3);
+
+/// How often that is looked for.
+const WATCH: Span = Span::from_millis(150);
+
 /// A new call asks only after this long, by when the callers who were admitted at its home have come and asked.
 const GIVING_WAY: Span = Span::from_millis(400);
 
@@ -26,9 +35,27 @@ pub(super) struct Lodging {
     /// The link is asked for in one direction only, since the steward of the other may be dead.
     /// A call's two directions are alike, so the one stands for both.
     ask: Ask,
-    is_granted: bool,
-    is_denied: bool,
+    tenure: Tenure,
     next_ask: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Tenure {
+    Awaited,
+    Granted,
+    /// It goes on sending audio and a trickle of video, and holds room for that whether or not there is any.
+    Denied,
+}
+
+impl Tenure {
+    fn streams(self, class: Class) -> &'static [Class] {
+        match (self, class) {
+            (Self::Awaited, _) => &[],
+            (Self::Granted, Class::Video) => &[Class::Video],
+            (Self::Denied, Class::Video) => &[Class::Audio, Class::Audio],
+            (_, Class::Audio) => &[Class::Audio],
+        }
+    }
 }
 
 impl Lodging {
@@ -42,55 +69,75 @@ impl Lodging {
         let (claimant, next_ask) =
             if is_admitted { (Claimant::Stranded, cx.now) } else { (Claimant::New, cx.now + GIVING_WAY) };
         let ask = Ask { leg: pass.leg, attempt: ATTEMPT, class: pass.class, route, held, claimant };
-        Some(Box::new(Self { ask, is_granted: false, is_denied: false, next_ask }))
+        Some(Box::new(Self { ask, tenure: Tenure::Awaited, next_ask }))
     }
 }
 
 impl Host {
-    /// Asks for room on the link home, if the leg needs it and it is time.
+    /// Asks for room on the link home, if the leg needs it and it is time, or gives up room that is not there.
     pub fn seek_lodging(&mut self, cx: &mut Context) {
-        if let Some(lodging) = self.lodging.as_mut().filter(|it| !it.is_granted && cx.now >= it.next_ask) {
+        let Some(lodging) = &mut self.lodging else { return };
+        let access = cx.switch.neighbours.endpoint.quality(Peer::Access(self.id));
+        if lodging.ask.class == Class::Video
+            && access.is_some_and(|it| it.swelling >= QUEUED)
+            && self.course.is_some()
+        {
+            lodging.next_ask = cx.now + GIVEN_UP;
+            self.lodge(cx, Tenure::Denied);
+        } else if lodging.tenure != Tenure::Granted && cx.now >= lodging.next_ask {
             lodging.next_ask = cx.now + ASK_AGAIN;
             cx.switch.tell_steward(cx.now, cx.switch.me.site, Signal::Ask(lodging.ask));
         }
     }
 
     pub fn on_lodging_answer(&mut self, cx: &mut Context, ask: &Ask, is_granted: bool) {
-        let Some(lodging) = self.lodging.as_mut().filter(|it| it.ask == *ask && !it.is_granted) else {
+        if !self.lodging.as_ref().is_some_and(|it| it.ask == *ask && it.tenure != Tenure::Granted) {
             return;
-        };
+        }
         if !is_granted && self.stage == Stage::Waiting {
             return self.enter(cx, Stage::Crowded);
         }
-        let is_granted = is_granted || (ask.class == Class::Audio && self.course.is_some());
-        if is_granted {
-            cx.desk.holdings.hold(ask.leg, ask.class, &ask.route);
-        }
-        (lodging.is_granted, lodging.is_denied) = (is_granted, !is_granted);
-        self.thin_downlink(cx, !is_granted);
+        self.lodge(
+            cx,
+            if is_granted || ask.class == Class::Audio { Tenure::Granted } else { Tenure::Denied },
+        );
     }
 
     /// When a new call that must have room on the link home, before anything else, will next ask for it.
     pub fn awaits_lodging(&self) -> Option<Instant> {
-        let lodging = self.lodging.as_ref().filter(|it| !it.is_granted && self.stage == Stage::Waiting)?;
-        Some(lodging.next_ask)
+        let lodging = self.lodging.as_ref().filter(|it| it.tenure == Tenure::Awaited)?;
+        (self.stage == Stage::Waiting).then_some(lodging.next_ask)
+    }
+
+    /// When the way to the caller should next be looked at.
+    pub fn lodging_deadline(&self, now: Instant) -> Instant {
+        let has_video = self
+            .lodging
+            .as_ref()
+            .is_some_and(|it| (it.tenure, it.ask.class) == (Tenure::Granted, Class::Video));
+        if has_video { now + WATCH } else { Instant::NEVER }
     }
 
     /// Whether the link to the caller has no room for its video.
     pub fn is_lodging_denied(&self) -> bool {
-        self.lodging.as_ref().is_some_and(|lodging| lodging.is_denied)
+        self.lodging.as_ref().is_some_and(|lodging| lodging.tenure == Tenure::Denied)
     }
 
     pub fn end_lodging(&mut self, cx: &mut Context) {
-        if let Some(lodging) = self.lodging.take().filter(|lodging| lodging.is_granted) {
-            cx.desk.holdings.release(lodging.ask.class, &lodging.ask.route);
-        }
-        self.thin_downlink(cx, false);
+        self.lodge(cx, Tenure::Awaited);
+        self.lodging = None;
     }
 
-    fn thin_downlink(&self, cx: &mut Context, is_thinned: bool) {
-        if let Some(port) = cx.switch.ports.get_mut(&self.pass.leg) {
-            port.is_thinned = is_thinned;
+    /// The one place where a tenure changes, so that the holdings and the port always match.
+    fn lodge(&mut self, cx: &mut Context, tenure: Tenure) {
+        let Some(lodging) = self.lodging.as_mut().filter(|it| it.tenure != tenure) else { return };
+        let (Ask { leg, class, route, .. }, before) =
+            (lodging.ask, std::mem::replace(&mut lodging.tenure, tenure));
+        before.streams(class).iter().for_each(|&class| cx.desk.holdings.release(class, &route));
+        tenure.streams(class).iter().for_each(|&class| cx.desk.holdings.hold(leg, class, &route));
+        if let Some(port) = cx.switch.ports.get_mut(&leg) {
+            port.is_thinned = tenure == Tenure::Denied;
+            port.repeats.get_or_insert_default();
         }
     }
 }

@@ -41,7 +41,7 @@ use self::host::Host;
 use self::levelling::Seats;
 use self::ticket::Seal;
 use crate::signal::Signal;
-use crate::switch::{Cached, Switch};
+use crate::switch::{Cached, Port, Switch};
 use crate::{CallStatus, Notice, Orders, TICK};
 
 /// So many legs are attended to in one go, so that moving 40,000 calls does not hold up their media.
@@ -200,14 +200,14 @@ impl Edge {
     }
 
     pub fn on_hello(&mut self, now: Instant, switch: &mut Switch, hello: Hello, first_hand: bool) {
-        if let Some(port) = switch.ports.get(&hello.leg.other()).copied() {
-            self.with(now, switch, port.id, |guest, cx| guest.on_hello(cx, hello, first_hand));
+        if let Some(&Port { id, .. }) = switch.ports.get(&hello.leg.other()) {
+            self.with(now, switch, id, |guest, cx| guest.on_hello(cx, hello, first_hand));
         }
     }
 
     pub fn on_mail(&mut self, now: Instant, switch: &mut Switch, leg: Leg, reply: mail::Reply) {
-        if let Some(port) = switch.ports.get(&leg).copied() {
-            self.with(now, switch, port.id, |guest, cx| guest.on_mail(cx, reply));
+        if let Some(&Port { id, .. }) = switch.ports.get(&leg) {
+            self.with(now, switch, id, |guest, cx| guest.on_mail(cx, reply));
         }
     }
 
@@ -220,8 +220,8 @@ impl Edge {
         short: &[Shortage],
     ) {
         self.desk.shortages.note(now, ask, short);
-        if let Some(port) = switch.ports.get(&ask.leg).copied() {
-            self.with_host(now, switch, port.id, |host, cx| host.on_answer(cx, from, ask, short.is_empty()));
+        if let Some(&Port { id, .. }) = switch.ports.get(&ask.leg) {
+            self.with_host(now, switch, id, |host, cx| host.on_answer(cx, from, ask, short.is_empty()));
         }
     }
 

@@ -219,6 +219,9 @@ impl Switch {
             return false;
         };
         (port.last_frame, port.frames) = (now, port.frames + 1);
+        if header.kind.is_media() && port.repeats.as_mut().is_some_and(|repeats| repeats.note(body)) {
+            return true;
+        }
         if port.is_thinned && header.is_dispensable() {
             self.counters.shed += 1;
             return true;

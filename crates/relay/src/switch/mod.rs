@@ -22,6 +22,7 @@ mod neighbours;
 mod pace;
 mod pacing;
 mod parting;
+mod repeats;
 mod shares;
 mod silence;
 mod triage;
@@ -54,13 +55,15 @@ const SIGNAL_PATIENCE: Span = Span::from_millis(900);
 const STEWARD: u64 = 0;
 
 /// A caller that frames can be delivered to.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(crate) struct Port {
     pub id: AccessId,
     pub last_frame: Instant,
     pub frames: u64,
     /// The way to it has room for only a trickle of video.
     pub is_thinned: bool,
+    /// Kept while the way to it crosses a link.
+    pub repeats: Option<Box<repeats::Repeats>>,
     /// This relay has no room for it, so its video counts as borrowed.
     pub is_surplus: bool,
     pub pace: Pace,
