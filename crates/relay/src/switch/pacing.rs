@@ -1,7 +1,7 @@
 //! Frames go onto a link through its [gate](super::gate), at the pace of this gateway's [share](super::shares).
 
 use trunk::Peer;
-use wire::{Instant, Rate, RelayId, SiteId, Span};
+use wire::{Instant, Kind, Rate, RelayId, SiteId, Span};
 
 use super::link::Trust;
 use super::{Frame, Switch, gate};
@@ -105,7 +105,7 @@ impl Switch {
             return false;
         }
         let far = link.far_gateway(&mut frame, self.policy.braid);
-        let repair = repair && !(link.is_overflowing(now) && frame.header.kind.is_media());
+        let repair = repair && !(link.is_overflowing(now) && frame.header.kind != Kind::Signal);
         let due = if repair { frame.due(now, &self.table, 1) } else { now };
         self.pass(now, far, frame, due)
     }

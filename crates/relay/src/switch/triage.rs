@@ -3,9 +3,10 @@
 //! Left to itself its queue drops large packets before small ones, and the same unlucky streams time after time,
 //! so that some are silent for seconds. The gateway therefore sends no more than it has seen get through, and
 //! chooses: repair goes first, then whole video streams, by lot, and only then some of everyone's audio.
+//! Control messages are thinned with the audio, since their senders will repeat them.
 
 use trunk::{Quality, Totals};
-use wire::{Address, Instant, Kind, Span};
+use wire::{Address, Instant, Span};
 
 use super::{Frame, gate};
 
@@ -35,6 +36,10 @@ const RECOVERY: f32 = 0.3;
 const SLOT: Span = Span::from_millis(20);
 const LEAST_AUDIO: f32 = 0.2;
 
+/// Sending a little less takes half a second to drain a full queue, and no large packet gets through meanwhile.
+/// So when audio has to be thinned at all, none is sent at first for this long.
+const HUSH: Span = Span::from_millis(80);
+
 /// On a link this short of room, an audio frame has a datagram to itself, and draws an acknowledgement.
 const DATAGRAM: u64 = 80;
 
@@ -61,6 +66,7 @@ pub(super) struct Triage {
     background: f32,
     look: Look,
     deaf_until: Instant,
+    hushed_until: Instant,
     austere_until: Instant,
     /// The share of audio that is kept until then.
     audio_kept: f32,
@@ -71,7 +77,7 @@ impl Triage {
         Self {
             background,
             look: Look::begin(now, trunks),
-            deaf_until: now,
+            deaf_until: now, hushed_until: now,
             austere_until: now,
             audio_kept: 1.0,
         }
@@ -87,10 +93,10 @@ impl Triage {
         let (Address::Caller(leg, _), cost) = (frame.header.to, gate::cost(frame.body)) else { return true };
         if frame.header.is_dispensable() {
             self.look.video[usize::from(leg.call.lot() / BAND)] += cost;
-        } else if frame.header.kind == Kind::Audio {
+        } else if !frame.header.vital {
             // Each stream's losses are evenly spaced, and those of different streams fall at different times.
             let (slot, kept) = ((frame.born.0 / SLOT.0 + frame.flow()) % 1_000, self.audio_kept(now));
-            if (slot as f32 * kept).fract() >= kept {
+            if now < self.hushed_until || (slot as f32 * kept).fract() >= kept {
                 return false;
             }
             self.look.audio += cost + DATAGRAM;
@@ -130,6 +136,9 @@ impl Triage {
             if excess > 0 && bytes > 0 {
                 (percent, excess) = (band * BAND, excess.saturating_sub(bytes));
             }
+        }
+        if excess > 0 {
+            self.hushed_until = now + HUSH;
         }
         let kept = 1.0 - excess as f32 / look.audio.max(1) as f32;
         self.audio_kept = (self.audio_kept(now) * kept.max(0.5)).max(LEAST_AUDIO);
