@@ -52,7 +52,9 @@ impl Gateway {
 
     /// Looks at its links again, and reports.
     pub fn tick(&mut self, now: Instant, switch: &mut Switch) {
-        (0..=u8::MAX).take(switch.links.len()).for_each(|far| switch.review_congestion(now, SiteId(far)));
+        if switch.policy.steering == Steering::Reserved {
+            (0..=u8::MAX).take(switch.links.len()).for_each(|far| switch.review_congestion(now, SiteId(far)));
+        }
         self.report(now, switch, None);
     }
 

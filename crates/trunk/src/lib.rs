@@ -120,7 +120,9 @@ pub struct Quality {
 pub struct Totals {
     /// With every header.
     pub bytes_sent: u32,
-    /// Those of them that were acknowledged.
+    /// Those of them whose fate is known.
+    pub bytes_answered: u32,
+    /// Those that came.
     pub bytes_delivered: u32,
     /// Datagrams whose fate is known.
     pub answered: u16,
@@ -137,6 +139,7 @@ impl Totals {
     fn join(self, other: Self, by: fn(u32, u32) -> u32) -> Self {
         Self {
             bytes_sent: by(self.bytes_sent, other.bytes_sent),
+            bytes_answered: by(self.bytes_answered, other.bytes_answered),
             bytes_delivered: by(self.bytes_delivered, other.bytes_delivered),
             answered: by(self.answered.into(), other.answered.into()) as u16,
             arrived: by(self.arrived.into(), other.arrived.into()) as u16,

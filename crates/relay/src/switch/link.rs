@@ -7,7 +7,7 @@ use wire::{Address, Directory, Header, Instant, Kind, Rate, RelayId, SiteId, Spa
 use super::burden::Dealer;
 use super::gate::Gate;
 use super::shares::Shares;
-use super::triage::Triage;
+use super::triage::{self, Triage};
 use super::{Cached, Frame, Neighbours, Tier};
 
 /// Choices are made again at every change of health, and this often for the sake of probation.
@@ -265,16 +265,15 @@ impl Link {
     }
 
     /// Sheds what has no other way, once the link is losing packets. It is `said` to be in this state, there and back.
-    ///
-    /// A thin trunk may never see its queue fill, and a full one looks like a longer, lossy path. So that is
-    /// believed only once some gateway, at either end, has seen more.
     pub fn review_congestion(&mut self, now: Instant, said: [Condition; 2], neighbours: &Neighbours) {
-        if !self.is_served || !(self.relief.is_cautious(now) || said[1].shed.percent > 0) {
+        let is_suspect = self.relief.is_cautious(now) || said[1].shed.percent > 0;
+        let trunks = self.far.ranked.iter().filter_map(|&far| neighbours.quality(far));
+        if !self.is_served || !(is_suspect || trunks.clone().any(|trunk| triage::is_queued(&trunk))) {
             return self.triage = None;
         }
-        let trunks: Vec<_> = self.far.ranked.iter().filter_map(|&far| neighbours.quality(far)).collect();
+        let trunks: Vec<_> = trunks.collect();
         let triage = self.triage.get_or_insert_with(|| Triage::new(now, said[0].loss(), &trunks).into());
-        match triage.review(now, &trunks) {
+        match triage.review(now, &trunks, is_suspect) {
             Some(overflow) if now < self.last_stuck + SIGN_AGE => {
                 self.relief.overflowing(now, triage.cut(now, overflow))
             }

@@ -19,6 +19,14 @@ const LONG_QUEUE: Span = Span::from_millis(60);
 const OVERFLOWING: f32 = 0.015;
 const FEWEST_LOST: f32 = 1.5;
 
+/// A full queue turns away large packets first, and a lossy path loses all alike. So it is a queue if this much
+/// less of the bytes come than of the datagrams, over at least so many.
+const BIASED: f32 = 0.6;
+const FEWEST_FOR_BIAS: u16 = 30;
+
+/// If so many cuts in a row have not ended the loss, it is the path's own.
+const MOST_CUTS: u8 = 4;
+
 /// What it takes to see every stream a few times.
 const LEAST_LOOK: Span = Span::from_millis(90);
 
@@ -64,6 +72,9 @@ pub(super) struct Overflow {
 pub(super) struct Triage {
     /// The share of datagrams that the link lost before its queue grew.
     background: f32,
+    /// The totals since it has been losing more than that.
+    losing: Totals,
+    cuts: u8,
     look: Look,
     deaf_until: Instant,
     hushed_until: Instant,
@@ -76,8 +87,11 @@ impl Triage {
     pub fn new(now: Instant, background: f32, trunks: &[Quality]) -> Self {
         Self {
             background,
+            losing: Totals::default(),
+            cuts: 0,
             look: Look::begin(now, trunks),
-            deaf_until: now, hushed_until: now,
+            deaf_until: now,
+            hushed_until: now,
             austere_until: now,
             audio_kept: 1.0,
         }
@@ -109,19 +123,32 @@ impl Triage {
     }
 
     /// Ends the present look if it has lasted long enough, and says what it found wrong.
-    pub fn review(&mut self, now: Instant, trunks: &[Quality]) -> Option<Overflow> {
+    ///
+    /// A thin trunk may never see its queue fill, and a full one looks much like a longer, lossy path. So more
+    /// proof is needed, unless the link `is_suspect` because some gateway at either end has seen it fill.
+    pub fn review(&mut self, now: Instant, trunks: &[Quality], is_suspect: bool) -> Option<Overflow> {
         if !self.is_due(now) {
             return None;
         }
         let look = std::mem::replace(&mut self.look, Look::begin(now, trunks));
-        let queued = trunks.iter().find(|trunk| trunk.queue.max(trunk.swelling) >= LONG_QUEUE);
-        let rtt = queued.filter(|_| look.began >= self.deaf_until)?.rtt;
-        let Totals { bytes_sent, bytes_delivered, answered, arrived } = self.look.totals.since(look.totals);
-        let (lost, answered) = (f32::from(answered) - f32::from(arrived), f32::from(answered));
-        let is_losing = lost >= FEWEST_LOST + answered * (2.0 * self.background + OVERFLOWING);
-        let (sent, delivered) = (bytes_sent as f32, bytes_delivered as f32);
+        let totals = self.look.totals.since(look.totals);
         // A trunk with a new session counts from nothing again.
-        (is_losing && delivered * UNDERSHOOT < sent && bytes_sent < u32::MAX / 2).then(|| Overflow {
+        if look.began < self.deaf_until || totals.bytes_sent > u32::MAX / 2 {
+            return None;
+        }
+        let (answered, arrived) = (f32::from(totals.answered), f32::from(totals.arrived));
+        let is_losing = answered - arrived >= FEWEST_LOST + answered * (2.0 * self.background + OVERFLOWING);
+        let Some(&Quality { rtt, .. }) = trunks.iter().find(|trunk| is_queued(trunk)) else {
+            (self.losing, self.cuts) = (Totals::default(), 0);
+            return None;
+        };
+        self.losing = [self.losing, totals].into_iter().sum();
+        if is_losing && self.cuts >= MOST_CUTS {
+            (self.background, self.cuts, self.audio_kept) = ((1.0 - arrived / answered) / 2.0, 0, 1.0);
+            return None;
+        }
+        let (sent, delivered) = (totals.bytes_sent as f32, totals.bytes_delivered as f32);
+        (is_losing && (is_suspect || self.is_biased()) && delivered * UNDERSHOOT < sent).then(|| Overflow {
             delivered: (delivered / sent).min(0.99),
             rtt,
             excess: (sent - delivered * UNDERSHOOT) as u64,
@@ -142,14 +169,26 @@ impl Triage {
         }
         let kept = 1.0 - excess as f32 / look.audio.max(1) as f32;
         self.audio_kept = (self.audio_kept(now) * kept.max(0.5)).max(LEAST_AUDIO);
-        self.deaf_until = now + rtt + DRAINING;
+        (self.deaf_until, self.cuts) = (now + rtt + DRAINING, self.cuts + 1);
         self.austere_until = self.deaf_until + AUSTERITY;
         percent
+    }
+
+    fn is_biased(&self) -> bool {
+        let Totals { bytes_answered, bytes_delivered, answered, arrived, .. } = self.losing;
+        answered >= FEWEST_FOR_BIAS
+            && bytes_delivered as f32 / (bytes_answered as f32)
+                < BIASED * f32::from(arrived) / f32::from(answered)
     }
 
     fn audio_kept(&self, now: Instant) -> f32 {
         (self.audio_kept + RECOVERY * (now - self.austere_until).as_millis_f64() as f32 / 1e3).min(1.0)
     }
+}
+
+/// Whether there may be a long queue on the way.
+pub(super) fn is_queued(trunk: &Quality) -> bool {
+    trunk.queue.max(trunk.swelling) >= LONG_QUEUE
 }
 
 impl Look {

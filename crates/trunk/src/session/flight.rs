@@ -96,6 +96,7 @@ impl Flight {
         let sent =
             *self.sent.get(newest.checked_sub(self.first)? as usize).filter(|_| newest >= self.answered)?;
         (self.answered, self.confirmed, self.blind_resends) = (newest + 1, sent.at, 0);
+        self.totals.bytes_answered = sent.bytes;
         let awaited = self.asking_since(Instant(0)).next();
         self.awaited = awaited;
         Some(sent)
