@@ -53,3 +53,4 @@ One file for each decision: the problem, the options with their figures, the cho
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
 - [What only the full size showed](what-the-planet-found.md)
 - [Load from hosts that do not confer](load-from-hosts-that-do-not-confer.md)
+- [Checking from outside, on many machines](checking-from-outside-on-many-machines.md)

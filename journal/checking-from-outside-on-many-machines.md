@@ -1,0 +1,22 @@
+# Checking from outside, on many machines
+
+**The problem.** The [outside checker](../outside/README.md) ran in the lab, where a store's traffic is never lost or limited and
+nothing can lose power. On real machines it must judge a limit of 400 ms across clocks that differ, and it must strike hosts over a
+network that it is itself cutting.
+
+| choice | instead of | why |
+|---|---|---|
+| both parties of a call on one machine, 20 ms from every site | parties at their own sites, with measured offsets | an offset can be bounded only to half a round trip, 8 to 75 ms here, and the oldest packets come within 14 ms of the limit. The price is that a far site is as near to a caller as its own |
+| each host plays a seeded timetable | a coordinator | the coordinator would be cut off too. Each host writes down what it did, and the judge fails a run in which a step was late or a cut dropped nothing |
+| cuts by a route into a device that leads nowhere | a `blackhole` route | that fails the sender's system call, which no real cut does |
+| each store node takes each part in turn | aiming at the leader | no timetable can know who will lead |
+
+**What it found that the lab had not.** A rehearsal in 17 network namespaces, with no delay and 32 calls, held every promise. The
+same timetable with distance and 240 calls showed two things.
+
+- A party that was refused left without its acknowledged messages. Close together, a refusal comes before any message has been stored.
+- A store node took 10 to 40 s to copy the store, and the gate gave up on it sooner than that. Over loopback it mostly takes under a second.
+
+**Our own mistakes.** The first run blamed Meshline for 23 calls whose `connect` could not bind a port: we had assumed where the
+kernel's own range of ports begins. It also read the gate's `rejoining` as "has no vote yet", which no document says; it now asks etcd.
+Both were mended, and the run was repeated with the same seed, load and limits.
