@@ -14,8 +14,8 @@ network that it is itself cutting.
 **What it found that the lab had not.** A rehearsal in 17 network namespaces, with no delay and 32 calls, held every promise. The
 same timetable with distance and 240 calls showed two things.
 
-- A party that was refused left without its acknowledged messages. Close together, a refusal comes before any message has been stored.
-- A store node took 10 to 40 s to copy the store, and the gate gave up on it sooner than that. Over loopback it mostly takes under a second.
+- A party that was refused left without its acknowledged messages. Close together, a refusal mostly comes before any message is stored.
+- A store node took 8 to 40 s to copy the store, and the gate gave up on it sooner than that. Over loopback it mostly takes under a second.
 
 **Our own mistakes.** The first run blamed Meshline for 23 calls whose `connect` could not bind a port: we had assumed where the
 kernel's own range of ports begins. It also read the gate's `rejoining` as "has no vote yet", which no document says; it now asks etcd.
