@@ -82,6 +82,10 @@ pub enum State {
     Refused(Refusal),
 }
 
+/// Beyond this round trip to an edge away from home, the move there is heard whatever is done, and any queue on the
+/// way makes packets late. So video waits until there is known to be room for it beside everyone's audio.
+pub const FAR_REFUGE: Span = Span::from_millis(190);
+
 /// What is still carried of video that is being shed, so that a caller that lowers its rate gets through.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Trickle(Bucket);

@@ -38,6 +38,8 @@ pub struct Admission {
     answer: Option<bool>,
     ask: Backoff,
     video_shed: bool,
+    /// The edge is so far from home that video waits for its word.
+    pub is_far: bool,
     trickle: Trickle,
 }
 
@@ -54,6 +56,7 @@ impl Admission {
             answer: None,
             ask: Backoff::default(),
             video_shed: false,
+            is_far: false,
             trickle: Trickle::default(),
         }
     }
@@ -64,7 +67,8 @@ impl Admission {
 
     /// Video that the edge would only drop is dropped here, since it may be the way to the edge that is full.
     pub fn lets_video_through(&mut self, now: Instant, bytes: usize) -> bool {
-        !self.video_shed || self.trickle.lets_through(now, bytes)
+        let is_shed = self.video_shed || (self.is_far && !self.is_attached());
+        !is_shed || self.trickle.lets_through(now, bytes)
     }
 
     /// Whether any edge was asked yet.

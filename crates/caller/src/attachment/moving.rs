@@ -1,7 +1,7 @@
 //! Which edge to send through, and which to name as the standby.
 
 use trunk::{Health, Parcels, Peer};
-use wire::access::Up;
+use wire::access::{FAR_REFUGE, Up};
 use wire::{Instant, Kind, RelayId, SiteId, Span};
 
 use super::Attachment;
@@ -186,6 +186,12 @@ impl Attachment {
         self.session_mut(next).attached = true;
         self.trunks.set_idle_probe(now, self.session(next).id, EDGE_PROBE);
         self.admission.moved(now, true);
+        self.admission.is_far = self.edges[next].distance > 0 && self.round_trip(next) > FAR_REFUGE;
+        let is_worth_replaying = {
+            let is_far = self.admission.is_far;
+            // Signals were meant for the old edge.
+            move |kind| kind != Kind::Signal && !(is_far && kind == Kind::Video)
+        };
         let mut unacknowledged = Parcels::default();
         if let Some(old) = old {
             let id = self.session(old).id;
@@ -204,8 +210,7 @@ impl Attachment {
         self.standby = self.choose_standby(now);
         self.ask(now);
         for (born, parcel) in unacknowledged.iter() {
-            // Signals were meant for the old edge.
-            if let Some((kind, body)) = super::split(parcel).filter(|&(kind, _)| kind != Kind::Signal) {
+            if let Some((kind, body)) = super::split(parcel).filter(|&(kind, _)| is_worth_replaying(kind)) {
                 self.send(now, born, kind, body);
             }
         }

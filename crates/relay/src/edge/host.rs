@@ -90,7 +90,7 @@ impl Host {
             stage: if super::levelling::is_crowded(cx) { Stage::Crowded } else { Stage::Waiting },
             contact: Contact::new(cx, newer.or(remembered)),
             asking: Asking::new(cx),
-            lodging: Lodging::needed(cx, &pass, admission.is_some()),
+            lodging: Lodging::needed(cx, id, &pass, admission.is_some()),
             seat: Seat::default(),
             course: None,
             claimed: None,

@@ -5,7 +5,8 @@
 //! keeps its audio but not its video, so that a dark site's callers don't drown each other.
 
 use routing::{Ask, Claimant};
-use trunk::Peer;
+use trunk::{AccessId, Peer};
+use wire::access::FAR_REFUGE;
 use wire::{Class, Instant, Path, Route, Span};
 
 use super::guest::Pass;
@@ -25,7 +26,7 @@ const GIVEN_UP: Span = Span::from_secs(3);
 /// How often that is looked for.
 const WATCH: Span = Span::from_millis(150);
 
-/// A new call asks only after this long, by when the callers who were admitted at its home have come and asked.
+/// A new call, or video from afar, asks only after this long, by when those with a better claim have come and asked.
 const GIVING_WAY: Span = Span::from_millis(400);
 
 /// Always the same, so that each ask replaces the last, and a caller that keeps attaching piles up no grants.
@@ -59,15 +60,17 @@ impl Tenure {
 }
 
 impl Lodging {
-    pub fn needed(cx: &mut Context, pass: &Pass, is_admitted: bool) -> Option<Box<Self>> {
+    pub fn needed(cx: &mut Context, id: AccessId, pass: &Pass, is_admitted: bool) -> Option<Box<Self>> {
         let (here, home) = (cx.switch.me.site, pass.homes[0]);
         let is_away = home != here && !pass.is_stray && cx.switch.directory.sites.contains_key(&home);
         let primary =
             Path::new([here, home]).filter(|_| is_away && cx.switch.policy.steering == Steering::Reserved)?;
         let (route, held) =
             (Route { primary, backup: None }, Some(Route { primary: Path::at(home), backup: None }));
-        let (claimant, next_ask) =
-            if is_admitted { (Claimant::Stranded, cx.now) } else { (Claimant::New, cx.now + GIVING_WAY) };
+        let claimant = if is_admitted { Claimant::Stranded } else { Claimant::New };
+        let is_far = cx.switch.neighbours.endpoint.quality(Peer::Access(id)).is_some_and(|it| it.rtt > FAR_REFUGE);
+        let gives_way = !is_admitted || (is_far && pass.class == Class::Video);
+        let next_ask = if gives_way { cx.now + GIVING_WAY } else { cx.now };
         let ask = Ask { leg: pass.leg, attempt: ATTEMPT, class: pass.class, route, held, claimant };
         Some(Box::new(Self { ask, tenure: Tenure::Awaited, next_ask }))
     }
@@ -83,6 +86,8 @@ impl Host {
             && self.course.is_some()
         {
             lodging.next_ask = cx.now + GIVEN_UP;
+            self.lodge(cx, Tenure::Denied);
+        } else if lodging.tenure == Tenure::Awaited && cx.now < lodging.next_ask && self.course.is_some() {
             self.lodge(cx, Tenure::Denied);
         } else if lodging.tenure != Tenure::Granted && cx.now >= lodging.next_ask {
             lodging.next_ask = cx.now + ASK_AGAIN;

@@ -24,8 +24,9 @@ const FEWEST_LOST: f32 = 1.5;
 const BIASED: f32 = 0.6;
 const FEWEST_FOR_BIAS: u16 = 30;
 
-/// If so many cuts in a row have not ended the loss, it is the path's own.
+/// If so many cuts in a row have not ended the loss, and it is no more than repair can make up for, it is the path's own.
 const MOST_CUTS: u8 = 4;
+const REPAIRABLE: f32 = 0.33;
 
 /// What it takes to see every stream a few times.
 const LEAST_LOOK: Span = Span::from_millis(90);
@@ -143,8 +144,9 @@ impl Triage {
             return None;
         };
         self.losing = [self.losing, totals].into_iter().sum();
-        if is_losing && self.cuts >= MOST_CUTS {
-            (self.background, self.cuts, self.audio_kept) = ((1.0 - arrived / answered) / 2.0, 0, 1.0);
+        let loss = 1.0 - f32::from(self.losing.arrived) / f32::from(self.losing.answered);
+        if is_losing && self.cuts >= MOST_CUTS && loss < REPAIRABLE {
+            (self.background, self.cuts, self.audio_kept) = (loss, 0, 1.0);
             return None;
         }
         let (sent, delivered) = (totals.bytes_sent as f32, totals.bytes_delivered as f32);
@@ -169,7 +171,7 @@ impl Triage {
         }
         let kept = 1.0 - excess as f32 / look.audio.max(1) as f32;
         self.audio_kept = (self.audio_kept(now) * kept.max(0.5)).max(LEAST_AUDIO);
-        (self.deaf_until, self.cuts) = (now + rtt + DRAINING, self.cuts + 1);
+        (self.deaf_until, self.cuts) = (now + rtt + DRAINING, self.cuts.saturating_add(1));
         self.austere_until = self.deaf_until + AUSTERITY;
         percent
     }
