@@ -68,7 +68,8 @@ impl Lodging {
         let (route, held) =
             (Route { primary, backup: None }, Some(Route { primary: Path::at(home), backup: None }));
         let claimant = if is_admitted { Claimant::Stranded } else { Claimant::New };
-        let is_far = cx.switch.neighbours.endpoint.quality(Peer::Access(id)).is_some_and(|it| it.rtt > FAR_REFUGE);
+        let is_far =
+            cx.switch.neighbours.endpoint.quality(Peer::Access(id)).is_some_and(|it| it.rtt > FAR_REFUGE);
         let gives_way = !is_admitted || (is_far && pass.class == Class::Video);
         let next_ask = if gives_way { cx.now + GIVING_WAY } else { cx.now };
         let ask = Ask { leg: pass.leg, attempt: ATTEMPT, class: pass.class, route, held, claimant };

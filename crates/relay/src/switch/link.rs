@@ -13,9 +13,9 @@ use super::{Cached, Frame, Neighbours, Tier};
 /// Choices are made again at every change of health, and this often for the sake of probation.
 const CHOICE_LIFE: Span = Span::from_millis(250);
 
-/// After a link was silent, frames keep going round it for this long, which is enough for the
-/// ingress edges to hear. It also covers a link that was not cut but has become very slow.
-const REST: Span = Span::from_secs(1);
+/// Once a link has been given up, frames go round it for this long even if it answers again: it may have become very
+/// slow, or be flapping. By then the ingress edges have heard, and a frame that still comes has no better way.
+const REST: Span = Span::from_millis(1_200);
 
 /// An acknowledgement for something sent this long before the silence was noticed, plus a round trip,
 /// was sent after the trouble began, since no trunk is suspected sooner.
@@ -117,7 +117,7 @@ impl Link {
         if now < self.choice.until {
             return;
         }
-        let was_cut = self.is_given_up(now);
+        let was_cut = self.choice.cut_at.filter(|_| self.is_given_up(now));
         let choice = &mut self.choice;
         choice.until = now + CHOICE_LIFE;
         best_of(&self.near, now, neighbours, &mut choice.near);
@@ -140,8 +140,8 @@ impl Link {
         choice.siblings.clear();
         choice.siblings.extend(self.near.ranked.iter().filter(|&near| *near != me && now < given_up(near)));
         choice.until = choice.siblings.iter().map(given_up).fold(choice.until, Ord::min);
-        if was_cut && choice.far_tier.answers() && self.doubted_since.is_some() {
-            self.resting_until = now + REST;
+        if let Some(cut_at) = was_cut.filter(|_| choice.far_tier.answers() && self.doubted_since.is_some()) {
+            self.resting_until = cut_at + REST;
         }
         self.divide(now, neighbours);
     }
