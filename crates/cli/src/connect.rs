@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use sdk::{Bridge, Call, Config, EndReason, Event, Placement, Ports, Stream};
+use sdk::{Bridge, Call, Config, EndReason, Event, Placement, Ports, Printer, Stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -62,10 +62,12 @@ impl Args {
         let bridge = Bridge::bind([audio].into_iter().chain(video))?;
         // With state, SIGTERM is left to end the process and not the call, so that it can be restarted.
         let signals = Signals::new([SIGINT].into_iter().chain(self.state.is_none().then_some(SIGTERM)))?;
-        let config = Config { state_file: self.state, linger: Duration::from_secs(self.linger) };
+        let config = Config { state_file: self.state.clone(), linger: Duration::from_secs(self.linger) };
         let session = Arc::new(Session { call: Call::join(&credential, config)?, bridge });
-        if let Some(saved) = session.call.resumed_from() {
-            let (sent, acked, received) = (saved.sent(), saved.acked(), saved.received());
+        let resumed = session.call.resumed_from();
+        let printer = self.state.map(|state| Printer::open(&state, resumed)).transpose()?;
+        if let Some((saved, printer)) = resumed.zip(printer.as_ref()) {
+            let (sent, acked, received) = (saved.sent(), saved.acked(), printer.unrecorded().unwrap_or(saved.received()));
             print(&json!({"event": "resumed", "sent": sent, "acked": acked, "received": received}))?;
         }
 
@@ -77,7 +79,7 @@ impl Args {
         thread::scope(|scope| {
             scope.spawn(|| bridge.carry_input(call));
             scope.spawn(|| bridge.carry_output(call).unwrap_or_else(|error| give_up(&error.to_string())));
-            session.report_events();
+            session.report_events(printer);
         });
 
         let summary = call.summary();
@@ -123,13 +125,18 @@ impl Session {
     }
 
     /// Prints events until the call is over.
-    fn report_events(&self) {
+    fn report_events(&self, mut printer: Option<Printer>) {
         while let Some(event) = self.call.next_event(None) {
             if matches!(event, Event::Admitted(_)) {
                 self.bridge.open();
             }
+            let seq = if let Event::Message { seq, .. } = event { Some(seq) } else { None };
+            let printed = describe(event).map(|event| match printer.as_mut().zip(seq) {
+                Some((printer, seq)) => printer.print(&mut io::stdout().lock(), seq, line(&event).as_bytes()),
+                None => print(&event),
+            });
             // Asking for another event would count this one as delivered.
-            if let Some(Err(error)) = describe(event).as_ref().map(print) {
+            if let Some(Err(error)) = printed {
                 give_up(&format!("cannot write to standard output ({error}); keep reading it until `ended`"));
             }
         }
@@ -182,10 +189,15 @@ fn complain(message: &str) {
     print(&complaint(message)).ok();
 }
 
-/// With its kind first, for people. In one write, so that a reader never sees half a line of a process that was killed.
+/// In one write, so that a reader never sees half a line of a process that was killed.
 fn print(event: &Value) -> io::Result<()> {
+    io::stdout().write_all(line(event).as_bytes())
+}
+
+/// With its kind first, for people.
+fn line(event: &Value) -> String {
     let mut fields: Vec<_> = event.as_object().into_iter().flatten().collect();
     fields.sort_by_key(|(key, _)| *key != "event");
     let fields: Vec<_> = fields.iter().map(|(key, value)| format!("{key:?}: {value}")).collect();
-    io::stdout().write_all(format!("{{{}}}\n", fields.join(", ")).as_bytes())
+    format!("{{{}}}\n", fields.join(", "))
 }

@@ -24,6 +24,7 @@ mod error;
 mod event;
 mod network;
 mod outlet;
+mod printer;
 mod saver;
 mod shared;
 mod state_file;
@@ -35,5 +36,6 @@ pub use caller::{
 };
 pub use error::{Error, parse_credential, read_credential};
 pub use event::{Event, Packet};
+pub use printer::Printer;
 pub use wire::Credential;
 pub use wire::access::{Reason, Refusal};

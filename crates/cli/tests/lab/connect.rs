@@ -68,7 +68,7 @@ impl<'a> Survivor<'a> {
         self.party = Self::start(self.credential);
         let resumed = self.party.events.recv().unwrap();
         self.sent = resumed["sent"].as_u64().unwrap();
-        // Printing a message and remembering that are two steps, so a crash may fall between them.
+        // While its reader is behind, printing and remembering are two steps, so a crash may fall between them.
         let last = self.printed.iter().rposition(|event| event["event"] == "control");
         if let Some(last) =
             last.filter(|&at| self.printed[at]["seq"] == resumed["received"].as_u64().unwrap() + 1)
@@ -111,6 +111,20 @@ fn parties_that_are_killed_again_and_again_skip_nothing_and_repeat_only_what_the
         eventually("the last message", || parties[receiver].received().contains(&sent).then_some(()));
         assert_eq!(parties[receiver].received(), (1..=sent).collect::<Vec<_>>());
         parties[sender].party.reaches(&parties[receiver].party, 0..400);
+    }
+}
+
+#[test]
+fn a_party_that_is_killed_the_moment_it_prints_a_message_does_not_print_it_again() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let credentials = lab.credentials("london", "london");
+    let mut sender = Party::connect(&credentials[0], &[]);
+    for seq in 1..=30 {
+        let mut receiver = Survivor::start(&credentials[1]);
+        receiver.event("admitted");
+        say(&mut sender, "again");
+        assert_eq!(receiver.event("control")["seq"], seq);
+        receiver.process.0.kill().unwrap();
     }
 }
 

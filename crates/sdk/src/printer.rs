@@ -1,0 +1,142 @@
+//! Prints a message and remembers having done so, in one step that a kill can't split.
+//!
+//! Writing a line and then recording it are two system calls. But `sendfile` reports its progress by writing
+//! to the caller's memory before it returns, and that memory can be a mapped file, which outlives the process.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use aws_lc_rs::digest::{SHA256, digest};
+use nix::errno::Errno;
+use nix::libc;
+use nix::sys::memfd::{MFdFlags, memfd_create};
+use nix::sys::mman::{MapFlags, ProtFlags, mmap};
+
+use crate::{Checkpoint, Error};
+
+/// Each line that is sent so takes one of a pipe's sixteen pages. With more bytes than this waiting, lines are
+/// copied instead, so that a reader who is behind does not soon hold up the call's messages.
+const BACKLOG: libc::c_int = 256;
+
+/// The last line that was begun, in the file `STATE.printed`.
+#[repr(C)]
+struct Slip {
+    seq: AtomicU64,
+    fingerprint: AtomicU64,
+    /// Zero while the rest is being changed.
+    len: AtomicU64,
+    printed: AtomicU64,
+}
+
+/// Prints the messages of a call that has a state file.
+pub struct Printer {
+    slip: &'static Slip,
+    /// The message that the last life printed and did not record, which will come again.
+    repeat: Option<(u64, u64)>,
+}
+
+impl Printer {
+    /// Opens the file beside the `state`, of which the call has made what it `resumed` from.
+    pub fn open(state: &Path, resumed: Option<&Checkpoint>) -> Result<Self, Error> {
+        let path = state.with_added_extension("printed");
+        let slip = map(&path).map_err(|error| Error::State { path, what: error.to_string() })?;
+        Ok(Self::after(slip, resumed.map(Checkpoint::received)))
+    }
+
+    fn after(slip: &'static Slip, received: Option<u64>) -> Self {
+        if received.is_none() {
+            slip.len.store(0, SeqCst);
+        }
+        let [seq, fingerprint, len, printed] =
+            [&slip.seq, &slip.fingerprint, &slip.len, &slip.printed].map(|field| field.load(SeqCst));
+        let is_unrecorded = len > 0 && printed == len && received.is_some_and(|received| seq == received + 1);
+        Self { slip, repeat: is_unrecorded.then_some((seq, fingerprint)) }
+    }
+
+    /// The number of the last message printed, if the state file has not heard of it.
+    pub fn unrecorded(&self) -> Option<u64> {
+        self.repeat.map(|(seq, _)| seq)
+    }
+
+    /// Writes the `line` for message `seq`, unless the last life did.
+    pub fn print(&mut self, out: &mut (impl Write + AsFd), seq: u64, line: &[u8]) -> io::Result<()> {
+        let fingerprint = u64::from_le_bytes(*digest(&SHA256, line).as_ref().first_chunk().expect("32 bytes"));
+        if self.repeat.take_if(|repeat| *repeat == (seq, fingerprint)).is_some() {
+            return Ok(());
+        }
+        let (slip, len) = (self.slip, line.len() as u64);
+        slip.len.store(0, SeqCst);
+        for (field, value) in [(&slip.seq, seq), (&slip.fingerprint, fingerprint), (&slip.printed, 0), (&slip.len, len)] {
+            field.store(value, SeqCst);
+        }
+        if backlog(out.as_fd()) <= BACKLOG {
+            // Not everything can be sent to so. What is left is written, and a real failure shows then.
+            self.send(out.as_fd(), line).ok();
+        }
+        out.write_all(&line[slip.printed.load(SeqCst) as usize..])?;
+        slip.printed.store(len, SeqCst);
+        Ok(())
+    }
+
+    fn send(&self, out: BorrowedFd, line: &[u8]) -> io::Result<()> {
+        // A new one each time, since a pipe holds on to its pages.
+        let mut source = File::from(memfd_create("line", MFdFlags::MFD_CLOEXEC)?);
+        source.write_all(line)?;
+        let progress = self.slip.printed.as_ptr().cast();
+        // SAFETY: both descriptors are open, and `progress` points to 64 bits that only this thread uses.
+        while Errno::result(unsafe { libc::sendfile64(out.as_raw_fd(), source.as_raw_fd(), progress, line.len()) })? > 0 {}
+        Ok(())
+    }
+}
+
+/// The mapping is never undone. It is one page, and a process has one.
+fn map(path: &Path) -> io::Result<&'static Slip> {
+    let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    if file.metadata()?.len() < size_of::<Slip>() as u64 {
+        // Written, not just extended, so that a full disk is an error here and not a fault later.
+        (&file).write_all(&[0; size_of::<Slip>()])?;
+    }
+    let (size, access) = (size_of::<Slip>().try_into().expect("it has fields"), ProtFlags::PROT_READ | ProtFlags::PROT_WRITE);
+    // SAFETY: the file is long enough, a page is aligned enough, and any bits make a `Slip`.
+    Ok(unsafe { mmap(None, size, access, MapFlags::MAP_SHARED, &file, 0)?.cast().as_ref() })
+}
+
+/// The bytes in a pipe that its reader has yet to take.
+fn backlog(out: BorrowedFd) -> libc::c_int {
+    let mut waiting = 0;
+    // SAFETY: this request writes one `int`, or fails.
+    unsafe { libc::ioctl(out.as_raw_fd(), libc::FIONREAD, &raw mut waiting) };
+    waiting
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use super::*;
+
+    #[test]
+    fn the_kernel_itself_records_a_line_and_the_next_life_does_not_print_it_again() {
+        let (folder, (mut reader, mut writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+        let life = |received| Printer::after(map(&folder.path().join("printed")).unwrap(), received);
+        let mut first = life(None);
+        first.print(&mut writer, 1, b"one\n").unwrap();
+        first.slip.printed.store(0, SeqCst);
+        assert_eq!(life(Some(0)).unrecorded(), None);
+        first.send(writer.as_fd(), b"ONE\n").unwrap();
+        assert_eq!([Some(0), Some(1)].map(|received| life(received).unrecorded()), [Some(1), None]);
+
+        let mut second = life(Some(0));
+        second.print(&mut writer, 1, b"one\n").unwrap();
+        // Nobody is reading, and these are more than a pipe has pages.
+        (2..500).for_each(|seq| second.print(&mut writer, seq, &[b'.'; 40]).unwrap());
+        drop(writer);
+        let mut printed = String::new();
+        reader.read_to_string(&mut printed).unwrap();
+        assert_eq!(printed, format!("one\nONE\n{}", ".".repeat(498 * 40)));
+    }
+}
