@@ -39,7 +39,9 @@ pub struct Bridge {
 
 impl Bridge {
     /// Listens at the input ports. What arrives waits there, and ages, until [`Self::open`].
+    /// Call it before starting any thread.
     pub fn bind(streams: impl IntoIterator<Item = Ports>) -> Result<Self, Error> {
+        Outlet::reserve_signal().map_err(Error::System)?;
         let poll = Poll::new().map_err(Error::System)?;
         let listen = |ports: Ports| {
             let stamped = network::listen(&poll, local(ports.input)).and_then(|socket| {
@@ -102,7 +104,7 @@ impl Bridge {
         while self.inputs.iter().filter(&mut carry_one).count() > 0 {}
     }
 
-    /// Passes the other party's media to the output ports, until the call is over. It takes over `SIGURG`.
+    /// Passes the other party's media to the output ports, until the call is over. It takes over `SIGURG` and `SIGCONT`.
     pub fn carry_output(&self, call: &Call) -> Result<(), Error> {
         let mut outlet = Outlet::open().map_err(Error::System)?;
         while let Some(packet) = call.next_media(None) {

@@ -3,6 +3,7 @@
 //! Looking at the clock first is not enough: the thread may be stopped, frozen or pre-empted between the look
 //! and the send. So a timer is set for the deadline, and its signal spoils the address that the kernel is about
 //! to read. However long the thread is kept from running, it takes the signal before its next instruction.
+//! A timer can be late on a busy virtual machine, so the signal that ends a stop does the same.
 
 use std::io;
 use std::net::{Ipv4Addr, UdpSocket};
@@ -46,11 +47,18 @@ pub struct Outlet {
 }
 
 impl Outlet {
+    /// Keeps `SIGCONT` from this thread and those that it starts, so that an outlet's is the one to take it.
+    pub fn reserve_signal() -> io::Result<()> {
+        Ok(SigSet::from(Signal::SIGCONT).thread_block()?)
+    }
+
     pub fn open() -> io::Result<Self> {
         let action = SigAction::new(SigHandler::Handler(spoil_address), SaFlags::SA_RESTART, SigSet::empty());
-        // SAFETY: the handler only stores to an atomic, in a thread-local that needs no setting up.
-        unsafe { sigaction(SIGNAL, &action) }?;
-        SigSet::from(SIGNAL).thread_unblock()?;
+        for signal in [SIGNAL, Signal::SIGCONT] {
+            // SAFETY: the handler only stores to an atomic, in a thread-local that needs no setting up.
+            unsafe { sigaction(signal, &action) }?;
+            SigSet::from(signal).thread_unblock()?;
+        }
         let thread_id = nix::unistd::gettid().as_raw();
         let event = SigEvent::new(SigevNotify::SigevThreadId { signal: SIGNAL, thread_id, si_value: 0 });
         let timer = Timer::new(ClockId::CLOCK_MONOTONIC, event)?;
@@ -59,7 +67,12 @@ impl Outlet {
 
     /// Says whether it was in time. Nobody need be listening.
     pub fn send(&mut self, port: u16, payload: &[u8], deadline: Instant) -> bool {
-        self.aim(port, deadline).unwrap_or(false) && self.release(payload)
+        while self.aim(port, deadline) == Ok(true) {
+            if self.release(payload) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Makes the address good until the deadline, and says whether that is still to come.
@@ -99,6 +112,9 @@ mod tests {
         while !outlet.aim(port, Instant::now() + soon).unwrap() {}
         std::thread::sleep(soon * 2);
         assert!(!outlet.release(b"held up"));
+        assert!(outlet.aim(port, Instant::now() + Duration::from_secs(60)).unwrap());
+        nix::sys::signal::raise(Signal::SIGCONT).unwrap();
+        assert!(!outlet.release(b"stopped"));
         assert!(!outlet.send(port, b"late", Instant::now()));
         assert!(outlet.send(port, b"in time", Instant::now() + Duration::from_secs(60)));
 

@@ -123,8 +123,9 @@ fn a_party_that_is_killed_the_moment_it_prints_a_message_does_not_print_it_again
         let mut receiver = Survivor::start(&credentials[1]);
         receiver.event("admitted");
         say(&mut sender, "again");
-        assert_eq!(receiver.event("control")["seq"], seq);
+        let message = receiver.events.iter().find(|event| event["event"] == "control");
         receiver.process.0.kill().unwrap();
+        assert_eq!(message.unwrap()["seq"], seq);
     }
 }
 
