@@ -39,6 +39,6 @@ no relay remembers the link without. No measurement can tell that from a longer 
 stop. A timer set for the packet's deadline catches them all, frozen groups and pre-emption too: its signal spoils the address before the thread
 runs again (`sdk/src/outlet.rs`).
 
-With the timer alone, ten runs of `outside/check.py stopped_while_writing` on an overloaded virtual machine delivered one packet late, at 481 ms. In the nine that
+With the timer alone, 16 runs of `outside/check.py stopped_while_writing` on an overloaded virtual machine delivered one packet late, at 481 ms. In the nine that
 were watched, the stop fell between the look at the clock and the send's return 381 times, and did no harm. The cause of the one is not known. It may have been a timer on a processor that
 the host had taken away, so `SIGCONT` now spoils the address too. Or the thread was pre-empted inside the system call itself, which no program can prevent, and for which only 4 ms are kept.

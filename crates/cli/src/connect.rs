@@ -67,7 +67,8 @@ impl Args {
         let resumed = session.call.resumed_from();
         let printer = self.state.map(|state| Printer::open(&state, resumed)).transpose()?;
         if let Some((saved, printer)) = resumed.zip(printer.as_ref()) {
-            let (sent, acked, received) = (saved.sent(), saved.acked(), printer.unrecorded().unwrap_or(saved.received()));
+            let (sent, acked, received) =
+                (saved.sent(), saved.acked(), printer.unrecorded().unwrap_or(saved.received()));
             print(&json!({"event": "resumed", "sent": sent, "acked": acked, "received": received}))?;
         }
 

@@ -64,13 +64,16 @@ impl Printer {
 
     /// Writes the `line` for message `seq`, unless the last life did.
     pub fn print(&mut self, out: &mut (impl Write + AsFd), seq: u64, line: &[u8]) -> io::Result<()> {
-        let fingerprint = u64::from_le_bytes(*digest(&SHA256, line).as_ref().first_chunk().expect("32 bytes"));
+        let fingerprint =
+            u64::from_le_bytes(*digest(&SHA256, line).as_ref().first_chunk().expect("32 bytes"));
         if self.repeat.take_if(|repeat| *repeat == (seq, fingerprint)).is_some() {
             return Ok(());
         }
         let (slip, len) = (self.slip, line.len() as u64);
         slip.len.store(0, SeqCst);
-        for (field, value) in [(&slip.seq, seq), (&slip.fingerprint, fingerprint), (&slip.printed, 0), (&slip.len, len)] {
+        for (field, value) in
+            [(&slip.seq, seq), (&slip.fingerprint, fingerprint), (&slip.printed, 0), (&slip.len, len)]
+        {
             field.store(value, SeqCst);
         }
         if backlog(out.as_fd()) <= BACKLOG {
@@ -88,19 +91,24 @@ impl Printer {
         source.write_all(line)?;
         let progress = self.slip.printed.as_ptr().cast();
         // SAFETY: both descriptors are open, and `progress` points to 64 bits that only this thread uses.
-        while Errno::result(unsafe { libc::sendfile64(out.as_raw_fd(), source.as_raw_fd(), progress, line.len()) })? > 0 {}
+        while Errno::result(unsafe {
+            libc::sendfile64(out.as_raw_fd(), source.as_raw_fd(), progress, line.len())
+        })? > 0
+        {}
         Ok(())
     }
 }
 
 /// The mapping is never undone. It is one page, and a process has one.
 fn map(path: &Path) -> io::Result<&'static Slip> {
-    let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    let file =
+        OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
     if file.metadata()?.len() < size_of::<Slip>() as u64 {
         // Written, not just extended, so that a full disk is an error here and not a fault later.
         (&file).write_all(&[0; size_of::<Slip>()])?;
     }
-    let (size, access) = (size_of::<Slip>().try_into().expect("it has fields"), ProtFlags::PROT_READ | ProtFlags::PROT_WRITE);
+    let (size, access) =
+        (size_of::<Slip>().try_into().expect("it has fields"), ProtFlags::PROT_READ | ProtFlags::PROT_WRITE);
     // SAFETY: the file is long enough, a page is aligned enough, and any bits make a `Slip`.
     Ok(unsafe { mmap(None, size, access, MapFlags::MAP_SHARED, &file, 0)?.cast().as_ref() })
 }
