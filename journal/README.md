@@ -19,6 +19,8 @@ One file for each decision: the problem, the options with their figures, the cho
 **Room**
 - [One steward for each site](one-steward-for-each-site.md)
 - [Moving without a stampede](moving-without-a-stampede.md)
+- [When the only link overflows](when-the-only-link-overflows.md)
+- [Admitted calls come first](admitted-calls-come-first.md)
 - [How much is admitted](how-much-is-admitted.md)
 - [Room for callers away from home](room-for-callers-away-from-home.md)
 

@@ -34,3 +34,13 @@ calls that need a ledger which is over half full, and after a site's only stewar
 **Tickets are sealed, not signed.** The design asked for a signature. When an edge dies, 40,000 tickets reach a few standbys in the same
 few milliseconds, and at some tens of microseconds each they would stall media for longer than the failure did. A keyed hash under a
 secret that the fleet shares takes about a microsecond. The price is that any relay can write a ticket; any relay could already claim room.
+
+## A steward that is wrong about being alone
+
+An isolated relay makes itself steward and writes that every link is down. Both rows then grew by one edition a second, so when it came
+back its own had the same number as the true one, or a higher. It applied the true steward's differences to its false row and stayed wrong
+for seconds (sweep seed 14808), or the true steward fetched the false row as news. A steward that could send but not hear told the whole world.
+
+Editions now end in their author's number, so two stewards never write the same one. A steward outbids a mate's idea of their own site's row
+instead of taking it. And one whose mates are all silent publishes nothing until it has heard *someone* since its last trunk fell silent.
+Keeping such a relay out of office would have been simpler, but then the survivor of a lone site of two could admit no calls.

@@ -40,3 +40,25 @@ first dead relay had stayed where they fled, and everyone's new standby was the 
 
 A site's ledger assumes that its callers are spread evenly, so staying put, which had looked like the careful choice, was spending the
 slack that the next failure needed. (The last row also stopped gateways from blaming links for a queue at their own way out.)
+
+## Parity that kept the link full
+
+**The problem.** Even with their video gone, a dark site's callers overfilled thin links for as long as the site was dark. The ledger said
+that they fitted. Switching off parity on callers' trunks cleared five of seven such seeds, which named the cause: a moment's overflow
+is loss, each trunk answers loss with parity, and the parity is the next moment's overflow. Resends alone can't do that, since they
+only replace what was lost. And a trunk with one call is too thin to see a queue's ramp, so none of them backed off.
+
+A caller's trunk now sends no parity while its round trip is 40 ms above its recent least, or before it has seen any loss.
+With the first of these alone, on the 429 thin worlds of seeds 10000 to 11999:
+
+| | broke recovery | drops in links' queues |
+|---|---|---|
+| before | 13 | 70,615 |
+| after | 6 | 19,477 |
+
+**And the ledger was wrong too.** A caller that was denied room for its video held nothing, though it still sent audio and a trickle, so
+that room went to other callers' video. It now holds room for those. An edge also spares such a caller the second copies that a failure
+makes, and takes its video away when the round trip to it swells.
+
+**Audio first, but only from afar.** Making all video wait 400 ms on a thin link changed nothing in 15 seeds, because the callers
+still sent theirs. It helps when the caller holds back too, and that is free only where the move is heard anyway: beyond a round trip of 190 ms.
