@@ -70,11 +70,13 @@ impl Fleet {
         Identity::new(&secret(&self.root, relay))
     }
 
-    /// Starts `program` as one of the relays, with every setting at its default.
+    /// Starts `program` as one of the relays, with default settings but for one.
     pub fn start(&self, program: &Path, relay: RelayId) -> Result<Process> {
         let file = self.folder.path().join(format!("{}-{}.toml", relay.site.0, relay.index));
         let mut config = Config::new(self.directory.relay_name(relay), self.address(relay));
         (config.key_file, config.admin.listen) = (file.with_extension("key"), self.address(relay));
+        // A limit is found by going beyond it, which a relay would not let happen.
+        config.policy.most_busy = f64::INFINITY;
         secrets::write(&config.key_file, &secret(&self.root, relay))?;
         config.write(&file)?;
         Process::start(

@@ -5,8 +5,8 @@ use wire::Class;
 
 use crate::addresses::MAX_LANES;
 
-/// Callers' packets a second that keep one thread of each kind about half busy.
-const PER_LANE: f64 = 80_000.0;
+/// Callers' packets a second that keep one thread of each kind under half busy, beyond which a lane may refuse calls.
+const PER_LANE: f64 = 40_000.0;
 const PER_CROWD: f64 = 40_000.0;
 const PER_SWITCH: f64 = 100_000.0;
 

@@ -31,8 +31,8 @@ pub use self::offload::{Dispatch, Offloaded, Orders, Passage};
 pub use self::policy::{Policy, Protection, Steering};
 use self::signal::{Envelope, Local, Signal};
 use self::steward::{Sharing, Steward};
-pub use self::switch::Census;
 use self::switch::Switch;
+pub use self::switch::{BUSY_EVERY, Census};
 
 /// The pace of the chores that no failure waits for.
 const TICK: Span = Span::from_millis(100);
@@ -169,6 +169,12 @@ impl Relay {
     /// The next thing for the shell to act on or to log.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.switch.events.pop_front()
+    }
+
+    /// Takes the share of its time for which the shell has been busy with it in the last [`BUSY_EVERY`].
+    pub fn note_busy(&mut self, now: Instant, share: f64) {
+        self.switch.note_busy(now, share);
+        self.handle_signals(now);
     }
 
     /// Follows a new directory.
@@ -321,6 +327,7 @@ impl Relay {
             Local::Digest(editions) => {
                 self.sharing.on_digest(now, switch, from, &editions, self.steward.is_in_office())
             }
+            Local::Strained => switch.strain.note(now, from),
             Local::Row(row) if self.steward.overrules(now, switch, &row) => {}
             Local::Row(row) => self.sharing.on_row(now, switch, &row),
             Local::Need { far, need, is_short } => switch.on_need(now, from, far, need, is_short),

@@ -113,6 +113,7 @@ pub enum Notice {
     Steward { in_office: bool },
     Rerouted { calls: u64 },
     Resumed { calls: u64 },
+    Strained { busy_percent: u8 },
     Draining,
 }
 
@@ -128,6 +129,7 @@ impl fmt::Display for Notice {
             Self::Steward { in_office: false } => f.write_str("is no longer its site's steward"),
             Self::Rerouted { calls } => write!(f, "moved {calls} callers to another path"),
             Self::Resumed { calls } => write!(f, "took over {calls} callers from another edge"),
+            Self::Strained { busy_percent } => write!(f, "takes no new calls, being {busy_percent}% busy"),
             Self::Draining => f.write_str("is draining"),
         }
     }

@@ -20,6 +20,8 @@ pub struct Policy {
     pub long_hop_cost_ms: f64,
     /// Whether a long hop sends each call to two far gateways by turns, so that losing one leaves no gap.
     pub braid: bool,
+    /// New calls are refused when a lane would be busy for more than this share of its time after a mate's death.
+    pub most_busy: f64,
     /// For a scenario's callers: store each control message, instead of only those that get no receipt.
     pub always_store: bool,
 }
@@ -57,6 +59,7 @@ impl Default for Policy {
             margin_ms: None,
             long_hop_cost_ms: 20.0,
             braid: true,
+            most_busy: 0.9,
             always_store: false,
         }
     }

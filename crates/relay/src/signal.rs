@@ -73,6 +73,8 @@ pub(crate) enum Local {
     Tight(BTreeSet<Resource>),
     /// Gateway to the other gateways of the link to `far`. One that `is_short` wants to hear their needs too.
     Need { far: SiteId, need: Rate, is_short: bool },
+    /// Any relay to steward: "I have no processor time for more calls."
+    Strained,
 }
 
 impl Envelope {

@@ -4,6 +4,7 @@
 //! two batches of datagrams; whatever it has to tell goes into a queue that it never waits for.
 
 mod beat;
+mod busy;
 mod lane;
 mod stalls;
 mod worker;

@@ -9,6 +9,7 @@ use wire::{Instant, Span};
 
 use super::Order;
 use super::beat::Beat;
+use super::busy::{Busy, thread_time};
 use super::lane::{Buffers, Lane};
 use super::stalls::Stalls;
 use crate::clock::Clock;
@@ -31,7 +32,7 @@ impl Worker {
         let mut waiter =
             Waiter::new([bell.as_fd()].into_iter().chain(sockets.iter().map(|socket| socket.as_fd())));
         let mut buffers = Buffers::default();
-        let (mut beat, mut stalls) = (Beat::default(), Stalls::default());
+        let (mut beat, mut stalls, mut busy) = (Beat::default(), Stalls::default(), Busy::default());
         loop {
             let began = clock.now();
             let received = self.lanes.iter_mut().map(|(lane, _)| lane.turn(&mut buffers)).sum();
@@ -39,7 +40,7 @@ impl Worker {
             let worked = clock.now();
             stalls.note("working", began, worked);
             let due = match beat.next(began, received) {
-                _ if has_orders => continue,
+                _ if has_orders => worked,
                 Some(next) => {
                     let due = self.earliest(Relay::firm_deadline).min(next).max(worked);
                     std::thread::sleep((due - worked).into());
@@ -54,7 +55,12 @@ impl Worker {
                     due
                 }
             };
-            stalls.note("waking", due, clock.now());
+            let woke = clock.now();
+            stalls.note("waking", due, woke);
+            let slept = if due > worked { woke - worked } else { Span::ZERO };
+            if let Some(share) = busy.note(woke, slept, thread_time) {
+                self.lanes.iter_mut().for_each(|(lane, _)| lane.relay.note_busy(woke, share));
+            }
         }
     }
 

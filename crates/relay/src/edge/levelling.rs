@@ -62,8 +62,9 @@ pub(super) struct Seat {
 /// Whether this edge has no room for another caller, whatever room its site has.
 pub(super) fn is_crowded(cx: &Context) -> bool {
     let is_brimming = cx.switch.neighbours.burdens.sending() > cx.switch.egress.rate().scaled(BRIMMING);
+    let is_strained = cx.switch.strain.is_on(cx.now, cx.switch.me);
     cx.switch.policy.steering == Steering::Reserved
-        && (is_brimming || cx.desk.seats.staying() >= cx.switch.tariff.each)
+        && (is_brimming || is_strained || cx.desk.seats.staying() >= cx.switch.tariff.each)
 }
 
 fn is_ready(cx: &Context, mate: RelayId) -> bool {

@@ -50,12 +50,13 @@ impl Precedence {
         &mut self,
         now: Instant,
         ask: &Ask,
-        short: Vec<Shortage>,
+        mut short: Vec<Shortage>,
         books: &Books,
         switch: &Switch,
     ) -> Turn {
         match (ask.claimant, short.is_empty()) {
             (Claimant::New, true) => return self.turn_of_newcomer(now, ask, books, switch),
+            (Claimant::Settled, true) => short.extend(moves_onto_strain(now, ask, switch)),
             (Claimant::Stranded, true) => self.turmoil_until = now + TURMOIL,
             (Claimant::Stranded, false) => {
                 self.wanted.extend(short.iter().map(|shortage| (shortage.resource, now + WAITING_LIST)));
@@ -78,6 +79,7 @@ impl Precedence {
         let is_taken = |own: Resource| {
             self.wanted.get(&own).is_some_and(|&until| now < until)
                 || matches!(own, Resource::Link(from, to) if switch.table.said(from, to).load() > FULL)
+                || matches!(own, Resource::Link(_, to) if switch.is_strained_towards(now, to))
         };
         let taken = used.iter().filter(|&&(_, own)| is_taken(own));
         let short: Vec<_> = taken.map(|&(resource, _)| Shortage { resource, role: Role::Primary }).collect();
@@ -95,4 +97,12 @@ impl Precedence {
             () => Turn::Now,
         }
     }
+}
+
+/// A call that is well where it is may not move to gateways that have no processor time for it.
+fn moves_onto_strain(now: Instant, ask: &Ask, switch: &Switch) -> Option<Shortage> {
+    let (from, to) = ask.route.primary.links().find(|&(from, _)| from == switch.me.site)?;
+    let is_new = ask.held.is_none_or(|held| held.primary.links().all(|link| link != (from, to)));
+    let shortage = Shortage { resource: Resource::Link(from, to), role: Role::Primary };
+    (is_new && switch.is_strained_towards(now, to)).then_some(shortage)
 }

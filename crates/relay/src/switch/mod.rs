@@ -6,6 +6,7 @@
 //! - `pacing`, `gate`, `shares`: the way onto a link, which no burst can overfill
 //! - `detour`: the way round a link that can't
 //! - `silence`: what happens when a neighbour goes silent
+//! - `strain`: running short of processor time
 //! - `parting`: seeing off relays that have left the directory
 //! - `triage`: who goes without when a link has lost capacity, and there is no way round
 //! - `egress`: who goes first when this relay's own way out is full
@@ -25,6 +26,7 @@ mod parting;
 mod repeats;
 mod shares;
 mod silence;
+mod strain;
 mod triage;
 
 use std::collections::VecDeque;
@@ -45,6 +47,8 @@ pub(crate) use self::neighbours::{Neighbours, Tier};
 pub(crate) use self::pace::Pace;
 use self::parting::Parting;
 use self::silence::Backlog;
+pub use self::strain::BUSY_EVERY;
+use self::strain::Strain;
 use crate::signal::{Envelope, Signal};
 use crate::{Counters, Event, Notice, Policy};
 
@@ -87,6 +91,7 @@ pub(crate) struct Switch {
     pub egress: Egress,
     /// That of this site.
     pub tariff: SiteTariff,
+    pub strain: Strain,
     backlog: Backlog,
     /// The links at whose gates frames wait.
     paced: Vec<SiteId>,
@@ -128,6 +133,7 @@ impl Switch {
             last_media: now,
             egress: Egress::default(),
             tariff: SiteTariff::default(),
+            strain: Strain::default(),
             backlog: Backlog::default(),
             paced: Vec::new(),
             parting: Parting::default(),

@@ -6,6 +6,7 @@ mod reflection;
 mod reloads;
 mod restarts;
 mod room;
+mod strain;
 mod tokens;
 
 use siege::{Handle, World, directory};

@@ -1,0 +1,55 @@
+//! How much of the time that it could have had a lane's thread has used.
+//!
+//! That is its processor time, over the same plus the time that it slept. Waiting for a core counts as
+//! neither, so a noisy machine does not make a lightly loaded lane look busy, and one that is too starved ever
+//! to sleep looks full.
+
+use nix::time::{ClockId, clock_gettime};
+use relay::BUSY_EVERY;
+use wire::{Instant, Span};
+
+#[derive(Default)]
+pub(super) struct Busy {
+    since: Instant,
+    used_before: Span,
+    slept: Span,
+}
+
+impl Busy {
+    /// Counts a sleep that has ended `now`, and gives the share when a reading is due.
+    pub fn note(&mut self, now: Instant, slept: Span, used: impl FnOnce() -> Span) -> Option<f64> {
+        self.slept += slept;
+        if now < self.since + BUSY_EVERY {
+            return None;
+        }
+        let total = used();
+        let (used, slept) = (total - self.used_before, self.slept);
+        *self = Self { since: now, used_before: total, slept: Span::ZERO };
+        Some(used.0 as f64 / (used + slept).0.max(1) as f64)
+    }
+}
+
+/// The processor time that this thread has used so far.
+pub(super) fn thread_time() -> Span {
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID)
+        .map_or(Span::ZERO, |time| std::time::Duration::from(time).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn waiting_for_a_core_is_not_work_but_leaves_less_time_for_it() {
+        let (mut busy, mut now, mut total) = (Busy::default(), Instant(0), Span::ZERO);
+        let mut after = |used, waited, slept| {
+            now += Span::from_millis(used + waited + slept);
+            total += Span::from_millis(used);
+            busy.note(now, Span::from_millis(slept), || total)
+        };
+        assert_eq!(after(10, 0, 90), None);
+        assert_eq!(after(15, 0, 135), Some(0.1));
+        assert_eq!(after(25, 150, 100), Some(0.2));
+        assert_eq!(after(25, 225, 0), Some(1.0));
+    }
+}

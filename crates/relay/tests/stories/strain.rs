@@ -1,0 +1,48 @@
+//! A relay that is short of processor time turns new calls away, and keeps those that it has.
+
+use meshline_relay::BUSY_EVERY;
+use siege::{World, relay};
+use wire::{Class, RelayId};
+
+use crate::three_sites;
+
+const THROUGH_PARIS: Option<usize> = Some(3);
+const DIRECT: Option<usize> = Some(2);
+const REFUSED: Option<usize> = None;
+
+/// The sites on the path of a call from London to Madrid, placed after so many `readings` from `relays`.
+/// The last of those goes on being given.
+fn path(world: &mut World, relays: &[RelayId], readings: &[f64]) -> Option<usize> {
+    let read = |world: &mut World, busy| {
+        let now = world.now;
+        relays.iter().for_each(|&id| world.relay(id).note_busy(now, busy));
+        world.run(BUSY_EVERY);
+    };
+    readings.iter().for_each(|&busy| read(world, busy));
+    let [a, _] = world.mint(Class::Audio, [0, 2]).map(|it| world.join(&it, Class::Audio));
+    (0..12).for_each(|_| read(world, readings[readings.len() - 1]));
+    let sites = world.phone(a).placement.as_ref().map(|placement| placement.path.len());
+    assert_eq!(world.phone(a).is_refused, sites.is_none());
+    sites
+}
+
+#[test]
+fn edges_and_gateways_keep_time_for_the_calls_of_a_mate_that_may_die() {
+    for (site, when_strained) in [(0, REFUSED), (1, DIRECT), (2, REFUSED)] {
+        let (mut world, both) = (three_sites(100.0), [relay(site, 0), relay(site, 1)]);
+        let first = world.call(Class::Audio, [0, 2]);
+        assert_eq!(path(&mut world, &both, &[0.5; 4]), THROUGH_PARIS);
+        assert_eq!(path(&mut world, &both, &[0.6; 4]), when_strained);
+        assert_eq!(path(&mut world, &both, &[0.3; 12]), THROUGH_PARIS);
+        assert_eq!(world.lost(first), 0);
+    }
+}
+
+#[test]
+fn neither_a_burst_nor_one_busy_gateway_closes_a_site() {
+    assert_eq!(
+        path(&mut three_sites(100.0), &[relay(0, 0), relay(0, 1)], &[1.0, 1.0, 1.0, 0.1]),
+        THROUGH_PARIS
+    );
+    assert_eq!(path(&mut three_sites(100.0), &[relay(1, 0)], &[1.0; 8]), THROUGH_PARIS);
+}
