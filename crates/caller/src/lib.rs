@@ -325,6 +325,8 @@ impl Caller {
         if pass.way == Way::In {
             self.parcels.prefetch(pass);
             pass.fetch_ends(&self.events, 1);
+        } else {
+            self.control.prefetch(pass);
         }
     }
 

@@ -11,6 +11,7 @@ mod meeting;
 mod observe;
 mod offload;
 mod policy;
+mod prefetch;
 mod signal;
 mod status;
 mod steward;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 
 pub use routing::Standing;
 use trunk::{Endpoint, Health, Parcels, Peer};
+use wire::prefetch::in_batches;
 use wire::{Directory, Identity, Instant, Outbox, RelayId, Secret, Span, mail};
 
 use self::edge::Edge;
@@ -103,6 +105,20 @@ impl Relay {
         }
     }
 
+    /// Takes datagrams that have come together, which at a busy edge is much quicker than one by one.
+    pub fn handle_datagrams<'a>(
+        &mut self,
+        now: Instant,
+        datagrams: impl Iterator<Item = (SocketAddr, &'a mut [u8])>,
+    ) {
+        in_batches(datagrams, |batch| {
+            if !self.switch.ports.is_empty() {
+                self.switch.prefetch_senders(&self.edge, batch.iter().map(|(_, datagram)| &**datagram));
+            }
+            batch.iter_mut().for_each(|(from, datagram)| self.handle_datagram(now, *from, datagram));
+        });
+    }
+
     /// Takes one datagram. It is decrypted in place.
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
         let was_absent = now >= self.switch.endpoint().last_heard() + ABSENCE;
@@ -112,12 +128,18 @@ impl Relay {
             self.steward.start_over(now, &self.switch);
         }
         self.handle_trunk_events(now);
-        for (born, parcel) in self.parcels.iter() {
-            match peer {
-                Some(Peer::Relay(via)) => self.switch.receive(now, via, born, parcel),
-                Some(Peer::Access(id)) => self.edge.on_parcel(now, &mut self.switch, id, born, parcel),
-                None => {}
+        let Self { parcels, switch, edge, .. } = self;
+        match peer {
+            Some(Peer::Relay(via)) => in_batches(parcels.iter(), |batch| {
+                if !switch.ports.is_empty() {
+                    switch.prefetch_receivers(batch.iter().map(|&(_, frame)| frame));
+                }
+                batch.iter().for_each(|&(born, frame)| switch.receive(now, via, born, frame));
+            }),
+            Some(Peer::Access(id)) => {
+                parcels.iter().for_each(|(born, parcel)| edge.on_parcel(now, switch, id, born, parcel))
             }
+            None => {}
         }
         self.handle_signals(now);
     }

@@ -135,6 +135,15 @@ impl Header {
         &buffer[..len]
     }
 
+    /// The caller that a frame is for, if it has at most one more link to cross. Nothing else of it is checked.
+    pub fn peek_caller(frame: &[u8]) -> Option<Leg> {
+        let (&[flags, lengths], rest) =
+            frame.split_first_chunk().filter(|([_, lengths], _)| lengths & 7 <= 2)?;
+        let party = *[Party::A, Party::B].get(usize::from(flags >> 2 & 3))?;
+        let call = rest.get(usize::from((lengths & 7) + (lengths >> 4 & 7))..)?.first_chunk()?;
+        Some(Leg { call: CallId(u64::from_be_bytes(*call)), party })
+    }
+
     /// Splits a frame into its header and its body.
     pub fn decode(frame: &[u8]) -> Result<(Self, &[u8]), Malformed> {
         let mut rest = frame;

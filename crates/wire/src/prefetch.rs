@@ -64,8 +64,13 @@ impl Pass {
         self.fetch_end(if back.is_empty() { front } else { back }, more);
     }
 
+    /// Whether this is the pass that asks for what it is given.
+    pub fn is_here(self) -> bool {
+        self.pointers == 0
+    }
+
     fn lines(self, start: usize, bytes: usize) {
-        if self.pointers == 0 {
+        if self.is_here() {
             (start / CACHE_LINE..(start + bytes).div_ceil(CACHE_LINE))
                 .for_each(|line| hint(line * CACHE_LINE));
         }

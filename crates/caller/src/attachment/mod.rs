@@ -99,7 +99,7 @@ impl Attachment {
         if let Some(at) = self.edge
             && let Some(pass) = pass.follow(&self.edges[at].session)
         {
-            self.trunks.prefetch_trunk(pass, self.session(at).id);
+            self.trunks.prefetch_trunk(pass, self.session(at).id.slot());
         }
     }
 

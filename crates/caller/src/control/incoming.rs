@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use wire::access::Refusal;
+use wire::prefetch::Pass;
 
 use super::letter::{Cursor, Letter, LineId, Receipt, Role};
 use super::outgoing::WINDOW_LETTERS;
@@ -209,6 +210,10 @@ impl Incoming {
     /// The refusal that the other party left on, if it did.
     pub fn refusal(&self) -> Option<Refusal> {
         self.lines.iter().find_map(|line| line.refusal)
+    }
+
+    pub fn prefetch(&self, pass: Pass) {
+        self.lines.iter().for_each(|line| pass.fetch(line));
     }
 
     /// Whether all that was read has been dealt with and saved.

@@ -13,6 +13,7 @@ mod post;
 mod storing;
 
 use wire::access::{Refusal, Ticket};
+use wire::prefetch::Pass;
 use wire::mail::Reply;
 use wire::{Instant, Span};
 
@@ -245,6 +246,10 @@ impl Control {
 
     pub fn deadline(&self) -> Instant {
         self.due
+    }
+
+    pub fn prefetch(&self, pass: Pass) {
+        self.incoming.prefetch(pass);
     }
 
     /// Sends whatever is due. It is called only while there is an edge to send through.

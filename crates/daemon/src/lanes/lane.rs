@@ -79,11 +79,11 @@ impl Lane {
             self.socket.receive(inbox);
             // Read afterwards: nothing may seem to have arrived before it did.
             let arrived = clock.now();
-            for (from, datagram) in inbox.datagrams() {
+            let datagrams = inbox.datagrams().inspect(|(_, datagram)| {
                 received += 1;
                 self.traffic.received_bytes += datagram.len() as u64;
-                self.relay.handle_datagram(arrived, from, datagram);
-            }
+            });
+            self.relay.handle_datagrams(arrived, datagrams);
             now = clock.now();
             let caught_up = !inbox.is_full() && now - asked < STALE_AFTER;
             if caught_up {

@@ -31,6 +31,7 @@ use routing::{Ask, Change, Holdings, Shortage};
 use rustc_hash::FxHashMap;
 use trunk::AccessId;
 use wire::access::Down;
+use wire::prefetch::Pass;
 use wire::{CallId, Instant, Issuer, Leg, Party, PublicKey, Secret, Span, mail, mix};
 
 use self::admission::Shortages;
@@ -240,6 +241,17 @@ impl Edge {
                 self.alarms.push(Reverse((now, guest.id)));
             }
         }
+    }
+
+    pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
+        let guest = self.guests.get(slot)?;
+        pass.follow(guest)?.fetch(guest.as_ref()?.host.as_deref()?);
+        Some(())
+    }
+
+    /// The leg of the caller in `slot`, if this is its edge.
+    pub fn leg_at(&self, slot: usize) -> Option<Leg> {
+        Some(self.guests.get(slot)?.as_ref()?.host.as_ref()?.pass.leg)
     }
 
     pub fn deadline(&self) -> Instant {

@@ -20,7 +20,7 @@ use rustc_hash::FxSeededState;
 use table::Table;
 use timers::Timers;
 use trunk::Trunk;
-use wire::prefetch::Pass;
+use wire::prefetch::{Pass, Way};
 use wire::{Directory, Identity, Instant, MAX_PARCEL, Outbox, PublicKey, RelayId, Secret, Span};
 
 use crate::session::{Session, Shared, Side, WIDEST_MARGIN};
@@ -33,7 +33,7 @@ type BySession<T> = HashMap<u32, T, FxSeededState>;
 const BURST_BITS: u64 = 500_000;
 
 /// The one source of randomness.
-struct Dice(ChaCha20Rng);
+struct Dice(Box<ChaCha20Rng>);
 
 impl Dice {
     fn bytes<const N: usize>(&mut self) -> [u8; N] {
@@ -116,7 +116,7 @@ impl Endpoint {
 
     /// The endpoint of a caller. The `seed` must be secret, and new at each start.
     pub fn for_caller(now: Instant, settings: Settings, seed: [u8; 32]) -> Self {
-        let mut dice = Dice(ChaCha20Rng::from_seed(seed));
+        let mut dice = Dice(Box::new(ChaCha20Rng::from_seed(seed)));
         let hasher = FxSeededState::with_seed(u64::from_le_bytes(dice.bytes()) as usize);
         Self {
             relay: None,
@@ -331,12 +331,22 @@ impl Endpoint {
     pub fn prefetch(&self, pass: Pass) {
         self.timers.prefetch(pass);
         self.shared.prefetch(pass);
-        pass.fetch_end(&self.ready, 1);
+        match pass.way {
+            // A map does not say where it lies, but the processor does not wait for what nothing needs.
+            Way::In if pass.is_here() => _ = std::hint::black_box(self.sessions.values().next().copied()),
+            Way::In => {}
+            Way::Out => pass.fetch_end(&self.ready, 1),
+        }
     }
 
-    /// Asks for the memory that the next packet on one trunk will need. It lies up to four pointers away.
-    pub fn prefetch_trunk(&self, pass: Pass, id: AccessId) {
-        self.trunks.prefetch(pass, id.slot());
+    /// Asks for the memory that the next packet on the trunk in `slot` will need. It lies up to four pointers away.
+    pub fn prefetch_trunk(&self, pass: Pass, slot: usize) {
+        self.trunks.prefetch(pass, slot);
+    }
+
+    /// The [slot](AccessId::slot) of the trunk that `datagram` claims to be of.
+    pub fn slot_of(&self, datagram: &[u8]) -> Option<usize> {
+        self.sessions.get(&crate::session_of(datagram)?).map(|&slot| slot as usize)
     }
 
     /// Totals since the start.

@@ -1,0 +1,46 @@
+//! Asking for the memory of the callers that the next few datagrams or frames concern. See [`wire::prefetch`].
+
+use wire::prefetch::{BATCH, Pass, Way};
+use wire::{Header, Leg};
+
+use crate::edge::Edge;
+use crate::switch::Switch;
+
+/// From a table to a trunk, its outflow, and that one's queues.
+const DEPTH: u8 = 4;
+
+/// The slots of a batch's callers.
+type Slots = [Option<usize>; BATCH];
+
+fn slots<T>(batch: impl IntoIterator<Item = T>, slot_of: impl Fn(T) -> Option<usize>) -> Slots {
+    let mut slots = [None; BATCH];
+    slots.iter_mut().zip(batch).for_each(|(slot, item)| *slot = slot_of(item));
+    slots
+}
+
+impl Switch {
+    /// For the callers that these `datagrams` are from, and for the other parties of theirs that are here too.
+    pub fn prefetch_senders<'a>(&self, edge: &Edge, datagrams: impl Iterator<Item = &'a [u8]>) {
+        let endpoint = &self.neighbours.endpoint;
+        let senders = slots(datagrams, |datagram| endpoint.slot_of(datagram));
+        for pass in Pass::all(Way::In, DEPTH) {
+            for &slot in senders.iter().flatten() {
+                endpoint.prefetch_trunk(pass, slot);
+                edge.prefetch(pass, slot);
+            }
+        }
+        self.prefetch_ports(senders.map(|slot| edge.leg_at(slot?).map(Leg::other)));
+    }
+
+    /// For the callers here that these `frames` are for.
+    pub fn prefetch_receivers<'a>(&self, frames: impl Iterator<Item = &'a [u8]>) {
+        self.prefetch_ports(frames.map(Header::peek_caller));
+    }
+
+    fn prefetch_ports(&self, legs: impl IntoIterator<Item = Option<Leg>>) {
+        let receivers = slots(legs, |leg| Some(self.ports.get(&leg?)?.id.slot()));
+        for pass in Pass::all(Way::Out, DEPTH) {
+            receivers.iter().flatten().for_each(|&slot| self.neighbours.endpoint.prefetch_trunk(pass, slot));
+        }
+    }
+}
