@@ -10,6 +10,9 @@ const PER_LANE: f64 = 40_000.0;
 const PER_CROWD: f64 = 40_000.0;
 const PER_SWITCH: f64 = 100_000.0;
 
+/// In a large run one relay may inherit all the transit at once, and a replay of three times as much on top.
+const PER_TRANSIT_LANE: f64 = 150_000.0;
+
 /// Up to this many packets a second, each caller has its own address and costs its edge what a real one
 /// would. Beyond it, one kernel can't carry them one by one, and a crowd's callers share an address.
 const MOST_UNSHARED: f64 = 600_000.0;
@@ -43,7 +46,8 @@ impl Sizing {
         // Callers cost about as much as the relays that serve them, and the wires between far less.
         let threads =
             |load: f64, each: f64, most: usize| ((load / each).ceil() as usize).clamp(1, most.max(1));
-        let lanes = threads(busiest_edge, PER_LANE, (cores / 8).min(MAX_LANES.into())) as u8;
+        let as_transit = if total > MOST_UNSHARED { threads(total, PER_TRANSIT_LANE, cores / 4) } else { 1 };
+        let lanes = threads(busiest_edge, PER_LANE, cores / 4).max(as_transit).min(MAX_LANES.into()) as u8;
         let lanes = world.lanes.unwrap_or(lanes);
         let crowds = threads(total, PER_CROWD, cores / 2);
         Self {
