@@ -15,6 +15,7 @@ mod demo;
 mod director;
 mod hosts;
 mod load;
+mod memory;
 mod net;
 mod run;
 mod sizing;

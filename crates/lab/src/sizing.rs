@@ -5,17 +5,23 @@ use wire::Class;
 
 use crate::addresses::MAX_LANES;
 
-/// Callers' packets a second that keep one thread of each kind under half busy, beyond which a lane may refuse calls.
-const PER_LANE: f64 = 40_000.0;
+/// Callers' packets a second that keep one thread of each kind about half busy; or a lane nearly full, when
+/// it has its share of a dead mate's. With any more it would refuse calls.
+const PER_LANE: f64 = 80_000.0;
 const PER_CROWD: f64 = 40_000.0;
 const PER_SWITCH: f64 = 100_000.0;
 
 /// In a large run one relay may inherit all the transit at once, and a replay of three times as much on top.
-const PER_TRANSIT_LANE: f64 = 150_000.0;
+const PER_TRANSIT_LANE: f64 = 220_000.0;
 
 /// Up to this many packets a second, each caller has its own address and costs its edge what a real one
 /// would. Beyond it, one kernel can't carry them one by one, and a crowd's callers share an address.
 const MOST_UNSHARED: f64 = 600_000.0;
+
+/// What a call takes in the lab and its relays together, with room for a failure; and the least that a
+/// machine has for each core.
+const MEMORY_PER_CALL: usize = 256 << 10;
+const MEMORY_PER_CORE: usize = 256 << 20;
 
 /// The sides of the grid of draws from which each site's share of a group is estimated.
 const DRAWS: u32 = 32;
@@ -26,6 +32,8 @@ pub struct Sizing {
     pub switches_per_lane: usize,
     pub crowds: usize,
     pub shared_addresses: bool,
+    /// The bytes that its calls will take.
+    pub memory: usize,
 }
 
 impl Sizing {
@@ -40,7 +48,7 @@ impl Sizing {
             }
         }
         let total: f64 = by_site.iter().sum();
-        let busiest_edge = by_site.iter().zip(&world.sites).map(|(load, site)| load / f64::from(site.relays));
+        let busiest_edge = by_site.iter().zip(&world.sites).map(|(load, site)| load / f64::from(site.relays.max(2) - 1));
         let busiest_edge = busiest_edge.fold(0.0, f64::max);
 
         // Callers cost about as much as the relays that serve them, and the wires between far less.
@@ -49,13 +57,15 @@ impl Sizing {
         let as_transit = if total > MOST_UNSHARED { threads(total, PER_TRANSIT_LANE, cores / 4) } else { 1 };
         let lanes = threads(busiest_edge, PER_LANE, cores / 4).max(as_transit).min(MAX_LANES.into()) as u8;
         let lanes = world.lanes.unwrap_or(lanes);
-        let crowds = threads(total, PER_CROWD, cores / 2);
+        let crowds = threads(total, PER_CROWD, cores * 9 / 16);
+        let calls: usize = scenario.groups.iter().map(|group| group.count as usize).sum();
         Self {
             lanes,
             switches_per_lane: threads(total, PER_SWITCH, cores / 8).div_ceil(lanes.into()),
             // The same number for each lane, if there are enough to go round.
             crowds: if crowds > lanes.into() { crowds - crowds % usize::from(lanes) } else { crowds },
             shared_addresses: total > MOST_UNSHARED,
+            memory: (calls * MEMORY_PER_CALL).min(cores * MEMORY_PER_CORE),
         }
     }
 }

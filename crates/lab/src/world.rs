@@ -63,6 +63,8 @@ impl World {
         let world = Self::plan(scenario, options)?;
         let (scenario, network) = (&world.scenario, &world.network);
 
+        crate::memory::break_in(world.sizing.memory);
+
         let mut switches = Threads::new();
         for lane in (0..world.sizing.lanes).flat_map(|lane| vec![lane; world.sizing.switches_per_lane]) {
             let switch = Switch::bind(network.clone(), lane).context("opening the emulator's socket")?;
