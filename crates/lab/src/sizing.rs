@@ -48,7 +48,8 @@ impl Sizing {
             }
         }
         let total: f64 = by_site.iter().sum();
-        let busiest_edge = by_site.iter().zip(&world.sites).map(|(load, site)| load / f64::from(site.relays.max(2) - 1));
+        let busiest_edge =
+            by_site.iter().zip(&world.sites).map(|(load, site)| load / f64::from(site.relays.max(2) - 1));
         let busiest_edge = busiest_edge.fold(0.0, f64::max);
 
         // Callers cost about as much as the relays that serve them, and the wires between far less.

@@ -13,8 +13,8 @@ mod post;
 mod storing;
 
 use wire::access::{Refusal, Ticket};
-use wire::prefetch::Pass;
 use wire::mail::Reply;
+use wire::prefetch::Pass;
 use wire::{Instant, Span};
 
 pub use self::checkpoint::Checkpoint;

@@ -16,6 +16,10 @@ const ACK_ROOM: usize = MAX_DATAGRAM - FRAME - MAX_BUNDLE - 8 - 5;
 const CHALLENGE: usize = FRAME + 8;
 /// Bundles this near the longest of their batch are padded to it, so that one send can segment them all.
 const MOST_PADDING: usize = 40;
+/// A bundle of audio falls short by up to a packet. In a batch of so many, that much is worth padding: the kernel
+/// would otherwise take half of the relay's time, to save a twentieth of the bytes.
+const LONG_BATCH: usize = 4;
+const MOST_PADDING_IF_LONG: usize = 200;
 /// How often resends that wait for the budget are looked at again.
 const BUDGET_RETRY: Span = Span::from_millis(5);
 
@@ -25,7 +29,8 @@ enum Load {
     Nothing,
     Bundle {
         index: u32,
-        pad_to: usize,
+        /// It is padded to the first, unless that takes more than the second.
+        pad_to: (usize, usize),
     },
     /// It is in the shared scratch.
     Parity,
@@ -131,7 +136,8 @@ impl Session {
         let Some(outflow) = &mut self.outflow else { return };
         let flush = closing || now >= outflow.flushed + self.side.bundling();
         let count = outflow.store.unsent().saturating_sub(usize::from(!flush));
-        let pad_to = if count > 1 && self.side.is_relay() { outflow.store.longest_unsent() } else { 0 };
+        let longest = if count > 1 && self.side.is_relay() { outflow.store.longest_unsent() } else { 0 };
+        let pad_to = (longest, if count < LONG_BATCH { MOST_PADDING } else { MOST_PADDING_IF_LONG });
         if flush && count > 0 {
             outflow.flushed = now;
         }
@@ -180,7 +186,7 @@ impl Session {
             shared.note_repair(usize::from(bundle.len) + FRAME);
             outflow.lost.pop_front();
             shared.counters.resent += 1;
-            self.emit(now, Load::Bundle { index, pad_to: 0 }, true, out, shared);
+            self.emit(now, Load::Bundle { index, pad_to: (0, 0) }, true, out, shared);
         }
     }
 
@@ -248,14 +254,13 @@ impl Session {
         let (purpose, cargo, parts, padding, bundle) = match load {
             Load::Nothing => (bare, Cargo::Nothing, [&[][..]; 2], 0, None),
             Load::Parity => (Purpose::Traffic, Cargo::Parity, [&shared.scratch[..], &[]], 0, None),
-            Load::Bundle { index, pad_to } => {
+            Load::Bundle { index, pad_to: (pad_to, most) } => {
                 let store = &self.outflow.as_ref().expect("a bundle comes from the outflow").store;
                 let bundle = store.get(index).expect("a bundle is stored while it is sent");
                 let purpose = if bundle.only_link_state { Purpose::LinkState } else { Purpose::Traffic };
                 let cargo =
                     Cargo::Bundle { back: number - bundle.number, covered: bundle.covered_until.is_some() };
-                let padding =
-                    pad_to.checked_sub(bundle.len.into()).filter(|&padding| padding <= MOST_PADDING);
+                let padding = pad_to.checked_sub(bundle.len.into()).filter(|&padding| padding <= most);
                 (purpose, cargo, store.bytes(bundle), padding.unwrap_or(0), Some(index))
             }
         };
