@@ -223,6 +223,7 @@ impl Guest {
             self.overheard = host.contact.peer.map(Box::new);
             let held = host.claimed.filter(|_| ending != "vanished" && !self.is_offloaded());
             host.end(cx, ending);
+            host.brief_successor(cx);
             if let Some(route) = held {
                 cx.desk.holdings.hand_over(self.pass.leg, self.pass.class, route);
             }

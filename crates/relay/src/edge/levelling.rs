@@ -12,6 +12,7 @@ use wire::{EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span};
 
 use super::{Context, Host};
 use crate::Steering;
+use crate::signal::Signal;
 use crate::switch::Tier;
 
 /// Edges that differ by less than this share of their room are level enough.
@@ -55,6 +56,7 @@ pub(super) struct Seat {
     leaving: Rate,
     since: Instant,
     asked: Option<Instant>,
+    sent_to: Option<RelayId>,
     /// It came when the edge was full already, so its video yields to that of the others.
     pub is_surplus: bool,
 }
@@ -86,6 +88,14 @@ impl Host {
             self.offer_a_move(cx);
         }
         cx.switch.tell_burden(cx.now, cx.desk.seats.staying());
+    }
+
+    /// The caller has left. Its ticket may be too old to say that the other party has just moved too, and the mate
+    /// that it was sent to may not be the standby, which would have heard. Neither edge would then know of the other.
+    pub fn brief_successor(&self, cx: &mut Context) {
+        if let Some((mate, peer)) = self.seat.sent_to.zip(self.contact.peer) {
+            cx.switch.tell(cx.now, mate, Signal::Hello(peer));
+        }
     }
 
     fn stream(&self, cx: &Context) -> Rate {
@@ -124,7 +134,7 @@ impl Host {
         if let Some(mate) = mate {
             // The mate must know how busy this edge is, or it might send the caller straight back.
             cx.switch.tell_burden(cx.now, cx.desk.seats.staying());
-            self.seat.asked = Some(cx.now);
+            (self.seat.asked, self.seat.sent_to) = (Some(cx.now), Some(mate));
             self.reseat(cx, self.seat.taken, moved);
             cx.switch.neighbours.burdens.note_sent(cx.now, mate, moved);
             cx.switch.tell_caller(cx.now, self.id, &Down::Prefer(mate));

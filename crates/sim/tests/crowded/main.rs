@@ -52,3 +52,9 @@ fn callers_are_not_sent_to_a_relay_that_is_empty_because_it_is_lossy() {
 fn calls_do_not_flee_a_link_for_three_lost_datagrams() {
     holds(include_str!("three-mishaps-on-a-young-trunk.toml"));
 }
+
+/// Each edge went on sending to the other party's last edge, which delivered as a standby until it died.
+#[test]
+fn edges_find_each_other_when_both_parties_are_moved_at_once() {
+    holds(include_str!("both-parties-move-at-once.toml"));
+}
