@@ -18,11 +18,14 @@ const REPAIR_DEPTH: Span = Span::from_millis(14);
 /// A frame that has waited this long is dropped, as the network's queue would have done.
 const LONGEST_WAIT: Span = Span::from_millis(100);
 
-/// Spare frames fill the way out only to this share, so that admitted ones soon get over a burst.
+/// Second copies fill the way out only to this share, so that admitted ones soon get over a burst.
 const SPARE_FILL: f64 = 0.92;
 
 /// So much of them may wait. A replay keeps the rest until there is room.
 const SPARE_QUEUE: Span = Span::from_millis(30);
+
+/// More may wait if they are being sent round a failure: they are not second copies, and have no other way.
+const RESCUED_QUEUE: Span = Span::from_millis(80);
 
 /// Frames that never wait can still fill the network's queue. Beyond this it counts as overfull,
 /// and acknowledgements may tell of it for the second span.
@@ -37,17 +40,21 @@ const DATAGRAM: usize = IP_UDP_OVERHEAD + 40;
 enum Rank {
     Video,
     Borrowed,
+    /// It has no room here, but is replayed or sent round in place of a frame that had.
+    Rescued,
     Spare,
     SpareVideo,
 }
 
 impl Rank {
     fn of(header: &Header) -> Option<Self> {
-        match (header.kind == Kind::Video, header.spare) {
-            (true, false) => Some(if header.borrowed { Self::Borrowed } else { Self::Video }),
-            (true, true) => Some(Self::SpareVideo),
-            (false, spare) => spare.then_some(Self::Spare),
-        }
+        let (audio, video) = match header {
+            Header { spare: false, borrowed: false, .. } => (None, Self::Video),
+            Header { spare: false, .. } => (None, Self::Borrowed),
+            Header { detours: 1.., .. } => (Some(Self::Borrowed), Self::Rescued),
+            Header { .. } => (Some(Self::Spare), Self::SpareVideo),
+        };
+        if header.kind == Kind::Video { Some(video) } else { audio }
     }
 }
 
@@ -80,7 +87,7 @@ pub(crate) struct Egress {
     share: Bucket,
     /// Bytes that the trunks were given and have yet to write out.
     handed: usize,
-    lines: [Line; 4],
+    lines: [Line; 5],
     overfull_until: Instant,
     /// Every byte so far.
     pub sent: u64,
@@ -98,7 +105,8 @@ impl Egress {
     /// Whether a frame may be sent. One that was admitted always may.
     pub fn fits(&self, header: &Header) -> bool {
         let ahead = |rank| self.lines[..=rank as usize].iter().map(|line| line.bytes as u64).sum::<u64>();
-        !header.spare || Rank::of(header).map_or(0, ahead) < self.rate.bytes_in(SPARE_QUEUE)
+        let queue = if header.detours > 0 { RESCUED_QUEUE } else { SPARE_QUEUE };
+        !header.spare || Rank::of(header).map_or(0, ahead) < self.rate.bytes_in(queue)
     }
 
     /// Whether more than it can carry has lately been put on it.
@@ -133,7 +141,7 @@ impl Egress {
     /// Sends the frames whose turn has come. Returns how many were dropped for waiting too long.
     pub(super) fn release(&mut self, now: Instant, endpoint: &mut Endpoint) -> u64 {
         let mut dropped = 0;
-        for rank in [Rank::Video, Rank::Borrowed, Rank::Spare, Rank::SpareVideo] {
+        for rank in [Rank::Video, Rank::Borrowed, Rank::Rescued, Rank::Spare, Rank::SpareVideo] {
             while self.lines[rank as usize].pop_if(|held| now - held.since > LONGEST_WAIT).is_some() {
                 dropped += 1;
             }
