@@ -141,8 +141,9 @@ impl Switch {
             }
             // If it is the far site that has died, its callers need the link to reach this one.
             Trust::Cut => {
+                let is_worth_trying = !frame.header.is_dispensable() || self.links[next.index()].lodgers == 0;
                 self.detour(now, frame, next)
-                    || (!frame.header.is_dispensable() && self.send_across(now, frame, next, true))
+                    || (is_worth_trying && self.send_across(now, frame, next, true))
             }
         }
     }

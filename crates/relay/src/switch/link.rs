@@ -61,6 +61,8 @@ pub(crate) struct Link {
     pub relief: Relief,
     /// As given to [`crate::Relay::note_offloaded`].
     pub offloaded: (Rate, f64),
+    /// How many of this relay's callers are from the far site, and so cross the link to reach it.
+    pub lodgers: u32,
     choice: Choice,
     doubted_since: Option<Instant>,
     resting_until: Instant,
