@@ -142,7 +142,8 @@ impl Host {
         before.streams(class).iter().for_each(|&class| cx.desk.holdings.release(class, &route));
         tenure.streams(class).iter().for_each(|&class| cx.desk.holdings.hold(leg, class, &route));
         if let Some(link) = cx.switch.links.get_mut(self.pass.homes[0].index()) {
-            link.lodgers = link.lodgers + u32::from(before == Tenure::Awaited) - u32::from(tenure == Tenure::Awaited);
+            link.lodgers =
+                link.lodgers + u32::from(before == Tenure::Awaited) - u32::from(tenure == Tenure::Awaited);
         }
         if let Some(port) = cx.switch.ports.get_mut(&leg) {
             port.is_thinned = tenure == Tenure::Denied;

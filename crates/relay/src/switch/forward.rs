@@ -142,8 +142,7 @@ impl Switch {
             // If it is the far site that has died, its callers need the link to reach this one.
             Trust::Cut => {
                 let is_worth_trying = !frame.header.is_dispensable() || self.links[next.index()].lodgers == 0;
-                self.detour(now, frame, next)
-                    || (is_worth_trying && self.send_across(now, frame, next, true))
+                self.detour(now, frame, next) || (is_worth_trying && self.send_across(now, frame, next, true))
             }
         }
     }

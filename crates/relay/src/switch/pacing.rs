@@ -82,8 +82,14 @@ impl Switch {
             self.put_on_link(now, waiting.frame(), next, !went_round);
         }
         let link = &mut self.links[next.index()];
-        if link.gate.is_swamped(now) {
-            link.far.ranked.iter().for_each(|&far| self.neighbours.endpoint.economise(now, Peer::Relay(far)));
+        if link.gate.is_short() {
+            // A young trunk sends parity against loss that it has yet to see, and that is the first to go.
+            for &far in &link.far.ranked {
+                if link.gate.is_swamped(now) || self.neighbours.quality(far).is_some_and(|it| it.loss == 0.0)
+                {
+                    self.neighbours.endpoint.economise(now, Peer::Relay(far));
+                }
+            }
         }
         if link.gate.is_short() && link.may_ask(now) {
             self.declare_need(now, next, true);
