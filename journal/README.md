@@ -22,6 +22,7 @@ One file for each decision: the problem, the options with their figures, the cho
 - [When the only link overflows](when-the-only-link-overflows.md)
 - [Admitted calls come first](admitted-calls-come-first.md)
 - [How much is admitted](how-much-is-admitted.md)
+- [Relays with room for only a few calls](small-relays.md)
 - [Room for callers away from home](room-for-callers-away-from-home.md)
 
 **Call control**

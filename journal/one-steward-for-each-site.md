@@ -29,7 +29,8 @@ took 188 ms at the median and 2.7 s at p99. No call was refused, and no admitted
 Copying the ledgers to an understudy would hide that wait, but a grant made in the last moment before a death would be missing from the
 copy, and that is just the moment of a surge. So a steward tells its mates only which ledgers are over half full, in the same breath as the
 grant that makes one so, and its successor gives out up to a quarter of any other at once (`relay/steward/legacy.rs`). The wait remains for
-calls that need a ledger which is over half full, and after a site's only steward restarts before anyone has stood in.
+calls that need a ledger which is over half full, and after a site's only steward restarts before anyone has stood in. With 200 calls of 5 s on four sites,
+and six relays crashed or drained in turn, set-up at p99 went from 2,443 to 398 ms (the same code, with this turned off and on).
 
 **Tickets are sealed, not signed.** The design asked for a signature. When an edge dies, 40,000 tickets reach a few standbys in the same
 few milliseconds, and at some tens of microseconds each they would stall media for longer than the failure did. A keyed hash under a

@@ -42,8 +42,8 @@ of 60 in which a site comes back behind a full link:
 Doubting every relay's trunk for good cleared those five, but adds up to 50 ms to the age on every hop.
 What was left needed knowledge from outside the trunk: see [dating from end to end](dating-from-end-to-end.md).
 
-**Also open.** Relays with room for only a few video calls can be overfilled by uneven hashing. Calls that flee a
-wobbling link with no fault at all use up room that backups shared, and the ledger is then over its capacity.
+**Also found.** Relays with room for only a few video calls were overfilled by uneven hashing, and calls that fled a
+wobbling link with no fault at all used up room that backups shared. [Both are mended](small-relays.md).
 (The callers of a dark site, who used to overfill thin links, [now ask for room](room-for-callers-away-from-home.md).)
 
 After these changes, 23 of 500 fresh seeds (5000 to 5499) failed, 18 of them in tight worlds. None delivered a packet
