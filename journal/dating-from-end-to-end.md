@@ -24,7 +24,11 @@ and then grow slower, while calls come and go. `crates/sim/tests/found/back-behi
 | the offset, and hops that doubt only a one-sided loss; limit 396 | 0 to 59 | 2 | 437 |
 | and hops that compare the latest round trip with the least | 0 to 399 | 1 | 401 |
 | and that take heavy loss for a queue even if it is alike both ways | 0 to 699 | 2 | 438 |
-| **and that doubt a caller who is away from home** | 100 to 599 | **0** | 395.9 |
+| and that doubt a caller who is away from home | 100 to 599 | 0 | 395.9 |
+| **but no more than the link's known delay leaves room for** | 1000 to 1499 | **0** | 395.9 |
+
+Before its first calm a receiver adds a doubt of its own. That was 50 ms in all but the last row, and with two callers away the three doubts silenced young calls on
+paths of 300 ms. It is now 20, so a call that is under a second old is still unheard for up to a second on a path of over 376 ms, less the access legs of callers who are away.
 
 **Wrong guesses.** That the hops' doubts could go. Every late packet above was in a call that *began* in the trouble, and so had no calm to remember.
 That a full queue always shows as loss: it drops by bytes, so audio slips through whole and at a steady delay, which looks like calm.

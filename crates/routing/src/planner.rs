@@ -198,8 +198,8 @@ impl Planner<'_> {
             link => link.works().then(|| link.delay()),
         };
         // The usual case needs no search.
-        let straight = link(trip.from, standby).zip(link(standby, trip.to));
-        if straight.is_some_and(|(there, onward)| there + onward + trip.access <= USABLE) {
+        let there = link(trip.from, standby)?;
+        if link(standby, trip.to).is_some_and(|onward| there + onward + trip.access <= USABLE) {
             return None;
         }
         let delay_by = |site| {
@@ -207,7 +207,8 @@ impl Planner<'_> {
             Some(link(trip.from, site)? + self.table.delay(&onward) + trip.access)
         };
         let (best, site) = others.filter_map(|site| Some((delay_by(site)?, site))).min()?;
-        delay_by(standby).is_none_or(|delay| delay > USABLE.max(best + QUICKER)).then_some(site)
+        let is_better = delay_by(standby).is_none_or(|delay| delay > USABLE.max(best + QUICKER));
+        (is_better && best <= MAX_AGE).then_some(site)
     }
 
     /// A backup for `primary`: `Ok(None)` if the world has none, and an error if it has no room for one.

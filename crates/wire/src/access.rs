@@ -60,6 +60,11 @@ pub enum Down {
     Prefer(RelayId),
     /// "If you must leave home, go to this site: from your standby's the other party is too far."
     Refuge(SiteId),
+    /// "You are away from home." It bounds how much of the caller's round trip can be a queue.
+    Away {
+        /// That of the link between the two sites.
+        round_trip: Span,
+    },
 }
 
 /// Where a call stands.

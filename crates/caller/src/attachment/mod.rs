@@ -145,6 +145,7 @@ impl Attachment {
             Down::Elsewhere => self.dismiss(now, at, Reason::Capacity),
             Down::Prefer(sibling) if from_edge => self.prefer(now, sibling),
             Down::Refuge(site) if from_edge => self.take_refuge_at(now, site),
+            Down::Away { round_trip } => self.trunks.crosses_a_link(id, round_trip),
             Down::Prefer(_) | Down::Refuge(_) => {}
         }
         self.review_at = now;
@@ -195,7 +196,7 @@ impl Attachment {
         if returned {
             (session.connected, session.needed) = (session.connected.or(Some(now)), now);
             if self.edges[at].distance > 0 {
-                self.trunks.crosses_a_link(self.session(at).id);
+                self.trunks.crosses_a_link(self.session(at).id, Span::ZERO);
             }
             if self.edge == Some(at) {
                 self.admission.hurry(now);

@@ -94,9 +94,7 @@ impl Guest {
         if self.is_void(cx) || cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
             return None;
         }
-        if self.pass.homes[0] != cx.switch.me.site {
-            cx.switch.endpoint().crosses_a_link(self.id);
-        }
+        self.note_if_away(cx);
         let port = Port {
             id: self.id,
             last_frame: cx.now,
@@ -107,6 +105,17 @@ impl Guest {
             pace: Pace::default(),
         };
         cx.switch.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
+    }
+
+    /// The trunk of a caller that is away from home crosses a link, whose queue must not be taken for distance.
+    fn note_if_away(&self, cx: &mut Context) {
+        let (here, home) = (cx.switch.me.site, self.pass.homes[0]);
+        if here != home {
+            let said = cx.switch.table.said(here, home).delay() * 2;
+            let round_trip = cx.switch.endpoint().shortest_to(home).unwrap_or(said);
+            cx.switch.endpoint().crosses_a_link(self.id, round_trip);
+            cx.switch.tell_caller(cx.now, self.id, &Down::Away { round_trip });
+        }
     }
 
     /// Takes on what the leg's last session had used up.

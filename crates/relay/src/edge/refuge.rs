@@ -10,11 +10,10 @@ use super::{Context, Host};
 impl Host {
     /// The advice is repeated at each review, until the caller's standby shows that it was taken.
     pub fn advise_refuge(&self, cx: &mut Context) {
-        let [home, _] = self.pass.homes;
+        let [home, far] = self.pass.homes;
         let standby =
             self.location.standby.filter(|standby| standby.site != home && cx.switch.me.site == home);
-        let far = self.contact.peer.map(|peer| peer.location.edge.site).filter(|&far| far != home);
-        let Some((standby, far)) = standby.zip(far).filter(|_| self.course.is_some()) else { return };
+        let Some(standby) = standby.filter(|_| self.course.is_some() && far != home) else { return };
         let others = cx.switch.directory.edge_sites(home).skip(1);
         if let Some(site) = cx.switch.planner().refuge(self.trip(cx, far), standby.site, others) {
             cx.switch.tell_caller(cx.now, self.id, &Down::Refuge(site));

@@ -2,7 +2,7 @@
 //!
 //! A new session can't tell a standing queue from a long path. An older one, at either end, can.
 
-use wire::{RelayId, Span};
+use wire::{RelayId, SiteId, Span};
 
 use super::Endpoint;
 use crate::session::Session;
@@ -12,11 +12,11 @@ use crate::{AccessId, Peer};
 const UNKNOWN: u32 = u32::MAX;
 
 impl Endpoint {
-    /// Says that an access trunk, which has just connected, crosses a link between sites. Neither end has
-    /// a memory of that link, and a trunk so thin can slip through a full queue with no sign of it.
-    pub fn crosses_a_link(&mut self, id: AccessId) {
+    /// Says that an access trunk, which has connected, crosses a link between sites, and what is known of that
+    /// link's `round_trip`. A trunk so thin can slip through a full queue with no sign of it.
+    pub fn crosses_a_link(&mut self, id: AccessId, round_trip: Span) {
         if let Some(slot) = self.trunks.find(Peer::Access(id)) {
-            self.trunks[slot].session.iter_mut().for_each(Session::suspect_queue);
+            self.trunks[slot].session.iter_mut().for_each(|session| session.suspect_queue(round_trip));
         }
     }
 
@@ -24,19 +24,20 @@ impl Endpoint {
     pub(super) fn memory_for(&self, peer: Option<RelayId>) -> Vec<u8> {
         let tell =
             |shortest: Option<Span>| shortest.and_then(|span| span.0.try_into().ok()).unwrap_or(UNKNOWN);
-        peer.map(|peer| tell(self.shortest_to(peer)).to_le_bytes().to_vec()).unwrap_or_default()
+        peer.map(|peer| tell(self.shortest_to(peer.site)).to_le_bytes().to_vec()).unwrap_or_default()
     }
 
     /// Gives a new `session` with `peer` what this end remembers, and what it was `told`.
     pub(super) fn remind(&self, session: &mut Session, peer: Peer, told: &[u8]) {
         let Peer::Relay(relay) = peer else { return };
         let told = told.first_chunk().map(|&bytes| u32::from_le_bytes(bytes)).filter(|&told| told != UNKNOWN);
-        let known = [told.map(|micros| Span(micros.into())), self.shortest_to(relay)];
+        let known = [told.map(|micros| Span(micros.into())), self.shortest_to(relay.site)];
         known.into_iter().flatten().for_each(|round_trip| session.recall(round_trip));
     }
 
-    fn shortest_to(&self, peer: RelayId) -> Option<Span> {
-        let relays = self.relay.as_ref()?.directory.relays_at(peer.site);
+    /// The shortest round trip that any trunk to `site` remembers, even if it has gone silent.
+    pub fn shortest_to(&self, site: SiteId) -> Option<Span> {
+        let relays = self.relay.as_ref()?.directory.relays_at(site);
         let slots = relays.filter_map(|relay| self.trunks.find(Peer::Relay(relay)));
         slots.filter_map(|slot| self.trunks[slot].session.as_ref()?.shortest_round_trip()).min()
     }

@@ -46,6 +46,8 @@ pub struct Clock {
     crept: Instant,
     /// The least round trip between the two sites that either end has known, in any session.
     shortest: Option<Span>,
+    /// What the owner says that no round trip can be shorter than.
+    floor: Span,
     rounds: u8,
     last_round: Round,
     /// By how much the latest round trip was slower on the way out than on the way in, in raw delays.
@@ -116,9 +118,10 @@ impl Clock {
         lower(&mut self.shortest, round_trip);
     }
 
-    /// Takes word that a queue may have stood on the way in from the start, though there was no sign of it.
-    pub fn suspect_queue(&mut self) {
-        self.inflow.began_uneasily = true;
+    /// Takes word that a queue may have stood on the way in from the start, though there was no sign of it,
+    /// and that without one the round trip would still be `at_least` so long.
+    pub fn suspect_queue(&mut self, at_least: Span) {
+        (self.inflow.began_uneasily, self.floor) = (true, self.floor.max(at_least));
     }
 
     pub fn shortest(&self) -> Option<Span> {
@@ -175,7 +178,11 @@ impl Clock {
         let Inflow { overflows, began_uneasily, has_been_clean, .. } = self.inflow;
         let is_suspect = (began_uneasily && round_trip >= TELLING_ROUND_TRIP)
             || (overflows && round_trip >= OVERFLOWING_ROUND_TRIP);
-        if is_suspect && !has_been_clean { HIDDEN_QUEUE } else { 0 }
+        if is_suspect && !has_been_clean {
+            ((round_trip - self.floor.0 as i64) / 2).clamp(0, HIDDEN_QUEUE)
+        } else {
+            0
+        }
     }
 }
 

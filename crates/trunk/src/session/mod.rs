@@ -285,8 +285,8 @@ impl Session {
         self.clock.recall(round_trip);
     }
 
-    pub fn suspect_queue(&mut self) {
-        self.clock.suspect_queue();
+    pub fn suspect_queue(&mut self, at_least: Span) {
+        self.clock.suspect_queue(at_least);
     }
 
     /// The least that it has measured or been told of.
