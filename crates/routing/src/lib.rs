@@ -26,6 +26,6 @@ pub use holdings::{Claims, HANDOVER, Holdings, REFRESH};
 pub use paths::Tree;
 pub use planner::{Planner, Trip};
 pub use relief::{Relief, Shed, Sign};
-pub use survey::{Reading, STALL, Survey};
+pub use survey::{Reading, Survey};
 pub use table::{Change, Delta, Row, Table};
 pub use tariff::{SiteTariff, Tariff};

@@ -3,16 +3,12 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wire::{Instant, Rate, RelayId, SiteId, Span};
+use wire::{Instant, Rate, RelayId, STALL, SiteId, Span};
 
 use crate::{Condition, Row, Shed, Standing};
 
 /// Gateways report each second, so a reading this old comes from one that has gone.
 const READING_LIFE: Span = Span::from_millis(3_500);
-
-/// A silence may be only a host that has stalled, until it has lasted this long. Stalls on a noisy one reach
-/// 150 ms, of which noticing takes 30. Gateways cover the wait by sending both over the link and round it.
-pub const STALL: Span = Span::from_millis(120);
 
 /// How long a link is unsettled after it fails. Each further failure doubles it, until a long calm.
 const FIRST_HOLD: Span = Span::from_secs(5);

@@ -93,7 +93,7 @@ pub enum Health {
 pub struct Quality {
     /// The verdict.
     pub health: Health,
-    /// When the trunk last came back from silence, or got a new session.
+    /// When the trunk last came back from a silence longer than a stall, or got a new session.
     pub since: Instant,
     /// When it fell silent; never, if it is not.
     pub silent_since: Instant,

@@ -69,9 +69,12 @@ pub struct Header {
     pub detours: u8,
     /// It is the link state that relays share, and is counted as such.
     pub link_state: bool,
+    /// It is media that had room when it was first sent, and may have been lost. Newer frames may have passed it.
+    pub replayed: bool,
 }
 
 const SPARE: u8 = 1 << 6;
+/// On media it marks a replay.
 const LINK_STATE: u8 = 1 << 7;
 
 /// In the byte of the lengths.
@@ -94,12 +97,18 @@ impl Header {
             vital: false,
             detours: 0,
             link_state: false,
+            replayed: false,
         }
     }
 
     /// Whether it is video that a call can be made to go without.
     pub fn is_dispensable(&self) -> bool {
         self.kind == Kind::Video && !self.vital
+    }
+
+    /// Whether a failure has put it where or when it would not have been.
+    pub fn is_displaced(&self) -> bool {
+        self.detours > 0 || self.replayed
     }
 
     /// Writes the header at the start of `buffer`, and returns that part of it.
@@ -128,7 +137,8 @@ impl Header {
                 3
             }
         };
-        let marks = if self.spare { SPARE } else { 0 } | if self.link_state { LINK_STATE } else { 0 };
+        let marks = if self.spare { SPARE } else { 0 }
+            | if self.link_state || self.replayed { LINK_STATE } else { 0 };
         buffer[0] = self.kind as u8 | form << 2 | self.detours.min(Self::MAX_DETOURS) << 4 | marks;
         let marks = if self.vital { VITAL } else { 0 } | if self.borrowed { BORROWED } else { 0 };
         buffer[1] = path.len() as u8 | (backup.len() as u8) << 4 | marks;
@@ -162,7 +172,7 @@ impl Header {
             }
         };
         let kind = Kind::from_byte(flags & 3).ok_or(Malformed)?;
-        let (spare, link_state) = (flags & SPARE != 0, flags & LINK_STATE != 0);
+        let (spare, is_marked) = (flags & SPARE != 0, flags & LINK_STATE != 0);
         Ok((
             Self {
                 kind,
@@ -173,7 +183,8 @@ impl Header {
                 borrowed: lengths & BORROWED != 0,
                 vital: lengths & VITAL != 0,
                 detours: flags >> 4 & 3,
-                link_state,
+                link_state: is_marked && !kind.is_media(),
+                replayed: is_marked && kind.is_media(),
             },
             rest,
         ))

@@ -28,6 +28,10 @@ pub use units::{Instant, Rate, Span};
 /// No media packet is delivered later than this after it was sent.
 pub const LIFETIME: Span = Span::from_millis(400);
 
+/// A silence may be only a host that has stalled, until it has lasted this long. Stalls on a noisy one reach
+/// 150 ms, of which noticing takes 30. Frames avoid it at once, but nothing is done that is slow to undo.
+pub const STALL: Span = Span::from_millis(120);
+
 /// The oldest that a receiver may find a packet, and deliver it. The rest is for the error of its dating.
 pub const MAX_AGE: Span = Span(LIFETIME.0 - Span::from_millis(4).0);
 

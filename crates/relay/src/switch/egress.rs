@@ -4,10 +4,10 @@
 //! until callers take their edge for dead, and a replay pushes out calls that no failure touched. That queue
 //! is therefore kept short. What does not fit waits here instead, where the most deserving goes first.
 
-use std::collections::VecDeque;
-
 use trunk::{Endpoint, Parcel, Peer};
 use wire::{Bucket, Header, IP_UDP_OVERHEAD, Instant, Kind, Rate, Span};
+
+use super::line::Line;
 
 /// How much is let into the network's queue: a third of the margin after which a trunk is called silent.
 const DEPTH: Span = Span::from_millis(8);
@@ -68,18 +68,6 @@ pub(super) struct Held {
 }
 
 #[derive(Default)]
-struct Line {
-    held: VecDeque<Held>,
-    bytes: usize,
-}
-
-impl Line {
-    fn pop_if(&mut self, is_due: impl FnOnce(&mut Held) -> bool) -> Option<Held> {
-        self.held.pop_front_if(is_due).inspect(|held| self.bytes -= held.bytes.len())
-    }
-}
-
-#[derive(Default)]
 pub(crate) struct Egress {
     rate: Rate,
     /// What was sent, against the whole rate and against the share that spare frames may fill.
@@ -87,7 +75,7 @@ pub(crate) struct Egress {
     share: Bucket,
     /// Bytes that the trunks were given and have yet to write out.
     handed: usize,
-    lines: [Line; 5],
+    lines: [Line<Held>; 5],
     overfull_until: Instant,
     /// Every byte so far.
     pub sent: u64,
@@ -104,8 +92,8 @@ impl Egress {
 
     /// Whether a frame may be sent. One that was admitted always may.
     pub fn fits(&self, header: &Header) -> bool {
-        let ahead = |rank| self.lines[..=rank as usize].iter().map(|line| line.bytes as u64).sum::<u64>();
-        let queue = if header.detours > 0 { RESCUED_QUEUE } else { SPARE_QUEUE };
+        let ahead = |rank| self.lines[..=rank as usize].iter().map(Line::bytes).sum::<u64>();
+        let queue = if header.is_displaced() { RESCUED_QUEUE } else { SPARE_QUEUE };
         !header.spare || Rank::of(header).map_or(0, ahead) < self.rate.bytes_in(queue)
     }
 
@@ -124,16 +112,20 @@ impl Egress {
         parcel: Parcel,
     ) -> bool {
         let must_wait = |&rank: &Rank| {
-            self.lines[..=rank as usize].iter().any(|line| line.bytes > 0) || !self.has_room(now, rank)
+            self.lines[..=rank as usize].iter().any(|line| !line.is_empty()) || !self.has_room(now, rank)
         };
         let Some(rank) = Rank::of(header).filter(must_wait) else {
             return self.hand(now, endpoint, to, parcel);
         };
         let has_trunk = endpoint.quality(to).is_some();
         if has_trunk {
-            let (line, bytes) = (&mut self.lines[rank as usize], [parcel.head, parcel.body].concat());
-            line.bytes += bytes.len();
-            line.held.push_back(Held { to, since: now, due: parcel.due, born: parcel.born, bytes });
+            let bytes = [parcel.head, parcel.body].concat();
+            let size = bytes.len() as u64;
+            self.lines[rank as usize].join(
+                now,
+                Held { to, since: now, due: parcel.due, born: parcel.born, bytes },
+                size,
+            );
         }
         has_trunk
     }
@@ -163,19 +155,13 @@ impl Egress {
     /// The bytes of resends and parity that may be sent now.
     pub(super) fn room_for_repair(&self, now: Instant) -> u64 {
         let is_video_overdue =
-            self.lines[Rank::Video as usize].held.front().is_some_and(|it| now - it.since > LONGEST_WAIT / 2);
+            self.lines[Rank::Video as usize].first().is_some_and(|it| now - it.since > LONGEST_WAIT / 2);
         if is_video_overdue { 0 } else { self.rate.bytes_in(REPAIR_DEPTH - self.whole.debt(now)) }
     }
 
     /// Takes back what waits for `peer`, which has gone silent.
     pub(super) fn recall(&mut self, peer: Peer) -> Vec<Held> {
-        let mut recalled = Vec::new();
-        for line in &mut self.lines {
-            let (theirs, others) = line.held.drain(..).partition::<Vec<_>, _>(|held| held.to == peer);
-            *line = Line { bytes: others.iter().map(|held| held.bytes.len()).sum(), held: others.into() };
-            recalled.extend(theirs);
-        }
-        recalled
+        self.lines.iter_mut().flat_map(|line| line.take_all(|held| held.to == peer)).collect()
     }
 
     /// Counts the datagrams that the trunks have just written, repair and acknowledgements among them.
@@ -191,7 +177,7 @@ impl Egress {
 
     /// When the next frame's turn comes: once the network's queue is half empty, so that several go together.
     pub fn deadline(&self, now: Instant) -> Instant {
-        let Some(first) = self.lines.iter().position(|line| line.bytes > 0) else { return Instant::NEVER };
+        let Some(first) = self.lines.iter().position(|line| !line.is_empty()) else { return Instant::NEVER };
         let bucket = if first < Rank::Spare as usize { &self.whole } else { &self.share };
         now + (bucket.debt(now) - DEPTH / 2)
     }

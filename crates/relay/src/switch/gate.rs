@@ -5,11 +5,10 @@
 //! kept short, and video waits here instead. The length of the wait says who may still join it, so what a
 //! failure or a false alarm adds can delay an admitted call by a bounded time, and can't cost it a packet.
 
-use std::collections::VecDeque;
-
 use wire::{Header, Instant, Kind, Rate, RelayId, Span};
 
 use super::Frame;
+use super::line::Line;
 
 /// What the gateways together let into the link's queue: half of the least that a trunk calls congestion.
 const DEPTH: Span = Span::from_millis(10);
@@ -27,6 +26,13 @@ const LONGEST_WAIT: Span = Span::from_millis(150);
 /// No key frame keeps the line waiting for this long. More is being sent than fits, and repair is first to go.
 const SWAMPED: Span = Span::from_millis(200);
 
+/// A replay lets by what is sent in this long after it: with the way from the caller, one frame of every
+/// video stream. So each gap ends first, and is filled afterwards.
+const GIVING_WAY: Span = Span::from_millis(25);
+
+/// But it lets by nothing that is this much newer, or a second gate would make it late.
+const OVERTAKEN_BY: Span = Span::from_millis(110);
+
 /// A frame's header, and that of its parcel. Its part of a full datagram's is one byte in so many.
 const HEADERS: u64 = 36;
 const BYTES_PER_DATAGRAM_BYTE: u64 = 20;
@@ -37,15 +43,16 @@ const AUDIT_EVERY: Span = Span::from_millis(5);
 /// Waiting frames leave in batches, this far apart.
 const TURN: Span = Span::from_millis(1);
 
-/// What right a frame has to a link.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// What right a frame has to a link, from the best down.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Right {
     /// Its call was admitted there.
     Admitted,
     /// It is on its backup, whose room is held for one failure at a time. False alarms come several at once.
     Backup,
-    /// It has none, but is replayed or sent round in place of a frame that had.
+    /// It has none, but is sent round a link on which it had.
     Rescued,
+    Replayed,
     Spare,
 }
 
@@ -56,8 +63,9 @@ impl Right {
             Self::Admitted => return Span(u64::MAX),
             // Beside a replay, there is room for a stall of the usual length.
             Self::Backup => Span::from_millis(110),
+            Self::Rescued => Span::from_millis(100),
             // A cut loses half a round trip of frames, and the time taken to notice it.
-            Self::Rescued => Span::from_millis(60),
+            Self::Replayed => Span::from_millis(75),
             Self::Spare => Span::from_millis(15),
         };
         if kind == Kind::Video { video } else { video + Span::from_millis(15) }
@@ -70,7 +78,7 @@ pub(super) struct Waiting {
     born: Instant,
     body: Vec<u8>,
     via: RelayId,
-    leaves_by: Instant,
+    since: Instant,
     /// No copy of it went another way.
     pub is_only_copy: bool,
 }
@@ -91,8 +99,7 @@ pub(super) struct Gate {
     /// The bytes that it reckons to have in the link's queue, and as of when.
     level: u64,
     drained: Instant,
-    line: VecDeque<Waiting>,
-    waiting: u64,
+    line: Line<Waiting>,
     /// When the line was last empty.
     formed: Instant,
     /// When its trunks' bytes were last counted, that count, and what it reckons to have sent since.
@@ -114,7 +121,7 @@ impl Gate {
         right == Right::Admitted || self.wait() < right.patience(header.kind)
     }
 
-    /// Lets a frame through at once, or else keeps it. After `comfortable` it is in a hurry.
+    /// Lets a frame through at once, or else keeps it. One that must go soon to be `comfortable` gets an earlier place.
     pub fn lets_through(
         &mut self,
         now: Instant,
@@ -123,29 +130,30 @@ impl Gate {
         comfortable: impl FnOnce() -> Instant,
     ) -> bool {
         let &Frame { header, born, body, via } = frame;
-        if !self.is_blind && (!self.line.is_empty() || self.level >= self.depth()) {
-            let (comfortable, is_admitted) = (comfortable(), self.right(&header) == Right::Admitted);
-            let is_hurried = header.kind != Kind::Video || now + self.wait() > comfortable;
-            if !(is_hurried && (is_admitted || self.level < 2 * self.depth())) {
-                let longest = now + LONGEST_WAIT;
-                let leaves_by = if is_admitted { comfortable.min(longest) } else { longest };
-                if self.line.is_empty() {
-                    self.formed = now;
-                }
-                self.line.push_back(Waiting {
-                    header,
-                    born,
-                    body: body.to_vec(),
-                    via,
-                    leaves_by,
-                    is_only_copy,
-                });
-                self.waiting += cost(body);
-                return false;
-            }
+        let right = self.right(&header);
+        let has_room = self.line.is_empty() && self.level < self.depth();
+        let goes_ahead =
+            header.kind != Kind::Video && (right == Right::Admitted || self.level < 2 * self.depth());
+        if has_room || goes_ahead || self.is_blind {
+            self.spend(body);
+            return true;
         }
-        self.spend(body);
-        true
+        if self.line.is_empty() {
+            self.formed = now;
+        }
+        // Oldest first: a backlog comes caller by caller, and the last would wait for all of everyone else's.
+        let place = born.min(comfortable() - LONGEST_WAIT);
+        let place = match right {
+            Right::Replayed => (place + OVERTAKEN_BY).min(now + GIVING_WAY),
+            Right::Spare => now + GIVING_WAY,
+            _ => place,
+        };
+        self.line.join(
+            place,
+            Waiting { header, born, body: body.to_vec(), via, since: now, is_only_copy },
+            cost(body),
+        );
+        false
     }
 
     pub fn is_audit_due(&self, now: Instant) -> bool {
@@ -170,12 +178,8 @@ impl Gate {
         self.drain(now);
         self.next_turn = now + TURN;
         let has_room = self.level < self.depth();
-        let next = self.line.pop_front_if(|next| has_room || now >= next.leaves_by)?;
-        self.waiting -= cost(&next.body);
+        let next = self.line.pop_if(|next| has_room || now - next.since >= LONGEST_WAIT)?;
         self.spend(&next.body);
-        if self.line.is_empty() {
-            self.line = VecDeque::new();
-        }
         Some(next)
     }
 
@@ -185,7 +189,7 @@ impl Gate {
 
     /// The bytes that it has taken on, beyond what the link's queue is meant to hold.
     pub fn backlog(&self) -> u64 {
-        (self.waiting + self.level).saturating_sub(self.depth())
+        (self.line.bytes() + self.level).saturating_sub(self.depth())
     }
 
     pub fn is_swamped(&self, now: Instant) -> bool {
@@ -198,11 +202,12 @@ impl Gate {
     }
 
     fn right(&self, header: &Header) -> Right {
-        let is_displaced = header.kind.is_media() && header.detours > 0 && !self.is_blind;
+        let is_displaced = header.kind.is_media() && header.is_displaced() && !self.is_blind;
         match (header.spare, is_displaced) {
             // At the limit of detours a frame has nowhere else to go.
             (false, true) if header.detours < Header::MAX_DETOURS => Right::Backup,
             (false, _) => Right::Admitted,
+            (true, true) if header.replayed => Right::Replayed,
             (true, true) => Right::Rescued,
             (true, false) => Right::Spare,
         }
@@ -210,7 +215,7 @@ impl Gate {
 
     /// How long a frame that came now would take to be through. A small share grows as soon as it is used.
     fn wait(&self) -> Span {
-        Span((self.waiting + self.level) * 8_000_000 / self.share.max(self.even).0.max(1))
+        Span((self.line.bytes() + self.level) * 8_000_000 / self.share.max(self.even).0.max(1))
     }
 
     fn depth(&self) -> u64 {

@@ -141,6 +141,11 @@ impl Link {
         choice.cut_at = self.far.ranked.iter().map(given_up).max().filter(|_| !choice.far_tier.answers());
         choice.siblings.clear();
         choice.siblings.extend(self.near.ranked.iter().filter(|&near| *near != me && now < given_up(near)));
+        // If one answers, the silent ones are sending nothing. If none does, it may be this relay that is not heard.
+        let answers = |&sibling: &RelayId| given_up(&sibling) == Instant::NEVER;
+        if choice.siblings.iter().any(answers) {
+            choice.siblings.retain(answers);
+        }
         choice.until = choice.siblings.iter().map(given_up).fold(choice.until, Ord::min);
         if let Some(cut_at) = was_cut.filter(|_| choice.far_tier.answers() && self.doubted_since.is_some()) {
             self.resting_until = cut_at + REST;
@@ -298,7 +303,7 @@ impl Link {
     pub(super) fn takes(&mut self, now: Instant, frame: &Frame) -> bool {
         let header = &frame.header;
         // Audio on a detour has no other way, and is too little to be what congests a link.
-        let is_dispensable = header.is_dispensable() || header.detours == 0;
+        let is_dispensable = header.is_dispensable() || !header.is_displaced();
         if !self.gate.admits(now, header) || (header.spare && is_dispensable && self.relief.is_cautious(now))
         {
             return false;
@@ -307,7 +312,7 @@ impl Link {
             return false;
         }
         // A replay is over too soon to be worth waiting out, and after a stall there is always one.
-        if header.spare && header.kind == Kind::Video && header.detours == 0 {
+        if header.spare && header.kind == Kind::Video && !header.is_displaced() {
             self.last_burst = now;
         }
         true

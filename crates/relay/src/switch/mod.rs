@@ -18,6 +18,7 @@ mod detour;
 mod egress;
 mod forward;
 mod gate;
+mod line;
 mod link;
 mod neighbours;
 mod pace;

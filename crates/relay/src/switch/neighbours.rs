@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use trunk::{Endpoint, Health, Peer, Quality};
-use wire::{Directory, Instant, Rate, RelayId, SiteId, Span};
+use wire::{Directory, Instant, Rate, RelayId, STALL, SiteId, Span};
 
 use super::Link;
 use super::burden::Burdens;
@@ -123,7 +123,7 @@ impl Neighbours {
     pub fn given_up_at(&self, relay: RelayId) -> Instant {
         match self.quality(relay) {
             Some(trunk) if trunk.health < Health::Silent => Instant::NEVER,
-            Some(trunk) if trunk.health == Health::Silent => trunk.silent_since + routing::STALL,
+            Some(trunk) if trunk.health == Health::Silent => trunk.silent_since + STALL,
             _ => Instant(0),
         }
     }

@@ -7,7 +7,7 @@ use super::link::Trust;
 use super::{Frame, Switch, gate};
 use crate::signal::{Local, Signal};
 
-/// A frame waits its turn only until this long before it is due: then it arrives 20 ms short of the 300 that
+/// A frame should leave its gate this long before it is due: then it arrives 20 ms short of the 300 that
 /// make a call unusable.
 const COMFORT: Span = Span::from_millis(120);
 

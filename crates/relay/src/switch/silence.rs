@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use trunk::{Health, Parcels, Peer, Repair};
-use wire::{Header, Instant, RelayId, SiteId, Span};
+use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span};
 
 use super::{Frame, Switch};
 use crate::Notice;
@@ -21,6 +21,8 @@ const LEAST_PER_TURN: usize = 64;
 #[derive(Default)]
 pub(super) struct Backlog {
     frames: VecDeque<Unanswered>,
+    /// Those that have been tried, and found no room.
+    refused: VecDeque<Unanswered>,
     per_turn: usize,
     next_turn: Instant,
 }
@@ -119,37 +121,42 @@ impl Switch {
             return;
         }
         self.backlog.next_turn = now + TURN;
-        for _ in 0..self.backlog.per_turn {
-            let Some(Unanswered { born, bytes, avoids }) = self.backlog.frames.pop_front() else {
-                self.backlog = Backlog::default();
-                return;
-            };
-            if let Ok((mut header, body)) = Header::decode(&bytes)
-                && (header.kind.is_media() || now - born < super::SIGNAL_PATIENCE * 2)
-            {
-                if header.kind.is_media() {
-                    // It ranks above frames that never had room, unless it was one of them.
-                    header.detours = header.detours.max(u8::from(!header.spare));
-                    header.spare = true;
-                }
-                let shed = self.counters.shed;
-                let frame = Frame { header, born, body, via: self.me };
-                let was_sent = match avoids {
-                    Some(far) => self.detour(now, frame, far),
-                    None => self.forward(now, frame),
-                };
-                if was_sent {
-                    self.counters.replayed += 1;
-                } else if self.counters.shed > shed {
-                    // There may be room for it before it is too late.
-                    self.counters.shed = shed;
-                    self.backlog.frames.push_back(Unanswered { born, bytes, avoids });
-                }
-            }
+        // What room there is goes to the frames that were first to want it.
+        let Backlog { frames, refused, per_turn, .. } = &mut self.backlog;
+        let turn = |line: &mut VecDeque<_>| line.drain(..line.len().min(*per_turn)).collect::<Vec<_>>();
+        let (mut again, mut fresh) = (turn(refused), turn(frames));
+        again.retain(|frame| self.lacks_room(now, frame));
+        fresh.retain(|frame| self.lacks_room(now, frame));
+        again.into_iter().rev().for_each(|frame| self.backlog.refused.push_front(frame));
+        self.backlog.refused.extend(fresh);
+        if self.replay_deadline() == Instant::NEVER {
+            self.backlog = Backlog::default();
         }
     }
 
+    /// Forwards a frame again. Says whether it found no room, which there may yet be before it is too late.
+    fn lacks_room(&mut self, now: Instant, &Unanswered { born, ref bytes, avoids }: &Unanswered) -> bool {
+        let Ok((mut header, body)) = Header::decode(bytes) else { return false };
+        if header.kind.is_media() {
+            header.replayed |= !header.spare || header.detours > 0;
+            header.spare = true;
+        }
+        if now - born >= if header.kind.is_media() { LIFETIME } else { super::SIGNAL_PATIENCE * 2 } {
+            self.counters.late += u64::from(header.kind.is_media());
+            return false;
+        }
+        let (frame, shed) = (Frame { header, born, body, via: self.me }, self.counters.shed);
+        let was_sent = match avoids {
+            Some(far) => self.detour(now, frame, far),
+            None => self.forward(now, frame),
+        };
+        self.counters.replayed += u64::from(was_sent);
+        // A frame that may be tried again has not been shed.
+        std::mem::replace(&mut self.counters.shed, shed) > shed && !was_sent
+    }
+
     pub fn replay_deadline(&self) -> Instant {
-        if self.backlog.frames.is_empty() { Instant::NEVER } else { self.backlog.next_turn }
+        let Backlog { frames, refused, next_turn, .. } = &self.backlog;
+        if frames.is_empty() && refused.is_empty() { Instant::NEVER } else { *next_turn }
     }
 }

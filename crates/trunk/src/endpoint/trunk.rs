@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use wire::{Instant, PublicKey, Span};
+use wire::{Instant, PublicKey, STALL, Span};
 
 use super::dial::Dial;
 use crate::session::{DOWN_AFTER, Session, Side, Store};
@@ -26,6 +26,8 @@ pub struct Trunk {
     pub linked: bool,
     pub health: Health,
     pub since: Instant,
+    /// When its health last changed.
+    changed: Instant,
     pub session: Option<Session>,
     /// When the session began; before there is one, when the trunk did.
     pub began: Instant,
@@ -51,6 +53,7 @@ impl Trunk {
             linked: false,
             health: Health::Down,
             since: now,
+            changed: now,
             session: None,
             began: now,
             dial: None,
@@ -78,9 +81,11 @@ impl Trunk {
     pub fn report_health(&mut self, now: Instant, events: &mut VecDeque<Event>) {
         let health = self.session.as_ref().map_or(Health::Down, |session| session.health(now));
         if health != self.health {
-            if self.health >= Health::Silent && health < Health::Silent {
+            let was_gone = self.health == Health::Down || now >= self.changed + STALL;
+            if self.health >= Health::Silent && health < Health::Silent && was_gone {
                 self.since = now;
             }
+            self.changed = now;
             self.health = health;
             events.push_back(Event::Health(self.peer, health));
         }

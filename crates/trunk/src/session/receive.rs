@@ -15,6 +15,9 @@ const SHEDDABLE: Rate = Rate::from_kbps(300);
 /// A trunk between relays that sends less than this carries not even one call. Most trunks are such.
 const BUSY: Rate = Rate::from_kbps(24);
 
+/// A path that loses less than this share is not one that loses in bursts.
+const CLEAN: f32 = 0.005;
+
 /// Why a datagram was dropped.
 pub enum Rejected {
     Malformed,
@@ -166,11 +169,13 @@ impl Session {
             && !shared.stall.is_recent(now)
         {
             // What was lost after the first of them is not why that one's answer is late.
-            let nothing_lost = in_turn && ack.ranges(newest).any(|run| run.contains(&unanswered.start));
+            let has_come = || ack.ranges(newest).any(|run| run.contains(&unanswered.start));
+            // In the rush after a stall datagrams overtake each other, so on a clean path a hole proves nothing.
+            let is_only_late = ack.is_behind || (has_come() && (in_turn || self.loss.share() < CLEAN));
             let outlook = outlook(self.side, &self.flight, &self.rtt, &self.loss);
             // One loss on a thin trunk makes its answer a whole packet late, but the witnesses allow for that.
-            if nothing_lost || several_overdue {
-                self.watch.note_lateness(now, &awaited, &outlook, nothing_lost);
+            if is_only_late || several_overdue {
+                self.watch.note_lateness(now, &awaited, &outlook, is_only_late);
             }
         }
 

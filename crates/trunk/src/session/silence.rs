@@ -177,14 +177,15 @@ impl Watch {
 
     /// Learns from the lateness of the answer to `awaited`. If probes had to fetch it, and something
     /// was lost, then that lateness is of our own making.
-    pub fn note_lateness(&mut self, now: Instant, awaited: &Sent, outlook: &Outlook, nothing_lost: bool) {
+    pub fn note_lateness(&mut self, now: Instant, awaited: &Sent, outlook: &Outlook, is_only_late: bool) {
         let late = now - outlook.expected(awaited).max(self.answered_at);
         if late > LONGEST_HICCUP {
             return;
         }
-        if nothing_lost {
+        if is_only_late {
             // One step for each stall: a false alarm is cheap, and a real failure found late is heard.
-            self.for_stalls.note(now, late.min(self.margin).scaled(AFTER_DELAY));
+            let most = self.for_stalls.get(now).max(self.least_margin) * 2;
+            self.for_stalls.note(now, late.scaled(AFTER_DELAY).min(most));
         } else if !self.followed_up {
             self.for_bursts.note(now, late.scaled(AFTER_LOSS));
         }

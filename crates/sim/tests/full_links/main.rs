@@ -1,0 +1,38 @@
+//! What our own replays and detours do to links that are full already.
+
+use std::path::Path;
+
+use check::Report;
+use relay::Policy;
+use scenario::{Atlas, Scenario};
+
+fn run(seed: u64, trouble: &str) -> Report {
+    let text = format!("seed = {seed}\n{}\n{trouble}", include_str!("triangle.toml"));
+    let scenario = Scenario::parse(&text, Path::new("triangle"), Atlas::built_in()).unwrap();
+    let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
+    let report = check::judge(&run, &tapes);
+    assert!(figure(&report, "calls.refused") > 0.0, "the links are not full: {report}");
+    report
+}
+
+fn figure(report: &Report, key: &str) -> f64 {
+    report.get(key).unwrap().as_f64().unwrap()
+}
+
+#[test]
+fn a_stall_costs_its_own_delay_and_neither_a_packet_nor_a_move() {
+    for (seed, of) in (1..).zip(["relay", "callers", "network", "everything"]) {
+        let report = run(seed, &format!("[[stall]]\nof = '{of}'\nevery_s = 2\nlongest_ms = 100"));
+        for key in ["media.lost", "links.queue_drops", "reroutes.total"] {
+            assert_eq!(figure(&report, key), 0.0, "{of}: {key}: {report}");
+        }
+        assert!((90.0..200.0).contains(&figure(&report, "gap_ms.max")), "{of}: {report}");
+    }
+}
+
+#[test]
+fn a_cut_loses_next_to_nothing_although_the_backup_is_full() {
+    let report = run(5, "[[fault]]\nat_s = 5\nkind = 'cut'\ntarget = 'busiest'");
+    assert_eq!(figure(&report, "faults.0.usable_share"), 1.0, "{report}");
+    assert!(figure(&report, "faults.0.lost_per_call.max") <= 5.0, "{report}");
+}
