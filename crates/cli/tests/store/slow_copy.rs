@@ -1,4 +1,4 @@
-//! A guest needs longer to copy the store than its host would wait for an election.
+//! A node catches up over a path on which that takes many election timeouts.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -8,8 +8,8 @@ use std::thread::{sleep, spawn};
 
 use super::*;
 
-/// 100 kB a second on each connection, so 300 letters take over 3 s.
-const TIME_PER_BYTE: Duration = Duration::from_micros(10);
+/// 400 kB a second on each connection, so a megabyte takes 2.5 s.
+const TIME_PER_BYTE: Duration = Duration::from_nanos(2_500);
 /// A host allows six of these for its election: 1.2 s.
 const ELECTION_MS: u64 = 200;
 
@@ -46,31 +46,48 @@ impl Paths {
     }
 }
 
-#[test]
-fn a_host_waits_for_a_guest_that_is_still_copying() {
+fn rig() -> (Rig, Arc<Paths>) {
     let paths = Arc::new(Paths::default());
-    let mut rig = Rig::serving(|mut config| {
+    let rig = Rig::serving(|mut config| {
         // etcd moves to another port, and the one that its peers know leads there.
         let (known, paths) = (TcpListener::bind(config.listen.peer).unwrap(), paths.clone());
         config.listen.peer.set_port(config.listen.peer.port() + 100);
         spawn(move || paths.lead(known, config.listen.peer));
         Config { election_ms: ELECTION_MS, ..config }
     });
-    let (host, letters) = (rig.settle(), (0..300).map(|call| (call, 1)).collect());
+    (rig, paths)
+}
+
+#[test]
+fn a_host_waits_for_a_guest_that_is_still_copying() {
+    let (mut rig, paths) = rig();
+    let (host, letters) = (rig.settle(), (0..1_000).map(|call| (call, 1)).collect());
     store(&rig.office(host, 1), &letters);
     (0..3).for_each(|place| rig.crash(place, if place == host { Disk::Kept } else { Disk::Empty }));
     paths.are_slow.store(true, Relaxed);
     (0..3).for_each(|place| rig.start(place));
 
     // A busy machine may need several tries for the election, so only what follows it is judged.
-    wait_until("the copy to begin", || paths.crossed.load(Relaxed) > 30_000);
+    wait_until("the copy to begin", || paths.crossed.load(Relaxed) > 100_000);
     let log = || std::fs::read_to_string(rig.cell.config(host).data_dir.with_extension("log")).unwrap();
     let before = log().len();
-    // It can't stay slow to the end, since etcd queues another copy of the log at each heartbeat.
-    sleep(Duration::from_secs(2));
-    paths.are_slow.store(false, Relaxed);
     wait_until("the host to serve", || log()[before..].contains("serving"));
     let meanwhile = log()[before..].split("serving").next().unwrap().to_owned();
     assert!(!meanwhile.contains("at the gate"), "the host gave up:\n{meanwhile}");
+    paths.are_slow.store(false, Relaxed);
     assert_eq!(count_lost(&rig.office(host, 3), &letters), 0);
+}
+
+#[test]
+fn a_node_that_rejoins_over_a_slow_path_becomes_a_real_spare() {
+    let (mut rig, paths) = rig();
+    let leader = rig.settle();
+    let [far, near] = [(leader + 1) % 3, (leader + 2) % 3];
+    store(&rig.office(leader, 1), &(0..1_500).map(|call| (call, 1)).collect());
+    rig.crash(far, Disk::Kept);
+    paths.are_slow.store(true, Relaxed);
+    rig.start(far);
+    wait_until("it to serve", || rig.cell.standing(far).serving);
+    rig.crash(near, Disk::Kept);
+    store(&rig.office(leader, 1), &[(0, 2)].into());
 }

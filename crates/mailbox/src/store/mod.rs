@@ -8,6 +8,7 @@
 //! - They can't. All three come to the gate, and the one with the highest log starts with one guest
 //!   (`plan`). The third then joins as a learner.
 
+mod backlog;
 mod config;
 mod gate;
 mod janitor;
