@@ -51,6 +51,7 @@ was between 40 and 130 on 32 cores.
 | promotion by disk, seeds 1 to 3 | 48 | 241,083 | 0 | 14.0 s |
 | with the mark of a rejoin, seeds 2, 4 and 5 | 72 | 515,179 | 0 | 9.3 s, in a fault that lasted 5.7 s |
 | at `4084659`, seeds 11 to 13, load average about 35 | 72 | 598,611 | 0 | 9.9 s, in a fault that lasted 1.0 s |
+| at `f567c85`, seeds 14 and 15 | 48 | 365,079 | 0 | 6.6 s, in a fault that lasted 2.0 s |
 
 ## Wrong guesses
 
@@ -93,8 +94,23 @@ other guest in vain, and succeeded only when their patience had doubled twice.
 
 The guest now has no short limit of its own, and follows its host back. A learner that is interrupted still begins its copy again.
 
-**Why the copy is so slow is not mended.** `slow_copy.rs` first held the peers' connections to 400 kB/s throughout, with a heartbeat of
-20 ms, and 1 MB of letters had not crossed after a minute. The gates waited, as they should. But etcd sends far more than the log: 18 MB
-for 300 letters of 1 kB, over 2.5 s of a slow path. It seems to send its first megabyte again at each heartbeat until one copy is
-answered, and all the rest waits behind those. We know of no setting for that in 3.4. So the test now slows the path only until the old
-limit has well passed. It shows that the gates wait, and not that a copy over a slow path ends soon.
+## A voter that was no spare
+
+In the next such run (`3fc32b1`) one follower lost power, and the cell again acknowledged nothing for 48 s, in which two more
+power cuts fell. The other follower had rejoined a minute before and was serving, but was 5,200 entries behind.
+
+`slow_copy.rs` shows how that can be. With the peers' connections held to 400 kB/s and a heartbeat of 20 ms, a megabyte of
+letters had not crossed after a minute. Counting bytes at the proxy, etcd sent 18 MB for 300 letters of 1 kB, over 2.5 s of a slow
+path. It seems to send its first megabyte again at each heartbeat until one copy is answered, and all the rest waits behind those.
+We know of no setting for that in 3.4, and at first wrote it down as a limit.
+
+But the queue goes with the connection. So while a node is catching up, its gate now compares its log with the cell's at each
+election timeout. If something has reached it, and then the gap twice fails to shrink, etcd is started again on the same disk.
+
+| at 400 kB/s | before | after |
+|---|---|---|
+| a guest copies 1,000 letters | not in 60 s, 7 runs of 7 | 5.5 to 6.1 s for the whole test |
+| a node rejoins with 1,500 to copy, and then stands in for another | not in 60 s, 2 runs of 2 | 6.8 to 8.1 s |
+
+In 16 rounds of random faults on loopback, no node was started again for this. **It has not been tried between real machines.** A voter that
+falls behind later, when it has once been level, is not watched: under heavy load a slow sync looks the same, and a restart would do harm.
