@@ -9,7 +9,7 @@ use std::sync::Arc;
 use stage::Host;
 use wire::{Instant, SiteId};
 
-use super::{Delivery, Legs, TICK};
+use super::{Delivery, Legs, tick};
 use crate::net::{Arrival, Batch, Ends, Entrance, Network, Pace, Socket, Trip, Wheel};
 use crate::time;
 
@@ -38,7 +38,8 @@ pub struct Access {
 
 impl Access {
     pub fn bind(network: Arc<Network>, shared_addresses: bool) -> std::io::Result<Self> {
-        let leg = || Leg { entrance: Entrance::default(), held: Wheel::new(time::now(), TICK) };
+        let leg =
+            || Leg { entrance: Entrance::default(), held: Wheel::new(time::now(), tick(shared_addresses)) };
         Ok(Self { network, socket: Socket::bind(0)?, shared_addresses, up: leg(), down: leg() })
     }
 }

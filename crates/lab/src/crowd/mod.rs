@@ -23,8 +23,11 @@ use crate::world::World;
 use access::Access;
 use seats::Seats;
 
-/// Datagrams leave and arrive within half of this of their time.
-const TICK: Span = Span::from_micros(500);
+/// Datagrams leave and arrive within half of this of their time. A run so large that its callers share addresses
+/// needs the longer batches more than the precision.
+fn tick(shared_addresses: bool) -> Span {
+    Span::from_micros(if shared_addresses { 1_000 } else { 500 })
+}
 
 /// A call's handshakes cost as much as hundreds of packets, so calls that arrive all at once queue for this
 /// long before the generator counts as late. Their set-up is timed from when they really join.

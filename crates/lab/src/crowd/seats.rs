@@ -8,7 +8,7 @@ use wire::prefetch::{BATCH, Pass, Way, in_batches};
 use wire::{Instant, Outbox, Party, Purpose, SiteId, Span};
 
 use super::access::caller_ip;
-use super::{Delivery, Legs, TICK};
+use super::{Delivery, Legs, tick};
 use crate::net::{Batch, Pace, Wheel};
 use crate::time;
 
@@ -55,7 +55,7 @@ impl Seats {
             by_leg: FxHashMap::default(),
             by_session: FxHashMap::default(),
             alarms: Vec::new(),
-            wheel: Wheel::new(time::now(), TICK),
+            wheel: Wheel::new(time::now(), tick(shared_addresses)),
             stirred: Vec::new(),
             shared_addresses,
             addresses_given: 0,
