@@ -9,7 +9,7 @@ use crate::signal::{Local, Signal};
 
 /// A frame should leave its gate this long before it is due: then it arrives 20 ms short of the 300 that
 /// make a call unusable.
-const COMFORT: Span = Span::from_millis(120);
+pub(super) const COMFORT: Span = Span::from_millis(120);
 
 impl Switch {
     /// Sends over the link itself, now or in its turn. A frame that also went round it is not worth repairing.

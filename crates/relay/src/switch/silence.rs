@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use trunk::{Health, Parcels, Peer, Repair};
 use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span};
 
+use super::pacing::COMFORT;
 use super::{Frame, Switch};
 use crate::Notice;
 use crate::observe::health_name;
@@ -14,6 +15,11 @@ use crate::observe::health_name;
 /// A replay is spread over this many turns, a millisecond apart: quick enough to be heard in time,
 /// and slow enough not to flood the sibling that has just taken on the live traffic too.
 const TURNS: usize = 40;
+/// Or over as many as its oldest frames can wait, up to these. Then it only doubles what every relay and caller
+/// further on must handle, where a quick one more than triples it, and makes a busy sibling look silent too.
+const MOST_TURNS: usize = 120;
+/// Frames are of many paths, so that many of the oldest are asked.
+const SAMPLE: usize = 256;
 const TURN: Span = Span::from_millis(1);
 const LEAST_PER_TURN: usize = 64;
 
@@ -103,7 +109,7 @@ impl Switch {
             unanswered.push(held.born, &held.bytes);
         }
         if self.policy.repair != Repair::Off {
-            let Backlog { frames, per_turn, .. } = &mut self.backlog;
+            let Self { backlog: Backlog { frames, per_turn, .. }, table, me, .. } = self;
             frames.extend(unanswered.iter().map(|(born, bytes)| Unanswered {
                 born,
                 bytes: bytes.to_vec(),
@@ -111,7 +117,13 @@ impl Switch {
             }));
             // The newest end every call's gap, and are the surest to be lost: of the oldest, often only the answer is.
             frames.make_contiguous().sort_by_key(|frame| Reverse(frame.born));
-            *per_turn = LEAST_PER_TURN.max(frames.len() / TURNS);
+            let patience =
+                frames.iter().rev().take(SAMPLE).filter_map(|Unanswered { born, bytes, .. }| {
+                    let (header, body) = Header::decode(bytes).ok()?;
+                    Some(Frame { header, born: *born, body, via: *me }.due(now, table, 0) - COMFORT - now)
+                });
+            let turns = (patience.min().unwrap_or_default().0 / TURN.0) as usize;
+            *per_turn = frames.len().max(LEAST_PER_TURN * TURNS) / turns.clamp(TURNS, MOST_TURNS);
         }
     }
 
