@@ -28,6 +28,7 @@ It was not, at first. Levelling failed 107 of the 171, nearly all in the ledgers
 - Edges sent one caller back and forth every 20 ms, each on the other's last word. They now speak at once.
 - A lossy relay looks empty, since its callers have fled, and was sent its mates'. Only newcomers are moved now, and never to where they fled from.
 - When both parties moved at once, each edge could go on sending to the other's last one, which delivered as a standby. All was well until that died, and then the gap was 1.8 s.
+- With two relays of three down, video that had to yield was starved for 5 s. Its trickle no longer yields.
 
 **Ledgers that grew with no fault.** Calls fled links that had not failed, and spent room that backups share. The last such seed had lost 3 of a young
 trunk's first 20 datagrams, which read as 15%. Such luck is discounted now, and a path that is only a little worse is left by asking. At c90fff8,
@@ -41,7 +42,7 @@ seeds 20000 to 21999, run for 6 s with their faults taken out, had no finding in
 | may wait 80 ms | 98, 96, 96, 95% |
 | **and rank above second copies, and may fill it** | 100, 100, 98, 98% |
 
-**What is left,** at 20ab458: 3 of the 171, and 1 of 346 fresh ones (seeds 50000 to 53999). Other fresh ranges, at earlier commits, failed up to 2%.
+**What is left,** at 20ab458: 3 of the 171, and 1 of 346 fresh ones (seeds 50000 to 53999). Other fresh ranges, at other commits, failed up to 2%.
 - Two have one relay a site, and a fault leaves only paths of nearly 400 ms.
 - In two, a call that no fault had hit was spoiled by a lossy link, while a relay near its way was full for other reasons. The judge can't tell that from overfilling.
 - Ledgers don't price parity. On long lossy hops it fills a small relay to 97%, and an edge then refuses by what it measures.

@@ -49,7 +49,10 @@ enum Rank {
 impl Rank {
     fn of(header: &Header) -> Option<Self> {
         let (audio, video) = match header {
-            Header { spare: false, borrowed: false, .. } => (None, Self::Video),
+            // The trickle never yields, or a call on borrowed room could go without video for seconds.
+            Header { spare: false, borrowed: false, .. } | Header { spare: false, vital: true, .. } => {
+                (None, Self::Video)
+            }
             Header { spare: false, .. } => (None, Self::Borrowed),
             Header { detours: 1.., .. } => (Some(Self::Borrowed), Self::Rescued),
             Header { .. } => (Some(Self::Spare), Self::SpareVideo),

@@ -58,3 +58,9 @@ fn calls_do_not_flee_a_link_for_three_lost_datagrams() {
 fn edges_find_each_other_when_both_parties_are_moved_at_once() {
     holds(include_str!("both-parties-move-at-once.toml"));
 }
+
+/// The last relay served its own callers first, and the video of some that had fled to it never had a turn.
+#[test]
+fn callers_for_which_an_edge_has_no_room_still_get_a_trickle_of_video() {
+    holds(include_str!("two-relays-of-three-down.toml"));
+}
