@@ -41,6 +41,7 @@ One file for each decision: the problem, the options with their figures, the cho
 - [Lanes instead of shared state](lanes-instead-of-shared-state.md)
 - [Letting input gather](letting-input-gather.md)
 - [What a packet costs](what-a-packet-costs.md)
+- [Waiting for memory](waiting-for-memory.md)
 - [Huge pages and stalls](huge-pages-and-stalls.md)
 - [Stalls and storms](stalls-and-storms.md)
 

@@ -3,7 +3,7 @@
 use wire::access::Trickle;
 use wire::{Bucket, Class, Instant, Kind, Rate, Span};
 
-use crate::switch::Pace;
+use crate::switch::Lag;
 
 /// A leg may run this far ahead of its class: a key frame, and a replay from its last edge on top.
 const BURST: Span = Span::from_millis(600);
@@ -44,7 +44,7 @@ const MAIL_BURST: Span = Span::from_secs(4);
 #[derive(Default)]
 pub(super) struct Allowance {
     pub trickle: Trickle,
-    pub pace: Pace,
+    pub lag: Lag,
     class: Bucket,
     speech: Bucket,
     excess: Bucket,

@@ -111,7 +111,7 @@ impl Host {
             // What drove this party from a site drove the other too, and one that is away may have gone home.
             let may_have_moved = |Hello { location: Location { edge, .. }, .. }| {
                 (self.contact.is_hearsay && edge.site != self.pass.homes[1])
-                    || (self.is_away(cx) && edge.site == self.home())
+                    || (self.pass.is_away(cx) && edge.site == self.home())
             };
             if is_due && (self.contact.peer.is_none_or(may_have_moved) || self.contact.tries > 1) {
                 for site in self.meeting_places(cx) {
@@ -155,7 +155,7 @@ impl Host {
     /// A large world takes seconds to learn that a site is dark, so a party that had to leave home also
     /// goes where both would turn.
     fn meeting_places(&self, cx: &mut Context) -> Vec<SiteId> {
-        let (directory, is_away) = (cx.switch.directory.clone(), self.is_away(cx));
+        let (directory, is_away) = (cx.switch.directory.clone(), self.pass.is_away(cx));
         let paths = cx.switch.signal_paths();
         let is_reachable = |site: &SiteId| paths.cost_to(*site).is_some();
         let mut places: Vec<_> = self.pass.homes.into_iter().filter(is_reachable).collect();
@@ -174,10 +174,6 @@ impl Host {
 
     fn home(&self) -> SiteId {
         self.pass.homes[0]
-    }
-
-    fn is_away(&self, cx: &Context) -> bool {
-        cx.switch.me.site != self.home()
     }
 
     pub fn access_delay(&self, cx: &Context) -> Span {

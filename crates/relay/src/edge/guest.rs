@@ -10,7 +10,7 @@ use super::host::Stage;
 use super::{Context, Hello, Host};
 use crate::Offloaded;
 use crate::signal::Signal;
-use crate::switch::{Pace, Port, Switch};
+use crate::switch::{Lag, Port, Switch};
 
 /// A token's expiry is the last moment to join. An admitted call may go on for a day after it.
 const LONGEST_CALL_S: u64 = 24 * 3_600;
@@ -31,6 +31,13 @@ pub(super) struct Pass {
     pub is_stray: bool,
     /// The shell's tag, if the leg is offloaded.
     pub offloaded: Option<u32>,
+}
+
+impl Pass {
+    /// Whether this relay is not at the party's home site.
+    pub fn is_away(&self, cx: &Context) -> bool {
+        cx.switch.me.site != self.homes[0]
+    }
 }
 
 pub(super) struct Guest {
@@ -102,7 +109,7 @@ impl Guest {
             is_thinned: false,
             repeats: None,
             is_surplus: false,
-            pace: Pace::default(),
+            lag: Lag::default(),
         };
         cx.switch.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
     }

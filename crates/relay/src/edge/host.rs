@@ -230,7 +230,7 @@ impl Host {
         if kind.is_media() {
             let Some(is_excess) = self.police(cx, allowance, kind, body.len()) else { return };
             header.borrowed = kind == Kind::Video
-                && (allowance.pace.is_behind(cx.now, born) || self.seat.is_surplus || course.is_displaced());
+                && (allowance.lag.is_behind(cx.now, born) || self.seat.is_surplus || course.is_displaced());
             // It is always marked, so that any relay can shed the rest without a word to this one.
             header.vital = (kind, self.pass.class) == (Kind::Video, wire::Class::Video)
                 && allowance.trickle.lets_through(cx.now, body.len());

@@ -62,9 +62,10 @@ impl Tenure {
 impl Lodging {
     pub fn needed(cx: &mut Context, id: AccessId, pass: &Pass, is_admitted: bool) -> Option<Box<Self>> {
         let (here, home) = (cx.switch.me.site, pass.homes[0]);
-        let is_away = home != here && !pass.is_stray && cx.switch.directory.sites.contains_key(&home);
-        let primary =
-            Path::new([here, home]).filter(|_| is_away && cx.switch.policy.steering == Steering::Reserved)?;
+        let crosses_a_link =
+            pass.is_away(cx) && !pass.is_stray && cx.switch.directory.sites.contains_key(&home);
+        let primary = Path::new([here, home])
+            .filter(|_| crosses_a_link && cx.switch.policy.steering == Steering::Reserved)?;
         let (route, held) =
             (Route { primary, backup: None }, Some(Route { primary: Path::at(home), backup: None }));
         let claimant = if is_admitted { Claimant::Stranded } else { Claimant::New };

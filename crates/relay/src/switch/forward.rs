@@ -226,7 +226,7 @@ impl Switch {
             self.counters.shed += 1;
             return true;
         }
-        header.borrowed |= port.is_surplus | (header.kind == Kind::Video && port.pace.is_behind(now, born));
+        header.borrowed |= port.is_surplus | (header.kind == Kind::Video && port.lag.is_behind(now, born));
         let due = if header.kind.is_media() { born + LIFETIME } else { now + SIGNAL_PATIENCE };
         let parcel = Parcel { born, due, link_state: false, head: &[header.kind as u8], body };
         self.counters.delivered += 1;

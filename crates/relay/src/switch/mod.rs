@@ -11,6 +11,8 @@
 //! - `triage`: who goes without when a link has lost capacity, and there is no way round
 //! - `egress`: who goes first when this relay's own way out is full
 //! - `burden`: spreading frames over a busy site's relays
+//! - `lag`: telling a backlog from a stream that is on time
+//! - `neighbours`: the relays at the far ends of this one's trunks, and how far each is trusted
 
 mod burden;
 mod census;
@@ -18,10 +20,10 @@ mod detour;
 mod egress;
 mod forward;
 mod gate;
+mod lag;
 mod line;
 mod link;
 mod neighbours;
-mod pace;
 mod pacing;
 mod parting;
 mod repeats;
@@ -43,9 +45,9 @@ pub(crate) use self::burden::Burden;
 pub use self::census::Census;
 use self::egress::Egress;
 pub(crate) use self::forward::Frame;
+pub(crate) use self::lag::Lag;
 pub(crate) use self::link::Link;
 pub(crate) use self::neighbours::{Neighbours, Tier};
-pub(crate) use self::pace::Pace;
 use self::parting::Parting;
 use self::silence::Backlog;
 pub use self::strain::BUSY_EVERY;
@@ -71,7 +73,7 @@ pub(crate) struct Port {
     pub repeats: Option<Box<repeats::Repeats>>,
     /// This relay has no room for it, so its video counts as borrowed.
     pub is_surplus: bool,
-    pub pace: Pace,
+    pub lag: Lag,
 }
 
 /// Trunks, link state and forwarding: what every role of a relay stands on.

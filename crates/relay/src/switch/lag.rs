@@ -12,12 +12,12 @@ const LONGEST_STEP: Span = Span::from_millis(5);
 
 /// How old a stream's frames usually are when they get here.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Pace {
+pub(crate) struct Lag {
     usual: Span,
     last: Option<Instant>,
 }
 
-impl Pace {
+impl Lag {
     /// Whether a frame was held up on its way. Many such come together when a caller or a link is back, and no
     /// room was reserved for sending them on top of the live ones.
     pub fn is_behind(&mut self, now: Instant, born: Instant) -> bool {
