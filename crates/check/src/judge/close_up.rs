@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use super::call::{Examination, Flow};
 use super::queues::{Queue, window};
 use super::story::PARTIES;
-use super::stream::SLOW;
+use super::stream::{AUDIBLE_GAP, SLOW};
 use super::time::{LIFETIME, Period, SECOND, Time, seconds, time};
 use crate::WINDOW;
 
@@ -27,11 +27,16 @@ pub struct CloseUp<'a> {
 }
 
 impl CloseUp<'_> {
+    /// When an audible gap began, or else when the middle one of the packets that were lost or slow was sent.
     fn trouble(&self) -> Time {
-        let flows = self.call.flows.iter().filter(|flow| !flow.findings.is_usable(None));
-        let fates = flows.flat_map(|flow| &flow.trace.fates);
-        let harmed = fates.filter(|fate| fate.delay.is_none_or(|delay| delay >= SLOW)).map(|fate| fate.sent);
-        self.trouble.or(harmed.min()).unwrap_or(self.call.terms.life.start)
+        let flows = || self.call.flows.iter().filter(|flow| !flow.findings.is_usable(None));
+        let gap = flows().filter_map(|flow| flow.findings.longest_gap(None)).find(|gap| gap.len() >= AUDIBLE_GAP);
+        let fates = flows().flat_map(|flow| &flow.trace.fates);
+        let mut harmed: Vec<_> =
+            fates.filter(|fate| fate.delay.is_none_or(|delay| delay >= SLOW)).map(|fate| fate.sent).collect();
+        harmed.sort_unstable();
+        let middle = harmed.get(harmed.len() / 2).copied();
+        self.trouble.or(gap.map(|gap| gap.0.start)).or(middle).unwrap_or(self.call.terms.life.start)
     }
 
     fn routes(&self, f: &mut Formatter<'_>, until: Time) -> fmt::Result {
