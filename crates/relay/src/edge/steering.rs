@@ -314,10 +314,11 @@ fn doubles_audio(cx: &Context, route: &Route) -> bool {
     let table = &cx.switch.table;
     let longest_hop =
         route.primary.links().map(|(from, to)| table.said(from, to).delay()).max().unwrap_or_default();
-    let extra = table.delay(&route.backup.unwrap_or_default()) - table.delay(&route.primary);
+    let (primary, backup) = (table.delay(&route.primary), table.delay(&route.backup.unwrap_or_default()));
     match cx.switch.policy.protection {
         Protection::Detour => false,
         Protection::DualAudio => true,
-        Protection::Mixed => longest_hop * 2 + extra > UNHEARD,
+        // The call would come to live by the copies on a much quicker backup, and those are the first to be dropped.
+        Protection::Mixed => longest_hop * 2 + backup > primary + UNHEARD && primary < backup + UNHEARD,
     }
 }
