@@ -35,6 +35,9 @@ const OVERFLOW_REACH: Span = Span::from_millis(255);
 /// A path that is too slow is left for one that is this much quicker, even if that one is too slow too.
 const QUICKER: Span = Span::from_millis(8);
 
+/// 200 ms, less 33 between video frames, and a little for the new path's queues.
+const LONGEST_STEP: Span = Span::from_millis(140);
+
 /// How many primaries are tried in search of one whose backup has room.
 const PRIMARIES: usize = 4;
 
@@ -79,6 +82,13 @@ impl Planner<'_> {
     pub fn sheds_video(&self, path: &Path, call: CallId) -> bool {
         let mut demands = path.links().map(|(from, to)| self.table.said(from, to).shed);
         demands.any(|shed| shed.is_dire && call.lot() < shed.percent)
+    }
+
+    /// Whether a call should leave a path that works for another. A step up in delay is heard as a gap, so a
+    /// long one is taken only from a link that is known to be losing packets.
+    pub fn may_step(&self, from: &Path, to: &Path) -> bool {
+        self.table.delay(to) <= self.table.delay(from) + LONGEST_STEP
+            || from.links().any(|(near, far)| self.table.said(near, far).shed.is_dire)
     }
 
     /// Whether `path` is quick enough for a usable call.

@@ -30,7 +30,8 @@ impl CloseUp<'_> {
     /// When an audible gap began, or else when the middle one of the packets that were lost or slow was sent.
     fn trouble(&self) -> Time {
         let flows = || self.call.flows.iter().filter(|flow| !flow.findings.is_usable(None));
-        let gap = flows().filter_map(|flow| flow.findings.longest_gap(None)).find(|gap| gap.len() >= AUDIBLE_GAP);
+        let gap =
+            flows().filter_map(|flow| flow.findings.longest_gap(None)).find(|gap| gap.len() >= AUDIBLE_GAP);
         let fates = flows().flat_map(|flow| &flow.trace.fates);
         let mut harmed: Vec<_> =
             fates.filter(|fate| fate.delay.is_none_or(|delay| delay >= SLOW)).map(|fate| fate.sent).collect();

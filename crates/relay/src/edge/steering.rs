@@ -182,7 +182,10 @@ impl Host {
                 let bearable = if planner.is_usable(trip, &primary) { MUCH_WORSE } else { WORSENED };
                 staying > course.costs.0 + bearable && leaving + CLEARLY_BETTER < staying
             }
-            None => planner.is_broken(&primary) || planner.is_usable(trip, &backup),
+            None => {
+                planner.is_broken(&primary)
+                    || (planner.is_usable(trip, &backup) && planner.may_step(&primary, &backup))
+            }
         });
 
         if let Some(backup) = backup.filter(|_| backup_is_better && course.suits(trip)) {
@@ -282,6 +285,7 @@ impl Host {
         let route = planner.route(trip, is_full).ok();
         let route = route.filter(|route| {
             route.primary != primary
+                && (!course.is_reserved || planner.may_step(&primary, &route.primary))
                 && planner
                     .cost_of_moving(&route.primary)
                     .is_some_and(|cost| pays(cost, course.home == Some(route.primary)))

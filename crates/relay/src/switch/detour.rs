@@ -40,6 +40,7 @@ impl Switch {
     /// Sends a frame round a link that is only congested, if that is sure to be better than crossing it.
     pub(super) fn relieve(&mut self, now: Instant, frame: Frame, next: SiteId, is_doomed: bool) -> bool {
         let backup = frame.header.backup.filter(|backup| self.is_open(now, &frame.header, backup));
+        let backup = backup.filter(|backup| is_doomed || self.planner().may_step(&frame.header.path, backup));
         let by = frame.born + USABLE_AGE;
         match (backup, frame.diverted().filter(|_| self.policy.makes_detours())) {
             (Some(backup), Some(frame)) => self.send_round(now, frame, backup, by),
