@@ -15,10 +15,10 @@ use crate::session::Store;
 /// How long bundles are gathered: three packets of a lone call. With the parity spread over a quarter
 /// as long again, a rebuilt packet is at most 53 ms late.
 const GATHER: Span = Span::from_millis(42);
-/// The same when loss comes in bursts. A block outlasts one of nearly half this length.
+/// The same when loss comes in bursts. A block outlasts one of about half this length.
 const GATHER_IN_BURSTS: Span = Span::from_millis(140);
-/// The rows for a full block then: as many as keep all bytes within 1.7 times the payload.
-const ROWS_IN_BURSTS: usize = 15;
+/// The rows for a full block then: as many as keep all bytes within 1.9 times the payload.
+const ROWS_IN_BURSTS: usize = 18;
 /// A thin trunk loses too few datagrams in a row to know of bursts. So the rows of a block this small are
 /// always kept apart, by more than most bursts last, if there is time.
 const SMALL_BLOCK: usize = 4;

@@ -79,6 +79,8 @@ impl Budget {
     const PERCENT: usize = 55;
     const PERCENT_CONGESTED: usize = 3;
     const PERCENT_RECOVERING: usize = 15;
+    /// More for a bundle that has parity against bursts, which alone takes 56.
+    const PERCENT_IN_BURSTS: usize = 65;
     const RECOVERY: Span = Span::from_secs(1);
     /// Granted whatever is sent, so that a trunk with one call or none can repair too; less after congestion.
     const ALLOWANCE: Rate = Rate::from_kbps(512);
@@ -94,10 +96,11 @@ impl Budget {
         Self { bytes: limit, limit, topped_up: now, congested: None }
     }
 
-    pub fn earn(&mut self, now: Instant, fresh: usize) {
+    pub fn earn(&mut self, now: Instant, fresh: usize, in_bursts: bool) {
         let percent = match self.congested.map(|at| now - at) {
             Some(since) if since < Self::STANDING => Self::PERCENT_CONGESTED,
             Some(since) if since < Self::RECOVERY => Self::PERCENT_RECOVERING,
+            _ if in_bursts => Self::PERCENT_IN_BURSTS,
             _ => Self::PERCENT,
         };
         self.bytes += (fresh * percent / 100) as i64;

@@ -155,7 +155,7 @@ impl Session {
         let (may_send, bursts) = (self.may_send(), self.flight.bursts.is_so(now));
         let outflow = self.outflow.as_mut().filter(|_| may_send)?;
         let (index, bundle) = outflow.store.take_unsent(number);
-        outflow.budget.earn(now, usize::from(bundle.len) + FRAME);
+        let (fresh, mut in_bursts) = (usize::from(bundle.len) + FRAME, false);
         if matches!(repair, Repair::Fec | Repair::Mixed)
             && !bundle.only_link_state
             && self.watch.silent_since.is_none()
@@ -164,7 +164,9 @@ impl Session {
         {
             bundle.covered_until = Some(now + Encoder::REACH);
             outflow.encoder.get_or_insert_default().add(now, number, index, bundle.len, need);
+            in_bursts = need.in_bursts;
         }
+        outflow.budget.earn(now, fresh, in_bursts);
         Some(index)
     }
 
