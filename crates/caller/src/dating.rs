@@ -34,7 +34,7 @@ const CLOSE: i64 = 5_000;
 const WITNESSES: u32 = 12;
 const UNEASY: u32 = 8;
 
-/// How long a spell must last; and how long, if it contradicts one that saw quicker packets: more
+/// How long a spell must last; and how long, if it contradicts an earlier one: more
 /// than a new hop takes to lose its doubts.
 const SPELL: Span = Span::from_millis(600);
 const SPELL_IN_DISPUTE: Span = Span::from_secs(8);
@@ -153,10 +153,12 @@ impl Dating {
         }
         let mut quickest = first.transit.over(offset);
         if let Some(calm) = self.calm.filter(|calm| calm.outweighs(sample)) {
-            let is_slower = first.transit.over(calm.offset) > calm.quickest + 2 * CLOSE;
+            // Slower packets may have met a queue. If they are as quick and only seem older, a hop has new doubts.
+            let slower_by = first.transit.over(calm.offset) - calm.quickest;
+            let is_disputed = slower_by > if offset.over(calm.offset) < 0 { -2 * CLOSE } else { 2 * CLOSE };
             if offset.over(calm.offset).unsigned_abs() <= AGREEMENT + calm.doubt(sample.at).0 {
                 quickest = quickest.min(calm.quickest);
-            } else if is_slower && lasted < SPELL_IN_DISPUTE {
+            } else if is_disputed && lasted < SPELL_IN_DISPUTE {
                 return;
             }
         }
@@ -233,6 +235,7 @@ mod tests {
             assert_eq!(Talk::after_a_calm().run(8_000, way), (0, 0));
         }
         assert_eq!(Talk::after_a_calm().run(7_900, |_| Some((380, 280))), (0, 0));
+        assert_eq!(Talk::after_a_calm().run(7_900, |_| Some((80, 130))), (0, 0));
     }
 
     #[test]
