@@ -25,7 +25,7 @@ and then grow slower, while calls come and go. `crates/sim/tests/found/back-behi
 | and hops that compare the latest round trip with the least | 0 to 399 | 1 | 401 |
 | and that take heavy loss for a queue even if it is alike both ways | 0 to 699 | 2 | 438 |
 | and that doubt a caller who is away from home | 100 to 599 | 0 | 395.9 |
-| **but no more than the link's known delay leaves room for** | 1000 to 1499 | **0** | 395.9 |
+| **but no more than the link's known delay leaves room for** | 100 to 599, 1000 to 1499, 2000 to 2499 | **0** | 396.0 |
 
 Before its first calm a receiver adds a doubt of its own. That was 50 ms in all but the last row, and with two callers away the three doubts silenced young calls on
 paths of 300 ms. It is now 20, so a call that is under a second old is still unheard for up to a second on a path of over 376 ms, less the access legs of callers who are away.
@@ -33,6 +33,8 @@ paths of 300 ms. It is now 20, so a call that is under a second old is still unh
 **Wrong guesses.** That the hops' doubts could go. Every late packet above was in a call that *began* in the trouble, and so had no calm to remember.
 That a full queue always shows as loss: it drops by bytes, so audio slips through whole and at a steady delay, which looks like calm.
 That a queue in a hop's least delay is found out when it drains: not if the path has grown longer meanwhile.
+
+That a later calm should always replace an earlier one: a hop that had come to doubt itself put 50 ms on calls that knew better.
 
 **What is not proved.** A call that begins on a new hop behind a queue which, for seconds, neither wanders nor loses anything, and that
 no relay remembers the link without. No measurement can tell that from a longer path.

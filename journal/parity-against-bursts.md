@@ -32,3 +32,19 @@ On `lossy-links.toml`, where a resend is in time, every call stayed usable with 
 
 **It misses the aim**, which was usable calls within a ratio of 1.7. A block must wait for its last member, so it trades loss against lateness, and both are at their limits. With 20 calls a
 block holds two to four video frames, which are lost whole. A code over a sliding window would repair a burst as soon after it as its length allows; that is the next thing to try.
+
+## More rows
+
+Measured again at `d845489`, with 600 calls and 5% in bursts. All calls share each burst, so one long one decides a run.
+
+| rows for 32 | usable, seeds 1 to 5, % | seeds 11 to 15, % | wire ratio |
+|---|---|---|---|
+| 15, as above | 67, 50, 0, 9, 22 | 32, 97, 0, 31, 0 | 1.71 |
+| 17 | 78, 36, 66, 61, 93 | | 1.79 |
+| **18** | 94, 62, 83, 0, 32 | 6, 99, 92, 91, 100 | 1.82 |
+| 19 | 93, 12, 94, 62, 99 | 92, 95, 4, 99, 97 | 1.87 |
+| 24 | 100, 100, 100, 96, 99 | | 2.05 |
+| 24, gathered for 105 ms and spread wider | 85, 100, 100, 97, 8 | | 2.05 |
+
+18 rows double the mean, from 31% to 66%, and are the most that stay under the ratio of 1.9 that the trunk's story allows. 24 would all but cure it, but no
+ledger holds room for so much parity. Only bundles that are covered against bursts earn the larger budget.
