@@ -19,6 +19,7 @@ One file for each decision: the problem, the options with their figures, the cho
 **Room**
 - [One steward for each site](one-steward-for-each-site.md)
 - [Moving without a stampede](moving-without-a-stampede.md)
+- [Pacing onto a link](pacing-onto-a-link.md)
 - [When the only link overflows](when-the-only-link-overflows.md)
 - [Admitted calls come first](admitted-calls-come-first.md)
 - [How much is admitted](how-much-is-admitted.md)

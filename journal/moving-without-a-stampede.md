@@ -48,3 +48,4 @@ for a millisecond's gain. That low bar now applies only to going home.
 sheds a quarter of its calls or more at once, its gateways replay what it has not acknowledged by other paths. The most lost by any call in `herd.toml`
 fell from 61 packets to 25. Letting spare frames queue 35 ms instead of 12 was tried again afterwards: on a full link it saved nothing (40 lost either
 way in `surge.toml`), and lengthened the median gap from 126 to 145 ms.
+Since then [video waits at the gateway](pacing-onto-a-link.md), and the limits of 12 and 35 ms are gone.

@@ -39,6 +39,8 @@ A false alarm now costs a move and no media, so we kept the prompt one.
 
 **Wrong guesses.** A forwarding loop at the drain, a lane blocked by its log, and the host taking cores away.
 
+Stalls on links that are nearly full are in [pacing onto a link](pacing-onto-a-link.md).
+
 ## Short of processor time
 
 200 calls on 18 relays, all confined to two cores with busy loops, on a machine that was busy besides. The lab's own
