@@ -7,55 +7,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wire::{Class, Directory, Instant, Leg, Rate, RelayId, Route, SiteId, Span};
+use wire::{Directory, Instant, Leg, Rate, RelayId, SiteId, Span};
 
-use crate::demand::resources;
 use crate::sequence::Sequence;
-use crate::{Claims, Demand, REFRESH, Resource, Role, Table, Tariff};
+use crate::{Ask, Claims, Demand, REFRESH, Resource, Shortage, Table, Tariff};
 
 /// Three refreshes may be lost before a claim lapses.
 const CLAIM_LIFE: Span = Span(REFRESH.0 * 9 / 2);
 
 /// Long enough for the answer, the news to the far edge, and two tries at its claim.
 const GRANT_LIFE: Span = Span(REFRESH.0 * 3);
-
-/// A request for room, sent to the steward of each site on the route.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ask {
-    /// Who asks.
-    pub leg: Leg,
-    /// Counts the leg's asks. Until it is admitted, a later one replaces an earlier one.
-    pub attempt: u32,
-    /// For what.
-    pub class: Class,
-    /// Where.
-    pub route: Route,
-    /// The route that the leg holds already, and will give up for this one. A new call holds nothing,
-    /// and asks for both of its directions at once, so that it gets both or neither.
-    pub held: Option<Route>,
-    /// How badly it is needed.
-    pub claimant: Claimant,
-}
-
-/// Who asks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Claimant {
-    /// A call that is not yet admitted.
-    New,
-    /// An admitted one that has room, and would like better.
-    Settled,
-    /// An admitted one that a failure has left without any.
-    Stranded,
-}
-
-/// What an ask could not have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shortage {
-    /// What is full, as it lies on the asker's own direction.
-    pub resource: Resource,
-    /// Which path wanted it.
-    pub role: Role,
-}
 
 /// One ledger, summed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,34 +51,6 @@ pub struct Books {
     early: BTreeMap<Resource, Demand>,
     /// Oldest first. A leg may ask for a change before its edge has claimed what it was first granted.
     grants: BTreeMap<Leg, Vec<Grant>>,
-}
-
-impl Ask {
-    fn streams(&self) -> impl Iterator<Item = (Leg, Route)> + use<> {
-        let back = self.held.is_none().then(|| (self.leg.other(), self.route.reversed()));
-        [(self.leg, self.route)].into_iter().chain(back)
-    }
-
-    /// What `route` needs beyond the primary that is held.
-    fn needs(&self, route: &Route) -> impl Iterator<Item = (Resource, Role, Demand)> {
-        let held = self.held.map(|held| held.primary).unwrap_or_default();
-        Demand::of(route, self.class)
-            .filter(move |(resource, ..)| !resources(&held).any(|had| had == *resource))
-    }
-
-    /// What the backup that is held will give back of `resource`. Without this credit, calls that had
-    /// fled a full link could never return to it, for it would be full of their own backups.
-    fn gives_back(&self, resource: Resource) -> Option<Demand> {
-        Demand::of(&self.held?, self.class).find(|&(held, ..)| held == resource).map(|(.., demand)| demand)
-    }
-
-    /// The sites whose stewards must agree.
-    pub fn sites(&self) -> Vec<SiteId> {
-        let mut sites: Vec<_> = self.needs(&self.route).map(|(resource, ..)| resource.owner()).collect();
-        sites.sort_unstable();
-        sites.dedup();
-        sites
-    }
 }
 
 impl Books {
@@ -284,10 +217,10 @@ fn take_from(totals: &mut BTreeMap<Resource, Demand>, resource: Resource, demand
 
 #[cfg(test)]
 mod tests {
-    use wire::{CallId, Member, Party, Path, PublicKey, Site};
+    use wire::{CallId, Class, Member, Party, Path, PublicKey, Route, Site};
 
     use super::*;
-    use crate::Holdings;
+    use crate::{Claimant, Holdings};
 
     const HERE: SiteId = SiteId(0);
     const EDGE: RelayId = RelayId { site: HERE, index: 0 };

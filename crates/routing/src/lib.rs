@@ -5,6 +5,7 @@
 //! [`Row`] of everyone's [`Table`]. An edge's [`Planner`] picks routes from the table, the stewards'
 //! [`Books`] grant room on them, and the edge's [`Holdings`] keep it.
 
+mod ask;
 mod books;
 mod condition;
 mod demand;
@@ -18,7 +19,8 @@ mod survey;
 mod table;
 mod tariff;
 
-pub use books::{Ask, Balance, Books, Claimant, Shortage};
+pub use ask::{Ask, Claimant, Shortage};
+pub use books::{Balance, Books};
 pub use condition::{Condition, Standing};
 pub use demand::{Demand, Load, Resource, Risk, Role, resources};
 pub use gateways::{Gateways, flow};

@@ -26,7 +26,7 @@ use rand_chacha::ChaCha20Rng;
 use stun_types::message::{Message, MessageClass};
 use turn_types::channel::ChannelData;
 use turn_types::message::SEND;
-use wire::{Bucket, Instant, Outbox, Span};
+use wire::{Bucket, Instant, Outbox, WallClock};
 
 use crate::allocation::Allocations;
 pub use crate::counters::{Counters, Population};
@@ -69,8 +69,7 @@ pub struct Server {
     overlay: Overlay,
     /// All traffic with peers outside the fleet, for which no room is reserved.
     direct: Bucket,
-    /// Seconds since 1970, and when the wall clock read so.
-    wall_clock: (u64, Instant),
+    wall_clock: WallClock,
     dice: ChaCha20Rng,
     is_draining: bool,
     counters: Counters,
@@ -90,7 +89,7 @@ impl Server {
             peers,
             rules: settings.rules,
             direct: Bucket::default(),
-            wall_clock: (unix_time, now),
+            wall_clock: WallClock::read(now, unix_time),
             dice,
             is_draining: false,
             counters: Counters::default(),
@@ -151,7 +150,7 @@ impl Server {
         while let Some(port) = self.allocations.next_due(now) {
             self.attend(now, port, sockets);
         }
-        self.overlay.advance(now, self.unix_time(now), to_relays, &mut self.counters);
+        self.overlay.advance(now, self.wall_clock.unix_time(now), to_relays, &mut self.counters);
         while let Some((port, peer, news)) = self.overlay.poll_news() {
             match news {
                 News::Data(payload) => self.deliver(now, port, peer, &payload, sockets),
@@ -187,10 +186,5 @@ impl Server {
     /// What it holds now.
     pub fn population(&self) -> Population {
         Population { allocations: self.allocations.len() as u64, calls: self.overlay.calls() as u64 }
-    }
-
-    fn unix_time(&self, now: Instant) -> u64 {
-        let (seconds, read_at) = self.wall_clock;
-        seconds + (now - read_at).0 / Span::from_secs(1).0
     }
 }

@@ -62,7 +62,7 @@ impl Server {
             }
             return;
         }
-        let time = (now, self.unix_time(now));
+        let time = (now, self.wall_clock.unix_time(now));
         let held = self.allocations.of(client).map(|allocation| &allocation.login);
         match self.gate.admit(time, client.address, message, held) {
             Ok(login) => self.serve(&Request { now, client, login, message, question }, sockets),

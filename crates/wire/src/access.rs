@@ -96,6 +96,7 @@ pub const FAR_REFUGE: Span = Span::from_millis(190);
 pub struct Trickle(Bucket);
 
 impl Trickle {
+    /// The least at which video codecs still give a picture, and a small frame of it.
     const RATE: Rate = Rate::from_kbps(64);
     const BURST: Span = Span::from_millis(300);
 

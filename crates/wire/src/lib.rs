@@ -23,7 +23,7 @@ pub use frame::{Address, Header, Kind, MAX_HEADER};
 pub use ids::{CallId, CellId, Class, Leg, Location, Party, RelayId, SiteId, mix};
 pub use keys::{Identity, PublicKey, Secret};
 pub use path::{Path, Route};
-pub use units::{Instant, Rate, Span};
+pub use units::{Instant, Rate, Span, WallClock};
 
 /// No media packet is delivered later than this after it was sent.
 pub const LIFETIME: Span = Span::from_millis(400);

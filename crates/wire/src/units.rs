@@ -178,3 +178,22 @@ macro_rules! quantity {
 
 quantity!(Span);
 quantity!(Rate);
+
+/// The wall clock, read only once, so that no later jump can expire anyone's token.
+#[derive(Clone, Copy, Debug)]
+pub struct WallClock {
+    seconds: u64,
+    read_at: Instant,
+}
+
+impl WallClock {
+    /// It says `now` that so many `seconds` have passed since 1970.
+    pub fn read(now: Instant, seconds: u64) -> Self {
+        Self { seconds, read_at: now }
+    }
+
+    /// Seconds since 1970.
+    pub fn unix_time(self, now: Instant) -> u64 {
+        self.seconds + (now - self.read_at).0 / Span::from_secs(1).0
+    }
+}

@@ -2,6 +2,7 @@
 //!
 //! - `guest`: a caller with a session; it is a standby's guest until it attaches
 //! - `host`: an attached caller's leg, and its media
+//! - `desk`: what all legs share
 //! - `allowance`: what a leg may send
 //! - `contact`: keeping in touch with the other party's edge
 //! - `admission`: asking the stewards for room
@@ -15,6 +16,7 @@
 mod admission;
 mod allowance;
 mod contact;
+mod desk;
 mod guest;
 mod host;
 mod levelling;
@@ -27,23 +29,19 @@ mod ticket;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 
-use routing::{Ask, Change, Holdings, Shortage};
-use rustc_hash::FxHashMap;
+use routing::{Ask, Change, Shortage};
 use trunk::AccessId;
 use wire::access::Down;
 use wire::prefetch::Pass;
-use wire::{CallId, Instant, Issuer, Leg, Party, PublicKey, Secret, Span, mail, mix};
+use wire::{CallId, Instant, Leg, Party, Secret, Span, WallClock, mail};
 
-use self::admission::Shortages;
-use self::allowance::Allowance;
 pub(crate) use self::contact::Hello;
+use self::desk::{Context, Desk};
 use self::guest::Guest;
 use self::host::Host;
-use self::levelling::Seats;
-use self::ticket::Seal;
 use crate::signal::Signal;
-use crate::switch::{Cached, Port, Switch};
-use crate::{CallStatus, Notice, Orders, TICK};
+use crate::switch::{Port, Switch};
+use crate::{CallStatus, Notice, TICK};
 
 /// So many legs are attended to in one go, so that moving 40,000 calls does not hold up their media.
 const BATCH: usize = 32;
@@ -63,71 +61,13 @@ pub(crate) struct Edge {
     noticed: (u64, u64),
 }
 
-/// What all legs share.
-struct Desk {
-    holdings: Holdings,
-    seats: Seats,
-    shortages: Shortages,
-    /// The allowances of legs that have just left.
-    debts: FxHashMap<Leg, Allowance>,
-    best_paths: Cached,
-    seal: Seal,
-    /// Who may sign for calls between TURN allocations.
-    fleet_issuers: Vec<PublicKey>,
-    /// The wall clock, read once: seconds since 1970, and when. A later jump can't expire anyone's token.
-    wall_clock: (u64, Instant),
-    dice: u64,
-    is_draining: bool,
-    /// When a leg that is under way may next ask for room.
-    next_turn: Instant,
-    orders: VecDeque<Orders>,
-}
-
-/// All that a leg may touch.
-struct Context<'a> {
-    now: Instant,
-    switch: &'a mut Switch,
-    desk: &'a mut Desk,
-}
-
-impl Context<'_> {
-    fn roll(&mut self) -> u64 {
-        self.desk.dice = mix(self.desk.dice, 1);
-        self.desk.dice
-    }
-
-    /// Some time between half and one and a half times `span` from now, so that legs don't act in step.
-    fn in_about(&mut self, span: Span) -> Instant {
-        self.now + span / 2 + Span(self.roll() % span.0)
-    }
-
-    fn unix_time(&self) -> u64 {
-        let (seconds, read_at) = self.desk.wall_clock;
-        seconds + (self.now - read_at).0 / 1_000_000
-    }
-}
-
 impl Edge {
     pub fn new(now: Instant, unix_time: u64, fleet_secrets: &[Secret], dice: u64) -> Self {
-        let desk = Desk {
-            holdings: Holdings::default(),
-            seats: Seats::default(),
-            shortages: Shortages::default(),
-            debts: FxHashMap::default(),
-            best_paths: Cached::default(),
-            seal: Seal::new(fleet_secrets),
-            fleet_issuers: fleet_issuers(fleet_secrets),
-            wall_clock: (unix_time, now),
-            dice,
-            is_draining: false,
-            next_turn: now,
-            orders: VecDeque::new(),
-        };
         Self {
             guests: Vec::new(),
             alarms: BinaryHeap::new(),
             overstayers: VecDeque::new(),
-            desk,
+            desk: Desk::new(now, WallClock::read(now, unix_time), fleet_secrets, dice),
             ticks: dice >> 8,
             noticed: (0, 0),
         }
@@ -135,11 +75,10 @@ impl Edge {
 
     /// Each caller gets a fresh ticket at its next review, so that an old secret can soon be retired.
     pub fn set_fleet_secrets(&mut self, secrets: &[Secret]) {
-        self.desk.seal = Seal::new(secrets);
+        self.desk.set_fleet_secrets(secrets);
         for host in self.guests.iter_mut().flatten().filter_map(|guest| guest.host.as_mut()) {
             host.has_news = true;
         }
-        self.desk.fleet_issuers = fleet_issuers(secrets);
     }
 
     /// A caller has shown its token.
@@ -374,8 +313,4 @@ impl Edge {
         }
         Some(outcome)
     }
-}
-
-fn fleet_issuers(secrets: &[Secret]) -> Vec<PublicKey> {
-    secrets.iter().map(|secret| Issuer::of_fleet(secret).public_key()).collect()
 }

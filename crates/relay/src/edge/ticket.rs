@@ -34,6 +34,7 @@ impl Admission {
 /// The first key seals and any of them opens, so that a fleet can change its secret gradually.
 pub(super) struct Seal(Vec<hmac::Key>);
 
+/// The length of an HMAC-SHA-256.
 const TAG: usize = 32;
 
 impl Seal {

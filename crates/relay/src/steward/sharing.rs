@@ -17,6 +17,7 @@ const URGENT_PACE: Span = Span::from_millis(40);
 /// Changes of load, small changes of delay, and bare edition numbers, wait this long.
 const LAZY_PACE: Span = Span::from_millis(500);
 
+/// A relay that missed the last change before a calm is no longer behind than stewards are between editions.
 const DIGEST_EVERY: Span = Span::from_secs(1);
 
 /// A relay that is catching up gets this many rows for a digest, and sends another this soon.

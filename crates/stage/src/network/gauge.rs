@@ -57,6 +57,7 @@ impl Gauge {
     }
 }
 
+/// As fine as the windows of the report.
 const SLICE: Span = Span::from_millis(100);
 
 /// A second's worth: long enough to smooth out video's large frames.

@@ -1,0 +1,83 @@
+//! What the legs at one edge share, and what each is handed when its turn comes.
+
+use std::collections::VecDeque;
+
+use routing::Holdings;
+use rustc_hash::FxHashMap;
+use wire::{Instant, Issuer, Leg, PublicKey, Secret, Span, WallClock, mix};
+
+use super::admission::Shortages;
+use super::allowance::Allowance;
+use super::levelling::Seats;
+use super::ticket::Seal;
+use crate::Orders;
+use crate::switch::{Cached, Switch};
+
+/// What all legs share.
+pub(super) struct Desk {
+    pub holdings: Holdings,
+    pub seats: Seats,
+    pub shortages: Shortages,
+    /// The allowances of legs that have just left.
+    pub debts: FxHashMap<Leg, Allowance>,
+    pub best_paths: Cached,
+    pub seal: Seal,
+    /// Who may sign for calls between TURN allocations.
+    pub fleet_issuers: Vec<PublicKey>,
+    wall_clock: WallClock,
+    dice: u64,
+    pub is_draining: bool,
+    /// When a leg that is under way may next ask for room.
+    pub next_turn: Instant,
+    pub orders: VecDeque<Orders>,
+}
+
+impl Desk {
+    pub fn new(now: Instant, wall_clock: WallClock, fleet_secrets: &[Secret], dice: u64) -> Self {
+        Self {
+            holdings: Holdings::default(),
+            seats: Seats::default(),
+            shortages: Shortages::default(),
+            debts: FxHashMap::default(),
+            best_paths: Cached::default(),
+            seal: Seal::new(fleet_secrets),
+            fleet_issuers: fleet_issuers(fleet_secrets),
+            wall_clock,
+            dice,
+            is_draining: false,
+            next_turn: now,
+            orders: VecDeque::new(),
+        }
+    }
+
+    pub fn set_fleet_secrets(&mut self, secrets: &[Secret]) {
+        (self.seal, self.fleet_issuers) = (Seal::new(secrets), fleet_issuers(secrets));
+    }
+}
+
+/// All that a leg may touch.
+pub(super) struct Context<'a> {
+    pub now: Instant,
+    pub switch: &'a mut Switch,
+    pub desk: &'a mut Desk,
+}
+
+impl Context<'_> {
+    pub fn roll(&mut self) -> u64 {
+        self.desk.dice = mix(self.desk.dice, 1);
+        self.desk.dice
+    }
+
+    /// Some time between half and one and a half times `span` from now, so that legs don't act in step.
+    pub fn in_about(&mut self, span: Span) -> Instant {
+        self.now + span / 2 + Span(self.roll() % span.0)
+    }
+
+    pub fn unix_time(&self) -> u64 {
+        self.desk.wall_clock.unix_time(self.now)
+    }
+}
+
+fn fleet_issuers(secrets: &[Secret]) -> Vec<PublicKey> {
+    secrets.iter().map(|secret| Issuer::of_fleet(secret).public_key()).collect()
+}
