@@ -8,7 +8,7 @@ made that untrue. Large relays have the same troubles when they are full; small 
 |---|---|---|
 | callers were hashed to it, and those that came together all passed its own check | an edge with more than its share asks newcomers to move to a mate | `relay/edge/levelling.rs` |
 | calls in transit were hashed to it | a busy site's gateways are dealt frames in proportion to the room that their callers leave | `relay/switch/burden.rs` |
-| braids made it pass on a quarter more than was booked | no second strands go to a site that is nearly full, or busy and a relay short | `relay/switch/link.rs` |
+| braids made it pass on a quarter more than was booked | no second strands go to a site that is nearly full, or busy and a relay short | `relay/switch/link` |
 | replays, backlogs and resends stood in its queue ahead of its acknowledgements, so its callers all fled | the network's queue is kept to 8 ms, and video waits in the relay, by rank | `relay/switch/egress.rs` |
 
 Each relay also keeps 3 Mbit/s free, however small it is.

@@ -7,7 +7,7 @@ all video, even the trickle. And every stream is periodic, so the one that comes
 
 Neither can be mended while the queue is the network's. The gateway has to send less than gets through, and choose for itself.
 
-**What was built** (`relay/switch/triage.rs`). While a link is suspect, its gateway compares what its trunks sent in the last 90 ms with
+**What was built** (`relay/switch/link/triage.rs`). While a link is suspect, its gateway compares what its trunks sent in the last 90 ms with
 what was acknowledged. If datagrams are being lost behind a long queue, and calls that were told to leave are still there, it cuts
 the excess: repair first, then whole video streams in the order of their lots, and then an evenly spaced share of everyone's audio.
 The edge always marks a trickle of each video stream as *vital*, so a gateway that holds nothing for the call can shed the rest at once.

@@ -8,7 +8,6 @@
 //! - `silence`: what happens when a neighbour goes silent
 //! - `strain`: running short of processor time
 //! - `parting`: seeing off relays that have left the directory
-//! - `triage`: who goes without when a link has lost capacity, and there is no way round
 //! - `egress`: who goes first when this relay's own way out is full
 //! - `burden`: spreading frames over a busy site's relays
 //! - `lag`: telling a backlog from a stream that is on time
@@ -30,7 +29,6 @@ mod repeats;
 mod shares;
 mod silence;
 mod strain;
-mod triage;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -8,7 +8,7 @@
 use trunk::{Quality, Totals};
 use wire::{Address, Instant, Span};
 
-use super::{Frame, gate};
+use crate::switch::{Frame, gate};
 
 /// What is sent is held this far under what was delivered, so that the queue drains.
 const UNDERSHOOT: f32 = 0.82;

@@ -1,0 +1,133 @@
+//! Which gateways to use, at this end of a link and at the other.
+
+use routing::Gateways;
+use wire::{Address, Header, Instant, RelayId, Span};
+
+use super::Link;
+use crate::switch::burden::Dealer;
+use crate::switch::{Frame, Neighbours, Tier};
+
+/// Choices are made again at every change of health, and this often for the sake of probation.
+const CHOICE_LIFE: Span = Span::from_millis(250);
+
+/// Beyond this round trip, the death of a far gateway would be heard: 200 ms, less 33 between video
+/// frames, less about 50 to detect it on a thin trunk.
+const LONG_HOP: Span = Span::from_millis(115);
+
+/// A braid changes strand with each audio packet.
+const STRAND: Span = Span::from_millis(20);
+
+/// The gateways in use, so that a frame needs no look at any trunk.
+#[derive(Default)]
+pub(super) struct Choice {
+    until: Instant,
+    pub near: Vec<RelayId>,
+    far: Vec<RelayId>,
+    /// Far gateways that are fit to be sent what is addressed to them.
+    sound: Vec<RelayId>,
+    pub far_tier: Tier,
+    /// The hop is long, and the far gateways have room for the strands that they must pass to each other.
+    is_braided: bool,
+    dealer: Dealer,
+    /// When the last far gateway was, or will be, given up.
+    pub cut_at: Option<Instant>,
+    /// The other gateways at this end, but for those that have been given up.
+    pub siblings: Vec<RelayId>,
+    /// This relay's place among the near gateways, if each of them keeps to one far gateway.
+    partner: Option<usize>,
+}
+
+impl Link {
+    pub fn reconsider(&mut self) {
+        self.choice.until = Instant(0);
+    }
+
+    pub fn refresh(&mut self, now: Instant, me: RelayId, neighbours: &Neighbours) {
+        if now < self.choice.until {
+            return;
+        }
+        let was_cut = self.choice.cut_at.filter(|_| self.is_given_up(now));
+        let choice = &mut self.choice;
+        choice.until = now + CHOICE_LIFE;
+        best_of(&self.near, now, neighbours, &mut choice.near);
+        if !self.is_served {
+            return;
+        }
+        choice.far_tier = best_of(&self.far, now, neighbours, &mut choice.far);
+        choice.sound.clear();
+        choice.sound.extend(self.far.ranked.iter().filter(|&&far| neighbours.tier(now, far).is_sound()));
+        choice.dealer.shuffle(now, &choice.far, self.far_room, &neighbours.burdens);
+        let is_full = |&far: &RelayId| neighbours.burdens.of(now, far).is_some_and(|it| it.is_full);
+        let is_short_handed = choice.dealer.is_dealing() && choice.sound.len() < self.far.ranked.len();
+        choice.is_braided = neighbours.quality(choice.far[0]).is_some_and(|trunk| trunk.rtt > LONG_HOP)
+            && !(is_short_handed || choice.far.iter().any(is_full));
+        let paired = !self.far.whole_site && choice.near.len() >= choice.far.len();
+        choice.partner =
+            paired.then(|| choice.near.iter().position(|&near| near == me).unwrap_or(me.index.into()));
+        let given_up = |&relay: &RelayId| neighbours.given_up_at(relay);
+        choice.cut_at = self.far.ranked.iter().map(given_up).max().filter(|_| !choice.far_tier.answers());
+        choice.siblings.clear();
+        choice.siblings.extend(self.near.ranked.iter().filter(|&near| *near != me && now < given_up(near)));
+        // If one answers, the silent ones are sending nothing. If none does, it may be this relay that is not heard.
+        let answers = |&sibling: &RelayId| given_up(&sibling) == Instant::NEVER;
+        if choice.siblings.iter().any(answers) {
+            choice.siblings.retain(answers);
+        }
+        choice.until = choice.siblings.iter().map(given_up).fold(choice.until, Ord::min);
+        if let Some(cut_at) = was_cut.filter(|_| choice.far_tier.answers()) {
+            self.rest(cut_at);
+        }
+        self.divide(now, neighbours);
+    }
+
+    /// The gateway at this site, other than `me`, for a flow.
+    pub fn near_gateway(&self, flow: u64, me: RelayId) -> Option<RelayId> {
+        let near = &self.choice.near;
+        (0..near.len().min(2))
+            .map(|step| near[(flow as usize + step) % near.len()])
+            .find(|&relay| relay != me)
+    }
+
+    /// The far gateway for a frame. In a small site it is the very relay that the frame is for, which
+    /// saves a hop; if that is a caller's edge and is unfit, the frame is turned to the standby.
+    pub fn far_gateway(&mut self, frame: &mut Frame, braid: bool) -> RelayId {
+        let Choice { far, sound, partner, is_braided, dealer, .. } = &mut self.choice;
+        let place = partner.unwrap_or(frame.flow() as usize);
+        let addressee = (self.far.whole_site && frame.header.path.sites().len() == 2)
+            .then(|| addressee(&mut frame.header, sound))
+            .flatten();
+        let is_media = frame.header.kind.is_media();
+        let second_strand = braid && *is_braided && is_media && frame.born.0 / STRAND.0 % 2 == 1;
+        if is_media
+            && (addressee.is_none() || second_strand)
+            && let Some(dealt) = dealer.deal(frame.body.len(), addressee)
+        {
+            return dealt;
+        }
+        let first = addressee.unwrap_or(far[place % far.len()]);
+        let mut others = (1..=far.len()).map(|step| far[(place + step) % far.len()]);
+        if second_strand { others.find(|&other| other != first).unwrap_or(first) } else { first }
+    }
+}
+
+/// Puts in `chosen` the first gateways of the best tier that any of them has, and returns that tier.
+fn best_of(gateways: &Gateways, now: Instant, neighbours: &Neighbours, chosen: &mut Vec<RelayId>) -> Tier {
+    let tiers = || gateways.ranked.iter().map(|&relay| (relay, neighbours.tier(now, relay)));
+    let best = tiers().map(|(_, tier)| tier).min().unwrap_or_default();
+    chosen.clear();
+    chosen.extend(tiers().filter(|&(_, tier)| tier == best).map(|(relay, _)| relay).take(gateways.width));
+    best
+}
+
+fn addressee(header: &mut Header, sound: &[RelayId]) -> Option<RelayId> {
+    match &mut header.to {
+        Address::Relay(index) => sound.iter().copied().find(|relay| relay.index == *index),
+        Address::Role(_) => None,
+        Address::Caller(_, location) => {
+            if !sound.contains(&location.edge) {
+                *location = location.turned().filter(|turned| sound.contains(&turned.edge))?;
+            }
+            Some(location.edge)
+        }
+    }
+}

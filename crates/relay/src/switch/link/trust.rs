@@ -1,0 +1,77 @@
+//! Whether a link can be trusted: from a far gateway's first silence, through giving it up, to its rest afterwards.
+
+use trunk::Peer;
+use wire::{Instant, RelayId, Span};
+
+use super::Link;
+use crate::switch::{Neighbours, Tier};
+
+/// Once a link has been given up, frames go round it for this long even if it answers again: it may have become very
+/// slow, or be flapping. By then the ingress edges have heard, and a frame that still comes has no better way.
+const REST: Span = Span::from_millis(1_200);
+
+/// An acknowledgement for something sent this long before the silence was noticed, plus a round trip,
+/// was sent after the trouble began, since no trunk is suspected sooner.
+const AFTER_THE_TROUBLE: Span = Span::from_millis(12);
+
+/// What a gateway makes of its link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Trust {
+    Clear,
+    /// A far gateway is silent, and it is too soon to know whether it or the link has failed, or only stalled.
+    Doubted,
+    /// It answers again, but only just.
+    Resting,
+    /// No far gateway has answered for longer than a stall lasts.
+    Cut,
+}
+
+impl Link {
+    /// The trunk to `far` has fallen silent. Its siblings are asked at once whether the link has too.
+    pub fn doubt(&mut self, now: Instant, far: RelayId, neighbours: &mut Neighbours) {
+        let rtt = neighbours.quality(far).map_or(Span::ZERO, |trunk| trunk.rtt);
+        self.doubted_since = Some(now - rtt - AFTER_THE_TROUBLE);
+        self.probe(now, neighbours);
+    }
+
+    pub fn probe(&self, now: Instant, neighbours: &mut Neighbours) {
+        for &far in &self.far.ranked {
+            if neighbours.tier(now, far).answers() {
+                neighbours.endpoint.probe(now, Peer::Relay(far));
+            }
+        }
+    }
+
+    pub fn trust(&mut self, now: Instant, neighbours: &Neighbours) -> Trust {
+        if self.is_cut() {
+            return if self.is_given_up(now) { Trust::Cut } else { Trust::Doubted };
+        }
+        let mut trunks = self.far.ranked.iter().filter_map(|&far| neighbours.quality(far));
+        self.doubted_since.take_if(|since| trunks.any(|trunk| trunk.confirmed >= *since));
+        match self.doubted_since {
+            _ if now < self.resting_until => Trust::Resting,
+            Some(_) => Trust::Doubted,
+            None => Trust::Clear,
+        }
+    }
+
+    pub fn is_cut(&self) -> bool {
+        self.is_served && !self.choice.far_tier.answers()
+    }
+
+    /// It answers again, having been given up at `cut_at`.
+    pub(super) fn rest(&mut self, cut_at: Instant) {
+        if self.doubted_since.is_some() {
+            self.resting_until = cut_at + REST;
+        }
+    }
+
+    pub(super) fn is_given_up(&self, now: Instant) -> bool {
+        self.choice.cut_at.is_some_and(|at| now >= at)
+    }
+
+    /// Whether this relay has no trunk at all over a link that it serves, as when it has just started.
+    pub fn is_unconnected(&self) -> bool {
+        self.choice.far_tier == Tier::Down
+    }
+}
