@@ -18,6 +18,8 @@ const TURNS: usize = 40;
 /// Or over as many as its oldest frames can wait, up to these. Then it only doubles what every relay and caller
 /// further on must handle, where a quick one more than triples it, and makes a busy sibling look silent too.
 const MOST_TURNS: usize = 120;
+/// A busy relay makes up so many turns that it has missed, or its replay would drag on until the frames were late.
+const MOST_MADE_UP: u64 = 8;
 /// Frames are of many paths, so that many of the oldest are asked.
 const SAMPLE: usize = 256;
 const TURN: Span = Span::from_millis(1);
@@ -109,7 +111,8 @@ impl Switch {
             unanswered.push(held.born, &held.bytes);
         }
         if self.policy.repair != Repair::Off {
-            let Self { backlog: Backlog { frames, per_turn, .. }, table, me, .. } = self;
+            let Self { backlog: Backlog { frames, per_turn, next_turn, .. }, table, me, .. } = self;
+            *next_turn = now.max(*next_turn);
             frames.extend(unanswered.iter().map(|(born, bytes)| Unanswered {
                 born,
                 bytes: bytes.to_vec(),
@@ -132,10 +135,12 @@ impl Switch {
         if now < self.replay_deadline() {
             return;
         }
+        let turns = 1 + MOST_MADE_UP.min((now - self.backlog.next_turn).0 / TURN.0) as usize;
         self.backlog.next_turn = now + TURN;
         // What room there is goes to the frames that were first to want it.
         let Backlog { frames, refused, per_turn, .. } = &mut self.backlog;
-        let turn = |line: &mut VecDeque<_>| line.drain(..line.len().min(*per_turn)).collect::<Vec<_>>();
+        let turn =
+            |line: &mut VecDeque<_>| line.drain(..line.len().min(*per_turn * turns)).collect::<Vec<_>>();
         let (mut again, mut fresh) = (turn(refused), turn(frames));
         again.retain(|frame| self.lacks_room(now, frame));
         fresh.retain(|frame| self.lacks_room(now, frame));
