@@ -14,6 +14,7 @@ use crate::{Media, Reading, Rig, Role, callers, now};
 const STEP: Span = Span::from_secs(2);
 
 /// Each step has between so many times the calls of the last, according to how busy that left the server.
+/// It goes half of the way to a full one, since there is no stepping back from a load that is not carried.
 const GROWTH: (f64, f64) = (1.12, 3.0);
 
 /// The calls that talk all through a burst: about a quarter of what four lanes can carry.
@@ -41,7 +42,7 @@ pub fn limit(program: &Path, role: Role, media: Media, mut show: impl FnMut(&Rea
         if !reading.is_carried() {
             return best.context("even the lightest load was not carried: is the machine busy?");
         }
-        calls *= (0.95 * threads / reading.cores).clamp(GROWTH.0, GROWTH.1);
+        calls *= (0.95 * threads / reading.cores).sqrt().clamp(GROWTH.0, GROWTH.1);
         best = Some(reading);
     }
 }
