@@ -86,8 +86,12 @@ on top of it, or two stalls in a row, take the rest. A wait at a full link adds 
 | `b9363f4` | 63 | 5,146 | invalid | 0.3% | 35% | 8,350 |
 | the same with the head start | 29 | 2,118 | invalid | 14.8% | 7.7% | 24,167 |
 | `3a6e2e4` | 35 | 1,882 | invalid | 15.6% | 6.2% | 9,937 |
+| the same | 50 | 2,057 | invalid | 13.0% | 8.5% | 8,909 |
+| the same, holding a silent sibling's share | 42 | 3,626 | invalid | 9.1% | 20% | 1,747 |
+| an early form of `b9363f4`: oldest first, and no probation | 52 | 761 | **missed** four bounds | 57.3% | 0.34% | 0 |
+| a late form of it | 56 | 1,677 | **missed**, recovery and admission broken | 16.5% | 8.5% | 17,080 |
 
 **Relays that are short of processor time still storm.** In the run that we looked into, the six relays of London and New York were late all the time, and their callers
 changed edge about 300 times a second, which is more work again. Links overflowed, so the gates did not hold. The simulator does not model this.
-The last three runs are worse than one of older code made just after them, and we don't know whether the host or the code is why.
-One suspect is that a silent sibling's share is taken at once, while one that is only starved goes on sending.
+Under starvation **the later code does worse than the earlier**. Taking a silent sibling's share is not the cause, or not alone. We suspect that stalls which were
+wrongly learned as bursts of loss kept margins wide, and so damped the moves.
