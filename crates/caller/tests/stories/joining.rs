@@ -66,7 +66,8 @@ fn a_refusal_ends_the_call_and_frees_its_edges() {
     world.join(A);
     world.run(ms(100));
     assert_eq!(refusals(&world), [Reason::Capacity]);
-    world.run(ms(1_000));
+    // A refusal is settled like a hang-up, which takes 570 ms more here.
+    world.run(ms(600));
     assert!(world.edges.values().all(|edge| edge.guests() == 0));
 }
 

@@ -59,6 +59,12 @@ fn edges_find_each_other_when_both_parties_are_moved_at_once() {
     holds(include_str!("both-parties-move-at-once.toml"));
 }
 
+/// The world in which the sweep first showed that.
+#[test]
+fn moved_parties_are_heard_through_three_crashes() {
+    holds(include_str!("moved-parties-and-three-crashes.toml"));
+}
+
 /// The last relay served its own callers first, and the video of some that had fled to it never had a turn.
 #[test]
 fn callers_for_which_an_edge_has_no_room_still_get_a_trickle_of_video() {
