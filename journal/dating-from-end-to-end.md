@@ -27,8 +27,9 @@ and then grow slower, while calls come and go. `crates/sim/tests/found/back-behi
 | and that doubt a caller who is away from home | 100 to 599 | 0 | 395.9 |
 | **but no more than the link's known delay leaves room for** | 100 to 599, 1000 to 1499, 2000 to 2499 | **0** | 396.0 |
 
-Before its first calm a receiver adds a doubt of its own. That was 50 ms in all but the last row, and with two callers away the three doubts silenced young calls on
-paths of 300 ms. It is now 20, so a call that is under a second old is still unheard for up to a second on a path of over 376 ms, less the access legs of callers who are away.
+Before its first calm a receiver adds a doubt of its own. That was 50 ms in all but the last row, which had 20 and delivered nothing late. **It is 50 again.** With 20, the receiver no longer
+covers a hop that hides half a queue, and its own tests passed only once they had been made easier. A late packet is a wrong answer, and silence is not. The price: a call that has had no calm
+is unheard on a path of over 346 ms, less what its hops doubt. Of twenty sweep seeds with such paths, five break recovery with 50 and four with 20.
 
 **Wrong guesses.** That the hops' doubts could go. Every late packet above was in a call that *began* in the trouble, and so had no calm to remember.
 That a full queue always shows as loss: it drops by bytes, so audio slips through whole and at a steady delay, which looks like calm.

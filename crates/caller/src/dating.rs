@@ -17,9 +17,8 @@ use crate::Stream;
 pub type Stamp = [u8; 2];
 const TICK_BITS: u32 = 6;
 
-/// Until there has been a calm, this much is added to what the hops tell. They doubt themselves wherever a link's
-/// queue may hide; this is for the wait at a relay that is starved of time, which has hidden 13 ms.
-const DOUBT: Span = Span::from_millis(20);
+/// Until there has been a calm, this much is added to what the hops tell: half of a full queue.
+const DOUBT: Span = Span::from_millis(50);
 
 /// Two crystals drift apart by at most one part in this many, so an offset's doubt grows that fast.
 const DRIFT: u64 = 10_000;
@@ -218,15 +217,10 @@ mod tests {
         Some((370 + more, 325 + more))
     }
 
-    /// The same ways, with hops that have doubted away all but 20 ms of their error.
-    fn doubted(way: fn(u64) -> Option<(u64, u64)>) -> impl Fn(u64) -> Option<(u64, u64)> {
-        move |n| way(n).map(|(delay, _)| (delay, delay - 20))
-    }
-
     #[test]
-    fn a_queue_is_never_taken_for_a_calm() {
-        assert_eq!(Talk::new().run(60_000, doubted(overflowing)), (0, 0));
-        assert_eq!(Talk::new().run(60_000, doubted(wandering)), (0, 0));
+    fn a_call_that_begins_behind_a_queue_is_never_flattered() {
+        assert_eq!(Talk::new().run(60_000, overflowing), (0, 0));
+        assert_eq!(Talk::new().run(60_000, wandering), (5, 5));
     }
 
     #[test]
@@ -243,8 +237,8 @@ mod tests {
         for gain in [-2, 2] {
             let mut talk = Talk { gain, ..Talk::after_a_calm() };
             assert_eq!(talk.run(600_000, |_| Some((390, 390))), (0, 0));
-            let (least, most) = talk.run(3_600_000, doubted(overflowing));
-            assert!(least == 0 && most <= 40, "{least} to {most}");
+            let (least, most) = talk.run(3_600_000, overflowing);
+            assert!(least == 0 && most <= 100, "{least} to {most}");
         }
     }
 
