@@ -111,6 +111,7 @@ impl Gate {
         if standing.serving && !self.report.borrow().standing.serving {
             info!(leader = standing.leader, "serving");
             _ = fs::remove_file(self.config.rejoining_mark());
+            self.report.send_modify(|report| report.rejoining = false);
             if let Some(file) = self.config.witness.as_ref().filter(|file| !file.exists()) {
                 fs::write(file, &self.config.cell).map_err(Error::file(file))?;
             }
