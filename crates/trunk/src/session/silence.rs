@@ -182,7 +182,10 @@ impl Watch {
         if late > LONGEST_HICCUP {
             return;
         }
-        if is_only_late {
+        // A caller that leaves a slow edge makes work for the next, which is slow for the same reason.
+        if is_only_late && outlook.side == Side::Caller {
+            self.for_bursts.note(now, late.scaled(AFTER_LOSS).min(self.margin * 2));
+        } else if is_only_late {
             // One step for each stall: a false alarm is cheap, and a real failure found late is heard.
             let most = self.for_stalls.get(now).max(self.least_margin) * 2;
             self.for_stalls.note(now, late.scaled(AFTER_DELAY).min(most));
