@@ -198,3 +198,99 @@ impl Look {
         Self { began: now, totals: trunks.iter().map(|trunk| trunk.totals).sum(), ..Self::default() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trunk::Health;
+    use wire::{CallId, Header, Kind, Leg, Location, Party, Path, Rate, RelayId, SiteId};
+
+    use super::*;
+
+    /// One trunk, whose round trip has grown by a full queue.
+    struct Gateway {
+        triage: Triage,
+        trunk: Quality,
+        now: Instant,
+    }
+
+    impl Gateway {
+        fn new() -> Self {
+            let now = Instant(1_000_000);
+            let trunk = Quality {
+                health: Health::Good,
+                since: now,
+                silent_since: Instant::NEVER,
+                rtt: Span::from_millis(30),
+                loss: 0.0,
+                sent: Rate::ZERO,
+                totals: Totals::default(),
+                heard: now,
+                confirmed: now,
+                queue: Span::ZERO,
+                swelling: Span::from_millis(100),
+            };
+            Self { triage: Triage::new(now, 0.0, &[trunk]), trunk, now }
+        }
+
+        fn offer(&mut self, kind: Kind, lot: u8, bytes: usize) -> bool {
+            let call = (0..10_000).map(|n| CallId(wire::mix(n, 0))).find(|call| call.lot() == lot).unwrap();
+            let via = RelayId { site: SiteId(0), index: 0 };
+            let to = Address::Caller(Leg { call, party: Party::A }, Location { edge: via, standby: None });
+            let header = Header::new(kind, to, Path::at(via.site));
+            self.triage.lets_through(self.now, &Frame { header, born: self.now, body: &vec![0; bytes], via })
+        }
+
+        /// A look passes, in which 100 datagrams and 10,000 bytes are sent, and so many percent of each come.
+        fn look(&mut self, datagrams: u16, bytes: u32, is_suspect: bool) -> Option<Overflow> {
+            let more = Totals {
+                bytes_sent: 10_000,
+                bytes_answered: 10_000,
+                bytes_delivered: 100 * bytes,
+                answered: 100,
+                arrived: datagrams,
+            };
+            (self.now, self.trunk.totals) =
+                (self.now + LEAST_LOOK, [self.trunk.totals, more].into_iter().sum());
+            self.triage.review(self.now, &[self.trunk], is_suspect)
+        }
+    }
+
+    #[test]
+    fn delay_alone_never_costs_a_call_its_video() {
+        let mut gateway = Gateway::new();
+        assert!((0..50).all(|_| gateway.look(100, 50, true).is_none()));
+    }
+
+    #[test]
+    fn loss_is_taken_for_a_queue_only_if_someone_saw_it_fill_or_it_picks_large_packets() {
+        let verdicts = [(75, false), (75, true), (30, false)]
+            .map(|(bytes, is_suspect)| Gateway::new().look(75, bytes, is_suspect).is_some());
+        assert_eq!(verdicts, [false, true, true]);
+    }
+
+    #[test]
+    fn only_as_much_video_goes_as_must_and_no_audio() {
+        let mut gateway = Gateway::new();
+        [12, 57, 93].into_iter().for_each(|lot| assert!(gateway.offer(Kind::Video, lot, 3_000)));
+        let overflow = gateway.look(70, 60, true).unwrap();
+        assert_eq!(gateway.triage.cut(gateway.now, overflow), 60);
+        assert!(gateway.offer(Kind::Audio, 12, 100));
+    }
+
+    #[test]
+    fn audio_is_thinned_evenly_and_comes_back() {
+        let mut gateway = Gateway::new();
+        (0..40).for_each(|lot| assert!(gateway.offer(Kind::Audio, lot, 120)));
+        let overflow = gateway.look(40, 40, true).unwrap();
+        gateway.triage.cut(gateway.now, overflow);
+        gateway.now += HUSH;
+        let kept: Vec<_> = (0..200)
+            .map(|_| {
+                gateway.now += SLOT;
+                gateway.offer(Kind::Audio, 7, 120)
+            })
+            .collect();
+        assert_eq!(kept[..40].iter().filter(|&&kept| kept).count(), 20);
+        assert!(kept[..40].windows(2).all(|two| two[0] != two[1]) && kept[150..].iter().all(|&kept| kept));
+    }
+}
