@@ -45,6 +45,8 @@ One file for each decision: the problem, the options with their figures, the cho
 - [Waiting for memory](waiting-for-memory.md)
 - [Huge pages and stalls](huge-pages-and-stalls.md)
 - [Stalls and storms](stalls-and-storms.md)
+- [Why the big relay's death was not survived](why-the-big-relay-was-not-survived.md)
+- [Refusing for want of processor time](refusing-for-want-of-processor-time.md)
 
 **Clients and operators**
 - [TURN on the overlay](turn-on-the-overlay.md)

@@ -18,7 +18,8 @@ instead halves the kernel crossings of the most numerous packets.
 
 A link's queue is shared by every thread that uses the link. Giving each thread a share of its rate would need no
 lock, but would make a burst overflow a link that has room. So each site's part of the model has a lock, which is
-held for one run of datagrams. It was not among the 45 costliest functions in a profile of `steady.toml`.
+held for one run of datagrams. It was not among the 45 costliest functions in a profile of `steady.toml`,
+but in large runs no thread may [sleep on it](why-the-big-relay-was-not-survived.md).
 
 ## What it costs
 

@@ -55,7 +55,7 @@ threads had real-time priority, and every run was valid. One run each, on nearby
 
 Suspicion stays local and is withdrawn, while the relays get enough time for their calls. With 12 loops they don't,
 and calls suffer; bytes sent for each one delivered rose from 4.4 to 5.7, and loss ended within a second of the loops.
-Nothing refuses calls for want of processor time: admission knows only the rates that a relay was told.
+Nothing refused calls for want of processor time then; [now a relay does](refusing-for-want-of-processor-time.md).
 
 That run also delivered four packets late, at up to 405 ms.
 It led to [dating from end to end](dating-from-end-to-end.md). The likely cause is a caller's new session

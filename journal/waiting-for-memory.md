@@ -14,7 +14,7 @@ waiting for memory: a caller's state is some twenty small allocations, and 20 ms
 | prefetching one caller at a time | 5.6 to 7.3 | |
 | four at a time | 4.3 to 4.6 | |
 | twelve at a time | 5.0 to 5.3 | |
-| **six at a time,** an hour later, on a busier machine | 5.5 to 5.6 | 4.7 to 4.8, against 7.5 to 7.6 just before |
+| **six at a time,** later, on a busier machine | 5.5 to 5.6 | 4.7 to 4.8, against 7.5 to 7.6 just before |
 
 Prefetching goes over a batch in passes, each one pointer deeper than the last, so that the batch's misses overlap.
 It needs to know where the keys are. aws-lc hides them behind a pointer of its own, so packets are now sealed with `ring`,
@@ -33,7 +33,7 @@ Then on 32 AMD cores, with 26 copies of the program running at once, each with 4
 
 **The choice** is batches of six. Huge pages would save a further tenth to a quarter, but a large run with them
 [stalled](huge-pages-and-stalls.md) for 18 s. **The cost** is one more cryptographic library, one `unsafe` instruction that
-can't fault, and about a tenth more time for each packet when everything is in the cache already.
+can't fault, and, by a profile, about an eighth of the time when everything is in the cache already.
 
 **What is left.** The last row is the limit of one machine: when all its cores are at it, each packet costs nearly twice as much.
 

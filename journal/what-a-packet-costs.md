@@ -36,6 +36,13 @@ such a caller probes its edge twenty times a second, so four lanes were offered 
 30 to 70% of their media. It does show that **nothing but the directory's capacities protects a relay's processor**.
 With true standbys, 40,000 are welcomed in 3.6 s and no media is lost.
 
+## Kept: more padding in long batches
+
+With calls of uneven sizes the kernel took 55% of a transit relay's time. A run of datagrams crosses it as one only if they are of one
+length, and bundles of audio differ by up to a packet, where only 40 bytes were padded. A batch of four or more now pads up to 200.
+One lane went from 1,565,000 packets for each CPU-second to 2,724,000, one run each, and four lanes carried 40,000 calls on 2.6 cores instead
+of 3.3. **The cost** is, by arithmetic, about a twentieth more bytes on such trunks. Four lanes gained less than one, and now miss three times one.
+
 ## Set aside
 
 With the beat, the profile is flat: sending 37% (over loopback it includes the receiver's side of the kernel),
@@ -50,6 +57,7 @@ rounds, in turn, in calls for each core:
 
 Either may be worth a few percent, but neither is clear of the noise, and one needs a second cryptographic library
 and the other `unsafe` in a pure layer. What is left is the kernel's price for one datagram to each caller.
+Both were [taken up later](waiting-for-memory.md), for edges with thousands of callers.
 
 ## Wrong guesses
 
@@ -61,5 +69,5 @@ and the other `unsafe` in a pure layer. What is left is the kernel's price for o
 
 ## Not done
 
-An idle relay of four lanes uses 1.3 to 1.5% of a core, against an aim of 1%, since each lane probes for itself.
+An idle relay of four lanes uses 1.3 to 2.2% of a core, against an aim of 1%, since each lane probes for itself.
 Sharing the probe budget among lanes would meet the aim, and find a dead idle trunk four times later. We kept the probes.

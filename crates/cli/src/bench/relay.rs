@@ -17,7 +17,7 @@ const HOLD: Span = Span::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// What to measure [default: all, which takes about seven minutes and wants 24 quiet cores]
+    /// What to measure [default: all, which takes about five minutes and wants 24 quiet cores]
     trials: Vec<Trial>,
     /// The program whose relay is measured [default: this one]
     #[arg(long)]
