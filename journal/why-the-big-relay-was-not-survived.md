@@ -23,8 +23,8 @@ The next run of 10,000, again a machine's first, kept 99.85%.
   and nobody asked for them back when the other answered. In the simulator, 100 ms of extra delay just after the crash lost 665 packets; now it loses none.
 - **The census slowed the relays** in the 150 ms before the fault, since it kept a sorted map and a list for each call. A late answer
   widens the margin of silence, and so the gap. It is now a hash set that is sorted on another thread. Its share of the gain was not measured.
-- **The replay was a flood.** 100 ms of traffic in 40 ms more than triples the load of everything further on. The sibling fell 50 ms behind, was
-  taken for silent, and was sent it all again. A large replay now takes as long as its oldest frames can wait, up to 120 ms.
+- **The replay was a flood.** 100 ms of traffic in 40 ms more than triples the load of everything further on. The sibling fell 50 ms behind, and more
+  trunks fell silent and were replayed. A large replay now takes as long as its oldest frames can wait, up to 120 ms.
 - **Then the replay was too slow.** A turn that a busy relay missed was not made up, and three runs lost 550 to 10,231 packets. With turns made up, three lost none.
 
 | after | calls | usable, of those hit |
@@ -38,7 +38,7 @@ The next run of 10,000, again a machine's first, kept 99.85%.
 | a tick of 1 ms for the crowds | 12,000 | 99.98% |
 | the slower replay | 12,000 | 99.06%, 72%, 95% |
 | | 10,000 | 99.6% invalid, 100%, 100% |
-| turns made up, on hosts that took 4 to 11 cores away | 10,000; 12,000 | 0% in all five, all invalid |
+| turns made up, on hosts that took 4 to 11 cores away | 10,000; 12,000 | under 2% in all five, all invalid |
 | turns made up | 10,000 | **100%, 100%, 100%** |
 
 **What failed.** Ordinary priority for the crowds made them late and helped nobody. Huge pages stalled them for 18 s.
