@@ -28,6 +28,7 @@ applies the same test to each frame, so relief starts before any edge has heard,
    instead of being dropped.
 2. *One sign brought the harshest remedy.* Now there is a ladder, and each rung needs a fresh sign: stop spare frames; move the
    calls that can move; and only if packets are being lost too, drop the video of those that can't.
+   (That last rung has [since been rebuilt](when-the-only-link-overflows.md).)
 3. *Siblings cut twice.* A gateway heard that 53% had been shed, then saw the same congestion itself, and halved what was left: 78%.
    Now news of a sibling's cut makes it deaf for a round trip, as its own would.
 4. *A queue became a distance.* When a queue stood for two seconds, the trunk took it for the path's own delay. The link state

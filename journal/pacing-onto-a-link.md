@@ -95,3 +95,15 @@ on top of it, or two stalls in a row, take the rest. A wait at a full link adds 
 changed edge about 300 times a second, which is more work again. Links overflowed, so the gates did not hold. The simulator does not model this.
 Under starvation **the later code does worse than the earlier**. Taking a silent sibling's share is not the cause, or not alone. We suspect that stalls which were
 wrongly learned as bursts of loss kept margins wide, and so damped the moves.
+
+**Who should remember a stall.** One valid run in which every trunk remembered stalls for four seconds again, and three times over, kept 86% usable. But a link's
+cut is then found late. The noisy `surge.toml` in the simulator, seeds 31 to 34, at `284f45e`:
+
+| the longer memory is for | usable, of the calls that the cut hit |
+|---|---|
+| nobody | 100, 75, 96, 95% |
+| every trunk | 21, 32, 50, 65% |
+| **callers only** | 100, 92, 82, 95% |
+
+It is the callers' moves that feed the storm, so they have it. **That this ends the storm is not shown.** The three were run side by side on a machine
+far too busy for any of them: all were invalid, with nothing usable, and callers changed edge 54,000, 43,000 and 41,000 times.
