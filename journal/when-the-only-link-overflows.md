@@ -35,3 +35,8 @@ The edge always marks a trickle of each video stream as *vital*, so a gateway th
 
 **The price.** Once it thins audio it tends to overshoot: we saw links at 20% of what they could carry for two seconds. Those calls
 were unusable already. A path that gains both delay and loss could be taken for a full queue, so four cuts that cure nothing are undone.
+
+**It also cut calls that it need not have.** Calls that only pass through a site leave a full link when their edges hear of it, a
+little after the gateway has begun to thin audio. It went on thinning those that stayed, although they now fitted. It now stops
+50 ms after the last call that should have left was seen. With 24 audio calls through a transit site whose link halves, the share of
+hit calls that stayed usable on eight seeds went from 46-100% (mean 73%) to 71-100% (mean 92%). No scenario in the tests showed this.

@@ -10,6 +10,9 @@ use crate::switch::{Frame, Neighbours};
 /// A sign of congestion tells of what was sent up to a round trip and this long ago.
 const SIGN_AGE: Span = Span::from_millis(200);
 
+/// A call that is still on the link sends something within this long.
+const ALL_GONE: Span = Span::from_millis(50);
+
 impl Link {
     /// A queue is building on the link, which delivers only this share of what it is sent.
     pub fn on_congestion(&mut self, now: Instant, delivered: f32, rtt: Span) {
@@ -27,6 +30,10 @@ impl Link {
         }
         let trunks: Vec<_> = trunks.collect();
         let triage = self.triage.get_or_insert_with(|| Triage::new(now, said[0].loss(), &trunks).into());
+        // Calls that pass through this site leave only once their edges have heard. Then the rest fit.
+        if now >= self.last_stuck + ALL_GONE {
+            triage.relent();
+        }
         match triage.review(now, &trunks, is_suspect) {
             Some(overflow) if now < self.last_stuck + SIGN_AGE => {
                 self.relief.overflowing(now, triage.cut(now, overflow))

@@ -176,6 +176,11 @@ impl Triage {
         percent
     }
 
+    /// Lets all audio through again.
+    pub fn relent(&mut self) {
+        self.audio_kept = 1.0;
+    }
+
     fn is_biased(&self) -> bool {
         let Totals { bytes_answered, bytes_delivered, answered, arrived, .. } = self.losing;
         answered >= FEWEST_FOR_BIAS
