@@ -24,6 +24,7 @@ The edge always marks a trickle of each video stream as *vital*, so a gateway th
 | take a bias against large packets as proof of a queue | 17770 |
 
 17770 is a path of 340 ms. A full queue makes everything on it late, and the gateway can't hear of that for 580 ms.
+At `30d2e60`, after other changes, 11709 (a gap of 1.5 s) and 15529 (1.3 s) are broken again. We have not found which change did it.
 
 **Wrong guesses.**
 - *That a share of calls is a share of the load.* With two video calls among twenty, shedding 57% of the lots may shed no video at all.
@@ -39,4 +40,4 @@ were unusable already. A path that gains both delay and loss could be taken for 
 **It also cut calls that it need not have.** Calls that only pass through a site leave a full link when their edges hear of it, a
 little after the gateway has begun to thin audio. It went on thinning those that stayed, although they now fitted. It now stops
 50 ms after the last call that should have left was seen. With 24 audio calls through a transit site whose link halves, the share of
-hit calls that stayed usable on eight seeds went from 46-100% (mean 73%) to 71-100% (mean 92%). No scenario in the tests showed this.
+hit calls that stayed usable on eight seeds went from 46-100% (mean 73%) to 71-100% (mean 92%).

@@ -155,3 +155,12 @@ fn no_stream_is_locked_out_of_the_only_link_when_that_overflows() {
         assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
     }
 }
+
+/// A gateway went on thinning the audio that stayed on a full link after the excess had left, and 85% stayed usable.
+#[test]
+fn audio_that_stays_on_a_link_is_let_through_once_the_excess_has_left() {
+    let text = include_str!("found/thinned-after-the-rest-left.toml");
+    let usable = |seed| run(&text.replace("seed = 1", &format!("seed = {seed}"))).faults[0].usable_share;
+    let shares = [1, 2, 3, 4, 5, 6].map(|seed| usable(seed).unwrap());
+    assert!(shares.iter().sum::<f64>() / 6.0 > 0.9, "{shares:?}");
+}
