@@ -59,9 +59,9 @@ None broke at-most-once or control. 28 broke recovery, 35 admission and 8 the le
 |---|---|---|
 | 10543 | Just after a relay's isolation ended, a call was admitted on a path of 93 + 250 + 50 = 393 ms, with one of 143 ms at hand, and took 2.1 s to leave it. | **fixed** |
 | 11907 | A cut leaves only a path of 349 + 50 = 399 ms. The judge counts anything under 400 as a path, but receivers stop at 386 (then 392), and jitter is 3 ms. Calls then stayed on it for 2 s after the cut had healed. | can't be met during the cut; the 2 s are **fixed** |
-| 10444, 11105, 11709 | Two sites, so no way round. Their link falls to 53%, 43% and 32% of what it carries, which is never over 3.0, 3.0 and 1.0 Mbit/s. At least 47%, 57% and 68% must be lost. | the loss can't be helped; that it falls on a few streams for 1.1 to 2.9 s is open |
+| 10444, 11105, 11709 | Two sites, so no way round. Their link falls to 53%, 43% and 32% of what it carries, which is never over 3.0, 3.0 and 1.0 Mbit/s. At least 47%, 57% and 68% must be lost. | the loss can't be helped; that it fell on a few streams for 1.1 to 2.9 s is [mended](when-the-only-link-overflows.md), except in 11709 (1.5 s) |
 | 10134, 11421 | A short call on a link whose capacity had just fallen lost 6 and 9 packets. It seems to have been admitted between the fall and the news of it (430 and 260 ms), so the judge does not count it as hit. | no ledger can know of an unannounced fall |
-| 10988 | A link of 102 ms falls to 34%. One end took 1.6 s to shed calls, and the other never did; video was silent for 1.3 s although there was a way round. | **a real miss, open** |
+| 10988 | A link of 102 ms falls to 34%. One end took 1.6 s to shed calls, and the other never did; video was silent for 1.3 s although there was a way round. | [**fixed**](when-the-only-link-overflows.md) |
 | 11425 | Delhi's only relay dies, and its callers take the next site, Milan. From there Dallas is 54 + 345 + 50 = 449 ms away; attached at Dallas it would be 164. A caller chooses its edge knowing nothing of the far party. | **fixed**: its edge now names a better site beforehand (`edge/refuge.rs`) |
 | 11065 | Chicago's only relay dies, and calls within Chicago go by Lusaka: 2 × (145 + 25) = 341 ms. Some calls are silent for over 4 s, their packets dropped as late. The likely cause is the doubt added to a far caller's clock, up to 50 ms, where 51 were left, less jitter. | [**fixed**](dating-from-end-to-end.md) |
 
@@ -70,5 +70,31 @@ for a grant. It now counts as broken once a usable path exists, and such a leg i
 That took 11907's gap only from 5.9 s to 4.9 s, for a cut of 3.9 s: the gateways, who avoid a healed link for a second, were
 sending frames round it on the same late path. They now cross the link instead, and the gap is 4.2 s. That of 10543 is 0.76 s.
 Of seeds 10000 to 10599, 20 now fail where 21 did, and none of them is new. The other 1,400 were not swept again.
-Why 10543's good link was out of favour is not settled. The isolated relay had made itself steward and written
-"every link is down", and that row seems to have spread when it came back.
+10543's good link was out of favour because the isolated relay had made itself steward and written "every link is down".
+It went on believing that when it came back, since the true steward's edition had the same number. It now forgets it.
+
+## Ten thousand
+
+```sh
+meshline sim sweep --first 100000 --seeds 10000    # 7 minutes on 28 threads
+```
+
+| commit | fresh seeds | failed | share |
+|---|---|---|---|
+| `aea9c1d` | 2,000 | 66 | 3.3% |
+| `144d606` | 2,000 | 14 | 0.7% |
+| `d845489` | 4,000 | 30 | 0.75% |
+| `30d2e60` | 10,000 | 85 | 0.85% |
+
+**The aim is none, and it is not met.** Of the 85, 27 broke recovery and 60 admission (two broke both). None broke at-most-once,
+control or the ledgers, though the ledgers broke twice at `d845489` (41652 and 43106). 57 have thin links, 5 small relays, and 23 are
+roomy. The longest gap was 8.3 s. The 85 have not been diagnosed. Those that we read in the sweeps before were of five kinds:
+
+- The only path left takes 346 to 400 ms, and the doubt that keeps the second promise makes its packets late.
+- A site's only relay is dark, and the nearest refuge is far away over a thin link.
+- The only link is congested, on a path so long that the gateway hears of it too late.
+- A call is admitted between an unannounced fault and the news of it.
+- Video on a path of 230 to 290 ms, over a link of 4 to 12 Mbit/s, has no time to queue behind a key frame.
+
+Begin with the roomy seeds that broke recovery, where lack of room is no excuse: 100933 (a lossy relay, 5.9 s),
+108242 and 109638 (one-way cuts, 3.0 and 2.7 s), 105419 (2.3 s) and 100775 (a drain, 1.9 s).
