@@ -98,3 +98,5 @@ roomy. The longest gap was 8.3 s. The 85 have not been diagnosed. Those that we 
 
 Begin with the roomy seeds that broke recovery, where lack of room is no excuse: 100933 (a lossy relay, 5.9 s),
 108242 and 109638 (one-way cuts, 3.0 and 2.7 s), 105419 (2.3 s) and 100775 (a drain, 1.9 s).
+The first of those is a sixth kind, and a plain bug. Both parties are at one relay in Johannesburg, away from home, and when that relay
+loses packets one leg takes a path to Honolulu and keeps it for 5.6 s. In 109638 the only way round is by Minneapolis, and comes too late.
