@@ -112,5 +112,17 @@ election timeout. If something has reached it, and then the gap twice fails to s
 | a guest copies 1,000 letters | not in 60 s, 7 runs of 7 | 5.5 to 6.1 s for the whole test |
 | a node rejoins with 1,500 to copy, and then stands in for another | not in 60 s, 2 runs of 2 | 6.8 to 8.1 s |
 
-In 16 rounds of random faults on loopback, no node was started again for this. **It has not been tried between real machines.** A voter that
+In 16 rounds of random faults on loopback, no node was started again for this. A voter that
 falls behind later, when it has once been level, is not watched: under heavy load a slow sync looks the same, and a restart would do harm.
+
+**Between real machines it helped, and also did harm.** The same run on twenty machines, before and after:
+
+| | `3fc32b1` | `30d2e60` |
+|---|---|---|
+| senders, of 925, not acknowledged within 30 s | 57 | 1 |
+| longest stop in acknowledgements | 48 s | 22 s |
+| longest time without a vote | 82 s | 255 s |
+
+The node that took 255 s was started again 16 times, mostly 5 to 7 s apart, and once more when it already had its vote and another node had just
+lost power. We guessed that loopback through a throttle stood for a long link, and it seems not to. The check still fails. Next we would
+wait twice as long after each restart, and never restart a node whose vote the cell needs.
