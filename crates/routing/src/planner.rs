@@ -173,7 +173,9 @@ impl Planner<'_> {
         if [trip.from, trip.to].iter().any(|&site| full(Resource::Site(site), None)) {
             return Err(Reason::Capacity);
         }
-        let limit = OVERFLOW_REACH.max(self.journey(trip, &best));
+        // The wait for a call's first packet is a step up in delay too.
+        let least = self.journey(trip, &best);
+        let limit = least.max(OVERFLOW_REACH.min(least + LONGEST_STEP));
         let mut tried = Vec::new();
         for _ in 0..PRIMARIES {
             let open =

@@ -1,6 +1,6 @@
 //! What each resource can give out, and what a stream takes from it.
 
-use wire::{Class, Directory, Rate, SiteId};
+use wire::{Class, Directory, Rate, SiteId, Span};
 
 use crate::{Demand, Gateways, Load, Resource, Table};
 
@@ -13,7 +13,12 @@ const ROUGH_FILL: f64 = 0.8;
 /// The least that is left free however thin the link: it drains a key frame in a tenth of a second.
 const BURST_ROOM: Rate = Rate::from_kbps(2_400);
 
-/// The same for a relay, which also acknowledges what it is sent. It is never more than a third of its rate.
+/// Over a longer link than this, video may have no time for a resend. Parity then takes two datagrams in
+/// every 42 ms, however little there is to cover, and the link may begin to lose packets at any time.
+const NO_TIME_TO_RESEND: Span = Span::from_millis(50);
+const PARITY_ROOM: Rate = Rate::from_kbps(500);
+
+/// What is left free of a relay, which also acknowledges what it is sent. It is never more than a third of its rate.
 const RELAY_ROOM: Rate = Rate::from_kbps(3_000);
 
 /// Repair that must work without a resend costs about this many times the loss.
@@ -83,6 +88,7 @@ impl Tariff {
             Resource::Link(from, to) => (from, to),
         };
         let repair = REPAIR_PER_LOSS * f64::from(table.said(from, to).loss());
+        let parity = if table.said(from, to).delay() > NO_TIME_TO_RESEND { PARITY_ROOM } else { Rate::ZERO };
         let whole = directory.capacity(from, to);
         let trunks = directory.relays_at(from).count() * directory.relays_at(to).count();
         let share = whole.scaled(FILL.min(0.96 / (1.0 + repair)));
@@ -90,7 +96,7 @@ impl Tariff {
         let rounded = Class::Video.rate() * ((share + Class::Video.rate() / 2).0 / Class::Video.rate().0);
         Self {
             capacity: if rounded + BURST_ROOM <= whole { share.max(rounded) } else { share },
-            burst_room: BURST_ROOM - whole.scaled(1.0 - FILL),
+            burst_room: BURST_ROOM + parity - whole.scaled(1.0 - FILL),
             loan: Rate::ZERO,
             audio: Class::Audio.rate(),
             video: Class::Video.rate(),
@@ -134,7 +140,12 @@ impl Tariff {
         };
         let videos =
             total.primary.video.saturating_add(total.triggered().map(|load| load.video).max().unwrap_or(0));
-        let bursts = if videos > 1 { self.burst_room } else { Rate::ZERO };
+        let bursts = match videos {
+            2.. => self.burst_room,
+            // A lone stream waits behind no other's key frames, but its own must drain past the audio.
+            1 if peak > self.video => self.burst_room / 2,
+            _ => Rate::ZERO,
+        };
         peak + bursts <= self.capacity
     }
 }

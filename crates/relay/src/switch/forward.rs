@@ -36,6 +36,11 @@ impl Frame<'_> {
         routing::flow(key, self.header.path.sites()[0])
     }
 
+    /// Whether another relay of the same site handed it to `me`.
+    pub(super) fn is_second_hand(&self, me: RelayId) -> bool {
+        self.via.site == me.site && self.via != me
+    }
+
     /// The last moment at which it is any use at the site `ahead` places along its path.
     pub(super) fn due(&self, now: Instant, table: &Table, ahead: usize) -> Instant {
         if !self.header.kind.is_media() {
@@ -99,7 +104,8 @@ impl Switch {
             return self.detour(now, frame, next) || self.strand();
         };
         link.refresh(now, self.me, &self.neighbours);
-        if !link.is_served || (link.is_unconnected() && self.table.said(self.me.site, next).works()) {
+        let is_cut_off = link.is_unconnected() && self.table.said(self.me.site, next).works();
+        if !link.is_served || is_cut_off || link.defers(&frame, self.me) {
             if self.pass_to_gateway(now, frame, next) {
                 return true;
             }
@@ -171,8 +177,7 @@ impl Switch {
     fn pass_to_gateway(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {
         let gateway = self.links[next.index()].near_gateway(frame.flow(), self.me);
         // Relays can disagree on who the gateways are while a new directory spreads.
-        let second_hand = frame.via.site == self.me.site && frame.via != self.me;
-        let frame = if second_hand { frame.diverted() } else { Some(frame) };
+        let frame = if frame.is_second_hand(self.me) { frame.diverted() } else { Some(frame) };
         match (gateway.filter(|&gateway| self.neighbours.health(gateway) < Health::Down), frame) {
             (Some(gateway), Some(frame)) => self.pass(now, gateway, frame, frame.due(now, &self.table, 0)),
             _ => false,

@@ -23,6 +23,10 @@ const MEMORY: Span = Span::from_millis(100);
 /// its own queue must show that, so that calls are moved.
 const LONGEST_WAIT: Span = Span::from_millis(150);
 
+/// Frames that a failure has brought are older, and would all go first. But once a frame that was admitted here has
+/// waited this long it lets none of them by: with a key frame of its own to send, it is then still heard in time.
+const COURTESY: Span = Span::from_millis(50);
+
 /// No key frame keeps the line waiting for this long. More is being sent than fits, and repair is first to go.
 const SWAMPED: Span = Span::from_millis(200);
 
@@ -99,8 +103,10 @@ pub(super) struct Gate {
     /// The bytes that it reckons to have in the link's queue, and as of when.
     level: u64,
     drained: Instant,
-    line: Line<Waiting>,
-    /// When the line was last empty.
+    /// The frames of calls that were admitted here, and all others.
+    admitted: Line<Waiting>,
+    guests: Line<Waiting>,
+    /// When nothing last waited.
     formed: Instant,
     /// When its trunks' bytes were last counted, that count, and what it reckons to have sent since.
     audited: (Instant, u32),
@@ -131,14 +137,14 @@ impl Gate {
     ) -> bool {
         let &Frame { header, born, body, via } = frame;
         let right = self.right(&header);
-        let has_room = self.line.is_empty() && self.level < self.depth();
+        let has_room = self.is_empty() && self.level < self.depth();
         let goes_ahead =
             header.kind != Kind::Video && (right == Right::Admitted || self.level < 2 * self.depth());
         if has_room || goes_ahead || self.is_blind {
             self.spend(body);
             return true;
         }
-        if self.line.is_empty() {
+        if self.is_empty() {
             self.formed = now;
         }
         // Oldest first: a backlog comes caller by caller, and the last would wait for all of everyone else's.
@@ -148,7 +154,8 @@ impl Gate {
             Right::Spare => now + GIVING_WAY,
             _ => place,
         };
-        self.line.join(
+        let line = if right == Right::Admitted { &mut self.admitted } else { &mut self.guests };
+        line.join(
             place,
             Waiting { header, born, body: body.to_vec(), via, since: now, is_only_copy },
             cost(body),
@@ -173,32 +180,51 @@ impl Gate {
         truth.saturating_sub(reckoned)
     }
 
+    /// Drops the spare frames that have waited too long, and says how many. They must not overfill the link.
+    pub fn expire(&mut self, now: Instant) -> u64 {
+        let is_stale = |it: &Waiting| it.header.spare && now - it.since >= LONGEST_WAIT;
+        std::iter::from_fn(|| self.guests.pop_if(is_stale)).count() as u64
+    }
+
     /// The next frame whose turn has come.
     pub fn release(&mut self, now: Instant) -> Option<Waiting> {
         self.drain(now);
         self.next_turn = now + TURN;
         let has_room = self.level < self.depth();
-        let next = self.line.pop_if(|next| has_room || now - next.since >= LONGEST_WAIT)?;
+        let has_waited = |line: &Line<Waiting>, long| line.first().is_some_and(|it| now - it.since >= long);
+        let goes_first =
+            self.admitted.first_place() <= self.guests.first_place() || has_waited(&self.admitted, COURTESY);
+        let line = if goes_first { &mut self.admitted } else { &mut self.guests };
+        let is_overdue = |next: &Waiting| !next.header.spare && now - next.since >= LONGEST_WAIT;
+        let next = line.pop_if(|next| has_room || is_overdue(next))?;
         self.spend(&next.body);
         Some(next)
     }
 
     pub fn next_turn(&self) -> Instant {
-        if self.line.is_empty() { Instant::NEVER } else { self.next_turn }
+        if self.is_empty() { Instant::NEVER } else { self.next_turn }
     }
 
     /// The bytes that it has taken on, beyond what the link's queue is meant to hold.
     pub fn backlog(&self) -> u64 {
-        (self.line.bytes() + self.level).saturating_sub(self.depth())
+        self.taken_on().saturating_sub(self.depth())
     }
 
     pub fn is_swamped(&self, now: Instant) -> bool {
-        !self.line.is_empty() && now >= self.formed + SWAMPED
+        !self.is_empty() && now >= self.formed + SWAMPED
     }
 
     /// Whether a larger share would do much good.
     pub fn is_short(&self) -> bool {
         self.backlog() > self.share.bytes_in(DEPTH / 2)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.admitted.is_empty() && self.guests.is_empty()
+    }
+
+    fn taken_on(&self) -> u64 {
+        self.admitted.bytes() + self.guests.bytes() + self.level
     }
 
     fn right(&self, header: &Header) -> Right {
@@ -215,7 +241,7 @@ impl Gate {
 
     /// How long a frame that came now would take to be through. A small share grows as soon as it is used.
     fn wait(&self) -> Span {
-        Span((self.line.bytes() + self.level) * 8_000_000 / self.share.max(self.even).0.max(1))
+        Span(self.taken_on() * 8_000_000 / self.share.max(self.even).0.max(1))
     }
 
     fn depth(&self) -> u64 {

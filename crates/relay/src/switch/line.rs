@@ -28,6 +28,11 @@ impl<T> Line<T> {
         self.waiting.values().next().map(|(frame, _)| frame)
     }
 
+    /// The place of the first frame; never, if none waits.
+    pub fn first_place(&self) -> Instant {
+        self.waiting.keys().next().map_or(Instant::NEVER, |&(place, _)| place)
+    }
+
     /// Takes the first frame, if it `is_due`.
     pub fn pop_if(&mut self, is_due: impl FnOnce(&T) -> bool) -> Option<T> {
         let (frame, bytes) = self.waiting.first_entry().filter(|first| is_due(&first.get().0))?.remove();

@@ -74,6 +74,7 @@ impl Switch {
         link.refresh(now, self.me, &self.neighbours);
         link.divide(now, &self.neighbours);
         link.audit(now, &self.neighbours);
+        self.counters.shed += link.gate.expire(now);
         let is_in_doubt = matches!(link.trust(now, &self.neighbours), Trust::Doubted | Trust::Cut);
         while let Some(waiting) = self.links[next.index()].gate.release(now) {
             // The link may have fallen silent while it waited.

@@ -8,6 +8,11 @@ const SLOT: Span = Span::from_millis(30);
 const MEMORY: Span = Span::from_secs(1);
 const MEMORY_DATAGRAMS: f32 = 400.0;
 
+/// At 1% that is four losses, so the mean often falls to nothing just before the next. Slight loss, up to this
+/// share, is therefore feared for so many times as long.
+const MOST_REMEMBERED: f32 = 0.01;
+const LONG_MEMORY: f32 = 8.0;
+
 /// A new trunk is taken to have lost this share of so many datagrams, a belief that fades like any other.
 const PRIOR_LOSS: f32 = 0.05;
 const PRIOR_DATAGRAMS: f32 = 20.0;
@@ -37,6 +42,9 @@ pub struct Loss {
     /// Fading totals. Reordering makes `lost` step back as well as forth.
     sent: f32,
     lost: f32,
+    /// The same two, fading more slowly.
+    ever_sent: f32,
+    ever_lost: f32,
     /// The share lost, as it stood a slot ago.
     share_before: f32,
     /// How far the prior has faded, from 0 to 1.
@@ -81,6 +89,10 @@ impl Loss {
         self.sent = self.sent * (1.0 - fade) + sent;
         self.lost = self.lost * (1.0 - fade) + lost;
 
+        let kept = 1.0 - fade / LONG_MEMORY;
+        self.ever_sent = self.ever_sent * kept + sent;
+        self.ever_lost = (self.ever_lost * kept + lost).min(1.0 + self.ever_sent * MOST_REMEMBERED);
+
         let weight = (lost * IF_LOST + arrived * IF_ARRIVED).clamp(-MOST_PER_SLOT, MOST_PER_SLOT);
         self.evidence = (self.evidence + weight).clamp(0.0, MOST_EVIDENCE);
         self.lossy = self.evidence > if self.lossy { GOOD_BELOW } else { LOSSY_ABOVE };
@@ -105,7 +117,8 @@ impl Loss {
         // Some of what is missing for one slot was only overtaken.
         let lost = (self.lost - self.stragglers).min(self.share_before * self.sent.max(20.0)).max(0.0);
         let share = (lost + PRIOR_LOSS * prior) / (self.sent + prior).max(1.0);
-        share.clamp(if self.lossy { 0.15 } else { 0.0 }, 1.0)
+        let remembered = ((self.ever_lost + 0.5) / (self.ever_sent + 1.0)).min(MOST_REMEMBERED);
+        share.max(remembered).clamp(if self.lossy { 0.15 } else { 0.0 }, 1.0)
     }
 
     pub fn is_lossy(&self) -> bool {

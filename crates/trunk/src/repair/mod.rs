@@ -13,8 +13,11 @@ const MAX_MEMBERS: usize = 32;
 /// The most parity datagrams for one block.
 const MAX_ROWS: usize = 18;
 
-/// A call needs 99% of its packets within 300 ms, which is this long before they are due.
-const COMFORT: Span = Span::from_millis(100);
+/// A call needs 99% of its packets within 300 ms, which is 100 ms before they are due. The last leg may be
+/// longer than a relay takes it to be, so it aims earlier.
+const COMFORT: Span = Span::from_millis(112);
+/// With less than this to spare, a packet takes over 300 ms even if it is not lost.
+const PAST_COMFORT: Span = Span::from_millis(90);
 /// The shares that one hop may deliver after that, and not at all. A path of four such hops stays
 /// within the 1% that a call can bear.
 const TOLERABLE_LATE: f32 = 0.002_5;
@@ -56,8 +59,8 @@ impl Need {
             (0..resends).fold(1.0, |chance, _| chance * loss)
         };
         let mut need = Self { residual: TOLERABLE_LOST / resends_fail(spare), slack: spare, in_bursts };
-        if spare - COMFORT >= LEAST_SLACK {
-            need.slack = spare - COMFORT;
+        if spare > PAST_COMFORT {
+            need.slack = (spare - COMFORT).max(LEAST_SLACK);
             need.residual = need.residual.min(TOLERABLE_LATE / resends_fail(need.slack));
         }
         (need.residual < if in_bursts { RESENDS_OUTLAST_BURSTS } else { loss }).then_some(need)

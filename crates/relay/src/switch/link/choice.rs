@@ -62,8 +62,8 @@ impl Link {
         choice.is_braided = neighbours.quality(choice.far[0]).is_some_and(|trunk| trunk.rtt > LONG_HOP)
             && !(is_short_handed || choice.far.iter().any(is_full));
         let paired = !self.far.whole_site && choice.near.len() >= choice.far.len();
-        choice.partner =
-            paired.then(|| choice.near.iter().position(|&near| near == me).unwrap_or(me.index.into()));
+        let place = || choice.near.iter().position(|&near| near == me).unwrap_or(me.index.into());
+        choice.partner = if self.far.in_single_file { Some(0) } else { paired.then(place) };
         let given_up = |&relay: &RelayId| neighbours.given_up_at(relay);
         choice.cut_at = self.far.ranked.iter().map(given_up).max().filter(|_| !choice.far_tier.answers());
         choice.siblings.clear();
@@ -80,9 +80,17 @@ impl Link {
         self.divide(now, neighbours);
     }
 
+    /// Whether `me`, though one of its gateways, leaves a frame to the first of them.
+    pub fn defers(&self, frame: &Frame, me: RelayId) -> bool {
+        self.near.in_single_file
+            && frame.header.kind.is_media()
+            && !frame.is_second_hand(me)
+            && self.choice.near.first() != Some(&me)
+    }
+
     /// The gateway at this site, other than `me`, for a flow.
     pub fn near_gateway(&self, flow: u64, me: RelayId) -> Option<RelayId> {
-        let near = &self.choice.near;
+        let (near, flow) = (&self.choice.near, if self.near.in_single_file { 0 } else { flow });
         (0..near.len().min(2))
             .map(|step| near[(flow as usize + step) % near.len()])
             .find(|&relay| relay != me)
@@ -93,10 +101,11 @@ impl Link {
     pub fn far_gateway(&mut self, frame: &mut Frame, braid: bool) -> RelayId {
         let Choice { far, sound, partner, is_braided, dealer, .. } = &mut self.choice;
         let place = partner.unwrap_or(frame.flow() as usize);
-        let addressee = (self.far.whole_site && frame.header.path.sites().len() == 2)
+        let is_media = frame.header.kind.is_media();
+        let goes_direct = self.far.whole_site && !(is_media && self.far.in_single_file);
+        let addressee = (goes_direct && frame.header.path.sites().len() == 2)
             .then(|| addressee(&mut frame.header, sound))
             .flatten();
-        let is_media = frame.header.kind.is_media();
         let second_strand = braid && *is_braided && is_media && frame.born.0 / STRAND.0 % 2 == 1;
         if is_media
             && (addressee.is_none() || second_strand)
