@@ -13,7 +13,7 @@ const TIME_PER_BYTE: Duration = Duration::from_nanos(2_500);
 /// A host allows six of these for its election: 1.2 s.
 const ELECTION_MS: u64 = 200;
 
-/// The paths between the nodes' etcd.
+/// The paths between the nodes' etcd, and between their gates.
 #[derive(Default)]
 struct Paths {
     are_slow: AtomicBool,
@@ -49,10 +49,13 @@ impl Paths {
 fn rig() -> (Rig, Arc<Paths>) {
     let paths = Arc::new(Paths::default());
     let rig = Rig::serving(|mut config| {
-        // etcd moves to another port, and the one that its peers know leads there.
-        let (known, paths) = (TcpListener::bind(config.listen.peer).unwrap(), paths.clone());
-        config.listen.peer.set_port(config.listen.peer.port() + 100);
-        spawn(move || paths.lead(known, config.listen.peer));
+        // Each moves to another port, and the one that the others know leads there.
+        for address in [&mut config.listen.peer, &mut config.listen.gate] {
+            let (known, paths) = (TcpListener::bind(*address).unwrap(), paths.clone());
+            address.set_port(address.port() + 100);
+            let moved = *address;
+            spawn(move || paths.lead(known, moved));
+        }
         Config { election_ms: ELECTION_MS, ..config }
     });
     (rig, paths)
@@ -90,4 +93,38 @@ fn a_node_that_rejoins_over_a_slow_path_becomes_a_real_spare() {
     wait_until("it to serve", || rig.cell.standing(far).serving);
     rig.crash(near, Disk::Kept);
     store(&rig.office(leader, 1), &[(0, 2)].into());
+}
+
+/// The bytes that cross until a follower, back with `disk`, stands in for the other. It had 1.5 MB, and missed 0.5.
+fn cost_of_rejoining(disk: Disk) -> usize {
+    let (mut rig, paths) = rig();
+    let leader = rig.settle();
+    let (office, [far, near]) = (rig.office(leader, 1), [(leader + 1) % 3, (leader + 2) % 3]);
+    store(&office, &(0..1_400).map(|call| (call, 1)).collect());
+    store(&rig.office(far, 1), &[(0, 2)].into());
+    rig.back_up(far);
+    rig.crash(far, disk);
+    store(&office, &(0..450).map(|call| (call, 3)).collect());
+    paths.are_slow.store(true, Relaxed);
+    rig.start(far);
+    wait_until("it to serve", || rig.cell.standing(far).serving);
+    rig.crash(near, Disk::Kept);
+    store(&office, &[(0, 4)].into());
+    let crossed = paths.crossed.load(Relaxed);
+    println!("{disk:?} disk: {crossed} bytes");
+    assert_eq!(
+        count_lost(&rig.office(far, 1), &(0..450).flat_map(|call| [(call, 1), (call, 3)]).collect()),
+        0
+    );
+    crossed
+}
+
+#[test]
+fn a_node_with_an_old_disk_copies_only_what_it_lacks() {
+    assert!(cost_of_rejoining(Disk::Old) < 1_400_000);
+}
+
+#[test]
+fn a_node_with_an_empty_disk_copies_each_letter_once() {
+    assert!(cost_of_rejoining(Disk::Empty) < 3_500_000);
 }

@@ -7,9 +7,11 @@
 //! - The other two can commit a write. They hold everything, so it joins as a learner (`rejoin`).
 //! - They can't. All three come to the gate, and the one with the highest log starts with one guest
 //!   (`plan`). The third then joins as a learner.
+//!
+//! Either way, the gate first fetches what its log lacks from another gate (`copy`).
 
-mod backlog;
 mod config;
+mod copy;
 mod gate;
 mod janitor;
 mod local;
@@ -53,8 +55,10 @@ pub async fn serve(config: Config) -> Result<Infallible, Error> {
 
 /// Asks the gate at `address`, which must not use TLS, how its node is. Blocks for 3 s at most.
 pub fn inquire(address: &str) -> io::Result<Standing> {
-    let ask = || crate::runtime().map_err(io::Error::other)?.block_on(report::ask(address, None));
+    let ask = || {
+        let standing = async { Ok(report::ask(address, None).await?.0.standing) };
+        crate::runtime().map_err(io::Error::other)?.block_on(standing)
+    };
     // On a thread of its own, since a runtime can't be started inside the caller's.
-    let report = std::thread::scope(|scope| scope.spawn(ask).join().expect("asking doesn't panic"));
-    Ok(report?.standing)
+    std::thread::scope(|scope| scope.spawn(ask).join().expect("asking doesn't panic"))
 }

@@ -124,7 +124,7 @@ fn not_installed(config: &Config) -> impl FnOnce(io::Error) -> Error {
 }
 
 /// Renames before it deletes, so that a crash leaves the whole disk or none of it.
-fn wipe(config: &Config) -> io::Result<()> {
+pub fn wipe(config: &Config) -> io::Result<()> {
     let unless_missing =
         |error: io::Error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) };
     let discarded = config.data_dir.join("discarded");

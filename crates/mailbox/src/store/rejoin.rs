@@ -18,18 +18,23 @@ const CHECK: Duration = Duration::from_millis(50);
 /// A seat without a vote.
 #[derive(Clone, Copy)]
 pub struct Learner {
-    id: u64,
+    pub id: u64,
     /// The cell had committed this much when the seat was made.
     catch_up_to: u64,
+}
+
+/// Succeeds if the `cell` commits a write while this node's etcd is dead. That write is then on both of the
+/// others, and so is all before it. It disarms no alarm, but works on a full disk.
+pub async fn prove_unneeded(cell: &Client) -> Result<(), Status> {
+    step(cell.alarm(AlarmRequest { action: AlarmRequest::DISARM, ..AlarmRequest::default() })).await.map(drop)
 }
 
 /// Trades the node's old seat for a learner's. Its own etcd must be dead. Any step may be cut short
 /// by a crash, and the whole done again.
 pub async fn enrol(others: [&Client; 2], peer_url: &str) -> Result<Learner, Status> {
     let cell = others[0];
-    // Whatever commits now is on both of the others, and so is all before it. This also proves that both
-    // have votes, so the removal can't leave a cell of one. It disarms no alarm, but works on a full disk.
-    step(cell.alarm(AlarmRequest { action: AlarmRequest::DISARM, ..AlarmRequest::default() })).await?;
+    // This also proves that both have votes, so the removal can't leave a cell of one.
+    prove_unneeded(cell).await?;
     for member in step(cell.members()).await? {
         if member.peer_urls.iter().any(|url| url == peer_url) {
             step(cell.remove(member.id)).await?;
@@ -56,10 +61,10 @@ impl Learner {
         loop {
             sleep(CHECK).await;
             let log = Wal::read(&member_dir).ok().flatten().map(|wal| wal.log).unwrap_or_default();
+            // A log that knows of this seat is the cell's, and not merely long.
+            let has_caught_up = log.learners.contains(&self.id) && log.index >= self.catch_up_to;
             // The leader makes a check of its own, and refuses a learner that has fallen behind again.
-            if log.voters.contains(&self.id)
-                || log.index >= self.catch_up_to && step(cell.promote(self.id)).await.is_ok()
-            {
+            if log.voters.contains(&self.id) || has_caught_up && step(cell.promote(self.id)).await.is_ok() {
                 return;
             }
         }

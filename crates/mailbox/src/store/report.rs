@@ -1,23 +1,28 @@
-//! What gates tell each other. The protocol has no commands: connect, and read one report in JSON.
+//! What gates tell each other. The protocol has no commands: connect, and read a report, which is a line of JSON.
 
 use std::io;
+use std::path::PathBuf;
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufStream};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use super::copy;
 use super::node::Start;
 use super::wal::Log;
 
 /// Three round trips, which is what TLS takes, on a link that has been rerouted the long way round.
 const SLOWEST_REPORT: Duration = Duration::from_secs(3);
+/// A round trip and a lost packet. One who reads to the end must still have its report within the time above.
+const SLOWEST_REQUEST: Duration = Duration::from_secs(2);
 /// Ten times the longest report.
-const MAX_REPORT: u64 = 8_192;
+const LONGEST_LINE: u64 = 8_192;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -31,6 +36,9 @@ pub struct Report {
     /// Whether its disk has a log that it could not read, and so says nothing of in `phase`.
     #[serde(default)]
     pub unreadable: bool,
+    /// Whether it has left the gate, and is fetching what its log lacks before it starts etcd.
+    #[serde(default)]
+    pub copying: bool,
     pub phase: Phase,
     pub standing: Standing,
 }
@@ -92,8 +100,20 @@ impl Report {
     }
 }
 
-/// Gives the current report to everyone who connects.
-pub async fn publish(listener: TcpListener, tls: Option<TlsAcceptor>, report: watch::Receiver<Report>) {
+/// Between two gates, with or without TLS.
+pub type Connection = BufStream<Box<dyn Stream>>;
+
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
+
+/// Gives the current report to everyone who connects, and lends the log in `member_dir` to those who then ask.
+pub async fn publish(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    report: watch::Receiver<Report>,
+    member_dir: PathBuf,
+) {
     let mut readers = JoinSet::new();
     loop {
         while readers.try_join_next().is_some() {}
@@ -102,35 +122,50 @@ pub async fn publish(listener: TcpListener, tls: Option<TlsAcceptor>, report: wa
             sleep(SLOWEST_REPORT).await;
             continue;
         };
-        let (tls, text) =
-            (tls.clone(), serde_json::to_vec(&*report.borrow()).expect("a report is plain data"));
-        readers.spawn(timeout(SLOWEST_REPORT, async move {
-            match tls {
-                Some(tls) => write(tls.accept(stream).await?, &text).await,
-                None => write(stream, &text).await,
+        let (tls, report, member_dir) = (tls.clone(), report.borrow().clone(), member_dir.clone());
+        readers.spawn(async move {
+            let mut reader = timeout(SLOWEST_REPORT, greet(stream, tls, &report)).await??;
+            match timeout(SLOWEST_REQUEST, read_line(&mut reader)).await {
+                Ok(landmark) => copy::lend(reader, member_dir, landmark?).await,
+                Err(_) => timeout(SLOWEST_REPORT, reader.shutdown()).await?,
             }
-        }));
+        });
     }
 }
 
-async fn write(mut stream: impl AsyncWrite + Unpin, text: &[u8]) -> io::Result<()> {
-    stream.write_all(text).await?;
-    stream.shutdown().await
+async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, report: &Report) -> io::Result<Connection> {
+    stream.set_nodelay(true)?;
+    let mut reader = Connection::new(match tls {
+        Some(tls) => Box::new(tls.accept(stream).await?),
+        None => Box::new(stream),
+    });
+    write_line(&mut reader, report).await?;
+    Ok(reader)
 }
 
-/// The report of the gate at `address`. It was true at some moment during this call.
-pub async fn ask(address: &str, tls: Option<&TlsConnector>) -> io::Result<Report> {
+/// The report of the gate at `address`, which was true at some moment during this call, and the way to ask for more.
+pub async fn ask(address: &str, tls: Option<&TlsConnector>) -> io::Result<(Report, Connection)> {
     let exchange = async {
         let stream = TcpStream::connect(address).await?;
-        let Some(tls) = tls else { return read(stream).await };
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-        read(tls.connect(host.to_owned().try_into().map_err(io::Error::other)?, stream).await?).await
+        let mut gate = Connection::new(match tls {
+            Some(tls) => {
+                Box::new(tls.connect(host.to_owned().try_into().map_err(io::Error::other)?, stream).await?)
+            }
+            None => Box::new(stream),
+        });
+        Ok((read_line(&mut gate).await?, gate))
     };
     timeout(SLOWEST_REPORT, exchange).await?
 }
 
-async fn read(stream: impl AsyncRead + Unpin) -> io::Result<Report> {
+pub async fn write_line(to: &mut Connection, value: &impl Serialize) -> io::Result<()> {
+    to.write_all((serde_json::to_string(value)? + "\n").as_bytes()).await?;
+    to.flush().await
+}
+
+pub async fn read_line<T: DeserializeOwned>(from: &mut Connection) -> io::Result<T> {
     let mut text = Vec::new();
-    stream.take(MAX_REPORT).read_to_end(&mut text).await?;
+    from.take(LONGEST_LINE).read_until(b'\n', &mut text).await?;
     Ok(serde_json::from_slice(&text)?)
 }

@@ -10,13 +10,9 @@ use super::patience::Patience;
 use super::{Entry, GLANCE, Gate, LOOK};
 use crate::Error;
 use crate::etcd::proto::NodeStatus;
-use crate::store::backlog;
 use crate::store::node::Start;
 use crate::store::report::{Report, Standing};
 use crate::store::wal::Wal;
-
-/// Each gains a megabyte at least. A node that needs more can't keep up with its cell anyway.
-const MOST_FRESH_STARTS: u32 = 30;
 
 impl Gate {
     /// Runs etcd until it exits, or until the cell needs this node back at the gate.
@@ -24,18 +20,15 @@ impl Gate {
         let (role, start) = match *entry {
             Entry::Host { start, .. } => ("host", start),
             Entry::Guest(start) => ("guest", start),
-            Entry::Learner(_) => ("learner", Start::Blank { without: None }),
+            Entry::Learner(_, start) => ("learner", start),
         };
         info!(role, ?start, "starting etcd");
         self.etcd.start(&self.config, self.place, start)?;
+        self.doubts_disk = false;
         let mut promotion = JoinSet::new();
-        if let Entry::Learner(learner) = entry {
+        if let Entry::Learner(learner, _) = entry {
             promotion
                 .spawn(learner.earn_vote(self.config.member_dir(), self.clients[self.others[0]].clone()));
-        }
-        let (mut catching_up, mut fresh_starts) = (JoinSet::new(), 0..MOST_FRESH_STARTS);
-        if !matches!(entry, Entry::Host { .. }) {
-            catching_up.spawn(self.gets_stuck());
         }
         let mut patience = Patience::new(self.config.election(), self.failures);
         self.failures += 1;
@@ -49,7 +42,7 @@ impl Gate {
             if is_serving {
                 patience.note_serving();
                 (self.failures, self.failures_as_host) = (0, 0);
-            } else if self.is_needed_at_gate(patience.has_run_out(|| self.may_be_copying(entry))).await {
+            } else if self.is_needed_at_gate(entry, &mut patience).await {
                 warn!("the cell can't commit, so all three stores come to the gate");
                 return Ok(());
             }
@@ -60,24 +53,13 @@ impl Gate {
                     && matches!(Wal::read(&self.config.member_dir()), Ok(None));
                 if !untouched || !patience.is_early() {
                     warn!("etcd exited");
+                    self.doubts_disk = true;
                     return Ok(());
                 }
                 self.etcd.start(&self.config, self.place, start)?;
             }
-            if matches!(catching_up.try_join_next(), Some(Ok(true))) && fresh_starts.next().is_some() {
-                // This needs no visit to the gate: the disk has been in our hands throughout.
-                info!("etcd has stopped catching up, so it is started again");
-                self.etcd.kill().await;
-                self.etcd.start(&self.config, self.place, Start::Resume)?;
-                catching_up.spawn(self.gets_stuck());
-            }
             sleep(if is_serving { GLANCE } else { LOOK }).await;
         }
-    }
-
-    fn gets_stuck(&self) -> impl Future<Output = bool> + use<> {
-        let others = self.others.map(|other| self.clients[other].clone());
-        backlog::gets_stuck(self.config.member_dir(), others, self.config.election())
     }
 
     /// Whether the silence may be that of a guest catching up. etcd won't say, but an election shows in the log.
@@ -88,13 +70,17 @@ impl Gate {
             }
             Entry::Guest(_) => true,
             // If another node waits, a learner has no leader to copy from.
-            Entry::Learner(_) => false,
+            Entry::Learner(..) => false,
         }
     }
 
     /// Whether this node, which is not serving, should stop so that the three can compare their logs.
-    async fn is_needed_at_gate(&self, overdue: bool) -> bool {
+    async fn is_needed_at_gate(&self, entry: &Entry, patience: &mut Patience) -> bool {
+        let overdue = patience.has_run_out(|| self.may_be_copying(entry));
         let Some(others) = self.look().await else { return false };
+        if others.iter().any(|other| other.copying) {
+            patience.wait_for_guest();
+        }
         let visits: Vec<_> = others.iter().filter_map(Report::visit).collect();
         let expects_guest = visits.iter().any(|&visit| self.report.borrow().invites(visit).is_some());
         (visits.len() == 2 && !expects_guest) || (!visits.is_empty() && overdue)

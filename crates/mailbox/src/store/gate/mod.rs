@@ -1,10 +1,12 @@
 //! The gate's round: wait until it is safe to start etcd, watch it run, and come back when it stops.
 
+mod entering;
 mod inside;
 mod patience;
 mod waiting;
 
 use std::convert::Infallible;
+use std::io;
 use std::time::Duration;
 
 use tokio::net::TcpListener;
@@ -15,7 +17,7 @@ use tokio_rustls::TlsConnector;
 
 use super::node::{Etcd, Start};
 use super::rejoin::Learner;
-use super::report::{self, Phase, Report, Standing};
+use super::report::{self, Connection, Phase, Report, Standing};
 use super::{Config, janitor};
 use crate::Error;
 use crate::etcd::{self, Client};
@@ -32,7 +34,7 @@ enum Entry {
     /// All three waited, and the host invited this one.
     Guest(Start),
     /// The other two are serving.
-    Learner(Learner),
+    Learner(Learner, Start),
 }
 
 pub struct Gate {
@@ -50,6 +52,8 @@ pub struct Gate {
     failures: u32,
     /// How many of those were as host.
     failures_as_host: u32,
+    /// Whether the disk may be damaged or full, and so is not kept if the cell can do without it.
+    doubts_disk: bool,
     _chores: JoinSet<()>,
 }
 
@@ -75,12 +79,13 @@ impl Gate {
             witness: false,
             rejoining: false,
             unreadable: false,
+            copying: false,
             phase,
             standing: Standing::default(),
         };
         let (report, reports) = watch::channel(first);
         let mut _chores = JoinSet::new();
-        _chores.spawn(report::publish(listener, acceptor, reports));
+        _chores.spawn(report::publish(listener, acceptor, reports, config.member_dir()));
         _chores.spawn(janitor::tend(clients[place].clone(), config.quota_bytes()));
         let others = [(place + 1) % 3, (place + 2) % 3];
         Ok(Self {
@@ -93,6 +98,7 @@ impl Gate {
             report,
             failures: 0,
             failures_as_host: 0,
+            doubts_disk: false,
             _chores,
         })
     }
@@ -103,8 +109,8 @@ impl Gate {
                 self.run(&entry).await?;
                 self.etcd.kill().await;
                 self.report.send_modify(|report| report.standing = Standing::default());
-                sleep(GLANCE).await;
             }
+            sleep(GLANCE).await;
         }
     }
 
@@ -118,11 +124,15 @@ impl Gate {
 
     /// The other two gates' reports, if both answer.
     async fn look(&self) -> Option<[Report; 2]> {
-        let ask = |place: usize| async move {
-            let report =
-                report::ask(&self.config.nodes[place].gate, self.tls.as_ref()).await.map_err(drop)?;
-            if (&report.cell, report.place) == (&self.config.cell, place) { Ok(report) } else { Err(()) }
-        };
-        tokio::try_join!(ask(self.others[0]), ask(self.others[1])).ok().map(Into::into)
+        let (one, other) = tokio::try_join!(self.call(self.others[0]), self.call(self.others[1])).ok()?;
+        Some([one.0, other.0])
+    }
+
+    async fn call(&self, place: usize) -> io::Result<(Report, Connection)> {
+        let (report, connection) = report::ask(&self.config.nodes[place].gate, self.tls.as_ref()).await?;
+        if (&report.cell, report.place) != (&self.config.cell, place) {
+            return Err(io::Error::other("another store answers at that address"));
+        }
+        Ok((report, connection))
     }
 }

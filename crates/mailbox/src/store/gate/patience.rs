@@ -19,6 +19,7 @@ const MOST_DOUBLINGS: u32 = 6;
 
 pub struct Patience {
     election: Duration,
+    to_start: Duration,
     elect_by: Instant,
     copy_by: Instant,
     stage: Stage,
@@ -36,8 +37,15 @@ enum Stage {
 impl Patience {
     /// For an etcd that starts now, after so many `failures`.
     pub fn new(election: Duration, failures: u32) -> Self {
-        let by = |elections: u32| Instant::now() + election * (elections << failures.min(MOST_DOUBLINGS));
-        Self { election, elect_by: by(TO_START), copy_by: by(TO_COPY), stage: Stage::Starting }
+        let [to_start, to_copy] =
+            [TO_START, TO_COPY].map(|elections| election * (elections << failures.min(MOST_DOUBLINGS)));
+        let now = Instant::now();
+        Self { election, to_start, elect_by: now + to_start, copy_by: now + to_copy, stage: Stage::Starting }
+    }
+
+    /// The time for starting begins again, since the other node's etcd has not started yet.
+    pub fn wait_for_guest(&mut self) {
+        self.elect_by = Instant::now() + self.to_start;
     }
 
     /// Whether it has not served yet, and a start can still be expected to take this long.

@@ -1,7 +1,6 @@
 //! At the gate: etcd is dead, and stays so until the other two nodes show that it is safe to start.
 
-use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -15,9 +14,9 @@ use crate::store::report::{Invitation, Phase, Report};
 use crate::store::wal::Wal;
 
 impl Gate {
-    /// One visit to the gate. It ends with a way in, or with none if an invitation was withdrawn.
+    /// One visit to the gate. It ends with a way in, or with none if that way has closed again.
     pub(super) async fn wait(&mut self) -> Result<Option<Entry>, Error> {
-        let wal = self.read_disk()?;
+        let mut wal = self.read_disk()?;
         let (visit, log) = (rand::random(), wal.as_ref().map(|wal| wal.log.clone()));
         info!(log = ?log.as_ref().map(|log| (log.term, log.index)), "waiting at the gate");
         self.announce(Phase::Waiting { visit, log });
@@ -33,13 +32,9 @@ impl Gate {
                     return Ok(self.accept(visit).await);
                 }
                 Some(others) if others.iter().all(|other| other.standing.serving) => {
-                    _ = fs::write(self.config.rejoining_mark(), "");
-                    let own_url = self.config.url(&self.config.nodes[self.place].peer);
-                    if let Ok(learner) =
-                        rejoin::enrol(self.others.map(|other| &self.clients[other]), &own_url).await
-                    {
-                        self.announce(Phase::Inside { invitation: None });
-                        return Ok(Some(Entry::Learner(learner)));
+                    if rejoin::prove_unneeded(&self.clients[self.others[0]]).await.is_ok() {
+                        let entry = self.enter_as_learner().await;
+                        return Ok(self.unless_failed(entry));
                     }
                     "the other stores can't commit a write yet"
                 }
@@ -47,7 +42,8 @@ impl Gate {
                 Some(both) if both.iter().all(|other| other.visit().is_some()) && others == before => {
                     match self.host(both) {
                         Ok(entry) => {
-                            if let (Entry::Host { start: Start::Resume, .. }, Some(wal)) = (&entry, &wal) {
+                            if let (Entry::Host { start: Start::Resume, .. }, Some(wal)) = (&entry, &mut wal)
+                            {
                                 wal.settle_membership().map_err(Error::file(&self.config.data_dir))?;
                             }
                             return Ok(Some(entry));
@@ -106,8 +102,19 @@ impl Gate {
 
     /// Leaves the gate first and then checks that the invitation still stands. From then on the host
     /// can't see all three waiting, and so can't invite the third as well.
-    async fn accept(&self, visit: u64) -> Option<Entry> {
+    async fn accept(&mut self, visit: u64) -> Option<Entry> {
         self.announce(Phase::Inside { invitation: None });
-        self.look().await?.iter().find_map(|other| other.invites(visit)).map(Entry::Guest)
+        let invitation = |other: Report| Some((other.place, other.invites(visit)?));
+        let (host, start) = self.look().await?.into_iter().find_map(invitation)?;
+        let entry = self.enter_as_guest(host, start).await;
+        self.unless_failed(entry)
+    }
+
+    fn unless_failed(&mut self, entry: io::Result<Entry>) -> Option<Entry> {
+        if let Err(error) = &entry {
+            warn!(%error, "could not get ready to start etcd");
+            self.doubts_disk |= error.kind() == ErrorKind::StorageFull;
+        }
+        entry.ok()
     }
 }

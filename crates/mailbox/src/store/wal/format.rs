@@ -1,4 +1,4 @@
-//! As much of etcd's formats as the gate reads. The names differ, but every tag and number is that of
+//! As much of etcd's formats as the gate uses. The names differ, but every tag and number is that of
 //! etcd's `wal.go`, `record.proto`, `snap.proto` and `raft.proto`.
 
 use std::io::{self, Read};
@@ -6,11 +6,17 @@ use std::io::{self, Read};
 use prost::Message;
 
 /// A frame is a word that holds the record's length and (in its top byte) the padding, then both.
-pub fn frame(record: &Record) -> Vec<u8> {
+fn frame(record: &Record) -> Vec<u8> {
     let length = record.encoded_len() as u64;
     let padding = length.next_multiple_of(8) - length;
     let word = if padding == 0 { length } else { length | (0x80 | padding) << 56 };
     [&word.to_le_bytes()[..], &record.encode_to_vec(), &[0; 8][..padding as usize]].concat()
+}
+
+/// Frames a record that follows one whose checksum was `running`, and brings that up to date.
+pub fn chain(running: &mut u32, kind: i64, data: Vec<u8>) -> Vec<u8> {
+    *running = crc32c::crc32c_append(*running, &data);
+    frame(&Record { kind, checksum: *running, data })
 }
 
 /// The next record and the length of its frame, or nothing where the file ends or turns to zeros.
@@ -50,6 +56,8 @@ impl Record {
 pub struct Metadata {
     #[prost(uint64, tag = "1")]
     pub member: u64,
+    #[prost(uint64, tag = "2")]
+    pub cluster: u64,
 }
 
 #[derive(Message)]
@@ -68,12 +76,15 @@ impl Entry {
     pub const MEMBERSHIP: i32 = 1;
 }
 
-#[derive(Clone, Copy, Message)]
+#[derive(Clone, Message)]
 pub struct Change {
     #[prost(int32, tag = "2")]
     pub kind: i32,
     #[prost(uint64, tag = "3")]
     pub member: u64,
+    /// For a new member, its addresses, in JSON.
+    #[prost(string, tag = "4")]
+    pub context: String,
 }
 
 impl Change {

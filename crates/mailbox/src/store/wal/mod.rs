@@ -3,17 +3,21 @@
 //! etcd won't say either without a quorum, so the gate reads its write-ahead log, whose format has not
 //! changed since version 3.0: a run of length-prefixed records, each with a running checksum.
 
+mod amend;
 mod format;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::fs::{self, File};
-use std::io::{self, BufReader, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::io::{self, BufReader, ErrorKind, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
-use format::{Change, Entry, HardState, Metadata, Record, SnapshotFile, SnapshotMark, frame, next_record};
+use format::{Change, Entry, HardState, Metadata, Record, SnapshotFile, SnapshotMark, next_record};
 use prost::Message;
 use serde::{Deserialize, Serialize};
+
+/// Entries that a log can lend. A leader keeps 5,000 from before its last snapshot, and takes the next 5,000
+/// later. A node that lacks more is sure to be sent a snapshot, which etcd sends only once.
+const REACH: usize = 10_000;
 
 /// What a disk holds. Logs are compared by term and then index, as in a Raft election.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,16 +34,38 @@ pub struct Log {
     pub learners: BTreeSet<u64>,
 }
 
+/// Names an entry. Two logs that have it are the same up to there. The digest is for a cell that was founded
+/// anew, and so uses the same terms and indexes again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Landmark {
+    term: u64,
+    index: u64,
+    digest: u32,
+}
+
+/// Where an entry is on the disk.
+struct Line {
+    mark: Landmark,
+    is_empty: bool,
+    file: usize,
+    offset: u64,
+}
+
 /// A write-ahead log, read to its end.
 #[derive(Default)]
 pub struct Wal {
     pub log: Log,
+    /// etcd's identifier for the cell.
+    pub cluster: u64,
     state: HardState,
     snapshots: Vec<SnapshotMark>,
     /// Changes of membership, with the term and index of each.
     changes: Vec<(u64, u64, Change)>,
-    /// The last file, and the end of the last whole record in it.
-    tail: (PathBuf, u64),
+    /// The last entries, with no gap between them.
+    lines: VecDeque<Line>,
+    files: Vec<PathBuf>,
+    /// The end of the last whole record in the last file.
+    end: u64,
     checksum: u32,
 }
 
@@ -59,28 +85,47 @@ impl Wal {
         Ok(Some(wal).filter(|wal| wal.log.index > 0))
     }
 
-    /// Marks the last change of membership as committed, if it isn't. Only for a log that is known to
-    /// be the cell's highest, and so will be committed whole.
-    ///
-    /// A learner can hold acknowledged writes before it hears that its promotion went through. It
-    /// would never stand for election, and would rightly refuse its vote to everyone else.
-    pub fn settle_membership(&self) -> io::Result<()> {
-        let Some(&(term, commit, _)) = self.changes.last().filter(|change| change.1 > self.state.commit)
-        else {
-            return Ok(());
+    /// The latest entry that is committed, and that no other cell's log could hold by chance.
+    pub fn landmark(&self) -> Option<Landmark> {
+        let is_telling = |line: &&Line| line.mark.index <= self.state.commit && !line.is_empty;
+        self.lines.iter().rfind(is_telling).map(|line| line.mark)
+    }
+
+    /// The committed entries after `landmark`, or all of them, as etcd encodes them.
+    /// There is no answer if this log does not have that landmark, or not among its last [`REACH`] entries.
+    pub fn after(&self, landmark: Option<Landmark>) -> Option<impl Iterator<Item = io::Result<Vec<u8>>>> {
+        let first = match landmark {
+            Some(mark) => self.line(mark.index).filter(|line| line.mark == mark)?.mark.index + 1,
+            None => self.line(1)?.mark.index,
         };
-        let data = HardState { commit, term: term.max(self.state.term), ..self.state }.encode_to_vec();
-        let checksum = crc32c::crc32c_append(self.checksum, &data);
-        let frame = frame(&Record { kind: Record::STATE, checksum, data });
-        let (file, end) = (File::options().write(true).open(&self.tail.0)?, self.tail.1);
-        file.set_len(end)?;
-        file.write_all_at(&frame, end)?;
-        file.sync_all()
+        Some((first..=self.state.commit).map_while(|index| self.line(index)).map(|line| {
+            let mut file = File::open(&self.files[line.file])?;
+            file.seek(SeekFrom::Start(line.offset))?;
+            let data = next_record(&mut file)?.map(|(record, _)| record.data);
+            data.filter(|data| crc32c::crc32c(data) == line.mark.digest)
+                .ok_or(damaged("an entry has changed"))
+        }))
+    }
+
+    /// The member that has the peer address `url`, if it was added since the last snapshot.
+    pub fn seat_at(&self, url: &str) -> Option<u64> {
+        let quoted = format!("\"{url}\"");
+        let (.., change) = self.changes.iter().rfind(|(.., change)| change.context.contains(&quoted))?;
+        Some(change.member).filter(|id| self.log.voters.contains(id) || self.log.learners.contains(id))
+    }
+
+    fn line(&self, index: u64) -> Option<&Line> {
+        self.lines.get(index.checked_sub(self.lines.front()?.mark.index)? as usize)
+    }
+
+    fn holds(&self, term: u64, index: u64) -> bool {
+        self.line(index).is_some_and(|line| line.mark.term == term)
     }
 
     fn read_file(&mut self, path: PathBuf) -> io::Result<()> {
         let mut file = BufReader::new(File::open(&path)?);
-        self.tail = (path, 0);
+        self.files.push(path);
+        self.end = 0;
         while let Some((record, length)) = next_record(&mut file)? {
             if record.kind == Record::CHECKSUM {
                 // It opens each file, and links it to the end of the one before.
@@ -91,30 +136,48 @@ impl Wal {
                 // A torn write, which was never synced and so never acknowledged.
                 break;
             }
-            self.checksum = record.checksum;
-            self.tail.1 += length;
-            self.note(&record)?;
+            self.note(record.kind, &record.data)?;
+            (self.checksum, self.end) = (record.checksum, self.end + length);
         }
         Ok(())
     }
 
-    fn note(&mut self, record: &Record) -> io::Result<()> {
-        let data = &record.data[..];
-        match record.kind {
-            Record::METADATA => self.log.member = Metadata::decode(data)?.member,
-            Record::STATE => self.state = HardState::decode(data)?,
-            Record::SNAPSHOT => self.snapshots.push(SnapshotMark::decode(data)?),
-            Record::ENTRY => {
-                // An entry replaces any at or after its index.
-                let Entry { kind, term, index, data } = Entry::decode(data)?;
-                (self.log.term, self.log.index) = (term, index);
-                self.changes.retain(|change| change.1 < index);
-                if kind == Entry::MEMBERSHIP {
-                    self.changes.push((term, index, Change::decode(&data[..])?));
-                }
+    /// Takes in the record that lies at `end`.
+    fn note(&mut self, kind: i64, data: &[u8]) -> io::Result<()> {
+        match kind {
+            Record::METADATA => {
+                Metadata { member: self.log.member, cluster: self.cluster } = Metadata::decode(data)?
             }
+            Record::STATE => self.state = HardState::decode(data)?,
+            Record::SNAPSHOT => {
+                let snapshot = SnapshotMark::decode(data)?;
+                // One that came from a leader replaces the log, whose last entries may never have been committed.
+                if !self.holds(snapshot.term, snapshot.index) {
+                    self.lines.clear();
+                }
+                self.snapshots.push(snapshot);
+            }
+            Record::ENTRY => self.note_entry(Entry::decode(data)?, crc32c::crc32c(data))?,
             _ => {}
         }
+        Ok(())
+    }
+
+    /// An entry replaces any at or after its index.
+    fn note_entry(&mut self, Entry { kind, term, index, data }: Entry, digest: u32) -> io::Result<()> {
+        (self.log.term, self.log.index) = (term, index);
+        self.changes.retain(|change| change.1 < index);
+        if kind == Entry::MEMBERSHIP {
+            self.changes.push((term, index, Change::decode(&data[..])?));
+        }
+        while self.lines.back().is_some_and(|line| line.mark.index + 1 != index) {
+            self.lines.pop_back();
+        }
+        if self.lines.len() == REACH {
+            self.lines.pop_front();
+        }
+        let (mark, file) = (Landmark { term, index, digest }, self.files.len() - 1);
+        self.lines.push_back(Line { mark, is_empty: data.is_empty(), file, offset: self.end });
         Ok(())
     }
 
@@ -135,7 +198,7 @@ impl Wal {
             (log.term, log.index) = (log.term, log.index).max((term, index));
             self.changes.retain(|change| change.0 >= term && change.1 > index);
         }
-        for &(term, _, Change { kind, member }) in &self.changes {
+        for &(term, _, Change { kind, member, .. }) in &self.changes {
             // Term 1 holds the founders. Any later voter was a learner first, or etcd skips the entry.
             match kind {
                 Change::ADD_VOTER if term == 1 || log.learners.remove(&member) => {
@@ -167,7 +230,7 @@ mod tests {
     }
 
     fn change(term: u64, index: u64, kind: i32, member: u64) -> (i64, Vec<u8>) {
-        let data = Change { kind, member }.encode_to_vec();
+        let data = Change { kind, member, ..Change::default() }.encode_to_vec();
         record(Record::ENTRY, Entry { kind: Entry::MEMBERSHIP, term, index, data })
     }
 
@@ -176,11 +239,11 @@ mod tests {
         let founders = (1..=3).map(|member| change(1, member, Change::ADD_VOTER, member));
         let rejoin = [change(2, 4, Change::REMOVE, 3), change(2, 5, Change::ADD_LEARNER, 4)];
         let state = record(Record::STATE, HardState { term: 2, vote: 1, commit: 5 });
-        let records = [record(Record::METADATA, Metadata { member: 4 })].into_iter().chain(founders);
+        let records =
+            [record(Record::METADATA, Metadata { member: 4, cluster: 9 })].into_iter().chain(founders);
         let (mut bytes, mut checksum) = (Vec::new(), 0);
         for (kind, data) in records.chain(rejoin).chain([state]).chain(more) {
-            checksum = crc32c::crc32c_append(checksum, &data);
-            bytes.extend(frame(&Record { kind, checksum, data }));
+            bytes.extend(format::chain(&mut checksum, kind, data));
         }
         bytes.truncate(bytes.len() - torn);
         bytes.resize(4_096, 0);
@@ -206,10 +269,56 @@ mod tests {
     #[test]
     fn a_promotion_is_settled_over_a_torn_tail() {
         let disk = disk(vec![change(2, 6, Change::ADD_VOTER, 4), write(2, 7), write(2, 8)], 20);
-        let before = read(&disk);
+        let mut before = read(&disk);
         assert_eq!((before.log.index, before.state.commit, &before.log.voters), (7, 5, &[1, 2, 4].into()));
         before.settle_membership().unwrap();
         let after = read(&disk);
         assert_eq!((after.log, after.state.commit, after.state.vote), (before.log, 6, 1));
+    }
+
+    fn commit(term: u64, commit: u64) -> (i64, Vec<u8>) {
+        record(Record::STATE, HardState { term, vote: 2, commit })
+    }
+
+    fn lend(lender: &tempfile::TempDir, borrower: &Wal) -> Option<Vec<Vec<u8>>> {
+        Some(read(lender).after(borrower.landmark())?.map(Result::unwrap).collect())
+    }
+
+    #[test]
+    fn a_copy_replaces_what_was_never_committed_and_brings_only_what_was() {
+        let lender = disk(vec![write(2, 6), write(3, 7), write(3, 8), commit(3, 7)], 0);
+        let borrower = disk(vec![write(2, 6), write(2, 7), write(2, 8), write(2, 9)], 20);
+        let mut wal = read(&borrower);
+        wal.extend(lend(&lender, &wal).unwrap()).unwrap();
+        wal.reseat(5).unwrap();
+        let Wal { log, state, cluster, .. } = read(&borrower);
+        assert_eq!((log.term, log.index, log.member, cluster), (3, 7, 5, 9));
+        assert_eq!((state.term, state.vote, state.commit), (3, 0, 7));
+    }
+
+    #[test]
+    fn a_copy_leaves_later_entries_that_may_have_been_acknowledged() {
+        let (lender, borrower) =
+            (disk(vec![write(2, 6), commit(2, 6)], 0), disk(vec![write(2, 6), write(2, 7)], 0));
+        let mut wal = read(&borrower);
+        wal.extend(lend(&lender, &wal).unwrap()).unwrap();
+        let Wal { log, state, .. } = read(&borrower);
+        assert_eq!((log.index, state.vote, state.commit), (7, 1, 6));
+    }
+
+    #[test]
+    fn entries_that_a_snapshot_overtook_are_not_lent() {
+        let snapshot = record(Record::SNAPSHOT, SnapshotMark { term: 3, index: 6 });
+        let lender = disk(vec![write(2, 6), snapshot, write(3, 7), commit(3, 7)], 0);
+        fs::create_dir(lender.path().join("snap")).unwrap();
+        fs::write(lender.path().join(format!("snap/{:016x}-{:016x}.snap", 3, 6)), "").unwrap();
+        assert_eq!(lend(&lender, &read(&disk(vec![], 0))), None);
+    }
+
+    #[test]
+    fn nothing_is_lent_to_a_log_with_another_history() {
+        let other = record(Record::ENTRY, Entry { kind: 0, term: 2, index: 6, data: vec![8; 99] });
+        let borrower = read(&disk(vec![other, commit(2, 6)], 0));
+        assert_eq!(lend(&disk(vec![write(2, 6), write(2, 7), commit(2, 7)], 0), &borrower), None);
     }
 }

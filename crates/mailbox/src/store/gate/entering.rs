@@ -1,0 +1,131 @@
+//! Between the gate and inside: the node brings its log up to date, so that etcd has next to nothing to catch up on.
+
+use std::{fs, io};
+
+use tokio::time::sleep;
+use tracing::info;
+
+use super::{Entry, GLANCE, Gate};
+use crate::store::node::{Start, wipe};
+use crate::store::report::Phase;
+use crate::store::wal::Wal;
+use crate::store::{copy, rejoin};
+
+/// A gap that etcd crosses in a few round trips, however often it repeats itself meanwhile.
+const SMALL_GAP: usize = 64 << 10;
+
+impl Gate {
+    /// For a node that the other two have just committed a write without.
+    pub(super) async fn enter_as_learner(&self) -> io::Result<Entry> {
+        _ = fs::write(self.config.rejoining_mark(), "");
+        self.announce(Phase::Inside { invitation: None });
+        self.while_inside(&self.others, async {
+            let lenders = self.nearest_first().await;
+            // Before the seat is made, since the leader's first message starts from there.
+            let has_log = self.catch_up_or_start_over(&lenders).await?;
+            let others = lenders.map(|other| &self.clients[other]);
+            let learner = rejoin::enrol(others, &self.own_url()).await.map_err(io::Error::other)?;
+            if !has_log {
+                return Ok(Entry::Learner(learner, Start::Blank { without: None }));
+            }
+            self.catch_up(&lenders).await?;
+            self.read_log()?.reseat(learner.id)?;
+            Ok(Entry::Learner(learner, Start::Resume))
+        })
+        .await
+    }
+
+    /// For a node that `host` has invited to `start`.
+    pub(super) async fn enter_as_guest(&self, host: usize, start: Start) -> io::Result<Entry> {
+        self.while_inside(&[host], async {
+            match start {
+                Start::Found => {}
+                Start::Resume => _ = self.catch_up(&[host]).await?,
+                Start::Blank { .. } => {
+                    if self.catch_up_or_start_over(&[host]).await?
+                        && let wal = self.read_log()?
+                        && let Some(seat) = wal.seat_at(&self.own_url())
+                    {
+                        wal.reseat(seat)?;
+                        return Ok(Entry::Guest(Start::Resume));
+                    }
+                }
+            }
+            Ok(Entry::Guest(start))
+        })
+        .await
+    }
+
+    /// Does `work`, unless one of the `lenders` comes to the gate first: then all three are needed there.
+    async fn while_inside(
+        &self,
+        lenders: &[usize],
+        work: impl Future<Output = io::Result<Entry>>,
+    ) -> io::Result<Entry> {
+        let recalled = async {
+            loop {
+                sleep(GLANCE).await;
+                let others = self.look().await;
+                if others
+                    .iter()
+                    .flatten()
+                    .any(|other| lenders.contains(&other.place) && other.visit().is_some())
+                {
+                    return io::Error::other("another store has come to the gate");
+                }
+            }
+        };
+        self.report.send_modify(|report| report.copying = true);
+        let entry = tokio::select! {
+            entry = work => entry,
+            error = recalled => Err(error),
+        };
+        self.report.send_modify(|report| report.copying = false);
+        entry
+    }
+
+    /// For a disk that the cell does not need. Says whether it has a log now: if not, etcd must send a snapshot.
+    async fn catch_up_or_start_over(&self, lenders: &[usize]) -> io::Result<bool> {
+        if !self.doubts_disk && self.read_log().is_ok() && self.catch_up(lenders).await? {
+            return Ok(true);
+        }
+        wipe(&self.config)?;
+        self.catch_up(lenders).await
+    }
+
+    /// Says whether any of the `lenders` could continue this node's log.
+    async fn catch_up(&self, lenders: &[usize]) -> io::Result<bool> {
+        let member_dir = self.config.member_dir();
+        for &lender in lenders {
+            // The cell goes on writing, so each round leaves a gap. They shrink unless the path is too slow.
+            let mut last_round = None;
+            loop {
+                let wal = Wal::read(&member_dir)?;
+                let Some(bytes) = copy::borrow(self.call(lender).await?.1, &member_dir, wal).await? else {
+                    break;
+                };
+                info!(bytes, from = self.config.nodes[lender].name, "copied what the log lacked");
+                if bytes <= SMALL_GAP || last_round.replace(bytes).is_some_and(|last| bytes > last / 2) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    async fn nearest_first(&self) -> [usize; 2] {
+        let [one, other] = self.others;
+        tokio::select! {
+            _ = self.call(one) => [one, other],
+            _ = self.call(other) => [other, one],
+        }
+    }
+
+    fn read_log(&self) -> io::Result<Wal> {
+        Wal::read(&self.config.member_dir())?.ok_or(io::Error::other("the disk has no log"))
+    }
+
+    fn own_url(&self) -> String {
+        self.config.url(&self.config.nodes[self.place].peer)
+    }
+}

@@ -1,0 +1,104 @@
+//! The gate's writes to a stopped etcd's log.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use prost::Message;
+
+use super::Wal;
+use super::format::{Entry, HardState, Metadata, Record, chain, next_record};
+
+impl Wal {
+    /// Starts a log in `member_dir`, which must not exist. It is no member's until [`Wal::reseat`].
+    pub fn create(member_dir: &Path, cluster: u64) -> io::Result<Self> {
+        let file = member_dir.join(format!("wal/{0:016x}-{0:016x}.wal", 0));
+        fs::create_dir_all(member_dir.join("wal"))?;
+        File::create_new(&file)?;
+        // The file's name, and those of the two new folders.
+        file.ancestors().skip(1).take(3).try_for_each(sync)?;
+        let mut wal = Self { files: vec![file], ..Self::default() };
+        let metadata = Metadata { member: 0, cluster }.encode_to_vec();
+        wal.append([(Record::CHECKSUM, vec![]), (Record::METADATA, metadata), (Record::SNAPSHOT, vec![])])?;
+        Ok(wal)
+    }
+
+    /// Adds committed `entries` that follow on from this log's, as a follower would: one that it has is
+    /// passed over, so that nothing after it is lost, and one that differs replaces all from there on.
+    pub fn extend(&mut self, entries: Vec<Vec<u8>>) -> io::Result<()> {
+        let (mut records, mut state) = (Vec::new(), self.state);
+        for data in entries {
+            let Entry { term, index, .. } = Entry::decode(&data[..])?;
+            if term > state.term {
+                (state.term, state.vote) = (term, 0);
+            }
+            state.commit = state.commit.max(index);
+            if !records.is_empty() || !self.holds(term, index) {
+                records.push((Record::ENTRY, data));
+            }
+        }
+        // The term goes first and the commit last, so that the log makes sense wherever a crash cuts it.
+        let [before, after] = [HardState { commit: self.state.commit, ..state }, state]
+            .map(|state| [(Record::STATE, state.encode_to_vec())]);
+        self.append(before.into_iter().chain(records).chain(after))
+    }
+
+    /// Marks the last change of membership as committed, if it isn't. Only for a log that is known to
+    /// be the cell's highest, and so will be committed whole.
+    ///
+    /// A learner can hold acknowledged writes before it hears that its promotion went through. It
+    /// would never stand for election, and would rightly refuse its vote to everyone else.
+    pub fn settle_membership(&mut self) -> io::Result<()> {
+        let Some(&(term, commit, _)) = self.changes.last().filter(|change| change.1 > self.state.commit)
+        else {
+            return Ok(());
+        };
+        let state = HardState { commit, term: term.max(self.state.term), ..self.state };
+        self.append([(Record::STATE, state.encode_to_vec())])
+    }
+
+    /// Makes this the log of `member`. The name opens each file and is under every checksum, so all is
+    /// written anew. A crash between the renames leaves no log, so the node must hold no vote as it stands.
+    pub fn reseat(self, member: u64) -> io::Result<()> {
+        let folder = self.files[0].parent().expect("a file is in a folder");
+        let [new, old] = ["new", "old"].map(|extension| folder.with_extension(extension));
+        _ = (fs::remove_dir_all(&new), fs::remove_dir_all(&old));
+        fs::create_dir(&new)?;
+        let mut checksum = 0;
+        for (place, path) in self.files.iter().enumerate() {
+            let end = if place + 1 == self.files.len() { self.end } else { u64::MAX };
+            let mut from = BufReader::new(io::Read::take(File::open(path)?, end));
+            let mut to = BufWriter::new(File::create(new.join(path.file_name().unwrap_or_default()))?);
+            while let Some((Record { kind, mut data, .. }, _)) = next_record(&mut from)? {
+                if kind == Record::METADATA {
+                    data = Metadata { member, cluster: self.cluster }.encode_to_vec();
+                }
+                to.write_all(&chain(&mut checksum, kind, data))?;
+            }
+            to.into_inner()?.sync_all()?;
+        }
+        sync(&new)?;
+        fs::rename(folder, &old)?;
+        fs::rename(&new, folder)?;
+        sync(&folder.with_file_name("."))?;
+        fs::remove_dir_all(old)
+    }
+
+    /// Writes `records` after the last whole one, and syncs them.
+    fn append(&mut self, records: impl IntoIterator<Item = (i64, Vec<u8>)>) -> io::Result<()> {
+        let file = File::options().write(true).open(&self.files[self.files.len() - 1])?;
+        file.set_len(self.end)?;
+        for (kind, data) in records {
+            self.note(kind, &data)?;
+            let frame = chain(&mut self.checksum, kind, data);
+            file.write_all_at(&frame, self.end)?;
+            self.end += frame.len() as u64;
+        }
+        file.sync_all()
+    }
+}
+
+fn sync(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
