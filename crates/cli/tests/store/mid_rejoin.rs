@@ -1,14 +1,27 @@
 //! A voter is lost while the third node is still a learner, so that the cell has no vote to spare.
 //! Each of these once left a cell down for good.
 
-use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 
 use super::*;
 
-fn rig(election_ms: u64) -> Rig {
+fn rig(election_ms: u64, adjust: fn(Config) -> Config) -> Rig {
     let etcd = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/rigged-etcd");
-    Rig::serving(|config| Config { etcd: etcd.into(), election_ms, ..config })
+    Rig::serving(|config| adjust(Config { etcd: etcd.into(), election_ms, ..config }))
+}
+
+/// The other gates get this one's report and no more. So etcd does all the copying, as it does for a long log.
+fn lending_nothing(mut config: Config) -> Config {
+    let known = TcpListener::bind(config.listen.gate).unwrap();
+    config.listen.gate.set_port(config.listen.gate.port() + 100);
+    let pass_report = move |mut reader: TcpStream| {
+        let mut report = String::new();
+        BufReader::new(TcpStream::connect(config.listen.gate)?).read_line(&mut report)?;
+        reader.write_all(report.as_bytes())
+    };
+    std::thread::spawn(move || known.incoming().flatten().for_each(|reader| _ = pass_report(reader)));
+    config
 }
 
 /// Has the store at `place` rejoin, and freezes its gate as etcd starts. So etcd catches up and follows
@@ -32,7 +45,7 @@ fn ask_version(etcd: SocketAddr) -> std::io::Result<()> {
 /// A learner never stands for election, so it goes on naming a leader that is long dead.
 #[test]
 fn a_learner_whose_leader_died_comes_to_the_gate() {
-    let (mut rig, letters) = (rig(500), [(1, 1)].into());
+    let (mut rig, letters) = (rig(500, |config| config), [(1, 1)].into());
     let leader = rig.settle();
     let learner = (leader + 1) % 3;
     store(&rig.office(leader, 1), &letters);
@@ -48,8 +61,17 @@ fn a_learner_whose_leader_died_comes_to_the_gate() {
 /// A host that has just started names the members of its last snapshot, until it has replayed its log.
 #[test]
 fn a_blank_guest_gets_its_seat_from_a_host_that_is_still_replaying() {
+    lose_a_disk_that_had_changed_seats(rig(1_000, lending_nothing));
+}
+
+#[test]
+fn a_blank_guest_finds_its_seat_in_the_log_that_it_copied() {
+    lose_a_disk_that_had_changed_seats(rig(1_000, |config| config));
+}
+
+fn lose_a_disk_that_had_changed_seats(mut rig: Rig) {
     // These take about 490 entries. So 4 MB lie between the one snapshot and the guest's change of seat.
-    let (mut rig, letters) = (rig(1_000), (0..10_000).map(|call| (call, 1)).collect());
+    let letters = (0..10_000).map(|call| (call, 1)).collect();
     let host = rig.settle();
     let [guest, learner] = [(host + 1) % 3, (host + 2) % 3];
     store(&rig.office(host, 1), &letters);

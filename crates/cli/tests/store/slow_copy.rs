@@ -126,5 +126,5 @@ fn a_node_with_an_old_disk_copies_only_what_it_lacks() {
 
 #[test]
 fn a_node_with_an_empty_disk_copies_each_letter_once() {
-    assert!(cost_of_rejoining(Disk::Empty) < 3_500_000);
+    assert!(cost_of_rejoining(Disk::Empty) < 2_500_000);
 }

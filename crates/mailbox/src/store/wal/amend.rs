@@ -1,8 +1,8 @@
 //! The gate's writes to a stopped etcd's log.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, BufReader, BufWriter, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
 
 use prost::Message;
@@ -14,7 +14,7 @@ impl Wal {
     /// Starts a log in `member_dir`, which must not exist. It is no member's until [`Wal::reseat`].
     pub fn create(member_dir: &Path, cluster: u64) -> io::Result<Self> {
         let file = member_dir.join(format!("wal/{0:016x}-{0:016x}.wal", 0));
-        fs::create_dir_all(member_dir.join("wal"))?;
+        private_folder(&member_dir.join("wal"))?;
         File::create_new(&file)?;
         // The file's name, and those of the two new folders.
         file.ancestors().skip(1).take(3).try_for_each(sync)?;
@@ -64,7 +64,7 @@ impl Wal {
         let folder = self.files[0].parent().expect("a file is in a folder");
         let [new, old] = ["new", "old"].map(|extension| folder.with_extension(extension));
         _ = (fs::remove_dir_all(&new), fs::remove_dir_all(&old));
-        fs::create_dir(&new)?;
+        private_folder(&new)?;
         let mut checksum = 0;
         for (place, path) in self.files.iter().enumerate() {
             let end = if place + 1 == self.files.len() { self.end } else { u64::MAX };
@@ -101,4 +101,8 @@ impl Wal {
 
 fn sync(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
+}
+
+fn private_folder(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
 }

@@ -246,7 +246,7 @@ mod tests {
             bytes.extend(format::chain(&mut checksum, kind, data));
         }
         bytes.truncate(bytes.len() - torn);
-        bytes.resize(4_096, 0);
+        bytes.extend([0; 4_096]);
         let dir = tempfile::tempdir().unwrap();
         fs::create_dir(dir.path().join("wal")).unwrap();
         fs::write(dir.path().join("wal/0-0.wal"), bytes).unwrap();
@@ -320,5 +320,29 @@ mod tests {
         let other = record(Record::ENTRY, Entry { kind: 0, term: 2, index: 6, data: vec![8; 99] });
         let borrower = read(&disk(vec![other, commit(2, 6)], 0));
         assert_eq!(lend(&disk(vec![write(2, 6), write(2, 7), commit(2, 7)], 0), &borrower), None);
+    }
+
+    #[test]
+    fn a_log_of_two_files_is_still_linked_under_its_new_name() {
+        let disk = disk(vec![], 0);
+        let mut checksum = read(&disk).checksum;
+        let opening =
+            [(Record::CHECKSUM, vec![]), record(Record::METADATA, Metadata { member: 4, cluster: 9 })];
+        let frames = opening
+            .into_iter()
+            .chain([write(2, 6)])
+            .map(|(kind, data)| format::chain(&mut checksum, kind, data));
+        fs::write(disk.path().join("wal/1-6.wal"), frames.flatten().collect::<Vec<_>>()).unwrap();
+        read(&disk).reseat(5).unwrap();
+        let Log { index, member, .. } = read(&disk).log;
+        assert_eq!((index, member), (6, 5));
+    }
+
+    #[test]
+    fn a_log_that_is_too_far_behind_is_left_to_a_snapshot() {
+        let writes = |last| (6..=last).map(|index| write(2, index)).chain([commit(2, last)]).collect();
+        let (borrower, reach) = (read(&disk(vec![], 0)), REACH as u64);
+        let lent = |last| lend(&disk(writes(last), 0), &borrower).map(|entries| entries.len());
+        assert_eq!([reach + 4, reach + 5].map(lent), [Some(REACH - 1), None]);
     }
 }
