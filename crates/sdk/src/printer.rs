@@ -12,15 +12,16 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use nix::errno::Errno;
+use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::mman::{MapFlags, ProtFlags, mmap};
 
 use crate::{Checkpoint, Error};
 
-/// Each line that is sent so takes one of a pipe's sixteen pages. With more bytes than this waiting, lines are
-/// copied instead, so that a reader who is behind does not soon hold up the call's messages.
-const BACKLOG: libc::c_int = 256;
+/// What a pipe holds of lines that are written in the usual way.
+const USUAL_BACKLOG: libc::c_int = 64 << 10;
 
 /// The last line that was begun, in the file `STATE.printed`.
 #[repr(C)]
@@ -62,7 +63,7 @@ impl Printer {
         self.repeat.map(|(seq, _)| seq)
     }
 
-    /// Writes the `line` for message `seq`, unless the last life did.
+    /// Writes the `line` for message `seq`, unless the last life did. It waits for a reader who is far behind.
     pub fn print(&mut self, out: &mut (impl Write + AsFd), seq: u64, line: &[u8]) -> io::Result<()> {
         let fingerprint =
             u64::from_le_bytes(*digest(&SHA256, line).as_ref().first_chunk().expect("32 bytes"));
@@ -76,10 +77,8 @@ impl Printer {
         {
             field.store(value, SeqCst);
         }
-        if backlog(out.as_fd()) <= BACKLOG {
-            // Not everything can be sent to so. What is left is written, and a real failure shows then.
-            self.send(out.as_fd(), line).ok();
-        }
+        // Not everything can be sent to so. What is left is written, and a real failure shows then.
+        self.send(out.as_fd(), line).ok();
         out.write_all(&line[slip.printed.load(SeqCst) as usize..])?;
         slip.printed.store(len, SeqCst);
         Ok(())
@@ -89,14 +88,36 @@ impl Printer {
         // A new one each time, since a pipe holds on to its pages.
         let mut source = File::from(memfd_create("line", MFdFlags::MFD_CLOEXEC)?);
         source.write_all(line)?;
-        let progress = self.slip.printed.as_ptr().cast();
-        // SAFETY: both descriptors are open, and `progress` points to 64 bits that only this thread uses.
-        while Errno::result(unsafe {
-            libc::sendfile64(out.as_raw_fd(), source.as_raw_fd(), progress, line.len())
-        })? > 0
-        {}
+        let (printed, len) = (&self.slip.printed, line.len());
+        while printed.load(SeqCst) < len as u64 {
+            make_room(out);
+            // SAFETY: both descriptors are open, and `printed` is 64 bits that only this thread uses.
+            let sent = unsafe { libc::sendfile64(out.as_raw_fd(), source.as_raw_fd(), printed.as_ptr().cast(), len) };
+            match Errno::result(sent) {
+                Ok(0) => break,
+                Ok(_) | Err(Errno::EINTR | Errno::EAGAIN) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
         Ok(())
     }
+}
+
+/// Returns when `out` can take more.
+///
+/// A line that is sent takes a whole page of a pipe, which starts with sixteen. So that a reader who is a little behind
+/// does not hold up the call's messages, the pipe grows, as far as the system allows.
+fn make_room(out: BorrowedFd) {
+    let has_room = |patience| poll(&mut [PollFd::new(out, PollFlags::POLLOUT)], patience) != Ok(0);
+    if has_room(PollTimeout::ZERO) {
+        return;
+    }
+    if backlog(out) < USUAL_BACKLOG
+        && let Ok(size) = fcntl(out, FcntlArg::F_GETPIPE_SZ)
+    {
+        fcntl(out, FcntlArg::F_SETPIPE_SZ(size.saturating_mul(2))).ok();
+    }
+    has_room(PollTimeout::NONE);
 }
 
 /// The mapping is never undone. It is one page, and a process has one.
@@ -123,13 +144,11 @@ fn backlog(out: BorrowedFd) -> libc::c_int {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Read;
-
     use super::*;
 
     #[test]
     fn the_kernel_itself_records_a_line_and_the_next_life_does_not_print_it_again() {
-        let (folder, (mut reader, mut writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+        let (folder, (reader, mut writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
         let life = |received| Printer::after(map(&folder.path().join("printed")).unwrap(), received);
         let mut first = life(None);
         first.print(&mut writer, 1, b"one\n").unwrap();
@@ -140,11 +159,41 @@ mod tests {
 
         let mut second = life(Some(0));
         second.print(&mut writer, 1, b"one\n").unwrap();
-        // Nobody is reading, and these are more than a pipe has pages.
-        (2..500).for_each(|seq| second.print(&mut writer, seq, &[b'.'; 40]).unwrap());
         drop(writer);
-        let mut printed = String::new();
-        reader.read_to_string(&mut printed).unwrap();
-        assert_eq!(printed, format!("one\nONE\n{}", ".".repeat(498 * 40)));
+        assert_eq!(io::read_to_string(reader).unwrap(), "one\nONE\n");
+    }
+
+    /// A pipe that refuses the plain writes after which a kill would repeat a line.
+    struct OnlySentTo(io::PipeWriter);
+
+    impl Write for OnlySentTo {
+        fn write(&mut self, _: &[u8]) -> io::Result<usize> {
+            Err(io::Error::other("a line was written without being recorded"))
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    impl AsFd for OnlySentTo {
+        fn as_fd(&self) -> BorrowedFd<'_> {
+            self.0.as_fd()
+        }
+    }
+
+    #[test]
+    fn lines_are_recorded_as_they_are_printed_however_far_behind_the_reader_is() {
+        let (folder, (reader, writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+        let mut printer = Printer::after(map(&folder.path().join("printed")).unwrap(), None);
+        let mut out = OnlySentTo(writer);
+        let mut print = |seq| printer.print(&mut out, seq, &[b'.'; 40]).unwrap();
+
+        // Nobody is reading yet. Anyone may make a pipe of 256 pages.
+        (0..250).for_each(&mut print);
+        let reading = std::thread::spawn(|| io::read_to_string(reader).unwrap());
+        (250..5_000).for_each(&mut print);
+        drop(out);
+        assert_eq!(reading.join().unwrap(), ".".repeat(5_000 * 40));
     }
 }
