@@ -18,6 +18,9 @@ const CLAIM_LIFE: Span = Span(REFRESH.0 * 9 / 2);
 /// Long enough for the answer, the news to the far edge, and two tries at its claim.
 const GRANT_LIFE: Span = Span(REFRESH.0 * 3);
 
+/// A leg makes fewer asks than this while one is on its way. Those of another edge are numbered from anywhere.
+const ASKS_IN_FLIGHT: u32 = 64;
+
 /// One ledger, summed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Balance {
@@ -54,6 +57,14 @@ pub struct Books {
 }
 
 impl Books {
+    /// Whether a later ask of the same leg has been granted. This one has been given up, and must not replace that.
+    pub fn is_overtaken(&self, ask: &Ask) -> bool {
+        let grants = ask.streams().filter_map(|(leg, _)| self.grants.get(&leg)).flatten();
+        grants
+            .filter_map(|grant| grant.attempt)
+            .any(|granted| (1..ASKS_IN_FLIGHT).contains(&granted.wrapping_sub(ask.attempt)))
+    }
+
     /// Grants all that `ask` needs at `site`, or nothing.
     pub fn ask(
         &mut self,
@@ -353,6 +364,14 @@ mod tests {
         edge.hold(change.leg, Class::Video, &first);
         edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims));
         assert_eq!([steward.held(1), steward.held(3)], [1, 1]);
+    }
+
+    #[test]
+    fn an_ask_is_overtaken_only_by_a_later_one_from_the_same_edge() {
+        let (mut steward, route) = (Steward::new(), route(&[0, 1], &[0, 2, 1]));
+        steward.admits(0..1, route);
+        let is_overtaken = |attempt| steward.0.is_overtaken(&Ask { attempt, ..ask(0, route) });
+        assert_eq!([u32::MAX, 0, 1, 2, 1 << 31].map(is_overtaken), [true, true, false, false, false]);
     }
 
     #[test]

@@ -38,6 +38,9 @@ const QUICKER: Span = Span::from_millis(8);
 /// 200 ms, less 33 between video frames, and a little for the new path's queues.
 const LONGEST_STEP: Span = Span::from_millis(140);
 
+/// A link that sheds calls though it carries less than this of its capacity is not full, but out of order.
+const OUT_OF_ORDER: f32 = 0.1;
+
 /// How many primaries are tried in search of one whose backup has room.
 const PRIMARIES: usize = 4;
 
@@ -241,10 +244,17 @@ impl Planner<'_> {
         let found = self
             .search(trip, USABLE, salt, |from, to| roomy(from, to) && other_site(to))
             .or_else(|| self.search(trip, MAX_AGE, salt, roomy));
+        // A link goes on shedding for many seconds after its trouble. A new call would not be refused if it were down.
+        let is_live = |from, to| other_link(from, to) && (trip.admitted || !self.is_out_of_order(from, to));
         match found {
-            None if self.search(trip, MAX_AGE, None, other_link).is_some() => Err(Reason::Capacity),
+            None if self.search(trip, MAX_AGE, None, is_live).is_some() => Err(Reason::Capacity),
             found => Ok(found),
         }
+    }
+
+    fn is_out_of_order(&self, from: SiteId, to: SiteId) -> bool {
+        let ways = [self.table.said(from, to), self.table.said(to, from)];
+        ways.iter().any(|way| way.shed.percent > 0 && way.load() < OUT_OF_ORDER)
     }
 
     /// How long the last packet of a burst takes from caller to caller.
@@ -362,6 +372,19 @@ mod tests {
         let lonely = Table::of(3, &[(0, 1, 30), (0, 2, 200), (2, 1, 200)]);
         assert_eq!(plan(&lonely, 1, &[]), Ok(Route { primary: path(&[0, 1]), backup: None }));
         assert_eq!(plan(&Table::of(2, &[(0, 1, 450)]), 1, &[]), Err(Reason::Unreachable));
+    }
+
+    #[test]
+    fn a_second_path_that_sheds_calls_is_full_if_it_is_busy_and_else_as_good_as_down() {
+        let plan_at = |load| {
+            let mut table = Table::of(3, &[(0, 1, 30), (0, 2, 20), (2, 1, 20)]);
+            let mut link = Condition::up(Span::from_millis(20), 0.0, load);
+            link.shed.percent = 50;
+            table.set(2, 1, link);
+            plan(&table, 1, &[])
+        };
+        assert_eq!(plan_at(0.4), Err(Reason::Capacity));
+        assert_eq!(plan_at(0.04), Ok(Route { primary: path(&[0, 1]), backup: None }));
     }
 
     #[test]

@@ -92,7 +92,9 @@ impl Printer {
         while printed.load(SeqCst) < len as u64 {
             make_room(out);
             // SAFETY: both descriptors are open, and `printed` is 64 bits that only this thread uses.
-            let sent = unsafe { libc::sendfile64(out.as_raw_fd(), source.as_raw_fd(), printed.as_ptr().cast(), len) };
+            let sent = unsafe {
+                libc::sendfile64(out.as_raw_fd(), source.as_raw_fd(), printed.as_ptr().cast(), len)
+            };
             match Errno::result(sent) {
                 Ok(0) => break,
                 Ok(_) | Err(Errno::EINTR | Errno::EAGAIN) => {}

@@ -164,3 +164,21 @@ fn audio_that_stays_on_a_link_is_let_through_once_the_excess_has_left() {
     let shares = [1, 2, 3, 4, 5, 6].map(|seed| usable(seed).unwrap());
     assert!(shares.iter().sum::<f64>() / 6.0 > 0.9, "{shares:?}");
 }
+
+/// A call's second ask overtook its first, which then took its grant away. The room was given out again.
+#[test]
+fn an_ask_that_was_overtaken_does_not_undo_the_grant_that_followed_it() {
+    let text = include_str!("found/asks-out-of-order.toml");
+    let scenario = Scenario::parse(text, Path::new("found"), Atlas::built_in()).unwrap();
+    assert_eq!(meshline_sim::sweep::trial(&scenario, Policy::default()).failures, [""; 0]);
+}
+
+/// One way round was cut, and the other still shed calls although its congestion was over. The direct link was idle.
+#[test]
+fn a_nearly_empty_fleet_refuses_nobody_just_after_congestion() {
+    let text = include_str!("found/refused-after-congestion.toml");
+    for seed in [1, 3, 6] {
+        let report = run(&text.replace("seed = 1", &format!("seed = {seed}")));
+        assert_eq!(report.get("calls.refused").unwrap(), 0, "{report}");
+    }
+}

@@ -146,6 +146,9 @@ impl Steward {
     pub fn on_ask(&mut self, now: Instant, switch: &mut Switch, edge: RelayId, ask: Ask) {
         let (is_rehearing, site) = (self.is_rehearing(now), switch.me.site);
         let Some(Office { since, books, precedence, .. }) = &mut self.office else { return };
+        if books.is_overtaken(&ask) {
+            return;
+        }
         let mut is_safe = |tight| books.is_safe_unheard(&ask, site, tight, &switch.directory, &switch.table);
         if is_rehearing && !self.legacy.tight(*since).is_some_and(&mut is_safe) {
             return;
