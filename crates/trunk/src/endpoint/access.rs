@@ -1,0 +1,59 @@
+//! Opening and closing the trunks between callers and their edges.
+
+use std::net::SocketAddr;
+
+use wire::{Instant, PublicKey, Span};
+
+use super::dial::Dial;
+use super::{Endpoint, Trunk};
+use crate::session::Side;
+use crate::{AccessId, Peer};
+
+impl Endpoint {
+    /// Opens a caller's trunk to the edge that has this `key`. The `greeting` must fit in a datagram.
+    pub fn dial(&mut self, now: Instant, to: SocketAddr, key: PublicKey, greeting: &[u8]) -> AccessId {
+        let id = self.trunks.insert_access(|peer| Trunk::new(now, peer, Side::Caller, Some((to, key))));
+        self.trunks[id.slot].dial = Some(Box::new(Dial::with_greeting(greeting)));
+        self.schedule(now, id.slot);
+        id
+    }
+
+    /// Sets how often a caller probes this edge when idle. An edge forgets a caller after 30 s.
+    pub fn set_idle_probe(&mut self, now: Instant, id: AccessId, every: Span) {
+        if let Some(slot) = self.trunks.find(Peer::Access(id)) {
+            self.trunks[slot].set_idle_probe(every);
+            self.schedule(now, slot);
+        }
+    }
+
+    /// Welcomes a caller that [`Event::Greeted`] announced.
+    pub fn accept(&mut self, now: Instant, id: AccessId) {
+        self.now = now;
+        if let Some(session) = self.trunk(Peer::Access(id)).and_then(|trunk| trunk.offer) {
+            self.door.accept(now, session);
+        }
+    }
+
+    /// An identifier that no trunk will share, for a caller that the owner reaches without one.
+    pub fn reserve(&mut self) -> AccessId {
+        self.trunks.reserve()
+    }
+
+    /// Gives back, once, what [`Self::reserve`] gave.
+    pub fn release(&mut self, id: AccessId) {
+        self.trunks.release(id);
+    }
+
+    /// Ends an access trunk. What it has been given to send still goes at the next advance.
+    pub fn close(&mut self, id: AccessId) {
+        let Some(slot) = self.trunks.find(Peer::Access(id)) else { return };
+        let trunk = &mut self.trunks[slot];
+        if let Some(session) = &trunk.session {
+            self.sessions.remove(&session.id);
+            trunk.closing = true;
+            self.schedule(self.now, slot);
+        } else {
+            self.remove(slot);
+        }
+    }
+}

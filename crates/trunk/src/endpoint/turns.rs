@@ -1,0 +1,97 @@
+//! Which trunks have work to do, and when.
+
+use wire::{Instant, Outbox, Span};
+
+use super::{Endpoint, Trunk};
+use crate::{Event, Peer};
+
+impl Endpoint {
+    /// Runs the timers that are due, and writes out the datagrams that are.
+    pub fn advance(&mut self, now: Instant, out: &mut Outbox) {
+        self.tick(now);
+        self.run_door(now, out);
+        let mut ready = std::mem::take(&mut self.ready);
+        for slot in ready.drain(..) {
+            if self.trunks.get(slot).is_some_and(|trunk| trunk.ready) {
+                self.run_trunk(now, slot, out);
+            }
+        }
+        self.ready = ready;
+        while let Some((_, slot)) = self.timers.first().filter(|&(at, _)| at <= now) {
+            self.run_trunk(now, slot, out);
+        }
+    }
+
+    /// When [`Self::advance`] is next needed.
+    pub fn deadline(&self) -> Instant {
+        if self.ready.is_empty() {
+            self.timers.deadline().min(self.door.deadline(self.now))
+        } else {
+            self.now
+        }
+    }
+
+    /// When the next waiting handshake may be answered. Their pace is lost, not made up, if this is missed.
+    pub fn handshake_deadline(&self) -> Instant {
+        self.door.deadline(self.now)
+    }
+
+    pub(super) fn tick(&mut self, now: Instant) {
+        self.now = now;
+        self.shared.counters.stalls += u64::from(self.shared.stall.note(now, self.timers.deadline()));
+    }
+
+    fn run_trunk(&mut self, now: Instant, slot: u32, out: &mut Outbox) {
+        let trunk = &mut self.trunks[slot];
+        trunk.ready = false;
+        if let Some(session) = &mut trunk.session {
+            session.advance(now, trunk.closing, out, &mut self.shared);
+        }
+        if trunk.closing {
+            self.remove(slot);
+            return;
+        }
+        let health = trunk.health;
+        trunk.report_health(now, &mut self.events);
+        trunk.stranded.take_if(|_| now - trunk.began > crate::session::HORIZON);
+        // One that has just fallen silent lasts another turn, in which the owner can reclaim its parcels.
+        if now >= trunk.expiry() && health == trunk.health {
+            if let Peer::Access(id) = self.remove(slot).peer {
+                self.events.push_back(Event::Closed(id));
+            }
+            return;
+        }
+        self.run_dial(now, slot, out);
+        // Never `now` again, so that an advance always ends.
+        self.timers.set(slot, self.trunks[slot].deadline(now).max(now + Span(1)));
+    }
+
+    pub(super) fn schedule(&mut self, now: Instant, slot: u32) {
+        self.now = now;
+        if !self.trunks[slot].ready {
+            match self.trunks[slot].deadline(now) {
+                deadline if deadline <= now => self.make_ready(slot),
+                deadline => self.timers.set(slot, deadline),
+            }
+        }
+    }
+
+    pub(super) fn make_ready(&mut self, slot: u32) {
+        if !std::mem::replace(&mut self.trunks[slot].ready, true) {
+            self.ready.push(slot);
+        }
+    }
+
+    pub(super) fn remove(&mut self, slot: u32) -> Box<Trunk> {
+        self.end_dial(slot);
+        self.timers.set(slot, Instant::NEVER);
+        let trunk = self.trunks.remove(slot);
+        if let Some(session) = trunk.session.as_ref().filter(|_| !trunk.closing) {
+            self.sessions.remove(&session.id);
+        }
+        if let Some(session) = trunk.offer {
+            self.door.offers.remove(&session);
+        }
+        trunk
+    }
+}
