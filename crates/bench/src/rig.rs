@@ -4,7 +4,6 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use wire::{Instant, LIFETIME, Span};
 
 use crate::fleet::{self, Fleet};
@@ -96,8 +95,7 @@ pub(crate) fn phone_threads() -> usize {
 impl Rig {
     /// Starts the servers for `role`, with no calls yet. `program` is the `meshline` to measure.
     pub fn start(program: &Path, role: Role, media: Media) -> Result<Self> {
-        let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
-        setrlimit(Resource::RLIMIT_NOFILE, most, most)?;
+        daemon::udp::open_more_files()?;
         match role {
             Role::Transit(lanes) => {
                 let fleet = Fleet::new(&[NEIGHBOURS, 1, NEIGHBOURS], lanes)?;

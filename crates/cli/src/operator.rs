@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use daemon::Problem;
 use daemon::admin::Console;
 use relay::{Hop, Standing};
+use wire::SiteId;
 
 use crate::arguments::USUAL_DIRECTORY;
 
@@ -42,6 +43,11 @@ impl Fleet {
     pub fn console(&self) -> Result<Console, Problem> {
         self.whereabouts.console()
     }
+}
+
+/// The sites that a person named.
+pub fn sites(console: &Console, names: &[String]) -> Result<Vec<SiteId>, Problem> {
+    names.iter().map(|name| console.listing.site(name)).collect()
 }
 
 /// Prints a path, one hop a line.

@@ -4,7 +4,7 @@ use daemon::Problem;
 use daemon::admin::{Client, Report};
 use serde_json::json;
 
-use crate::operator::Fleet;
+use crate::operator::{Fleet, sites};
 use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
@@ -18,8 +18,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Outcome {
         let console = self.fleet.console()?;
-        let sites = self.sites.iter().map(|name| console.listing.site(name));
-        let sites = sites.collect::<Result<Vec<_>, _>>()?;
+        let sites = sites(&console, &self.sites)?;
         let answers = console.ask_all(&sites, Client::status).into_iter();
         let answers: Vec<_> =
             answers.map(|(id, answer)| (console.listing.directory.relay_name(id), answer)).collect();

@@ -2,7 +2,7 @@
 
 use relay::CallStatus;
 
-use crate::operator::{Fleet, print_path};
+use crate::operator::{Fleet, print_path, sites};
 use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
@@ -19,8 +19,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Outcome {
         let console = self.fleet.console()?;
-        let sites = self.site.iter().map(|name| console.listing.site(name));
-        let sites = sites.collect::<Result<Vec<_>, _>>()?;
+        let sites = sites(&console, &self.site)?;
         let mut legs = Vec::new();
         for answer in console.ask_all(&sites, |relay| relay.call(&self.call)).into_values() {
             answer.map_or_else(|problem| eprintln!("{}", problem.in_full()), |found| legs.extend(found));

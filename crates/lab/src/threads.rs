@@ -4,8 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
-
 /// Enough for a thread that stands for a wire to win the processor from a relay, about three times in four.
 const PUNCTUAL_NICENESS: i32 = -5;
 
@@ -81,12 +79,6 @@ pub fn be_punctual() {
     let _ = nix::sys::prctl::set_timerslack(1_000);
     // SAFETY: the call takes only a number. On Linux it applies to this thread alone.
     unsafe { libc::nice(PUNCTUAL_NICENESS) };
-}
-
-/// Hundreds of hosts or callers need more open files than the usual soft limit of 1,024.
-pub fn open_more_files() -> nix::Result<()> {
-    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, most, most)
 }
 
 /// Does `work` for every item at once, for work that mostly waits.

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use daemon::admin::Client;
-use scenario::Scenario;
+use daemon::udp::open_more_files;
+use scenario::{CELL_NODES, Scenario};
 use stage::{Fleet, StoreNode};
 use wire::{CellId, Class, Credential, RelayId, Secret, SiteId, Span};
 
@@ -16,7 +17,7 @@ use crate::addresses::{Addresses, MAX_LANES, MAX_SITES, Service};
 use crate::hosts::{Deployment, Hosts};
 use crate::net::{Network, Switch, Tunnels};
 use crate::sizing::Sizing;
-use crate::threads::{Stop, Threads, be_punctual, open_more_files};
+use crate::threads::{Stop, Threads, be_punctual};
 use crate::{Options, Store, time};
 
 /// A world is ready in a few seconds, unless hundreds of relays share a few cores.
@@ -24,9 +25,6 @@ const START_LIMIT: Span = Span::from_secs(90);
 
 /// Longer than anyone keeps a lab up. An edge whose clock has jumped by more refuses new calls.
 const CREDENTIAL_LIFE: Span = Span::from_secs(30 * 24 * 3_600);
-
-/// The nodes of an etcd cell.
-const CELL_NODES: usize = 3;
 
 /// The parts of a world that any thread may use.
 pub struct World {

@@ -28,7 +28,7 @@ pub use fault::{
     StoreHarm, StoreTarget,
 };
 pub use stall::{Stall, Stalled};
-pub use world::{INSIDE_SITE, Link, QUEUE, Site, World};
+pub use world::{CELL_NODES, INSIDE_SITE, Link, QUEUE, Site, World};
 
 use error::{Key, Mistake};
 use file::File;

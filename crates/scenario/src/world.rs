@@ -16,7 +16,7 @@ pub const INSIDE_SITE: Span = Span::from_micros(200);
 pub const QUEUE: Span = Span::from_millis(100);
 
 /// A store cell keeps a quorum when one of this many nodes is lost.
-const CELL_NODES: usize = 3;
+pub const CELL_NODES: usize = 3;
 
 /// The world before any fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,7 +11,6 @@ mod worker;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_rustls::rustls::ServerConfig;
 use turn::{Counters, Population, Server};
@@ -21,7 +20,7 @@ pub use self::config::{Certificate, Keys, TurnConfig};
 use self::sockets::Sockets;
 use self::worker::Worker;
 use crate::clock::Clock;
-use crate::udp::Bell;
+use crate::udp::{Bell, open_more_files};
 use crate::{Problem, Settings, secrets};
 
 /// How many orders may wait. Most are messages from connections, which stop reading when it is full.
@@ -53,10 +52,8 @@ impl Turn {
     /// Starts one, if the configuration has a `[turn]` table.
     pub fn start(settings: &Settings, clock: Clock) -> Result<Option<Self>, Problem> {
         let Some((config, keys)) = settings.turn() else { return Ok(None) };
-        // Each allocation is a descriptor, and the usual soft limit is 1,024.
-        getrlimit(Resource::RLIMIT_NOFILE)
-            .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard))
-            .ok();
+        // Without that it only makes fewer allocations.
+        open_more_files().ok();
         let (orders, to_obey) = mpsc::channel(WAITING_ORDERS);
         let door = Door { orders, bell: Arc::new(Bell::new().map_err(Problem::exhausted)?) };
         let (tls, certificates) = watch::channel(keys.tls.clone());

@@ -40,11 +40,6 @@ impl Default for Inbox {
 }
 
 impl Inbox {
-    /// An empty one.
-    pub fn new() -> Self {
-        Self::default()
-    }
-
     /// Whether the last batch used every buffer, so that more may be waiting.
     pub fn is_full(&self) -> bool {
         self.filled == SLOTS

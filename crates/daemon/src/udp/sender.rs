@@ -89,11 +89,6 @@ impl Run {
 }
 
 impl Sender {
-    /// An empty one.
-    pub fn new() -> Self {
-        Self::default()
-    }
-
     /// Sends `datagrams`, each peer's in order, and says how many the kernel refused. Those are lost, as
     /// they could have been a hop later: waiting for room would only make all the others late.
     pub fn send<'a>(

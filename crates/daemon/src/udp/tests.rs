@@ -15,7 +15,7 @@ fn uneven() -> Vec<Vec<u8>> {
 }
 
 fn collect(socket: &Socket, count: usize) -> Vec<(SocketAddr, Vec<u8>)> {
-    let (mut inbox, mut all, start) = (Inbox::new(), Vec::new(), Instant::now());
+    let (mut inbox, mut all, start) = (Inbox::default(), Vec::new(), Instant::now());
     while all.len() < count && start.elapsed() < Duration::from_secs(5) {
         Waiter::new([socket.as_fd()]).wait(Duration::from_millis(100));
         socket.receive(&mut inbox);
@@ -26,7 +26,7 @@ fn collect(socket: &Socket, count: usize) -> Vec<(SocketAddr, Vec<u8>)> {
 
 fn assert_carries(from: &Socket, seen_as: SocketAddr, (to, address): &(Socket, SocketAddr)) {
     let sent = uneven();
-    assert_eq!(Sender::new().send(from, sent.iter().map(|bytes| (*address, &bytes[..]))), 0);
+    assert_eq!(Sender::default().send(from, sent.iter().map(|bytes| (*address, &bytes[..]))), 0);
     let expected: Vec<_> = sent.into_iter().map(|bytes| (seen_as, bytes)).collect();
     assert_eq!(collect(to, expected.len()), expected);
 }
@@ -69,7 +69,7 @@ fn a_bad_destination_costs_only_its_own_datagrams() {
         (bound("127.0.0.1:0"), bound("127.0.0.1:0"), bound("127.0.0.1:0"));
     let wrong_family = "[::1]:9".parse().unwrap();
     let mixed = [address, closed, wrong_family].into_iter().cycle().take(300).map(|to| (to, &b"x"[..]));
-    assert_eq!(Sender::new().send(&from, mixed), 100);
+    assert_eq!(Sender::default().send(&from, mixed), 100);
     assert_eq!(collect(&to, 100).len(), 100);
 }
 
@@ -78,6 +78,6 @@ fn input_that_overflows_is_counted() {
     let ((from, _), (to, address)) = (bound("127.0.0.1:0"), bound("127.0.0.1:0"));
     socket2::SockRef::from(&to).set_recv_buffer_size(1).unwrap();
     assert_eq!(to.overflows(), 0);
-    Sender::new().send(&from, (1..100).map(|size| (address, &[0; 100][..size])));
+    Sender::default().send(&from, (1..100).map(|size| (address, &[0; 100][..size])));
     assert!(to.overflows() > 0);
 }

@@ -16,6 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use check::{Mode, Run};
 use daemon::admin::Console;
+use daemon::udp::open_more_files;
 use scenario::{Scenario, World};
 use stage::{Action, COLLECTION, Call, Script, Timetable};
 use wire::{Directory, Instant, Invitation, Issuer, Party, RelayId, Secret, SiteId, Span};
@@ -24,7 +25,6 @@ pub use shard::Shard;
 
 use crate::crowd::{Audience, Casting, Crowds, Muster};
 use crate::run::judge_pace;
-use crate::threads::open_more_files;
 use crate::{Stop, time};
 use sockets::Sockets;
 use watch::Watch;

@@ -3,6 +3,7 @@
 mod batch;
 mod entrance;
 mod guests;
+mod message;
 mod pace;
 mod socket;
 mod switch;

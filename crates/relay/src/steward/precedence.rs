@@ -91,10 +91,12 @@ impl Precedence {
         };
         let is_healing =
             || used.iter().any(|(_, own)| self.healing.get(own).is_some_and(|&until| now < until));
-        match () {
-            () if !short.is_empty() => Turn::Never(short),
-            () if now < self.turmoil_until && (is_healing() || is_tight()) => Turn::Later,
-            () => Turn::Now,
+        if !short.is_empty() {
+            Turn::Never(short)
+        } else if now < self.turmoil_until && (is_healing() || is_tight()) {
+            Turn::Later
+        } else {
+            Turn::Now
         }
     }
 }
