@@ -1,6 +1,7 @@
 # Journal
 
 One file for each decision: the problem, the options with their figures, the choice, and what we got wrong on the way.
+The figures are those of the day, and are not measured again. [The README](../README.md#results) leads to the current ones.
 
 **Failing over**
 - [A detour, or audio on both paths](a-detour-or-audio-on-both-paths.md)

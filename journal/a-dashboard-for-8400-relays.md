@@ -1,5 +1,7 @@
 # A dashboard for 8,400 relays
 
+*Written at `116c13c`, with figures from working copies of that time.*
+
 **The problem.** No relay knows the whole fleet's state, and nothing collects it. A dashboard that asked every
 relay each second would be the largest load on the admin APIs, and a map of all 9,730 links would show nothing.
 

@@ -1,5 +1,7 @@
 # Admitted calls come first
 
+*Written at `ec8bcc8`, with figures from working copies of that time.*
+
 **The problem.** Of 429 sweep seeds with thin links, 18 broke the promise of admission, and most of the calls that suffered had been
 admitted *during* a failure or in the second after it. A ledger is right only when everyone who needs room has asked. After a partition
 heals or a site goes dark, the stranded calls ask over a second or so, and are carried meanwhile without a grant. New calls got the

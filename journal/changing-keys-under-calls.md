@@ -1,5 +1,7 @@
 # Changing keys under calls
 
+*Written at `ef17f0a`, with figures from working copies of that time.*
+
 **The problem.** Three kinds of key must change with no call harmed, and files reach 8,400 hosts at different times.
 
 **A relay's key.** The directory lists one key for a relay, and peers drop their trunk when it changes, which calls

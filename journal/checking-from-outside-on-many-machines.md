@@ -1,5 +1,7 @@
 # Checking from outside, on many machines
 
+*Written between `7d36b9f` and `3fc32b1`, with figures from working copies of that time.*
+
 **The problem.** The [outside checker](../outside/README.md) ran in the lab, where a store's traffic is never lost or limited and
 nothing can lose power. On real machines it must judge a limit of 400 ms across clocks that differ, and it must strike hosts over a
 network that it is itself cutting.

@@ -1,5 +1,7 @@
 # Clocks behind a queue
 
+*Written between `27e4012` and `a017ad3`, with figures from working copies of that time.*
+
 **The problem.** A hop's clock offset takes the least delay each way to be equal. A session that begins while a queue stands one way only is wrong by half
 of that queue, 50 ms, and the sweep delivered packets at up to 435 ms. The same comes of a path that grows slow between a hello and its answer.
 

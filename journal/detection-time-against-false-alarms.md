@@ -1,5 +1,7 @@
 # Detection time against false alarms
 
+*Written between `8a79feb` and `7a8adcf`, with figures from working copies of that time.*
+
 **The problem.** A gap is the hop's round trip, plus detection, plus 33 ms between video frames, and must stay under 200 ms. So each
 millisecond of detection rules out a millisecond of hop. But a false alarm moves calls, and loss, bursts and a busy processor all make answers late.
 

@@ -1,5 +1,7 @@
 # Control messages: directly first, or always through the store?
 
+*Written at `2348a82`, with figures from working copies of that time.*
+
 **The problem.** An acknowledgement must mean "safe". The plain way is to store every message and then pass it on.
 At 200,000 messages a second that makes the store as important as the relays, and puts every live call's control
 channel at its mercy. The design sends directly first; this is what that buys and costs.

@@ -1,5 +1,7 @@
 # Emulating the network outside the relays
 
+*Written between `0c8a8d4` and `6d452e7`, with figures from working copies of that time.*
+
 **The problem.** The lab must put delay, loss and rate limits between real relay processes with neither root nor
 netem, and without a switch in the relay. It shares the machine with what it measures, so whatever it costs is
 taken from the relays, and whenever it is late they see a bad network.

@@ -1,5 +1,7 @@
 # Hanging up without losing an acknowledged message
 
+*Written at `2348a82`, with figures from working copies of that time.*
+
 **The problem.** Party A hangs up while B is offline. B comes back, gets no receipt, stores its messages and sees
 them acknowledged. A has gone, so they are never delivered. No store is at fault, and no retry helps.
 

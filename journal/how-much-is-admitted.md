@@ -1,5 +1,7 @@
 # How much is admitted
 
+*Written between `84b506a` and `0bf2e89`, with figures from working copies of that time.*
+
 **The problem.** A system can keep every admitted call well by refusing nearly all of them. The aim is to admit at least 75% of the most
 that could be admitted and still survive any single failure.
 

@@ -1,5 +1,7 @@
 # Huge pages and stalls
 
+*Written at `b0a350d`, with figures from working copies of that time.*
+
 **The problem.** `big-relay.toml` with 12,000 calls had gaps of 4.8 s while the machine was 64% idle. The costliest
 function in the profile was the kernel's `clear_page_erms`, at about two cores.
 

@@ -1,5 +1,7 @@
 # Keys, leases and compaction
 
+*Written at `d7176b1`, with figures from working copies of that time.*
+
 ## Telling an expired letter from a hole
 
 A receiver that comes too late must be told. But letters that went directly are never stored, and puts

@@ -1,5 +1,7 @@
 # Letting input gather
 
+*Written between `ef17f0a` and `eb6ebd6`, with figures from working copies of that time.*
+
 **The problem.** An edge's callers send at random moments, so a lane that wakes for each datagram never gets a
 batch: each packet pays for a `ppoll`, a `recvmmsg`, a timer pass and a `sendmmsg` of its own.
 

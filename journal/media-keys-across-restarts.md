@@ -1,5 +1,7 @@
 # Media keys across restarts
 
+*Written at `2348a82`, with figures from working copies of that time.*
+
 **The problem.** No packet may be delivered twice, and failovers make copies. A receiver that restarts has forgotten
 its window, so a copy still in flight looks new. A sender that restarts must not repeat a nonce. Yet silence at the
 start of a call counts as a gap, so the first packet can't wait for a key exchange.

@@ -1,5 +1,7 @@
 # One steward for each site
 
+*Written between `c2d1ff9` and `0bf2e89`, with figures from working copies of that time.*
+
 **The problem.** Room must have one owner at a time, or two admissions spend it twice. The design gave each gateway a share of its
 link. And link state needs a voice for each site, and relays need to know which of their siblings are alive.
 

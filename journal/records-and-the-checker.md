@@ -1,5 +1,7 @@
 # Records that are cheap to write and hard to fool
 
+*Written at `085e24b`, with figures from working copies of that time.*
+
 ## The problem
 
 The largest lab run sends about 160 million packets, and every one must be followed from sender to

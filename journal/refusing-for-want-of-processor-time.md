@@ -1,5 +1,7 @@
 # Refusing for want of processor time
 
+*Written at `6d452e7`, with figures from working copies of that time.*
+
 **The problem.** Relays admitted by the rates that they were told. A relay told of 25 Gbit/s would admit calls until its lanes were
 full, and then degrade them all.
 

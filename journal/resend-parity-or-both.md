@@ -1,5 +1,7 @@
 # Resend, parity, or both
 
+*Written between `8a79feb` and `27e4012`, with figures from working copies of that time.*
+
 **The problem.** A call bears 1% loss, and needs 99% of its packets within 300 ms. A resend costs only what was
 lost, but takes a round trip; parity costs bytes whether or not anything is lost. The `off` column shows what doing nothing gives.
 

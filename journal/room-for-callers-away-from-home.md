@@ -1,5 +1,7 @@
 # Room for callers away from home
 
+*Written between `f3ca730` and `ec8bcc8`, with figures from working copies of that time.*
+
 **The problem.** When a site's only relay dies, its callers attach at the next site, and their access legs now cross the link between
 the two. No ledger knew of that. Nine of the 19 failures in sweep seeds 0 to 399 were of this kind: the callers' video overfilled a
 thin link, and their *audio* was silent for up to 9 s.

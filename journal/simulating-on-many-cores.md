@@ -1,5 +1,7 @@
 # Simulating on many cores, with the same result on any number
 
+*Written at `f80dac2`, with figures from working copies of that time.*
+
 **The problem.** The shipped relay and caller cost about 22 µs of CPU for each media packet end to end
 (`single-failures`: 9.6 million packets, 216 s of CPU). On one thread that is minutes for each try of a policy.
 A profile was flat, with nothing over 8% and the engine's own functions at about 1% each, so the answer had to be more cores.

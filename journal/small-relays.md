@@ -1,5 +1,7 @@
 # Relays with room for only a few calls
 
+*Written between `0bf2e89` and `ddcd5f5`, with figures from working copies of that time.*
+
 **The problem.** Of sweep seeds 10000 to 11999, 171 have relays of 10 to 25 Mbit/s, and 21 of those failed at e059e12. The meters showed one relay of three
 at 100% and dropping from the first second, with no fault, while a sibling was nearly idle. A ledger counts a site's relays together, and four things
 made that untrue. Large relays have the same troubles when they are full; small ones only show them with fewer calls.

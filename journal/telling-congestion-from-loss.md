@@ -1,5 +1,7 @@
 # Telling congestion from loss
 
+*Written between `8a79feb` and `27e4012`, with figures from working copies of that time.*
+
 **The problem.** Capacity falls without notice. Repair must then stop and calls must move, while for random loss the right answer is more repair. A false
 report on a link with no way round sheds video.
 

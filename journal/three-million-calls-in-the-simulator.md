@@ -1,5 +1,7 @@
 # Three million calls in the simulator
 
+*Written between `6ee8d32` and `f7f1bb5`, with figures from working copies of that time.*
+
 **The problem.** A media packet costs the simulator about 22 µs, and the planet sends 534 million a second: 200 hours
 of processor for its one minute. Six million real callers would also need twelve million handshakes, at 0.74 ms each.
 Yet every call must be admitted and rerouted by the shipped code, and must weigh on the queues that measured calls see.

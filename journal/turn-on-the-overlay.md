@@ -1,5 +1,7 @@
 # TURN on the overlay
 
+*Written between `c49b5a5` and `28e5588`, with figures from working copies of that time.*
+
 A stock WebRTC client knows nothing of calls, classes or admission. It has a relayed address, and sends to
 others. Traffic between two of the fleet's addresses must still be admitted, repaired and moved like any call.
 

@@ -1,5 +1,7 @@
 # Waiting for memory
 
+*Written between `8f9b9bf` and `6d452e7`, with figures from working copies of that time.*
+
 **The problem.** The lab's load generator took 13 µs for each packet, and an edge 9, with no function over 3% of either
 profile. A throwaway program ran the real callers and two real edges in one thread, with no sockets. With 200 callers a
 packet cost the callers 3.3 µs and the edges 4.0; with 8,000 it cost 11.1 and 7.8. The code was the same, so the rest was

@@ -1,5 +1,7 @@
 # What a packet costs
 
+*Written between `eb6ebd6` and `6d452e7`, with figures from working copies of that time.*
+
 **The problem.** `steady.toml` gave about 200 calls for each core, where a relay at its limit does several times
 better. Its 18 relays each see some 25 datagrams a millisecond, so we took the difference to be wake-ups. All timings
 here are from quiet virtual machines of 32 AMD EPYC cores; two of them, or two runs on one, differ by 10% or more.

@@ -1,5 +1,7 @@
 # What one token can take
 
+*Written between `fd6a59b` and `7a80088`, with figures from working copies of that time.*
+
 **The problem.** Relays keep no record of a call but at its two edges, and any edge resumes a call from its ticket at
 once. That is what makes failover fast, and it leaves nobody who sees all that one token is doing. We read the code as an
 attacker, wrote each suspicion as a story (`crates/relay/tests/stories/`), and saw it fail before mending it.

@@ -1,5 +1,7 @@
 # What only the full size showed
 
+*Written between `6ee8d32` and `f7f1bb5`, with figures from working copies of that time.*
+
 Each of these passed every small scenario. All were found in the simulator, on the measured world.
 
 **Link state never went quiet.** An idle world of 8,400 relays sent 1,150,000 link-state datagrams a second, and links

@@ -1,5 +1,7 @@
 # When a caller changes edge
 
+*Written between `2348a82` and `0ad43bf`, with figures from working copies of that time.*
+
 **The problem.** A caller can't tell a dead edge from its own dead network, nor a lossy edge from its own lossy Wi-Fi,
 and it has tens of milliseconds to decide.
 

@@ -1,5 +1,7 @@
 # Why the big relay's death was not survived
 
+*Written between `6d452e7` and `921c8f8`, with figures from working copies of that time.*
+
 **The problem.** `big-relay.toml` passed at no count. With 10,000 calls one valid run kept 80.5% usable, and another never
 recovered, though half of the machine was idle. In the simulator it kept 100%, with gaps of 120 ms. All runs here are on 32 AMD
 cores whose host was busy to varying degrees, so one run proves little, and several changes went in together.
