@@ -143,7 +143,7 @@ impl Tariff {
         let bursts = match videos {
             2.. => self.burst_room,
             // A lone stream waits behind no other's key frames, but its own must drain past the audio.
-            1 if peak > self.video => self.burst_room / 2,
+            1 => (peak - self.video).min(self.burst_room / 2),
             _ => Rate::ZERO,
         };
         peak + bursts <= self.capacity
