@@ -8,8 +8,11 @@
 //!
 //! Each packet also bears its sender's clock. One calm spell gives the offset between the two callers' clocks,
 //! which no failover changes, and from then on packets are dated by that, whatever new hops may think.
+//!
+//! A failure may come before a call's first calm. But most hops are older than the call and have had calms of their
+//! own, so they *vouch* for their ages. Until the calm, a packet for which all of them did gives the offset.
 
-use wire::{Instant, Span};
+use wire::{Instant, LIFETIME, MAX_AGE, Span};
 
 use crate::Stream;
 
@@ -17,8 +20,11 @@ use crate::Stream;
 pub type Stamp = [u8; 2];
 const TICK_BITS: u32 = 6;
 
-/// Until there has been a calm, this much is added to what the hops tell: half of a full queue.
+/// Until the offset is known, this much is added to what the hops tell: half of a full queue.
 const DOUBT: Span = Span::from_millis(50);
+
+/// What jitter may have put into an offset: the first after one calm, and as little as the second once more agree.
+const MARGIN: [Span; 2] = [Span(LIFETIME.0 - MAX_AGE.0), Span::from_millis(1)];
 
 /// Two crystals drift apart by at most one part in this many, so an offset's doubt grows that fast.
 const DRIFT: u64 = 10_000;
@@ -48,6 +54,14 @@ pub fn stamp(time: Instant) -> Stamp {
     ((time.0 >> TICK_BITS) as u16).to_be_bytes()
 }
 
+/// What the hops say of a packet.
+#[derive(Clone, Copy)]
+pub struct Told {
+    pub born: Instant,
+    /// None of them can have taken a queue for distance.
+    pub is_vouched: bool,
+}
+
 /// The time between a reading of the sender's clock and one of ours, as far as stamps can tell it.
 #[derive(Clone, Copy)]
 struct Lead(u16);
@@ -55,6 +69,12 @@ struct Lead(u16);
 impl Lead {
     fn of(ours: Instant, theirs: Stamp) -> Self {
         Self(u16::from_be_bytes(stamp(ours)).wrapping_sub(u16::from_be_bytes(theirs)))
+    }
+
+    /// The lesser of this and what `other` can have become by drifting so far.
+    fn at_most(self, other: Self, drift: Span) -> Self {
+        let most = Self(other.0.wrapping_add((drift.0 >> TICK_BITS) as u16 + 1));
+        if self.over(most) > 0 { most } else { self }
     }
 
     /// By how many µs it is more than `other`.
@@ -112,6 +132,8 @@ struct Calm {
     offset: Lead,
     /// The least delay of the spells that agreed on it, in µs.
     quickest: i64,
+    /// How many they were.
+    spells: u64,
 }
 
 impl Calm {
@@ -123,6 +145,11 @@ impl Calm {
     fn outweighs(&self, sample: Sample) -> bool {
         self.doubt(sample.at) < DOUBT && self.offset.over(sample.offset).unsigned_abs() < WILD
     }
+
+    /// Whether a packet that met no new queue is said to be much younger: a hop has lost its doubts.
+    fn erred_old(&self, sample: Sample) -> bool {
+        sample.offset.over(self.offset) > CLOSE && sample.transit.over(self.offset) - self.quickest <= CLOSE
+    }
 }
 
 /// What is known of the clock of one life of the other party.
@@ -130,15 +157,25 @@ impl Calm {
 pub struct Dating {
     spells: [Option<Spell>; 2],
     calm: Option<Calm>,
+    /// What the hops' own calms last showed. A hop that vouches may still err old.
+    vouched: Option<Calm>,
 }
 
 impl Dating {
-    /// The earliest that a packet can have been sent, which the hops say was `born` then.
-    pub fn date(&mut self, now: Instant, born: Instant, stamp: Stamp, place: (Stream, u32)) -> Instant {
+    /// The earliest that a packet can have been sent, and a margin for the jitter in that.
+    pub fn date(&mut self, now: Instant, told: Told, stamp: Stamp, place: (Stream, u32)) -> (Instant, Span) {
+        let Told { born, is_vouched } = told;
         let sample = Sample { at: now, transit: Lead::of(now, stamp), offset: Lead::of(born, stamp) };
         self.watch(sample, place);
-        let Some(calm) = self.calm.filter(|calm| calm.outweighs(sample)) else { return born - DOUBT };
-        Instant(born.0.saturating_add_signed(calm.offset.over(sample.offset))).min(now) - calm.doubt(now)
+        if is_vouched {
+            let quickest = sample.transit.over(sample.offset);
+            self.vouched = Some(Calm { at: now, offset: sample.offset, quickest, spells: 1 });
+            self.calm.take_if(|calm| calm.erred_old(sample));
+        }
+        let known = [self.calm, self.vouched].into_iter().flatten().find(|calm| calm.outweighs(sample));
+        let Some(calm) = known else { return (born - DOUBT, MARGIN[0]) };
+        let born = Instant(born.0.saturating_add_signed(calm.offset.over(sample.offset))).min(now);
+        (born - calm.doubt(now), (MARGIN[0] / calm.spells).max(MARGIN[1]))
     }
 
     fn watch(&mut self, sample: Sample, (stream, sequence): (Stream, u32)) {
@@ -150,18 +187,20 @@ impl Dating {
         if lasted < SPELL || close < WITNESSES.max(far) {
             return;
         }
-        let mut quickest = first.transit.over(offset);
+        let mut new = Calm { at: sample.at, offset, quickest: first.transit.over(offset), spells: 1 };
         if let Some(calm) = self.calm.filter(|calm| calm.outweighs(sample)) {
             // Slower packets may have met a queue. If they are as quick and only seem older, a hop has new doubts.
             let slower_by = first.transit.over(calm.offset) - calm.quickest;
             let is_disputed = slower_by > if offset.over(calm.offset) < 0 { -2 * CLOSE } else { 2 * CLOSE };
             if offset.over(calm.offset).unsigned_abs() <= AGREEMENT + calm.doubt(sample.at).0 {
-                quickest = quickest.min(calm.quickest);
+                // Of two that agree, the one that makes packets older is the safer.
+                new.offset = offset.at_most(calm.offset, calm.doubt(sample.at));
+                (new.quickest, new.spells) = (new.quickest.min(calm.quickest), calm.spells + 1);
             } else if is_disputed && lasted < SPELL_IN_DISPUTE {
                 return;
             }
         }
-        (*slot, self.calm) = (None, Some(Calm { at: sample.at, offset, quickest }));
+        (*slot, self.calm) = (None, Some(new));
     }
 }
 
@@ -177,11 +216,21 @@ mod tests {
         /// The sender's clock less the receiver's, in µs, and what that gains with each packet.
         lead: u64,
         gain: i64,
+        is_vouched: bool,
+        margin: Span,
     }
 
     impl Talk {
         fn new() -> Self {
-            Self { dating: Dating::default(), now: Instant(9_000_000), sequence: 0, lead: 1 << 40, gain: 0 }
+            Self {
+                dating: Dating::default(),
+                now: Instant(9_000_000),
+                sequence: 0,
+                lead: 1 << 40,
+                gain: 0,
+                is_vouched: false,
+                margin: Span::ZERO,
+            }
         }
 
         /// Talks for so many ms. `way` gives each packet's delay, and what the hops tell, unless it is lost.
@@ -194,7 +243,13 @@ mod tests {
                 let Some((delay, told)) = way(self.sequence.into()) else { continue };
                 let arrived = self.now + Span::from_millis(delay);
                 let (born, stamp) = (arrived - Span::from_millis(told), stamp(self.now + Span(self.lead)));
-                let dated = self.dating.date(arrived, born, stamp, (Stream::Audio, self.sequence));
+                let (dated, margin) = self.dating.date(
+                    arrived,
+                    Told { born, is_vouched: self.is_vouched },
+                    stamp,
+                    (Stream::Audio, self.sequence),
+                );
+                self.margin = margin;
                 errors.push((self.now.0 as i64 - dated.0 as i64) / 1_000);
             }
             (*errors.iter().min().unwrap(), *errors.iter().max().unwrap())
@@ -230,6 +285,24 @@ mod tests {
         }
         assert_eq!(Talk::after_a_calm().run(7_900, |_| Some((380, 280))), (0, 0));
         assert_eq!(Talk::after_a_calm().run(7_900, |_| Some((80, 130))), (0, 0));
+    }
+
+    #[test]
+    fn one_packet_that_every_hop_vouched_for_does_as_well_as_a_calm() {
+        let mut talk = Talk { is_vouched: true, ..Talk::new() };
+        assert_eq!(talk.run(20, |_| Some((80, 80))), (0, 0));
+        talk.is_vouched = false;
+        assert_eq!(talk.run(8_000, overflowing), (0, 0));
+    }
+
+    #[test]
+    fn the_margin_narrows_only_while_calms_agree() {
+        let mut talk = Talk::after_a_calm();
+        assert_eq!(talk.margin, MARGIN[0]);
+        talk.run(2_000, |_| Some((80, 80)));
+        assert_eq!(talk.margin, MARGIN[1]);
+        talk.run(700, |_| Some((80, 77)));
+        assert_eq!(talk.margin, MARGIN[0]);
     }
 
     #[test]

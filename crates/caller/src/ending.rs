@@ -98,7 +98,9 @@ impl Caller {
         let unreachable = Refusal { reason: Reason::Unreachable, retry_after: RETRY_AFTER };
         let refusal = admission.refusal.or((timed_out && !self.was_online).then_some(unreachable));
         match refusal {
-            Some(refusal) if admission.is_attached() && refusal.reason != Reason::Expired => {
+            Some(refusal)
+                if (admission.is_attached() || self.was_online) && refusal.reason != Reason::Expired =>
+            {
                 self.close_refused(now, refusal);
             }
             // No edge let it in, so it is as if it had not joined: its messages wait, and it may come again.

@@ -21,12 +21,14 @@ mod window;
 use std::net::SocketAddr;
 
 use trunk::{Endpoint, Parcels, Peer};
+use wire::access::SHORT_ACCESS;
 use wire::prefetch::{Pass, Way};
 use wire::{CallId, Claims, Credential, Instant, Kind, Leg, MAX_SEALED, Outbox, Secret, Span};
 
 use crate::attachment::{Admission, Attachment};
 pub use crate::control::{Checkpoint, MAX_MESSAGE};
 use crate::control::{Control, Envelopes, Mailbox, Pace, Post};
+use crate::dating::Told;
 use crate::ending::Phase;
 use crate::event::Events;
 pub use crate::event::{ControlError, EndReason, Event, Placement, SendError, Stream, Summary};
@@ -164,7 +166,10 @@ impl Caller {
             }
         };
         let Some(packet) = self.open(now, kind, body) else { return };
-        if let Some((payload, born)) = self.arrivals.judge(now, born, stream, packet, &mut self.summary) {
+        let surely_born =
+            self.attachment.trunks.vouch(born, SHORT_ACCESS).filter(|_| parcel[0] == Kind::VOUCHED_AUDIO);
+        let told = Told { born: surely_born.unwrap_or(born), is_vouched: surely_born.is_some() };
+        if let Some((payload, born)) = self.arrivals.judge(now, told, stream, packet, &mut self.summary) {
             self.events.push_back(Event::Media { stream, payload, born });
         }
     }

@@ -1,8 +1,8 @@
 //! The receiver's last word on media: whole, at most once, and in time.
 
-use wire::{Instant, MAX_AGE};
+use wire::{Instant, LIFETIME};
 
-use crate::dating::{Dating, Stamp};
+use crate::dating::{Dating, Stamp, Told};
 use crate::seal::{MAX_PLAIN, Opened};
 use crate::window::Seen;
 use crate::{Stream, Summary};
@@ -49,7 +49,7 @@ impl Arrivals {
     pub fn judge(
         &mut self,
         now: Instant,
-        born: Instant,
+        told: Told,
         stream: Stream,
         mut packet: Opened,
         summary: &mut Summary,
@@ -61,14 +61,15 @@ impl Arrivals {
             Seen::Before => summary.duplicates_dropped += counts,
             Seen::Unknown => summary.late_dropped += counts,
             // It is older than this life and not addressed to it, so the last life may have delivered it.
-            Seen::Never if !packet.bound && born < self.started => summary.unreadable_dropped += counts,
+            Seen::Never if !packet.bound && told.born < self.started => summary.unreadable_dropped += counts,
             Seen::Never => {
                 if self.dating.0 != packet.life {
                     self.dating = (packet.life, Dating::default());
                 }
-                let born = self.dating.1.date(now, born, stamp, (stream, packet.sequence));
+                let (born, margin) = self.dating.1.date(now, told, stamp, (stream, packet.sequence));
+                let born = born - margin;
                 let payload = if packet.piece { self.join(stream, &packet)? } else { packet.plain };
-                if now - born <= MAX_AGE {
+                if now - born <= LIFETIME {
                     summary.received += 1;
                     return Some((payload, born));
                 }

@@ -26,7 +26,7 @@ pub use demand::{Demand, Load, Resource, Risk, Role, resources};
 pub use gateways::{Gateways, flow};
 pub use holdings::{Claims, HANDOVER, Holdings, REFRESH};
 pub use paths::Tree;
-pub use planner::{Planner, Trip};
+pub use planner::{Planner, Refuge, Trip};
 pub use relief::{Relief, Shed, Sign};
 pub use survey::{Reading, Survey};
 pub use table::{Change, Delta, Row, Table};

@@ -1,7 +1,7 @@
 //! Picks a call's primary and its backup.
 
 use wire::access::Reason;
-use wire::{CallId, MAX_AGE, Path, Route, SiteId, Span, mix};
+use wire::{CallId, LIFETIME, MAX_AGE, Path, Route, SiteId, Span, mix};
 
 use crate::{Condition, Resource, Standing, Table, Tree};
 
@@ -27,6 +27,9 @@ const SUSPECT_SITE: Span = Span::from_millis(40);
 
 /// From caller to caller: 300 ms, less some jitter. A slower path is no use to a new call.
 const USABLE: Span = Span::from_millis(290);
+
+/// Beyond this, one queue or one hop's doubt about its clock makes packets late.
+const TIMELY: Span = Span::from_millis(350);
 
 /// A call that finds the best path full is not sent on a slower one than this. Links that are nearly full
 /// have queues, above all while a failure is being repaired, and those must fit under 300 ms too.
@@ -59,6 +62,17 @@ pub struct Trip {
     pub access: Span,
     /// How long its own bursts hold it up on each link. On a thin one a key frame is worth a thousand miles.
     pub burst: Span,
+}
+
+/// What is thought of the site at which a caller means to attach while its home is dark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refuge {
+    /// The call works from there, or nearly as well as from anywhere.
+    WillDo,
+    /// This one is better.
+    Rather(SiteId),
+    /// Nothing would come in time from there, or from any other.
+    Hopeless,
 }
 
 /// A table, and a taste in paths.
@@ -106,14 +120,19 @@ impl Planner<'_> {
             && self.any_path(trip).is_some_and(|best| self.table.delay(&best) + QUICKER < delay)
     }
 
-    /// Whether everything on `path` comes too late to be delivered.
+    /// Whether much or all of what takes `path` comes too late to be delivered.
     pub fn is_late(&self, trip: Trip, path: &Path) -> bool {
-        self.table.delay(path) + trip.access > MAX_AGE
+        self.table.delay(path) + trip.access > TIMELY
     }
 
-    /// Whether `path` is late, and a usable one exists.
+    /// Whether key frames can't come in time on `path`. Then the rest of the video is no use, and only holds up audio.
+    pub fn is_too_long_for_video(&self, trip: Trip, path: &Path) -> bool {
+        self.journey(trip, path) > MAX_AGE
+    }
+
+    /// Whether `path` is late, and one that is not exists.
     pub fn is_needlessly_late(&self, trip: Trip, path: &Path) -> bool {
-        self.is_late(trip, path) && self.any_path(trip).is_some_and(|best| self.is_usable(trip, &best))
+        self.is_late(trip, path) && self.any_path(trip).is_some_and(|best| !self.is_late(trip, &best))
     }
 
     /// Whether some link of `path` is down.
@@ -201,29 +220,34 @@ impl Planner<'_> {
             .or_else(|| quickest().filter(|path| self.table.delay(path) + access <= MAX_AGE))
     }
 
-    /// The best site for a caller to attach at if `trip.from` goes dark, when that is not its `standby`.
-    pub fn refuge(
-        &self,
-        trip: Trip,
-        standby: SiteId,
-        others: impl Iterator<Item = SiteId>,
-    ) -> Option<SiteId> {
-        let link = |from, to| match self.table.link(from, to) {
+    /// Compares the site that a caller has `chosen`, for while its home `trip.from` is dark, with `others`.
+    /// If the other party has the same home, it goes there too. With no word of the way there, there is no opinion.
+    ///
+    /// The ways out of home are taken from its own last word, since nobody else can measure them in the dark.
+    pub fn refuge(&self, trip: Trip, chosen: SiteId, others: impl Iterator<Item = SiteId>) -> Option<Refuge> {
+        let link = |from, to| match self.table.said(from, to) {
             _ if from == to => Some(Span::ZERO),
             link => link.works().then(|| link.delay()),
         };
+        let there = |site| link(trip.from, site);
+        let is_local = trip.from == trip.to;
         // The usual case needs no search.
-        let there = link(trip.from, standby)?;
-        if link(standby, trip.to).is_some_and(|onward| there + onward + trip.access <= USABLE) {
-            return None;
+        let (way, onward) = (there(chosen)?, if is_local { there(chosen) } else { link(chosen, trip.to) });
+        if onward.is_some_and(|onward| way + onward + trip.access <= USABLE) {
+            return Some(Refuge::WillDo);
         }
         let delay_by = |site| {
-            let onward = self.quickest(Trip { from: site, ..trip }, |_, to| to != trip.from)?;
-            Some(link(trip.from, site)? + self.table.delay(&onward) + trip.access)
+            let path = || self.quickest(Trip { from: site, ..trip }, |_, to| to != trip.from);
+            let onward = if is_local { there(site)? } else { self.table.delay(&path()?) };
+            Some(there(site)? + onward + trip.access)
         };
         let (best, site) = others.filter_map(|site| Some((delay_by(site)?, site))).min()?;
-        let is_better = delay_by(standby).is_none_or(|delay| delay > USABLE.max(best + QUICKER));
-        (is_better && best <= MAX_AGE).then_some(site)
+        let is_better = delay_by(chosen).is_none_or(|delay| delay > USABLE.max(best + QUICKER));
+        Some(match is_better {
+            _ if best > LIFETIME => Refuge::Hopeless,
+            true => Refuge::Rather(site),
+            false => Refuge::WillDo,
+        })
     }
 
     /// A backup for `primary`: `Ok(None)` if the world has none, and an error if it has no room for one.

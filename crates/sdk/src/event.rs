@@ -21,7 +21,7 @@ pub struct Packet {
 impl Packet {
     /// The last moment to use it. It is handed over by then, or not at all.
     pub fn due(&self) -> Instant {
-        self.sent + Duration::from(wire::MAX_AGE) - LAST_STEP
+        self.sent + Duration::from(wire::LIFETIME) - LAST_STEP
     }
 }
 

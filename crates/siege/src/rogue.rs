@@ -79,7 +79,8 @@ impl Rogue {
 
     /// The bodies of the parcels of one kind that its edge has sent.
     pub fn parcels(&self, kind: Kind) -> impl DoubleEndedIterator<Item = &[u8]> {
-        self.heard.iter().filter_map(move |parcel| parcel.strip_prefix(&[kind as u8]))
+        let split = self.heard.iter().filter_map(|parcel| parcel.split_first());
+        split.filter_map(move |(&first, body)| (Kind::from_byte(first) == Some(kind)).then_some(body))
     }
 
     /// Its edge's messages.

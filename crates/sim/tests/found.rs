@@ -140,6 +140,77 @@ fn a_path_that_is_slow_but_in_time_carries_media() {
     let report = run(include_str!("found/doubted-on-a-slow-path.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
+
+/// A call was 70 ms old when a cut left it a path of 364 ms, and its receivers added a doubt of 50 to that.
+#[test]
+fn a_call_that_has_had_no_calm_is_heard_on_a_slow_path() {
+    let report = run(include_str!("found/young-call-on-a-slow-path.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// The only way round took 395 ms and some jitter. Receivers kept 4 ms for an error that had long been under one.
+#[test]
+fn a_path_that_is_only_just_in_time_carries_media() {
+    let report = run(include_str!("found/path-of-395-ms.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// A small relay's bursts made a caller's trunk doubt itself by 25 ms, which the call carried onto a path of 393.
+#[test]
+fn a_hop_that_wandered_at_first_adds_no_doubt_once_it_has_been_calm() {
+    let report = run(include_str!("found/key-frames-taken-for-a-queue.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// A lossy relay fell silent for a moment. Its callers fled to one from which their calls took 456 ms, and stayed.
+#[test]
+fn a_caller_comes_straight_back_from_an_edge_at_which_its_call_is_late() {
+    let report = run(include_str!("found/stayed-on-a-far-edge.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// Two parties in Chicago both turned to Atlanta, 261 ms away, with another site at 98.
+#[test]
+fn two_parties_with_one_home_are_told_where_to_go_if_it_goes_dark() {
+    let report = run(include_str!("found/neighbours-flee-too-far.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// A link grew slower and was taken for cut. Calls went on trying a path of 394 ms when it answered again.
+#[test]
+fn a_path_that_is_nearly_late_is_left_without_asking() {
+    let report = run(include_str!("found/kept-a-path-of-394-ms.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// Displaced video queued at a thin link's gate until it was late, and the trickle that is always kept queued with it.
+#[test]
+fn the_trickle_of_video_does_not_wait_behind_the_rest() {
+    let report = run(include_str!("found/trickle-behind-the-gate.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// A dark site's callers overfilled a thin link with video before the next edge could tell them not to.
+#[test]
+fn video_waits_for_room_where_the_way_to_the_next_site_is_narrow() {
+    let report = run(include_str!("found/all-flee-over-a-thin-link.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// A site's only relay was restarted, and sent its callers to one from which nothing came in time.
+#[test]
+fn a_drain_keeps_the_callers_whose_calls_work_from_nowhere_else() {
+    let report = run(include_str!("found/drained-to-nowhere.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// A draining relay's dismissal crossed a caller's first words. That party gave up, and the other was admitted.
+#[test]
+fn an_edge_admits_no_call_that_it_has_sent_away() {
+    let report = run(include_str!("found/dismissal-crosses-attach.toml"));
+    assert_eq!(report.promises.control, Verdict::Held, "{report}");
+}
+
 /// Callers away from home who were denied room for video held none for their audio, and it was given to others.
 #[test]
 fn a_caller_that_is_denied_video_still_holds_room_for_its_audio() {

@@ -58,7 +58,7 @@ pub enum Down {
     Mail(mail::Reply),
     /// "This sibling has more room: make it your first choice, and move there." Media is still carried meanwhile.
     Prefer(RelayId),
-    /// "If you must leave home, go to this site: from your standby's the other party is too far."
+    /// "When you can't be at home, be at this site: from here, or from your standby's, the other party is too far."
     Refuge(SiteId),
     /// "You are away from home." It bounds how much of the caller's round trip can be a queue.
     Away {
@@ -82,6 +82,10 @@ pub enum State {
         backup: Option<Vec<String>>,
         /// No path has room for this party's video: all but about 60 kbit/s of it is being dropped.
         video_shed: bool,
+        /// From this edge the other party is so far that little or nothing arrives in time.
+        is_late: bool,
+        /// The link to the standby's site has no room for all who would flee there, so video should wait for its word.
+        is_refuge_narrow: bool,
     },
     /// The call was not admitted.
     Refused(Refusal),
@@ -90,6 +94,10 @@ pub enum State {
 /// Beyond this round trip to an edge away from home, the move there is heard whatever is done, and any queue on the
 /// way makes packets late. So video waits until there is known to be room for it beside everyone's audio.
 pub const FAR_REFUGE: Span = Span::from_millis(190);
+
+/// A caller's trunk is as young as its call. If it is shorter than this, it vouches for ages even before its first calm, by
+/// counting its way twice. Two such cost less than the doubt that a receiver adds when nobody vouches.
+pub const SHORT_ACCESS: Span = Span::from_millis(20);
 
 /// What is still carried of video that is being shed, so that a caller that lowers its rate gets through.
 #[derive(Clone, Copy, Debug, Default)]

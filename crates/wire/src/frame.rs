@@ -25,9 +25,12 @@ pub enum Kind {
 }
 
 impl Kind {
+    /// Stands for [`Self::Audio`] on the way from an edge to its caller, if the frame was [`Header::vouched`] for.
+    pub const VOUCHED_AUDIO: u8 = 4;
+
     /// The kind with this number, if there is one.
     pub fn from_byte(byte: u8) -> Option<Self> {
-        [Self::Audio, Self::Video, Self::Control, Self::Signal].get(usize::from(byte)).copied()
+        [Self::Audio, Self::Video, Self::Control, Self::Signal, Self::Audio].get(usize::from(byte)).copied()
     }
 
     /// Whether it is worthless once late.
@@ -65,6 +68,8 @@ pub struct Header {
     pub borrowed: bool,
     /// It is of the trickle of video that is kept when the rest is shed.
     pub vital: bool,
+    /// It is audio, and every hop so far has vouched for its age. A call's video is dated by its audio.
+    pub vouched: bool,
     /// How often it was sent round a failure. The limit of three is what rules out loops.
     pub detours: u8,
     /// It is the link state that relays share, and is counted as such.
@@ -77,7 +82,7 @@ const SPARE: u8 = 1 << 6;
 /// On media it marks a replay.
 const LINK_STATE: u8 = 1 << 7;
 
-/// In the byte of the lengths.
+/// In the byte of the lengths. On audio the first marks a frame as vouched for.
 const VITAL: u8 = 1 << 3;
 const BORROWED: u8 = 1 << 7;
 
@@ -95,6 +100,7 @@ impl Header {
             spare: false,
             borrowed: false,
             vital: false,
+            vouched: false,
             detours: 0,
             link_state: false,
             replayed: false,
@@ -140,7 +146,8 @@ impl Header {
         let marks = if self.spare { SPARE } else { 0 }
             | if self.link_state || self.replayed { LINK_STATE } else { 0 };
         buffer[0] = self.kind as u8 | form << 2 | self.detours.min(Self::MAX_DETOURS) << 4 | marks;
-        let marks = if self.vital { VITAL } else { 0 } | if self.borrowed { BORROWED } else { 0 };
+        let marks =
+            if self.vital || self.vouched { VITAL } else { 0 } | if self.borrowed { BORROWED } else { 0 };
         buffer[1] = path.len() as u8 | (backup.len() as u8) << 4 | marks;
         &buffer[..len]
     }
@@ -181,7 +188,8 @@ impl Header {
                 backup,
                 spare,
                 borrowed: lengths & BORROWED != 0,
-                vital: lengths & VITAL != 0,
+                vital: lengths & VITAL != 0 && kind != Kind::Audio,
+                vouched: lengths & VITAL != 0 && kind == Kind::Audio,
                 detours: flags >> 4 & 3,
                 link_state: is_marked && !kind.is_media(),
                 replayed: is_marked && kind.is_media(),

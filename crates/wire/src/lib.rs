@@ -32,7 +32,7 @@ pub const LIFETIME: Span = Span::from_millis(400);
 /// 150 ms, of which noticing takes 30. Frames avoid it at once, but nothing is done that is slow to undo.
 pub const STALL: Span = Span::from_millis(120);
 
-/// The oldest that a receiver may find a packet, and deliver it. The rest is for the error of its dating.
+/// The oldest at which a packet can be counted on to be delivered. The rest may go on the error of its dating.
 pub const MAX_AGE: Span = Span(LIFETIME.0 - Span::from_millis(4).0);
 
 /// Leads every encoded message, so that a fleet can be upgraded one relay at a time.

@@ -38,8 +38,12 @@ pub struct Admission {
     answer: Option<bool>,
     ask: Backoff,
     video_shed: bool,
-    /// The edge is so far from home that video waits for its word.
-    pub is_far: bool,
+    /// As the edge last said.
+    pub is_refuge_narrow: bool,
+    /// The way to the edge is so long or so narrow that video waits for its word.
+    pub holds_video: bool,
+    /// Little or nothing arrives in time through the edge, by its own word, or by presumption until it has spoken.
+    pub is_late: bool,
     trickle: Trickle,
 }
 
@@ -56,7 +60,9 @@ impl Admission {
             answer: None,
             ask: Backoff::default(),
             video_shed: false,
-            is_far: false,
+            is_refuge_narrow: false,
+            holds_video: false,
+            is_late: false,
             trickle: Trickle::default(),
         }
     }
@@ -67,7 +73,7 @@ impl Admission {
 
     /// Video that the edge would only drop is dropped here, since it may be the way to the edge that is full.
     pub fn lets_video_through(&mut self, now: Instant, bytes: usize) -> bool {
-        let is_shed = self.video_shed || (self.is_far && !self.is_attached());
+        let is_shed = self.video_shed || (self.holds_video && !self.is_attached());
         !is_shed || self.trickle.lets_through(now, bytes)
     }
 
@@ -155,8 +161,11 @@ impl Attachment {
             admission.answer = Some(is_final);
         }
         match state {
-            State::Admitted { ticket, path, backup, video_shed } if !admission.hung_up => {
+            State::Admitted { ticket, path, backup, video_shed, is_late, is_refuge_narrow }
+                if !admission.hung_up =>
+            {
                 admission.ticket = Some(ticket);
+                (admission.is_late, admission.is_refuge_narrow) = (is_late, is_refuge_narrow);
                 let name = |at: usize| self.edges[at].hint.name.clone();
                 let placement = Placement { edge: name(at), standby: self.standby.map(name), path, backup };
                 match admission.placement.replace(placement.clone()) {

@@ -90,6 +90,7 @@ impl Attachment {
         match edge.standing(now) {
             Standing::Dead => Need::Anything,
             Standing::Poor if reach.0 > edge.distance => Need::Successor,
+            _ if self.admission.is_late && edge.distance > 0 => Need::Successor,
             _ if !others.any(|other| other.merit() < reach) => Need::Nothing,
             _ if reach == NOWHERE => Need::Standby,
             _ => Need::BetterStandby,

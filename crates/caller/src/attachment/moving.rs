@@ -146,6 +146,13 @@ impl Attachment {
         match (edge.standing(now), candidate.standing(now)) {
             (Standing::Dead, _) => true,
             _ if edge.is_dismissed() => !candidate.is_dismissed() && (as_near || waited),
+            // There is nothing to lose, so a nearer relay is taken however badly it has behaved.
+            _ if self.admission.is_late
+                && candidate.distance < edge.distance
+                && !candidate.is_dismissed() =>
+            {
+                true
+            }
             (Standing::Poor, Standing::Fit) => {
                 let is_close = self.round_trip(next) < self.round_trip(at) + WORTH_A_DETOUR;
                 self.next_free_move.is_due(now) && (as_near || waited && is_close)
@@ -186,12 +193,14 @@ impl Attachment {
         self.session_mut(next).attached = true;
         self.trunks.set_idle_probe(now, self.session(next).id, EDGE_PROBE);
         self.admission.moved(now, true);
-        self.admission.is_far = self.edges[next].distance > 0 && self.round_trip(next) > FAR_REFUGE;
-        let is_worth_replaying = {
-            let is_far = self.admission.is_far;
-            // Signals were meant for the old edge.
-            move |kind| kind != Kind::Signal && !(is_far && kind == Kind::Video)
-        };
+        let is_away = self.edges[next].distance > 0;
+        let is_far = is_away && self.round_trip(next) > FAR_REFUGE;
+        // A silence is often a false alarm, and the word of an edge so far away comes too late to undo it.
+        let is_late = is_far && old.is_some_and(|old| self.edges[old].standing(now) == Standing::Dead);
+        let holds_video = is_far || (is_away && self.admission.is_refuge_narrow);
+        (self.admission.is_late, self.admission.holds_video) = (is_late, holds_video);
+        // Signals were meant for the old edge.
+        let is_worth_replaying = |kind| kind != Kind::Signal && !(holds_video && kind == Kind::Video);
         let mut unacknowledged = Parcels::default();
         if let Some(old) = old {
             let id = self.session(old).id;

@@ -189,7 +189,14 @@ impl Edge {
             _ if !guest.admitted || fleet.hung_up[guest.party as usize] => State::Waiting,
             _ => {
                 let path = vec![format!("site{}", self.id.site.0)];
-                State::Admitted { ticket: Ticket(vec![1]), path, backup: None, video_shed: false }
+                State::Admitted {
+                    ticket: Ticket(vec![1]),
+                    path,
+                    backup: None,
+                    video_shed: false,
+                    is_late: false,
+                    is_refuge_narrow: false,
+                }
             }
         };
         self.revision += 1;

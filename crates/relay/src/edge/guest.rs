@@ -51,6 +51,7 @@ pub(super) struct Guest {
     overheard: Option<Box<Hello>>,
     allowance: Allowance,
     scolded: Instant,
+    is_sent_away: bool,
 }
 
 #[derive(PartialEq, Eq)]
@@ -93,6 +94,7 @@ impl Guest {
             overheard: None,
             allowance: Allowance::default(),
             scolded: Instant(0),
+            is_sent_away: false,
         }
     }
 
@@ -213,8 +215,9 @@ impl Guest {
                     .tell(cx, State::Refused(Refusal { reason: Reason::Expired, retry_after: Span::ZERO }));
             }
             cx.switch.counters.strays += u64::from(self.pass.is_stray);
-            if self.pass.is_stray && admission.is_none() {
-                return cx.switch.tell_caller(cx.now, self.id, &Down::Elsewhere);
+            // A new call may give up on being sent away, so the other party must not be admitted on this.
+            if (self.pass.is_stray || (self.is_sent_away && !hung_up)) && admission.is_none() {
+                return self.send_away(cx.now, cx.switch);
             }
             let overheard = self.overheard.take().map(|hello| *hello);
             self.host = Some(Box::new(Host::new(cx, self.id, self.pass, epoch, admission, overheard)));
@@ -223,15 +226,19 @@ impl Guest {
             let standby = standby.filter(|&standby| cx.switch.directory.member(standby).is_some());
             host.on_attach(cx, epoch, standby, hung_up);
         }
-        if cx.desk.is_draining && !self.awaits_admission() {
-            cx.switch.tell_caller(cx.now, self.id, &Down::Elsewhere);
+        if cx.desk.is_draining {
+            self.send_away(cx.now, cx.switch);
         }
         self.attend(cx);
     }
 
-    /// Such a caller is not sent away yet: it might give up on a call that the other party is being told is admitted.
-    pub fn awaits_admission(&self) -> bool {
-        self.host.as_ref().is_some_and(|host| host.stage == Stage::Waiting)
+    /// Not yet if it awaits admission: it might give up on a call that the other party is being told is admitted.
+    /// Nor if it has nowhere to go, since a relay that drains may be only restarting.
+    pub fn send_away(&mut self, now: Instant, switch: &mut Switch) {
+        if self.host.as_ref().is_none_or(|host| host.stage != Stage::Waiting && !host.has_no_refuge) {
+            self.is_sent_away = true;
+            switch.tell_caller(now, self.id, &Down::Elsewhere);
+        }
     }
 
     fn detach(&mut self, cx: &mut Context, ending: &str) {

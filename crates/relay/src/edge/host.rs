@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use trunk::{AccessId, Peer};
-use wire::access::{Epoch, Refusal, State, Ticket};
+use wire::access::{Epoch, Refusal, SHORT_ACCESS, State, Ticket};
 use wire::{Address, Header, Instant, Kind, Location, Path, RelayId, Route, SiteId, Span};
 
 use super::Context;
@@ -59,6 +59,9 @@ pub(super) struct Host {
     pub reroutes: u32,
     /// It was refused, and its caller may not know.
     pub is_refusal_in_doubt: bool,
+    /// This is the last relay at its home, and its call would not work from any other site.
+    pub has_no_refuge: bool,
+    pub next_advice: Instant,
     started: Instant,
     stage_since: Instant,
     frames: u64,
@@ -90,7 +93,7 @@ impl Host {
             stage: if super::levelling::is_crowded(cx) { Stage::Crowded } else { Stage::Waiting },
             contact: Contact::new(cx, newer.or(remembered)),
             asking: Asking::new(cx),
-            lodging: Lodging::needed(cx, id, &pass, admission.is_some()),
+            lodging: Lodging::needed(cx, id, &pass, admission.as_ref().map(|it| &it.course)),
             seat: Seat::default(),
             course: None,
             claimed: None,
@@ -98,6 +101,8 @@ impl Host {
             has_news: true,
             reroutes: 0,
             is_refusal_in_doubt: false,
+            has_no_refuge: false,
+            next_advice: cx.now,
             started: cx.now,
             stage_since: cx.now,
             frames: 0,
@@ -179,7 +184,7 @@ impl Host {
         let next = if self.is_refusal_in_doubt { next.min(self.stage_since + REFUSAL_DOUBT) } else { next };
         let next = if cx.now < self.claim_from { next.min(self.claim_from) } else { next };
         // Good news wakes no leg, so one that can't be heard looks for it more often.
-        let review = if self.is_late(cx) { REVIEW / 4 } else { REVIEW };
+        let review = if self.course.is_some_and(|course| course.is_late) { REVIEW / 4 } else { REVIEW };
         Some(next.min(cx.in_about(review)))
     }
 
@@ -196,6 +201,8 @@ impl Host {
                 path: names(course.route.primary),
                 backup: course.route.backup.map(names),
                 video_shed: course.is_video_shed,
+                is_late: course.is_late,
+                is_refuge_narrow: course.is_refuge_narrow,
             },
         })
     }
@@ -225,8 +232,14 @@ impl Host {
             }
             return;
         };
-        let mut header =
-            Header { backup: course.route.backup, spare, ..Header::new(kind, to, course.route.primary) };
+        let surely_born = cx.switch.endpoint().vouch(born, SHORT_ACCESS).filter(|_| kind == Kind::Audio);
+        let (born, vouched) = (surely_born.unwrap_or(born), surely_born.is_some());
+        let mut header = Header {
+            backup: course.route.backup,
+            spare,
+            vouched,
+            ..Header::new(kind, to, course.route.primary)
+        };
         if kind.is_media() {
             let Some(is_excess) = self.police(cx, allowance, kind, body.len()) else { return };
             header.borrowed = kind == Kind::Video
@@ -244,7 +257,7 @@ impl Host {
         cx.switch.forward(cx.now, Frame { header, born, body, via });
 
         if let Some(path) = course.route.backup.filter(|_| kind == Kind::Audio && course.is_audio_doubled) {
-            let header = Header { spare: true, ..Header::new(kind, to, path) };
+            let header = Header { spare: true, vouched, ..Header::new(kind, to, path) };
             cx.switch.forward(cx.now, Frame { header, born, body, via });
         }
     }

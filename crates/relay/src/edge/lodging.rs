@@ -11,6 +11,7 @@ use wire::{Class, Instant, Path, Route, Span};
 
 use super::guest::Pass;
 use super::host::Stage;
+use super::steering::Course;
 use super::{Context, Host};
 use crate::Steering;
 use crate::signal::Signal;
@@ -26,7 +27,7 @@ const GIVEN_UP: Span = Span::from_secs(3);
 /// How often that is looked for.
 const WATCH: Span = Span::from_millis(150);
 
-/// A new call, or video from afar, asks only after this long, by when those with a better claim have come and asked.
+/// A new call, or video from afar or in a crowd, asks only after this long, by when those with a better claim have come and asked.
 const GIVING_WAY: Span = Span::from_millis(400);
 
 /// Always the same, so that each ask replaces the last, and a caller that keeps attaching piles up no grants.
@@ -60,7 +61,7 @@ impl Tenure {
 }
 
 impl Lodging {
-    pub fn needed(cx: &mut Context, id: AccessId, pass: &Pass, is_admitted: bool) -> Option<Box<Self>> {
+    pub fn needed(cx: &mut Context, id: AccessId, pass: &Pass, course: Option<&Course>) -> Option<Box<Self>> {
         let (here, home) = (cx.switch.me.site, pass.homes[0]);
         let crosses_a_link =
             pass.is_away(cx) && !pass.is_stray && cx.switch.directory.sites.contains_key(&home);
@@ -68,10 +69,11 @@ impl Lodging {
             .filter(|_| crosses_a_link && cx.switch.policy.steering == Steering::Reserved)?;
         let (route, held) =
             (Route { primary, backup: None }, Some(Route { primary: Path::at(home), backup: None }));
-        let claimant = if is_admitted { Claimant::Stranded } else { Claimant::New };
+        let claimant = if course.is_some() { Claimant::Stranded } else { Claimant::New };
         let is_far =
             cx.switch.neighbours.endpoint.quality(Peer::Access(id)).is_some_and(|it| it.rtt > FAR_REFUGE);
-        let gives_way = !is_admitted || (is_far && pass.class == Class::Video);
+        let gives_way =
+            course.is_none_or(|course| course.is_refuge_narrow || (is_far && pass.class == Class::Video));
         let next_ask = if gives_way { cx.now + GIVING_WAY } else { cx.now };
         let ask = Ask { leg: pass.leg, attempt: ATTEMPT, class: pass.class, route, held, claimant };
         Some(Box::new(Self { ask, tenure: Tenure::Awaited, next_ask }))

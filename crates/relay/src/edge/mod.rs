@@ -31,7 +31,6 @@ use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 
 use routing::{Ask, Change, Shortage};
 use trunk::AccessId;
-use wire::access::Down;
 use wire::prefetch::Pass;
 use wire::{CallId, Instant, Leg, Party, Secret, Span, WallClock, mail};
 
@@ -234,7 +233,8 @@ impl Edge {
         if switch.neighbours.is_struck_off(now) {
             self.send_away(now, switch, |_| true);
         } else if self.desk.is_draining {
-            self.send_away(now, switch, |slot| slot as u64 % 4 == self.ticks % 4);
+            let turn = self.ticks % 4;
+            self.send_away(now, switch, |slot| slot as u64 % 4 == turn);
         }
         if phase == 0 {
             self.give_notice(switch);
@@ -263,11 +263,9 @@ impl Edge {
         hosts.map(|host| host.describe(now, switch)).collect()
     }
 
-    fn send_away(&self, now: Instant, switch: &mut Switch, is_due: impl Fn(usize) -> bool) {
-        for guest in
-            self.guests.iter().flatten().filter(|guest| is_due(guest.id.slot()) && !guest.awaits_admission())
-        {
-            switch.tell_caller(now, guest.id, &Down::Elsewhere);
+    fn send_away(&mut self, now: Instant, switch: &mut Switch, is_due: impl Fn(usize) -> bool) {
+        for guest in self.guests.iter_mut().flatten().filter(|guest| is_due(guest.id.slot())) {
+            guest.send_away(now, switch);
         }
     }
 

@@ -1,22 +1,66 @@
-//! Where a caller should go if its site goes dark.
+//! Where a caller should be while its site is dark.
 //!
-//! A caller with no other relay at home keeps its standby at the nearest site, knowing nothing of the other
-//! party. From there the call may be too slow. Its edge knows, and says so while there is still time.
+//! A caller with no other relay at home turns to the site that is nearest on the map, knowing nothing of the links
+//! or of the other party. From there the call may be too slow. Its edge knows, and says so: at home while there is
+//! still time, and elsewhere for those who have had to choose without advice.
 
+use routing::{Refuge, Trip};
 use wire::access::Down;
+use wire::{SiteId, Span};
 
 use super::{Context, Host};
+use crate::switch::Switch;
+
+/// Callers that flee together also replay what was lost, so they need the rest of the link for that.
+const FITTING: f64 = 0.7;
+
+/// Time for a caller to dial the site that it was advised to, and to say so.
+const REPEAT: Span = Span::from_secs(1);
 
 impl Host {
-    /// The advice is repeated at each review, until the caller's standby shows that it was taken.
-    pub fn advise_refuge(&self, cx: &mut Context) {
-        let [home, far] = self.pass.homes;
-        let standby =
-            self.location.standby.filter(|standby| standby.site != home && cx.switch.me.site == home);
-        let Some(standby) = standby.filter(|_| self.course.is_some() && far != home) else { return };
-        let others = cx.switch.directory.edge_sites(home).skip(1);
-        if let Some(site) = cx.switch.planner().refuge(self.trip(cx, far), standby.site, others) {
-            cx.switch.tell_caller(cx.now, self.id, &Down::Refuge(site));
+    /// Whether this edge's callers would overfill the link to this one's standby, if they all fled over it.
+    pub fn is_refuge_narrow(&self, cx: &Context) -> bool {
+        let room = |site| cx.switch.directory.capacity(self.pass.homes[0], site).scaled(FITTING);
+        self.refuge(cx).is_some_and(|site| cx.desk.seats.staying() > room(site))
+    }
+
+    /// The advice is repeated until the caller's edge and standby show that it was taken.
+    pub fn advise_refuge(&mut self, cx: &mut Context) {
+        let ([home, far_home], here) = (self.pass.homes, cx.switch.me.site);
+        let is_due = self.course.is_some() && cx.now >= self.next_advice;
+        let Some(peer) = self.contact.peer.filter(|_| is_due) else { return };
+        let mut chosen =
+            Some(here).filter(|&here| here != home).into_iter().chain(self.refuge(cx)).peekable();
+        if chosen.peek().is_none() {
+            return self.has_no_refuge &= self.location.standby.is_none();
+        }
+        let last_mile = self.access_delay(cx) - cx.switch.table.said(home, here).delay();
+        let (to, access) = match peer.location.edge.site {
+            site if far_home == home || site == home => (far_home, last_mile * 2),
+            site => (site, last_mile + peer.access),
+        };
+        let trip = Trip { from: home, access, ..self.trip(cx, to) };
+        let mut others: Vec<_> = cx.switch.directory.edge_sites(home).skip(1).collect();
+        others.retain(|&site| cx.switch.signal_paths().cost_to(site).is_some());
+        for site in chosen {
+            let Some(refuge) = cx.switch.planner().refuge(trip, site, others.iter().copied()) else {
+                continue;
+            };
+            self.has_no_refuge = refuge == Refuge::Hopeless && here == home;
+            if let Refuge::Rather(site) = refuge {
+                self.next_advice = cx.now + REPEAT;
+                return cx.switch.tell_caller(cx.now, self.id, &Down::Refuge(site));
+            }
+        }
+    }
+
+    /// The site that the caller would turn to, unless that is its home. A young call may have no standby yet.
+    fn refuge(&self, cx: &Context) -> Option<SiteId> {
+        let (home, Switch { me, neighbours, directory, table, .. }) = (self.pass.homes[0], &*cx.switch);
+        match self.location.standby {
+            Some(standby) => Some(standby.site).filter(|&site| site != home),
+            None if me.site != home || !neighbours.mates.is_empty() => None,
+            None => directory.edge_sites(home).skip(1).find(|&site| table.said(home, site).works()),
         }
     }
 }

@@ -47,6 +47,10 @@ pub(super) struct Course {
     pub is_reserved: bool,
     pub is_video_shed: bool,
     pub is_audio_doubled: bool,
+    /// Little or nothing that it sends arrives in time.
+    pub is_late: bool,
+    /// If its caller has to leave home, its video waits until there is known to be room on the way.
+    pub is_refuge_narrow: bool,
     /// What the primary cost when it was taken, and the backup likewise.
     costs: (Span, Span),
     /// The primary that a failure drove it from, until it returns or finds a better.
@@ -92,6 +96,8 @@ impl Host {
             is_reserved: true,
             is_video_shed: false,
             is_audio_doubled: false,
+            is_late: false,
+            is_refuge_narrow: false,
             costs: (self.cost(cx, Some(route.primary)), self.cost(cx, route.backup)),
             home: None,
             displacements: 0,
@@ -134,6 +140,10 @@ impl Host {
     pub fn set_course(&mut self, cx: &mut Context, mut course: Option<Course>) {
         if let Some(course) = &mut course {
             course.is_audio_doubled = doubles_audio(cx, &course.route);
+            course.is_refuge_narrow = self.pass.class == Class::Video && self.is_refuge_narrow(cx);
+            let trip = self.contact.peer.map(|peer| self.trip(cx, peer.location.edge.site));
+            course.is_late =
+                trip.is_some_and(|trip| cx.switch.planner().is_late(trip, &course.route.primary));
         }
         let before = std::mem::replace(&mut self.course, course);
         self.claim(cx);
@@ -152,12 +162,6 @@ impl Host {
             self.claimed.inspect(|route| cx.desk.holdings.release(class, route));
             self.claimed = held.inspect(|route| cx.desk.holdings.hold(leg, class, route));
         }
-    }
-
-    /// Whether nothing that the leg sends arrives in time.
-    pub fn is_late(&self, cx: &Context) -> bool {
-        self.bearings(cx)
-            .is_some_and(|(course, trip)| cx.switch.planner().is_late(trip, &course.route.primary))
     }
 
     fn bearings(&self, cx: &Context) -> Option<(Course, Trip)> {
@@ -199,8 +203,10 @@ impl Host {
         } else {
             let route = Route { primary, backup: backup.filter(|backup| !planner.is_broken(backup)) };
             let has_no_room = self.is_lodging_denied() || (!course.is_reserved && self.is_full(cx, &primary));
-            let is_video_shed =
-                self.pass.class == Class::Video && (has_no_room || planner.sheds_video(&primary, trip.call));
+            let is_video_shed = self.pass.class == Class::Video
+                && (has_no_room
+                    || planner.sheds_video(&primary, trip.call)
+                    || planner.is_too_long_for_video(trip, &primary));
             self.set_course(cx, Some(Course { route, is_video_shed, ..course }));
         }
     }

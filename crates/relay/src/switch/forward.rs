@@ -15,6 +15,9 @@ const ACCESS_DELAY: Span = Span::from_millis(15);
 /// Hops that doubt their clocks err old, by 50 ms each. The receiver may know better, and has the last word.
 const SURELY_LATE: Span = Span(LIFETIME.0 + Span::from_millis(100).0);
 
+/// A hop inside a site is too short to hide anything that matters in a frame's age.
+const NEXT_DOOR: Span = Span::from_micros(500);
+
 /// A frame on its way through this relay.
 #[derive(Clone, Copy)]
 pub(crate) struct Frame<'a> {
@@ -68,6 +71,7 @@ impl Switch {
             self.counters.bad_link_state += 1;
             return;
         }
+        header.vouched &= self.neighbours.endpoint.vouch(born, NEXT_DOOR).is_some();
         // The receiver strikes off the site behind, so that the sender can replay a frame just as it was.
         if via.site != self.me.site {
             (header.path, header.backup) = (header.path.rest(), None);
@@ -233,7 +237,8 @@ impl Switch {
         }
         header.borrowed |= port.is_surplus | (header.kind == Kind::Video && port.lag.is_behind(now, born));
         let due = if header.kind.is_media() { born + LIFETIME } else { now + SIGNAL_PATIENCE };
-        let parcel = Parcel { born, due, link_state: false, head: &[header.kind as u8], body };
+        let head = &[if header.vouched { Kind::VOUCHED_AUDIO } else { header.kind as u8 }];
+        let parcel = Parcel { born, due, link_state: false, head, body };
         self.counters.delivered += 1;
         self.census.saw(&header, true, None);
         self.egress.send(now, &mut self.neighbours.endpoint, Peer::Access(port.id), &header, parcel)

@@ -5,7 +5,7 @@
 //! kept short, and video waits here instead. The length of the wait says who may still join it, so what a
 //! failure or a false alarm adds can delay an admitted call by a bounded time, and can't cost it a packet.
 
-use wire::{Header, Instant, Kind, Rate, RelayId, Span};
+use wire::{Header, Instant, Rate, RelayId, Span};
 
 use super::Frame;
 use super::line::Line;
@@ -61,8 +61,8 @@ enum Right {
 }
 
 impl Right {
-    /// It is turned away when the wait is this long. Audio is the last to yield.
-    fn patience(self, kind: Kind) -> Span {
+    /// It is turned away when the wait is this long. Audio and the trickle of video are the last to yield.
+    fn patience(self, header: &Header) -> Span {
         let video = match self {
             Self::Admitted => return Span(u64::MAX),
             // Beside a replay, there is room for a stall of the usual length.
@@ -72,7 +72,7 @@ impl Right {
             Self::Replayed => Span::from_millis(75),
             Self::Spare => Span::from_millis(15),
         };
-        if kind == Kind::Video { video } else { video + Span::from_millis(15) }
+        if header.is_dispensable() { video } else { video + Span::from_millis(15) }
     }
 }
 
@@ -124,7 +124,7 @@ impl Gate {
     pub fn admits(&mut self, now: Instant, header: &Header) -> bool {
         self.drain(now);
         let right = self.right(header);
-        right == Right::Admitted || self.wait() < right.patience(header.kind)
+        right == Right::Admitted || self.wait() < right.patience(header)
     }
 
     /// Lets a frame through at once, or else keeps it. One that must go soon to be `comfortable` gets an earlier place.
@@ -139,7 +139,7 @@ impl Gate {
         let right = self.right(&header);
         let has_room = self.is_empty() && self.level < self.depth();
         let goes_ahead =
-            header.kind != Kind::Video && (right == Right::Admitted || self.level < 2 * self.depth());
+            !header.is_dispensable() && (right == Right::Admitted || self.level < 2 * self.depth());
         if has_room || goes_ahead || self.is_blind {
             self.spend(body);
             return true;

@@ -66,6 +66,8 @@ pub fn caller(input: &[u8]) {
                     path: vec![],
                     backup: None,
                     video_shed: false,
+                    is_late: false,
+                    is_refuge_narrow: false,
                 };
                 edge.say(Kind::Signal, &wire::encode(&Down::Status { epoch, revision, state }));
             }

@@ -8,6 +8,7 @@
 
 use wire::{Instant, Span};
 
+use super::calm::Calm;
 use super::inflow::{CLOSE, Count, Inflow};
 
 /// Each least delay rises by one part in this many (100 ppm), as fast as two crystals drift apart.
@@ -39,6 +40,7 @@ struct Round {
 #[derive(Default)]
 pub struct Clock {
     inflow: Inflow,
+    calm: Calm,
     /// The peer's latest stamp, with the bits that the wire leaves out.
     newest: Option<i64>,
     inward: Option<i64>,
@@ -46,8 +48,8 @@ pub struct Clock {
     crept: Instant,
     /// The least round trip between the two sites that either end has known, in any session.
     shortest: Option<Span>,
-    /// What the owner says that no round trip can be shorter than.
-    floor: Span,
+    /// What no round trip can be shorter than, if the owner has reason to suspect a queue.
+    floor: Option<Span>,
     rounds: u8,
     last_round: Round,
     /// By how much the latest round trip was slower on the way out than on the way in, in raw delays.
@@ -80,7 +82,11 @@ impl Clock {
     /// as one with this `stamp` shows.
     pub fn counted(&mut self, now: Instant, stamp: i64, sent: u64, missing: u64) {
         let delay = now.0 as i64 - stamp;
-        self.inflow.note(now, Count { sent, missing }, delay, self.inward.unwrap_or(delay));
+        let (count, least) = (Count { sent, missing }, self.inward.unwrap_or(delay));
+        self.inflow.note(now, count, delay, least);
+        if let Some(round_trip) = self.round_trip() {
+            self.calm.note(now, count, delay - least, round_trip, &self.inflow);
+        }
     }
 
     /// Notes that of the first so many datagrams that we `sent`, the peer has had this `count`.
@@ -121,7 +127,7 @@ impl Clock {
     /// Takes word that a queue may have stood on the way in from the start, though there was no sign of it,
     /// and that without one the round trip would still be `at_least` so long.
     pub fn suspect_queue(&mut self, at_least: Span) {
-        (self.inflow.began_uneasily, self.floor) = (true, self.floor.max(at_least));
+        self.floor = self.floor.max(Some(at_least));
     }
 
     pub fn shortest(&self) -> Option<Span> {
@@ -154,6 +160,14 @@ impl Clock {
         Instant((stamp - outward + way_out - doubt.min(way_out.max(0))).max(0) as u64)
     }
 
+    /// How much too late [`Self::local`] can be: until there has been a calm, by all that it takes for the way out.
+    pub fn leeway(&self) -> Span {
+        match self.round_trip() {
+            Some(round_trip) if !self.calm.has_been_seen(round_trip) => Span(round_trip.max(0) as u64 / 2),
+            _ => Span::ZERO,
+        }
+    }
+
     fn round_trip(&self) -> Option<i64> {
         Some(self.inward? + self.outward?)
     }
@@ -169,17 +183,20 @@ impl Clock {
     /// The same by the latest round trip alone. A queue in the least delay is found out when it drains, but
     /// not if the path has grown longer meanwhile: then the way out only seems to have grown more.
     fn doubt_from_latest(&self) -> i64 {
-        let least = self.outward.zip(self.inward).filter(|_| self.inflow.began_uneasily);
+        let least =
+            self.outward.zip(self.inward).filter(|_| self.inflow.began_uneasily || self.floor.is_some());
         least.map_or(0, |(outward, inward)| ((self.tilt - (outward - inward)) / 2).clamp(0, HIDDEN_QUEUES))
     }
 
     /// The same where neither end remembers the path without the queue.
     fn doubt_from_signs(&self, round_trip: i64) -> i64 {
         let Inflow { overflows, began_uneasily, has_been_clean, .. } = self.inflow;
-        let is_suspect = (began_uneasily && round_trip >= TELLING_ROUND_TRIP)
+        // A calm rules out a queue that wanders, but small datagrams can slip evenly through one that is full.
+        let is_uneasy = self.floor.is_some() || (began_uneasily && !self.calm.has_been_seen(round_trip));
+        let is_suspect = (is_uneasy && round_trip >= TELLING_ROUND_TRIP)
             || (overflows && round_trip >= OVERFLOWING_ROUND_TRIP);
         if is_suspect && !has_been_clean {
-            ((round_trip - self.floor.0 as i64) / 2).clamp(0, HIDDEN_QUEUE)
+            ((round_trip - self.floor.unwrap_or_default().0 as i64) / 2).clamp(0, HIDDEN_QUEUE)
         } else {
             0
         }

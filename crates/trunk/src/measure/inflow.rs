@@ -64,7 +64,7 @@ impl Inflow {
         let is_over = |spell: &mut Spell| now - spell.began >= CLEAN_SPELL && sent >= CLEAN_DATAGRAMS;
         if let Some(spell) = self.spell.take_if(is_over) {
             let missing = count.missing.saturating_sub(spell.count.missing);
-            let is_whole = self.unexplained(Count { sent, missing }) < 0.0;
+            let is_whole = self.is_whole(Count { sent, missing });
             self.has_been_clean = is_whole && spell.close * 2 > sent && spell.least - least <= CLOSE;
         }
     }
@@ -73,6 +73,11 @@ impl Inflow {
     pub fn note_outward(&mut self, sent: u64, count: u16) {
         let step = (sent as u16).wrapping_sub(count).wrapping_sub(self.outward.missing as u16).cast_signed();
         self.outward = Count { sent, missing: self.outward.missing.saturating_add_signed(step.into()) };
+    }
+
+    /// Whether so few are missing that no queue can have been overflowing.
+    pub fn is_whole(&self, count: Count) -> bool {
+        self.unexplained(count) < 0.0
     }
 
     /// What is missing beyond the share that the way out loses too. A path's own loss is alike both ways.

@@ -1,6 +1,7 @@
 //! What a trunk learns of its path from stamps and acknowledgements.
 
 mod bursts;
+mod calm;
 mod clock;
 mod congestion;
 mod inflow;

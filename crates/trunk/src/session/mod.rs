@@ -69,6 +69,8 @@ pub struct Shared {
     pub stall: Stall,
     /// The bytes of repair that the machine's own way out has room for just now, if its owner has said.
     pub repair_room: Option<u64>,
+    /// That of the clock of the latest datagram's session.
+    pub leeway: Span,
     ack: Vec<u8>,
     scratch: Vec<u8>,
 }

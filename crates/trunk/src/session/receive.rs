@@ -71,6 +71,7 @@ impl Session {
         let outlook = outlook(self.side, &self.flight, &self.rtt, &self.loss);
         self.watch.note_held_up(now, self.clock.held_up(now, stamp), &outlook);
         let sent = self.clock.local(stamp).min(now);
+        shared.leeway = self.clock.leeway();
         let deliver = |bundle: &[u8]| {
             unbundle(bundle, label.stamp).for_each(|(age, parcel)| into.push(sent - age, parcel));
         };
