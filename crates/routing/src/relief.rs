@@ -47,6 +47,8 @@ impl Shed {
 pub struct Sign {
     /// The share of what was sent that the link delivered.
     pub delivered: f32,
+    /// By the gateway's own count, no lower threshold would do.
+    pub at_least: u8,
     /// The link's round trip.
     pub rtt: Span,
     /// A burst of spare frames was sent lately, which may be all there is to it.
@@ -114,7 +116,7 @@ impl Relief {
         }
         let staying = f32::from(100 - before.percent.min(100));
         let percent = 100 - (staying * sign.delivered.clamp(0.0, 1.0) * UNDERSHOOT).round() as u8;
-        self.demand(now, Shed { percent, is_dire: false });
+        self.demand(now, Shed { percent: percent.max(sign.at_least), is_dire: false });
     }
 
     /// The link is losing packets, and what is left on it fits only without the video of this many percent of calls.
@@ -143,7 +145,7 @@ mod tests {
     use super::*;
 
     const HALVED: Sign =
-        Sign { delivered: 0.5, rtt: Span::from_millis(60), after_burst: false, is_stuck: false };
+        Sign { delivered: 0.5, at_least: 0, rtt: Span::from_millis(60), after_burst: false, is_stuck: false };
 
     fn at(millis: u64) -> Instant {
         Instant(millis * 1_000)

@@ -12,6 +12,7 @@ mod noise;
 mod parcels;
 mod repair;
 mod session;
+mod thrift;
 
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Rate, RelayId, Span};
@@ -19,6 +20,7 @@ use wire::{Instant, Rate, RelayId, Span};
 pub use endpoint::Endpoint;
 pub use format::session_of;
 pub use parcels::{Parcel, Parcels};
+pub use thrift::Thrift;
 
 /// The far end of a trunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

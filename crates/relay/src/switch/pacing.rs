@@ -1,10 +1,10 @@
 //! Frames go onto a link through its [gate](super::gate), at the pace of this gateway's [share](super::shares).
 
 use trunk::Peer;
-use wire::{Instant, Kind, Rate, RelayId, SiteId, Span};
+use wire::{Instant, Rate, RelayId, SiteId, Span};
 
 use super::link::Trust;
-use super::{Frame, Switch, gate};
+use super::{Frame, Switch};
 use crate::signal::{Local, Signal};
 
 /// A frame should leave its gate this long before it is due: then it arrives 20 ms short of the 300 that
@@ -24,7 +24,6 @@ impl Switch {
         }
         let Self { links, table, paced, .. } = self;
         let link = &mut links[next.index()];
-        link.shares.note_taken(now, gate::cost(frame.body));
         let comfortable = || frame.due(now, table, 0) - COMFORT;
         if link.gate.lets_through(now, &frame, repair, comfortable) {
             return self.put_on_link(now, frame, next, repair);
@@ -55,7 +54,7 @@ impl Switch {
     /// Looks at whether the link to `far` is overflowing, if it is suspect.
     pub fn review_congestion(&mut self, now: Instant, far: SiteId) {
         let said = [self.table.said(self.me.site, far), self.table.said(far, self.me.site)];
-        self.links[far.index()].review_congestion(now, said, &self.neighbours);
+        self.links[far.index()].review_congestion(now, said, &mut self.neighbours);
     }
 
     /// Another gateway of the link to `far` says what it needs, and wants to hear the same if it `is_short`.
@@ -112,7 +111,6 @@ impl Switch {
             return false;
         }
         let far = link.far_gateway(&mut frame, self.policy.braid);
-        let repair = repair && !(link.is_overflowing(now) && frame.header.kind != Kind::Signal);
         let due = if repair { frame.due(now, &self.table, 1) } else { now };
         self.pass(now, far, frame, due)
     }

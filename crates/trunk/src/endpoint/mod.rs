@@ -111,6 +111,13 @@ impl Endpoint {
         }
     }
 
+    /// The way to `peer` is overflowing, or may be.
+    pub fn be_thrifty(&mut self, peer: Peer, thrift: crate::Thrift) {
+        if let Some(session) = self.trunks.find(peer).and_then(|slot| self.trunks[slot].session.as_mut()) {
+            session.be_thrifty(thrift);
+        }
+    }
+
     /// Takes a parcel, unless it is too long or there is no session. A silent trunk still sends.
     pub fn send(&mut self, now: Instant, to: Peer, parcel: Parcel) -> bool {
         let fits = parcel.head.len() + parcel.body.len() <= MAX_PARCEL;

@@ -23,7 +23,7 @@ use crate::cipher::Cipher;
 use crate::measure::{Clock, Congestion, Loss, Meter, RoundTrip};
 use crate::noise::Keys;
 use crate::repair::{Budget, Decoder, Encoder};
-use crate::{Counters, Health, Parcel, Quality, Settings};
+use crate::{Counters, Health, Parcel, Quality, Settings, Thrift};
 
 /// With no parcel either way for this long, a session gives up its buffers.
 const REST_AFTER: Span = Span::from_secs(3);
@@ -134,6 +134,7 @@ pub struct Session {
     meter: Meter<200>,
     /// For the owner, who wants the load without the ripple of key frames that happen to meet.
     steady_meter: Meter<500>,
+    thrift: Thrift,
     /// When a parcel last passed, either way.
     worked: Option<Instant>,
     outflow: Option<Box<Outflow>>,
@@ -176,6 +177,7 @@ impl Session {
             loss: Loss::default(),
             meter: Meter::default(),
             steady_meter: Meter::default(),
+            thrift: Thrift::default(),
             worked: None,
             outflow: None,
             decoder: None,
@@ -231,6 +233,10 @@ impl Session {
 
     pub fn economise(&mut self, now: Instant) {
         self.outflow.iter_mut().for_each(|outflow| outflow.budget.note_congestion(now));
+    }
+
+    pub fn be_thrifty(&mut self, thrift: Thrift) {
+        self.thrift = thrift;
     }
 
     /// The share of loss to send parity against. The callers of a dark site all come over one link at once,

@@ -115,7 +115,7 @@ pub struct Watch {
     answered_at: Instant,
     /// When anything that asks for an answer was last sent, and when a probe was.
     asked_at: Instant,
-    probed_at: Instant,
+    pub probed_at: Instant,
     idle_probe: Span,
     /// Whence the wait for the next idle probe is counted.
     idle_since: Instant,

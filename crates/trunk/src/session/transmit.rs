@@ -4,9 +4,9 @@ use wire::{IP_UDP_OVERHEAD, Instant, MAX_DATAGRAM, Outbox, Purpose, Span};
 
 use super::flight::Answer;
 use super::{Challenge, Outflow, REST_AFTER, Session, Shared, Side, outlook};
-use crate::Repair;
 use crate::format::{Cargo, FRAME, Label, MAX_BUNDLE};
 use crate::repair::{Encoder, Need};
+use crate::{Repair, thrift};
 
 /// The least time between acknowledgements that merely ride along.
 const ACK_SPACING: Span = Span::from_millis(2);
@@ -91,7 +91,8 @@ impl Session {
         if !self.clock.is_settled() && self.flight.awaited.is_none() && self.side != Side::Edge {
             return self.heard;
         }
-        self.watch.probe_at(self.side, self.loss.is_in_doubt() || self.rtt.is_in_doubt())
+        let wanted = self.watch.probe_at(self.side, self.loss.is_in_doubt() || self.rtt.is_in_doubt());
+        wanted.max(self.thrift.unhurried_until.min(self.watch.probed_at + thrift::PROBE_SPACING))
     }
 
     /// How long an answer may take before its bundle is taken for lost.
@@ -112,11 +113,16 @@ impl Session {
         self.challenge.is_none()
     }
 
+    /// How long after the last a bundle that is not full may leave.
+    fn bundling(&self, flushed: Instant) -> Span {
+        if flushed < self.thrift.unhurried_until { thrift::BUNDLING } else { self.side.bundling() }
+    }
+
     fn flush_at(&self, outflow: &Outflow) -> Instant {
         match outflow.store.unsent() {
             0 => Instant::NEVER,
             _ if !self.may_send() => Instant::NEVER,
-            1 => outflow.flushed + self.side.bundling(),
+            1 => outflow.flushed + self.bundling(outflow.flushed),
             _ => outflow.flushed,
         }
     }
@@ -133,8 +139,9 @@ impl Session {
     }
 
     fn send_bundles(&mut self, now: Instant, closing: bool, out: &mut Outbox, shared: &mut Shared) {
+        let Some(wait) = self.outflow.as_ref().map(|outflow| self.bundling(outflow.flushed)) else { return };
         let Some(outflow) = &mut self.outflow else { return };
-        let flush = closing || now >= outflow.flushed + self.side.bundling();
+        let flush = closing || now >= outflow.flushed + wait;
         let count = outflow.store.unsent().saturating_sub(usize::from(!flush));
         let longest = if count > 1 && self.side.is_relay() { outflow.store.longest_unsent() } else { 0 };
         let pad_to = (longest, if count < LONG_BATCH { MOST_PADDING } else { MOST_PADDING_IF_LONG });
@@ -160,6 +167,7 @@ impl Session {
             && !bundle.only_link_state
             && self.watch.silent_since.is_none()
             && !outflow.budget.is_tight(now)
+            && now >= self.thrift.unrepaired_until
             && let Some(need) = Need::of(loss, bursts, bundle.first_due - arrival, round)
         {
             bundle.covered_until = Some(now + Encoder::REACH);
@@ -177,7 +185,7 @@ impl Session {
         {
             let wanted =
                 outflow.store.get(index).filter(|bundle| !bundle.settled && arrival <= bundle.last_due);
-            let Some(bundle) = wanted else {
+            let Some(bundle) = wanted.filter(|_| now >= self.thrift.unrepaired_until) else {
                 outflow.lost.pop_front();
                 continue;
             };

@@ -3,10 +3,13 @@
 //! - `choice`: which gateways to use at each end
 //! - `trust`: whether it has failed, or only stalled
 //! - `congestion`: what to make of a queue on it
-//! - `triage`: who goes without when it has lost capacity, and there is no way round
+//! - `lots`: which calls make up its load
+//! - `triage`, `ration`: who goes without when it has lost capacity, and there is no way round
 
 mod choice;
 mod congestion;
+mod lots;
+mod ration;
 mod triage;
 mod trust;
 
@@ -15,6 +18,7 @@ use trunk::Totals;
 use wire::{Directory, Instant, Rate, RelayId, SiteId};
 
 use self::choice::Choice;
+use self::lots::Lots;
 use self::triage::Triage;
 pub(super) use self::trust::Trust;
 use super::gate::Gate;
@@ -46,6 +50,8 @@ pub(crate) struct Link {
     resting_until: Instant,
     pub(super) gate: Gate,
     pub(super) shares: Shares,
+    /// From the first frame that this relay puts on it.
+    lots: Option<Box<Lots>>,
     /// From the first sign of congestion until it is over.
     triage: Option<Box<Triage>>,
     /// When it was last sent video that no room was ever held for, and one that it had turned away.
@@ -97,8 +103,13 @@ impl Link {
             let trunks = self.far.ranked.iter().filter_map(|&far| neighbours.quality(far));
             let unforeseen =
                 self.gate.audit(now, trunks.map(|trunk| trunk.totals).sum::<Totals>().bytes_sent);
-            self.shares.note_taken(now, unforeseen);
+            self.note_taken(now, unforeseen);
         }
+    }
+
+    fn note_taken(&mut self, now: Instant, bytes: u64) {
+        self.shares.note_taken(now, bytes);
+        self.triage.iter_mut().for_each(|triage| triage.charge(now, bytes));
     }
 
     pub(super) fn siblings(&self) -> &[RelayId] {

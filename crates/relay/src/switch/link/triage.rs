@@ -2,13 +2,14 @@
 //!
 //! Left to itself its queue drops large packets before small ones, and the same unlucky streams time after time,
 //! so that some are silent for seconds. The gateway therefore sends no more than it has seen get through, and
-//! chooses: repair goes first, then whole video streams, by lot, and only then some of everyone's audio.
-//! Control messages are thinned with the audio, since their senders will repeat them.
+//! chooses: repair goes first, then whole video streams, by lot, and only then is the rest [rationed](super::ration).
+//! Control messages are rationed with the audio, since their senders will repeat them.
 
 use trunk::{Quality, Totals};
-use wire::{Address, Instant, Span};
+use wire::{Address, Header, Instant, Rate, Span};
 
-use crate::switch::{Frame, gate};
+use super::lots::Lots;
+use super::ration::Ration;
 
 /// What is sent is held this far under what was delivered, so that the queue drains.
 const UNDERSHOOT: f32 = 0.82;
@@ -34,40 +35,21 @@ const LEAST_LOOK: Span = Span::from_millis(90);
 /// A remedy shows in the acknowledgements after a round trip, and the time that a full queue takes to drain.
 const DRAINING: Span = Span::from_millis(150);
 
-/// Lots are counted in bands this wide.
-const BAND: u8 = 5;
+/// A rationed link that delivers this share of what it is sent is cut no further.
+const DRAINED: f32 = 0.9;
 
-/// Nothing is repaired for this long after the link last overflowed. Then audio comes back, this share each second.
+/// Nothing is repaired for this long after the link last overflowed.
 const AUSTERITY: Span = Span::from_secs(1);
-const RECOVERY: f32 = 0.3;
 
-/// Audio is thinned by the time of its birth, in slots as long as its packets, and never to less than this.
-const SLOT: Span = Span::from_millis(20);
-const LEAST_AUDIO: f32 = 0.2;
-
-/// Sending a little less takes half a second to drain a full queue, and no large packet gets through meanwhile.
-/// So when audio has to be thinned at all, none is sent at first for this long.
-const HUSH: Span = Span::from_millis(80);
-
-/// On a link this short of room, an audio frame has a datagram to itself, and draws an acknowledgement.
-const DATAGRAM: u64 = 80;
-
-/// What has been put on the link lately.
-#[derive(Default)]
-struct Look {
-    began: Instant,
-    /// The trunks' totals when it began.
-    totals: Totals,
-    video: [u64; 100 / BAND as usize],
-    audio: u64,
-}
+/// A few datagrams may not show what gets through, so no cut leaves less than this share of the audio.
+const DEEPEST_CUT: f64 = 0.25;
 
 /// More was sent than got through.
 pub(super) struct Overflow {
     pub delivered: f32,
     pub rtt: Span,
-    excess: u64,
-    look: Look,
+    /// What this gateway may send, if the queue is to drain.
+    fits: Rate,
 }
 
 pub(super) struct Triage {
@@ -75,13 +57,15 @@ pub(super) struct Triage {
     background: f32,
     /// The totals since it has been losing more than that.
     losing: Totals,
+    /// When the queue was first seen to overflow since the last cut, and the bytes delivered until then.
+    queued: Option<(Instant, u32)>,
     cuts: u8,
-    look: Look,
+    /// When the present look began, and the trunks' totals then.
+    look: (Instant, Totals),
     deaf_until: Instant,
-    hushed_until: Instant,
-    austere_until: Instant,
-    /// The share of audio that is kept until then.
-    audio_kept: f32,
+    /// Nothing is repaired until then.
+    pub austere_until: Instant,
+    ration: Option<Ration>,
 }
 
 impl Triage {
@@ -90,37 +74,29 @@ impl Triage {
             background,
             losing: Totals::default(),
             cuts: 0,
-            look: Look::begin(now, trunks),
+            queued: None,
+            look: (now, totals(trunks)),
             deaf_until: now,
-            hushed_until: now,
             austere_until: now,
-            audio_kept: 1.0,
+            ration: None,
         }
     }
 
-    /// Whether the link has lately overflowed, so that a resend would only push out something else.
-    pub fn is_austere(&self, now: Instant) -> bool {
-        now < self.austere_until
+    /// Whether a frame that has no other way may take the link.
+    pub fn lets_through(&mut self, now: Instant, header: &Header) -> bool {
+        match (&mut self.ration, header.to) {
+            (Some(ration), Address::Caller(leg, _)) => ration.lets_through(now, leg, header.kind),
+            _ => true,
+        }
     }
 
-    /// Says whether a frame that has no other way may take the link, and counts it if so.
-    pub fn lets_through(&mut self, now: Instant, frame: &Frame) -> bool {
-        let (Address::Caller(leg, _), cost) = (frame.header.to, gate::cost(frame.body)) else { return true };
-        if frame.header.is_dispensable() {
-            self.look.video[usize::from(leg.call.lot() / BAND)] += cost;
-        } else if !frame.header.vital {
-            // Each stream's losses are evenly spaced, and those of different streams fall at different times.
-            let (slot, kept) = ((frame.born.0 / SLOT.0 + frame.flow()) % 1_000, self.audio_kept(now));
-            if now < self.hushed_until || (slot as f32 * kept).fract() >= kept {
-                return false;
-            }
-            self.look.audio += cost + DATAGRAM;
-        }
-        true
+    /// Counts bytes that are put on the link.
+    pub fn charge(&mut self, now: Instant, bytes: u64) {
+        self.ration.iter_mut().for_each(|ration| ration.charge(now, bytes));
     }
 
     pub fn is_due(&self, now: Instant) -> bool {
-        now >= self.look.began + LEAST_LOOK
+        now >= self.look.0 + LEAST_LOOK
     }
 
     /// Ends the present look if it has lasted long enough, and says what it found wrong.
@@ -131,54 +107,53 @@ impl Triage {
         if !self.is_due(now) {
             return None;
         }
-        let look = std::mem::replace(&mut self.look, Look::begin(now, trunks));
-        let totals = self.look.totals.since(look.totals);
+        let (began, before) = std::mem::replace(&mut self.look, (now, totals(trunks)));
+        let totals = self.look.1.since(before);
+        self.ration.take_if(|ration| ration.is_needless(now));
         // A trunk with a new session counts from nothing again.
-        if look.began < self.deaf_until || totals.bytes_sent > u32::MAX / 2 {
+        if began < self.deaf_until || totals.bytes_sent > u32::MAX / 2 {
+            self.queued = None;
             return None;
         }
         let (answered, arrived) = (f32::from(totals.answered), f32::from(totals.arrived));
         let is_losing = answered - arrived >= FEWEST_LOST + answered * (2.0 * self.background + OVERFLOWING);
-        let Some(&Quality { rtt, .. }) = trunks.iter().find(|trunk| is_queued(trunk)) else {
-            (self.losing, self.cuts) = (Totals::default(), 0);
+        let Some(Quality { rtt, .. }) = queued(trunks.iter().copied()) else {
+            (self.losing, self.queued, self.cuts) = (Totals::default(), None, 0);
             return None;
         };
         self.losing = [self.losing, totals].into_iter().sum();
         let loss = 1.0 - f32::from(self.losing.arrived) / f32::from(self.losing.answered);
         if is_losing && self.cuts >= MOST_CUTS && loss < REPAIRABLE {
-            (self.background, self.cuts, self.audio_kept) = (loss, 0, 1.0);
+            (self.background, self.cuts, self.ration) = (loss, 0, None);
             return None;
         }
+        if !is_losing {
+            return None;
+        }
+        let (since, until_then) = *self.queued.get_or_insert((began, before.bytes_delivered));
+        let carried = Rate::of(self.look.1.bytes_delivered.wrapping_sub(until_then).into(), now - since);
         let (sent, delivered) = (totals.bytes_sent as f32, totals.bytes_delivered as f32);
-        (is_losing && (is_suspect || self.is_biased()) && delivered * UNDERSHOOT < sent).then(|| Overflow {
+        // Losses are told late, so those from before a cut are still coming in while its queue drains.
+        let is_draining = self.ration.is_some() && delivered > sent * DRAINED;
+        let is_short = !is_draining && delivered * UNDERSHOOT < sent;
+        (is_short && (is_suspect || self.is_biased())).then(|| Overflow {
             delivered: (delivered / sent).min(0.99),
             rtt,
-            excess: (sent - delivered * UNDERSHOOT) as u64,
-            look,
+            fits: carried.scaled(UNDERSHOOT.into()),
         })
     }
 
-    /// Makes what is sent fit. Returns the percentage of calls whose video must go, and thins audio if that is not enough.
-    pub fn cut(&mut self, now: Instant, Overflow { rtt, mut excess, look, .. }: Overflow) -> u8 {
-        let mut percent = 0;
-        for (band, &bytes) in (1..).zip(&look.video) {
-            if excess > 0 && bytes > 0 {
-                (percent, excess) = (band * BAND, excess.saturating_sub(bytes));
-            }
-        }
-        if excess > 0 {
-            self.hushed_until = now + HUSH;
-        }
-        let kept = 1.0 - excess as f32 / look.audio.max(1) as f32;
-        self.audio_kept = (self.audio_kept(now) * kept.max(0.5)).max(LEAST_AUDIO);
+    /// Makes what is sent fit. Returns the percentage of calls whose video must go, and rations the rest if that
+    /// is not enough.
+    pub fn cut(&mut self, now: Instant, Overflow { delivered, rtt, fits }: Overflow, lots: &Lots) -> u8 {
+        let (percent, is_enough) = lots.to_drop(1.0 - delivered * UNDERSHOOT);
         (self.deaf_until, self.cuts) = (now + rtt + DRAINING, self.cuts.saturating_add(1));
         self.austere_until = self.deaf_until + AUSTERITY;
+        if !is_enough {
+            let fits = fits.max(lots.indispensable(now).scaled(DEEPEST_CUT));
+            self.ration.get_or_insert_with(|| Ration::new(now)).cut(now, fits, self.austere_until);
+        }
         percent
-    }
-
-    /// Lets all audio through again.
-    pub fn relent(&mut self) {
-        self.audio_kept = 1.0;
     }
 
     fn is_biased(&self) -> bool {
@@ -187,27 +162,21 @@ impl Triage {
             && bytes_delivered as f32 / (bytes_answered as f32)
                 < BIASED * f32::from(arrived) / f32::from(answered)
     }
-
-    fn audio_kept(&self, now: Instant) -> f32 {
-        (self.audio_kept + RECOVERY * (now - self.austere_until).as_millis_f64() as f32 / 1e3).min(1.0)
-    }
 }
 
-/// Whether there may be a long queue on the way.
-pub(super) fn is_queued(trunk: &Quality) -> bool {
-    trunk.queue.max(trunk.swelling) >= LONG_QUEUE
+/// A trunk that may have a long queue on its way. One that carries little would tell of a queue long after it has gone.
+pub(super) fn queued(mut trunks: impl Iterator<Item = Quality> + Clone) -> Option<Quality> {
+    let most = trunks.clone().map(|trunk| trunk.sent).max()?;
+    trunks.find(|trunk| trunk.sent >= most / 4 && trunk.queue.max(trunk.swelling) >= LONG_QUEUE)
 }
 
-impl Look {
-    fn begin(now: Instant, trunks: &[Quality]) -> Self {
-        Self { began: now, totals: trunks.iter().map(|trunk| trunk.totals).sum(), ..Self::default() }
-    }
+fn totals(trunks: &[Quality]) -> Totals {
+    trunks.iter().map(|trunk| trunk.totals).sum()
 }
 
 #[cfg(test)]
 mod tests {
     use trunk::Health;
-    use wire::{CallId, Header, Kind, Leg, Location, Party, Path, Rate, RelayId, SiteId};
 
     use super::*;
 
@@ -235,14 +204,6 @@ mod tests {
                 swelling: Span::from_millis(100),
             };
             Self { triage: Triage::new(now, 0.0, &[trunk]), trunk, now }
-        }
-
-        fn offer(&mut self, kind: Kind, lot: u8, bytes: usize) -> bool {
-            let call = (0..10_000).map(|n| CallId(wire::mix(n, 0))).find(|call| call.lot() == lot).unwrap();
-            let via = RelayId { site: SiteId(0), index: 0 };
-            let to = Address::Caller(Leg { call, party: Party::A }, Location { edge: via, standby: None });
-            let header = Header::new(kind, to, Path::at(via.site));
-            self.triage.lets_through(self.now, &Frame { header, born: self.now, body: &vec![0; bytes], via })
         }
 
         /// A look passes, in which 100 datagrams and 10,000 bytes are sent, and so many percent of each come.
@@ -274,28 +235,14 @@ mod tests {
     }
 
     #[test]
-    fn only_as_much_video_goes_as_must_and_no_audio() {
-        let mut gateway = Gateway::new();
-        [12, 57, 93].into_iter().for_each(|lot| assert!(gateway.offer(Kind::Video, lot, 3_000)));
-        let overflow = gateway.look(70, 60, true).unwrap();
-        assert_eq!(gateway.triage.cut(gateway.now, overflow), 60);
-        assert!(gateway.offer(Kind::Audio, 12, 100));
-    }
-
-    #[test]
-    fn audio_is_thinned_evenly_and_comes_back() {
-        let mut gateway = Gateway::new();
-        (0..40).for_each(|lot| assert!(gateway.offer(Kind::Audio, lot, 120)));
-        let overflow = gateway.look(40, 40, true).unwrap();
-        gateway.triage.cut(gateway.now, overflow);
-        gateway.now += HUSH;
-        let kept: Vec<_> = (0..200)
-            .map(|_| {
-                gateway.now += SLOT;
-                gateway.offer(Kind::Audio, 7, 120)
-            })
-            .collect();
-        assert_eq!(kept[..40].iter().filter(|&&kept| kept).count(), 20);
-        assert!(kept[..40].windows(2).all(|two| two[0] != two[1]) && kept[150..].iter().all(|&kept| kept));
+    fn only_as_much_video_goes_as_must_and_audio_only_if_that_is_not_enough() {
+        let outcomes = [60, 5].map(|delivered| {
+            let (mut gateway, mut lots) = (Gateway::new(), Lots::default());
+            [12, 57, 93].into_iter().for_each(|lot| lots.note(gateway.now, lot, 3_000, true));
+            lots.note(gateway.now, 12, 1_000, false);
+            let overflow = gateway.look(70, delivered, true).unwrap();
+            (gateway.triage.cut(gateway.now, overflow, &lots), gateway.triage.ration.is_some())
+        });
+        assert_eq!(outcomes, [(60, false), (95, true)]);
     }
 }
