@@ -59,10 +59,12 @@ impl Sizing {
         let lanes = threads(busiest_edge, PER_LANE, cores / 4).max(as_transit).min(MAX_LANES.into()) as u8;
         let lanes = world.lanes.unwrap_or(lanes);
         let crowds = threads(total, PER_CROWD, cores * 9 / 16);
+        // A switch sleeps while it has nothing to carry, and one that falls behind makes every link look slow.
+        let most_switches = (cores / 8).max(cores.min(8) / 2);
         let calls: usize = scenario.groups.iter().map(|group| group.count as usize).sum();
         Self {
             lanes,
-            switches_per_lane: threads(total, PER_SWITCH, cores / 8).div_ceil(lanes.into()),
+            switches_per_lane: threads(total, PER_SWITCH, most_switches).div_ceil(lanes.into()),
             // The same number for each lane, if there are enough to go round.
             crowds: if crowds > lanes.into() { crowds - crowds % usize::from(lanes) } else { crowds },
             shared_addresses: total > MOST_UNSHARED,

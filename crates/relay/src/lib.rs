@@ -36,6 +36,10 @@ use self::steward::{Sharing, Steward};
 use self::switch::Switch;
 pub use self::switch::{BUSY_EVERY, Census};
 
+/// A shell reads datagrams for no longer than this before it lets the relay advance, and sends what that gives. It is
+/// a time and not a count, since a relay that gets a third of a core must still answer well within a trunk's margin.
+pub const READING: Span = Span::from_millis(5);
+
 /// The pace of the chores that no failure waits for.
 const TICK: Span = Span::from_millis(100);
 
@@ -146,7 +150,7 @@ impl Relay {
 
     /// Notes that the shell has had to leave datagrams unread, so that the wait is not taken for congestion.
     pub fn note_backlog(&mut self, now: Instant) {
-        self.switch.endpoint().note_backlog(now);
+        self.switch.note_backlog(now);
     }
 
     /// Takes a mailbox's reply to a [`MailJob`].
@@ -166,6 +170,7 @@ impl Relay {
         self.steward.publish(now, &mut self.switch, &mut self.sharing);
         self.sharing.flush(now, &mut self.switch);
         self.edge.advance(now, &mut self.switch);
+        self.switch.review_overwork(now);
         self.switch.pace(now);
         self.switch.replay(now);
         self.handle_signals(now);

@@ -114,6 +114,7 @@ pub enum Notice {
     Rerouted { calls: u64 },
     Resumed { calls: u64 },
     Strained { busy_percent: u8 },
+    Overworked { behind_ms: u32 },
     Draining,
 }
 
@@ -130,6 +131,7 @@ impl fmt::Display for Notice {
             Self::Rerouted { calls } => write!(f, "moved {calls} callers to another path"),
             Self::Resumed { calls } => write!(f, "took over {calls} callers from another edge"),
             Self::Strained { busy_percent } => write!(f, "takes no new calls, being {busy_percent}% busy"),
+            Self::Overworked { behind_ms } => write!(f, "drops some video, being {behind_ms} ms behind"),
             Self::Draining => f.write_str("is draining"),
         }
     }

@@ -31,6 +31,8 @@ pub struct World {
     pub stores: Vec<Vec<SiteId>>,
     /// How many cores each relay uses, if the scenario says.
     pub lanes: Option<u8>,
+    /// The share of a core that each relay gets in the simulator, if its host is short of them.
+    pub core_share: Option<f64>,
     links: Vec<Link>,
 }
 
@@ -113,6 +115,7 @@ impl World {
             access: key.at("access_ms").millis(file.access_ms.unwrap_or(10.0))?,
             stores: Vec::new(),
             lanes: file.lanes.map(|lanes| at_least_one(&key.at("lanes"), lanes)).transpose()?,
+            core_share: file.core_share.map(|it| key.at("core_share").within(it, 0.001, 1.0)).transpose()?,
             links: Vec::new(),
         };
         for (index, site) in file.site_overrides.iter().enumerate() {

@@ -42,7 +42,11 @@ pub fn run_sampled(
     threads: usize,
     watcher: &mut dyn Watcher,
 ) -> (Run, Vec<Tape>) {
-    let costs = if sample.is_all() { Costs::default() } else { Costs::MEASURED };
+    let costs = match scenario.world.core_share {
+        Some(share) => Costs::starved(share),
+        None if sample.is_all() => Costs::default(),
+        None => Costs::MEASURED,
+    };
     let mut simulation = Simulation::start(scenario, sample, costs, policy, threads, watcher);
     while simulation.step() {}
     simulation.records()

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
-use relay::{Event, Notice, Offloaded, Policy, Relay, ReplyTo, Setup};
+use relay::{Event, Notice, Offloaded, Policy, READING, Relay, ReplyTo, Setup};
 use scenario::{Scenario, Stalled};
 use stage::{Act, Clock, Dice, Fleet, Use};
 use wire::{Identity, Instant, Leg, Outbox, Purpose, Rate, RelayId, Span};
@@ -16,6 +16,9 @@ use crate::stalls::Stalls;
 
 /// What a process's socket holds before the kernel drops datagrams, as the daemon sizes it.
 const SOCKET_BUFFER: usize = 8 << 20;
+
+/// The daemon reads so many datagrams at once.
+const BATCH: usize = 32;
 
 /// Memory for so many bytes of datagrams is kept from tick to tick.
 const USUAL_BATCH: usize = 8 << 10;
@@ -40,6 +43,8 @@ pub struct Costs {
     signal: Span,
     /// Its half of one.
     handshake: Span,
+    /// Its socket may hold more than it can read in a turn, so it reads in batches, as the daemon does.
+    is_starved: bool,
 }
 
 impl Costs {
@@ -48,7 +53,16 @@ impl Costs {
         datagram: Span::from_micros(3),
         signal: Span::from_micros(6),
         handshake: Span::from_micros(370),
+        is_starved: false,
     };
+
+    /// What they come to for a relay that gets only this `share` of a core.
+    pub fn starved(share: f64) -> Self {
+        let Self { datagram, signal, handshake, .. } = Self::MEASURED;
+        let [datagram, signal, handshake] =
+            [datagram, signal, handshake].map(|cost| cost.scaled(1.0 / share));
+        Self { datagram, signal, handshake, is_starved: true }
+    }
 }
 
 /// A running relay, and all that dies with it.
@@ -58,6 +72,7 @@ struct Process {
     paused: bool,
     /// What has come since it last ran.
     socket: Sack,
+    turn_began: Option<Instant>,
     costs: Costs,
     cores: u64,
     busy_until: Instant,
@@ -76,6 +91,23 @@ impl Process {
         let whole = self.owed / self.cores;
         self.owed -= whole * self.cores;
         self.busy_until = self.busy_until.max(now) + whole;
+    }
+
+    /// Reads from its socket. Says whether it will read more before it does anything else.
+    fn read(&mut self, now: Instant) -> bool {
+        let most = if self.costs.is_starved { BATCH } else { usize::MAX };
+        let mut socket = std::mem::take(&mut self.socket);
+        socket.drain_oldest(most, |envelope, datagram| self.take_in(now, envelope, datagram));
+        self.socket = socket;
+        if self.socket.is_empty() {
+            self.socket.trim(USUAL_BATCH);
+        } else if now < *self.turn_began.get_or_insert(now) + READING {
+            return true;
+        } else {
+            self.relay.note_backlog(self.clock.read(now));
+        }
+        self.turn_began = None;
+        false
     }
 
     fn take_in(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
@@ -188,10 +220,10 @@ impl Machine {
         if free >= now + TICK {
             return free;
         }
-        let (reading, mut socket) = (process.clock.read(now), std::mem::take(&mut process.socket));
-        socket.drain(|envelope, datagram| process.take_in(now, envelope, datagram));
-        socket.trim(USUAL_BATCH);
-        process.socket = socket;
+        if process.read(now) {
+            return process.busy_until;
+        }
+        let reading = process.clock.read(now);
         if process.told_to_drain && !process.draining {
             process.draining = true;
             process.relay.drain(reading);
@@ -217,7 +249,11 @@ impl Machine {
             self.process = None;
             return now;
         }
-        process.clock.when(process.relay.deadline())
+        if process.socket.is_empty() {
+            process.clock.when(process.relay.deadline())
+        } else {
+            process.busy_until
+        }
     }
 
     fn boot(&mut self, now: Instant, paused: bool) -> Process {
@@ -236,6 +272,7 @@ impl Machine {
             clock,
             paused,
             socket: Sack::default(),
+            turn_began: None,
             costs: self.costs,
             cores: self
                 .fleet

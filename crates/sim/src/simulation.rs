@@ -24,10 +24,11 @@ const SCOUTING: Span = Span::from_millis(2_500);
 const RECRUITING: Span = Span::from_secs(1);
 
 /// What the report says was not the real thing: if every call is measured, if not, and in any case.
-const WHOLE: [&str; 2] = [
-    "Relays and callers are the shipped state machines, and every packet of every call is sent.",
-    "Computing takes no time.",
-];
+const WHOLE: [&str; 2] = [EVERY_PACKET, "Computing takes no time."];
+const STARVED: [&str; 2] =
+    [EVERY_PACKET, "Datagrams, signals and handshakes take a relay's time, on its share of a core."];
+const EVERY_PACKET: &str =
+    "Relays and callers are the shipped state machines, and every packet of every call is sent.";
 const SAMPLED: [&str; 5] = [
     "Relays are the shipped state machines, and they admit and reroute every call. The measured calls are \
      the shipped callers, and send every packet.",
@@ -98,7 +99,8 @@ impl<'a> Simulation<'a> {
         world.sites().for_each(|site| site.net.begin(zero));
         let mut run = Run::new(scenario.clone(), Mode::Sim, zero);
         world.throngs().for_each(|throng| throng.extras.end = zero + scenario.duration);
-        let calls = if sample.is_all() { &WHOLE[..] } else { &SAMPLED };
+        let whole = if scenario.world.core_share.is_some() { &STARVED } else { &WHOLE };
+        let calls = if sample.is_all() { &whole[..] } else { &SAMPLED };
         run.modelled.extend(calls.iter().chain(&MODELLED).map(|&text| text.to_owned()));
         run.invalid
             .extend(unready.map(|relay| format!("{} never became ready", scenario.world.relay_name(relay))));

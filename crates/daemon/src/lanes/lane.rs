@@ -2,15 +2,12 @@
 
 use std::sync::Arc;
 
-use relay::{Event, MailJob, Relay, Setup};
+use relay::{Event, MailJob, READING, Relay, Setup};
 use wire::{Instant, Outbox, Span};
 
 use super::{Door, Plan, Services, Traffic};
 use crate::secrets;
 use crate::udp::{Inbox, Sender, Socket};
-
-/// Past this many datagrams, a few milliseconds' work, output and timers get their turn even under a flood.
-const MOST_IN_A_TURN: usize = 2_048;
 
 /// If this long has passed since the socket was read, it is read again before timers run. Otherwise
 /// losing the processor for a moment would make peers look silent while their answers lie waiting.
@@ -72,9 +69,9 @@ impl Lane {
 
     fn receive(&mut self, inbox: &mut Inbox) -> (Instant, usize) {
         let clock = self.services.clock;
-        let (mut now, mut received) = (clock.now(), 0);
-        // Each batch counts for at least one, so that empty datagrams can't hold the lane here.
-        for batches in 1.. {
+        let began = clock.now();
+        let (mut now, mut received) = (began, 0);
+        loop {
             let asked = now;
             self.socket.receive(inbox);
             // Read afterwards: nothing may seem to have arrived before it did.
@@ -89,7 +86,7 @@ impl Lane {
             if caught_up {
                 break;
             }
-            if received + batches > MOST_IN_A_TURN {
+            if now >= began + READING {
                 self.relay.note_backlog(now);
                 break;
             }

@@ -91,6 +91,10 @@ impl Switch {
                 self.counters.late += 1;
                 return false;
             }
+            if self.overwork.drops(&frame.header) {
+                self.counters.shed += 1;
+                return false;
+            }
         }
         match (frame.header.path.sites().get(1), frame.header.to) {
             (Some(&next), _) => self.cross(now, frame, next),

@@ -13,6 +13,10 @@ use super::line::Line;
 /// What the gateways together let into the link's queue: half of the least that a trunk calls congestion.
 const DEPTH: Span = Span::from_millis(10);
 
+/// A gateway that comes late for its turn may make up for this long. Otherwise each stall would cost a share of the
+/// link for good, and a line on a full link would never clear. With [`DEPTH`] it is well under a long queue.
+const MOST_MADE_UP: Span = Span::from_millis(30);
+
 /// On a thin link, each may still send a small video frame in one go.
 const LEAST_DEPTH: u64 = 4_000;
 
@@ -103,6 +107,8 @@ pub(super) struct Gate {
     /// The bytes that it reckons to have in the link's queue, and as of when.
     level: u64,
     drained: Instant,
+    /// The bytes that it could have sent, had it been on time for its turns.
+    missed: u64,
     /// The frames of calls that were admitted here, and all others.
     admitted: Line<Waiting>,
     guests: Line<Waiting>,
@@ -145,7 +151,7 @@ impl Gate {
             return true;
         }
         if self.is_empty() {
-            self.formed = now;
+            (self.formed, self.missed) = (now, 0);
         }
         // Oldest first: a backlog comes caller by caller, and the last would wait for all of everyone else's.
         let place = born.min(comfortable() - LONGEST_WAIT);
@@ -190,7 +196,7 @@ impl Gate {
     pub fn release(&mut self, now: Instant) -> Option<Waiting> {
         self.drain(now);
         self.next_turn = now + TURN;
-        let has_room = self.level < self.depth();
+        let has_room = self.level < self.depth() || self.missed > 0;
         let has_waited = |line: &Line<Waiting>, long| line.first().is_some_and(|it| now - it.since >= long);
         let goes_first =
             self.admitted.first_place() <= self.guests.first_place() || has_waited(&self.admitted, COURTESY);
@@ -198,6 +204,8 @@ impl Gate {
         let is_overdue = |next: &Waiting| !next.header.spare && now - next.since >= LONGEST_WAIT;
         let next = line.pop_if(|next| has_room || is_overdue(next))?;
         self.spend(&next.body);
+        let made_up = self.missed.min(cost(&next.body));
+        (self.level, self.missed) = (self.level - made_up, self.missed - made_up);
         Some(next)
     }
 
@@ -256,7 +264,12 @@ impl Gate {
     fn drain(&mut self, now: Instant) {
         if now > self.drained {
             let most = self.share.max(self.even).bytes_in(MEMORY) + LEAST_DEPTH;
-            self.level = self.level.min(most).saturating_sub(self.share.bytes_in(now - self.drained));
+            let (level, gone) = (self.level.min(most), self.share.bytes_in(now - self.drained));
+            if !self.is_empty() {
+                self.missed =
+                    (self.missed + gone.saturating_sub(level)).min(self.share.bytes_in(MOST_MADE_UP));
+            }
+            self.level = level.saturating_sub(gone);
             self.drained = now;
         }
     }

@@ -7,6 +7,7 @@
 //! - `detour`: the way round a link that can't
 //! - `silence`: what happens when a neighbour goes silent
 //! - `strain`: running short of processor time
+//! - `overwork`: who goes without when it has run out
 //! - `parting`: seeing off relays that have left the directory
 //! - `egress`: who goes first when this relay's own way out is full
 //! - `burden`: spreading frames over a busy site's relays
@@ -23,6 +24,7 @@ mod lag;
 mod line;
 mod link;
 mod neighbours;
+mod overwork;
 mod pacing;
 mod parting;
 mod repeats;
@@ -46,6 +48,7 @@ pub(crate) use self::forward::Frame;
 pub(crate) use self::lag::Lag;
 pub(crate) use self::link::Link;
 pub(crate) use self::neighbours::{Neighbours, Tier};
+use self::overwork::Overwork;
 use self::parting::Parting;
 use self::silence::Backlog;
 pub use self::strain::BUSY_EVERY;
@@ -93,6 +96,7 @@ pub(crate) struct Switch {
     /// That of this site.
     pub tariff: SiteTariff,
     pub strain: Strain,
+    overwork: Overwork,
     backlog: Backlog,
     /// The links at whose gates frames wait.
     paced: Vec<SiteId>,
@@ -135,6 +139,7 @@ impl Switch {
             egress: Egress::default(),
             tariff: SiteTariff::default(),
             strain: Strain::default(),
+            overwork: Overwork::default(),
             backlog: Backlog::default(),
             paced: Vec::new(),
             parting: Parting::default(),

@@ -162,6 +162,11 @@ impl Switch {
             self.counters.late += u64::from(header.kind.is_media());
             return false;
         }
+        // Trying again and again would be more work than sending it.
+        if self.overwork.drops(&header) {
+            self.counters.shed += 1;
+            return false;
+        }
         let (frame, shed) = (Frame { header, born, body, via: self.me }, self.counters.shed);
         let was_sent = match avoids {
             Some(far) => self.detour(now, frame, far),

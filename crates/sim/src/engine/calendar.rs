@@ -81,6 +81,20 @@ impl Sack {
         self.bytes.clear();
     }
 
+    /// Hands over the oldest datagrams, so many at `most`.
+    pub fn drain_oldest(&mut self, most: usize, mut take: impl FnMut(Envelope, &mut [u8])) {
+        let count = most.min(self.entries.len());
+        for entry in self.entries.drain(..count) {
+            take(entry.envelope, &mut self.bytes[entry.start as usize..entry.end as usize]);
+        }
+        // The rest move up only now and then, or a long backlog would be copied for each batch.
+        let taken = self.entries.first().map_or(self.bytes.len() as u32, |first| first.start);
+        if taken as usize * 2 >= self.bytes.len() {
+            self.bytes.drain(..taken as usize);
+            self.entries.iter_mut().for_each(|it| (it.start, it.end) = (it.start - taken, it.end - taken));
+        }
+    }
+
     /// Moves everything to the end of `other`.
     pub fn pour_into(&mut self, other: &mut Self) {
         let base = other.bytes.len() as u32;
@@ -92,7 +106,7 @@ impl Sack {
 
     /// The size of its datagrams together.
     pub fn bytes(&self) -> usize {
-        self.bytes.len()
+        self.bytes.len() - self.entries.first().map_or(0, |first| first.start as usize)
     }
 
     /// Gives back the memory that a burst took, beyond so many `bytes`.

@@ -7,7 +7,11 @@ use relay::Policy;
 use scenario::{Atlas, Scenario};
 
 fn run(seed: u64, trouble: &str) -> Report {
-    let text = format!("seed = {seed}\n{}\n{trouble}", include_str!("triangle.toml"));
+    run_in(include_str!("triangle.toml"), seed, trouble)
+}
+
+fn run_in(world: &str, seed: u64, trouble: &str) -> Report {
+    let text = format!("seed = {seed}\n{world}\n{trouble}");
     let scenario = Scenario::parse(&text, Path::new("triangle"), Atlas::built_in()).unwrap();
     let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
     let report = check::judge(&run, &tapes);
@@ -28,6 +32,14 @@ fn a_stall_costs_its_own_delay_and_neither_a_packet_nor_a_move() {
         }
         assert!((90.0..200.0).contains(&figure(&report, "gap_ms.max")), "{of}: {report}");
     }
+}
+
+#[test]
+fn gateways_that_are_often_late_still_clear_the_line_that_a_cut_leaves() {
+    let stalls = "[[stall]]\nof = 'relay'\nevery_s = 0.1\nlongest_ms = 30";
+    let cut = "[[fault]]\nat_s = 3\nkind = 'cut'\ntarget = 'busiest'";
+    let report = run_in(include_str!("one-way-round.toml"), 1, &format!("{stalls}\n{cut}"));
+    assert!(figure(&report, "delay_ms.p50") < 95.0, "{report}");
 }
 
 #[test]

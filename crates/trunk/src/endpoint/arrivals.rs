@@ -82,6 +82,8 @@ impl Endpoint {
         }
         if let Peer::Relay(_) = peer {
             self.last_heard = now;
+            self.least_held_up =
+                Some(self.least_held_up.map_or(arrival.held_up, |it| it.min(arrival.held_up)));
         }
         trunk.report_health(now, &mut self.events);
         if let Some(delivered) = arrival.congested {

@@ -17,6 +17,8 @@ use crate::{Event, Peer};
 
 /// The time allowed for each hello: 4,000 a second, which is under half a core.
 const PACE: Span = Span::from_micros(250);
+/// A machine that is behind may have far less than a core. It answers one hello in each turn, at most.
+const PACE_WHEN_BEHIND: Span = Span::from_millis(6);
 /// At most so many are answered in one go.
 const BATCH: u64 = 4;
 /// So many may wait, of relays and of callers, and for so long. By then they have been repeated.
@@ -138,7 +140,7 @@ impl Door {
         }
     }
 
-    fn next_knock(&mut self, now: Instant, turned_away: &mut u64) -> Option<Knock> {
+    fn next_knock(&mut self, now: Instant, pace: Span, turned_away: &mut u64) -> Option<Knock> {
         if now < self.busy_until {
             return None;
         }
@@ -151,7 +153,7 @@ impl Door {
         self.turn ^= 1;
         let knock = (0..self.knocks.len()).find_map(|place| self.knocks[place ^ self.turn].pop_back())?;
         self.count_out(&knock);
-        self.busy_until = self.busy_until.max(now - PACE * (BATCH - 1)) + PACE;
+        self.busy_until = self.busy_until.max(now - PACE * (BATCH - 1)) + pace;
         Some(knock)
     }
 }
@@ -190,10 +192,11 @@ impl Endpoint {
                 self.events.push_back(Event::Closed(id));
             }
         }
-        while let Some(knock) = self.door.next_knock(now, &mut self.shared.counters.turned_away) {
+        let pace = if self.shared.stall.is_recent(now) { PACE_WHEN_BEHIND } else { PACE };
+        while let Some(knock) = self.door.next_knock(now, pace, &mut self.shared.counters.turned_away) {
             if self.sessions.contains_key(&knock.session) || self.door.has_offered(knock.session) {
                 self.shared.counters.replayed += 1;
-                self.door.busy_until = self.door.busy_until - PACE;
+                self.door.busy_until = self.door.busy_until - pace;
             } else if self.answer(now, &knock).is_none() {
                 self.shared.counters.forged += 1;
             }

@@ -23,7 +23,7 @@ use table::Table;
 use timers::Timers;
 use trunk::Trunk;
 use wire::prefetch::{Pass, Way};
-use wire::{Directory, Identity, Instant, MAX_PARCEL, RelayId};
+use wire::{Directory, Identity, Instant, MAX_PARCEL, RelayId, Span};
 
 use crate::session::{Session, Shared};
 use crate::{Counters, Event, Health, Parcel, Parcels, Peer, Quality, Settings};
@@ -60,6 +60,7 @@ pub struct Endpoint {
     dice: Dice,
     now: Instant,
     last_heard: Instant,
+    least_held_up: Option<Span>,
 }
 
 impl Endpoint {
@@ -92,6 +93,7 @@ impl Endpoint {
             dice,
             now,
             last_heard: now,
+            least_held_up: None,
         }
     }
 
@@ -173,6 +175,11 @@ impl Endpoint {
     /// Notes that the owner has left datagrams unread. Peers are told, so that they don't blame the path.
     pub fn note_backlog(&mut self, now: Instant) {
         self.shared.stall.note_backlog(now);
+    }
+
+    /// The least by which any datagram from a relay was held up on its way, since this was last asked.
+    pub fn take_least_held_up(&mut self) -> Option<Span> {
+        self.least_held_up.take()
     }
 
     /// When any relay was last heard; before that, when the endpoint began.

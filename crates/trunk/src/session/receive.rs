@@ -35,6 +35,8 @@ impl From<Malformed> for Rejected {
 pub struct Arrival {
     /// No later one has come.
     pub is_newest: bool,
+    /// How much longer it took than the quickest of its session.
+    pub held_up: Span,
     /// Delivered rate over sent rate, if congestion is to be reported.
     pub congested: Option<f32>,
 }
@@ -69,7 +71,8 @@ impl Session {
             self.watch.defer(now, self.side);
         }
         let outlook = outlook(self.side, &self.flight, &self.rtt, &self.loss);
-        self.watch.note_held_up(now, self.clock.held_up(now, stamp), &outlook);
+        let held_up = self.clock.held_up(now, stamp);
+        self.watch.note_held_up(now, held_up, &outlook);
         let sent = self.clock.local(stamp).min(now);
         shared.leeway = self.clock.leeway();
         let deliver = |bundle: &[u8]| {
@@ -77,7 +80,7 @@ impl Session {
         };
         self.unload(number, label.cargo, cargo, deliver, shared)?;
         self.rest_if_idle(now);
-        Ok(Arrival { is_newest: number >= newest, congested })
+        Ok(Arrival { is_newest: number >= newest, held_up, congested })
     }
 
     fn note_requests(&mut self, now: Instant, label: &Label) {
@@ -182,6 +185,7 @@ impl Session {
 
         // A machine that falls behind makes the delay climb just as a queue does, on every path to it.
         let is_machines = ack.is_behind || shared.stall.is_recent(now);
+        self.watch.note_backlog(now, if is_machines { rtt - self.rtt.path } else { Span::ZERO });
         let queued = is_machines || self.congestion().is_some_and(|congestion| congestion.is_standing());
         // An answer that was kept all through an outage does not show that the way out is open again.
         let kept = sent.at < self.silent_since() && ack.held > self.side.ack_delay() * 2;

@@ -16,6 +16,11 @@ const AFTER_DELAY: f64 = 1.5;
 const AFTER_LOSS: f64 = 3.0;
 /// With any more, the gap is heard anyway.
 pub const WIDEST_MARGIN: Span = Span::from_millis(130);
+/// Behind a backlog this deep no failure can go unheard, and what a false alarm adds would only deepen it. So while
+/// one stands, for this long and so many answers in a row, the margin is what still repairs well within a second.
+const DEEP_BACKLOG: Span = Span::from_millis(90);
+const STANDING: (Span, u8) = (Span::from_millis(60), 4);
+const MARGIN_IN_BACKLOG: Span = Span::from_millis(250);
 /// Anything later was an outage, not a habit of the path or the peer.
 const LONGEST_HICCUP: Span = Span::from_millis(160);
 /// The chance that loss alone leaves the witnesses unanswered: once in 40 minutes of one call.
@@ -112,6 +117,9 @@ pub struct Watch {
     for_bursts: Peak<4>,
     /// A peer that is short of time is late again and again. One stall says nothing of the next second.
     for_stalls: Peak<1>,
+    /// Since when, and for how many answers in a row, the backlog has been deep.
+    backlog: Option<(Instant, u8)>,
+    for_backlog: Peak<1>,
     answered_at: Instant,
     /// When anything that asks for an answer was last sent, and when a probe was.
     asked_at: Instant,
@@ -134,6 +142,8 @@ impl Watch {
             margin,
             for_bursts: Peak::default(),
             for_stalls: Peak::default(),
+            backlog: None,
+            for_backlog: Peak::default(),
             answered_at: now,
             asked_at: now,
             probed_at: Instant(0),
@@ -194,12 +204,22 @@ impl Watch {
         }
     }
 
+    /// Notes by how much an answer was `held_up` because one of the two machines is behind with its work.
+    pub fn note_backlog(&mut self, now: Instant, held_up: Span) {
+        let (since, answers) = self.backlog.unwrap_or((now, 0));
+        self.backlog = (held_up > DEEP_BACKLOG).then_some((since, answers.saturating_add(1)));
+        if self.backlog.is_some_and(|(_, answers)| answers >= STANDING.1) && now - since >= STANDING.0 {
+            self.for_backlog.note(now, MARGIN_IN_BACKLOG);
+        }
+    }
+
     /// Notes a timely answer to `sent`. On this path, answers may come as much as `scatter` late.
     pub fn note_answer(&mut self, now: Instant, sent: &Sent, scatter: Span) {
         (self.silent_since, self.suspicion, self.followed_up, self.answered_at) = (None, None, false, now);
 
         let allowance = self.for_bursts.get(now).max(self.for_stalls.get(now));
         self.margin = allowance.max(scatter).min(WIDEST_MARGIN).max(self.least_margin);
+        self.margin = self.margin.max(self.for_backlog.get(now));
         if sent.at >= self.run.0 {
             self.run.1 = 0;
         }

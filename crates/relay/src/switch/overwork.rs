@@ -1,0 +1,113 @@
+//! More work than the processor can do, although every call was admitted.
+//!
+//! Left to itself the socket's queue grows until every frame is late, audio and acknowledgements with the rest. Then
+//! each neighbour finds this relay silent, and sends it all again. So a relay that is falling further behind does
+//! less, as a link that has lost capacity does: replayed video goes first, then whole video streams, by lot.
+
+use wire::{Address, Header, Instant, Span};
+
+use super::Switch;
+use crate::Notice;
+
+/// The least wait in this long is what counts, so that one stall is not taken for a queue that stands.
+const LOOK: Span = Span::from_millis(50);
+
+/// Nothing is dropped until input waits for longer than a stall lasts. Then an ocean's frames are nearly too old.
+const TOO_LONG: Span = Span::from_millis(130);
+
+/// From then on the wait is held at this, which a call can bear at both of its edges.
+const BEARABLE: Span = Span::from_millis(70);
+
+/// For each millisecond beyond that, so many percent of calls lose their video while it lasts, and so many more at
+/// each look. Dropping all video saves about half of the work, so the first clears an excess in a third of a second.
+const AT_ONCE: f64 = 0.6;
+const EACH_LOOK: f64 = 0.06;
+
+/// What is kept of the second at each look that finds nothing waiting. After a mere burst, video is soon back.
+const FADE: f64 = 0.7;
+
+#[derive(Default)]
+pub(super) struct Overwork {
+    next_look: Instant,
+    /// Input has been left unread since the last look.
+    has_backlog: bool,
+    /// How long input waited at the last look, and at the one before.
+    waits: [Span; 2],
+    /// The percentage of calls that go without video, and the part of it that it takes just to keep up.
+    percent: f64,
+    lasting: f64,
+}
+
+impl Overwork {
+    /// Whether a frame is dropped to save the work of sending it.
+    pub fn drops(&self, header: &Header) -> bool {
+        let Address::Caller(leg, _) = header.to else { return false };
+        self.is_on()
+            && header.is_dispensable()
+            && (header.replayed || f64::from(leg.call.lot()) < self.percent)
+    }
+
+    fn is_on(&self) -> bool {
+        self.percent > 0.0
+    }
+
+    /// Takes the `wait` that input has had since the last look. After a stall it shrinks, and nothing need be done.
+    fn look(&mut self, wait: Span) {
+        let [last, earlier] = self.waits;
+        self.waits = [wait, last];
+        if self.is_on() || (wait >= TOO_LONG && wait > last && last > earlier) {
+            let excess = wait.as_millis_f64() - BEARABLE.as_millis_f64();
+            let kept = if wait == Span::ZERO { self.lasting * FADE } else { self.lasting };
+            self.lasting = (kept + excess * EACH_LOOK).clamp(0.0, 100.0);
+            self.percent = self.lasting + excess.max(0.0) * AT_ONCE;
+        }
+    }
+}
+
+impl Switch {
+    /// The shell has had to leave datagrams unread.
+    pub fn note_backlog(&mut self, now: Instant) {
+        self.endpoint().note_backlog(now);
+        self.overwork.has_backlog = true;
+    }
+
+    /// Looks at how far behind this relay is, if it is time to.
+    pub fn review_overwork(&mut self, now: Instant) {
+        let overwork = &mut self.overwork;
+        if now < overwork.next_look {
+            return;
+        }
+        // What holds up the datagrams of every neighbour alike is the wait to be read.
+        let wait = self.neighbours.endpoint.take_least_held_up().unwrap_or(overwork.waits[0]);
+        let wait = if std::mem::take(&mut overwork.has_backlog) { wait } else { Span::ZERO };
+        let was_on = overwork.is_on();
+        overwork.next_look = now + LOOK;
+        overwork.look(wait);
+        if overwork.is_on() && !was_on {
+            self.notice(Notice::Overworked { behind_ms: wait.as_millis_f64() as u32 });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn percents<const N: usize>(waits_ms: [u64; N]) -> [u8; N] {
+        let mut overwork = Overwork::default();
+        waits_ms.map(|wait| {
+            overwork.look(Span::from_millis(wait));
+            overwork.percent as u8
+        })
+    }
+
+    #[test]
+    fn a_backlog_that_shrinks_costs_no_video_however_long_it_is() {
+        assert_eq!(percents([0, 3_000, 2_000, 900, 300, 140, 0]), [0; 7]);
+    }
+
+    #[test]
+    fn one_that_grows_costs_video_until_it_is_gone() {
+        assert_eq!(percents([40, 80, 120, 160, 170, 120, 70, 0, 0]), [0, 0, 0, 59, 71, 44, 14, 5, 0]);
+    }
+}

@@ -1,0 +1,37 @@
+//! Hosts that are short of cores. What suspicion adds to their work must not feed on itself.
+
+use std::path::Path;
+
+use check::Report;
+use relay::Policy;
+use scenario::{Atlas, Scenario};
+
+/// The busiest edge dies, and each relay has this `share` of a core.
+fn lose_an_edge(share: f64) -> Report {
+    let world =
+        include_str!("three-sites.toml").replace("[world]", &format!("[world]\ncore_share = {share}"));
+    let text =
+        format!("seed = 1\n{world}\n[[fault]]\nat_s = 8\nkind = 'crash'\ntarget = 'busiest-edge'\nfor_s = 3");
+    let scenario = Scenario::parse(&text, Path::new("three-sites"), Atlas::built_in()).unwrap();
+    let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
+    check::judge(&run, &tapes)
+}
+
+fn figure(report: &Report, key: &str) -> f64 {
+    report.get(key).unwrap().as_f64().unwrap()
+}
+
+#[test]
+fn a_failure_that_the_survivors_have_just_enough_time_for_goes_unheard() {
+    let report = lose_an_edge(0.08);
+    assert_eq!(figure(&report, "calls.usable_share"), 1.0, "{report}");
+    assert_eq!(figure(&report, "reroutes.total"), 0.0, "{report}");
+}
+
+#[test]
+fn one_that_they_have_not_costs_some_video_and_no_audio() {
+    let report = lose_an_edge(0.07);
+    assert!(figure(&report, "groups.video.media.lost") > 0.0, "they had time enough: {report}");
+    assert_eq!(figure(&report, "groups.audio.calls.usable_share"), 1.0, "{report}");
+    assert!(figure(&report, "gap_ms.max") < 300.0, "{report}");
+}
