@@ -67,7 +67,7 @@ fn logs_that_cannot_be_read_are_not_taken_for_a_new_cell() {
 
 #[test]
 fn a_disk_that_etcd_cannot_start_from_is_replaced() {
-    let (mut rig, letters) = (Rig::serving(|config| config), [(1, 1)].into());
+    let (mut rig, letters) = (Rig::serving(|config| Config { election_ms: 200, ..config }), [(1, 1)].into());
     store(&rig.office(2, 1), &letters);
     rig.crash(2, Disk::Kept);
     std::fs::write(rig.cell.config(2).data_dir.join("member/snap/db"), [7; 65_536]).unwrap();
@@ -79,7 +79,7 @@ fn a_disk_that_etcd_cannot_start_from_is_replaced() {
 /// The two cells have the same identifier, and the same terms and indexes in their logs.
 #[test]
 fn a_disk_from_before_the_cell_was_founded_anew_is_not_built_on() {
-    let mut rig = Rig::serving(|config| config);
+    let mut rig = Rig::serving(|config| Config { election_ms: 200, ..config });
     let [former, letters]: [Letters; 2] =
         [0..200, 200..2_000].map(|calls| calls.map(|call| (call, 1)).collect());
     store(&rig.office(1, 1), &former);

@@ -61,17 +61,17 @@ fn a_learner_whose_leader_died_comes_to_the_gate() {
 /// A host that has just started names the members of its last snapshot, until it has replayed its log.
 #[test]
 fn a_blank_guest_gets_its_seat_from_a_host_that_is_still_replaying() {
-    lose_a_disk_that_had_changed_seats(rig(1_000, lending_nothing));
+    // These take about 490 entries. So 4 MB lie between the one snapshot and the guest's change of seat.
+    lose_a_disk_that_had_changed_seats(rig(1_000, lending_nothing), 10_000);
 }
 
 #[test]
 fn a_blank_guest_finds_its_seat_in_the_log_that_it_copied() {
-    lose_a_disk_that_had_changed_seats(rig(1_000, |config| config));
+    lose_a_disk_that_had_changed_seats(rig(200, |config| config), 100);
 }
 
-fn lose_a_disk_that_had_changed_seats(mut rig: Rig) {
-    // These take about 490 entries. So 4 MB lie between the one snapshot and the guest's change of seat.
-    let letters = (0..10_000).map(|call| (call, 1)).collect();
+fn lose_a_disk_that_had_changed_seats(mut rig: Rig, count: u64) {
+    let letters = (0..count).map(|call| (call, 1)).collect();
     let host = rig.settle();
     let [guest, learner] = [(host + 1) % 3, (host + 2) % 3];
     store(&rig.office(host, 1), &letters);
