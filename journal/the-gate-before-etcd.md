@@ -52,6 +52,7 @@ was between 40 and 130 on 32 cores.
 | with the mark of a rejoin, seeds 2, 4 and 5 | 72 | 515,179 | 0 | 9.3 s, in a fault that lasted 5.7 s |
 | at `4084659`, seeds 11 to 13, load average about 35 | 72 | 598,611 | 0 | 9.9 s, in a fault that lasted 1.0 s |
 | at `f567c85`, seeds 14 and 15 | 48 | 365,079 | 0 | 6.6 s, in a fault that lasted 2.0 s |
+| at `8a5fc73`, which keeps disks, seeds 21 and 22 | 48 | 343,806 | 0 | 6.8 s, in a fault that lasted 2.1 s |
 
 ## Wrong guesses
 
@@ -92,7 +93,7 @@ other guest in vain, and succeeded only when their patience had doubled twice.
 | the guest's log grows | a snapshot in flight adds nothing to it until it is whole. Not built |
 | the host's log has a new term | chosen. It proves that the guest has a vote, and after that nothing is gained by starting over |
 
-The guest now has no short limit of its own, and follows its host back. A learner that is interrupted still begins its copy again.
+The guest now has no short limit of its own, and follows its host back.
 
 ## A voter that was no spare
 
@@ -104,16 +105,15 @@ letters had not crossed after a minute. Counting bytes at the proxy, etcd sent 1
 path. It seems to send its first megabyte again at each heartbeat until one copy is answered, and all the rest waits behind those.
 We know of no setting for that in 3.4, and at first wrote it down as a limit.
 
-But the queue goes with the connection. So while a node is catching up, its gate now compares its log with the cell's at each
-election timeout. If something has reached it, and then the gap twice fails to shrink, etcd is started again on the same disk.
+But the queue goes with the connection. So while a node was catching up, we had its gate compare its log with the cell's at each
+election timeout. If something had reached it, and then the gap twice failed to shrink, etcd was started again on the same disk.
 
 | at 400 kB/s | before | after |
 |---|---|---|
 | a guest copies 1,000 letters | not in 60 s, 7 runs of 7 | 5.5 to 6.1 s for the whole test |
 | a node rejoins with 1,500 to copy, and then stands in for another | not in 60 s, 2 runs of 2 | 6.8 to 8.1 s |
 
-In 16 rounds of random faults on loopback, no node was started again for this. A voter that
-falls behind later, when it has once been level, is not watched: under heavy load a slow sync looks the same, and a restart would do harm.
+In 16 rounds of random faults on loopback, no node was started again for this.
 
 **Between real machines it helped, and also did harm.** The same run on twenty machines, before and after:
 
@@ -124,5 +124,5 @@ falls behind later, when it has once been level, is not watched: under heavy loa
 | longest time without a vote | 82 s | 255 s |
 
 The node that took 255 s was started again 16 times, mostly 5 to 7 s apart, and once more when it already had its vote and another node had just
-lost power. We guessed that loopback through a throttle stood for a long link, and it seems not to. The check still fails. Next we would
-wait twice as long after each restart, and never restart a node whose vote the cell needs.
+lost power. We guessed that loopback through a throttle stood for a long link, and it seems not to. The check still failed, so the restarts were taken out,
+and [the gates now copy the log themselves](copying-the-log-between-gates.md).

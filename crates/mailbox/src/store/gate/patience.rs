@@ -1,6 +1,6 @@
 //! How long a node that is not serving carries on, while another waits at the gate.
 //!
-//! A host and its guest answer nobody until the guest has caught up, which over a long path can take minutes.
+//! A host and its guest answer nobody until the guest has caught up. If etcd has to send it a snapshot, that can take minutes.
 //! Giving up then would throw the copy away. So they are quick to give up only if they can't elect a leader,
 //! which means that the guest has no vote, and it is the host that decides: its guest then follows it back.
 
