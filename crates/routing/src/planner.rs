@@ -125,14 +125,13 @@ impl Planner<'_> {
         self.table.delay(path) + trip.access > TIMELY
     }
 
-    /// Whether key frames can't come in time on `path`. Then the rest of the video is no use, and only holds up audio.
-    pub fn is_too_long_for_video(&self, trip: Trip, path: &Path) -> bool {
-        self.journey(trip, path) > MAX_AGE
-    }
-
-    /// Whether `path` is late, and one that is not exists.
+    /// Whether `path` is late, and more would come in time on another.
     pub fn is_needlessly_late(&self, trip: Trip, path: &Path) -> bool {
-        self.is_late(trip, path) && self.any_path(trip).is_some_and(|best| !self.is_late(trip, &best))
+        let is_better = |best: Path| {
+            let delay = self.table.delay(&best);
+            delay + QUICKER < self.table.delay(path) && delay + trip.access <= LIFETIME
+        };
+        self.is_late(trip, path) && self.any_path(trip).is_some_and(is_better)
     }
 
     /// Whether some link of `path` is down.

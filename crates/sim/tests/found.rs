@@ -211,6 +211,13 @@ fn an_edge_admits_no_call_that_it_has_sent_away() {
     assert_eq!(report.promises.control, Verdict::Held, "{report}");
 }
 
+/// A link that grew slow was taken for cut, and left for a way round on which everything was late.
+#[test]
+fn a_call_whose_way_round_is_late_goes_on_trying_the_broken_link() {
+    let report = run(include_str!("found/slow-link-taken-for-cut.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
 /// Callers away from home who were denied room for video held none for their audio, and it was given to others.
 #[test]
 fn a_caller_that_is_denied_video_still_holds_room_for_its_audio() {

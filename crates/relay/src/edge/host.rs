@@ -260,6 +260,11 @@ impl Host {
             let header = Header { spare: true, vouched, ..Header::new(kind, to, path) };
             cx.switch.forward(cx.now, Frame { header, born, body, via });
         }
+        if let Some(path) = course.hedge(cx.switch.planner()).filter(|_| !header.is_dispensable()) {
+            // Gateways must try the broken link itself. They could only send it round the late way again.
+            let header = Header { path, backup: None, spare: true, detours: Header::MAX_DETOURS, ..header };
+            cx.switch.forward(cx.now, Frame { header, born, body, via });
+        }
     }
 
     /// Whether a media frame must go as a spare one, or nothing if it is too far beyond the leg's class to carry.

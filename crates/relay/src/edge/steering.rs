@@ -3,7 +3,7 @@
 //! It leaves a bad primary at once, for the backup whose room it holds already, and asks for a new
 //! backup afterwards. Every other move waits for a grant, and waits longer each time the leg was displaced.
 
-use routing::{Resource, Trip};
+use routing::{Planner, Resource, Trip};
 use serde::{Deserialize, Serialize};
 use wire::{Class, Instant, Path, Route, SiteId, Span};
 
@@ -68,6 +68,14 @@ impl Course {
     /// Whether it is where a failure drove it. The sites there may have only lent it their spare relays.
     pub fn is_displaced(&self) -> bool {
         self.home.is_some()
+    }
+
+    /// The broken path that is still worth a copy, since this one is late. It may only have grown slow, or be cut
+    /// the other way; and if it mends, it is heard a round trip before the news of that.
+    pub fn hedge(&self, planner: Planner) -> Option<Path> {
+        let ends = |path: &Path| (path.sites().first().copied(), path.sites().last().copied());
+        let home = self.home.filter(|&home| self.is_late && home != self.route.primary)?;
+        (ends(&home) == ends(&self.route.primary) && planner.is_broken(&home)).then_some(home)
     }
 
     fn suits(&self, trip: Trip) -> bool {
@@ -182,6 +190,7 @@ impl Host {
         let is_lost = planner.is_broken(&primary) || planner.is_needlessly_late(trip, &primary);
         let backup_is_better = leaving.zip(backup).is_some_and(|(leaving, backup)| match staying {
             _ if is_lost && planner.is_usable(trip, &backup) => true,
+            Some(_) if planner.is_needlessly_late(trip, &backup) => false,
             Some(staying) => {
                 let bearable = if planner.is_usable(trip, &primary) { MUCH_WORSE } else { WORSENED };
                 staying > course.costs.0 + bearable && leaving + CLEARLY_BETTER < staying
@@ -205,8 +214,7 @@ impl Host {
             let has_no_room = self.is_lodging_denied() || (!course.is_reserved && self.is_full(cx, &primary));
             let is_video_shed = self.pass.class == Class::Video
                 && (has_no_room
-                    || planner.sheds_video(&primary, trip.call)
-                    || planner.is_too_long_for_video(trip, &primary));
+                    || planner.sheds_video(&primary, trip.call));
             self.set_course(cx, Some(Course { route, is_video_shed, ..course }));
         }
     }
