@@ -16,6 +16,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Telling congestion from loss](telling-congestion-from-loss.md)
 - [Clocks behind a queue](clocks-behind-a-queue.md)
 - [Dating from end to end](dating-from-end-to-end.md)
+- [Paths that are only just in time](paths-that-are-only-just-in-time.md)
 
 **Room**
 - [One steward for each site](one-steward-for-each-site.md)
@@ -26,6 +27,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [How much is admitted](how-much-is-admitted.md)
 - [Relays with room for only a few calls](small-relays.md)
 - [Room for callers away from home](room-for-callers-away-from-home.md)
+- [Refuges that are too far](refuges-that-are-too-far.md)
 
 **Call control**
 - [Control messages: directly first, or always through the store?](direct-first-or-always-store.md)

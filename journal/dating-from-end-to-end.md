@@ -12,7 +12,7 @@ just when queues are full and paths are long, so no amount of doubt suited both.
 |---|---|
 | bound the error by a round trip | rigorous, but the bound is the whole way back. Not built |
 | halve the callers' own round trip | wrong for as long as the two directions take different paths. Not built |
-| carry each hop's doubt beside the age | tells the receiver how unsure to be, and makes it no surer. Not built |
+| carry each hop's doubt beside the age | seemed to make the receiver no surer. One bit of it was [built later](paths-that-are-only-just-in-time.md) |
 | keep the offset that the hops gave during a calm | chosen |
 
 **Measured** in the simulator, on worlds of three sites made to provoke it: a site goes dark, and comes back behind links that have fallen to 2 to 8 Mbit/s
@@ -30,6 +30,7 @@ and then grow slower, while calls come and go. `crates/sim/tests/found/back-behi
 Before its first calm a receiver adds a doubt of its own. That was 50 ms in all but the last row, which had 20 and delivered nothing late. **It is 50 again.** With 20, the receiver no longer
 covers a hop that hides half a queue, and its own tests passed only once they had been made easier. A late packet is a wrong answer, and silence is not. The price: a call that has had no calm
 is unheard on a path of over 346 ms, less what its hops doubt. Of twenty sweep seeds with such paths, five break recovery with 50 and four with 20.
+Hops have since learnt to [vouch for their ages](paths-that-are-only-just-in-time.md), which spares most young calls that doubt.
 
 **Wrong guesses.** That the hops' doubts could go. Every late packet above was in a call that *began* in the trouble, and so had no calm to remember.
 That a full queue always shows as loss: it drops by bytes, so audio slips through whole and at a steady delay, which looks like calm.

@@ -218,6 +218,27 @@ fn a_call_whose_way_round_is_late_goes_on_trying_the_broken_link() {
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 
+/// A transit site had no timely way round a cut, and its gateways found that out one after another, over 0.7 s.
+#[test]
+fn every_gateway_tries_a_doubted_link_at_once_when_there_is_no_way_round() {
+    let report = run(include_str!("found/news-of-a-cut-came-late.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// The callers of a dark site were at one that lost its only link to the other parties. They could have joined those.
+#[test]
+fn a_caller_away_from_home_changes_site_when_its_edge_is_cut_off() {
+    let report = run(include_str!("found/cut-off-at-the-refuge.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// A call that had fled a lossy relay was routed through it, and waited there for room on a better path.
+#[test]
+fn a_call_that_holds_no_room_leaves_a_lossy_path_without_asking() {
+    let report = run(include_str!("found/through-the-lossy-relay.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
 /// Callers away from home who were denied room for video held none for their audio, and it was given to others.
 #[test]
 fn a_caller_that_is_denied_video_still_holds_room_for_its_audio() {

@@ -41,7 +41,7 @@ impl Host {
         };
         let trip = Trip { from: home, access, ..self.trip(cx, to) };
         let mut others: Vec<_> = cx.switch.directory.edge_sites(home).skip(1).collect();
-        others.retain(|&site| cx.switch.signal_paths().cost_to(site).is_some());
+        others.retain(|&site| site == to || cx.switch.signal_paths().cost_to(site).is_some());
         for site in chosen {
             let Some(refuge) = cx.switch.planner().refuge(trip, site, others.iter().copied()) else {
                 continue;

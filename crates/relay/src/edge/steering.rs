@@ -150,8 +150,9 @@ impl Host {
             course.is_audio_doubled = doubles_audio(cx, &course.route);
             course.is_refuge_narrow = self.pass.class == Class::Video && self.is_refuge_narrow(cx);
             let trip = self.contact.peer.map(|peer| self.trip(cx, peer.location.edge.site));
-            course.is_late =
-                trip.is_some_and(|trip| cx.switch.planner().is_late(trip, &course.route.primary));
+let (planner, primary) = (cx.switch.planner(), &course.route.primary);
+            // A caller that is away from home may be able to get round a broken path by changing site.
+            course.is_late = (self.pass.is_away(cx) && planner.is_broken(primary)) ||                 trip.is_some_and(|trip| planner.is_late(trip, primary));
         }
         let before = std::mem::replace(&mut self.course, course);
         self.claim(cx);
@@ -187,7 +188,9 @@ impl Host {
         let cost = |path: &Path| planner.cost_of_staying(path, trip.call);
         let (staying, leaving) = (cost(&primary), backup.as_ref().and_then(cost));
         // A path that delivers nothing in time is as bad as a broken one, and an ask would cost a second more.
-        let is_lost = planner.is_broken(&primary) || planner.is_needlessly_late(trip, &primary);
+        let is_lost = planner.is_broken(&primary)
+            || planner.is_needlessly_late(trip, &primary)
+            || (!course.is_reserved && staying.is_some_and(|staying| is_outdone(planner, trip, course, staying)));
         let backup_is_better = leaving.zip(backup).is_some_and(|(leaving, backup)| match staying {
             _ if is_lost && planner.is_usable(trip, &backup) => true,
             Some(_) if planner.is_needlessly_late(trip, &backup) => false,
@@ -206,8 +209,9 @@ impl Host {
         } else if !course.suits(trip) || is_lost {
             // With no path at all, one that ends in the right place still lets gateways try detours.
             let direct = || Path::new([trip.from, trip.to]).filter(|_| !course.suits(trip));
-            if let Some(path) = planner.any_path(trip).or_else(direct) {
-                self.displace(cx, Course { is_reserved: false, ..course }, path);
+            match planner.any_path(trip).or_else(direct) {
+                Some(path) => self.displace(cx, Course { is_reserved: false, ..course }, path),
+                None => self.set_course(cx, Some(course)),
             }
         } else {
             let route = Route { primary, backup: backup.filter(|backup| !planner.is_broken(backup)) };
@@ -326,6 +330,13 @@ impl Host {
         path.and_then(|path| cx.switch.planner().cost_of_staying(&path, self.pass.leg.call))
             .unwrap_or_default()
     }
+}
+
+/// Whether a primary that now costs `staying` has got much worse, and another is much better. A leg that holds no room
+/// has none to lose by moving.
+fn is_outdone(planner: Planner, trip: Trip, course: Course, staying: Span) -> bool {
+    let best = || planner.cost_of_moving(&planner.any_path(trip)?);
+    staying > course.costs.0 + MUCH_WORSE && best().is_some_and(|best| best + MUCH_WORSE < staying)
 }
 
 fn doubles_audio(cx: &Context, route: &Route) -> bool {

@@ -11,6 +11,7 @@ use super::pacing::COMFORT;
 use super::{Frame, Switch};
 use crate::Notice;
 use crate::observe::health_name;
+use crate::signal::{Local, Signal};
 
 /// A replay is spread over this many turns, a millisecond apart: quick enough to be heard in time,
 /// and slow enough not to flood the sibling that has just taken on the live traffic too.
@@ -57,6 +58,9 @@ impl Switch {
             link.doubt(now, relay, &mut self.neighbours);
         }
         self.reconsider(now, relay);
+        if health == Health::Silent {
+            self.hurry_verdict(now, relay.site);
+        }
         if health >= Health::Silent {
             self.reclaim(now, relay, None);
         } else if let Some(link) = self.links.get(relay.site.index()) {
@@ -89,6 +93,18 @@ impl Switch {
         if self.policy.makes_detours() && self.has_way_round(far) {
             for relay in self.links[far.index()].far.ranked.clone() {
                 self.reclaim(now, relay, Some(far));
+            }
+        }
+    }
+
+    /// With no quick way round the link to `far`, only the ingress edges can mend its failure. They hear of that once
+    /// every gateway has tried it, so the others begin now, and not a round trip later when the steward asks.
+    fn hurry_verdict(&mut self, now: Instant, far: SiteId) {
+        let Some(link) = self.links.get(far.index()).filter(|link| link.is_served && !link.is_cut()) else { return };
+        let siblings = link.siblings().to_vec();
+        if !siblings.is_empty() && !self.has_way_round(far) {
+            for sibling in siblings {
+                self.tell_neighbour(now, sibling, Signal::Local(Local::Look(far)));
             }
         }
     }
