@@ -19,6 +19,11 @@ which is too long to wait: beyond 190 ms the call is presumed late until the edg
 filled both queues for 0.6 to 1 s, and the word to stop waited in those queues. Holding back always would cost a gap in roomy worlds. The home edge
 knows what its callers send and what the link carries, so it now says beforehand whether they would fit.
 
+**Fleeing into the fault.** A call that left a lossy relay could be routed straight through it, and stay while it waited for room on the direct link (228889).
+A path that loses 30% is now left like a broken one. And an edge that was overrun by a lossy mate's callers sent them back there, since its own
+idle trunk had yet to show the loss. Tickets now name the edge that wrote them, and nobody is sent to a mate that callers have just left:
+`crowded/levelled-onto-a-lossy-relay.toml` failed on 4 of 24 seeds before, and on none after.
+
 **Also found.** Seed 200331 left an acknowledged message undelivered. A draining relay's dismissal crossed a new caller's first `Attach`: the caller gave up,
 and the relay then admitted the other party, whose message was stored for nobody. Having the caller wait for an answer first made every such refusal
 slow. Instead an edge starts no call for a caller that it has sent away.

@@ -31,6 +31,9 @@ const USABLE: Span = Span::from_millis(290);
 /// Beyond this, one queue or one hop's doubt about its clock makes packets late.
 const TIMELY: Span = Span::from_millis(350);
 
+/// The sum of its links' losses at which a path is no use, whatever room it has. Link state tells at most 31% of one.
+const BEYOND_REPAIR: f32 = 0.3;
+
 /// A call that finds the best path full is not sent on a slower one than this. Links that are nearly full
 /// have queues, above all while a failure is being repaired, and those must fit under 300 ms too.
 const OVERFLOW_REACH: Span = Span::from_millis(255);
@@ -132,6 +135,14 @@ impl Planner<'_> {
             delay + QUICKER < self.table.delay(path) && delay + trip.access <= LIFETIME
         };
         self.is_late(trip, path) && self.any_path(trip).is_some_and(is_better)
+    }
+
+    /// Whether `path` loses more than repair can make up, and a much sounder one exists.
+    pub fn is_needlessly_lossy(&self, trip: Trip, path: &Path) -> bool {
+        let loss = |path: &Path| path.links().map(|(from, to)| self.table.said(from, to).loss()).sum::<f32>();
+        let is_sounder =
+            |best: Path| loss(&best) + BEYOND_REPAIR * 2.0 / 3.0 < loss(path) && !self.is_late(trip, &best);
+        loss(path) >= BEYOND_REPAIR && self.any_path(trip).is_some_and(is_sounder)
     }
 
     /// Whether some link of `path` is down.

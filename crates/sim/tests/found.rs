@@ -232,11 +232,15 @@ fn a_caller_away_from_home_changes_site_when_its_edge_is_cut_off() {
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 
-/// A call that had fled a lossy relay was routed through it, and waited there for room on a better path.
+/// A call that had fled a lossy relay was routed through it, and another held room there. Both waited for room elsewhere.
 #[test]
-fn a_call_that_holds_no_room_leaves_a_lossy_path_without_asking() {
-    let report = run(include_str!("found/through-the-lossy-relay.toml"));
-    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+fn a_path_that_loses_half_is_left_without_asking() {
+    for text in
+        [include_str!("found/through-the-lossy-relay.toml"), include_str!("found/room-on-a-lossy-path.toml")]
+    {
+        let report = run(text);
+        assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+    }
 }
 
 /// Callers away from home who were denied room for video held none for their audio, and it was given to others.

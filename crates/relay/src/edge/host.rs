@@ -108,7 +108,10 @@ impl Host {
             frames: 0,
             policed: 0,
         };
-        if let Some(Admission { course, .. }) = admission {
+        if let Some(Admission { course, edge, .. }) = admission {
+            if edge.site == cx.switch.me.site {
+                cx.desk.seats.note_arrival(cx.now, edge);
+            }
             cx.switch.counters.resumed += 1;
             host.stage = Stage::Admitted(course.route);
             if pass.offloaded.is_none() {
@@ -209,7 +212,7 @@ impl Host {
 
     pub fn ticket(&self, cx: &Context, course: Course) -> Ticket {
         let (leg, peer) = (self.pass.leg, self.contact.peer);
-        cx.desk.seal.close(&Admission { leg, course, peer, written: cx.unix_time() })
+        cx.desk.seal.close(&Admission { leg, edge: cx.switch.me, course, peer, written: cx.unix_time() })
     }
 
     /// Writes the path on a caller's parcel, and sends it on its way.

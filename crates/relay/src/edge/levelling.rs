@@ -5,6 +5,7 @@
 //! They lose nothing by it, for the old edge carries their media until they have gone.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use routing::Load;
 use wire::access::Down;
@@ -40,9 +41,20 @@ pub(super) struct Seats {
     taken: Rate,
     /// Of that, what is about to move.
     leaving: Rate,
+    /// When a caller last came here from each mate.
+    left: BTreeMap<RelayId, Instant>,
 }
 
 impl Seats {
+    /// Notes that a caller has come from `mate`. It may be losing packets, which an idle trunk is slow to show.
+    pub fn note_arrival(&mut self, now: Instant, mate: RelayId) {
+        self.left.insert(mate, now);
+    }
+
+    fn is_deserted(&self, now: Instant, mate: RelayId) -> bool {
+        self.left.get(&mate).is_some_and(|&at| now < at + STEADY)
+    }
+
     /// What will be left when those that were asked to move have done so.
     pub fn staying(&self) -> Rate {
         self.taken - self.leaving
@@ -164,7 +176,7 @@ impl Host {
         let theirs = |mate| neighbours.burdens.callers_of(cx.now, mate);
         let mates = known.into_iter().take(EDGES_AT_HOME).filter(|&mate| mate != cx.switch.me);
         mates
-            .filter(|&mate| is_ready(cx, mate))
+            .filter(|&mate| is_ready(cx, mate) && !cx.desk.seats.is_deserted(cx.now, mate))
             .filter(|&mate| theirs(mate) + more + tariff.each.scaled(LEVEL) < mine)
             .min_by_key(|&mate| (Some(mate) != self.location.standby, theirs(mate)))
     }

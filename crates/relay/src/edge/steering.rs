@@ -150,9 +150,10 @@ impl Host {
             course.is_audio_doubled = doubles_audio(cx, &course.route);
             course.is_refuge_narrow = self.pass.class == Class::Video && self.is_refuge_narrow(cx);
             let trip = self.contact.peer.map(|peer| self.trip(cx, peer.location.edge.site));
-let (planner, primary) = (cx.switch.planner(), &course.route.primary);
+            let (planner, primary) = (cx.switch.planner(), &course.route.primary);
             // A caller that is away from home may be able to get round a broken path by changing site.
-            course.is_late = (self.pass.is_away(cx) && planner.is_broken(primary)) ||                 trip.is_some_and(|trip| planner.is_late(trip, primary));
+            course.is_late = (self.pass.is_away(cx) && planner.is_broken(primary))
+                || trip.is_some_and(|trip| planner.is_late(trip, primary));
         }
         let before = std::mem::replace(&mut self.course, course);
         self.claim(cx);
@@ -187,10 +188,10 @@ let (planner, primary) = (cx.switch.planner(), &course.route.primary);
         let Route { primary, backup } = course.route;
         let cost = |path: &Path| planner.cost_of_staying(path, trip.call);
         let (staying, leaving) = (cost(&primary), backup.as_ref().and_then(cost));
-        // A path that delivers nothing in time is as bad as a broken one, and an ask would cost a second more.
+        // A path that delivers little in time is as bad as a broken one, and an ask would cost a second more.
         let is_lost = planner.is_broken(&primary)
             || planner.is_needlessly_late(trip, &primary)
-            || (!course.is_reserved && staying.is_some_and(|staying| is_outdone(planner, trip, course, staying)));
+            || planner.is_needlessly_lossy(trip, &primary);
         let backup_is_better = leaving.zip(backup).is_some_and(|(leaving, backup)| match staying {
             _ if is_lost && planner.is_usable(trip, &backup) => true,
             Some(_) if planner.is_needlessly_late(trip, &backup) => false,
@@ -216,9 +217,8 @@ let (planner, primary) = (cx.switch.planner(), &course.route.primary);
         } else {
             let route = Route { primary, backup: backup.filter(|backup| !planner.is_broken(backup)) };
             let has_no_room = self.is_lodging_denied() || (!course.is_reserved && self.is_full(cx, &primary));
-            let is_video_shed = self.pass.class == Class::Video
-                && (has_no_room
-                    || planner.sheds_video(&primary, trip.call));
+            let is_video_shed =
+                self.pass.class == Class::Video && (has_no_room || planner.sheds_video(&primary, trip.call));
             self.set_course(cx, Some(Course { route, is_video_shed, ..course }));
         }
     }
@@ -330,13 +330,6 @@ let (planner, primary) = (cx.switch.planner(), &course.route.primary);
         path.and_then(|path| cx.switch.planner().cost_of_staying(&path, self.pass.leg.call))
             .unwrap_or_default()
     }
-}
-
-/// Whether a primary that now costs `staying` has got much worse, and another is much better. A leg that holds no room
-/// has none to lose by moving.
-fn is_outdone(planner: Planner, trip: Trip, course: Course, staying: Span) -> bool {
-    let best = || planner.cost_of_moving(&planner.any_path(trip)?);
-    staying > course.costs.0 + MUCH_WORSE && best().is_some_and(|best| best + MUCH_WORSE < staying)
 }
 
 fn doubles_audio(cx: &Context, route: &Route) -> bool {

@@ -6,7 +6,7 @@
 use aws_lc_rs::hmac;
 use serde::{Deserialize, Serialize};
 use wire::access::Ticket;
-use wire::{Leg, Secret};
+use wire::{Leg, RelayId, Secret};
 
 use super::Hello;
 use super::steering::Course;
@@ -15,6 +15,8 @@ use super::steering::Course;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Admission {
     pub leg: Leg,
+    /// Who wrote it.
+    pub edge: RelayId,
     pub course: Course,
     pub peer: Option<Hello>,
     /// When, in seconds since 1970.

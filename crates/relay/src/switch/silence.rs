@@ -100,7 +100,9 @@ impl Switch {
     /// With no quick way round the link to `far`, only the ingress edges can mend its failure. They hear of that once
     /// every gateway has tried it, so the others begin now, and not a round trip later when the steward asks.
     fn hurry_verdict(&mut self, now: Instant, far: SiteId) {
-        let Some(link) = self.links.get(far.index()).filter(|link| link.is_served && !link.is_cut()) else { return };
+        let Some(link) = self.links.get(far.index()).filter(|link| link.is_served && !link.is_cut()) else {
+            return;
+        };
         let siblings = link.siblings().to_vec();
         if !siblings.is_empty() && !self.has_way_round(far) {
             for sibling in siblings {
