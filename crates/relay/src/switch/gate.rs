@@ -27,9 +27,9 @@ const MEMORY: Span = Span::from_millis(100);
 /// its own queue must show that, so that calls are moved.
 const LONGEST_WAIT: Span = Span::from_millis(150);
 
-/// Frames that a failure has brought are older, and would all go first. But once a frame that was admitted here has
-/// waited this long it lets none of them by: with a key frame of its own to send, it is then still heard in time.
-const COURTESY: Span = Span::from_millis(50);
+/// Frames that a failure has brought are older, and would all go first. But once a frame that was admitted here is
+/// this old it lets none of them by: with a key frame of its own to send, it is then still heard in time.
+const COURTESY: Span = Span::from_millis(60);
 
 /// No key frame keeps the line waiting for this long. More is being sent than fits, and repair is first to go.
 const SWAMPED: Span = Span::from_millis(200);
@@ -197,9 +197,7 @@ impl Gate {
         self.drain(now);
         self.next_turn = now + TURN;
         let has_room = self.level < self.depth() || self.missed > 0;
-        let has_waited = |line: &Line<Waiting>, long| line.first().is_some_and(|it| now - it.since >= long);
-        let goes_first =
-            self.admitted.first_place() <= self.guests.first_place() || has_waited(&self.admitted, COURTESY);
+        let goes_first = self.admitted.first_place() <= self.guests.first_place().max(now - COURTESY);
         let line = if goes_first { &mut self.admitted } else { &mut self.guests };
         let is_overdue = |next: &Waiting| !next.header.spare && now - next.since >= LONGEST_WAIT;
         let next = line.pop_if(|next| has_room || is_overdue(next))?;

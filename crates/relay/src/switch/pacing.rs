@@ -84,9 +84,10 @@ impl Switch {
         let link = &mut self.links[next.index()];
         if link.gate.is_short() {
             // A young trunk sends parity against loss that it has yet to see, and that is the first to go.
+            // Room is kept for that of a single file.
             for &far in &link.far.ranked {
-                if link.gate.is_swamped(now) || self.neighbours.quality(far).is_some_and(|it| it.loss == 0.0)
-                {
+                let is_guessing = self.neighbours.quality(far).is_some_and(|it| it.loss == 0.0);
+                if link.gate.is_swamped(now) || (is_guessing && !link.far.in_single_file) {
                     self.neighbours.endpoint.economise(now, Peer::Relay(far));
                 }
             }
