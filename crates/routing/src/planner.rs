@@ -402,6 +402,13 @@ mod tests {
     }
 
     #[test]
+    fn a_new_call_is_not_sent_so_far_round_that_it_begins_with_a_gap() {
+        let round = |millis| Table::of(4, &[(0, 1, 5), (0, 2, 60), (2, 1, millis), (0, 3, 110), (3, 1, 110)]);
+        assert_eq!(plan(&round(80), 1, &[(0, 1)]).unwrap().primary, path(&[0, 2, 1]));
+        assert_eq!(plan(&round(100), 1, &[(0, 1)]), Err(Reason::Capacity));
+    }
+
+    #[test]
     fn a_call_is_unprotected_only_where_the_world_has_no_second_path() {
         let lonely = Table::of(3, &[(0, 1, 30), (0, 2, 200), (2, 1, 200)]);
         assert_eq!(plan(&lonely, 1, &[]), Ok(Route { primary: path(&[0, 1]), backup: None }));

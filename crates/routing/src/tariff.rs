@@ -142,8 +142,9 @@ impl Tariff {
             total.primary.video.saturating_add(total.triggered().map(|load| load.video).max().unwrap_or(0));
         let bursts = match videos {
             2.. => self.burst_room,
-            // A lone stream waits behind no other's key frames, but its own must drain past the audio.
-            1 => (peak - self.video).min(self.burst_room / 2),
+            // A lone stream waits behind no other's key frames, but its own drain only as fast as the audio
+            // lets them. So audio counts four times, until as much is free as several streams would need.
+            1 => ((peak - self.video) * 3).min(self.burst_room),
             _ => Rate::ZERO,
         };
         peak + bursts <= self.capacity

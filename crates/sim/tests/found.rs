@@ -285,3 +285,45 @@ fn a_nearly_empty_fleet_refuses_nobody_just_after_congestion() {
         assert_eq!(report.get("calls.refused").unwrap(), 0, "{report}");
     }
 }
+
+/// Each of a narrow link's trunks sent parity of its own. It did not fit, so it was stopped, and loss went unrepaired.
+#[test]
+fn a_narrow_lossy_link_has_room_to_repair_what_it_admits() {
+    let report = run(include_str!("found/parity-on-nine-trunks.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}
+
+/// Frames on their way round a failure were older than those of the link's own calls, and so all went first.
+#[test]
+fn what_a_failure_brings_to_a_link_does_not_hold_up_its_own_calls() {
+    let report = run(include_str!("found/waiting-behind-guests.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}
+
+/// One video call was most of a link's load, and the threshold took 2.5 s to creep up to its lot.
+#[test]
+fn a_congested_link_with_few_calls_sheds_those_that_matter() {
+    let report = run(include_str!("found/one-heavy-call.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}
+
+/// One stream's packets always came to the full queue just after another's.
+#[test]
+fn no_audio_stream_is_locked_out_of_the_only_link() {
+    let report = run(include_str!("found/locked-out-audio.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// Copies for callers with a standby at another site crossed the link home on the callers' own trunks, past the gate.
+#[test]
+fn a_standby_abroad_does_not_overfill_the_link_to_its_callers() {
+    let report = run(include_str!("found/copies-for-a-standby.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}
+
+/// A caller whose edge was at the other party's site crossed the link, but a fault there was not taken to hit it.
+#[test]
+fn a_fault_on_a_link_hits_those_who_cross_it_to_reach_their_edge() {
+    let report = run(include_str!("found/both-at-one-site.toml"));
+    assert_eq!(report.get("faults.1.calls_hit").unwrap(), 10, "{report}");
+}

@@ -109,7 +109,7 @@ impl Guest {
             last_frame: cx.now,
             frames: 0,
             is_thinned: false,
-            repeats: None,
+            away: self.pass.is_away(cx).then(|| (self.pass.homes[0], Box::default())),
             is_surplus: false,
             lag: Lag::default(),
         };

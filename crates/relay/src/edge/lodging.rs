@@ -150,7 +150,6 @@ impl Host {
         }
         if let Some(port) = cx.switch.ports.get_mut(&leg) {
             port.is_thinned = tenure == Tenure::Denied;
-            port.repeats.get_or_insert_default();
         }
     }
 }

@@ -232,12 +232,17 @@ impl Switch {
             return false;
         };
         (port.last_frame, port.frames) = (now, port.frames + 1);
-        if header.kind.is_media() && port.repeats.as_mut().is_some_and(|repeats| repeats.note(body)) {
-            return true;
-        }
-        if port.is_thinned && header.is_dispensable() {
-            self.counters.shed += 1;
-            return true;
+        if let Some((home, repeats)) = port.away.as_mut().filter(|_| header.kind.is_media()) {
+            let mut link = self.links.get_mut(home.index()).filter(|link| link.is_served);
+            let is_crowded = header.is_displaced() && link.as_mut().is_some_and(|it| it.gate.is_crowded(now));
+            if header.is_dispensable() && (port.is_thinned || is_crowded) {
+                self.counters.shed += 1;
+                return true;
+            }
+            if repeats.note(body) {
+                return true;
+            }
+            link.into_iter().for_each(|link| link.gate.note_bypass(now, body));
         }
         header.borrowed |= port.is_surplus | (header.kind == Kind::Video && port.lag.is_behind(now, born));
         let due = if header.kind.is_media() { born + LIFETIME } else { now + SIGNAL_PATIENCE };

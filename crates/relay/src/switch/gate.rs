@@ -31,6 +31,9 @@ const LONGEST_WAIT: Span = Span::from_millis(150);
 /// this old it lets none of them by: with a key frame of its own to send, it is then still heard in time.
 const COURTESY: Span = Span::from_millis(60);
 
+/// Frames that can't be kept waiting go straight into the link's queue. What a failure adds may half fill it.
+const CROWDED: Span = Span::from_millis(50);
+
 /// No key frame keeps the line waiting for this long. More is being sent than fits, and repair is first to go.
 const SWAMPED: Span = Span::from_millis(200);
 
@@ -167,6 +170,18 @@ impl Gate {
             cost(body),
         );
         false
+    }
+
+    /// A frame crosses the link on a caller's own trunk, and can't be kept waiting. Others wait for it instead.
+    pub fn note_bypass(&mut self, now: Instant, body: &[u8]) {
+        self.drain(now);
+        self.level += cost(body);
+    }
+
+    /// Whether one more such frame should go only if it was admitted.
+    pub fn is_crowded(&mut self, now: Instant) -> bool {
+        self.drain(now);
+        !self.is_blind && self.wait() >= CROWDED
     }
 
     pub fn is_audit_due(&self, now: Instant) -> bool {

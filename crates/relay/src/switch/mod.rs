@@ -70,8 +70,8 @@ pub(crate) struct Port {
     pub frames: u64,
     /// The way to it has room for only a trickle of video.
     pub is_thinned: bool,
-    /// Kept while the way to it crosses a link.
-    pub repeats: Option<Box<repeats::Repeats>>,
+    /// While the way to it crosses a link: its own site, and what it has been sent.
+    pub away: Option<(SiteId, Box<repeats::Repeats>)>,
     /// This relay has no room for it, so its video counts as borrowed.
     pub is_surplus: bool,
     pub lag: Lag,

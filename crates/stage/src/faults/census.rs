@@ -55,8 +55,11 @@ impl Census {
         // A caller whose edge is at another site crosses a link to get there, which no relay reports.
         for (id, call) in workload.by_id() {
             let Some(edges) = edges.get(&id) else { continue };
+            let is_foreign = |edge: &SiteId| !call.homes.contains(edge);
+            // If no edge is at a third site, both callers are at the other one's.
+            let are_together = !edges.iter().any(is_foreign);
             for home in call.homes.into_iter().filter(|home| !edges.contains(home)) {
-                for &away in edges.iter().filter(|edge| !call.homes.contains(edge)) {
+                for &away in edges.iter().filter(|edge| are_together || is_foreign(edge)) {
                     links.entry([home, away]).or_default().push(id);
                     links.entry([away, home]).or_default().push(id);
                 }
