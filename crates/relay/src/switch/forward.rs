@@ -234,8 +234,9 @@ impl Switch {
         (port.last_frame, port.frames) = (now, port.frames + 1);
         if let Some((home, repeats)) = port.away.as_mut().filter(|_| header.kind.is_media()) {
             let mut link = self.links.get_mut(home.index()).filter(|link| link.is_served);
-            let is_crowded = header.is_displaced() && link.as_mut().is_some_and(|it| it.gate.is_crowded(now));
-            if header.is_dispensable() && (port.is_thinned || is_crowded) {
+            let is_crowded =
+                header.is_displaced() && link.as_mut().is_some_and(|it| it.gate.is_crowded(now, &header));
+            if (header.is_dispensable() && port.is_thinned) || (is_crowded && !header.vital) {
                 self.counters.shed += 1;
                 return true;
             }

@@ -31,8 +31,12 @@ const LONGEST_WAIT: Span = Span::from_millis(150);
 /// this old it lets none of them by: with a key frame of its own to send, it is then still heard in time.
 const COURTESY: Span = Span::from_millis(60);
 
-/// Frames that can't be kept waiting go straight into the link's queue. What a failure adds may half fill it.
-const CROWDED: Span = Span::from_millis(50);
+/// Frames that can't be kept waiting go straight into the link's queue. What a failure adds may fill it this far:
+/// video, and audio.
+const CROWDED: [Span; 2] = [Span::from_millis(40), Span::from_millis(70)];
+
+/// On a caller's trunk, a frame has a datagram to itself.
+const DATAGRAM: u64 = 60;
 
 /// No key frame keeps the line waiting for this long. More is being sent than fits, and repair is first to go.
 const SWAMPED: Span = Span::from_millis(200);
@@ -175,13 +179,13 @@ impl Gate {
     /// A frame crosses the link on a caller's own trunk, and can't be kept waiting. Others wait for it instead.
     pub fn note_bypass(&mut self, now: Instant, body: &[u8]) {
         self.drain(now);
-        self.level += cost(body);
+        self.level += cost(body) + DATAGRAM;
     }
 
     /// Whether one more such frame should go only if it was admitted.
-    pub fn is_crowded(&mut self, now: Instant) -> bool {
+    pub fn is_crowded(&mut self, now: Instant, header: &Header) -> bool {
         self.drain(now);
-        !self.is_blind && self.wait() >= CROWDED
+        !self.is_blind && self.wait() >= if header.is_dispensable() { CROWDED[0] } else { CROWDED[1] }
     }
 
     pub fn is_audit_due(&self, now: Instant) -> bool {

@@ -20,6 +20,8 @@ const MOST_PADDING: usize = 40;
 /// would otherwise take half of the relay's time, to save a twentieth of the bytes.
 const LONG_BATCH: usize = 4;
 const MOST_PADDING_IF_LONG: usize = 200;
+/// However long a caller's queue, it may probe as often as a silent trunk does.
+const MOST_SPACING: Span = Span::from_millis(50);
 /// How often resends that wait for the budget are looked at again.
 const BUDGET_RETRY: Span = Span::from_millis(5);
 
@@ -92,7 +94,12 @@ impl Session {
             return self.heard;
         }
         let wanted = self.watch.probe_at(self.side, self.loss.is_in_doubt() || self.rtt.is_in_doubt());
-        wanted.max(self.thrift.unhurried_until.min(self.watch.probed_at + thrift::PROBE_SPACING))
+        // Behind a queue that is growing every answer is overdue, and callers' probes would be most of what fills it.
+        let spacing =
+            if self.side == Side::Caller { (self.rtt.swelling() / 2).min(MOST_SPACING) } else { Span::ZERO };
+        wanted
+            .max(self.watch.probed_at + spacing)
+            .max(self.thrift.unhurried_until.min(self.watch.probed_at + thrift::PROBE_SPACING))
     }
 
     /// How long an answer may take before its bundle is taken for lost.
