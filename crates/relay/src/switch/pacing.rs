@@ -1,6 +1,6 @@
 //! Frames go onto a link through its [gate](super::gate), at the pace of this gateway's [share](super::shares).
 
-use trunk::Peer;
+use trunk::{Health, Peer};
 use wire::{Instant, Rate, RelayId, SiteId, Span};
 
 use super::link::Trust;
@@ -113,6 +113,10 @@ impl Switch {
         }
         let far = link.far_gateway(&mut frame, self.policy.braid);
         let due = if repair { frame.due(now, &self.table, 1) } else { now };
+        // The trickle may be all that is left of a stream, and five losses in a row would be a second's gap.
+        if frame.header.vital && !link.is_overflowing(now) && self.neighbours.health(far) == Health::Lossy {
+            self.pass(now, far, frame, now);
+        }
         self.pass(now, far, frame, due)
     }
 }
