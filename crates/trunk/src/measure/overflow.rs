@@ -72,12 +72,11 @@ impl Overflow {
         }
         self.first = None;
         let (lost, sent) = (passage.lost_since(&first), passage.number.wrapping_sub(first.number) as f32);
-        let ground = match () {
-            () if lost < FEWEST_LOST.max(sent * LEAST_LOSS) => return None,
-            () if has_steps && self.is_paced() => Ground::Paced,
-            () if may_be_full => Ground::Longer,
-            () => return None,
-        };
+        if lost < FEWEST_LOST.max(sent * LEAST_LOSS) {
+            return None;
+        }
+        let ground =
+            if has_steps && self.is_paced() { Ground::Paced } else { may_be_full.then_some(Ground::Longer)? };
         Some(Verdict { ground, delivered: 1.0 - lost / sent, least_delay: self.least_delay })
     }
 
