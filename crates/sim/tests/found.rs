@@ -276,6 +276,14 @@ fn an_ask_that_was_overtaken_does_not_undo_the_grant_that_followed_it() {
     assert_eq!(meshline_sim::sweep::trial(&scenario, Policy::default()).failures, [""; 0]);
 }
 
+/// A brief queue was taken for congestion, and the calls that left took more room than their backups had.
+#[test]
+fn calls_that_begin_together_are_not_taken_for_congestion() {
+    let text = include_str!("found/calls-begin-together.toml");
+    let scenario = Scenario::parse(text, Path::new("found"), Atlas::built_in()).unwrap();
+    assert_eq!(meshline_sim::sweep::trial(&scenario, Policy::default()).failures, [""; 0]);
+}
+
 /// One way round was cut, and the other still shed calls although its congestion was over. The direct link was idle.
 #[test]
 fn a_nearly_empty_fleet_refuses_nobody_just_after_congestion() {

@@ -18,6 +18,10 @@ const FEWEST_SAMPLES: u32 = 2;
 /// fall of a sixth of its range, so it can never reach eight.
 const LEAST_CLIMB: i64 = 9_000;
 const FALLS_PER_CLIMB: i64 = 8;
+/// In the shortest stretches a ramp counts only if less than this share gets through. Calls that begin together
+/// make a gentler one, and if that goes on, longer stretches find it well before the queue is full.
+const STEEP: f32 = 0.6;
+
 /// A shorter queue, in µs, harms nobody; under half of it, congestion is over.
 const LEAST_QUEUE: i64 = 20_000;
 /// The least delays of long stretches lag behind the queue, so their rise need not be as much.
@@ -141,6 +145,10 @@ impl Series {
             && rises[POINTS - 2] <= climb * 3 / 2
     }
 
+    fn is_steep(&self, loss: f32) -> bool {
+        self.points[POINTS - 1].delivered_since(&self.points[0], loss) < STEEP
+    }
+
     /// Whether the delay has ended up no higher than it began.
     fn is_level(&self) -> bool {
         self.filled == POINTS && self.points[POINTS - 1].delay() - self.points[0].delay() < LEAST_CLIMB / 3
@@ -206,7 +214,8 @@ impl Congestion {
         for (series, stretch) in self.series.iter_mut().zip(STRETCHES) {
             ended = series.add(passage, stretch, calm) && calm;
             let queue = series.points[POINTS - 1].delay().min(passage.delay()) - empty;
-            if ended && queue >= LEAST_QUEUE && series.is_ramp(jitter) && !series.is_burst(rate) {
+            let is_ramp = ended && queue >= LEAST_QUEUE && series.is_ramp(jitter) && !series.is_burst(rate);
+            if is_ramp && (stretch > STRETCHES[0] || series.is_steep(loss)) {
                 ramp = ramp.or(Some(series.delivered(rate, loss)));
             }
         }

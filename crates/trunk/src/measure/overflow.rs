@@ -75,8 +75,11 @@ impl Overflow {
         if lost < FEWEST_LOST.max(sent * LEAST_LOSS) {
             return None;
         }
-        let ground =
-            if has_steps && self.is_paced() { Ground::Paced } else { may_be_full.then_some(Ground::Longer)? };
+        let ground = if has_steps && self.is_paced() {
+            Ground::Paced
+        } else {
+            may_be_full.then_some(Ground::Longer)?
+        };
         Some(Verdict { ground, delivered: 1.0 - lost / sent, least_delay: self.least_delay })
     }
 
