@@ -61,6 +61,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Emulating the network outside the relays](emulating-the-network.md)
 - [Simulating on many cores, with the same result on any number](simulating-on-many-cores.md)
 - [What the sweep found](what-the-sweep-found.md)
+- [Two findings in the ledgers, and a refusal](two-findings-in-the-ledgers.md)
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
 - [What only the full size showed](what-the-planet-found.md)
 - [Load from hosts that do not confer](load-from-hosts-that-do-not-confer.md)

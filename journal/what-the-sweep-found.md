@@ -87,7 +87,7 @@ meshline sim sweep --first 100000 --seeds 10000    # 7 minutes on 28 threads
 | `30d2e60` | 10,000 | 85 | 0.85% |
 
 **The aim is none, and it is not met.** Of the 85, 27 broke recovery and 60 admission (two broke both). None broke at-most-once,
-control or the ledgers, though the ledgers broke twice at `d845489` (41652 and 43106). 57 have thin links, 5 small relays, and 23 are
+control or the ledgers, though the ledgers broke twice at `d845489` ([41652 and 43106](two-findings-in-the-ledgers.md)). 57 have thin links, 5 small relays, and 23 are
 roomy. The longest gap was 8.3 s. The 85 have not been diagnosed. Those that we read in the sweeps before were of five kinds:
 
 - The only path left takes 346 to 400 ms, and the doubt that keeps the second promise makes its packets late.

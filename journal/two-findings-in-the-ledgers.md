@@ -1,0 +1,43 @@
+# Two findings in the ledgers, and a refusal
+
+The sweep's audit found a ledger over its capacity, before any fault, in two seeds at `d845489`. The causes had nothing in common.
+
+## 41652: room was sold twice
+
+A call asked for one route, gave that up, and asked for another. A lossy hop delivered the second ask first. The first then
+replaced its grant, and the steward gave the room to another call. Since `8425621` a steward ignores an ask that a later one has overtaken.
+
+## 43106: a false alarm
+
+Here the books were right. 39 calls began at once on a link of 4.2 Mbit/s, and its queue grew from 8 to 24 ms within 34 ms.
+That was reported as congestion, and the calls that left took room which backups share. With the faults taken out, the same
+world shed calls on a quarter of its seeds.
+
+A ramp over the shortest stretches now counts only if it is steep. The price of ignoring too much is a late answer to real
+congestion, so each limit was also tried on a link that halves (`thinned-after-the-rest-left.toml`). On working copies of `40edf5e`:
+
+| a brief ramp counts if less than this gets through | seeds of 200 that shed with no fault | usable when a link halves, 30 seeds | sweep seeds of 1,200 that fail |
+|---|---|---|---|
+| any share | 54 | 85.3% | 5 |
+| **0.6** | 30 | 84.3% | 4 |
+| 0.5 | 16 | 78.9% | 4 |
+
+So such alarms are fewer, and not gone: the audit can find this again. One costs some calls a move, and until they are
+back, the ledger that they moved to may lack room for a real failure's backups.
+
+**A wrong guess.** That the gates let too much into a thin link: 4,000 bytes each. With one datagram each the seed passed, but only
+until other changes shifted its timing, and 51 seeds of 200 still shed.
+
+## Refused in an empty fleet
+
+`outside/endure.py` saw 7 calls of 3,864 refused for `capacity` just after congestion and a cut. A call is refused if a second
+path exists and has no room for its backup. One way round was cut; the other went on shedding, as a link does for seconds after its trouble.
+
+| option | trouble |
+|---|---|
+| make the call wait | a link may shed for 40 s |
+| take every link that sheds for down | a full fleet would admit calls with no backup |
+| **take it for down if it carries under a tenth of its capacity** | such a call has no backup until the link recovers |
+
+Only the last was built (`8425621`). In `refused-after-congestion.toml`, 6 seeds of 16 had 25 refusals between them, and now none has any.
+A call whose *only* path is shedding is still refused.
