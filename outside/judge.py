@@ -159,18 +159,11 @@ def judge_recovery(call, stalls, verdicts):
 
 
 def judge_control(sender, receiver, verdicts):
-    taken, disorder, resumed = 0, [], None
-    for event in receiver.saw("control", "resumed"):
-        if event["event"] == "resumed":
-            resumed = event["received"]
-        elif event["seq"] == taken and resumed == taken - 1 and event["body"] == sender.said[taken - 1]:
-            # The one repeat that docs/clients.md owns up to: killed between printing and recording.
-            verdicts.figures["messages printed again after a kill"].append(1)
-            resumed = None
-        else:
-            if event["seq"] != taken + 1 or [event["body"]] != sender.said[taken : taken + 1]:
-                disorder.append(f"{receiver.name} got {event['seq']} {event['body'][:30]!r} after {taken}")
-            taken, resumed = event["seq"], None
+    taken, disorder = 0, []
+    for event in receiver.saw("control"):
+        if event["seq"] != taken + 1 or [event["body"]] != sender.said[taken : taken + 1]:
+            disorder.append(f"{receiver.name} got {event['seq']} {event['body'][:30]!r} after {taken}")
+        taken = event["seq"]
     verdicts.hold("3 control is in order, unchanged and never repeated", disorder, taken)
     last_words = [e.get("message") or f"{e['reason']}, settled={e['settled']}" for e in receiver.saw("ended", "error")]
     lost = [f"{sender.name}: {sender.acked()} acknowledged, {taken} delivered; the receiver said {last_words}"]

@@ -68,13 +68,6 @@ impl<'a> Survivor<'a> {
         self.party = Self::start(self.credential);
         let resumed = self.party.events.recv().unwrap();
         self.sent = resumed["sent"].as_u64().unwrap();
-        // While its reader is behind, printing and remembering are two steps, so a crash may fall between them.
-        let last = self.printed.iter().rposition(|event| event["event"] == "control");
-        if let Some(last) =
-            last.filter(|&at| self.printed[at]["seq"] == resumed["received"].as_u64().unwrap() + 1)
-        {
-            self.printed.remove(last);
-        }
     }
 
     /// The number of each message, which its text repeats.
@@ -89,7 +82,7 @@ impl<'a> Survivor<'a> {
 }
 
 #[test]
-fn parties_that_are_killed_again_and_again_skip_nothing_and_repeat_only_what_they_were_printing() {
+fn parties_that_are_killed_again_and_again_skip_nothing_and_repeat_nothing() {
     let (_turn, lab) = (take_turn(), Lab::start(&[]));
     let credentials = lab.credentials("london", "new-york");
     let mut parties = credentials.each_ref().map(|credential| Survivor::new(credential));
