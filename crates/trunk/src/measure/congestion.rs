@@ -26,8 +26,16 @@ const STEEP: f32 = 0.6;
 const LEAST_QUEUE: i64 = 20_000;
 /// The least delays of long stretches lag behind the queue, so their rise need not be as much.
 const LEAST_CREEP: i64 = 16_000;
+/// No one stretch counts for more than this, so a creep takes three.
+const LONGEST_RISE: i64 = LEAST_QUEUE / 3;
+/// One that is still rising is reported at this: midway between what a gate lets into a link and a harmful queue.
+const FORESEEN_CREEP: i64 = 15_000;
 /// A rise of this many µs in each longest stretch is forgiven: an overload of a thousandth.
 const DRIFT: i64 = 170;
+/// From some thirty video streams on, no key frame raises the least delay of even a short stretch. The rush after a
+/// stall does, and a machine that has had one within the second span is likely to have more.
+const CROWDED: Rate = Rate::from_kbps(50_000);
+const SETTLING: Span = Span::from_secs(2);
 /// After so long without a sample, in µs, the delays before and after can't be compared.
 const LONGEST_GAP: i64 = 300_000;
 /// Beyond a round trip, the time for the owner's remedy to reach this hop.
@@ -193,6 +201,7 @@ pub struct Congestion {
     standing: Option<Standing>,
     overflow: Overflow,
     guesses: u8,
+    stalled: Instant,
 }
 
 impl Congestion {
@@ -223,6 +232,9 @@ impl Congestion {
         if ended && ramp.is_none() {
             ramp = self.follow_creep(loss);
         }
+        if calm && ramp.is_none() && rate >= CROWDED && now >= self.stalled + SETTLING {
+            ramp = self.foresee_creep(loss);
+        }
         if ramp.is_some() {
             self.standing = Some(Standing { background: loss, reported: now, mark: None, is_guess: false });
         }
@@ -249,7 +261,7 @@ impl Congestion {
         let series = self.series.last().filter(|series| series.filled > 1)?;
         let (last, first) = (series.points[POINTS - 1], series.points[POINTS - series.filled]);
         let rise = last.delay() - series.points[POINTS - 2].delay();
-        let credible = if rise < LEAST_CREEP { rise.min(LEAST_QUEUE / 3) } else { 0 };
+        let credible = if rise < LEAST_CREEP { rise.min(LONGEST_RISE) } else { 0 };
         self.creep = (self.creep + credible - DRIFT).max(0);
         if self.creep >= LEAST_CREEP.max(FALLS_PER_CLIMB * self.falls.mean) {
             return Some(last.delivered_since(&first, loss).min(0.99));
@@ -258,6 +270,22 @@ impl Congestion {
             self.empty = Some(self.latest.delay().min(last.delay() - self.creep));
         }
         None
+    }
+
+    /// The longest stretches tell of a rise up to two of them late. So where short ones can be believed, the last
+    /// rise of a creep that is well under way is taken from those.
+    fn foresee_creep(&self, loss: f32) -> Option<f32> {
+        let [_, short, .., long] = &self.series;
+        let (latest, last) = (short.points[POINTS - 1], long.points[POINTS - 1]);
+        let rise = latest.delay().min(self.latest.delay()) - last.delay();
+        let is_under_way = self.creep > LONGEST_RISE && rise < LEAST_CREEP;
+        (is_under_way && self.creep + rise >= FORESEEN_CREEP.max(FALLS_PER_CLIMB * self.falls.mean))
+            .then(|| latest.delivered_since(&long.points[POINTS - long.filled], loss).min(0.99))
+    }
+
+    /// Notes that one of the two machines is behind, so that no sample can be taken.
+    pub fn note_stall(&mut self, now: Instant) {
+        self.stalled = now;
     }
 
     fn look_again(&mut self, now: Instant, rtt: Span) -> Option<f32> {

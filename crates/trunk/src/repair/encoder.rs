@@ -10,15 +10,17 @@ use wire::{Instant, Span};
 
 use super::{MAX_MEMBERS, MAX_ROWS, Need, coefficient};
 use crate::format::put_varint;
-use crate::session::Store;
+use crate::session::{Bundle, Store};
 
 /// How long bundles are gathered: three packets of a lone call. With the parity spread over a quarter
 /// as long again, a rebuilt packet is at most 53 ms late.
 const GATHER: Span = Span::from_millis(42);
 /// The same when loss comes in bursts. A block outlasts one of about half this length.
 const GATHER_IN_BURSTS: Span = Span::from_millis(140);
-/// The rows for a full block then: as many as keep all bytes within 1.9 times the payload.
-const ROWS_IN_BURSTS: usize = 18;
+/// A full block then, with as many rows as keep all bytes within 1.9 times the payload. Speech is a tenth of the
+/// bytes and all that most calls have, so it gets more.
+const IN_BURSTS: Shape = Shape { members: MAX_MEMBERS, rows: 17 };
+const SPEECH_IN_BURSTS: Shape = Shape { members: 21, rows: MAX_ROWS };
 /// A thin trunk loses too few datagrams in a row to know of bursts. So the rows of a block this small are
 /// always kept apart, by more than most bursts last, if there is time.
 const SMALL_BLOCK: usize = 4;
@@ -28,11 +30,19 @@ const SHORT: u16 = 640;
 /// Members are this close in number, so that each takes at most two bytes to name.
 const WIDEST: u64 = 8_000;
 
+#[derive(Clone, Copy)]
+struct Shape {
+    members: usize,
+    rows: usize,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Member {
     number: u64,
     bundle: u32,
     len: u16,
+    /// It is speech, or short. Parity is as long as a block's longest member, so these keep to themselves.
+    is_light: bool,
 }
 
 /// A parity datagram that is yet to be sent.
@@ -61,7 +71,7 @@ impl Encoder {
     pub const REACH: Span = Span::from_millis(240);
 
     /// Covers a bundle that has just been sent in the datagram with this `number`.
-    pub fn add(&mut self, now: Instant, number: u64, bundle: u32, len: u16, need: Need) {
+    pub fn add(&mut self, now: Instant, number: u64, index: u32, bundle: &Bundle, need: Need) {
         if self.gathered.is_empty() {
             let gather = if need.in_bursts { GATHER_IN_BURSTS } else { GATHER };
             (self.opened, self.closes, self.residual) = (now, now + gather, 1.0);
@@ -73,10 +83,16 @@ impl Encoder {
         self.closes = self.closes.min((now + slack).max(self.opened + GATHER / 4));
         self.useful_until = self.useful_until.min(now + need.slack);
         self.residual = self.residual.min(need.residual);
-        self.gathered.push(Member { number, bundle, len });
+        let is_light = if self.in_bursts { bundle.only_speech } else { bundle.len < SHORT };
+        self.gathered.push(Member { number, bundle: index, len: bundle.len, is_light });
         if number - self.gathered[0].number > WIDEST {
             self.closes = now;
         }
+    }
+
+    /// Whether bundles of speech alone get more parity than others, so that it pays to make such bundles.
+    pub fn favours_speech(&self, now: Instant) -> bool {
+        self.in_bursts && now < self.opened + Self::REACH
     }
 
     pub fn deadline(&self) -> Instant {
@@ -93,23 +109,24 @@ impl Encoder {
     }
 
     fn close(&mut self, now: Instant, loss: f32) {
-        self.gathered.sort_unstable_by_key(|member| (member.len / 128, wire::mix(member.number, 0)));
-        // Parity is as long as a block's longest member, so short bundles keep to themselves.
-        let short = self.gathered.partition_point(|member| member.len < SHORT);
+        self.gathered
+            .sort_unstable_by_key(|member| (!member.is_light, member.len / 128, wire::mix(member.number, 0)));
+        let light = self.gathered.partition_point(|member| member.is_light);
         let mut gathered = std::mem::take(&mut self.gathered);
-        let (short, long) = gathered.split_at_mut(short);
-        for members in [short, long].into_iter().filter(|members| !members.is_empty()) {
-            self.plan_rows(now, loss, &deal(members));
+        let (light, heavy) = gathered.split_at_mut(light);
+        for members in [light, heavy].into_iter().filter(|members| !members.is_empty()) {
+            let shape = if self.in_bursts && members[0].is_light { SPEECH_IN_BURSTS } else { IN_BURSTS };
+            self.plan_rows(now, loss, &deal(members, shape.members), shape);
         }
         self.rows.make_contiguous().sort_by_key(|row| row.at);
         gathered.clear();
         self.gathered = gathered;
     }
 
-    fn plan_rows(&mut self, now: Instant, loss: f32, blocks: &[Row]) {
+    fn plan_rows(&mut self, now: Instant, loss: f32, blocks: &[Row], shape: Shape) {
         let size = usize::from(blocks[0].count);
         let rows = if self.in_bursts {
-            rows_in_bursts(size, blocks.len())
+            rows_in_bursts(size, shape, blocks.len())
         } else {
             rows_for(size, loss, self.residual)
         } as u64;
@@ -125,10 +142,10 @@ impl Encoder {
     }
 }
 
-/// Deals bundles, which are in order of length, into blocks. Each length fills as many as it can, by turns
+/// Deals bundles, which are in order of length, into blocks of so many at `most`. Each length fills as many as it can, by turns
 /// in order of time, so that a burst costs each the same. Its leftovers join the next length.
-fn deal(mut members: &mut [Member]) -> Vec<Row> {
-    let size = members.len().div_ceil(members.len().div_ceil(MAX_MEMBERS));
+fn deal(mut members: &mut [Member], most: usize) -> Vec<Row> {
+    let size = members.len().div_ceil(members.len().div_ceil(most));
     let empty = Row { at: Instant(0), row: 0, count: 0, members: [Member::default(); MAX_MEMBERS] };
     let mut blocks = Vec::new();
     while let Some(first) = members.first() {
@@ -173,12 +190,9 @@ impl Row {
 }
 
 /// A trunk that fills only one block has a few video frames in it, which are lost whole. It needs more rows.
-fn rows_in_bursts(size: usize, blocks: usize) -> usize {
-    if blocks == 1 {
-        MAX_ROWS.min((size * 3).div_ceil(4))
-    } else {
-        (size * ROWS_IN_BURSTS).div_ceil(MAX_MEMBERS)
-    }
+fn rows_in_bursts(size: usize, shape: Shape, blocks: usize) -> usize {
+    let share = (size * shape.rows).div_ceil(shape.members);
+    if blocks == 1 { share.max((size * 3).div_ceil(4)).min(MAX_ROWS) } else { share }
 }
 
 /// The fewest rows that leave a member of a block of `size` lost with no more than `residual` chance.

@@ -82,7 +82,7 @@ impl Budget {
     const PERCENT: usize = 55;
     const PERCENT_CONGESTED: usize = 3;
     const PERCENT_RECOVERING: usize = 15;
-    /// More for a bundle that has parity against bursts, which alone takes 56.
+    /// More for a bundle that has parity against bursts, which alone takes 53, and 86 for speech.
     const PERCENT_IN_BURSTS: usize = 65;
     const RECOVERY: Span = Span::from_secs(1);
     /// Granted whatever is sent, so that a trunk with one call or none can repair too; less after congestion.

@@ -15,7 +15,7 @@ use receipts::Receipts;
 pub use receive::Rejected;
 pub use silence::{DOWN_AFTER, Stall, WIDEST_MARGIN};
 use silence::{Outlook, Watch};
-pub use store::{HORIZON, Store};
+pub use store::{Bundle, HORIZON, Store};
 use wire::prefetch::{Pass, Way};
 use wire::{Instant, Purpose, Span};
 
@@ -125,6 +125,8 @@ pub struct Session {
     sealer: Cipher,
     opener: Cipher,
     receipts: Receipts,
+    /// A datagram has come out of turn since the last answer, so other answers may have been lost.
+    has_missed: bool,
     flight: Flight,
     watch: Watch,
     clock: Clock,
@@ -170,6 +172,7 @@ impl Session {
             sealer: Cipher::new(keys.sending),
             opener: Cipher::new(keys.receiving),
             receipts: Receipts::new(side.capacity()),
+            has_missed: false,
             flight: Flight::default(),
             watch: Watch::new(now, margin, Span::from_secs(1)),
             clock: Clock::new(now),
@@ -201,7 +204,8 @@ impl Session {
                 congestion: None,
             })
         });
-        outflow.store.push(now, parcel)
+        let apart = outflow.encoder.as_ref().is_some_and(|encoder| encoder.favours_speech(now));
+        outflow.store.push(now, parcel, apart)
     }
 
     pub fn prefetch(&self, pass: Pass) {

@@ -66,7 +66,8 @@ impl Session {
 
         // The acknowledgement goes first, since it may be what sets the clock for these very parcels.
         let (ack, answered) = (Ack::read(&mut Reader(label.ack)).ok(), self.flight.unanswered().start);
-        let congested = ack.and_then(|ack| self.take_ack(now, &ack, stamp, number == newest + 1, shared));
+        self.has_missed |= number != newest + 1;
+        let congested = ack.and_then(|ack| self.take_ack(now, &ack, stamp, shared));
         if self.flight.unanswered().start > answered && (label.urgent || label.cargo != Cargo::Nothing) {
             self.watch.defer(now, self.side);
         }
@@ -141,15 +142,8 @@ impl Session {
         Ok(())
     }
 
-    /// Learns all that an acknowledgement tells. It is `in_turn` if no datagram before it is missing.
-    fn take_ack(
-        &mut self,
-        now: Instant,
-        ack: &Ack,
-        stamp: i64,
-        in_turn: bool,
-        shared: &Shared,
-    ) -> Option<f32> {
+    /// Learns all that an acknowledgement tells.
+    fn take_ack(&mut self, now: Instant, ack: &Ack, stamp: i64, shared: &Shared) -> Option<f32> {
         let unanswered = self.flight.unanswered();
         let newest = Some(widen(ack.newest, unanswered.end)).filter(|&newest| newest < unanswered.end)?;
         if let Some(outflow) = &mut self.outflow {
@@ -160,6 +154,7 @@ impl Session {
         let several_overdue =
             self.watch.has_several_overdue(now, &outlook(self.side, &self.flight, &self.rtt, &self.loss));
         let sent = self.flight.answer(newest)?;
+        let in_turn = !std::mem::take(&mut self.has_missed);
         self.flight.reordering = ack.reordering;
         (self.flight.totals.answered, self.flight.totals.arrived) = (newest as u16, ack.count);
         self.disowned.take_if(|number| *number <= newest);
@@ -203,7 +198,11 @@ impl Session {
         } else {
             self.flight.awaited = awaited;
         }
-        if is_machines { None } else { self.watch_queue(now, &sent, arrived, ack) }
+        if is_machines {
+            self.outflow.as_mut()?.congestion.as_mut()?.note_stall(now);
+            return None;
+        }
+        self.watch_queue(now, &sent, arrived, ack)
     }
 
     fn watch_queue(&mut self, now: Instant, sent: &Sent, arrived: i64, ack: &Ack) -> Option<f32> {

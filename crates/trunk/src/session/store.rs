@@ -12,6 +12,9 @@ use crate::{Parcel, Parcels};
 /// that the wire can express.
 pub const HORIZON: Span = Span::from_secs(2);
 
+/// A packet of audio with its headers is no longer than this, and few of video are as short.
+const LONGEST_SPEECH: usize = 256;
+
 /// The parcels of one datagram.
 pub struct Bundle {
     start: u64,
@@ -25,6 +28,7 @@ pub struct Bundle {
     /// Parity may read it until then.
     pub covered_until: Option<Instant>,
     pub only_link_state: bool,
+    pub only_speech: bool,
     /// It was acknowledged, or handed back.
     pub settled: bool,
 }
@@ -41,11 +45,15 @@ pub struct Store {
 }
 
 impl Store {
-    /// Adds a parcel, and says whether it began a new bundle.
-    pub fn push(&mut self, now: Instant, parcel: &Parcel) -> bool {
+    /// Adds a parcel, and says whether it began a new bundle. Speech may be kept `apart` from the rest.
+    pub fn push(&mut self, now: Instant, parcel: &Parcel, apart: bool) -> bool {
         let len = parcel.head.len() + parcel.body.len();
         let due = parcel.due.min(now + HORIZON);
-        let fits = |open: &Bundle| usize::from(open.len) + PARCEL_HEADER + len <= MAX_BUNDLE;
+        let is_speech = len <= LONGEST_SPEECH;
+        let fits = |open: &Bundle| {
+            usize::from(open.len) + PARCEL_HEADER + len <= MAX_BUNDLE
+                && (!apart || open.only_speech == is_speech)
+        };
         let begins = self.unsent == 0 || !self.bundles.back().is_some_and(fits);
         if begins {
             self.unsent += 1;
@@ -58,6 +66,7 @@ impl Store {
                 number: 0,
                 covered_until: None,
                 only_link_state: true,
+                only_speech: true,
                 settled: false,
             });
         }
@@ -66,6 +75,7 @@ impl Store {
         (open.first_due, open.last_due) =
             (open.first_due.min(due), open.last_due.max(due).min(open.begun + HORIZON));
         open.only_link_state &= parcel.link_state;
+        open.only_speech &= is_speech;
         for part in [&parcel_header(len, parcel.born.clamp(now - HORIZON, now)), parcel.head, parcel.body] {
             self.bytes.extend(part);
         }

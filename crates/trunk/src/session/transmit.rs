@@ -178,7 +178,7 @@ impl Session {
             && let Some(need) = Need::of(loss, bursts, bundle.first_due - arrival, round)
         {
             bundle.covered_until = Some(now + Encoder::REACH);
-            outflow.encoder.get_or_insert_default().add(now, number, index, bundle.len, need);
+            outflow.encoder.get_or_insert_default().add(now, number, index, bundle, need);
             in_bursts = need.in_bursts;
         }
         outflow.budget.earn(now, fresh, in_bursts);

@@ -117,6 +117,7 @@ fn a_busy_trunk_bundles_and_holds_nothing_over_a_millisecond() {
 
 #[test]
 fn parity_outlasts_most_bursts_where_a_resend_would_be_too_late() {
+    let (mut of_audio, mut of_all) = (0.0, 0.0);
     for seed in seeds() {
         let mut rig = Rig::relays(path(290), seed);
         rig.set_path(Conditions { loss: 0.05, burst: ms(15), ..path(290) });
@@ -126,5 +127,12 @@ fn parity_outlasts_most_bursts_where_a_resend_would_be_too_late() {
         let tally = rig.finish(since);
         let ratio = (rig.bytes() - before) as f64 / tally.payload as f64;
         assert!(tally.lost < 0.01 && tally.late < 0.01 && ratio < 1.9, "{tally:?} {ratio}");
+
+        let audio = rig.packets.iter().filter(|packet| packet.payload == 100);
+        of_audio +=
+            audio.clone().filter(|packet| packet.ages.is_none()).count() as f64 / audio.count() as f64;
+        of_all += tally.lost;
     }
+    // One long burst decides a seed, so they are taken together.
+    assert!(of_audio < of_all * 0.8, "speech fares no better than video: {of_audio} against {of_all}");
 }
