@@ -45,3 +45,34 @@ And a transit site's gateways found a cut one after another, which took 0.7 s; w
 **Wrong guess.** That video should be thinned on a path too long for its key frames, to spare the audio a queue. It saved no seed, and with
 jitter it leaves seven packets a second to try their luck where there had been 160.
 
+## What it did, and what is left
+
+The seeds are those of the sweep's worlds that can have such paths: three sites and a slow link, one relay a site over long or thin links, or a link that grows slower.
+They are a sixth of all seeds. Each range was fresh for its pair, and the figures include [the refuges](refuges-that-are-too-far.md).
+
+| seeds | commit | worlds | broke recovery | broke admission |
+|---|---|---|---|---|
+| 210000 to 221999 | `30d2e60` | 2,134 | 20 | 28 |
+| | and most of `57328dd`, with no other change | | 10 | 19 |
+| 250000 to 261999 | `40edf5e` | 2,078 | 10 | 12 |
+| | `c467f36`: the copy, the hurried verdict, lossy paths | | 9 | 14 |
+
+So the second batch mended its own seeds, and the rate does not show it. **The aim of none is not met.** Most of what is left are paths like these.
+The judge adds up links and access legs. A packet also crosses 0.2 ms inside a site, waits up to 1 ms for its bundle on each link, and takes its
+own time on the wire; and it must be under 399 ms, or 396 in a call's first seconds.
+
+| seed | the judge's path, ms | and also | verdict |
+|---|---|---|---|
+| 206069, 211260 | 349.9 + 50, 349.7 + 50 | jitter of 0 to 3 | over 399 before any of that: can't be met |
+| 109121, 228478 | 349.0 + 50 | no jitter; the quickest packet of 109121 took 399.2 | could be met only with a margin under 0.5 ms, and errors of 1 ms were seen |
+| 73164, 201784 | 380 + 20, a fraction under 400 | jitter of 0 to 1 on two links; 401.2 at best in 73164 | can't be met |
+| 220314 | 343.7 + 35 + 20 | jitter of 0 to 3 on two links | 0.3 ms is left for two links' bundles and jitter: can't be met |
+| 203927, 205091, 216352, 242199 | 396 to 397.2 | jitter of 0 to 3 on each link | some audio comes, and video at times does not for a second |
+| 102161, 251312, 259854 | 394 to 397 | calls under a second old, so the margin is 4 ms; the first two on links where a video packet takes 2 ms | missed |
+| 203445, 259839, 260165 | 392 to 398 | a degraded link, with jitter up to 20 or 15% lost | missed |
+| 237868 | 393 | relays of 14 Mbit/s, whose queues take the rest | missed |
+
+Five others are understood and not mended. Three are calls that were under 0.2 s old, or began during the failure, on new hops that doubt themselves: 241208 and 104194
+(away from home, paths of 376 and 386 ms), and 253937, where the first copy of each packet came by a standby whose clock had not settled, was found
+late, and made the second a duplicate. In 11870 a second relay fails and only the trickle is being sent, whose spacing stretches the gap to 1.06 s.
+In 219989 a site comes back at the very moment that its best link is cut.

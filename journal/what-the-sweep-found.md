@@ -88,7 +88,7 @@ meshline sim sweep --first 100000 --seeds 10000    # 7 minutes on 28 threads
 
 **The aim is none, and it is not met.** Of the 85, 27 broke recovery and 60 admission (two broke both). None broke at-most-once,
 control or the ledgers, though the ledgers broke twice at `d845489` ([41652 and 43106](two-findings-in-the-ledgers.md)). 57 have thin links, 5 small relays, and 23 are
-roomy. The longest gap was 8.3 s. The 85 have not been diagnosed. Those that we read in the sweeps before were of five kinds:
+roomy. The longest gap was 8.3 s. The 85 had not then been diagnosed. Those that we read in the sweeps before were of five kinds:
 
 - The only path left takes 346 to 400 ms, and the doubt that keeps the second promise makes its packets late.
 - A site's only relay is dark, and the nearest refuge is far away over a thin link.
@@ -96,7 +96,5 @@ roomy. The longest gap was 8.3 s. The 85 have not been diagnosed. Those that we 
 - A call is admitted between an unannounced fault and the news of it.
 - Video on a path of 230 to 290 ms, over a link of 4 to 12 Mbit/s, has no time to queue behind a key frame.
 
-Begin with the roomy seeds that broke recovery, where lack of room is no excuse: 100933 (a lossy relay, 5.9 s),
-108242 and 109638 (one-way cuts, 3.0 and 2.7 s), 105419 (2.3 s) and 100775 (a drain, 1.9 s).
-The first of those is a sixth kind, and a plain bug. Both parties are at one relay in Johannesburg, away from home, and when that relay
-loses packets one leg takes a path to Honolulu and keeps it for 5.6 s. In 109638 the only way round is by Minneapolis, and comes too late.
+The failures of recovery have since been diagnosed: see [paths that are only just in time](paths-that-are-only-just-in-time.md),
+which ends with what is left, and [refuges that are too far](refuges-that-are-too-far.md).
