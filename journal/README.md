@@ -22,6 +22,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [One steward for each site](one-steward-for-each-site.md)
 - [Moving without a stampede](moving-without-a-stampede.md)
 - [Pacing onto a link](pacing-onto-a-link.md)
+- [Single file on a narrow link](single-file-on-a-narrow-link.md)
 - [When the only link overflows](when-the-only-link-overflows.md)
 - [Admitted calls come first](admitted-calls-come-first.md)
 - [How much is admitted](how-much-is-admitted.md)

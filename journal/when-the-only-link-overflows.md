@@ -7,7 +7,7 @@ all video, even the trickle. And every stream is periodic, so the one that comes
 
 Neither can be mended while the queue is the network's. The gateway has to send less than gets through, and choose for itself.
 
-**What was built** (`relay/switch/link/triage.rs`). While a link is suspect, its gateway compares what its trunks sent in the last 90 ms with
+**What was built first** (`relay/switch/link/triage.rs`). While a link is suspect, its gateway compares what its trunks sent in the last 90 ms with
 what was acknowledged. If datagrams are being lost behind a long queue, and calls that were told to leave are still there, it cuts
 the excess: repair first, then whole video streams in the order of their lots, and then an evenly spaced share of everyone's audio.
 The edge always marks a trickle of each video stream as *vital*, so a gateway that holds nothing for the call can shed the rest at once.
@@ -24,7 +24,7 @@ The edge always marks a trickle of each video stream as *vital*, so a gateway th
 | take a bias against large packets as proof of a queue | 17770 |
 
 17770 is a path of 340 ms. A full queue makes everything on it late, and the gateway can't hear of that for 580 ms.
-At `30d2e60`, after other changes, 11709 (a gap of 1.5 s) and 15529 (1.3 s) are broken again. We have not found which change did it.
+At `30d2e60`, 11709 (a gap of 1.5 s) and 15529 (1.3 s) were broken again, which led to [the second design](#the-second-design).
 
 **Wrong guesses.**
 - *That a share of calls is a share of the load.* With two video calls among twenty, shedding 57% of the lots may shed no video at all.
@@ -41,3 +41,32 @@ were unusable already. A path that gains both delay and loss could be taken for 
 little after the gateway has begun to thin audio. It went on thinning those that stayed, although they now fitted. It now stops
 50 ms after the last call that should have left was seen. With 24 audio calls through a transit site whose link halves, the share of
 hit calls that stayed usable on eight seeds went from 46-100% (mean 73%) to 71-100% (mean 92%).
+
+## The second design
+
+Ten thousand seeds showed that streams were still locked out, mostly in the half second before a gateway has its proof. We printed every datagram.
+On a link of a few hundred kbit/s, half of each audio packet's cost was its own datagram and the acknowledgement that it drew. After a cut, resends
+took up to 585 kbit/s of a link of 580, because a bundle with one signal in it is resent for 900 ms. And halving the audio's share once a round trip took over a second to converge.
+
+- **Thrift** (`trunk/thrift.rs`). As soon as a round trip swells by 60 ms, the link's trunks bundle for 27 ms and probe less. That costs little if the alarm
+  is false. It is out of step with audio's 20 ms, so the streams share each datagram's fate. After a cut nothing at all is repaired, signals included.
+- **A ration** (`link/ration.rs`), in place of the time slots. The gateway counts its debt against the rate that was delivered, and a stream may send once it has been quiet
+  for as long as that debt. It needs no rule for when the others have left: the debt is then nothing. It keeps a time for each stream, but only while the link overflows.
+- **The threshold goes by bytes** (`link/lots.rs`) when calls are moved, too. In 108818 it took 2.5 s to creep up to the one video call.
+
+The figures are for the worlds of two sites with a `congest` fault, from 25,000 seeds (430 of them), with the ration in force.
+
+| bundling behind a queue | begins | seeds with a gap of 600, 750, 1,000 ms |
+|---|---|---|
+| 27 ms | when a gateway has seen the queue fill | 38, 20, 6 |
+| **27 ms** | **when the round trip swells** | **27, 13, 3** |
+| 13 ms | the same | 36, 19, 6 |
+| 7 ms | the same | 37, 18, 5 |
+
+Over all three changes, the share of hit calls that stayed usable went from 42% to 47% where there is no way round (266 worlds). With
+[single file](single-file-on-a-narrow-link.md), it went from 80% to 84% where there is one (274 worlds).
+
+**Wrong guesses, again.**
+- *That an empty queue is always the aim.* Callers' probes to a standby abroad pass no gateway, and can keep a tiny link full whatever it does. Audio cut to
+  three tries a second then had longer gaps than before. It always gets ten.
+- *That any trunk's swollen round trip shows a queue.* An idle one tells of it long after it has gone, and a link that then lost 23% at random was rationed to nothing.

@@ -13,6 +13,9 @@ use wire::{Bucket, Instant, Kind, Leg, Rate, Span};
 const LONGEST_QUIET: Span = Span::from_millis(100);
 const MOST_DEBT: Span = Span::from_millis(250);
 
+/// What those tries take. A lower rate would send no less, and only take longer to grow back.
+const LEAST_EACH: Rate = Rate::from_kbps(14);
+
 /// Whenever the rate is cut, the link's queue is full, and no large packet gets through until it has drained.
 const FULL_QUEUE: Span = Span::from_millis(100);
 
@@ -44,9 +47,9 @@ impl Ration {
 
     /// Holds what is sent to `rate`, at least `until` then.
     pub fn cut(&mut self, now: Instant, rate: Rate, until: Instant) {
-        (self.rate, self.grows_from) = (rate.max(Rate::from_kbps(1)), until);
-        self.charge(now, self.rate.bytes_in(FULL_QUEUE));
         self.sent.retain(|_, sent| now < *sent + MOST_DEBT);
+        (self.rate, self.grows_from) = (rate.max(LEAST_EACH * self.sent.len().max(1) as u64), until);
+        self.charge(now, self.rate.bytes_in(FULL_QUEUE));
     }
 
     /// Whether this stream's turn has come.
