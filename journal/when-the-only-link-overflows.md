@@ -51,7 +51,7 @@ took up to 585 kbit/s of a link of 580, because a bundle with one signal in it i
 - **Thrift** (`trunk/thrift.rs`). As soon as a round trip swells by 60 ms, the link's trunks bundle for 27 ms and probe less. That costs little if the alarm
   is false. It is out of step with audio's 20 ms, so the streams share each datagram's fate. After a cut nothing at all is repaired, signals included.
 - **A ration** (`link/ration.rs`), in place of the time slots. The gateway counts its debt against the rate that was delivered, and a stream may send once it has been quiet
-  for as long as that debt. It needs no rule for when the others have left: the debt is then nothing. It keeps a time for each stream, but only while the link overflows.
+  for as long as that debt. It keeps a time for each stream, but only while the link overflows.
 - **The threshold goes by bytes** (`link/lots.rs`) when calls are moved, too. In 108818 it took 2.5 s to creep up to the one video call.
 
 The figures are for the worlds of two sites with a `congest` fault, from 25,000 seeds (430 of them), with the ration in force.
@@ -69,4 +69,7 @@ Over all three changes, the share of hit calls that stayed usable went from 42% 
 **Wrong guesses, again.**
 - *That an empty queue is always the aim.* Callers' probes to a standby abroad pass no gateway, and can keep a tiny link full whatever it does. Audio cut to
   three tries a second then had longer gaps than before. It always gets ten.
+- *That a ration ends by itself once the excess has left.* It is 18% under what was delivered, and those who stay only 8%. On thirty seeds of the transit site
+  above, 84% stayed usable (81% before), and 99% with the old rule back. Sparing the calls above the threshold at the first cut did as well, and where there
+  is no way round it kept 53% usable against 49%. But it left more gaps of 750 ms (18 worlds of 633 against 13), and the promise comes first.
 - *That any trunk's swollen round trip shows a queue.* An idle one tells of it long after it has gone, and a link that then lost 23% at random was rationed to nothing.

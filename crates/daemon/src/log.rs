@@ -54,7 +54,7 @@ fn log_quality(CallRecord { status: leg, ending }: &CallRecord) {
         call = leg.call,
         party = ?leg.party,
         class = ?leg.class,
-        ending,
+        ending = ending.name(),
         seconds = leg.seconds,
         far_edge = leg.far_edge,
         path = sites(&leg.path),

@@ -262,7 +262,7 @@ impl Relay {
                 Changed(Peer::Access(id), Health::Good | Health::Lossy) => {
                     self.edge.on_proof(now, switch, id)
                 }
-                Closed(id) => self.edge.on_closed(now, switch, id, "vanished"),
+                Closed(id) => self.edge.on_closed(now, switch, id, Ending::Vanished),
                 Changed(Peer::Relay(relay), health) => {
                     switch.on_health(now, relay, health);
                     self.steward.review(now, switch);

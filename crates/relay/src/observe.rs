@@ -43,8 +43,34 @@ pub struct CallRecord {
     /// The leg as it stood at the end.
     #[serde(flatten)]
     pub status: CallStatus,
-    /// `hung-up`, `left`, `moved` or `vanished`.
-    pub ending: String,
+    /// Why it ended here.
+    pub ending: Ending,
+}
+
+/// Why a relay ceased to be a leg's edge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Ending {
+    /// One of the parties hung up.
+    HungUp,
+    /// The caller took its leave.
+    Left,
+    /// It went to another edge, or to a new session with this one.
+    Moved,
+    /// Nothing more was heard of it.
+    Vanished,
+}
+
+impl Ending {
+    /// As it is written in a record.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::HungUp => "hung-up",
+            Self::Left => "left",
+            Self::Moved => "moved",
+            Self::Vanished => "vanished",
+        }
+    }
 }
 
 /// One leg, as its edge sees it.

@@ -265,7 +265,7 @@ fn audio_that_stays_on_a_link_is_let_through_once_the_excess_has_left() {
     let text = include_str!("found/thinned-after-the-rest-left.toml");
     let usable = |seed| run(&text.replace("seed = 1", &format!("seed = {seed}"))).faults[0].usable_share;
     let shares = [1, 2, 3, 4, 5, 6].map(|seed| usable(seed).unwrap());
-    assert!(shares.iter().sum::<f64>() / 6.0 > 0.9, "{shares:?}");
+    assert!(shares.iter().sum::<f64>() / 6.0 > 0.95, "{shares:?}");
 }
 
 /// A call's second ask overtook its first, which then took its grant away. The room was given out again.

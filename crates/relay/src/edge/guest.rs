@@ -8,9 +8,9 @@ use wire::{CellId, Claims, Class, Instant, Kind, Leg, MAX_SEALED, PublicKey, Rel
 use super::allowance::Allowance;
 use super::host::Stage;
 use super::{Context, Hello, Host};
-use crate::Offloaded;
 use crate::signal::Signal;
-use crate::switch::{Lag, Port, Switch};
+use crate::switch::{Away, Lag, Port, Switch};
+use crate::{Ending, Offloaded};
 
 /// A token's expiry is the last moment to join. An admitted call may go on for a day after it.
 const LONGEST_CALL_S: u64 = 24 * 3_600;
@@ -108,8 +108,7 @@ impl Guest {
             id: self.id,
             last_frame: cx.now,
             frames: 0,
-            is_thinned: false,
-            away: self.pass.is_away(cx).then(|| (self.pass.homes[0], Box::default())),
+            away: self.pass.is_away(cx).then(|| Away::new(self.pass.homes[0])),
             is_surplus: false,
             lag: Lag::default(),
         };
@@ -134,7 +133,7 @@ impl Guest {
         }
     }
 
-    pub fn depart(mut self, cx: &mut Context, ending: &str) {
+    pub fn depart(mut self, cx: &mut Context, ending: Ending) {
         self.detach(cx, ending);
         if cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
             cx.switch.ports.remove(&self.pass.leg);
@@ -183,7 +182,7 @@ impl Guest {
             Up::Attach { epoch, standby, ticket, hung_up } if self.advance_to(epoch) => {
                 self.attach(cx, epoch, standby, ticket.as_ref(), hung_up);
             }
-            Up::StandBy { epoch } if self.advance_to(epoch) => self.detach(cx, "moved"),
+            Up::StandBy { epoch } if self.advance_to(epoch) => self.detach(cx, Ending::Moved),
             Up::Mail { attempt, request } => self.post(cx, attempt, request),
             Up::Attach { .. } | Up::StandBy { .. } | Up::Leave => {}
         }
@@ -241,10 +240,10 @@ impl Guest {
         }
     }
 
-    fn detach(&mut self, cx: &mut Context, ending: &str) {
+    fn detach(&mut self, cx: &mut Context, ending: Ending) {
         if let Some(mut host) = self.host.take() {
             self.overheard = host.contact.peer.map(Box::new);
-            let held = host.claimed.filter(|_| ending != "vanished" && !self.is_offloaded());
+            let held = host.claimed.filter(|_| ending != Ending::Vanished && !self.is_offloaded());
             host.end(cx, ending);
             host.brief_successor(cx);
             if let Some(route) = held {
@@ -268,7 +267,7 @@ impl Guest {
     pub fn attend(&mut self, cx: &mut Context) {
         let Some(host) = &mut self.host else { return };
         let Some(next) = host.attend(cx) else {
-            host.end(cx, "left");
+            host.end(cx, Ending::Left);
             self.host = None;
             return;
         };

@@ -15,7 +15,7 @@ use super::lodging::Lodging;
 use super::steering::Course;
 use super::ticket::Admission;
 use crate::switch::{Frame, Switch};
-use crate::{CallRecord, CallStatus, Event};
+use crate::{CallRecord, CallStatus, Ending, Event};
 
 /// Every leg is looked at about this often, even if nothing happens to it.
 const REVIEW: Span = Span::from_secs(1);
@@ -129,7 +129,7 @@ impl Host {
         }
         if hung_up && self.stage != Stage::HungUp {
             self.pass_on_refusal(cx);
-            self.end(cx, "hung-up");
+            self.end(cx, Ending::HungUp);
             self.enter(cx, Stage::HungUp);
         }
         self.has_news = true;
@@ -150,10 +150,10 @@ impl Host {
     }
 
     /// Gives back all room, and leaves a record if there was a call.
-    pub fn end(&mut self, cx: &mut Context, ending: &str) {
+    pub fn end(&mut self, cx: &mut Context, ending: Ending) {
         self.asking.abandon(cx);
         if self.course.is_some() {
-            let record = CallRecord { status: self.describe(cx.now, cx.switch), ending: ending.to_owned() };
+            let record = CallRecord { status: self.describe(cx.now, cx.switch), ending };
             cx.switch.events.push_back(Event::CallEnded(record));
         }
         self.set_course(cx, None);

@@ -148,8 +148,8 @@ impl Host {
             link.lodgers =
                 link.lodgers + u32::from(before == Tenure::Awaited) - u32::from(tenure == Tenure::Awaited);
         }
-        if let Some(port) = cx.switch.ports.get_mut(&leg) {
-            port.is_thinned = tenure == Tenure::Denied;
+        if let Some(away) = cx.switch.ports.get_mut(&leg).and_then(|port| port.away.as_mut()) {
+            away.is_thinned = tenure == Tenure::Denied;
         }
     }
 }

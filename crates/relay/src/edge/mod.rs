@@ -40,7 +40,7 @@ use self::guest::Guest;
 use self::host::Host;
 use crate::signal::Signal;
 use crate::switch::{Port, Switch};
-use crate::{CallStatus, Notice, TICK};
+use crate::{CallStatus, Ending, Notice, TICK};
 
 /// So many legs are attended to in one go, so that moving 40,000 calls does not hold up their media.
 const BATCH: usize = 32;
@@ -103,7 +103,7 @@ impl Edge {
             self.guests.resize_with(id.slot() + 1, || None);
         }
         if let Some(earlier) = self.guests[id.slot()].replace(guest) {
-            earlier.depart(&mut Context { now, switch, desk: &mut self.desk }, "vanished");
+            earlier.depart(&mut Context { now, switch, desk: &mut self.desk }, Ending::Vanished);
         }
     }
 
@@ -111,12 +111,12 @@ impl Edge {
     pub fn on_proof(&mut self, now: Instant, switch: &mut Switch, id: AccessId) {
         let earlier = self.with(now, switch, id, |guest, cx| guest.open_port(cx)).flatten();
         if let Some(earlier) = earlier {
-            self.on_closed(now, switch, earlier, "moved");
+            self.on_closed(now, switch, earlier, Ending::Moved);
         }
         self.with(now, switch, id, |guest, cx| guest.inherit(cx));
     }
 
-    pub fn on_closed(&mut self, now: Instant, switch: &mut Switch, id: AccessId, ending: &str) {
+    pub fn on_closed(&mut self, now: Instant, switch: &mut Switch, id: AccessId, ending: Ending) {
         if let Some(guest) =
             self.guests.get_mut(id.slot()).and_then(|slot| slot.take_if(|guest| guest.id == id))
         {
@@ -134,7 +134,7 @@ impl Edge {
     ) {
         if self.with(now, switch, id, |guest, cx| guest.on_parcel(cx, born, parcel)) == Some(guest::Stay::No)
         {
-            self.on_closed(now, switch, id, "left");
+            self.on_closed(now, switch, id, Ending::Left);
         }
     }
 
@@ -228,7 +228,7 @@ impl Edge {
         self.desk.orders.shrink_to_fit();
         self.desk.debts.retain(|_, allowance| allowance.is_in_debt(now));
         while let Some((_, id)) = self.overstayers.pop_front_if(|(until, _)| now >= *until) {
-            self.on_closed(now, switch, id, "vanished");
+            self.on_closed(now, switch, id, Ending::Vanished);
         }
         if switch.neighbours.is_struck_off(now) {
             self.send_away(now, switch, |_| true);

@@ -5,7 +5,7 @@ use wire::{Instant, Leg};
 use super::host::Stage;
 use super::{Context, Edge, Guest, Host};
 use crate::switch::Switch;
-use crate::{Dispatch, Offloaded, Orders};
+use crate::{Dispatch, Ending, Offloaded, Orders};
 
 impl Edge {
     pub fn attach_offloaded(&mut self, now: Instant, switch: &mut Switch, caller: Offloaded) {
@@ -25,7 +25,7 @@ impl Edge {
             self.with(now, switch, id, |guest, cx| {
                 guest.host.iter_mut().for_each(|it| it.pass_on_refusal(cx))
             });
-            self.on_closed(now, switch, id, "left");
+            self.on_closed(now, switch, id, Ending::Left);
         }
     }
 

@@ -47,6 +47,8 @@ enum Rank {
 }
 
 impl Rank {
+    const ALL: [Self; 5] = [Self::Video, Self::Borrowed, Self::Rescued, Self::Spare, Self::SpareVideo];
+
     fn of(header: &Header) -> Option<Self> {
         let (audio, video) = match header {
             // The trickle never yields, or a call on borrowed room could go without video for seconds.
@@ -78,7 +80,7 @@ pub(crate) struct Egress {
     share: Bucket,
     /// Bytes that the trunks were given and have yet to write out.
     handed: usize,
-    lines: [Line<Held>; 5],
+    lines: [Line<Held>; Rank::ALL.len()],
     overfull_until: Instant,
     /// Every byte so far.
     pub sent: u64,
@@ -136,7 +138,7 @@ impl Egress {
     /// Sends the frames whose turn has come. Returns how many were dropped for waiting too long.
     pub(super) fn release(&mut self, now: Instant, endpoint: &mut Endpoint) -> u64 {
         let mut dropped = 0;
-        for rank in [Rank::Video, Rank::Borrowed, Rank::Rescued, Rank::Spare, Rank::SpareVideo] {
+        for rank in Rank::ALL {
             while self.lines[rank as usize].pop_if(|held| now - held.since > LONGEST_WAIT).is_some() {
                 dropped += 1;
             }
@@ -180,13 +182,16 @@ impl Egress {
 
     /// When the next frame's turn comes: once the network's queue is half empty, so that several go together.
     pub fn deadline(&self, now: Instant) -> Instant {
-        let Some(first) = self.lines.iter().position(|line| !line.is_empty()) else { return Instant::NEVER };
-        let bucket = if first < Rank::Spare as usize { &self.whole } else { &self.share };
-        now + (bucket.debt(now) - DEPTH / 2)
+        let first = Rank::ALL.into_iter().find(|&rank| !self.lines[rank as usize].is_empty());
+        first.map_or(Instant::NEVER, |rank| now + (self.debt(now, rank) - DEPTH / 2))
+    }
+
+    fn debt(&self, now: Instant, rank: Rank) -> Span {
+        if rank < Rank::Spare { &self.whole } else { &self.share }.debt(now)
     }
 
     fn has_room(&self, now: Instant, rank: Rank) -> bool {
-        let debt = if rank < Rank::Spare { &self.whole } else { &self.share }.debt(now);
+        let debt = self.debt(now, rank);
         debt < DEPTH && self.handed as u64 <= self.rate.bytes_in(DEPTH - debt)
     }
 

@@ -4,6 +4,7 @@ use routing::Table;
 use trunk::{Health, Parcel, Peer};
 use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span};
 
+use super::away::Withheld;
 use super::link::Trust;
 use super::{SIGNAL_PATIENCE, Switch};
 use crate::Passage;
@@ -232,18 +233,11 @@ impl Switch {
             return false;
         };
         (port.last_frame, port.frames) = (now, port.frames + 1);
-        if let Some((home, repeats)) = port.away.as_mut().filter(|_| header.kind.is_media()) {
-            let mut link = self.links.get_mut(home.index()).filter(|link| link.is_served);
-            let is_crowded =
-                header.is_displaced() && link.as_mut().is_some_and(|it| it.gate.is_crowded(now, &header));
-            if (header.is_dispensable() && port.is_thinned) || (is_crowded && !header.vital) {
-                self.counters.shed += 1;
-                return true;
-            }
-            if repeats.note(body) {
-                return true;
-            }
-            link.into_iter().for_each(|link| link.gate.note_bypass(now, body));
+        if let Some(away) = port.away.as_mut().filter(|_| header.kind.is_media())
+            && let Err(why) = away.take(now, &frame, &mut self.links)
+        {
+            self.counters.shed += u64::from(matches!(why, Withheld::NoRoom));
+            return true;
         }
         header.borrowed |= port.is_surplus | (header.kind == Kind::Video && port.lag.is_behind(now, born));
         let due = if header.kind.is_media() { born + LIFETIME } else { now + SIGNAL_PATIENCE };

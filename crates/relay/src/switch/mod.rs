@@ -4,6 +4,7 @@
 //! - `forward`: the next step for one frame
 //! - `link`: the gateways of one link, and whether it can be trusted
 //! - `pacing`, `gate`, `shares`: the way onto a link, which no burst can overfill
+//! - `away`: the way to a caller that is attached at another site than its own
 //! - `detour`: the way round a link that can't
 //! - `silence`: what happens when a neighbour goes silent
 //! - `strain`: running short of processor time
@@ -14,6 +15,7 @@
 //! - `lag`: telling a backlog from a stream that is on time
 //! - `neighbours`: the relays at the far ends of this one's trunks, and how far each is trusted
 
+mod away;
 mod burden;
 mod census;
 mod detour;
@@ -27,7 +29,6 @@ mod neighbours;
 mod overwork;
 mod pacing;
 mod parting;
-mod repeats;
 mod shares;
 mod silence;
 mod strain;
@@ -41,6 +42,7 @@ use trunk::{AccessId, Endpoint, Parcel, Peer};
 use wire::access::Down;
 use wire::{Address, Directory, Header, Instant, Kind, Leg, Outbox, Path, Rate, RelayId, SiteId, Span};
 
+pub(crate) use self::away::Away;
 pub(crate) use self::burden::Burden;
 pub use self::census::Census;
 use self::egress::Egress;
@@ -68,10 +70,8 @@ pub(crate) struct Port {
     pub id: AccessId,
     pub last_frame: Instant,
     pub frames: u64,
-    /// The way to it has room for only a trickle of video.
-    pub is_thinned: bool,
-    /// While the way to it crosses a link: its own site, and what it has been sent.
-    pub away: Option<(SiteId, Box<repeats::Repeats>)>,
+    /// If the way to it crosses a link.
+    pub away: Option<Box<Away>>,
     /// This relay has no room for it, so its video counts as borrowed.
     pub is_surplus: bool,
     pub lag: Lag,

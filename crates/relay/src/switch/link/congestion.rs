@@ -4,12 +4,15 @@ use routing::{Condition, Sign};
 use trunk::{Peer, Thrift};
 use wire::{Address, Instant, Kind, Span};
 
-use super::Link;
 use super::triage::{self, Triage};
+use super::{Link, trunks};
 use crate::switch::{Frame, Neighbours, gate};
 
 /// A sign of congestion tells of what was sent up to a round trip and this long ago.
 const SIGN_AGE: Span = Span::from_millis(200);
+
+/// A call that is still on the link sends something within this long.
+const ALL_GONE: Span = Span::from_millis(50);
 
 /// A threshold is raised until it moves at least this much of what must go. With many calls it always does.
 const SURELY_MOVED: f32 = 0.8;
@@ -30,13 +33,17 @@ impl Link {
     /// Sheds what has no other way, once the link is losing packets. It is `said` to be in this state, there and back.
     pub fn review_congestion(&mut self, now: Instant, said: [Condition; 2], neighbours: &mut Neighbours) {
         let is_suspect = self.relief.is_cautious(now) || said[1].shed.percent > 0;
-        let trunks = self.far.ranked.iter().filter_map(|&far| neighbours.quality(far));
+        let trunks = trunks(&self.far, neighbours);
         let is_queued = triage::queued(trunks.clone()).is_some();
         if !self.is_served || !(is_suspect || is_queued) {
             return self.triage = None;
         }
         let trunks: Vec<_> = trunks.collect();
         let triage = self.triage.get_or_insert_with(|| Triage::new(now, said[0].loss(), &trunks).into());
+        // Calls that pass through this site leave only once their edges have heard. Then the rest fit.
+        if now >= self.last_stuck + ALL_GONE {
+            triage.end_ration();
+        }
         match triage.review(now, &trunks, is_suspect) {
             Some(overflow) if now < self.last_stuck + SIGN_AGE => {
                 self.relief.overflowing(now, triage.cut(now, overflow, self.lots.get_or_insert_default()))

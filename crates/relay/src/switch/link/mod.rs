@@ -14,7 +14,7 @@ mod triage;
 mod trust;
 
 use routing::{Gateways, Relief, SiteTariff};
-use trunk::Totals;
+use trunk::{Quality, Totals};
 use wire::{Directory, Instant, Rate, RelayId, SiteId};
 
 use self::choice::Choice;
@@ -100,7 +100,7 @@ impl Link {
     /// Charges the gate with what the trunks have really sent, if it is time to.
     pub(super) fn audit(&mut self, now: Instant, neighbours: &Neighbours) {
         if self.gate.is_audit_due(now) {
-            let trunks = self.far.ranked.iter().filter_map(|&far| neighbours.quality(far));
+            let trunks = trunks(&self.far, neighbours);
             let unforeseen =
                 self.gate.audit(now, trunks.map(|trunk| trunk.totals).sum::<Totals>().bytes_sent);
             self.note_taken(now, unforeseen);
@@ -120,4 +120,9 @@ impl Link {
     pub(super) fn may_ask(&mut self, now: Instant) -> bool {
         self.shares.may_ask(now, self.choice.siblings.len())
     }
+}
+
+/// The trunks to the `far` gateways that have a session.
+fn trunks(far: &Gateways, neighbours: &Neighbours) -> impl Iterator<Item = Quality> + Clone {
+    far.ranked.iter().filter_map(|&far| neighbours.quality(far))
 }

@@ -156,6 +156,10 @@ impl Triage {
         percent
     }
 
+    pub fn end_ration(&mut self) {
+        self.ration = None;
+    }
+
     fn is_biased(&self) -> bool {
         let Totals { bytes_answered, bytes_delivered, answered, arrived, .. } = self.losing;
         answered >= FEWEST_FOR_BIAS

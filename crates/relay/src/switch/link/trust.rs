@@ -3,7 +3,7 @@
 use trunk::Peer;
 use wire::{Instant, RelayId, Span};
 
-use super::Link;
+use super::{Link, trunks};
 use crate::switch::{Neighbours, Tier};
 
 /// Once a link has been given up, frames go round it for this long even if it answers again: it may have become very
@@ -46,7 +46,7 @@ impl Link {
         if self.is_cut() {
             return if self.is_given_up(now) { Trust::Cut } else { Trust::Doubted };
         }
-        let mut trunks = self.far.ranked.iter().filter_map(|&far| neighbours.quality(far));
+        let mut trunks = trunks(&self.far, neighbours);
         self.doubted_since.take_if(|since| trunks.any(|trunk| trunk.confirmed >= *since));
         match self.doubted_since {
             _ if now < self.resting_until => Trust::Resting,
