@@ -31,7 +31,8 @@ divided by the number of calms that agree, and never under 1 ms; and of two offs
 |---|---|---|
 | 2,134 sweep worlds with long paths | none | 398.9 |
 | 300 worlds in which a site comes back behind full links, which then grow slower | none | 398.9 |
-| the lab, twice, on a machine at twice its load: a link of 395 ms with jitter, and crashes; 195,000 packets dropped as late | not measured | 398.9, 399.0 |
+| at `9497d71`, 600 more of those, and 4,000 sweep worlds of every kind | none | 398.9 |
+| the lab at `57328dd`, twice, on a machine at twice its load: a link of 395 ms with jitter, and crashes; 195,000 packets dropped as late | not measured | 398.9, 399.0 |
 
 ## Leaving such a path
 
@@ -57,7 +58,9 @@ They are a sixth of all seeds. Each range was fresh for its pair, and the figure
 | 250000 to 261999 | `40edf5e` | 2,078 | 10 | 12 |
 | | `c467f36`: the copy, the hurried verdict, lossy paths | | 9 | 14 |
 
-So the second batch mended its own seeds, and the rate does not show it. **The aim of none is not met.** Most of what is left are paths like these.
+So the second batch mended its own seeds, and the rate does not show it. At `9497d71`, with the work on congested links too, one of seeds 300000 to 303999
+broke recovery (302585, a path of 395 ms over thin links), where 27 of 10,000 had.
+**The aim of none is not met.** Most of what is left are paths like these.
 The judge adds up links and access legs. A packet also crosses 0.2 ms inside a site, waits up to 1 ms for its bundle on each link, and takes its
 own time on the wire; and it must be under 399 ms, or 396 in a call's first seconds.
 
@@ -69,7 +72,7 @@ own time on the wire; and it must be under 399 ms, or 396 in a call's first seco
 | 220314 | 343.7 + 35 + 20 | jitter of 0 to 3 on two links | 0.3 ms is left for two links' bundles and jitter: can't be met |
 | 203927, 205091, 216352, 242199 | 396 to 397.2 | jitter of 0 to 3 on each link | some audio comes, and video at times does not for a second |
 | 102161, 251312, 259854 | 394 to 397 | calls under a second old, so the margin is 4 ms; the first two on links where a video packet takes 2 ms | missed |
-| 203445, 259839, 260165 | 392 to 398 | a degraded link, with jitter up to 20 or 15% lost | missed |
+| 108117, 203445, 259839, 260165 | 385 to 398 | a degraded link, with jitter of 20 to 29, or 15% lost | missed |
 | 237868 | 393 | relays of 14 Mbit/s, whose queues take the rest | missed |
 
 Five others are understood and not mended. Three are calls that were under 0.2 s old, or began during the failure, on new hops that doubt themselves: 241208 and 104194
