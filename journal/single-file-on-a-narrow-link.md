@@ -40,7 +40,8 @@ those frames, copies are dropped when it is crowded, and a caller behind a queue
 one relay or an outage, the packets dropped by links that no fault touched fell from 7,229 to 802.
 
 **Also found.** A call whose best path was full was sent on any path of up to 255 ms. Where the best took 29 ms, the wait for its first packet was
-itself a gap of over 200. It may now go at most 140 ms out of its way.
+itself a gap of over 200. It may now go at most 140 ms out of its way. And video is refused where the best path is
+short enough for audio, but so thin that key frames would take over 290 ms (seed 474: 200 ms, and 4.3 Mbit/s).
 
 **Wrong guesses.**
 - *That limiting how far older frames may jump the queue would do.* With a limit of 30 ms the same gaps remained, since the line hardly moved:

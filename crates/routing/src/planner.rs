@@ -38,6 +38,9 @@ const BEYOND_REPAIR: f32 = 0.3;
 /// have queues, above all while a failure is being repaired, and those must fit under 300 ms too.
 const OVERFLOW_REACH: Span = Span::from_millis(255);
 
+/// A link is thin if one call's burst holds it up for this long.
+const THIN: Span = Span::from_millis(20);
+
 /// A path that is too slow is left for one that is this much quicker, even if that one is too slow too.
 const QUICKER: Span = Span::from_millis(8);
 
@@ -205,8 +208,16 @@ impl Planner<'_> {
         if [trip.from, trip.to].iter().any(|&site| full(Resource::Site(site), None)) {
             return Err(Reason::Capacity);
         }
-        // The wait for a call's first packet is a step up in delay too.
         let least = self.journey(trip, &best);
+        // The way is short enough, but its links are too thin for this call's key frames to be in time.
+        if !trip.admitted
+            && trip.burst >= THIN
+            && least > USABLE
+            && self.table.delay(&best) + trip.access <= USABLE
+        {
+            return Err(Reason::Capacity);
+        }
+        // The wait for a call's first packet is a step up in delay too.
         let limit = least.max(OVERFLOW_REACH.min(least + LONGEST_STEP));
         let mut tried = Vec::new();
         for _ in 0..PRIMARIES {
@@ -367,19 +378,22 @@ mod tests {
         Path::new(sites.iter().copied().map(SiteId)).unwrap()
     }
 
-    fn plan(table: &Table, call: u64, full: &[(u8, u8)]) -> Result<Route, Reason> {
-        let trip = Trip {
+    fn trip(call: u64) -> Trip {
+        Trip {
             call: CallId(mix(call, 0)),
             from: SiteId(0),
             to: SiteId(1),
             admitted: false,
             access: Span::from_millis(20),
             burst: Span::ZERO,
-        };
+        }
+    }
+
+    fn plan(table: &Table, call: u64, full: &[(u8, u8)]) -> Result<Route, Reason> {
         let full = |resource, _: Option<&Path>| {
             full.iter().any(|&(a, b)| resource == Resource::Link(SiteId(a), SiteId(b)))
         };
-        Planner { table, long_hop_cost: Span::from_millis(20) }.route(trip, full)
+        Planner { table, long_hop_cost: Span::from_millis(20) }.route(trip(call), full)
     }
 
     fn ocean() -> Table {
@@ -406,6 +420,14 @@ mod tests {
         let round = |millis| Table::of(4, &[(0, 1, 5), (0, 2, 60), (2, 1, millis), (0, 3, 110), (3, 1, 110)]);
         assert_eq!(plan(&round(80), 1, &[(0, 1)]).unwrap().primary, path(&[0, 2, 1]));
         assert_eq!(plan(&round(100), 1, &[(0, 1)]), Err(Reason::Capacity));
+    }
+
+    #[test]
+    fn video_is_refused_where_a_thin_link_would_make_its_key_frames_slow() {
+        let table = Table::of(2, &[(0, 1, 200)]);
+        let planner = Planner { table: &table, long_hop_cost: Span::ZERO };
+        let route = |burst| planner.route(Trip { burst: Span::from_millis(burst), ..trip(1) }, |_, _| false);
+        assert_eq!([60, 80].map(|burst| route(burst).err()), [None, Some(Reason::Capacity)]);
     }
 
     #[test]

@@ -335,3 +335,10 @@ fn a_fault_on_a_link_hits_those_who_cross_it_to_reach_their_edge() {
     let report = run(include_str!("found/both-at-one-site.toml"));
     assert_eq!(report.get("faults.1.calls_hit").unwrap(), 10, "{report}");
 }
+
+/// Its key frames took as long to cross the link as the call had to spare, and anything else made them slow.
+#[test]
+fn video_is_not_admitted_to_a_link_that_is_too_thin_for_its_length() {
+    let report = run(include_str!("found/key-frames-on-a-long-thin-link.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}

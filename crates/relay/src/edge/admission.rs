@@ -35,8 +35,8 @@ const RETRY_AFTER: Span = Span::from_secs(5);
 const TURN: Span = Span::from_micros(50);
 const SAVED_TURNS: Span = Span::from_millis(50);
 
-/// A key frame with its headers, and half of another that happens to be ahead of it.
-const KEY_FRAME_BITS: u64 = 375_000;
+/// A key frame with its headers and parity, and half of another that happens to be ahead of it.
+const KEY_FRAME_BITS: u64 = 450_000;
 
 /// What stewards have lately said is full. One call's answer saves the others a round trip.
 #[derive(Default)]
