@@ -79,3 +79,7 @@ Five others are understood and not mended. Three are calls that were under 0.2 s
 (away from home, paths of 376 and 386 ms), and 253937, where the first copy of each packet came by a standby whose clock had not settled, was found
 late, and made the second a duplicate. In 11870 a second relay fails and only the trickle is being sent, whose spacing stretches the gap to 1.06 s.
 In 219989 a site comes back at the very moment that its best link is cut.
+
+**A new trunk across a known link.** Later 105415 broke again, with a call that was 40 ms old when its site's only relay died. Its trunks to the
+refuge had not settled, so each counted its whole round trip as the way, and a path of 246 ms seemed to take over 500. But the edge knows the link's least round
+trip from its own trunks, and a way across it can't take less than half of that. An unsettled trunk now counts on so much. That mended 104194 and 253937 too.

@@ -327,7 +327,8 @@ impl Planner<'_> {
         let taste = |to| salt.filter(|_| to != trip.to).map_or(Span::ZERO, |salt| taste(salt, to));
         let in_time = |path: &Path| self.journey(trip, path) <= limit;
         let cheapest = self.find(trip, &open, |link, to| self.cost(link) + wariness(link) + taste(to))?;
-        if in_time(&cheapest) { Some(cheapest) } else { self.quickest(trip, &open).filter(in_time) }
+        let soonest = || self.find(trip, &open, |link, _| link.delay() + TRANSIT + trip.burst);
+        if in_time(&cheapest) { Some(cheapest) } else { soonest().filter(in_time) }
     }
 
     fn quickest(&self, trip: Trip, open: impl Fn(SiteId, SiteId) -> bool) -> Option<Path> {

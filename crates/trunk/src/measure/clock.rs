@@ -151,13 +151,18 @@ impl Clock {
     }
 
     /// When the peer's clock read `stamp`, by ours. While unsure it gives the earliest time that this
-    /// can have been, as if the way out took no time at all.
+    /// can have been, as if the way out took no longer than the link that it is known to cross, if any.
     pub fn local(&self, stamp: i64) -> Instant {
         let Some((round_trip, outward)) = self.round_trip().zip(self.outward) else { return Instant(0) };
-        let way_out = if self.is_settled() && round_trip < LONGEST_ROUND_TRIP { round_trip / 2 } else { 0 };
-        let doubt =
-            self.doubt_from_memory().max(self.doubt_from_signs(round_trip)).max(self.doubt_from_latest());
-        Instant((stamp - outward + way_out - doubt.min(way_out.max(0))).max(0) as u64)
+        let way_out = if self.is_settled() && round_trip < LONGEST_ROUND_TRIP {
+            let doubt =
+                self.doubt_from_memory().max(self.doubt_from_signs(round_trip)).max(self.doubt_from_latest());
+            round_trip / 2 - doubt.min((round_trip / 2).max(0))
+        } else {
+            // A floor that is above the round trip is out of date.
+            self.floor.map(|floor| floor.0 as i64).filter(|&floor| floor <= round_trip).unwrap_or(0) / 2
+        };
+        Instant((stamp - outward + way_out).max(0) as u64)
     }
 
     /// How much too late [`Self::local`] can be: until there has been a calm, by all that it takes for the way out.
