@@ -9,7 +9,9 @@ use crate::addresses::MAX_LANES;
 /// it has its share of a dead mate's. With any more it would refuse calls.
 const PER_LANE: f64 = 80_000.0;
 const PER_CROWD: f64 = 40_000.0;
-const PER_SWITCH: f64 = 100_000.0;
+
+/// The same for a switch that is a quarter busy: detours and replays can treble what it carries.
+const PER_SWITCH: f64 = 50_000.0;
 
 /// In a large run one relay may inherit all the transit at once, and a replay of three times as much on top.
 const PER_TRANSIT_LANE: f64 = 220_000.0;
