@@ -50,6 +50,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Waiting for memory](waiting-for-memory.md)
 - [Huge pages and stalls](huge-pages-and-stalls.md)
 - [Stalls and storms](stalls-and-storms.md)
+- [A relay that falls behind](a-relay-that-falls-behind.md)
 - [Why the big relay's death was not survived](why-the-big-relay-was-not-survived.md)
 - [Refusing for want of processor time](refusing-for-want-of-processor-time.md)
 

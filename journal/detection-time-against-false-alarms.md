@@ -48,4 +48,6 @@ long hop. With twice the worst lateness, fading at once, it was 115 ms, but one 
   repair, `many-failures.toml` (seeds 101 to 103, measured world) went from 98.7% to 99.1% usable when a link fails, and stayed at 99.5% when a relay does.
 - An idle trunk wants four witnesses, not three, and a peer that has disowned the session gets half the margin. The three stories that failed on later seeds now pass.
 - The 136 ms after bursts, and the three witnesses of a lone call, were left alone. Bursts of 15 ms on average reach 80 ms once in 200, so there is little to gain.
+- When a burst took only the answers, the first to come again often followed other datagrams, and so was taken for one that was only late. That lesson is a short one, and
+  the margin shrank between bursts. Now any gap since the last answer counts. Over two alarms in 200 bursts: 2 seeds of 100, where it was 6.
 - An answer that was only late now widens the margin a step at a time, and for a second: see [pacing onto a link](pacing-onto-a-link.md).

@@ -91,8 +91,8 @@ on top of it, or two stalls in a row, take the rest. A wait at a full link adds 
 | an early form of `b9363f4`: oldest first, and no probation | 52 | 761 | **missed** four bounds | 57.3% | 0.34% | 0 |
 | a late form of it | 56 | 1,677 | **missed**, recovery and admission broken | 16.5% | 8.5% | 17,080 |
 
-**Relays that are short of processor time still storm.** In the run that we looked into, the six relays of London and New York were late all the time, and their callers
-changed edge about 300 times a second, which is more work again. Links overflowed, so the gates did not hold. The simulator does not model this.
+**Relays that were short of processor time still stormed** (for what came of that, see [a relay that falls behind](a-relay-that-falls-behind.md)). In the run that we looked into, the six relays of London and New York were late all the time, and their callers
+changed edge about 300 times a second, which is more work again. Links overflowed, so the gates did not hold. The simulator did not model this.
 Under starvation **the later code does worse than the earlier**. Taking a silent sibling's share is not the cause, or not alone. We suspect that stalls which were
 wrongly learned as bursts of loss kept margins wide, and so damped the moves.
 

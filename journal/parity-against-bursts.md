@@ -48,3 +48,15 @@ Measured again at `d845489`, with 600 calls and 5% in bursts. All calls share ea
 
 18 rows double the mean, from 31% to 66%, and are the most that stay under the ratio of 1.9 that the trunk's story allows. 24 would all but cure it, but no
 ledger holds room for so much parity. Only bundles that are covered against bursts earn the larger budget.
+
+## More for speech
+
+Three calls in four have only audio, which is a tenth of the bytes. But on a busy trunk it rode in the same bundles as video, and was lost with it. While loss comes
+in bursts it is now bundled apart, and gets 18 rows for 21. Video has 17 for 32, which pays for a part of that. The same scenario, at `08ac2f5` and just before it:
+
+| | usable, seeds 1 to 5, % | seeds 11 to 15, % | wire ratio |
+|---|---|---|---|
+| 18 rows for all | 91, 27, 48, 99, 17 | | 1.81 to 1.85 |
+| **speech apart** | 96, 98, 92, 82, 88 | 86, 99, 86, 85, 94 | 1.84 to 1.86 |
+
+With 18 rows for 20 of speech and for 32 of video, the trunk's story went over its ratio of 1.9. The calls that still fail are mostly those with video.

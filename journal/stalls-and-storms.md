@@ -55,7 +55,8 @@ threads had real-time priority, and every run was valid. One run each, on nearby
 
 Suspicion stays local and is withdrawn, while the relays get enough time for their calls. With 12 loops they don't,
 and calls suffer; bytes sent for each one delivered rose from 4.4 to 5.7, and loss ended within a second of the loops.
-Nothing refused calls for want of processor time then; [now a relay does](refusing-for-want-of-processor-time.md).
+Nothing refused calls for want of processor time then; [now a relay does](refusing-for-want-of-processor-time.md),
+and one that [falls behind](a-relay-that-falls-behind.md) all the same drops video.
 
 That run also delivered four packets late, at up to 405 ms.
 It led to [dating from end to end](dating-from-end-to-end.md). The likely cause is a caller's new session

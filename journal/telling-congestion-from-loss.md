@@ -45,5 +45,9 @@ Median / worst ms beyond a round trip until the report, of 20 runs; least and mo
   queue are close (0.66 to 0.71 for a true 0.7).
 
 **Since then.** The first `delivered` is corrected by how far the load during the ramp was above the usual, a sixth time scale was added, and
-[queues that were never seen to fill](clocks-behind-a-queue.md) are looked for. With `TRUNK_SEEDS=20` one story still fails, at its sixth seed: a fall to 0.95 is
-reported after 747 ms, where it allows 700.
+[queues that were never seen to fill](clocks-behind-a-queue.md) are looked for.
+
+**A slight overload was told late.** On 40 seeds with 400 calls, falls to 0.95 and 0.98 took up to 791 and 1,651 ms, where the story allows 700 and 1,400: a stretch of 170 ms
+tells of a rise up to two stretches late. Summing stretches of 32 ms instead gave 567 and 1,421, but links shed calls for no reason in all three runs of a `surge` with frequent stalls, against none.
+So the long stretches must still show two rises, and only the last is taken from short ones: on a trunk of over 50 Mbit/s, between machines that have not stalled for 2 s.
+That gives 625 and 1,307 ms (`08ac2f5`), and nothing was shed in those three runs.
