@@ -342,3 +342,17 @@ fn video_is_not_admitted_to_a_link_that_is_too_thin_for_its_length() {
     let report = run(include_str!("found/key-frames-on-a-long-thin-link.toml"));
     assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
 }
+
+/// Its edge learnt the caller's new address at once, and its standby only a second later.
+#[test]
+fn a_caller_that_changes_address_shows_it_to_its_standby_too() {
+    let report = run(include_str!("found/roamed-from-the-standby.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// The site had room, but on a relay that had only just woken, and to which no caller could be sent.
+#[test]
+fn a_full_edge_does_not_count_on_a_mate_that_is_not_ready() {
+    let report = run(include_str!("found/no-mate-to-take-it.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}

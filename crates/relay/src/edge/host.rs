@@ -90,7 +90,7 @@ impl Host {
             pass,
             epoch,
             location: Location { edge: cx.switch.me, standby: None },
-            stage: if super::levelling::is_crowded(cx) { Stage::Crowded } else { Stage::Waiting },
+            stage: if super::levelling::is_crowded(cx, pass.class) { Stage::Crowded } else { Stage::Waiting },
             contact: Contact::new(cx, newer.or(remembered)),
             asking: Asking::new(cx),
             lodging: Lodging::needed(cx, id, &pass, admission.as_ref().map(|it| &it.course)),

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use routing::Load;
 use wire::access::Down;
-use wire::{EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span};
+use wire::{Class, EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span};
 
 use super::{Context, Host};
 use crate::Steering;
@@ -74,11 +74,15 @@ pub(super) struct Seat {
 }
 
 /// Whether this edge has no room for another caller, whatever room its site has.
-pub(super) fn is_crowded(cx: &Context) -> bool {
+pub(super) fn is_crowded(cx: &Context, class: Class) -> bool {
+    // One that does not quite fit can be sent to a mate, if they are all ready to take it.
+    let (taken, tariff) = (cx.desk.seats.staying(), cx.switch.tariff);
+    let can_level = || cx.switch.neighbours.mates.iter().all(|&mate| is_ready(cx, mate));
+    let is_full = taken >= tariff.each
+        || (taken + tariff.site.price(Load::of(class)) * 2 > tariff.each && !can_level());
     let is_brimming = cx.switch.neighbours.burdens.sending() > cx.switch.egress.rate().scaled(BRIMMING);
     let is_strained = cx.switch.strain.is_on(cx.now, cx.switch.me);
-    cx.switch.policy.steering == Steering::Reserved
-        && (is_brimming || is_strained || cx.desk.seats.staying() >= cx.switch.tariff.each)
+    cx.switch.policy.steering == Steering::Reserved && (is_brimming || is_strained || is_full)
 }
 
 fn is_ready(cx: &Context, mate: RelayId) -> bool {

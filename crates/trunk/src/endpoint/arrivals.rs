@@ -90,8 +90,21 @@ impl Endpoint {
             self.shared.counters.congestions += 1;
             self.events.push_back(Event::Congested { peer, delivered });
         }
+        let has_roamed = arrival.is_challenge && trunk.side == Side::Caller;
         self.schedule(now, slot);
+        // Its standby would go on sending to the old address until its next idle probe.
+        if has_roamed {
+            self.probe_all_but(now, slot);
+        }
         Some(peer)
+    }
+
+    fn probe_all_but(&mut self, now: Instant, slot: u32) {
+        for other in self.trunks.slots().filter(|&other| other != slot) {
+            if let Some(peer) = self.trunks.get(other).map(|trunk| trunk.peer) {
+                self.probe(now, peer);
+            }
+        }
     }
 
     /// Makes an offered session the trunk's own, now that the peer has used it.

@@ -33,6 +33,8 @@ impl From<Malformed> for Rejected {
 
 /// What an authentic datagram showed.
 pub struct Arrival {
+    /// The edge has seen this caller at a new address.
+    pub is_challenge: bool,
     /// No later one has come.
     pub is_newest: bool,
     /// How much longer it took than the quickest of its session.
@@ -81,7 +83,7 @@ impl Session {
         };
         self.unload(number, label.cargo, cargo, deliver, shared)?;
         self.rest_if_idle(now);
-        Ok(Arrival { is_newest: number >= newest, held_up, congested })
+        Ok(Arrival { is_challenge: self.echo.is_some(), is_newest: number >= newest, held_up, congested })
     }
 
     fn note_requests(&mut self, now: Instant, label: &Label) {
