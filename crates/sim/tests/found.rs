@@ -356,3 +356,10 @@ fn a_full_edge_does_not_count_on_a_mate_that_is_not_ready() {
     let report = run(include_str!("found/no-mate-to-take-it.toml"));
     assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
 }
+
+/// The way by the refuge left 26 ms to spare, and the callers' replays stood in its queue for half a second.
+#[test]
+fn callers_replay_no_audio_to_a_refuge_that_is_far_away() {
+    let report = run(include_str!("found/replayed-to-a-far-refuge.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}

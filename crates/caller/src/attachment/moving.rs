@@ -199,8 +199,14 @@ impl Attachment {
         let is_late = is_far && old.is_some_and(|old| self.edges[old].standing(now) == Standing::Dead);
         let holds_video = is_far || (is_away && self.admission.is_refuge_narrow);
         (self.admission.is_late, self.admission.holds_video) = (is_late, holds_video);
-        // Signals were meant for the old edge.
-        let is_worth_replaying = |kind| kind != Kind::Signal && !(holds_video && kind == Kind::Video);
+        let is_worth_replaying = |kind| match kind {
+            // They were meant for the old edge.
+            Kind::Signal => false,
+            Kind::Video => !holds_video,
+            // The move is heard anyway, and a queue of old audio on so long a way would make the new late too.
+            Kind::Audio => !is_far,
+            Kind::Control => true,
+        };
         let mut unacknowledged = Parcels::default();
         if let Some(old) = old {
             let id = self.session(old).id;
