@@ -83,8 +83,10 @@ pub enum State {
         /// No path has room for this party's video: all but about 60 kbit/s of it is being dropped.
         video_shed: bool,
         /// From this edge the other party is so far that little or nothing arrives in time.
+        #[serde(deserialize_with = "crate::added")]
         is_late: bool,
         /// The link to the standby's site has no room for all who would flee there, so video should wait for its word.
+        #[serde(deserialize_with = "crate::added")]
         is_refuge_narrow: bool,
     },
     /// The call was not admitted.
@@ -154,3 +156,24 @@ impl Epoch {
 /// Proof of admission, written and read only by edges.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket(pub Vec<u8>);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_status_is_read_without_the_fields_that_were_added_to_it() {
+        let state = State::Admitted {
+            ticket: Ticket(vec![9]),
+            path: vec!["a".into()],
+            backup: None,
+            video_shed: true,
+            is_late: false,
+            is_refuge_narrow: false,
+        };
+        let status = Down::Status { epoch: Epoch { life: 5, moves: 6 }, revision: 7, state };
+        let first_form = [1, 0, 5, 6, 7, 1, 1, 9, 1, 1, b'a', 0, 1];
+        assert!(crate::encode(&status).starts_with(&first_form));
+        assert_eq!(crate::decode(&first_form), Ok(status));
+    }
+}

@@ -55,3 +55,10 @@ pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Malform
         _ => Err(Malformed),
     }
 }
+
+/// Reads a field that was added to the end of a message, and that an earlier version's message therefore lacks.
+pub fn added<'de, D: serde::Deserializer<'de>, T: serde::Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
+}

@@ -93,7 +93,7 @@ impl Host {
             stage: if super::levelling::is_crowded(cx, pass.class) { Stage::Crowded } else { Stage::Waiting },
             contact: Contact::new(cx, newer.or(remembered)),
             asking: Asking::new(cx),
-            lodging: Lodging::needed(cx, id, &pass, admission.as_ref().map(|it| &it.course)),
+            lodging: Lodging::needed(cx, id, &pass, admission.as_ref()),
             seat: Seat::default(),
             course: None,
             claimed: None,
@@ -109,7 +109,7 @@ impl Host {
             policed: 0,
         };
         if let Some(Admission { course, edge, .. }) = admission {
-            if edge.site == cx.switch.me.site {
+            if let Some(edge) = edge.filter(|edge| edge.site == cx.switch.me.site) {
                 cx.desk.seats.note_arrival(cx.now, edge);
             }
             cx.switch.counters.resumed += 1;
@@ -212,7 +212,8 @@ impl Host {
 
     pub fn ticket(&self, cx: &Context, course: Course) -> Ticket {
         let (leg, peer) = (self.pass.leg, self.contact.peer);
-        cx.desk.seal.close(&Admission { leg, edge: cx.switch.me, course, peer, written: cx.unix_time() })
+        let (written, edge, is_refuge_narrow) = (cx.unix_time(), Some(cx.switch.me), course.is_refuge_narrow);
+        cx.desk.seal.close(&Admission { leg, course, peer, written, edge, is_refuge_narrow })
     }
 
     /// Writes the path on a caller's parcel, and sends it on its way.

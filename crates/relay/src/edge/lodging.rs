@@ -11,7 +11,7 @@ use wire::{Class, Instant, Path, Route, Span};
 
 use super::guest::Pass;
 use super::host::Stage;
-use super::steering::Course;
+use super::ticket::Admission;
 use super::{Context, Host};
 use crate::Steering;
 use crate::signal::Signal;
@@ -61,7 +61,12 @@ impl Tenure {
 }
 
 impl Lodging {
-    pub fn needed(cx: &mut Context, id: AccessId, pass: &Pass, course: Option<&Course>) -> Option<Box<Self>> {
+    pub fn needed(
+        cx: &mut Context,
+        id: AccessId,
+        pass: &Pass,
+        admission: Option<&Admission>,
+    ) -> Option<Box<Self>> {
         let (here, home) = (cx.switch.me.site, pass.homes[0]);
         let crosses_a_link =
             pass.is_away(cx) && !pass.is_stray && cx.switch.directory.sites.contains_key(&home);
@@ -69,11 +74,11 @@ impl Lodging {
             .filter(|_| crosses_a_link && cx.switch.policy.steering == Steering::Reserved)?;
         let (route, held) =
             (Route { primary, backup: None }, Some(Route { primary: Path::at(home), backup: None }));
-        let claimant = if course.is_some() { Claimant::Stranded } else { Claimant::New };
+        let claimant = if admission.is_some() { Claimant::Stranded } else { Claimant::New };
         let is_far =
             cx.switch.neighbours.endpoint.quality(Peer::Access(id)).is_some_and(|it| it.rtt > FAR_REFUGE);
         let gives_way =
-            course.is_none_or(|course| course.is_refuge_narrow || (is_far && pass.class == Class::Video));
+            admission.is_none_or(|it| it.is_refuge_narrow || (is_far && pass.class == Class::Video));
         let next_ask = if gives_way { cx.now + GIVING_WAY } else { cx.now };
         let ask = Ask { leg: pass.leg, attempt: ATTEMPT, class: pass.class, route, held, claimant };
         Some(Box::new(Self { ask, tenure: Tenure::Awaited, next_ask }))

@@ -39,7 +39,7 @@ const LOOK_AGAIN: Span = Span::from_millis(1_500);
 /// 200 ms, less 20 between audio packets and about 50 to detect the failure.
 const UNHEARD: Span = Span::from_millis(130);
 
-/// How a leg's media crosses the overlay. It travels in the ticket, but for the times.
+/// How a leg's media crosses the overlay. It travels in the ticket, but for what each edge works out afresh.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Course {
     pub route: Route,
@@ -48,8 +48,10 @@ pub(super) struct Course {
     pub is_video_shed: bool,
     pub is_audio_doubled: bool,
     /// Little or nothing that it sends arrives in time.
+    #[serde(skip)]
     pub is_late: bool,
     /// If its caller has to leave home, its video waits until there is known to be room on the way.
+    #[serde(skip)]
     pub is_refuge_narrow: bool,
     /// What the primary cost when it was taken, and the backup likewise.
     costs: (Span, Span),

@@ -15,12 +15,16 @@ use super::steering::Course;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Admission {
     pub leg: Leg,
-    /// Who wrote it.
-    pub edge: RelayId,
     pub course: Course,
     pub peer: Option<Hello>,
     /// When, in seconds since 1970.
     pub written: u64,
+    /// Who wrote it.
+    #[serde(deserialize_with = "wire::added")]
+    pub edge: Option<RelayId>,
+    /// As that edge found, which was the one to know.
+    #[serde(deserialize_with = "wire::added")]
+    pub is_refuge_narrow: bool,
 }
 
 /// A caller gets a new ticket every ten seconds, and its room is kept for thirty. The rest is for clocks
@@ -58,5 +62,20 @@ impl Seal {
         let (body, tag) = ticket.0.split_last_chunk::<TAG>()?;
         self.0.iter().find(|key| hmac::verify(key, body, tag).is_ok())?;
         wire::decode(body).ok().filter(|admission: &Admission| admission.leg == leg)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A restart moves calls to mates that may be of an earlier or a later version.
+    #[test]
+    fn a_ticket_keeps_its_first_form_and_only_grows_at_the_end() {
+        let (leg, route, flags, costs, home) = ([42, 1], [2, 3, 4, 0], [1, 0, 1], [50, 60], [0, 2]);
+        let first_form = [&[1][..], &leg, &route, &flags, &costs, &home, &[0, 99]].concat();
+        let admission: Admission = wire::decode(&first_form).unwrap();
+        assert_eq!((admission.course.is_audio_doubled, admission.written), (true, 99));
+        assert!(wire::encode(&admission).starts_with(&first_form));
     }
 }

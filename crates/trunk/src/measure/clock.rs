@@ -168,8 +168,8 @@ impl Clock {
     /// How much too late [`Self::local`] can be: until there has been a calm, by all that it takes for the way out.
     pub fn leeway(&self) -> Span {
         match self.round_trip() {
-            Some(round_trip) if !self.calm.has_been_seen(round_trip) => Span(round_trip.max(0) as u64 / 2),
-            _ => Span::ZERO,
+            Some(round_trip) if self.calm.has_been_seen(round_trip) => Span::ZERO,
+            round_trip => Span(round_trip.unwrap_or(LONGEST_ROUND_TRIP).max(0) as u64 / 2),
         }
     }
 
@@ -210,4 +210,18 @@ impl Clock {
 
 fn lower<T: Ord + Copy>(least: &mut Option<T>, sample: T) {
     *least = Some(least.map_or(sample, |least| least.min(sample)));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its ages are then anything at all. A receiver that took one for true would misdate later packets by it.
+    #[test]
+    fn a_clock_that_has_had_no_answer_is_too_far_out_to_vouch() {
+        let (now, mut clock) = (Instant(9_000_000), Clock::new(Instant(9_000_000)));
+        let (stamp, _) = clock.heard(now, 77);
+        assert_eq!(clock.local(stamp), Instant(0));
+        assert!(clock.leeway() >= wire::access::SHORT_ACCESS);
+    }
 }

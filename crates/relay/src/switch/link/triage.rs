@@ -181,6 +181,7 @@ fn totals(trunks: &[Quality]) -> Totals {
 #[cfg(test)]
 mod tests {
     use trunk::Health;
+    use wire::{CallId, Kind, Leg, Location, Party, Path, RelayId, SiteId};
 
     use super::*;
 
@@ -248,5 +249,30 @@ mod tests {
             (gateway.triage.cut(gateway.now, overflow, &lots), gateway.triage.ration.is_some())
         });
         assert_eq!(outcomes, [(60, false), (95, true)]);
+    }
+
+    #[test]
+    fn audio_is_thinned_evenly_and_comes_back() {
+        let (mut gateway, mut lots, edge) = (Gateway::new(), Lots::default(), RelayId::default());
+        lots.note(gateway.now, 0, 10_000, false);
+        let overflow = gateway.look(61, 61, true).unwrap();
+        gateway.triage.cut(gateway.now, overflow, &lots);
+        // Ten streams send what the link was offered, of which half is now to go.
+        let mut kept = vec![Vec::new(); 10];
+        for stream in (0..10).cycle().take(2_040) {
+            gateway.now += Span::from_millis(2);
+            let leg = Leg { call: CallId(wire::mix(stream as u64, 0)), party: Party::A };
+            let to = Address::Caller(leg, Location { edge, standby: None });
+            let header = Header::new(Kind::Audio, to, Path::at(SiteId(0)));
+            let is_kept = gateway.triage.lets_through(gateway.now, &header);
+            gateway.triage.charge(gateway.now, if is_kept { 222 } else { 0 });
+            kept[stream].push(is_kept);
+        }
+        for kept in kept.iter().map(|kept| &kept[4..]) {
+            assert_eq!(kept[..40].iter().filter(|&&kept| kept).count(), 20);
+            assert!(
+                kept[..40].windows(2).all(|two| two[0] != two[1]) && kept[150..].iter().all(|&kept| kept)
+            );
+        }
     }
 }
