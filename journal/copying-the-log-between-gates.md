@@ -22,7 +22,9 @@ On twenty machines a store node had no vote for 255 s, and a sender waited over 
 
 The gate could read etcd's log already. Now it also lends it (`store/copy.rs`), and appends to its own (`store/wal/amend.rs`). It copies in
 rounds until one brings under 64 KiB or they stop halving, and only then trades its seat, because the leader's first message starts from that
-entry. What is copied is synced each megabyte, so an interrupted copy goes on where it stopped. The restarts are gone.
+entry. What is copied is synced each megabyte, so an interrupted copy goes on where it stopped. The restarts are left only for a node that starts
+blank, because no gate could lend to it, and each now tries the gates' copy first. We had taken them out altogether, and then such a node
+never came to serve in `slow_copy.rs`, once its tests were also run with gates that lend nothing.
 
 **Why it is safe.** The rules for votes have not changed: a node that returns alone still takes a new seat, as a learner, and its log is
 written again under that name. Only committed entries are lent. They are added as a follower would add them, so a guest loses no entry

@@ -12,7 +12,7 @@ fn rig(election_ms: u64, adjust: fn(Config) -> Config) -> Rig {
 }
 
 /// The other gates get this one's report and no more. So etcd does all the copying, as it does for a long log.
-fn lending_nothing(mut config: Config) -> Config {
+pub fn lending_nothing(mut config: Config) -> Config {
     let known = TcpListener::bind(config.listen.gate).unwrap();
     config.listen.gate.set_port(config.listen.gate.port() + 100);
     let pass_report = move |mut reader: TcpStream| {

@@ -46,15 +46,27 @@ impl Paths {
     }
 }
 
-fn rig() -> (Rig, Arc<Paths>) {
+/// Who copies the log to a node that lacks it.
+#[derive(Clone, Copy)]
+enum Copier {
+    Gate,
+    Etcd,
+}
+
+fn rig(copier: Copier) -> (Rig, Arc<Paths>) {
     let paths = Arc::new(Paths::default());
+    // It moves to another port, and the one that the others know leads there.
+    let divert = |address: &mut SocketAddr| {
+        let (known, paths) = (TcpListener::bind(*address).unwrap(), paths.clone());
+        address.set_port(address.port() + 100);
+        let moved = *address;
+        spawn(move || paths.lead(known, moved));
+    };
     let rig = Rig::serving(|mut config| {
-        // Each moves to another port, and the one that the others know leads there.
-        for address in [&mut config.listen.peer, &mut config.listen.gate] {
-            let (known, paths) = (TcpListener::bind(*address).unwrap(), paths.clone());
-            address.set_port(address.port() + 100);
-            let moved = *address;
-            spawn(move || paths.lead(known, moved));
+        divert(&mut config.listen.peer);
+        match copier {
+            Copier::Gate => divert(&mut config.listen.gate),
+            Copier::Etcd => config = mid_rejoin::lending_nothing(config),
         }
         Config { election_ms: ELECTION_MS, ..config }
     });
@@ -63,7 +75,16 @@ fn rig() -> (Rig, Arc<Paths>) {
 
 #[test]
 fn a_host_waits_for_a_guest_that_is_still_copying() {
-    let (mut rig, paths) = rig();
+    wait_for_a_guest(Copier::Gate);
+}
+
+#[test]
+fn a_host_waits_for_a_guest_that_etcd_is_still_copying_to() {
+    wait_for_a_guest(Copier::Etcd);
+}
+
+fn wait_for_a_guest(copier: Copier) {
+    let (mut rig, paths) = rig(copier);
     let (host, letters) = (rig.settle(), (0..1_000).map(|call| (call, 1)).collect());
     store(&rig.office(host, 1), &letters);
     (0..3).for_each(|place| rig.crash(place, if place == host { Disk::Kept } else { Disk::Empty }));
@@ -83,7 +104,17 @@ fn a_host_waits_for_a_guest_that_is_still_copying() {
 
 #[test]
 fn a_node_that_rejoins_over_a_slow_path_becomes_a_real_spare() {
-    let (mut rig, paths) = rig();
+    become_a_spare(Copier::Gate);
+}
+
+/// Its disk is not kept, so the whole log crosses the path.
+#[test]
+fn a_node_that_no_gate_lends_to_becomes_a_real_spare() {
+    become_a_spare(Copier::Etcd);
+}
+
+fn become_a_spare(copier: Copier) {
+    let (mut rig, paths) = rig(copier);
     let leader = rig.settle();
     let [far, near] = [(leader + 1) % 3, (leader + 2) % 3];
     store(&rig.office(leader, 1), &(0..1_500).map(|call| (call, 1)).collect());
@@ -97,7 +128,7 @@ fn a_node_that_rejoins_over_a_slow_path_becomes_a_real_spare() {
 
 /// The bytes that cross until a follower, back with `disk`, stands in for the other. It had 1.5 MB, and missed 0.5.
 fn cost_of_rejoining(disk: Disk) -> usize {
-    let (mut rig, paths) = rig();
+    let (mut rig, paths) = rig(Copier::Gate);
     let leader = rig.settle();
     let (office, [far, near]) = (rig.office(leader, 1), [(leader + 1) % 3, (leader + 2) % 3]);
     store(&office, &(0..1_400).map(|call| (call, 1)).collect());

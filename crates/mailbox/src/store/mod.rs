@@ -10,6 +10,7 @@
 //!
 //! Either way, the gate first fetches what its log lacks from another gate (`copy`).
 
+mod backlog;
 mod config;
 mod copy;
 mod gate;

@@ -94,7 +94,7 @@ impl Gate {
     }
 
     /// Says whether any of the `lenders` could continue this node's log.
-    async fn catch_up(&self, lenders: &[usize]) -> io::Result<bool> {
+    pub(super) async fn catch_up(&self, lenders: &[usize]) -> io::Result<bool> {
         let member_dir = self.config.member_dir();
         for &lender in lenders {
             // The cell goes on writing, so each round leaves a gap. They shrink unless the path is too slow.

@@ -10,9 +10,13 @@ use super::patience::Patience;
 use super::{Entry, GLANCE, Gate, LOOK};
 use crate::Error;
 use crate::etcd::proto::NodeStatus;
+use crate::store::backlog;
 use crate::store::node::Start;
 use crate::store::report::{Report, Standing};
 use crate::store::wal::Wal;
+
+/// Each gains a megabyte at least. A node that needs more can't keep up with its cell anyway.
+const MOST_FRESH_STARTS: u32 = 30;
 
 impl Gate {
     /// Runs etcd until it exits, or until the cell needs this node back at the gate.
@@ -29,6 +33,10 @@ impl Gate {
         if let Entry::Learner(learner, _) = entry {
             promotion
                 .spawn(learner.earn_vote(self.config.member_dir(), self.clients[self.others[0]].clone()));
+        }
+        let (mut catching_up, mut fresh_starts) = (JoinSet::new(), 0..MOST_FRESH_STARTS);
+        if matches!(start, Start::Blank { .. }) {
+            catching_up.spawn(self.gets_stuck());
         }
         let mut patience = Patience::new(self.config.election(), self.failures);
         self.failures += 1;
@@ -58,8 +66,29 @@ impl Gate {
                 }
                 self.etcd.start(&self.config, self.place, start)?;
             }
+            if matches!(catching_up.try_join_next(), Some(Ok(true))) && fresh_starts.next().is_some() {
+                self.start_afresh().await?;
+                catching_up.spawn(self.gets_stuck());
+            }
             sleep(if is_serving { GLANCE } else { LOOK }).await;
         }
+    }
+
+    fn gets_stuck(&self) -> impl Future<Output = bool> + use<> {
+        let others = self.others.map(|other| self.clients[other].clone());
+        backlog::gets_stuck(self.config.member_dir(), others, self.config.election())
+    }
+
+    /// This needs no visit to the gate: the disk has been in our hands throughout.
+    async fn start_afresh(&mut self) -> Result<(), Error> {
+        info!("etcd has stopped catching up, so it is started again");
+        self.etcd.kill().await;
+        self.note(None)?;
+        // A snapshot may have brought the log within a lender's reach. If not, etcd carries on by itself.
+        // One that waits at the gate is no lender, since nothing is known of its disk.
+        let inside = self.look().await.into_iter().flatten().filter(|other| other.visit().is_none());
+        _ = self.catch_up(&inside.map(|other| other.place).collect::<Vec<_>>()).await;
+        self.etcd.start(&self.config, self.place, Start::Resume)
     }
 
     /// Whether the silence may be that of a guest catching up. etcd won't say, but an election shows in the log.

@@ -1,0 +1,57 @@
+//! Notices when a node that no gate could lend a log to has stopped gaining on the cell.
+//!
+//! Until a follower has answered once, etcd's leader sends it up to a megabyte of log again at every heartbeat.
+//! On a slow path those copies queue up for minutes, and all that is new waits behind them, so the node looks
+//! well and is no use. The queue goes with its connection: stopping etcd gets rid of it.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::wal::Wal;
+use crate::etcd::Client;
+
+/// Looks in a row that settle either question. A single one could be a slow sync, or a lull.
+const LOOKS: u32 = 2;
+
+/// Whether the node whose disk is `member_dir` gets stuck before it is level with the `others`. It is looked at
+/// `every` so often, and is never called stuck before something has reached it: a large copy is slow to land.
+pub async fn gets_stuck(member_dir: PathBuf, others: [Client; 2], every: Duration) -> bool {
+    let first = last_index(&member_dir).await;
+    let (mut goal, mut least_gap, mut level_looks, mut vain_looks) = (None, i64::MAX, 0, 0);
+    loop {
+        sleep(every).await;
+        let index = last_index(&member_dir).await;
+        level_looks = if goal.is_some_and(|goal| index >= goal) { level_looks + 1 } else { 0 };
+        if level_looks >= LOOKS {
+            return false;
+        }
+        // A host that waits for this very node answers nobody, and commits nothing.
+        let was_known = goal.is_some();
+        goal = goal.max(committed(&others, every).await);
+        let gap = goal.unwrap_or(0) as i64 - index as i64;
+        if index == first || level_looks > 0 || was_known != goal.is_some() {
+            (least_gap, vain_looks) = (i64::MAX, 0);
+        } else if gap < least_gap {
+            (least_gap, vain_looks) = (gap, 0);
+        } else if vain_looks + 1 == LOOKS {
+            return true;
+        } else {
+            vain_looks += 1;
+        }
+    }
+}
+
+async fn last_index(member_dir: &Path) -> u64 {
+    let member_dir = member_dir.to_owned();
+    let read = spawn_blocking(move || Wal::read(&member_dir).ok().flatten().map(|wal| wal.log.index));
+    read.await.ok().flatten().unwrap_or(0)
+}
+
+async fn committed(others: &[Client; 2], limit: Duration) -> Option<u64> {
+    let ask = async |other: &Client| Some(timeout(limit / 2, other.status()).await.ok()?.ok()?.committed);
+    let (one, other) = tokio::join!(ask(&others[0]), ask(&others[1]));
+    one.max(other)
+}
