@@ -85,16 +85,32 @@ meshline sim sweep --first 100000 --seeds 10000    # 7 minutes on 28 threads
 | `144d606` | 2,000 | 14 | 0.7% |
 | `d845489` | 4,000 | 30 | 0.75% |
 | `30d2e60` | 10,000 | 85 | 0.85% |
+| `48daa8e` | 10,000 (700000 on) | 19 | 0.19% |
 
-**The aim is none, and it is not met.** Of the 85, 27 broke recovery and 60 admission (two broke both). None broke at-most-once,
-control or the ledgers, though the ledgers broke twice at `d845489` ([41652 and 43106](two-findings-in-the-ledgers.md)). 57 have thin links, 5 small relays, and 23 are
-roomy. The longest gap was 8.3 s. The 85 had not then been diagnosed. Those that we read in the sweeps before were of five kinds:
+Of the 85, 27 broke recovery and 60 admission. Reading them all led to [single file on narrow links](single-file-on-a-narrow-link.md),
+[a ration for the only link](when-the-only-link-overflows.md#the-second-design), [less doubt on slow paths](paths-that-are-only-just-in-time.md),
+[better refuges](refuges-that-are-too-far.md), and [two mends to the ledgers](two-findings-in-the-ledgers.md). Two more bugs were plain.
+A caller that changed address showed it to its standby only a second later (6516). And an edge that had no room for a call counted on sending
+it to a mate that was not ready (7516).
 
-- The only path left takes 346 to 400 ms, and the doubt that keeps the second promise makes its packets late.
-- A site's only relay is dark, and the nearest refuge is far away over a thin link.
-- The only link is congested, on a path so long that the gateway hears of it too late.
-- A call is admitted between an unannounced fault and the news of it.
-- Video on a path of 230 to 290 ms, over a link of 4 to 12 Mbit/s, has no time to queue behind a key frame.
+## What is left
 
-The failures of recovery have since been diagnosed: see [paths that are only just in time](paths-that-are-only-just-in-time.md),
-which ends with what is left, and [refuges that are too far](refuges-that-are-too-far.md).
+**The aim is none, and it is not met.** None of the 19 broke at-most-once, control or the ledgers. We read each.
+
+| promise | kind | seeds | verdict |
+|---|---|---|---|
+| recovery | The only path takes 391.6, 396.2 or 398.4 ms. | 701967, 701523, 708062 | The last two have up to 3 ms of jitter on each link, and receivers stop at 399. The first is a call that began on that path, when they stop at 396 and still doubt. Gaps of 1.3, 3.4 and 1.1 s. |
+| recovery | The only link falls to 31 to 44% of a load from which video had already been shed. | 701589, 704166, 705138, 709114 | Missed. Much of what is left is the trickle, in packets too large to slip through a full queue. Gaps of 1.1 to 2.2 s. |
+| admission | The call was admitted 24, 32, 124, 228 or 376 ms after a fault on its path. No fault *hit* it, by the definition. | 702091, 701630, 708436, 708329, 703191 | The first two can't be met: see below. The others were sooner than the news, which took 180 to 360 ms to begin its way. |
+| admission | It was admitted while a relay lost 9 or 25% of its packets, and repair had filled a thin link. | 705451, 701815 | Missed. |
+| admission | One or two packets of a call of under 2 s took over 300 ms, on a long path with random loss. | 700043, 703718, 705132 | The judge blames any link near the path that was full for a tenth of a second. In 700043 the call never crossed it. |
+| admission | A bystander on a thin link or small relay, when several relays failed at once. | 700240, 703406 | Missed. Room is kept for one failure. |
+
+**Some can never be met.** A fall in capacity shows only as a queue. At half the load it grows by 1 ms in each, so it takes 20 ms to stand out from jitter,
+and at least the link's delay to be seen at either end. A call that is granted in that time is like any that was there already, and loses what they
+lose; asking again before admitting it only moves the blind spell.
+
+**The judge was left as it is**, although it blames too much: it can't tell which queue a packet met without believing the relays. We did correct which calls
+a fault on a link hits. A caller whose edge was at the other party's site had been left out.
+
+Of seeds 0 to 1999, which the command sweeps by default, SEEDS0 We had read that range several times, so it is no fair sample.
