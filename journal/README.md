@@ -62,6 +62,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Records that are cheap to write and hard to fool](records-and-the-checker.md)
 - [Emulating the network outside the relays](emulating-the-network.md)
 - [Simulating on many cores, with the same result on any number](simulating-on-many-cores.md)
+- [Earlier runs in the lab](earlier-runs-in-the-lab.md)
 - [What the sweep found](what-the-sweep-found.md)
 - [Two findings in the ledgers, and a refusal](two-findings-in-the-ledgers.md)
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)

@@ -32,6 +32,9 @@ four seeds. From `BOUND_SEED=N cargo test -p meshline-sim --test bound -- --noca
 So ten worlds meet the aim, one of them not on every seed, and one doesn't. They are not a fair sample: `weak-source` was added, and `weak-ends`
 and `many-small-relays` were redrawn, while looking for what made some fall short. The calls that are not usable are 12 s long and meet two failures in a full world.
 
+At `7b485d5`, with more room kept on thin and long links, the same 44 runs gave 72 to 74% in `far-apart`, 74 to 82% in `uneven-mesh`, and 79 to 92%
+in the other nine. No promise broke. The worst share usable was 64%, in `far-apart`.
+
 **What was changed.**
 - *A site's spare relay is lent to backups.* They are needed only when something else has failed, and the ceiling knows that. The first try was taken
   back: calls stay on their backups for seconds, and when a relay died 4 s after a cut, 16 calls that no fault had hit became unusable. Now a displaced

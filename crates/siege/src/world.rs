@@ -191,6 +191,15 @@ impl World {
         phone
     }
 
+    /// Notes that a stolen relay is giving media a false age.
+    pub(crate) fn note_lie(&mut self) {
+        for host in self.hosts.values_mut() {
+            if let Host::Phone(phone) = host {
+                phone.is_lied_to = true;
+            }
+        }
+    }
+
     /// A rogue, ready to send.
     pub fn rogue(&mut self, handle: Handle) -> &mut Rogue {
         let Some(Host::Rogue(rogue)) = self.hosts.get_mut(&handle) else { panic!("{handle} is no rogue") };

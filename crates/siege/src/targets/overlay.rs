@@ -100,7 +100,12 @@ fn misbehave(world: &mut World, (thief, me): (Handle, RelayId), step: &Step) {
         1 => return rogue.send(Peer::Relay(to), &[], &step.bytes),
         2 => {
             let frame = step.patch(step.pick(&rogue.heard).map_or(&[], Vec::as_slice));
-            return rogue.send(Peer::Relay(to), &[], &frame);
+            rogue.send(Peer::Relay(to), &[], &frame);
+            // Whatever it sends is dated now, however long ago it was overheard.
+            if Header::decode(&frame).is_ok_and(|(header, _)| header.kind.is_media()) {
+                world.note_lie();
+            }
+            return;
         }
         3 => step.patch(step.pick(&signals).copied().unwrap_or_default()),
         4 => [&[1], &step.bytes[..]].concat(),
