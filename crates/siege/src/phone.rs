@@ -51,6 +51,11 @@ impl Phone {
         }
     }
 
+    /// Whether any media has come.
+    pub fn has_heard(&self) -> bool {
+        self.last_heard.is_some()
+    }
+
     pub(crate) fn deadline(&self) -> Instant {
         self.caller.deadline().min(self.next_frame)
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use caller::{Caller, Options};
+use caller::{Caller, Checkpoint, Options};
 use relay::{MailJob, Policy, Relay, Setup, Status};
 use trunk::{Endpoint, Peer};
 use wire::{
@@ -133,7 +133,16 @@ impl World {
 
     /// An honest party starts to join.
     pub fn join(&mut self, credential: &Credential, class: Class) -> Handle {
-        let caller = Caller::new(self.now, credential, Options::default(), self.seed());
+        self.join_with(credential, class, Options::default())
+    }
+
+    /// A party that was killed starts again from what it had saved.
+    pub fn resume(&mut self, credential: &Credential, class: Class, saved: Checkpoint) -> Handle {
+        self.join_with(credential, class, Options { resume: Some(saved), ..Options::default() })
+    }
+
+    fn join_with(&mut self, credential: &Credential, class: Class, options: Options) -> Handle {
+        let caller = Caller::new(self.now, credential, options, self.seed());
         let phone = Phone::new(caller, CallId::named(&credential.call), class == Class::Video);
         self.settle(credential.edges[0].id.site, Host::Phone(phone.into()))
     }

@@ -123,15 +123,18 @@ impl Host {
     }
 
     /// Where the other party is. A caller that has restarted without its ticket can't say, and the other edge
-    /// won't come to a meeting place until it has missed it. So the first hello goes wherever that may be.
+    /// won't come to a meeting place until it has missed it. So the first hello goes wherever that may be. The same
+    /// goes for a ticket by which the other party is away from home, since it may have gone back.
     fn addressees(&self, cx: &Context) -> Vec<RelayId> {
-        match self.contact.peer.map(|peer| peer.location) {
-            Some(Location { edge, standby }) => [edge].into_iter().chain(standby).collect(),
-            None if self.contact.tries == 1 && self.pass.offloaded.is_none() && !self.pass.is_stray => {
-                cx.switch.directory.edges_for(self.pass.homes[1], self.pass.leg.call).collect()
-            }
-            None => Vec::new(),
+        let (location, home) = (self.contact.peer.map(|peer| peer.location), self.pass.homes[1]);
+        let mut relays: Vec<_> =
+            location.iter().flat_map(|it| [it.edge].into_iter().chain(it.standby)).collect();
+        let is_in_doubt = location.is_none_or(|it| self.contact.is_hearsay && it.edge.site != home);
+        if is_in_doubt && self.contact.tries == 1 && self.pass.offloaded.is_none() && !self.pass.is_stray {
+            let others = cx.switch.directory.edges_for(home, self.pass.leg.call);
+            relays.extend(others.filter(|relay| !relays.contains(relay)).collect::<Vec<_>>());
         }
+        relays
     }
 
     fn hello(&self, cx: &Context) -> Hello {

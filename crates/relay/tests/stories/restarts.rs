@@ -1,7 +1,7 @@
-//! A party dies, and comes back remembering nothing.
+//! A party dies, and comes back remembering nothing, or what is no longer true.
 
-use siege::{World, address, directory};
-use wire::{Class, Span};
+use siege::{Handle, World, address, directory};
+use wire::{Class, SiteId, Span};
 
 use crate::ms;
 
@@ -25,5 +25,59 @@ fn a_party_without_its_ticket_is_soon_heard_again_wherever_the_two_had_moved() {
         world.run(Span::from_secs(1));
         assert!(world.phone(reborn).placement.is_some(), "party {party}, after {moves} moves");
         assert!(world.phone(phones[1 - party]).longest_gap < ms(300), "party {party}, after {moves} moves");
+    }
+}
+
+/// Whether both have heard each other in the second after they were last started.
+fn are_in_touch(world: &mut World, phones: [Handle; 2]) -> bool {
+    world.run(ms(700));
+    phones.into_iter().for_each(|phone| world.phone(phone).longest_gap = Span::ZERO);
+    world.run(ms(300));
+    phones.into_iter().all(|phone| world.phone(phone).has_heard() && world.phone(phone).longest_gap < ms(100))
+}
+
+#[test]
+fn a_party_whose_ticket_says_that_the_other_is_abroad_looks_for_it_at_home_too() {
+    let mut directory = directory(&[2, 2, 2], 100.0);
+    directory.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(1)];
+    let mut world = World::new(directory);
+    let credentials = world.mint(Class::Audio, [0, 2]);
+    let [a, b] = credentials.each_ref().map(|credential| world.join(credential, Class::Audio));
+    world.run(Span::from_secs(1));
+    let home: Vec<_> =
+        credentials[0].edges.iter().filter(|it| it.id.site.0 == 0).map(|it| address(it.id)).collect();
+    home.iter().for_each(|&edge| world.pause(edge));
+    world.run(Span::from_secs(3));
+    assert!(world.phone(a).placement.as_ref().unwrap().edge.starts_with("paris"));
+    let [saved_a, saved_b] = [a, b].map(|phone| world.phone(phone).caller.checkpoint());
+    world.kill(a);
+    home.iter().for_each(|&edge| world.wake(edge));
+    world.run(Span::from_secs(4));
+
+    let a = world.resume(&credentials[0], Class::Audio, saved_a);
+    world.run(ms(300));
+    world.kill(b);
+    let b = world.resume(&credentials[1], Class::Audio, saved_b);
+    assert!(are_in_touch(&mut world, [a, b]));
+}
+
+#[test]
+fn two_parties_that_restart_at_about_the_same_time_soon_hear_each_other() {
+    for (homes, apart) in
+        [[0, 0], [0, 1]].into_iter().flat_map(|homes| (0..40).map(move |n| (homes, ms(4 * n))))
+    {
+        let mut world = World::new(directory(&[3, 3], 100.0));
+        let credentials = world.mint(Class::Audio, homes);
+        let [a, b] = credentials.each_ref().map(|credential| world.join(credential, Class::Audio));
+        world.run(Span::from_secs(1));
+        let [saved_a, saved_b] = [a, b].map(|phone| world.phone(phone).caller.checkpoint());
+        world.kill(b);
+        world.run(ms(240));
+        let b = world.resume(&credentials[1], Class::Audio, saved_b);
+        world.run(apart);
+        world.kill(a);
+        world.run(ms(35));
+        let a = world.resume(&credentials[0], Class::Audio, saved_a);
+        assert!(are_in_touch(&mut world, [a, b]), "{homes:?}, {apart:?} apart");
     }
 }
