@@ -22,3 +22,8 @@ same timetable with distance and 240 calls showed two things.
 **Our own mistakes.** The first run blamed Meshline for 23 calls whose `connect` could not bind a port: we had assumed where the
 kernel's own range of ports begins. It also read the gate's `rejoining` as "has no vote yet", which no document says; it now asks etcd.
 Both were mended, and the run was repeated with the same seed, load and limits.
+
+**Two parties that restart together.** At `7b485d5`, 2 of 2,255 restarted parties went unheard for over 2 s. In each case both parties had restarted within 0.3 s, and
+one came back with a ticket that named the other's old edge. Once, that edge still answered for a caller that had been dead for 0.3 s, and was believed. The other time
+nobody answered, and the right edge saw no reason to come to the meeting place. An edge now says nothing for a caller whose trunk is silent, and a hello that
+rests on a ticket also goes to the other party's edges at home. Both have stories in `crates/relay/tests/stories/restarts.rs` that fail without this.

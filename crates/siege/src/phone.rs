@@ -26,8 +26,8 @@ pub struct Phone {
     /// When each packet that it has sent was born, and which of its frame it was.
     pub(crate) said: Vec<(Instant, u8)>,
     pub(crate) heard: BTreeSet<(Instant, u8)>,
-    /// A stolen relay has passed off old media as new. It can lie about ages, so packets may now come late.
-    pub(crate) is_lied_to: bool,
+    /// When a stolen relay passed off a frame of media as new. It can lie about ages, so each may bring one late packet.
+    pub(crate) lies: Vec<Instant>,
     call: CallId,
     has_video: bool,
     next_frame: Instant,
@@ -44,7 +44,7 @@ impl Phone {
             last_heard: None,
             said,
             heard,
-            is_lied_to: false,
+            lies: Vec::new(),
             call,
             has_video,
             next_frame,
@@ -93,6 +93,9 @@ impl Phone {
         self.last_heard = Some(now);
         assert_eq!(call, self.call, "a packet came from another call");
         assert!(self.heard.insert((born, number)), "a packet came twice");
-        assert!(now - born <= LIFETIME || self.is_lied_to, "a packet came late");
+        if now - born > LIFETIME {
+            let lie = self.lies.iter().position(|&lie| born < lie && now - lie <= LIFETIME);
+            self.lies.remove(lie.expect("a packet came late"));
+        }
     }
 }

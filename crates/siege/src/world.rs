@@ -204,7 +204,7 @@ impl World {
     pub(crate) fn note_lie(&mut self) {
         for host in self.hosts.values_mut() {
             if let Host::Phone(phone) = host {
-                phone.is_lied_to = true;
+                phone.lies.push(self.now);
             }
         }
     }

@@ -4,9 +4,9 @@
 //! an edge that has no address to write to, or gets no answer there, goes to the meeting places.
 
 use serde::{Deserialize, Serialize};
-use trunk::Peer;
+use trunk::{Peer, Quality};
 use wire::access::Epoch;
-use wire::{Address, Instant, Leg, Location, RelayId, SiteId, Span, mix};
+use wire::{Address, Instant, Leg, Location, RelayId, STALL, SiteId, Span, mix};
 
 use super::host::Stage;
 use super::{Context, Host};
@@ -19,7 +19,8 @@ const LATER_RETRIES: Span = Span::from_secs(1);
 /// A caller sends something each second, so after this long the other party may have moved unheard.
 const STARVED: Span = Span::from_secs(3);
 
-/// An edge speaks for a caller only if it has heard from it this lately; it may have been left behind.
+/// An edge speaks for a caller only if it has heard from it this lately, and it is not silent for longer than
+/// a stall. It may have been left behind, or be of a life that has ended.
 const PRESENT: Span = Span::from_secs(2);
 
 /// Where one party is, and how its call stands.
@@ -124,13 +125,18 @@ impl Host {
 
     /// Where the other party is. A caller that has restarted without its ticket can't say, and the other edge
     /// won't come to a meeting place until it has missed it. So the first hello goes wherever that may be. The same
-    /// goes for a ticket by which the other party is away from home, since it may have gone back.
+    /// goes for a ticket by which the other party is away from home, since it may have gone back; and for
+    /// any ticket, once the edge that it names has not answered.
     fn addressees(&self, cx: &Context) -> Vec<RelayId> {
         let (location, home) = (self.contact.peer.map(|peer| peer.location), self.pass.homes[1]);
         let mut relays: Vec<_> =
             location.iter().flat_map(|it| [it.edge].into_iter().chain(it.standby)).collect();
-        let is_in_doubt = location.is_none_or(|it| self.contact.is_hearsay && it.edge.site != home);
-        if is_in_doubt && self.contact.tries == 1 && self.pass.offloaded.is_none() && !self.pass.is_stray {
+        let is_time = match location {
+            Some(_) if !self.contact.is_hearsay => false,
+            Some(Location { edge, .. }) if edge.site == home => self.contact.tries == 2,
+            _ => self.contact.tries == 1,
+        };
+        if is_time && self.pass.offloaded.is_none() && !self.pass.is_stray {
             let others = cx.switch.directory.edges_for(home, self.pass.leg.call);
             relays.extend(others.filter(|relay| !relays.contains(relay)).collect::<Vec<_>>());
         }
@@ -193,6 +199,7 @@ impl Host {
 
     fn is_present(&self, cx: &Context) -> bool {
         let access = cx.switch.neighbours.endpoint.quality(Peer::Access(self.id));
-        self.pass.offloaded.is_some() || access.is_some_and(|trunk| cx.now < trunk.heard + PRESENT)
+        let answers = |trunk: Quality| cx.now < trunk.heard + PRESENT && cx.now - trunk.silent_since < STALL;
+        self.pass.offloaded.is_some() || access.is_some_and(answers)
     }
 }

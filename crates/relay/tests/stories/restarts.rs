@@ -81,3 +81,25 @@ fn two_parties_that_restart_at_about_the_same_time_soon_hear_each_other() {
         assert!(are_in_touch(&mut world, [a, b]), "{homes:?}, {apart:?} apart");
     }
 }
+
+/// Each new life's edge was answered by the edge of the other's last, and believed it.
+#[test]
+fn an_edge_does_not_speak_for_a_caller_that_has_fallen_silent() {
+    let mut world = World::new(directory(&[3, 3], 100.0));
+    let credentials = world.mint(Class::Audio, [0, 1]);
+    let [a, b] = credentials.each_ref().map(|credential| world.join(credential, Class::Audio));
+    world.run(Span::from_secs(1));
+    // Party B ends up at an edge that its next life will not dial.
+    let first_two = [0, 1].map(|rank| address(credentials[1].edges[rank].id));
+    first_two.into_iter().for_each(|edge| world.pause(edge));
+    world.run(Span::from_secs(2));
+    let [saved_a, saved_b] = [a, b].map(|phone| world.phone(phone).caller.checkpoint());
+    world.kill(b);
+    first_two.into_iter().for_each(|edge| world.wake(edge));
+    world.run(ms(300));
+    let b = world.resume(&credentials[1], Class::Audio, saved_b);
+    world.run(ms(400));
+    world.kill(a);
+    let a = world.resume(&credentials[0], Class::Audio, saved_a);
+    assert!(are_in_touch(&mut world, [a, b]));
+}
