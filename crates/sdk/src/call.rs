@@ -54,6 +54,9 @@ impl Call {
         let (durable, resume) = (saver.is_some(), resumed.clone());
         let options = Options { linger: config.linger.into(), durable, resume, ..Options::default() };
         let shared = Arc::new(Shared::new(Caller::new(START, credential, options, seed), waker));
+        if let Some(saver) = saver.as_ref().filter(|_| resumed.is_none()) {
+            saver.begin(&shared);
+        }
 
         let mut call = Self { shared, saver, resumed, in_hand: false.into(), threads: Vec::new() };
         call.spawn("meshline-call", |shared| network.run(shared))?;

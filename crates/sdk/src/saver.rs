@@ -32,6 +32,12 @@ impl Saver {
         Ok((Self(Mutex::new(file)), saved))
     }
 
+    /// Leaves a first checkpoint, so that the next life knows of this one whatever the app does before a save.
+    pub fn begin(&self, shared: &Shared) {
+        // If this fails so will the thread's first try, which reports it.
+        self.write(shared).ok();
+    }
+
     /// The app has dealt with a message. That is written down at once, and synced soon.
     pub fn handled(&self, shared: &Shared) {
         shared.lock().caller.handled();

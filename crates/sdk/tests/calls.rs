@@ -75,3 +75,14 @@ fn after_a_restart_only_the_message_in_hand_comes_again() {
     b.send_message(b"after").unwrap();
     assert_eq!(next_message(&a), (2, b"after".to_vec()));
 }
+
+/// A message can be handed over before the first save. A life that left no state would seem never to have printed it.
+#[test]
+fn a_party_has_state_to_resume_from_before_it_hears_anything() {
+    let (fleet, folder) = (Fleet::start(), tempfile::tempdir().unwrap());
+    let [for_a, _] = fleet.call("call");
+    let config = |name| Config { state_file: Some(folder.path().join(name)), ..Config::default() };
+    let _first = Call::join(&for_a, config("a")).unwrap();
+    std::fs::copy(folder.path().join("a"), folder.path().join("as-if-killed")).unwrap();
+    assert!(Call::join(&for_a, config("as-if-killed")).unwrap().resumed_from().is_some());
+}
