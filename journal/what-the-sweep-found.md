@@ -113,5 +113,5 @@ lose; asking again before admitting it only moves the blind spell.
 **The judge was left as it is**, although it blames too much: it can't tell which queue a packet met without believing the relays. We did correct which calls
 a fault on a link hits. A caller whose edge was at the other party's site had been left out.
 
-Of seeds 0 to 1999, which the command sweeps by default, one fails: 973, of the fifth kind. Two packets in a call of 2 s were slow, and a relay that they never passed was full.
+Of seeds 0 to 1999, which the command sweeps by default, none fails at `67c5af4`. That is partly luck: at `48daa8e` 973 did, of the fifth kind, and nothing was changed for it.
 We had read that range several times, so it is no fair sample.
