@@ -41,6 +41,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Media keys across restarts](media-keys-across-restarts.md)
 - [Changing keys under calls](changing-keys-under-calls.md)
 - [What one token can take](what-one-token-can-take.md)
+- [A flood of hellos](a-flood-of-hellos.md)
 
 **Speed**
 - [The baseline](the-baseline.md)

@@ -15,6 +15,7 @@ full, and then degrade them all.
 Only the last was built, so the choice rests on these reasons.
 
 **The rule.** The least of four readings, a quarter of a second apart, is what counts, so a burst of handshakes or a replay refuses nobody.
+(A lasting flood of handshakes did, so they are [no longer counted](a-flood-of-hellos.md).)
 To it is added an equal part of a dead mate's work, less the 15% that waking costs whatever the load. Over `policy.most_busy`,
 90%, the lane is *strained*. As an edge it refuses new calls. As a gateway it tells its steward, who puts no new call on a link most of whose
 gateways are strained, and lets none move there by choice. So a flood at one relay does not close its site. Calls that flee a failure are always taken.

@@ -159,6 +159,17 @@ impl Relay {
         self.handle_signals(now);
     }
 
+    /// Does the part of [`Self::advance`] that hellos make, tokens and all, so that a shell can time it.
+    pub fn answer_hellos(&mut self, now: Instant) {
+        self.switch.endpoint().answer_hellos(now);
+        self.handle_trunk_events(now);
+    }
+
+    /// When there is next any such work.
+    pub fn handshake_deadline(&self) -> Instant {
+        self.switch.neighbours.endpoint.handshake_deadline()
+    }
+
     /// Does what is due, and writes out what there is to send. Call it after every batch of inputs,
     /// and at the [deadline](Self::deadline).
     pub fn advance(&mut self, now: Instant, out: &mut Outbox) {
@@ -189,7 +200,7 @@ impl Relay {
     /// The deadline of the work that must not wait: what the last advance left over, a replay, frames
     /// that wait their turn, and handshakes. All else may be done a millisecond or two late, together with the next input.
     pub fn firm_deadline(&self) -> Instant {
-        let paced = self.paced_deadline().min(self.switch.neighbours.endpoint.handshake_deadline());
+        let paced = self.paced_deadline().min(self.handshake_deadline());
         Some(self.deadline()).filter(|&deadline| deadline <= self.now).unwrap_or(paced)
     }
 
@@ -199,6 +210,7 @@ impl Relay {
     }
 
     /// Takes the share of its time for which the shell has been busy with it in the last [`BUSY_EVERY`].
+    /// [`Self::answer_hellos`] must be left out: anyone can ask for that work, and it gives way to calls.
     pub fn note_busy(&mut self, now: Instant, share: f64) {
         self.switch.note_busy(now, share);
         self.handle_signals(now);

@@ -20,6 +20,9 @@ const SOCKET_BUFFER: usize = 8 << 20;
 /// The daemon reads so many datagrams at once.
 const BATCH: usize = 32;
 
+/// A shorter part of a handshake, such as a cookie, took no key exchange.
+const KEY_BYTES: usize = 32;
+
 /// Memory for so many bytes of datagrams is kept from tick to tick.
 const USUAL_BATCH: usize = 8 << 10;
 
@@ -230,7 +233,8 @@ impl Machine {
         }
         process.relay.advance(reading, out);
         let Costs { datagram, handshake, .. } = self.costs;
-        let cost = |(_, sent)| if Purpose::of(sent) == Purpose::Handshake { handshake } else { datagram };
+        let has_key = |sent: &[u8]| Purpose::of(sent) == Purpose::Handshake && sent.len() > KEY_BYTES;
+        let cost = |(_, sent)| if has_key(sent) { handshake } else { datagram };
         process.spend(now, out.iter().map(cost).sum());
         while let Some(event) = process.relay.poll_event() {
             match event {

@@ -76,6 +76,10 @@ pub enum Opening {
     Welcome,
     /// "I know no such session", in answer to the datagram with this number. Anyone can forge it.
     Unknown(u32),
+    /// "I am overrun; repeat this with your hello, and you will be served sooner."
+    Cookie(u64),
+    /// That cookie. The whole hello follows.
+    Again(u64),
 }
 
 impl Opening {
@@ -88,11 +92,13 @@ impl Opening {
             Self::Hello(None) => (2, &[Self::VERSION]),
             Self::Welcome => (3, &[]),
             Self::Unknown(number) => (4, &number.to_le_bytes()),
+            Self::Cookie(cookie) => (5, &cookie.to_le_bytes()),
+            Self::Again(cookie) => (6, &cookie.to_le_bytes()),
         };
         [&[kind << 2 | Purpose::Handshake as u8], &session.to_le_bytes()[..], rest].concat()
     }
 
-    /// Also gives the Noise message that follows.
+    /// Also gives what follows.
     pub fn read(datagram: &[u8]) -> Result<(Self, &[u8]), Malformed> {
         let mut reader = Reader(datagram);
         let [first, ..] = reader.array::<5>()?;
@@ -104,6 +110,8 @@ impl Opening {
             2 => Self::Hello(None),
             3 => Self::Welcome,
             4 => Self::Unknown(u32::from_le_bytes(reader.array()?)),
+            5 => Self::Cookie(u64::from_le_bytes(reader.array()?)),
+            6 => Self::Again(u64::from_le_bytes(reader.array()?)),
             _ => return Err(Malformed),
         };
         Ok((opening, reader.0))

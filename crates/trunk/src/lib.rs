@@ -199,6 +199,9 @@ pub struct Counters {
     pub handshakes: u64,
     /// Handshakes that were dropped because too many were waiting, or they had waited too long.
     pub turned_away: u64,
+    /// Cookies given meanwhile, with which a hello can prove its address.
+    #[serde(default)]
+    pub cookies: u64,
     /// Datagrams sent only to measure or to check liveness, or to answer such a one.
     pub probes: u64,
     /// Those of them that went from one relay to another.

@@ -3,6 +3,8 @@
 //! That is its processor time, over the same plus the time that it slept. Waiting for a core counts as
 //! neither, so a noisy machine does not make a lightly loaded lane look busy, and one that is too starved ever
 //! to sleep looks full.
+//!
+//! Answering hellos counts as sleep. Anyone can ask for it, and it is put off when calls need the time.
 
 use nix::time::{ClockId, clock_gettime};
 use relay::BUSY_EVERY;
@@ -13,9 +15,15 @@ pub(super) struct Busy {
     since: Instant,
     used_before: Span,
     slept: Span,
+    excused: Span,
 }
 
 impl Busy {
+    /// Notes that so much of the time that is `used` went on hellos.
+    pub fn excuse(&mut self, used: Span) {
+        self.excused += used;
+    }
+
     /// Counts a sleep that has ended `now`, and gives the share when a reading is due.
     pub fn note(&mut self, now: Instant, slept: Span, used: impl FnOnce() -> Span) -> Option<f64> {
         self.slept += slept;
@@ -23,8 +31,8 @@ impl Busy {
             return None;
         }
         let total = used();
-        let (used, slept) = (total - self.used_before, self.slept);
-        *self = Self { since: now, used_before: total, slept: Span::ZERO };
+        let (used, slept) = (total - self.used_before - self.excused, self.slept + self.excused);
+        *self = Self { since: now, used_before: total, ..Self::default() };
         Some(used.0 as f64 / (used + slept).0.max(1) as f64)
     }
 }
@@ -51,5 +59,13 @@ mod tests {
         assert_eq!(after(15, 0, 135), Some(0.1));
         assert_eq!(after(25, 150, 100), Some(0.2));
         assert_eq!(after(25, 225, 0), Some(1.0));
+    }
+
+    #[test]
+    fn a_lane_that_fills_its_spare_time_with_hellos_is_no_busier() {
+        let (mut busy, ms) = (Busy::default(), Span::from_millis);
+        busy.excuse(ms(90));
+        assert_eq!(busy.note(Instant(0) + ms(250), ms(0), || ms(100)), Some(0.1));
+        assert_eq!(busy.note(Instant(0) + ms(500), ms(0), || ms(200)), Some(1.0));
     }
 }

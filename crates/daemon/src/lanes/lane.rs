@@ -5,6 +5,7 @@ use std::sync::Arc;
 use relay::{Event, MailJob, READING, Relay, Setup};
 use wire::{Instant, Outbox, Span};
 
+use super::busy::{Busy, thread_time};
 use super::{Door, Plan, Services, Traffic};
 use crate::secrets;
 use crate::udp::{Inbox, Sender, Socket};
@@ -45,8 +46,13 @@ impl Lane {
     }
 
     /// Takes input, runs timers and sends output. Says how many datagrams came in.
-    pub(super) fn turn(&mut self, buffers: &mut Buffers) -> usize {
+    pub(super) fn turn(&mut self, buffers: &mut Buffers, busy: &mut Busy) -> usize {
         let (now, received) = self.receive(&mut buffers.inbox);
+        if self.relay.handshake_deadline() <= now {
+            let before = thread_time();
+            self.relay.answer_hellos(now);
+            busy.excuse(thread_time() - before);
+        }
         self.relay.advance(now, &mut buffers.outbox);
         self.send(buffers);
         while let Some(event) = self.relay.poll_event() {

@@ -35,7 +35,7 @@ impl Worker {
         let (mut beat, mut stalls, mut busy) = (Beat::default(), Stalls::default(), Busy::default());
         loop {
             let began = clock.now();
-            let received = self.lanes.iter_mut().map(|(lane, _)| lane.turn(&mut buffers)).sum();
+            let received = self.lanes.iter_mut().map(|(lane, _)| lane.turn(&mut buffers, &mut busy)).sum();
             let has_orders = self.obey();
             let worked = clock.now();
             stalls.note("working", began, worked);

@@ -14,7 +14,7 @@ use crate::signal::{Local, Signal};
 /// How often the shell says how busy it has been.
 pub const BUSY_EVERY: Span = Span::from_millis(250);
 
-/// So many readings in a row must be high. A burst of handshakes or a replay is over sooner.
+/// So many readings in a row must be high. A replay, or the arrival of a dead mate's callers, is over sooner.
 const READINGS: usize = 4;
 
 /// The share of a core that waking on the beat costs, however many calls there are.

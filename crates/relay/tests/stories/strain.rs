@@ -1,10 +1,10 @@
 //! A relay that is short of processor time turns new calls away, and keeps those that it has.
 
 use meshline_relay::BUSY_EVERY;
-use siege::{World, relay};
-use wire::{Class, RelayId};
+use siege::{World, address, relay};
+use wire::{Class, RelayId, Span};
 
-use crate::three_sites;
+use crate::{ms, three_sites};
 
 const THROUGH_PARIS: Option<usize> = Some(3);
 const DIRECT: Option<usize> = Some(2);
@@ -45,4 +45,28 @@ fn neither_a_burst_nor_one_busy_gateway_closes_a_site() {
         THROUGH_PARIS
     );
     assert_eq!(path(&mut three_sites(100.0), &[relay(1, 0)], &[1.0; 8]), THROUGH_PARIS);
+}
+
+/// This shell counts hellos as work, which the daemon does not. Even so they leave room for calls.
+#[test]
+fn a_flood_of_hellos_makes_no_relay_refuse_a_call() {
+    const HANDSHAKE: Span = Span::from_micros(370);
+    let (mut world, edge) = (World::new(siege::directory(&[1, 1], 100.0)), relay(0, 0));
+    let (first, mut sessions) = (world.call(Class::Audio, [0, 1]), 0_u32..);
+    let mut flood = |world: &mut World| {
+        let before = world.status(edge).trunk_counters.forged;
+        for _ in 0..BUSY_EVERY.0 / ms(1).0 {
+            for session in sessions.by_ref().take(6) {
+                let hello = [&[2 << 2], &session.to_le_bytes()[..], &[1], &[9; 48]].concat();
+                world.inject(address(relay(0, 99)), address(edge), &hello);
+            }
+            world.run(ms(1));
+        }
+        let (now, spent) = (world.now, HANDSHAKE * (world.status(edge).trunk_counters.forged - before));
+        world.relay(edge).note_busy(now, (spent.0 as f64 / BUSY_EVERY.0 as f64).min(1.0));
+    };
+    (0..6).for_each(|_| flood(&mut world));
+    let second = world.mint(Class::Audio, [0, 1]).map(|it| world.join(&it, Class::Audio));
+    (0..4).for_each(|_| flood(&mut world));
+    assert_eq!([first, second].map(|call| world.lost(call)), [0, 0]);
 }

@@ -25,7 +25,14 @@ impl Endpoint {
         match session_of(datagram).filter(|_| (shortest..=MAX_DATAGRAM).contains(&datagram.len())) {
             Some(id) if !is_opening => return self.handle_sealed(now, from, id, datagram, into),
             Some(id) => match Opening::read(datagram) {
-                Ok((Opening::Hello(relay), message)) => self.handle_hello(from, id, relay, message),
+                Ok((Opening::Hello(relay), message)) => self.handle_hello((from, None), id, relay, message),
+                Ok((Opening::Cookie(cookie), _)) => self.handle_cookie(now, id, cookie),
+                Ok((Opening::Again(cookie), hello)) => match Opening::read(hello) {
+                    Ok((Opening::Hello(relay), message)) => {
+                        self.handle_hello((from, Some(cookie)), id, relay, message)
+                    }
+                    _ => self.shared.counters.malformed += 1,
+                },
                 Ok((Opening::Welcome, message)) => self.handle_welcome(now, id, message),
                 Ok((Opening::Unknown(number), _)) => self.handle_unknown(now, id, number),
                 Err(_) => self.shared.counters.malformed += 1,
@@ -110,6 +117,7 @@ impl Endpoint {
     /// Makes an offered session the trunk's own, now that the peer has used it.
     fn take_up_offer(&mut self, now: Instant, id: u32) -> Option<u32> {
         let offer = self.door.offers.remove(&id)?;
+        self.door.lobby.forgive();
         let slot = match offer.peer {
             Peer::Relay(relay) => self.trunk_to(now, relay)?,
             Peer::Access(access) => access.slot,

@@ -1,6 +1,6 @@
 //! The side of a handshake that says hello.
 
-use wire::{Instant, Outbox, Span};
+use wire::{Instant, MAX_DATAGRAM, Outbox, Span};
 
 use super::Endpoint;
 use crate::Peer;
@@ -29,6 +29,15 @@ pub struct Attempt {
     began: Instant,
     hello: Vec<u8>,
     initiator: Initiator,
+    cookie: Option<u64>,
+}
+
+impl Attempt {
+    /// The hello, behind its cookie if there is one and there is room for it.
+    fn datagram(&self) -> Vec<u8> {
+        let again = self.cookie.map(|it| [&Opening::Again(it).write(self.session)[..], &self.hello].concat());
+        again.filter(|again| again.len() <= MAX_DATAGRAM).unwrap_or_else(|| self.hello.clone())
+    }
 }
 
 impl Dial {
@@ -83,11 +92,11 @@ impl Endpoint {
                 terms.initiate(if relay.is_some() { &memory } else { &dial.greeting })
             {
                 self.sessions.insert(session, slot);
-                dial.attempt = Some(Attempt { session, began: now, hello, initiator });
+                dial.attempt = Some(Attempt { session, began: now, hello, initiator, cookie: None });
             }
         }
         if let Some(attempt) = &dial.attempt {
-            out.push(address, &attempt.hello);
+            out.push(address, &attempt.datagram());
         }
         dial.wait = (dial.wait * 2).clamp(FIRST_WAIT, longest_wait);
         (dial.last, dial.next) = (now, now + dial.wait);
@@ -113,6 +122,18 @@ impl Endpoint {
         let mut session = Session::new(now, id, side, address, keys, self.margin(peer));
         self.remind(&mut session, peer, &reply);
         self.install(now, slot, session.welcomed(now, began));
+    }
+
+    /// Takes a cookie for the hello of session `id`. A forged one only leaves that hello where it was in the queue.
+    pub(super) fn handle_cookie(&mut self, now: Instant, id: u32, cookie: u64) {
+        let counters = &mut self.shared.counters;
+        let Some(&slot) = self.sessions.get(&id) else { return counters.strangers += 1 };
+        let Some(dial) = &mut self.trunks[slot].dial else { return counters.replayed += 1 };
+        let attempt = dial.attempt.as_mut().filter(|it| it.session == id && it.cookie != Some(cookie));
+        let Some(attempt) = attempt else { return counters.replayed += 1 };
+        attempt.cookie = Some(cookie);
+        dial.hurry();
+        self.schedule(now, slot);
     }
 
     /// Takes word, which anyone could have sent, that the peer does not know session `id`.

@@ -1,54 +1,26 @@
 //! The side of a handshake that answers.
 //!
-//! Hellos queue, and are worked off at a pace that leaves time for media. The newest goes first: in a
-//! crowd, those that have waited longest are the ones whose senders have given up. A hello may be a replay,
-//! so its answer is only an offer: nothing changes until a datagram comes that is sealed with the offered keys.
+//! Hellos wait their turn in the [`Lobby`]. One may be a replay, so its answer is only an offer: nothing
+//! changes until a datagram comes that is sealed with the offered keys.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::net::{IpAddr, SocketAddr};
+use std::collections::VecDeque;
+use std::net::SocketAddr;
 
 use wire::{Bucket, Instant, Outbox, Rate, RelayId, Secret, Span};
 
+use super::cookies::Cookies;
+use super::lobby::{Knock, Lobby, Source};
 use super::{BySession, Endpoint, Trunk};
 use crate::format::Opening;
 use crate::noise::Terms;
 use crate::session::{Session, Side};
 use crate::{Event, Peer};
 
-/// The time allowed for each hello: 4,000 a second, which is under half a core.
-const PACE: Span = Span::from_micros(250);
-/// A machine that is behind may have far less than a core. It answers one hello in each turn, at most.
-const PACE_WHEN_BEHIND: Span = Span::from_millis(6);
-/// At most so many are answered in one go.
-const BATCH: u64 = 4;
-/// So many may wait, of relays and of callers, and for so long. By then they have been repeated.
-const QUEUE: [usize; 2] = [1_024, 4_096];
-const PATIENCE: Span = Span::from_secs(1);
-/// A network that has this many waiting is served after the others, so that its flood shuts nobody out.
-const FAIR_SHARE: usize = 8;
-/// How long an offer stands. With [`PACE`], this bounds their number to 20,000.
+/// How long an offer stands. With the lobby's credit, this bounds their number to about 8,000.
 const OFFER_LIFE: Span = Span::from_secs(5);
 /// Word of unknown sessions is sent at most 20,000 times a second, and 200 at once.
 const UNKNOWN_RATE: Rate = Rate::from_kbps(20 * 8);
 const UNKNOWN_BURST: Span = Span::from_millis(10);
-
-struct Knock {
-    at: Instant,
-    from: SocketAddr,
-    session: u32,
-    relay: Option<RelayId>,
-    message: Vec<u8>,
-}
-
-impl Knock {
-    /// What one host can claim: an IPv4 address, or the /64 of an IPv6 one.
-    fn network(&self) -> u64 {
-        match self.from.ip().to_canonical() {
-            IpAddr::V4(ip) => ip.to_bits().into(),
-            IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
-        }
-    }
-}
 
 pub struct Offer {
     pub peer: Peer,
@@ -60,13 +32,8 @@ pub struct Offer {
 }
 
 pub struct Door {
-    /// Of relays and of callers, and then the same from networks that are over their share.
-    knocks: [VecDeque<Knock>; 4],
-    /// How many each network has in them.
-    waiting: BTreeMap<u64, usize>,
-    /// Whose turn it is, so that neither kind can starve the other.
-    turn: usize,
-    busy_until: Instant,
+    pub lobby: Lobby,
+    cookies: Cookies,
     pub offers: BySession<Box<Offer>>,
     expiries: VecDeque<(Instant, u32)>,
     replies: Vec<(SocketAddr, Vec<u8>)>,
@@ -75,12 +42,10 @@ pub struct Door {
 }
 
 impl Door {
-    pub fn new(offers: BySession<Box<Offer>>) -> Self {
+    pub fn new(offers: BySession<Box<Offer>>, cookie_secret: Secret) -> Self {
         Self {
-            knocks: Default::default(),
-            waiting: BTreeMap::new(),
-            turn: 0,
-            busy_until: Instant(0),
+            lobby: Lobby::default(),
+            cookies: Cookies::new(cookie_secret),
             offers,
             expiries: VecDeque::new(),
             replies: Vec::new(),
@@ -95,13 +60,7 @@ impl Door {
 
     pub fn deadline(&self, now: Instant) -> Instant {
         let expiry = self.expiries.front().map_or(Instant::NEVER, |&(at, _)| at);
-        if !self.replies.is_empty() {
-            now
-        } else if self.knocks.iter().all(VecDeque::is_empty) {
-            expiry
-        } else {
-            expiry.min(now.max(self.busy_until))
-        }
+        if self.replies.is_empty() { expiry.min(now.max(self.lobby.deadline())) } else { now }
     }
 
     /// Sends an offer's welcome, unless it has gone already.
@@ -113,6 +72,10 @@ impl Door {
         }
     }
 
+    pub fn send_replies(&mut self, out: &mut Outbox) {
+        self.replies.drain(..).for_each(|(to, reply)| out.push(to, &reply));
+    }
+
     /// Tells the sender of a datagram that its session is not known here, in fewer bytes than it sent.
     pub fn disown(&mut self, now: Instant, to: SocketAddr, session: u32, number: u32) {
         let just_told = self.last_unknown.0 == session && now - self.last_unknown.1 < UNKNOWN_BURST;
@@ -121,47 +84,12 @@ impl Door {
             self.replies.push((to, Opening::Unknown(number).write(session)));
         }
     }
-
-    /// Queues a hello. Says whether an older one had to make way for it.
-    fn queue(&mut self, knock: Knock) -> bool {
-        let (kind, waiting) =
-            (usize::from(knock.relay.is_none()), self.waiting.entry(knock.network()).or_default());
-        *waiting += 1;
-        let knocks = &mut self.knocks[if *waiting > FAIR_SHARE { kind + 2 } else { kind }];
-        let oldest = if knocks.len() == QUEUE[kind] { knocks.pop_front() } else { None };
-        knocks.push_back(knock);
-        oldest.inspect(|oldest| self.count_out(oldest)).is_some()
-    }
-
-    fn count_out(&mut self, knock: &Knock) {
-        match self.waiting.get_mut(&knock.network()) {
-            Some(waiting @ 2..) => *waiting -= 1,
-            _ => _ = self.waiting.remove(&knock.network()),
-        }
-    }
-
-    fn next_knock(&mut self, now: Instant, pace: Span, turned_away: &mut u64) -> Option<Knock> {
-        if now < self.busy_until {
-            return None;
-        }
-        for queue in 0..self.knocks.len() {
-            while let Some(stale) = self.knocks[queue].pop_front_if(|oldest| now - oldest.at > PATIENCE) {
-                self.count_out(&stale);
-                *turned_away += 1;
-            }
-        }
-        self.turn ^= 1;
-        let knock = (0..self.knocks.len()).find_map(|place| self.knocks[place ^ self.turn].pop_back())?;
-        self.count_out(&knock);
-        self.busy_until = self.busy_until.max(now - PACE * (BATCH - 1)) + pace;
-        Some(knock)
-    }
 }
 
 impl Endpoint {
     pub(super) fn handle_hello(
         &mut self,
-        from: SocketAddr,
+        (from, cookie): (SocketAddr, Option<u64>),
         session: u32,
         relay: Option<RelayId>,
         message: &[u8],
@@ -178,12 +106,21 @@ impl Endpoint {
                 self.door.replies.push((offer.session.address, offer.welcome.clone()));
             }
         } else {
-            let knock = Knock { at: self.now, from, session, relay, message: message.to_vec() };
-            counters.turned_away += u64::from(self.door.queue(knock));
+            let (now, Door { lobby, cookies, replies, .. }) = (self.now, &mut self.door);
+            let source = Source::new(from, cookie.is_some_and(|it| it == cookies.of(now, from, session)));
+            if !source.is_proven && lobby.is_overrun(now) && cookies.may_give(now, lobby.is_crowding(source))
+            {
+                counters.cookies += 1;
+                replies.push((from, Opening::Cookie(cookies.of(now, from, session)).write(session)));
+            }
+            let knock = Knock { at: now, from, source, session, relay, message: message.to_vec() };
+            lobby.enter(knock, &mut counters.turned_away);
         }
     }
 
-    pub(super) fn run_door(&mut self, now: Instant, out: &mut Outbox) {
+    /// Does the part of [`Self::advance`] that hellos make, for an owner that wants to know what they cost.
+    pub fn answer_hellos(&mut self, now: Instant) {
+        self.tick(now);
         while let Some((at, session)) = self.door.expiries.pop_front_if(|(at, _)| *at <= now) {
             if self.door.offers.get(&session).is_some_and(|offer| offer.made + OFFER_LIFE == at)
                 && let Some(Peer::Access(id)) = self.door.offers.remove(&session).map(|offer| offer.peer)
@@ -192,16 +129,14 @@ impl Endpoint {
                 self.events.push_back(Event::Closed(id));
             }
         }
-        let pace = if self.shared.stall.is_recent(now) { PACE_WHEN_BEHIND } else { PACE };
-        while let Some(knock) = self.door.next_knock(now, pace, &mut self.shared.counters.turned_away) {
+        while let Some(knock) = self.door.lobby.next(now, &mut self.shared.counters.turned_away) {
             if self.sessions.contains_key(&knock.session) || self.door.has_offered(knock.session) {
                 self.shared.counters.replayed += 1;
-                self.door.busy_until = self.door.busy_until - pace;
-            } else if self.answer(now, &knock).is_none() {
-                self.shared.counters.forged += 1;
+            } else {
+                self.door.lobby.charge(now, self.shared.stall.is_recent(now));
+                self.shared.counters.forged += u64::from(self.answer(now, &knock).is_none());
             }
         }
-        self.door.replies.drain(..).for_each(|(to, reply)| out.push(to, &reply));
     }
 
     /// Makes an offer, if the hello is authentic.

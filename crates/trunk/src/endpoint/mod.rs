@@ -2,8 +2,10 @@
 
 mod access;
 mod arrivals;
+mod cookies;
 mod dial;
 mod door;
+mod lobby;
 mod membership;
 mod memory;
 mod table;
@@ -23,7 +25,7 @@ use table::Table;
 use timers::Timers;
 use trunk::Trunk;
 use wire::prefetch::{Pass, Way};
-use wire::{Directory, Identity, Instant, MAX_PARCEL, RelayId, Span};
+use wire::{Directory, Identity, Instant, MAX_PARCEL, RelayId, Secret, Span};
 
 use crate::session::{Session, Shared};
 use crate::{Counters, Event, Health, Parcel, Parcels, Peer, Quality, Settings};
@@ -85,7 +87,7 @@ impl Endpoint {
             relay: None,
             trunks: Table::default(),
             sessions: HashMap::with_hasher(hasher.clone()),
-            door: Door::new(HashMap::with_hasher(hasher)),
+            door: Door::new(HashMap::with_hasher(hasher), Secret(seed).derive(b"cookies")),
             timers: Timers::default(),
             ready: Vec::new(),
             events: VecDeque::new(),

@@ -8,8 +8,8 @@ use crate::{Event, Peer};
 impl Endpoint {
     /// Runs the timers that are due, and writes out the datagrams that are.
     pub fn advance(&mut self, now: Instant, out: &mut Outbox) {
-        self.tick(now);
-        self.run_door(now, out);
+        self.answer_hellos(now);
+        self.door.send_replies(out);
         let mut ready = std::mem::take(&mut self.ready);
         for slot in ready.drain(..) {
             if self.trunks.get(slot).is_some_and(|trunk| trunk.ready) {

@@ -3,6 +3,7 @@
 mod attacks;
 mod clocks;
 mod congestion;
+mod floods;
 mod handshakes;
 mod repair;
 mod rig;
