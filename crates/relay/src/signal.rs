@@ -4,6 +4,7 @@
 //! whole fact, and is said again until it is answered or for as long as it is true.
 
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
 use routing::{Ask, Claims, Delta, Reading, Resource, Row, Shortage};
 use serde::{Deserialize, Serialize};
@@ -81,14 +82,27 @@ impl Envelope {
     /// Whether `body` is a signal that only its author may hand over, and `via` is someone else. Every relay
     /// checks it, and not only the last: else the one in whose name it was forged could be made to pass it on.
     pub fn is_hearsay(body: &[u8], via: RelayId) -> bool {
-        /// The places of [`Signal::Leaving`], [`Signal::Local`], [`Signal::Burden`] and [`Signal::StruckOff`].
-        const FIRST_HAND: [u32; 4] = [0, 1, 13, 14];
+        // Only the start of a signal is read, so that passing one on is cheap and works for those of later versions.
+        static FIRST_HAND: LazyLock<[u32; 4]> = LazyLock::new(|| {
+            [
+                Signal::Leaving,
+                Signal::Local(Local::Strained),
+                Signal::Burden(Burden::default()),
+                Signal::StruckOff,
+            ]
+            .map(|signal| signal.variant())
+        });
         wire::decode(body)
             .is_ok_and(|(from, variant): (RelayId, u32)| FIRST_HAND.contains(&variant) && from != via)
     }
 }
 
 impl Signal {
+    /// The number that stands for its kind on the wire.
+    fn variant(&self) -> u32 {
+        wire::decode(&wire::encode(self)).expect("a signal begins with that number")
+    }
+
     pub fn is_link_state(&self) -> bool {
         matches!(self, Self::Local(_) | Self::Edition { .. } | Self::Outdated { .. })
     }
@@ -110,5 +124,13 @@ mod tests {
             let body = wire::encode(&Envelope { from, signal });
             assert_eq!([from, other].map(|via| Envelope::is_hearsay(&body, via)), [false, true]);
         }
+    }
+
+    /// `siege/src/targets/overlay.rs` writes signals by their numbers.
+    #[test]
+    fn the_fuzzer_can_spell_every_signal() {
+        assert_eq!(Signal::Edition { row: vec![], signature: vec![] }.variant(), 2);
+        let is_signal = |variant: u8| wire::decode::<Signal>(&wire::encode(&(variant, [0_u8; 32]))).is_ok();
+        assert!(is_signal(2) && !(16..32).any(is_signal));
     }
 }

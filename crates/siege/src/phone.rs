@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use caller::{Caller, Event, Placement, Stream};
-use wire::{CallId, Instant, LIFETIME, Outbox, Span};
+use wire::{CallId, Instant, LIFETIME, Leg, Outbox, Span};
 
 /// A scenario's audio: 100 bytes, 50 times a second.
 const FRAME: Span = Span::from_millis(20);
@@ -26,15 +26,16 @@ pub struct Phone {
     /// When each packet that it has sent was born, and which of its frame it was.
     pub(crate) said: Vec<(Instant, u8)>,
     pub(crate) heard: BTreeSet<(Instant, u8)>,
-    /// When a stolen relay passed off a frame of media as new. It can lie about ages, so each may bring one late packet.
-    pub(crate) lies: Vec<Instant>,
-    call: CallId,
+    /// Which frames of the other party's audio a stolen relay passed off as new, and when.
+    lies: Vec<(u32, Instant)>,
+    leg: Leg,
+    frames: u32,
     has_video: bool,
     next_frame: Instant,
 }
 
 impl Phone {
-    pub(crate) fn new(caller: Caller, call: CallId, has_video: bool) -> Self {
+    pub(crate) fn new(caller: Caller, leg: Leg, has_video: bool) -> Self {
         let (said, heard, next_frame) = (Vec::new(), BTreeSet::new(), Instant::NEVER);
         Self {
             caller,
@@ -45,7 +46,8 @@ impl Phone {
             said,
             heard,
             lies: Vec::new(),
-            call,
+            leg,
+            frames: 0,
             has_video,
             next_frame,
         }
@@ -54,6 +56,13 @@ impl Phone {
     /// Whether any media has come.
     pub fn has_heard(&self) -> bool {
         self.last_heard.is_some()
+    }
+
+    /// Notes that a stolen relay has said that this `sealed` audio, meant for `to`, was born `now`.
+    pub(crate) fn note_lie(&mut self, now: Instant, to: Leg, sealed: &[u8]) {
+        // Each frame is one packet of audio, whose number is in the clear after three flags.
+        let frame = sealed.first_chunk().map(|head| u32::from_be_bytes(*head) << 3 >> 3);
+        self.lies.extend(frame.filter(|_| to == self.leg).map(|frame| (frame, now)));
     }
 
     pub(crate) fn deadline(&self) -> Instant {
@@ -67,6 +76,7 @@ impl Phone {
             self.say(now, Stream::Audio, 0, AUDIO_BYTES);
             (1..if self.has_video { 4 } else { 0 })
                 .for_each(|n| self.say(now, Stream::Video, n, VIDEO_BYTES));
+            self.frames += 1;
         }
         self.caller.advance(now, out);
         while let Some(event) = self.caller.poll_event() {
@@ -81,7 +91,7 @@ impl Phone {
     }
 
     fn say(&mut self, now: Instant, stream: Stream, number: u8, bytes: usize) {
-        let mut payload = wire::encode(&(self.call, now, number));
+        let mut payload = wire::encode(&(self.leg.call, now, self.frames, number));
         payload.resize(bytes, 0);
         if self.caller.send_media(now, stream, &payload).is_ok() {
             self.said.push((now, number));
@@ -89,13 +99,14 @@ impl Phone {
     }
 
     fn hear(&mut self, now: Instant, payload: &[u8]) {
-        let (call, born, number): (CallId, Instant, u8) = wire::decode(payload).expect("a packet is whole");
+        let (call, born, frame, number): (CallId, Instant, u32, u8) =
+            wire::decode(payload).expect("a packet is whole");
         self.last_heard = Some(now);
-        assert_eq!(call, self.call, "a packet came from another call");
+        assert_eq!(call, self.leg.call, "a packet came from another call");
         assert!(self.heard.insert((born, number)), "a packet came twice");
-        if now - born > LIFETIME {
-            let lie = self.lies.iter().position(|&lie| born < lie && now - lie <= LIFETIME);
-            self.lies.remove(lie.expect("a packet came late"));
-        }
+        // The lie takes away the age that the packet had then, and nothing that it has gained since.
+        let is_excused =
+            |&(about, at): &(u32, Instant)| (about, 0) == (frame, number) && now - at <= LIFETIME;
+        assert!(now - born <= LIFETIME || self.lies.iter().any(is_excused), "a packet came late");
     }
 }

@@ -8,8 +8,8 @@ use caller::{Caller, Checkpoint, Options};
 use relay::{MailJob, Policy, Relay, Setup, Status};
 use trunk::{Endpoint, Peer};
 use wire::{
-    CallId, Class, Credential, Directory, Identity, Instant, Invitation, Issuer, LIFETIME, Outbox, RelayId,
-    Secret, SiteId, Span,
+    CallId, Class, Credential, Directory, Identity, Instant, Invitation, Issuer, LIFETIME, Leg, Outbox,
+    RelayId, Secret, SiteId, Span,
 };
 
 use crate::network::{Datagram, Network};
@@ -143,7 +143,8 @@ impl World {
 
     fn join_with(&mut self, credential: &Credential, class: Class, options: Options) -> Handle {
         let caller = Caller::new(self.now, credential, options, self.seed());
-        let phone = Phone::new(caller, CallId::named(&credential.call), class == Class::Video);
+        let leg = Leg { call: CallId::named(&credential.call), party: credential.party };
+        let phone = Phone::new(caller, leg, class == Class::Video);
         self.settle(credential.edges[0].id.site, Host::Phone(phone.into()))
     }
 
@@ -200,11 +201,11 @@ impl World {
         phone
     }
 
-    /// Notes that a stolen relay is giving media a false age.
-    pub(crate) fn note_lie(&mut self) {
+    /// Notes that a stolen relay has sent on some `sealed` audio for `to` as if it were new.
+    pub(crate) fn note_lie(&mut self, to: Leg, sealed: &[u8]) {
         for host in self.hosts.values_mut() {
             if let Host::Phone(phone) = host {
-                phone.lies.push(self.now);
+                phone.note_lie(self.now, to, sealed);
             }
         }
     }

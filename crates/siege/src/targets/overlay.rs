@@ -16,6 +16,10 @@ const AFTERMATH: Span = Span::from_millis(1_200);
 /// Waits end after this much in all, so that no input takes long.
 const LONGEST_STORY: Span = Span::from_secs(12);
 
+/// The place of `Edition` among the relay's signals, and more than their number. A test beside them keeps both true.
+const EDITION: u8 = 2;
+const SIGNALS: u8 = 16;
+
 fn world() -> World {
     let mut directory = directory(&[2, 1, 1], 8.0);
     directory.cells.insert(CellId(0), Cell { offices: vec![RELAYS[2]] });
@@ -98,24 +102,28 @@ fn misbehave(world: &mut World, (thief, me): (Handle, RelayId), step: &Step) {
     let signals: Vec<_> = frames.filter(|(it, _)| it.kind == Kind::Signal).map(|(_, body)| body).collect();
     let body = match step.verb % 8 {
         1 => return rogue.send(Peer::Relay(to), &[], &step.bytes),
-        2 => {
-            let frame = step.patch(step.pick(&rogue.heard).map_or(&[], Vec::as_slice));
-            rogue.send(Peer::Relay(to), &[], &frame);
-            // Whatever it sends is dated now, however long ago it was overheard.
-            if Header::decode(&frame).is_ok_and(|(header, _)| header.kind.is_media()) {
-                world.note_lie();
-            }
-            return;
-        }
+        2 => return send_on(world, thief, to, step),
         3 => step.patch(step.pick(&signals).copied().unwrap_or_default()),
         4 => [&[1], &step.bytes[..]].concat(),
         5 => {
-            /// The place of `Edition` among the relay's signals, which are private to it.
-            const EDITION: u8 = 2;
             let row = [&wire::encode(&me.site), &step.bytes[..]].concat();
             wire::encode(&(me, EDITION, &row, identity(me).sign(&row)))
         }
-        _ => [wire::encode(&(me, step.detail % 16)), step.bytes.clone()].concat(),
+        _ => [wire::encode(&(me, step.detail % SIGNALS)), step.bytes.clone()].concat(),
     };
     rogue.pass(to, header, &body);
+}
+
+/// The thief alters a frame that it has overheard, and sends it on. It is dated now, however old it is.
+fn send_on(world: &mut World, thief: Handle, to: RelayId, step: &Step) {
+    let rogue = world.rogue(thief);
+    let overheard = step.pick(&rogue.heard).cloned().unwrap_or_default();
+    let frame = step.patch(&overheard);
+    rogue.send(Peer::Relay(to), &[], &frame);
+    if let (Ok((was, sealed)), Ok((is, sent))) = (Header::decode(&overheard), Header::decode(&frame))
+        && let (Kind::Audio, Address::Caller(leg, _)) = (was.kind, was.to)
+        && (is.kind, sent) == (Kind::Audio, sealed)
+    {
+        world.note_lie(leg, sealed);
+    }
 }
