@@ -10,7 +10,7 @@ use caller::{Caller, Options};
 
 use crate::network::Network;
 use crate::saver::Saver;
-use crate::shared::{START, Shared};
+use crate::shared::{Inner, START, Shared};
 use crate::{Checkpoint, Credential, EndReason, Error, Event, Packet, SendError, Stream, Summary};
 
 /// How to join.
@@ -121,12 +121,12 @@ impl Call {
     ///
     /// Asking says that the last event has been dealt with. With a state file, that is when a message counts
     /// as delivered: one that was in hand at a crash comes again, with the same number. So take events on
-    /// one thread, and ask again soon.
+    /// one thread, and ask again soon. While that file can't be written, no further message comes.
     pub fn next_event(&self, timeout: Option<Duration>) -> Option<Event> {
         if let Some(saver) = self.saver.as_ref().filter(|_| self.in_hand.swap(false, Ordering::Relaxed)) {
             saver.handled(&self.shared);
         }
-        match self.shared.wait_for(&self.shared.news_came, timeout, |inner| inner.events.pop_front())? {
+        match self.shared.wait_for(&self.shared.news_came, timeout, Inner::take_event)? {
             Event::Ended(_) => Some(Event::Ended(self.summary())),
             // It only answers our own hang-up.
             Event::PeerHungUp if self.summary().reason != EndReason::PeerHungUp => {
@@ -134,8 +134,7 @@ impl Call {
                 self.next_event(timeout)
             }
             event => {
-                self.in_hand
-                    .store(matches!(event, Event::Message { .. } | Event::PeerHungUp), Ordering::Relaxed);
+                self.in_hand.store(event.is_delivery(), Ordering::Relaxed);
                 Some(event)
             }
         }

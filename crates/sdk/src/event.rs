@@ -49,10 +49,17 @@ pub enum Event {
     },
     /// Call control is in trouble. Media is not affected.
     ControlFailed(ControlError),
-    /// The state file can't be written. No message is sent or receipted until it can.
+    /// The state file can't be written. No message is sent or handed over until it can.
     SaveFailed(String),
     /// The other party hung up first, and all of its messages came before this.
     PeerHungUp,
     /// The last event.
     Ended(Summary),
+}
+
+impl Event {
+    /// Whether it must not be handed over again after a restart.
+    pub(crate) fn is_delivery(&self) -> bool {
+        matches!(self, Self::Message { .. } | Self::PeerHungUp)
+    }
 }

@@ -34,8 +34,9 @@ impl Saver {
 
     /// Leaves a first checkpoint, so that the next life knows of this one whatever the app does before a save.
     pub fn begin(&self, shared: &Shared) {
-        // If this fails so will the thread's first try, which reports it.
-        self.write(shared).ok();
+        let has_failed = self.write(shared).is_err();
+        // The thread tries again, and reports it.
+        shared.lock().must_save |= has_failed;
     }
 
     /// The app has dealt with a message. That is written down at once, and synced soon.
@@ -63,7 +64,9 @@ impl Saver {
                 Ok(checkpoint) => shared.feed(|caller, now| caller.saved(now, &checkpoint)),
                 Err(error) => {
                     self.file().distrust();
-                    shared.lock().events.extend((!was_failing).then(|| Event::SaveFailed(error.to_string())));
+                    let mut inner = shared.lock();
+                    inner.cannot_save = true;
+                    inner.events.extend((!was_failing).then(|| Event::SaveFailed(error.to_string())));
                     shared.news_came.notify_all();
                 }
             }
@@ -74,7 +77,11 @@ impl Saver {
         // The file is locked first, so that checkpoints enter it in the order in which they were made.
         let mut file = self.file();
         let checkpoint = shared.lock().caller.checkpoint();
-        file.append(wire::encode(&checkpoint)).map(|file| (checkpoint, file))
+        let appended = file.append(wire::encode(&checkpoint));
+        if std::mem::replace(&mut shared.lock().cannot_save, appended.is_err()) {
+            shared.news_came.notify_all();
+        }
+        appended.map(|file| (checkpoint, file))
     }
 
     fn file(&self) -> MutexGuard<'_, StateFile> {

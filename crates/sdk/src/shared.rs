@@ -16,11 +16,24 @@ pub struct Inner {
     /// Packets that grew too old after the machine had delivered them.
     pub expired: u64,
     pub must_save: bool,
+    /// The last try to write the state file failed, so it may lack a message that the app has had.
+    pub cannot_save: bool,
     /// The call has ended, or was dropped.
     pub over: bool,
 }
 
 impl Inner {
+    /// The next event for the app. Deliveries that could not be recorded wait, and the rest overtake them.
+    pub fn take_event(&mut self) -> Option<Event> {
+        let next = self.events.iter().position(|event| !(self.cannot_save && event.is_delivery()))?;
+        let event = self.events.remove(next)?;
+        if matches!(event, Event::Ended(_)) {
+            // They have had no receipt, and are left to the next life.
+            self.events.clear();
+        }
+        Some(event)
+    }
+
     /// Drops the packets at the front that can no longer be handed over in time.
     pub fn expire_media(&mut self) {
         while self.media.pop_front_if(|packet| Instant::now() > packet.due()).is_some() {
@@ -54,7 +67,8 @@ impl Shared {
     /// Wraps a caller that was made at [`START`].
     pub fn new(caller: Caller, waker: mio::Waker) -> Self {
         let (media, events) = Default::default();
-        let inner = Mutex::new(Inner { caller, media, events, expired: 0, must_save: false, over: false });
+        let (must_save, cannot_save, over) = Default::default();
+        let inner = Mutex::new(Inner { caller, media, events, expired: 0, must_save, cannot_save, over });
         Self { inner, origin: Instant::now(), media_came: Condvar::new(), news_came: Condvar::new(), waker }
     }
 

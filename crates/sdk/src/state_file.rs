@@ -98,15 +98,16 @@ fn checksum(record: &[u8]) -> [u8; 8] {
     *digest(&SHA256, record).as_ref().first_chunk().expect("a digest has 32 bytes")
 }
 
+/// Each record stands alone, so one that is damaged is passed over: to stop there would turn the state back.
 fn last_record(mut log: &[u8]) -> Option<&[u8]> {
     let next = || {
         let (len, rest) = log.split_first_chunk()?;
         let (sum, rest) = rest.split_first_chunk()?;
         let (record, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
         log = rest;
-        (checksum(record) == *sum).then_some(record)
+        Some((checksum(record) == *sum).then_some(record))
     };
-    std::iter::from_fn(next).last()
+    std::iter::from_fn(next).flatten().last()
 }
 
 #[cfg(test)]
@@ -134,6 +135,20 @@ mod tests {
             drop(state);
             assert_eq!(StateFile::open(&path).unwrap().last(), Some(&b"third"[..]));
         }
+    }
+
+    #[test]
+    fn a_damaged_record_does_not_hide_those_after_it() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut state = StateFile::open(file.path()).unwrap();
+        [b"1st", b"2nd", b"3rd"].iter().for_each(|record| drop(state.append(record.to_vec()).unwrap()));
+        drop(state);
+
+        let mut bytes = fs::read(file.path()).unwrap();
+        let second = bytes.windows(3).position(|record| record == b"2nd").unwrap();
+        bytes[second] ^= 1;
+        fs::write(file.path(), bytes).unwrap();
+        assert_eq!(StateFile::open(file.path()).unwrap().last(), Some(&b"3rd"[..]));
     }
 
     #[test]
