@@ -45,6 +45,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 
 **Speed**
 - [The baseline](the-baseline.md)
+- [Two runs of the benchmark](two-runs-of-the-benchmark.md)
 - [Lanes instead of shared state](lanes-instead-of-shared-state.md)
 - [Letting input gather](letting-input-gather.md)
 - [What a packet costs](what-a-packet-costs.md)
@@ -69,4 +70,5 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
 - [What only the full size showed](what-the-planet-found.md)
 - [Load from hosts that do not confer](load-from-hosts-that-do-not-confer.md)
+- [Runs on separate machines](runs-on-separate-machines.md)
 - [Checking from outside, on many machines](checking-from-outside-on-many-machines.md)

@@ -45,3 +45,11 @@ peaked at 1,210,000 datagrams a second, twice what a dark site causes. In a larg
 **Both parties in a dark site lost each other for 4.8 s.** They sought each other at their home site for as long as the link
 state said that it could be reached, and the last of its 139 idle links was found dead only after 3 s. A party that has had
 to leave home now also seeks where both would turn. The longest gap in that outage, with 60 relays a site where there had been six, was then 482 ms.
+
+## Other runs
+
+[Scale](../docs/scale.md) has the current figures, most of them from a machine so busy that a run got two to eight of its 32 cores.
+
+- At `78410fd`, on 32 idle cores, the planet took 12 min 45 s, 19,600 s of processor and 22.9 GiB, with much the same results as at `1c2f9cd`.
+- In an early run of the tenth, the busiest link was Singapore to New Delhi, and 79% stayed usable. The simulator was then starving replays.
+- At `7b485d5` the herd again met every expectation, with every measured call usable and a longest gap of 118 ms.
