@@ -76,7 +76,7 @@ fn a_disk_that_etcd_cannot_start_from_is_replaced() {
     assert_eq!(count_lost(&rig.office(2, 1), &letters), 0);
 }
 
-/// The two cells have the same identifier, and the same terms and indexes in their logs.
+/// The two cells have the same terms and indexes in their logs.
 #[test]
 fn a_disk_from_before_the_cell_was_founded_anew_is_not_built_on() {
     let mut rig = Rig::serving(|config| Config { election_ms: 200, ..config });
@@ -90,6 +90,30 @@ fn a_disk_from_before_the_cell_was_founded_anew_is_not_built_on() {
     store(&rig.office(0, 3), &letters);
     rig.crash(1, Disk::Old);
     rig.start(1);
+    rig.settle();
+    assert_eq!([&former, &letters].map(|letters| count_lost(&rig.office(1, 1), letters)), [former.len(), 0]);
+}
+
+/// Its log is the longest of the three, and holds none of the letters that the cell has acknowledged.
+#[test]
+fn a_disk_from_before_the_cell_was_founded_anew_does_not_host_it() {
+    let mut rig = Rig::serving(|config| Config { election_ms: 200, ..config });
+    let [former, letters]: [Letters; 2] =
+        [0..2_000, 2_000..2_100].map(|calls| calls.map(|call| (call, 1)).collect());
+    // Each of these starts takes an election, so the former cell's term is the higher too.
+    for _ in 0..3 {
+        (0..3).for_each(|place| rig.crash(place, Disk::Kept));
+        (0..3).for_each(|place| rig.start(place));
+        rig.settle();
+    }
+    store(&rig.office(1, 1), &former);
+    rig.back_up(1);
+    (0..3).for_each(|place| rig.crash(place, Disk::Empty));
+    (0..3).for_each(|place| rig.start(place));
+    rig.settle();
+    store(&rig.office(0, 3), &letters);
+    (0..3).for_each(|place| rig.crash(place, if place == 1 { Disk::Old } else { Disk::Kept }));
+    (0..3).for_each(|place| rig.start(place));
     rig.settle();
     assert_eq!([&former, &letters].map(|letters| count_lost(&rig.office(1, 1), letters)), [former.len(), 0]);
 }

@@ -8,9 +8,11 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -23,23 +25,37 @@ const SILENCE: Duration = Duration::from_secs(10);
 const BATCH: usize = 1 << 20;
 /// Above the 1.5 MiB that etcd allows a request.
 const LONGEST_ENTRY: u32 = 4 << 20;
+/// Each loan reads the whole log, from the disk that etcd must sync to. This allows for both of the other gates,
+/// each with a connection that it left behind when it lost power.
+const LOANS: usize = 4;
 
-/// Answers a borrower from the log in `member_dir`, on which etcd may be running.
-pub async fn lend(
-    mut borrower: Connection,
+/// Lends the log in one folder, on which etcd may be running.
+#[derive(Clone)]
+pub struct Lender {
     member_dir: PathBuf,
-    landmark: Option<Landmark>,
-) -> io::Result<()> {
-    let wal = spawn_blocking(move || Wal::read(&member_dir)).await?.ok().flatten();
-    let entries = wal.as_ref().and_then(|wal| wal.after(landmark));
-    let cluster = wal.as_ref().filter(|_| entries.is_some()).map(|wal| wal.cluster);
-    write_line(&mut borrower, &cluster).await?;
-    for entry in entries.into_iter().flatten().chain([Ok(Vec::new())]) {
-        let entry = entry?;
-        let frame = [&(entry.len() as u32).to_be_bytes()[..], &entry].concat();
-        timeout(SILENCE, borrower.write_all(&frame)).await??;
+    loans: Arc<Semaphore>,
+}
+
+impl Lender {
+    pub fn new(member_dir: PathBuf) -> Self {
+        Self { member_dir, loans: Arc::new(Semaphore::new(LOANS)) }
     }
-    timeout(SILENCE, borrower.shutdown()).await?
+
+    /// Answers a borrower in its turn. One whose turn does not come is left to give up first: it would take a refusal
+    /// to mean that its log can't be continued, and throw its disk away.
+    pub async fn lend(self, mut borrower: Connection, landmark: Option<Landmark>) -> io::Result<()> {
+        let _loan = timeout(SILENCE * 2, self.loans.acquire()).await?;
+        let wal = spawn_blocking(move || Wal::read(&self.member_dir)).await?.ok().flatten();
+        let entries = wal.as_ref().and_then(|wal| wal.after(landmark));
+        let founding = wal.as_ref().filter(|_| entries.is_some()).and_then(|wal| wal.log.founding);
+        timeout(SILENCE, write_line(&mut borrower, &founding)).await??;
+        for entry in entries.into_iter().flatten().chain([Ok(Vec::new())]) {
+            let entry = entry?;
+            let frame = [&(entry.len() as u32).to_be_bytes()[..], &entry].concat();
+            timeout(SILENCE, borrower.write_all(&frame)).await??;
+        }
+        timeout(SILENCE, borrower.shutdown()).await?
+    }
 }
 
 /// Adds to `wal`, or to a new log in `member_dir`, what the `lender` has committed since. Gives the bytes
@@ -54,13 +70,13 @@ pub async fn borrow(
         return Ok(None);
     }
     write_line(&mut lender, &landmark).await?;
-    let cluster = match timeout(SILENCE, read_line(&mut lender)).await? {
-        Ok(Some(cluster)) => cluster,
+    let founding = match timeout(SILENCE, read_line(&mut lender)).await? {
+        Ok(Some(founding)) => founding,
         // A gate of an earlier version hangs up after its report.
         Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
         _ => return Ok(None),
     };
-    let mut wal = wal.map_or_else(|| Wal::create(member_dir, cluster), Ok)?;
+    let mut wal = wal.map_or_else(|| Wal::create(member_dir, founding), Ok)?;
     let (mut batch, mut bytes, mut synced) = (Vec::new(), 0, 0);
     while let Some(entry) = timeout(SILENCE, next_entry(&mut lender)).await?? {
         bytes += entry.len();
@@ -83,5 +99,36 @@ async fn next_entry(lender: &mut Connection) -> io::Result<Option<Vec<u8>>> {
             Ok(Some(entry))
         }
         _ => Err(io::Error::other("an entry is too long")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Waker};
+
+    use tokio::io::duplex;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_borrower_too_many_is_neither_served_nor_refused_until_another_has_gone() {
+        let folder = tempfile::tempdir().unwrap();
+        let lender = Lender::new(folder.path().into());
+        // A connection that holds one byte keeps its loan open until it is read.
+        let mut borrowers = [(); LOANS + 1].map(|()| {
+            let (ours, theirs) = duplex(1);
+            let mut loan = Box::pin(lender.clone().lend(Connection::new(Box::new(theirs)), None));
+            assert!(loan.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+            tokio::spawn(loan);
+            ours
+        });
+        let [served @ .., last] = &mut borrowers;
+        for borrower in &mut *served {
+            borrower.read_u8().await.unwrap();
+        }
+        assert!(timeout(Duration::from_millis(300), last.read_u8()).await.is_err());
+
+        served[0].read_to_end(&mut Vec::new()).await.unwrap();
+        last.read_u8().await.unwrap();
     }
 }

@@ -38,8 +38,9 @@ const SETTINGS_OF_SOME_VERSIONS: [(&str, &str); 4] = [
 pub enum Start {
     /// With its disk as it is.
     Resume,
-    /// With an empty disk, as a founder of a new cell.
-    Found,
+    /// With an empty disk, as a founder of a new cell. etcd derives the cell's identifier from this number,
+    /// which is drawn afresh so that the disks of an earlier founding can be told apart.
+    Found(u64),
     /// With an empty disk, in the seat that the cell has for its address.
     Blank {
         /// The place of a node that has no seat at present.
@@ -146,8 +147,12 @@ fn flags(config: &Config, place: usize, start: Start) -> Vec<String> {
     set("initial-advertise-peer-urls", &config.url(&config.nodes[place].peer));
     set("advertise-client-urls", &config.url(&config.nodes[place].client));
     set("initial-cluster", &cell.join(","));
-    set("initial-cluster-token", &config.cell);
-    set("initial-cluster-state", &if start == Start::Found { "new" } else { "existing" });
+    if let Start::Found(founding) = start {
+        set("initial-cluster-token", &format!("{}-{founding:016x}", config.cell));
+        set("initial-cluster-state", &"new");
+    } else {
+        set("initial-cluster-state", &"existing");
+    }
     set("election-timeout", &config.election_ms);
     set("heartbeat-interval", &(config.election_ms / 10));
     // A node that wakes from a pause must not unseat a sound leader.

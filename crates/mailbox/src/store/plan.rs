@@ -3,12 +3,14 @@
 //! An acknowledged write is on two disks, so with one disk old or empty the highest log still has it.
 //! That node is the host. It invites one guest, and since the third stays out nobody can be elected
 //! without the host's vote, which goes to no shorter log.
+//!
+//! That holds among logs of one history. A disk from before the cell was founded anew counts as empty.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use super::node::Start;
-use super::wal::Log;
+use super::wal::{Log, NO_SEAT};
 
 /// Three founders, a leader's first entry, a node's address and a lease come before any letter.
 const LAST_INDEX_WITHOUT_LETTERS: u64 = 6;
@@ -24,16 +26,20 @@ pub struct Plan {
 }
 
 /// The plan for these three disks, after `failures` that came to nothing. The host depends on the
-/// disks alone, so all three gates agree on it. There is none if only a learner's disk is left.
-pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Option<Plan> {
-    if logs.iter().flatten().all(|log| log.index <= LAST_INDEX_WITHOUT_LETTERS) {
-        return Some(Plan { host: 0, host_start: Start::Found, guest: 1, guest_start: Start::Found });
+/// disks alone, so all three gates agree on it. If there is no plan, the error tells the operator what to do.
+pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Result<Plan, &'static str> {
+    if !logs.iter().flatten().any(|log| may_hold_letters(log)) {
+        let start = Start::Found(rand::random());
+        return Ok(Plan { host: 0, host_start: start, guest: 1, guest_start: start });
     }
+    let logs = of_one_founding(logs)?;
     let rank = |place: usize| (logs[place].map(|log| (log.term, log.index)), Reverse(place));
     // While a node is a learner, every acknowledged write is on both of the others.
     let is_voter = |log: &Log| log.voters.contains(&log.member);
-    let host = (0..3).filter(|&place| logs[place].is_some_and(is_voter)).max_by_key(|&place| rank(place))?;
-    let Log { voters, learners, .. } = logs[host]?;
+    let host = (0..3).filter(|&place| logs[place].is_some_and(is_voter)).max_by_key(|&place| rank(place));
+    let host =
+        host.ok_or("both voters' disks are lost: to start an empty cell, empty the third data_dir too")?;
+    let Log { voters, learners, .. } = logs[host].expect("the host has a log");
 
     // The guest is the second highest, unless it was in the middle of rejoining and has no vote.
     let is_among =
@@ -49,7 +55,27 @@ pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Opt
     } else {
         Start::Blank { without: None }
     };
-    Some(Plan { host, host_start: Start::Resume, guest, guest_start })
+    Ok(Plan { host, host_start: Start::Resume, guest, guest_start })
+}
+
+fn may_hold_letters(log: &Log) -> bool {
+    log.index > LAST_INDEX_WITHOUT_LETTERS
+}
+
+/// Leaves out the logs of any other founding than the one that most disks with letters belong to.
+fn of_one_founding(logs: [Option<&Log>; 3]) -> Result<[Option<&Log>; 3], &'static str> {
+    // A copy that has no seat yet only repeats its lender, so it has no say.
+    let have_a_say = logs.iter().flatten().filter(|log| may_hold_letters(log) && log.member != NO_SEAT);
+    let foundings: Vec<_> = have_a_say.filter_map(|log| log.founding).collect();
+    if foundings.is_empty() {
+        return Ok(logs);
+    }
+    let has_majority =
+        |one: &&u64| foundings.iter().filter(|other| other == one).count() * 2 > foundings.len();
+    let &chosen = foundings.iter().find(has_majority).ok_or(
+        "the disks are from different foundings of this cell: empty the data_dir of each that is out of date",
+    )?;
+    Ok(logs.map(|log| log.filter(|log| log.founding.is_none_or(|founding| founding == chosen))))
 }
 
 #[cfg(test)]
@@ -58,7 +84,7 @@ mod tests {
 
     fn log(member: u64, (term, index): (u64, u64), voters: &[u64], learners: &[u64]) -> Log {
         let [voters, learners] = [voters, learners].map(|members| members.iter().copied().collect());
-        Log { term, index, member, voters, learners }
+        Log { term, index, member, voters, learners, founding: Some(1) }
     }
 
     fn first_plan(logs: [Option<&Log>; 3]) -> (usize, usize, Start) {
@@ -80,7 +106,19 @@ mod tests {
     fn a_learner_is_neither_host_nor_guest() {
         let (voter, learner) = (log(1, (2, 50), &[1, 2], &[4]), log(4, (2, 51), &[1, 2], &[4]));
         assert_eq!(first_plan([Some(&learner), Some(&voter), None]), (1, 2, Start::Blank { without: None }));
-        assert_eq!(plan([Some(&learner), None, None], [true, false, false], 0), None);
+        assert!(plan([Some(&learner), None, None], [true, false, false], 0).is_err());
+    }
+
+    #[test]
+    fn a_log_of_another_founding_is_outvoted_however_high_it_is() {
+        let [a, b] = [(1, (2, 50)), (2, (2, 40))].map(|(id, at)| log(id, at, &[1, 2, 3], &[]));
+        let former = Log { founding: Some(2), ..log(3, (9, 900), &[1, 2, 3], &[]) };
+        assert_eq!(first_plan([Some(&former), Some(&a), Some(&b)]), (1, 2, Start::Resume));
+
+        let its_copy = Log { member: NO_SEAT, ..former.clone() };
+        for third in [None, Some(&its_copy)] {
+            assert!(plan([Some(&former), Some(&a), third], [false; 3], 0).is_err());
+        }
     }
 
     #[test]
@@ -99,8 +137,8 @@ mod tests {
     #[test]
     fn a_cell_is_founded_only_if_no_disk_can_hold_a_letter() {
         let [barely, used] = [6, 7].map(|index| log(3, (2, index), &[1, 2, 3], &[]));
-        assert_eq!(first_plan([None, None, None]), (0, 1, Start::Found));
-        assert_eq!(first_plan([None, None, Some(&barely)]), (0, 1, Start::Found));
+        assert!(matches!(first_plan([None, None, None]), (0, 1, Start::Found(_))));
+        assert!(matches!(first_plan([None, None, Some(&barely)]), (0, 1, Start::Found(_))));
         assert_eq!(first_plan([None, None, Some(&used)]), (2, 0, Start::Blank { without: None }));
     }
 }

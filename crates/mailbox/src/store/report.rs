@@ -1,7 +1,6 @@
 //! What gates tell each other. The protocol has no commands: connect, and read a report, which is a line of JSON.
 
 use std::io;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -13,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::copy;
+use super::copy::Lender;
 use super::node::Start;
 use super::wal::Log;
 
@@ -107,12 +106,12 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
-/// Gives the current report to everyone who connects, and lends the log in `member_dir` to those who then ask.
+/// Gives the current report to everyone who connects, and passes those who then ask for the log to the `lender`.
 pub async fn publish(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     report: watch::Receiver<Report>,
-    member_dir: PathBuf,
+    lender: Lender,
 ) {
     let mut readers = JoinSet::new();
     loop {
@@ -122,11 +121,11 @@ pub async fn publish(
             sleep(SLOWEST_REPORT).await;
             continue;
         };
-        let (tls, report, member_dir) = (tls.clone(), report.borrow().clone(), member_dir.clone());
+        let (tls, report, lender) = (tls.clone(), report.borrow().clone(), lender.clone());
         readers.spawn(async move {
             let mut reader = timeout(SLOWEST_REPORT, greet(stream, tls, &report)).await??;
             match timeout(SLOWEST_REQUEST, read_line(&mut reader)).await {
-                Ok(landmark) => copy::lend(reader, member_dir, landmark?).await,
+                Ok(landmark) => lender.lend(reader, landmark?).await,
                 Err(_) => timeout(SLOWEST_REPORT, reader.shutdown()).await?,
             }
         });

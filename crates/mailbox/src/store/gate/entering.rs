@@ -39,7 +39,7 @@ impl Gate {
     pub(super) async fn enter_as_guest(&self, host: usize, start: Start) -> io::Result<Entry> {
         self.while_inside(&[host], async {
             match start {
-                Start::Found => {}
+                Start::Found(_) => {}
                 Start::Resume => _ = self.catch_up(&[host]).await?,
                 Start::Blank { .. } => {
                     if self.catch_up_or_start_over(&[host]).await?

@@ -21,12 +21,8 @@ const MOST_FRESH_STARTS: u32 = 30;
 impl Gate {
     /// Runs etcd until it exits, or until the cell needs this node back at the gate.
     pub(super) async fn run(&mut self, entry: &Entry) -> Result<(), Error> {
-        let (role, start) = match *entry {
-            Entry::Host { start, .. } => ("host", start),
-            Entry::Guest(start) => ("guest", start),
-            Entry::Learner(_, start) => ("learner", start),
-        };
-        info!(role, ?start, "starting etcd");
+        let start = entry.start();
+        info!(role = entry.role(), ?start, "starting etcd");
         self.etcd.start(&self.config, self.place, start)?;
         self.doubts_disk = false;
         let mut promotion = JoinSet::new();
@@ -55,11 +51,7 @@ impl Gate {
                 return Ok(());
             }
             if !self.etcd.is_running() {
-                // A blank guest exits with an empty log if it asks for its seat too soon: before the host
-                // can answer, or while the host is still replaying its log and names a seat since removed.
-                let untouched = matches!(entry, Entry::Guest(Start::Blank { .. }))
-                    && matches!(Wal::read(&self.config.member_dir()), Ok(None));
-                if !untouched || !patience.is_early() {
+                if !(patience.is_early() && self.has_asked_too_soon(entry)) {
                     warn!("etcd exited");
                     self.doubts_disk = true;
                     return Ok(());
@@ -72,6 +64,13 @@ impl Gate {
             }
             sleep(if is_serving { GLANCE } else { LOOK }).await;
         }
+    }
+
+    /// A blank guest exits with an empty log if it asks for its seat too soon: before the host can answer,
+    /// or while the host is still replaying its log and names a seat since removed.
+    fn has_asked_too_soon(&self, entry: &Entry) -> bool {
+        matches!(entry, Entry::Guest(Start::Blank { .. }))
+            && matches!(Wal::read(&self.config.member_dir()), Ok(None))
     }
 
     fn gets_stuck(&self) -> impl Future<Output = bool> + use<> {

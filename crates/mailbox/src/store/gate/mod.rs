@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
 
+use super::copy::Lender;
 use super::node::{Etcd, Start};
 use super::rejoin::Learner;
 use super::report::{self, Connection, Phase, Report, Standing};
@@ -35,6 +36,21 @@ enum Entry {
     Guest(Start),
     /// The other two are serving.
     Learner(Learner, Start),
+}
+
+impl Entry {
+    fn start(&self) -> Start {
+        let (Self::Host { start, .. } | Self::Guest(start) | Self::Learner(_, start)) = *self;
+        start
+    }
+
+    fn role(&self) -> &'static str {
+        match self {
+            Self::Host { .. } => "host",
+            Self::Guest(_) => "guest",
+            Self::Learner(..) => "learner",
+        }
+    }
 }
 
 pub struct Gate {
@@ -85,7 +101,7 @@ impl Gate {
         };
         let (report, reports) = watch::channel(first);
         let mut _chores = JoinSet::new();
-        _chores.spawn(report::publish(listener, acceptor, reports, config.member_dir()));
+        _chores.spawn(report::publish(listener, acceptor, reports, Lender::new(config.member_dir())));
         _chores.spawn(janitor::tend(clients[place].clone(), config.quota_bytes()));
         let others = [(place + 1) % 3, (place + 2) % 3];
         Ok(Self {

@@ -79,14 +79,14 @@ impl Gate {
         let own = self.report.borrow().clone();
         let mut all = [&own, &others[0], &others[1]];
         all.rotate_right(self.place);
-        let plan = plan(all.map(Report::log), all.map(|report| report.rejoining), self.failures_as_host)
-            .ok_or("both voters' disks are lost: to start an empty cell, empty the third data_dir too")?;
+        let plan = plan(all.map(Report::log), all.map(|report| report.rejoining), self.failures_as_host)?;
+        let is_founding = matches!(plan.host_start, Start::Found(_));
         // Such a log is about to be emptied, yet it may be sound: a later etcd may write another format.
         let unreadable = all.iter().filter(|report| report.unreadable).count();
-        if unreadable > 1 || (unreadable == 1 && plan.host_start == Start::Found) {
+        if unreadable > 1 || (unreadable == 1 && is_founding) {
             return Err("letters may be only in logs that can't be read: restore those disks, or empty them");
         }
-        if plan.host_start == Start::Found && all.iter().any(|report| report.witness) {
+        if is_founding && all.iter().any(|report| report.witness) {
             return Err("all three disks are empty, yet this cell has served: restore a disk, \
                         or delete the witness files to start an empty cell");
         }

@@ -7,19 +7,19 @@ use std::path::Path;
 
 use prost::Message;
 
-use super::Wal;
 use super::format::{Entry, HardState, Metadata, Record, chain, next_record};
+use super::{Landmark, NO_SEAT, Wal};
 
 impl Wal {
     /// Starts a log in `member_dir`, which must not exist. It is no member's until [`Wal::reseat`].
-    pub fn create(member_dir: &Path, cluster: u64) -> io::Result<Self> {
+    pub fn create(member_dir: &Path, founding: u64) -> io::Result<Self> {
         let file = member_dir.join(format!("wal/{0:016x}-{0:016x}.wal", 0));
         private_folder(&member_dir.join("wal"))?;
         File::create_new(&file)?;
         // The file's name, and those of the two new folders.
         file.ancestors().skip(1).take(3).try_for_each(sync)?;
         let mut wal = Self { files: vec![file], ..Self::default() };
-        let metadata = Metadata { member: 0, cluster }.encode_to_vec();
+        let metadata = Metadata { member: NO_SEAT, cluster: founding }.encode_to_vec();
         wal.append([(Record::CHECKSUM, vec![]), (Record::METADATA, metadata), (Record::SNAPSHOT, vec![])])?;
         Ok(wal)
     }
@@ -34,7 +34,8 @@ impl Wal {
                 (state.term, state.vote) = (term, 0);
             }
             state.commit = state.commit.max(index);
-            if !records.is_empty() || !self.holds(term, index) {
+            let mark = Landmark { term, index, digest: crc32c::crc32c(&data) };
+            if !records.is_empty() || self.line(index).is_none_or(|line| line.mark != mark) {
                 records.push((Record::ENTRY, data));
             }
         }
@@ -72,7 +73,7 @@ impl Wal {
             let mut to = BufWriter::new(File::create(new.join(path.file_name().unwrap_or_default()))?);
             while let Some((Record { kind, mut data, .. }, _)) = next_record(&mut from)? {
                 if kind == Record::METADATA {
-                    data = Metadata { member, cluster: self.cluster }.encode_to_vec();
+                    data = Metadata { member, ..Metadata::decode(&data[..])? }.encode_to_vec();
                 }
                 to.write_all(&chain(&mut checksum, kind, data))?;
             }

@@ -1,0 +1,134 @@
+//! Logs made by hand, in shapes that a real etcd is hard to force into.
+
+use super::*;
+
+fn record(kind: i64, message: impl Message) -> (i64, Vec<u8>) {
+    (kind, message.encode_to_vec())
+}
+
+fn write(term: u64, index: u64) -> (i64, Vec<u8>) {
+    record(Record::ENTRY, Entry { kind: 0, term, index, data: vec![7; 99] })
+}
+
+fn change(term: u64, index: u64, kind: i32, member: u64) -> (i64, Vec<u8>) {
+    let data = Change { kind, member, ..Change::default() }.encode_to_vec();
+    record(Record::ENTRY, Entry { kind: Entry::MEMBERSHIP, term, index, data })
+}
+
+/// A disk of member 4, which is rejoining in place of member 3, and whose last `torn` bytes are lost.
+fn disk(more: Vec<(i64, Vec<u8>)>, torn: usize) -> tempfile::TempDir {
+    let founders = (1..=3).map(|member| change(1, member, Change::ADD_VOTER, member));
+    let rejoin = [change(2, 4, Change::REMOVE, 3), change(2, 5, Change::ADD_LEARNER, 4)];
+    let state = record(Record::STATE, HardState { term: 2, vote: 1, commit: 5 });
+    let records = [record(Record::METADATA, Metadata { member: 4, cluster: 9 })].into_iter().chain(founders);
+    let (mut bytes, mut checksum) = (Vec::new(), 0);
+    for (kind, data) in records.chain(rejoin).chain([state]).chain(more) {
+        bytes.extend(format::chain(&mut checksum, kind, data));
+    }
+    bytes.truncate(bytes.len() - torn);
+    bytes.extend([0; 4_096]);
+    let dir = tempfile::tempdir().unwrap();
+    fs::create_dir(dir.path().join("wal")).unwrap();
+    fs::write(dir.path().join("wal/0-0.wal"), bytes).unwrap();
+    dir
+}
+
+fn read(disk: &tempfile::TempDir) -> Wal {
+    Wal::read(disk.path()).unwrap().unwrap()
+}
+
+#[test]
+fn a_later_leader_overwrites_entries_and_their_changes() {
+    let wal = read(&disk(vec![change(2, 6, Change::ADD_VOTER, 4), write(2, 7), write(3, 6)], 0));
+    assert_eq!(
+        wal.log,
+        Log { term: 3, index: 6, member: 4, voters: [1, 2].into(), learners: [4].into(), founding: Some(9) }
+    );
+}
+
+#[test]
+fn a_promotion_is_settled_over_a_torn_tail() {
+    let disk = disk(vec![change(2, 6, Change::ADD_VOTER, 4), write(2, 7), write(2, 8)], 20);
+    let mut before = read(&disk);
+    assert_eq!((before.log.index, before.state.commit, &before.log.voters), (7, 5, &[1, 2, 4].into()));
+    before.settle_membership().unwrap();
+    let after = read(&disk);
+    assert_eq!((after.log, after.state.commit, after.state.vote), (before.log, 6, 1));
+}
+
+fn commit(term: u64, commit: u64) -> (i64, Vec<u8>) {
+    record(Record::STATE, HardState { term, vote: 2, commit })
+}
+
+fn lend(lender: &tempfile::TempDir, borrower: &Wal) -> Option<Vec<Vec<u8>>> {
+    Some(read(lender).after(borrower.landmark())?.map(Result::unwrap).collect())
+}
+
+#[test]
+fn a_copy_replaces_what_was_never_committed_and_brings_only_what_was() {
+    let lender = disk(vec![write(2, 6), write(3, 7), write(3, 8), commit(3, 7)], 0);
+    let borrower = disk(vec![write(2, 6), write(2, 7), write(2, 8), write(2, 9)], 20);
+    let mut wal = read(&borrower);
+    wal.extend(lend(&lender, &wal).unwrap()).unwrap();
+    wal.reseat(5).unwrap();
+    let Wal { log, state, .. } = read(&borrower);
+    assert_eq!((log.term, log.index, log.member, log.founding), (3, 7, 5, Some(9)));
+    assert_eq!((state.term, state.vote, state.commit), (3, 0, 7));
+}
+
+#[test]
+fn a_copy_leaves_later_entries_that_may_have_been_acknowledged() {
+    let (lender, borrower) =
+        (disk(vec![write(2, 6), commit(2, 6)], 0), disk(vec![write(2, 6), write(2, 7)], 0));
+    let mut wal = read(&borrower);
+    wal.extend(lend(&lender, &wal).unwrap()).unwrap();
+    let Wal { log, state, .. } = read(&borrower);
+    assert_eq!((log.index, state.vote, state.commit), (7, 1, 6));
+}
+
+/// A leader's disk may be the only one that knew of its term. If that is lost, the term can be used again.
+#[test]
+fn a_copy_replaces_an_entry_that_has_only_the_same_term_and_index() {
+    let other = record(Record::ENTRY, Entry { kind: 0, term: 3, index: 6, data: vec![8; 99] });
+    let (lender, borrower) = (disk(vec![write(3, 6), commit(3, 6)], 0), disk(vec![other], 0));
+    let mut wal = read(&borrower);
+    wal.extend(lend(&lender, &wal).unwrap()).unwrap();
+    assert_eq!(read(&borrower).landmark(), read(&lender).landmark());
+}
+
+#[test]
+fn entries_that_a_snapshot_overtook_are_not_lent() {
+    let snapshot = record(Record::SNAPSHOT, SnapshotMark { term: 3, index: 6 });
+    let lender = disk(vec![write(2, 6), snapshot, write(3, 7), commit(3, 7)], 0);
+    fs::create_dir(lender.path().join("snap")).unwrap();
+    fs::write(lender.path().join(format!("snap/{:016x}-{:016x}.snap", 3, 6)), "").unwrap();
+    assert_eq!(lend(&lender, &read(&disk(vec![], 0))), None);
+}
+
+#[test]
+fn nothing_is_lent_to_a_log_with_another_history() {
+    let other = record(Record::ENTRY, Entry { kind: 0, term: 2, index: 6, data: vec![8; 99] });
+    let borrower = read(&disk(vec![other, commit(2, 6)], 0));
+    assert_eq!(lend(&disk(vec![write(2, 6), write(2, 7), commit(2, 7)], 0), &borrower), None);
+}
+
+#[test]
+fn a_log_of_two_files_is_still_linked_under_its_new_name() {
+    let disk = disk(vec![], 0);
+    let mut checksum = read(&disk).checksum;
+    let opening = [(Record::CHECKSUM, vec![]), record(Record::METADATA, Metadata { member: 4, cluster: 9 })];
+    let frames =
+        opening.into_iter().chain([write(2, 6)]).map(|(kind, data)| format::chain(&mut checksum, kind, data));
+    fs::write(disk.path().join("wal/1-6.wal"), frames.flatten().collect::<Vec<_>>()).unwrap();
+    read(&disk).reseat(5).unwrap();
+    let Log { index, member, .. } = read(&disk).log;
+    assert_eq!((index, member), (6, 5));
+}
+
+#[test]
+fn a_log_that_is_too_far_behind_is_left_to_a_snapshot() {
+    let writes = |last| (6..=last).map(|index| write(2, index)).chain([commit(2, last)]).collect();
+    let (borrower, reach) = (read(&disk(vec![], 0)), REACH as u64);
+    let lent = |last| lend(&disk(writes(last), 0), &borrower).map(|entries| entries.len());
+    assert_eq!([reach + 4, reach + 5].map(lent), [Some(REACH - 1), None]);
+}
