@@ -122,6 +122,31 @@ fn a_party_that_is_killed_the_moment_it_prints_a_message_does_not_print_it_again
     }
 }
 
+/// These are more lines than a pipe has pages, even one that has grown as far as it may.
+#[test]
+fn a_party_whose_reader_is_far_behind_holds_nothing_up_and_a_kill_then_repeats_nothing() {
+    const UNREAD: u64 = 600;
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let credentials = lab.credentials("london", "new-york");
+    let state = credentials[1].with_extension("state");
+    let party = Party::unread(&credentials[1], &["--state", state.to_str().unwrap()]);
+    let mut receiver = Survivor { credential: &credentials[1], party, sent: 0, printed: Vec::new() };
+    let mut sender = Survivor::new(&credentials[0]);
+    sender.party.event("admitted");
+    (0..UNREAD).for_each(|_| sender.send());
+    while sender.party.event("acked")["seq"] != UNREAD {}
+    sender.party.reaches(&receiver.party, 0..400);
+    receiver.party.reaches(&sender.party, 0..400);
+
+    // With the sender gone, the rest can come only from where it was acknowledged.
+    drop(sender);
+    receiver.party.process.0.kill().and_then(|()| receiver.party.process.0.wait()).unwrap();
+    receiver.party.start_reading();
+    receiver.crash();
+    eventually("the last message", || receiver.received().contains(&UNREAD).then_some(()));
+    assert_eq!(receiver.received(), (1..=UNREAD).collect::<Vec<_>>());
+}
+
 #[test]
 fn a_party_that_restarts_without_state_rejoins_its_call() {
     let (_turn, lab) = (take_turn(), Lab::start(&[]));

@@ -157,6 +157,13 @@ pub struct Party {
 
 impl Party {
     pub fn connect(credential: &Path, flags: &[&str]) -> Self {
+        let mut party = Self::unread(credential, flags);
+        party.start_reading();
+        party
+    }
+
+    /// A party whose app does not read what it prints.
+    pub fn unread(credential: &Path, flags: &[&str]) -> Self {
         let bind = || UdpSocket::bind("127.0.0.1:0").unwrap();
         let port = |socket: &UdpSocket| socket.local_addr().unwrap().port();
         let socket = bind();
@@ -165,12 +172,16 @@ impl Party {
         let mut command = meshline();
         command.arg("connect").arg(credential).args(flags).stdin(Stdio::piped()).stdout(Stdio::piped());
         command.args(["--audio-in", &audio_in.to_string(), "--audio-out", &port(&socket).to_string()]);
-        let mut process = command.spawn().unwrap();
-        let ((tell, events), lines) = (channel(), BufReader::new(process.stdout.take().unwrap()).lines());
+        Self { process: Running(command.spawn().unwrap()), events: channel().1, socket, audio_in }
+    }
+
+    pub fn start_reading(&mut self) {
+        let ((tell, events), lines) =
+            (channel(), BufReader::new(self.process.0.stdout.take().unwrap()).lines());
         std::thread::spawn(move || {
             lines.map_while(Result::ok).try_for_each(|line| tell.send(serde_json::from_str(&line).unwrap()))
         });
-        Self { process: Running(process), events, socket, audio_in }
+        self.events = events;
     }
 
     /// The next event of this kind.
