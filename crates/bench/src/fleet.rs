@@ -40,25 +40,18 @@ impl Fleet {
         let (root, ip, mut numbers) = (secrets::random(), addresses(), 0..);
         let mut member = |id: RelayId| {
             let identity = Identity::new(&secret(&root, id));
-            let (exchange_key, signing_key) = (identity.exchange_key(), identity.signing_key());
             let address = (ip(numbers.next().expect("a fleet is small")), PORT).into();
-            (id.index, Member { address, exchange_key, signing_key, rate: CAPACITY, packets: None })
+            (id.index, Member::new(address, &identity, CAPACITY))
         };
         let ids = || (0..relays.len() as u8).map(SiteId);
         let site = |site: SiteId| {
             let relays = (0..relays[site.index()]).map(|index| member(RelayId { site, index })).collect();
             let neighbours = ids().filter(|&other| other != site).take(2).collect();
-            (site, Site { name: format!("site-{}", site.0), position: (0.0, 0.0), neighbours, relays })
+            (site, Site { neighbours, ..Site::new(format!("site-{}", site.0), relays) })
         };
         let issuer = Issuer::new(&root.derive(b"issuer"));
-        let directory = Directory {
-            sites: ids().map(site).collect(),
-            link_rate: CAPACITY,
-            links: [].into(),
-            issuers: vec![issuer.public_key()],
-            cells: [].into(),
-            lanes,
-        };
+        let (sites, issuers) = (ids().map(site).collect(), vec![issuer.public_key()]);
+        let directory = Directory { issuers, lanes, ..Directory::new(sites, CAPACITY) };
         let folder = tempfile::tempdir()?;
         Listing { directory: directory.clone(), admin: [].into() }
             .write(&folder.path().join("directory.toml"))?;

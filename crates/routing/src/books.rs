@@ -228,7 +228,7 @@ fn take_from(totals: &mut BTreeMap<Resource, Demand>, resource: Resource, demand
 
 #[cfg(test)]
 mod tests {
-    use wire::{CallId, Class, Member, Party, Path, PublicKey, Route, Site};
+    use wire::{CallId, Class, Identity, Member, Party, Path, Route, Secret, Site};
 
     use super::*;
     use crate::{Claimant, Holdings};
@@ -241,19 +241,9 @@ mod tests {
 
     impl Steward {
         fn new() -> Self {
-            let key = PublicKey([0; 32]);
-            let (address, rate) = (([127, 0, 0, 1], 1).into(), Rate::from_mbps(1e4));
-            let member = Member { address, exchange_key: key, signing_key: key, rate, packets: None };
-            let site = Site {
-                name: String::new(),
-                position: (0.0, 0.0),
-                neighbours: vec![],
-                relays: [(0, member)].into(),
-            };
-            let (sites, link_rate) = ([(HERE, site)].into(), Rate::from_mbps(20.0));
-            let directory =
-                Directory { sites, link_rate, links: [].into(), issuers: vec![], cells: [].into(), lanes: 1 };
-            Self(Books::default(), directory)
+            let member = Member::new(([127, 0, 0, 1], 1).into(), &Identity::new(&Secret([0; 32])), Rate::from_mbps(1e4));
+            let sites = [(HERE, Site::new("", [(0, member)].into()))].into();
+            Self(Books::default(), Directory::new(sites, Rate::from_mbps(20.0)))
         }
 
         fn admits(&mut self, calls: std::ops::Range<u64>, route: Route) -> usize {

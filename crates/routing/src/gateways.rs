@@ -128,23 +128,17 @@ fn crews(directory: &Directory, a: SiteId, b: SiteId) -> Option<usize> {
 mod tests {
     use std::collections::BTreeSet;
 
-    use wire::{Member, PublicKey, Site};
+    use wire::{Identity, Member, Secret, Site};
 
     use super::*;
 
     fn world(sites: u8) -> Directory {
-        let (address, key, rate) = (([127, 0, 0, 1], 1).into(), PublicKey([0; 32]), Rate::from_mbps(25e3));
-        let member = Member { address, exchange_key: key, signing_key: key, rate, packets: None };
-        let relays = (0..60).map(|index| (index, member.clone())).collect();
-        let site = Site { name: String::new(), position: (0.0, 0.0), neighbours: vec![], relays };
-        Directory {
-            sites: (0..sites).map(|id| (SiteId(id), site.clone())).collect(),
-            link_rate: Rate::from_mbps(34e3),
-            links: [((SiteId(0), SiteId(4)), Rate::from_mbps(200e3))].into(),
-            issuers: vec![],
-            cells: [].into(),
-            lanes: 1,
-        }
+        let member =
+            Member::new(([127, 0, 0, 1], 1).into(), &Identity::new(&Secret([0; 32])), Rate::from_mbps(25e3));
+        let site = Site::new("", (0..60).map(|index| (index, member.clone())).collect());
+        let sites = (0..sites).map(|id| (SiteId(id), site.clone())).collect();
+        let links = [((SiteId(0), SiteId(4)), Rate::from_mbps(200e3))].into();
+        Directory { links, ..Directory::new(sites, Rate::from_mbps(34e3)) }
     }
 
     #[test]

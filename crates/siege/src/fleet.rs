@@ -1,6 +1,5 @@
 //! Who is who: names, keys and addresses, all of which follow from a relay's number.
 
-use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use wire::{Directory, Identity, Instant, Issuer, Member, Rate, RelayId, Secret, Site, SiteId};
@@ -37,27 +36,12 @@ pub fn address(relay: RelayId) -> SocketAddr {
 
 /// Sites of these many relays, each the neighbour of the next, with links of `link_mbps`.
 pub fn directory(relays: &[u8], link_mbps: f64) -> Directory {
-    let member = |id| Member {
-        address: address(id),
-        exchange_key: identity(id).exchange_key(),
-        signing_key: identity(id).signing_key(),
-        rate: Rate::from_mbps(1_000.0),
-        packets: None,
-    };
+    let member = |id| Member::new(address(id), &identity(id), Rate::from_mbps(1_000.0));
     let site = |(site, &count): (u8, &u8)| {
         let neighbours = (site > 0).then(|| SiteId(site - 1)).into_iter().collect();
         let relays = (0..count).map(|index| (index, member(relay(site, index)))).collect();
-        (
-            SiteId(site),
-            Site { name: SITES[usize::from(site)].into(), position: (0.0, 0.0), neighbours, relays },
-        )
+        (SiteId(site), Site { neighbours, ..Site::new(SITES[usize::from(site)], relays) })
     };
-    Directory {
-        sites: (0..).zip(relays).map(site).collect(),
-        link_rate: Rate::from_mbps(link_mbps),
-        links: BTreeMap::new(),
-        issuers: vec![Issuer::new(&APP_KEY).public_key()],
-        cells: BTreeMap::new(),
-        lanes: 1,
-    }
+    let (sites, issuers) = ((0..).zip(relays).map(site).collect(), vec![Issuer::new(&APP_KEY).public_key()]);
+    Directory { issuers, ..Directory::new(sites, Rate::from_mbps(link_mbps)) }
 }

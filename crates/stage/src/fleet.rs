@@ -37,9 +37,7 @@ impl Fleet {
         let issuer = Issuer::new(&root.derive(b"issuer"));
         let mut member = |id: RelayId| {
             let identity = Identity::new(&relay_secret(&root, id));
-            let (exchange_key, signing_key) = (identity.exchange_key(), identity.signing_key());
-            let rate = world.site(id.site).relay_rate;
-            Member { address: address(id), exchange_key, signing_key, rate, packets: None }
+            Member::new(address(id), &identity, world.site(id.site).relay_rate)
         };
         let site = |site: SiteId| {
             let scenario::Site { city, relays, .. } = world.site(site);

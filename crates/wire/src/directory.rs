@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use crate::credential::EDGES_BY_SITE;
-use crate::{CallId, CellId, PublicKey, Rate, RelayId, SiteId};
+use crate::{CallId, CellId, Identity, PublicKey, Rate, RelayId, SiteId};
 
 /// The sites, relays and capacities that all relays agree on.
 #[derive(Clone, Debug, PartialEq)]
@@ -60,7 +60,34 @@ pub struct Cell {
     pub offices: Vec<RelayId>,
 }
 
+impl Site {
+    /// A site with no position and no neighbours.
+    pub fn new(name: impl Into<String>, relays: BTreeMap<u8, Member>) -> Self {
+        Self { name: name.into(), position: (0.0, 0.0), neighbours: Vec::new(), relays }
+    }
+}
+
+impl Member {
+    /// The entry of the relay that has this `identity`, and no limit on packets.
+    pub fn new(address: SocketAddr, identity: &Identity, rate: Rate) -> Self {
+        let (exchange_key, signing_key) = (identity.exchange_key(), identity.signing_key());
+        Self { address, exchange_key, signing_key, rate, packets: None }
+    }
+}
+
 impl Directory {
+    /// A fleet of one lane, whose links are all alike. It has no issuers and no cells.
+    pub fn new(sites: BTreeMap<SiteId, Site>, link_rate: Rate) -> Self {
+        Self {
+            sites,
+            link_rate,
+            links: BTreeMap::new(),
+            issuers: Vec::new(),
+            cells: BTreeMap::new(),
+            lanes: 1,
+        }
+    }
+
     /// The entry for `relay`.
     pub fn member(&self, relay: RelayId) -> Option<&Member> {
         self.sites.get(&relay.site)?.relays.get(&relay.index)

@@ -66,15 +66,13 @@ fn directory(relays_per_site: u8, has_mailbox: bool) -> Directory {
     let site = |number| {
         let member = |index| {
             let id = RelayId { site: SiteId(number), index };
-            let (exchange_key, signing_key) = (identity(id).exchange_key(), identity(id).signing_key());
-            (index, Member { address: address(id), exchange_key, signing_key, rate, packets: None })
+            (index, Member::new(address(id), &identity(id), rate))
         };
-        let (name, relays) = (format!("site{number}"), (0..relays_per_site).map(member).collect());
-        (SiteId(number), Site { name, position: (0.0, 0.0), neighbours: vec![SiteId(2)], relays })
+        let site = Site::new(format!("site{number}"), (0..relays_per_site).map(member).collect());
+        (SiteId(number), Site { neighbours: vec![SiteId(2)], ..site })
     };
     let cells = has_mailbox.then(|| (CellId(0), Cell { offices: Vec::new() })).into_iter().collect();
-    let (sites, links) = ((0..3).map(site).collect(), BTreeMap::new());
-    Directory { sites, link_rate: rate, links, issuers: Vec::new(), cells, lanes: 1 }
+    Directory { cells, ..Directory::new((0..3).map(site).collect(), rate) }
 }
 
 impl World {

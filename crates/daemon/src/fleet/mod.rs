@@ -157,9 +157,7 @@ fn shared_secret(out: &Path, name: &str) -> Result<Secret, Problem> {
 }
 
 fn member(host: &Host, key: &Secret) -> Member {
-    let identity = Identity::new(key);
-    let (exchange_key, signing_key) = (identity.exchange_key(), identity.signing_key());
-    Member { address: host.address, exchange_key, signing_key, rate: DEFAULT_RATE, packets: None }
+    Member::new(host.address, &Identity::new(key), DEFAULT_RATE)
 }
 
 /// A cell that lost its last office would strand its letters, so that is left to a person.

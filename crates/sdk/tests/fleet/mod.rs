@@ -22,17 +22,9 @@ impl Fleet {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         let (identity, issuer) = (Identity::new(&Secret([1; 32])), Issuer::new(&Secret([2; 32])));
         let (address, rate) = (socket.local_addr().unwrap(), Rate::from_mbps(100.0));
-        let (exchange_key, signing_key) = (identity.exchange_key(), identity.signing_key());
-        let relays = [(0, Member { address, exchange_key, signing_key, rate, packets: None })].into();
-        let site = Site { name: "here".into(), position: (0.0, 0.0), neighbours: Vec::new(), relays };
-        let directory = Arc::new(Directory {
-            sites: [(SiteId(0), site)].into(),
-            link_rate: rate,
-            links: [].into(),
-            issuers: vec![issuer.public_key()],
-            cells: [].into(),
-            lanes: 1,
-        });
+        let site = Site::new("here", [(0, Member::new(address, &identity, rate))].into());
+        let (sites, issuers) = ([(SiteId(0), site)].into(), vec![issuer.public_key()]);
+        let directory = Arc::new(Directory { issuers, ..Directory::new(sites, rate) });
         let setup = Setup {
             id: RelayId::default(),
             identity,

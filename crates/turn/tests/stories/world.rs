@@ -79,25 +79,14 @@ fn identity(relay: RelayId) -> Identity {
 }
 
 fn directory(link_mbps: f64) -> Directory {
-    let member = |relay| Member {
-        address: (ip(relay), RELAY_PORT).into(),
-        exchange_key: identity(relay).exchange_key(),
-        signing_key: identity(relay).signing_key(),
-        rate: Rate::from_mbps(1_000.0),
-        packets: None,
-    };
+    let member = |id| Member::new((ip(id), RELAY_PORT).into(), &identity(id), Rate::from_mbps(1_000.0));
     let site = |(name, site): (&str, u8)| {
         let relays = (0..2).map(|index| (index, member(RelayId { site: SiteId(site), index }))).collect();
-        (SiteId(site), Site { name: name.into(), position: (0.0, 0.0), neighbours: Vec::new(), relays })
+        (SiteId(site), Site::new(name, relays))
     };
-    Directory {
-        sites: ["london", "paris", "new-york"].into_iter().zip(0..).map(site).collect(),
-        link_rate: Rate::from_mbps(link_mbps),
-        links: BTreeMap::new(),
-        issuers: vec![Issuer::new(&APP_KEY).public_key()],
-        cells: BTreeMap::new(),
-        lanes: 1,
-    }
+    let sites = ["london", "paris", "new-york"].into_iter().zip(0..).map(site).collect();
+    let issuers = vec![Issuer::new(&APP_KEY).public_key()];
+    Directory { issuers, ..Directory::new(sites, Rate::from_mbps(link_mbps)) }
 }
 
 impl World {
