@@ -4,6 +4,10 @@
 //! with all its others. A leg that changes edge has a grant again meanwhile. Both lapse unless repeated, so
 //! whatever vanishes gives its room back.
 
+#[cfg(test)]
+mod tests;
+mod unheard;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -108,44 +112,6 @@ impl Books {
         Err(short)
     }
 
-    /// Whether `ask` is sure to fit although earlier calls are not yet in these books, given which ledgers the last
-    /// steward called `tight`. If so, it counts against the quarter of each other one that may be given out thus.
-    pub fn is_safe_unheard(
-        &mut self,
-        ask: &Ask,
-        site: SiteId,
-        tight: &BTreeSet<Resource>,
-        directory: &Directory,
-        table: &Table,
-    ) -> bool {
-        let mut with_it = BTreeMap::new();
-        for (_, route) in ask.streams() {
-            for (resource, _, demand) in ask.needs(&route).filter(|(resource, ..)| resource.owner() == site) {
-                let so_far = || self.early.get(&resource).cloned().unwrap_or_default();
-                with_it.entry(resource).or_insert_with(so_far).adjust(&demand, 1);
-            }
-        }
-        let is_safe = with_it.iter().all(|(&resource, early)| {
-            !tight.contains(&resource) && Tariff::of(resource, directory, table).is_within_a_quarter(early)
-        });
-        if is_safe {
-            self.early.extend(with_it);
-        }
-        is_safe
-    }
-
-    /// The ledgers that may be over half full.
-    pub fn tight(&self) -> &BTreeSet<Resource> {
-        &self.tight
-    }
-
-    /// Looks at all ledgers afresh. In between, an ask can only make one tight.
-    pub fn find_tight(&mut self, directory: &Directory, table: &Table) {
-        let is_tight =
-            |(it, total): &(&Resource, &Demand)| Tariff::of(**it, directory, table).is_tight(total);
-        self.tight = self.totals.iter().filter(is_tight).map(|(&resource, _)| resource).collect();
-    }
-
     /// Takes back what `ask` was granted, unless a later attempt has replaced it.
     pub fn withdraw(&mut self, ask: &Ask) {
         for (leg, _) in ask.streams() {
@@ -223,154 +189,5 @@ impl Books {
 fn take_from(totals: &mut BTreeMap<Resource, Demand>, resource: Resource, demand: &Demand) {
     if let Some(total) = totals.get_mut(&resource) {
         total.adjust(demand, -1);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use wire::{CallId, Class, Identity, Member, Party, Path, Route, Secret, Site};
-
-    use super::*;
-    use crate::{Claimant, Holdings};
-
-    const HERE: SiteId = SiteId(0);
-    const EDGE: RelayId = RelayId { site: HERE, index: 0 };
-
-    /// Site 0's books, in a world whose links each have room for ten video streams.
-    struct Steward(Books, Directory);
-
-    impl Steward {
-        fn new() -> Self {
-            let member = Member::new(([127, 0, 0, 1], 1).into(), &Identity::new(&Secret([0; 32])), Rate::from_mbps(1e4));
-            let sites = [(HERE, Site::new("", [(0, member)].into()))].into();
-            Self(Books::default(), Directory::new(sites, Rate::from_mbps(20.0)))
-        }
-
-        fn admits(&mut self, calls: std::ops::Range<u64>, route: Route) -> usize {
-            let mut ask = |call| self.0.ask(Instant(0), &ask(call, route), HERE, &self.1, &Table::new(4));
-            calls.filter(|&call| ask(call).is_ok()).count()
-        }
-
-        fn held(&self, to: u8) -> u64 {
-            let balances = self.0.balances(&self.1, &Table::new(4));
-            let link = balances.iter().find(|balance| balance.resource == Resource::Link(HERE, SiteId(to)));
-            link.map_or(0, |link| link.peak.0 / Class::Video.rate().0)
-        }
-    }
-
-    fn route(primary: &[u8], backup: &[u8]) -> Route {
-        let path = |sites: &[u8]| Path::new(sites.iter().copied().map(SiteId)).unwrap();
-        Route { primary: path(primary), backup: Some(path(backup)) }
-    }
-
-    fn ask(call: u64, route: Route) -> Ask {
-        Ask {
-            leg: Leg { call: CallId(call), party: Party::A },
-            attempt: 1,
-            class: Class::Video,
-            route,
-            held: None,
-            claimant: Claimant::New,
-        }
-    }
-
-    #[test]
-    fn backups_share_room_only_if_no_one_failure_needs_both() {
-        let mut steward = Steward::new();
-        assert_eq!(steward.admits(0..99, route(&[0, 1], &[0, 3, 1])), 10);
-        assert_eq!(steward.admits(100..106, route(&[0, 2], &[0, 3, 2])), 6);
-        assert_eq!(steward.held(3), 10);
-        assert_eq!(steward.admits(200..299, route(&[0, 2, 1], &[0, 3, 1])), 4);
-        assert_eq!(
-            steward.admits(300..399, route(&[0, 3], &[0, 2, 3])),
-            0,
-            "the room for backups is not for sale"
-        );
-    }
-
-    #[test]
-    fn a_call_is_counted_once_from_its_grant_until_its_edge_lets_go_or_vanishes() {
-        let (mut steward, mut edge, route) =
-            (Steward::new(), Holdings::default(), route(&[0, 1], &[0, 2, 1]));
-        let refresh = |steward: &mut Steward, edge: &mut Holdings| {
-            edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims));
-            steward.held(1)
-        };
-        steward.admits(0..3, route);
-        steward.admits(0..3, route);
-        (0..3).for_each(|call| edge.hold(ask(call, route).leg, Class::Video, &route));
-        assert_eq!([steward.held(1), refresh(&mut steward, &mut edge)], [3, 3]);
-
-        edge.release(Class::Video, &route);
-        assert_eq!(refresh(&mut steward, &mut edge), 2);
-
-        steward.0.expire(Instant(0) + CLAIM_LIFE, HERE);
-        assert_eq!(steward.0.balances(&steward.1, &Table::new(4)), []);
-    }
-
-    #[test]
-    fn a_call_that_changes_edge_is_counted_once_throughout() {
-        let (mut steward, route) = (Steward::new(), route(&[0, 1], &[0, 2, 1]));
-        let (leg, [mut old, mut new]) = (ask(0, route).leg, <[Holdings; 2]>::default());
-        let mut refresh = |edge: &mut Holdings, index| {
-            for claims in edge.claims(HERE) {
-                steward.0.claim(Instant(0), HERE, RelayId { index, ..EDGE }, claims);
-            }
-            steward.held(1)
-        };
-        old.hold(leg, Class::Video, &route);
-        assert_eq!(refresh(&mut old, 0), 1);
-        old.release(Class::Video, &route);
-        old.hand_over(leg, Class::Video, route);
-        assert_eq!(refresh(&mut old, 0), 1);
-        new.hold(leg, Class::Video, &route);
-        assert_eq!([refresh(&mut new, 1), refresh(&mut old, 0)], [1, 1]);
-    }
-
-    #[test]
-    fn calls_may_return_to_a_link_that_is_full_of_their_own_backups() {
-        let (mut steward, mut edge) = (Steward::new(), Holdings::default());
-        let (away, home) = (route(&[0, 2, 1], &[0, 1]), route(&[0, 1], &[0, 2, 1]));
-        (0..10).for_each(|call| edge.hold(ask(call, away).leg, Class::Video, &away));
-        edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims));
-        assert_eq!(steward.admits(10..11, home), 0);
-
-        for call in 0..10 {
-            let back = Ask { held: Some(away), ..ask(call, home) };
-            assert_eq!(steward.0.ask(Instant(0), &back, HERE, &steward.1, &Table::new(4)), Ok(()));
-        }
-        assert_eq!(steward.held(1), 10);
-    }
-
-    #[test]
-    fn asking_for_a_new_backup_before_the_first_claim_keeps_the_primarys_room() {
-        let (mut steward, first) = (Steward::new(), route(&[0, 1], &[0, 2, 1]));
-        steward.admits(0..1, first);
-        let change = Ask { attempt: 2, held: Some(first), ..ask(0, route(&[0, 1], &[0, 3, 1])) };
-        steward.0.ask(Instant(0), &change, HERE, &steward.1, &Table::new(4)).unwrap();
-        assert_eq!([steward.held(1), steward.held(3)], [1, 1]);
-
-        let mut edge = Holdings::default();
-        edge.hold(change.leg, Class::Video, &first);
-        edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims));
-        assert_eq!([steward.held(1), steward.held(3)], [1, 1]);
-    }
-
-    #[test]
-    fn an_ask_is_overtaken_only_by_a_later_one_from_the_same_edge() {
-        let (mut steward, route) = (Steward::new(), route(&[0, 1], &[0, 2, 1]));
-        steward.admits(0..1, route);
-        let is_overtaken = |attempt| steward.0.is_overtaken(&Ask { attempt, ..ask(0, route) });
-        assert_eq!([u32::MAX, 0, 1, 2, 1 << 31].map(is_overtaken), [true, true, false, false, false]);
-    }
-
-    #[test]
-    fn a_late_withdrawal_leaves_the_next_attempt_alone() {
-        let (mut steward, route) = (Steward::new(), route(&[0, 1], &[0, 2, 1]));
-        steward.admits(0..1, route);
-        steward.0.withdraw(&Ask { attempt: 0, ..ask(0, route) });
-        assert_eq!(steward.held(1), 1);
-        steward.0.withdraw(&ask(0, route));
-        assert_eq!(steward.held(1), 0);
     }
 }

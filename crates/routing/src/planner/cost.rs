@@ -1,0 +1,60 @@
+//! What a link costs, as a delay: its own, and what would be given to avoid its risks.
+
+use wire::{CallId, Path, SiteId, Span, mix};
+
+use super::Planner;
+use crate::{Condition, Standing};
+
+/// What crossing a site costs: up to a millisecond of bundling, and one more thing that can fail.
+pub(super) const TRANSIT: Span = Span::from_micros(1_500);
+
+/// A hop can repair a one-way cut unheard if its round trip + 30 ms to detect + 33 ms between video
+/// frames + a detour's extra delay is under 200 ms. Over these one-way delays that chance fades.
+const LONG_HOP: [Span; 2] = [Span::from_millis(58), Span::from_millis(72)];
+
+/// A cut in both directions is noticed in half the round trip, so that chance fades only over these.
+/// Such cuts are the commoner, and count for half as much again.
+const VERY_LONG_HOP: [Span; 2] = [Span::from_millis(100), Span::from_millis(125)];
+
+/// More than any sensible detour, so that a link that has just failed is the last resort.
+const UNSETTLED: Span = Span::from_millis(120);
+
+/// Backups within this much of the best count as equal, so that one cut scatters its calls.
+const SPREAD: Span = Span::from_millis(12);
+
+impl Planner<'_> {
+    /// What staying on `path` costs `call`, or `None` if the call must leave.
+    pub fn cost_of_staying(&self, path: &Path, call: CallId) -> Option<Span> {
+        let links = path.links().map(|(from, to)| self.table.link(from, to));
+        links
+            .map(|link| {
+                (link.standing != Standing::Down && link.shed.percent <= call.lot()).then(|| self.cost(link))
+            })
+            .sum()
+    }
+
+    /// What moving to `path` costs, if it works.
+    pub fn cost_of_moving(&self, path: &Path) -> Option<Span> {
+        path.links().map(|(from, to)| self.price(from, to)).sum()
+    }
+
+    pub(super) fn price(&self, from: SiteId, to: SiteId) -> Option<Span> {
+        let link = self.table.link(from, to);
+        link.works().then(|| self.cost(link) + wariness(link))
+    }
+
+    pub(super) fn cost(&self, link: Condition) -> Span {
+        let fading =
+            |[from, to]: [Span; 2]| self.long_hop_cost * (link.delay().min(to) - from).0 / (to - from).0;
+        link.badness() + TRANSIT + fading(LONG_HOP) + fading(VERY_LONG_HOP) * 3 / 2
+    }
+}
+
+pub(super) fn wariness(link: Condition) -> Span {
+    if link.standing == Standing::Unsettled { UNSETTLED } else { Span::ZERO }
+}
+
+/// A call's own dislike of a site, which is what spreads backups.
+pub(super) fn taste(salt: u64, site: SiteId) -> Span {
+    Span(mix(salt, site.0.into()) % SPREAD.0)
+}

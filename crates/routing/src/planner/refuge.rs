@@ -1,0 +1,48 @@
+//! Where a caller should go while its home site is dark.
+
+use wire::{LIFETIME, SiteId, Span};
+
+use super::{Planner, QUICKER, Trip, USABLE};
+
+/// What is thought of the site at which a caller means to attach while its home is dark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refuge {
+    /// The call works from there, or nearly as well as from anywhere.
+    WillDo,
+    /// This one is better.
+    Rather(SiteId),
+    /// Nothing would come in time from there, or from any other.
+    Hopeless,
+}
+
+impl Planner<'_> {
+    /// Compares the site that a caller has `chosen`, for while its home `trip.from` is dark, with `others`.
+    /// If the other party has the same home, it goes there too. With no word of the way there, there is no opinion.
+    ///
+    /// The ways out of home are taken from its own last word, since nobody else can measure them in the dark.
+    pub fn refuge(&self, trip: Trip, chosen: SiteId, others: impl Iterator<Item = SiteId>) -> Option<Refuge> {
+        let link = |from, to| match self.table.said(from, to) {
+            _ if from == to => Some(Span::ZERO),
+            link => link.works().then(|| link.delay()),
+        };
+        let there = |site| link(trip.from, site);
+        let is_local = trip.from == trip.to;
+        // The usual case needs no search.
+        let (way, onward) = (there(chosen)?, if is_local { there(chosen) } else { link(chosen, trip.to) });
+        if onward.is_some_and(|onward| way + onward + trip.access <= USABLE) {
+            return Some(Refuge::WillDo);
+        }
+        let delay_by = |site| {
+            let path = || self.quickest(Trip { from: site, ..trip }, |_, to| to != trip.from);
+            let onward = if is_local { there(site)? } else { self.table.delay(&path()?) };
+            Some(there(site)? + onward + trip.access)
+        };
+        let (best, site) = others.filter_map(|site| Some((delay_by(site)?, site))).min()?;
+        let is_better = delay_by(chosen).is_none_or(|delay| delay > USABLE.max(best + QUICKER));
+        Some(match is_better {
+            _ if best > LIFETIME => Refuge::Hopeless,
+            true => Refuge::Rather(site),
+            false => Refuge::WillDo,
+        })
+    }
+}

@@ -1,0 +1,76 @@
+//! Whether a call should stay on the path that it has.
+
+use wire::{CallId, LIFETIME, Path, SiteId, Span};
+
+use super::{LONGEST_STEP, Planner, QUICKER, Trip, USABLE};
+use crate::Standing;
+
+/// Beyond this, one queue or one hop's doubt about its clock makes packets late.
+const TIMELY: Span = Span::from_millis(350);
+
+/// The sum of its links' losses at which a path is no use, whatever room it has. Link state tells at most 31% of one.
+const BEYOND_REPAIR: f32 = 0.3;
+
+impl Planner<'_> {
+    /// Whether `call` must give up its video if it stays on `path`.
+    pub fn sheds_video(&self, path: &Path, call: CallId) -> bool {
+        let mut demands = path.links().map(|(from, to)| self.table.said(from, to).shed);
+        demands.any(|shed| shed.is_dire && call.lot() < shed.percent)
+    }
+
+    /// Whether a call should leave a path that works for another. A step up in delay is heard as a gap, so a
+    /// long one is taken only from a link that is known to be losing packets.
+    pub fn may_step(&self, from: &Path, to: &Path) -> bool {
+        self.table.delay(to) <= self.table.delay(from) + LONGEST_STEP
+            || from.links().any(|(near, far)| self.table.said(near, far).shed.is_dire)
+    }
+
+    /// Whether `path` is quick enough for a usable call.
+    pub fn is_usable(&self, trip: Trip, path: &Path) -> bool {
+        self.journey(trip, path) <= USABLE
+    }
+
+    /// Whether `path` is too slow for a usable call, and a quicker one exists.
+    pub fn is_needlessly_slow(&self, trip: Trip, path: &Path) -> bool {
+        let delay = self.table.delay(path);
+        !self.is_usable(trip, path)
+            && self.any_path(trip).is_some_and(|best| self.table.delay(&best) + QUICKER < delay)
+    }
+
+    /// Whether much or all of what takes `path` comes too late to be delivered.
+    pub fn is_late(&self, trip: Trip, path: &Path) -> bool {
+        self.table.delay(path) + trip.access > TIMELY
+    }
+
+    /// Whether `path` is late, and more would come in time on another.
+    pub fn is_needlessly_late(&self, trip: Trip, path: &Path) -> bool {
+        let is_better = |best: Path| {
+            let delay = self.table.delay(&best);
+            delay + QUICKER < self.table.delay(path) && delay + trip.access <= LIFETIME
+        };
+        self.is_late(trip, path) && self.any_path(trip).is_some_and(is_better)
+    }
+
+    /// Whether `path` loses more than repair can make up, and a much sounder one exists.
+    pub fn is_needlessly_lossy(&self, trip: Trip, path: &Path) -> bool {
+        let loss = |path: &Path| path.links().map(|(from, to)| self.table.said(from, to).loss()).sum::<f32>();
+        let is_sounder =
+            |best: Path| loss(&best) + BEYOND_REPAIR * 2.0 / 3.0 < loss(path) && !self.is_late(trip, &best);
+        loss(path) >= BEYOND_REPAIR && self.any_path(trip).is_some_and(is_sounder)
+    }
+
+    /// Whether some link of `path` is down.
+    pub fn is_broken(&self, path: &Path) -> bool {
+        path.links().any(|(from, to)| self.table.link(from, to).standing == Standing::Down)
+    }
+
+    /// Whether `path` works, and sheds no calls either way.
+    pub fn welcomes(&self, path: &Path) -> bool {
+        !self.is_broken(path) && !path.links().any(|(from, to)| self.is_congested(from, to))
+    }
+
+    /// Whether a link sheds calls, either way.
+    pub fn is_congested(&self, from: SiteId, to: SiteId) -> bool {
+        self.table.said(from, to).shed.percent > 0 || self.table.said(to, from).shed.percent > 0
+    }
+}
