@@ -5,6 +5,7 @@
 //! looks after callers, as a `gateway` it measures links, as its site's `steward` it shares link state
 //! and grants room, and as a `meeting` place it introduces edges to each other.
 
+mod dispatch;
 mod edge;
 mod gateway;
 mod meeting;
@@ -21,7 +22,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 pub use routing::Standing;
-use trunk::{Endpoint, Health, Parcels, Peer};
+use trunk::{Endpoint, Parcels, Peer};
 use wire::prefetch::in_batches;
 use wire::{Directory, Identity, Instant, Outbox, RelayId, Secret, Span, mail};
 
@@ -31,7 +32,7 @@ use self::meeting::Meeting;
 pub use self::observe::*;
 pub use self::offload::{Dispatch, Offloaded, Orders, Passage};
 pub use self::policy::{Policy, Protection, Steering};
-use self::signal::{Envelope, Local, Signal};
+use self::signal::Signal;
 use self::steward::{Sharing, Steward};
 use self::switch::Switch;
 pub use self::switch::{BUSY_EVERY, Census};
@@ -46,9 +47,6 @@ const TICK: Span = Span::from_millis(100);
 /// After hearing from no relay for this long, this one may have been paused or cut off, and replaced.
 /// It is well under the time for which a new steward grants nothing.
 const ABSENCE: Span = Span::from_millis(1_500);
-
-/// A link that must shed this many more percent of its calls at once has been dropping packets.
-const OVERFLOW: u8 = 25;
 
 /// A draining relay is done when it has carried no media for this long, or in any case after `LONGEST_DRAIN`.
 const QUIET: Span = Span::from_millis(600);
@@ -263,113 +261,5 @@ impl Relay {
         self.edge.tick(now, switch);
         self.meeting.tick(now);
         switch.events.shrink_to_fit();
-    }
-
-    fn handle_trunk_events(&mut self, now: Instant) {
-        use trunk::Event::{Closed, Congested, Greeted, Health as Changed, Restarted};
-        let switch = &mut self.switch;
-        while let Some(event) = switch.endpoint().poll_event() {
-            match event {
-                Greeted { id, greeting } => self.edge.on_greeting(now, switch, id, &greeting),
-                Changed(Peer::Access(id), Health::Good | Health::Lossy) => {
-                    self.edge.on_proof(now, switch, id)
-                }
-                Closed(id) => self.edge.on_closed(now, switch, id, Ending::Vanished),
-                Changed(Peer::Relay(relay), health) => {
-                    switch.on_health(now, relay, health);
-                    self.steward.review(now, switch);
-                    self.gateway.report(now, switch, Some(relay.site));
-                }
-                Restarted(Peer::Relay(relay)) => switch.on_restart(now, relay),
-                Congested { peer: Peer::Relay(far), delivered } => {
-                    self.gateway.on_congestion(now, switch, far, delivered)
-                }
-                Changed(Peer::Access(_), _) | Restarted(Peer::Access(_)) | Congested { .. } => {}
-            }
-        }
-    }
-
-    fn handle_signals(&mut self, now: Instant) {
-        while let Some(envelope) = self.switch.inbox.pop_front() {
-            self.handle_signal(now, envelope);
-        }
-        let changes = self.switch.table.take_changes();
-        if changes.is_empty() {
-            return;
-        }
-        self.edge.on_changes(now, &changes);
-        for routing::Change { link: (from, to), was, is } in changes {
-            let Some(link) = self.switch.links.get_mut(to.index()).filter(|_| from == self.switch.me.site)
-            else {
-                continue;
-            };
-            let is_served = link.is_served;
-            link.relief.follow(now, is.shed);
-            if is_served && is.shed.percent >= was.shed.percent + OVERFLOW {
-                self.switch.on_overflow(now, to);
-            }
-            if was.standing != Standing::Unknown && was.works() != is.works() {
-                self.steward.on_upheaval(now, from, to);
-            }
-            if self.steward.is_in_office() && (was.standing, was.shed) != (is.standing, is.shed) {
-                let to = self.switch.directory.site_name(to).to_owned();
-                self.switch.notice(Notice::Link { to, standing: is.standing, shed: is.shed.percent });
-            }
-        }
-    }
-
-    fn handle_signal(&mut self, now: Instant, Envelope { from, signal }: Envelope) {
-        let switch = &mut self.switch;
-        switch.counters.signals += 1;
-        match signal {
-            Signal::Leaving => {
-                switch.on_leaving(now, from);
-                self.steward.review(now, switch);
-            }
-            Signal::Local(local) if from.site == switch.me.site => self.handle_local(now, from, local),
-            Signal::Burden(burden) => switch.on_burden(now, from, burden),
-            Signal::StruckOff => switch.neighbours.note_struck_off(now, from),
-            Signal::Local(_) => switch.counters.bad_link_state += 1,
-            Signal::Edition { row, signature } => {
-                self.sharing.on_edition(now, switch, from, &row, &signature)
-            }
-            Signal::Outdated { edition } => self.steward.on_outdated(now, edition),
-
-            Signal::Ask(ask) => self.steward.on_ask(now, switch, from, ask),
-            Signal::Answer { ask, short } => self.edge.on_answer(now, switch, from.site, &ask, &short),
-            Signal::Withdraw(ask) => self.steward.on_withdraw(&ask),
-            Signal::Claims(claims) => self.steward.on_claims(now, switch.me.site, from, claims),
-
-            Signal::Hello(hello) => self.edge.on_hello(now, switch, hello, true),
-            Signal::Seek(hello) => self.meeting.on_seek(now, switch, hello),
-            Signal::Introduce(hello) => self.edge.on_hello(now, switch, hello, false),
-
-            Signal::Mail { cell, leg, request } => {
-                let reply_to = ReplyTo { edge: from, leg };
-                switch.events.push_back(Event::Mail(MailJob { cell, leg, request, reply_to }));
-            }
-            Signal::MailReply { leg, reply } => self.edge.on_mail(now, switch, leg, reply),
-        }
-    }
-
-    fn handle_local(&mut self, now: Instant, from: RelayId, local: Local) {
-        let switch = &mut self.switch;
-        match local {
-            Local::Readings(readings) => self.steward.on_readings(now, switch, from, &readings),
-            Local::Look(far) => {
-                if let Some(link) = switch.links.get(far.index()) {
-                    link.probe(now, &mut switch.neighbours);
-                }
-            }
-            Local::Tight(tight) => self.steward.on_legacy(now, tight),
-            Local::Deltas(deltas) => self.sharing.on_deltas(now, switch, &deltas),
-            Local::Digest(editions) => {
-                self.sharing.on_digest(now, switch, from, &editions, self.steward.is_in_office())
-            }
-            Local::Strained => switch.strain.note(now, from),
-            Local::Row(row) if self.steward.overrules(now, switch, &row) => {}
-            Local::Row(row) => self.sharing.on_row(now, switch, &row),
-            Local::Need { far, need, is_short } => switch.on_need(now, from, far, need, is_short),
-        }
     }
 }
