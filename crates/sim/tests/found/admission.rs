@@ -1,0 +1,97 @@
+//! Room that was given out wrongly, and admitted calls that suffered for others.
+
+use super::*;
+
+/// When a partition healed, new calls were given the room before those that had been cut off could ask for it.
+#[test]
+fn calls_that_a_failure_stranded_get_room_before_new_ones() {
+    let report = run(include_str!("new-calls-after-a-partition.toml"));
+    assert_eq!(report.promises.admission, Verdict::Held, "{report}");
+}
+
+/// Shedding had made room in a congested link's ledger, and a call that was well elsewhere moved there.
+#[test]
+fn a_congested_link_draws_no_call_that_was_not_on_it() {
+    let report = run(include_str!("drawn-to-a-congested-link.toml"));
+    assert_eq!(report.promises.admission, Verdict::Held, "{report}");
+}
+
+/// A video call overflowed onto two thin links, which were quick enough for all but its key frames.
+#[test]
+fn a_video_call_is_not_sent_where_its_key_frames_would_be_slow() {
+    let report = run(include_str!("key-frames-on-a-long-path.toml"));
+    assert_eq!(report.promises.admission, Verdict::Held, "{report}");
+}
+
+/// A call's second ask overtook its first, which then took its grant away. The room was given out again.
+#[test]
+fn an_ask_that_was_overtaken_does_not_undo_the_grant_that_followed_it() {
+    let text = include_str!("asks-out-of-order.toml");
+    assert_eq!(meshline_sim::sweep::trial(&parse(text), Policy::default()).failures, [""; 0]);
+}
+
+/// A brief queue was taken for congestion, and the calls that left took more room than their backups had.
+#[test]
+fn calls_that_begin_together_are_not_taken_for_congestion() {
+    let text = include_str!("calls-begin-together.toml");
+    assert_eq!(meshline_sim::sweep::trial(&parse(text), Policy::default()).failures, [""; 0]);
+}
+
+/// One way round was cut, and the other still shed calls although its congestion was over. The direct link was idle.
+#[test]
+fn a_nearly_empty_fleet_refuses_nobody_just_after_congestion() {
+    let text = include_str!("refused-after-congestion.toml");
+    for seed in [1, 3, 6] {
+        let report = run(&text.replace("seed = 1", &format!("seed = {seed}")));
+        assert_eq!(report.get("calls.refused").unwrap(), 0, "{report}");
+    }
+}
+
+/// Each of a narrow link's trunks sent parity of its own. It did not fit, so it was stopped, and loss went unrepaired.
+#[test]
+fn a_narrow_lossy_link_has_room_to_repair_what_it_admits() {
+    let report = run(include_str!("parity-on-nine-trunks.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}
+
+/// Frames on their way round a failure were older than those of the link's own calls, and so all went first.
+#[test]
+fn what_a_failure_brings_to_a_link_does_not_hold_up_its_own_calls() {
+    let report = run(include_str!("waiting-behind-guests.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}
+
+/// One video call was most of a link's load, and the threshold took 2.5 s to creep up to its lot.
+#[test]
+fn a_congested_link_with_few_calls_sheds_those_that_matter() {
+    let report = run(include_str!("one-heavy-call.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}
+
+/// Copies for callers with a standby at another site crossed the link home on the callers' own trunks, past the gate.
+#[test]
+fn a_standby_abroad_does_not_overfill_the_link_to_its_callers() {
+    let report = run(include_str!("copies-for-a-standby.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}
+
+/// A caller whose edge was at the other party's site crossed the link, but a fault there was not taken to hit it.
+#[test]
+fn a_fault_on_a_link_hits_those_who_cross_it_to_reach_their_edge() {
+    let report = run(include_str!("both-at-one-site.toml"));
+    assert_eq!(report.get("faults.1.calls_hit").unwrap(), 10, "{report}");
+}
+
+/// Its key frames took as long to cross the link as the call had to spare, and anything else made them slow.
+#[test]
+fn video_is_not_admitted_to_a_link_that_is_too_thin_for_its_length() {
+    let report = run(include_str!("key-frames-on-a-long-thin-link.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}
+
+/// The site had room, but on a relay that had only just woken, and to which no caller could be sent.
+#[test]
+fn a_full_edge_does_not_count_on_a_mate_that_is_not_ready() {
+    let report = run(include_str!("no-mate-to-take-it.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}

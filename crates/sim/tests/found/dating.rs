@@ -1,0 +1,42 @@
+//! Packets that were delivered late, or dropped although they were in time.
+
+use super::*;
+
+/// Trunks that began behind a full queue took half of it for distance, and the path then grew slower still.
+#[test]
+fn nothing_is_delivered_late_when_trunks_or_calls_begin_behind_a_full_link() {
+    let stories =
+        [include_str!("back-behind-a-full-link.toml"), include_str!("joined-behind-a-full-link.toml")];
+    for report in stories.map(run) {
+        assert!(report.get("media.late_dropped").unwrap().as_u64().unwrap() > 100, "{report}");
+        assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
+    }
+}
+
+/// A site's only relay died, which left a path of 341 ms. The doubts of two new hops made it seem too slow.
+#[test]
+fn a_path_that_is_slow_but_in_time_carries_media() {
+    let report = run(include_str!("doubted-on-a-slow-path.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// A call was 70 ms old when a cut left it a path of 364 ms, and its receivers added a doubt of 50 to that.
+#[test]
+fn a_call_that_has_had_no_calm_is_heard_on_a_slow_path() {
+    let report = run(include_str!("young-call-on-a-slow-path.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// The only way round took 395 ms and some jitter. Receivers kept 4 ms for an error that had long been under one.
+#[test]
+fn a_path_that_is_only_just_in_time_carries_media() {
+    let report = run(include_str!("path-of-395-ms.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// A small relay's bursts made a caller's trunk doubt itself by 25 ms, which the call carried onto a path of 393.
+#[test]
+fn a_hop_that_wandered_at_first_adds_no_doubt_once_it_has_been_calm() {
+    let report = run(include_str!("key-frames-taken-for-a-queue.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}

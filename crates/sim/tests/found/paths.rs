@@ -1,0 +1,55 @@
+//! Calls that took a bad path, or were slow to leave one.
+
+use super::*;
+
+/// A call was admitted on a path of 393 ms while the good one was said to be down, and then waited its turn to move.
+#[test]
+fn a_call_leaves_a_path_on_which_everything_is_late_without_asking() {
+    let report = run(include_str!("admitted-on-a-late-path.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// The only path that delivers in time is cut for 3.88 s. Calls stayed silent for up to 2 s more.
+#[test]
+fn media_flows_within_a_second_of_the_only_timely_path_healing() {
+    let report = run(include_str!("waiting-on-a-late-path.toml"));
+    assert!(report.get("gap_ms.max").unwrap().as_f64().unwrap() < 3_880.0 + 1_000.0, "{report}");
+}
+
+/// An isolated relay made itself steward and wrote that every link was down. Back among its mates it went on
+/// believing that, since the true steward's edition had the same number.
+#[test]
+fn what_a_relay_wrote_while_it_was_cut_off_is_forgotten_when_it_returns() {
+    let report = run(include_str!("row-written-alone.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// A link grew slower and was taken for cut. Calls went on trying a path of 394 ms when it answered again.
+#[test]
+fn a_path_that_is_nearly_late_is_left_without_asking() {
+    let report = run(include_str!("kept-a-path-of-394-ms.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// A link that grew slow was taken for cut, and left for a way round on which everything was late.
+#[test]
+fn a_call_whose_way_round_is_late_goes_on_trying_the_broken_link() {
+    let report = run(include_str!("slow-link-taken-for-cut.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// A transit site had no timely way round a cut, and its gateways found that out one after another, over 0.7 s.
+#[test]
+fn every_gateway_tries_a_doubted_link_at_once_when_there_is_no_way_round() {
+    let report = run(include_str!("news-of-a-cut-came-late.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// A call that had fled a lossy relay was routed through it, and another held room there. Both waited for room elsewhere.
+#[test]
+fn a_path_that_loses_half_is_left_without_asking() {
+    for text in [include_str!("through-the-lossy-relay.toml"), include_str!("room-on-a-lossy-path.toml")] {
+        let report = run(text);
+        assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+    }
+}

@@ -1,0 +1,113 @@
+//! The calls that cross the hop, and the check and the tally of what arrives.
+
+use std::cmp::Reverse;
+
+use ::wire::{Instant, LIFETIME, Span, mix};
+use meshline_trunk::Parcel;
+
+use super::{FAR, NEAR, Rig, ms};
+
+/// The access leg before the hop, and the one after it.
+const ACCESS: Span = ms(10);
+/// What the layers above add to a payload.
+const HEADERS: usize = 40;
+
+/// A parcel that was sent, and what became of it.
+pub struct Packet {
+    pub from: usize,
+    pub born: Instant,
+    pub payload: usize,
+    /// Its age on arrival: in truth, and as the trunk told it.
+    pub ages: Option<(Span, Span)>,
+}
+
+/// The fate of some packets.
+#[derive(Debug)]
+pub struct Tally {
+    /// The shares that never came in time, and that took 300 ms or more.
+    pub lost: f64,
+    pub late: f64,
+    /// From mouth to ear.
+    pub p99: Span,
+    pub payload: u64,
+}
+
+/// The next packet of a stream: when, from which end, and for video, which frame.
+pub(super) type Due = Reverse<(Instant, usize, Option<u64>)>;
+
+impl Rig {
+    /// Starts so many two-way calls, of which `video` have video too.
+    pub fn start_calls(&mut self, calls: u64, video: u64) {
+        self.start_streams(NEAR, calls, video);
+        self.start_streams(FAR, calls, video);
+    }
+
+    pub fn start_streams(&mut self, from: usize, calls: u64, video: u64) {
+        for call in 0..calls {
+            let luck = mix(mix(self.seed, self.now.0), call * 2 + from as u64);
+            self.streams.push(Reverse((self.now + Span(luck % 20_000), from, None)));
+            if call < video {
+                self.streams.push(Reverse((self.now + Span(luck % 33_333), from, Some(luck >> 40))));
+            }
+        }
+    }
+
+    pub fn stop_calls(&mut self) {
+        self.streams.clear();
+    }
+
+    /// Hands one parcel to a trunk.
+    pub fn send(&mut self, from: usize, payload: usize) -> bool {
+        let (id, peer) = (self.packets.len() as u64, self.ends[from].peer);
+        self.packets.push(Packet { from, born: self.now - ACCESS, payload, ages: None });
+        let (endpoint, now) = self.at(from);
+        let (born, body) = (now - ACCESS, &[id as u8; 1_300][..payload + HEADERS - 8]);
+        let parcel =
+            Parcel { born, due: born + LIFETIME - ACCESS, link_state: false, head: &id.to_le_bytes(), body };
+        peer.is_some_and(|peer| endpoint.send(now, peer, parcel))
+    }
+
+    /// Stops the calls, lets their packets land, and tallies those sent from `since` on.
+    pub fn finish(&mut self, since: Instant) -> Tally {
+        self.stop_calls();
+        self.run(LIFETIME);
+        let packets = || self.packets.iter().filter(|packet| packet.born + ACCESS >= since);
+        let mut delays: Vec<_> = packets().filter_map(|packet| Some(packet.ages?.0 + ACCESS)).collect();
+        delays.retain(|&delay| delay <= LIFETIME);
+        delays.sort_unstable();
+        let sent = packets().count() as f64;
+        Tally {
+            lost: 1.0 - delays.len() as f64 / sent,
+            late: delays.iter().filter(|&&delay| delay >= ms(300)).count() as f64 / sent,
+            p99: delays.get(delays.len() * 99 / 100).copied().unwrap_or_default(),
+            payload: packets().map(|packet| packet.payload as u64).sum(),
+        }
+    }
+
+    /// Sends the next audio packet or video frame: 1.5 Mbit/s, with every sixtieth frame five times the size.
+    pub(super) fn speak(&mut self) {
+        let Some(Reverse((at, from, frame))) = self.streams.pop() else { return };
+        let (mut bytes, period) = match frame {
+            None => (100, ms(20)),
+            Some(frame) => (if frame % 60 == 0 { 5 * 5_860 } else { 5_860 }, Span(33_333)),
+        };
+        self.streams.push(Reverse((at + period, from, frame.map(|frame| frame + 1))));
+        while bytes > 0 && self.now >= self.ends[from].paused_until {
+            self.send(from, bytes.min(1_200));
+            bytes -= bytes.min(1_200);
+        }
+    }
+
+    pub(super) fn check(&mut self, told: Span, parcel: &[u8]) {
+        let (id, body) = parcel.split_first_chunk().expect("a parcel begins with its number");
+        let packet = &mut self.packets[u64::from_le_bytes(*id) as usize];
+        assert!(
+            parcel.len() == packet.payload + HEADERS && body.iter().all(|&byte| byte == id[0]),
+            "damaged"
+        );
+        let age = self.now - packet.born;
+        // A clock that reads under a minute can't tell of a birth long before.
+        assert!(told + self.flattery >= age.min(Span::from_secs(10)), "{age:?} old, but said to be {told:?}");
+        assert_eq!(packet.ages.replace((age, told)), None, "delivered twice");
+    }
+}

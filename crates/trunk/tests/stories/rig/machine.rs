@@ -1,0 +1,75 @@
+//! One end: an endpoint with a clock of its own, and what its shell does in a turn.
+
+use std::net::SocketAddr;
+
+use ::wire::{Instant, Outbox, Span};
+use meshline_trunk::{Endpoint, Event, Health, Parcels, Peer};
+
+use super::{GREETING, Rig, Wire};
+
+pub struct Machine {
+    pub endpoint: Endpoint,
+    /// The other end, as this one knows it.
+    pub peer: Option<Peer>,
+    pub address: SocketAddr,
+    /// Until then it does nothing, and datagrams wait for it.
+    pub paused_until: Instant,
+    /// While it is short of processor time: how many datagrams it reads in a turn, and how long a turn takes.
+    pub turns: Option<(usize, Span)>,
+    /// Its clock's lead over true time, and how many parts per million fast it runs.
+    pub lead: Span,
+    pub drift: u64,
+    pub events: Vec<(Instant, Event)>,
+    /// The way out of it.
+    pub wire: Wire,
+}
+
+impl Machine {
+    pub fn clock(&self, now: Instant) -> Instant {
+        now + self.lead + Span(now.0 * self.drift / 1_000_000)
+    }
+
+    pub(super) fn wakes(&self) -> Instant {
+        let local = u128::from((self.endpoint.deadline() - self.lead).0);
+        Instant(
+            (local * 1_000_000).div_ceil(u128::from(1_000_000 + self.drift)).try_into().unwrap_or(u64::MAX),
+        )
+    }
+}
+
+impl Rig {
+    pub(super) fn run_machine(&mut self, end: usize) {
+        let (now, mut parcels) = (self.ends[end].clock(self.now), Parcels::default());
+        let (most, takes) = self.ends[end].turns.unwrap_or((usize::MAX, Span::ZERO));
+        self.pause(end, takes);
+        for _ in 0..most {
+            let first = self.ends[1 - end].wire.travelling.first_entry();
+            let Some(next) = first.filter(|next| next.key().0 <= self.now) else { break };
+            let (from, to, mut datagram) = next.remove();
+            if to == self.ends[end].address {
+                self.ends[end].endpoint.handle_datagram(now, from, &mut datagram, &mut parcels);
+            }
+        }
+        if self.ends[1 - end].wire.travelling.keys().next().is_some_and(|key| key.0 <= self.now) {
+            self.ends[end].endpoint.note_backlog(now);
+        }
+        parcels.iter().for_each(|(born, parcel)| self.check(now - born, parcel));
+
+        let (machine, mut out) = (&mut self.ends[end], Outbox::default());
+        if machine.endpoint.deadline() <= now {
+            machine.endpoint.advance(now, &mut out);
+            assert!(machine.endpoint.deadline() > now, "an advance must do all that is due");
+        }
+        out.iter().for_each(|(to, datagram)| machine.wire.carry(self.now, machine.address, to, datagram));
+        while let Some(event) = machine.endpoint.poll_event() {
+            if let Event::Greeted { id, greeting } = &event
+                && greeting == GREETING
+            {
+                machine.endpoint.accept(now, *id);
+            } else if let Event::Health(peer, Health::Good) = event {
+                machine.peer = Some(peer);
+            }
+            machine.events.push((self.now, event));
+        }
+    }
+}
