@@ -11,8 +11,8 @@ import traceback
 
 from calls import Call, Crowd
 from judge import Verdicts
-from messages import collect, come_and_go, leave_messages
 from stage import Stage
+from stories.messages import collect, come_and_go, leave_messages
 from timetable import END_AT, SURGE_AT, SURGE_ENDS_AT
 
 VIDEO_EVERY, MEAN_LENGTH_S = 6, 20

@@ -7,11 +7,26 @@ import os
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 from media import AUDIO, VIDEO, Stream
 
 TICK_S = 0.02  # Audio's 50 packets a second.
 VIDEO_PER_TICK = 3  # 1.44 Mbit/s, just under the class's 1.5.
+
+
+class PromptReader:
+    """Takes what a party prints as fast as it comes, through a pipe."""
+
+    def launch(self, command, **streams):
+        return subprocess.Popen(command, stdout=subprocess.PIPE, **streams)
+
+    async def lines(self, process):
+        lines = asyncio.StreamReader(limit=1 << 20)
+        await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), process.stdout)
+        async for line in lines:
+            if line.endswith(b"\n"):  # Else it was killed in the middle of this one.
+                yield line
 
 
 class Party:
@@ -23,6 +38,7 @@ class Party:
         self.streams = [Stream(call.number, index, medium) for medium in media]
         self.said, self.events, self.exits = [], [], []
         self.process = self.life = self.died = None
+        self.reader = PromptReader()
         self.listening, self.hung_up, self.unwritten = False, False, b""
 
     def __getstate__(self):
@@ -35,17 +51,13 @@ class Party:
         self.call.joined = self.call.joined if self.exits else time.time()
         command += ["--state", f"{self.path}.state"] * state
         with open(f"{self.path}.log", "a") as log:
-            self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
+            self.process = self.reader.launch(command, stdin=subprocess.PIPE, stderr=log)
         os.set_blocking(self.process.stdin.fileno(), False)
         self.listening, self.unwritten = not (state and self.exits), b""  # Else it first says how far it had come.
         self.life = asyncio.create_task(self.listen(self.process))
 
     async def listen(self, process):
-        lines = asyncio.StreamReader(limit=1 << 20)
-        await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), process.stdout)
-        async for line in lines:
-            if not line.endswith(b"\n"):
-                break  # Killed in the middle of a line.
+        async for line in self.reader.lines(process):
             event = json.loads(line) | {"at": time.time(), "life": len(self.exits)}
             self.events.append(event)
             if event["event"] == "resumed" and self.exits:
@@ -64,9 +76,9 @@ class Party:
             except (BlockingIOError, BrokenPipeError):
                 pass
 
-    def say(self, size=0):
+    def say(self, size=0, filler="x"):
         if self.listening:
-            self.said.append(f"{self.name} {len(self.said) + 1} ".ljust(size, "x"))
+            self.said.append(f"{self.name} {len(self.said) + 1} ".ljust(size, filler))
             self.write({"send": self.said[-1]})
 
     def hang_up(self):
@@ -90,6 +102,13 @@ class Party:
     def revive(self, state=True):
         self.call.away.append((self.died, time.time()))
         self.start(state)
+
+    def credential(self, **changes):
+        """Its credential, after making these changes to it."""
+        file = Path(f"{self.path}.json")
+        credential = json.loads(file.read_text()) | changes
+        file.write_text(json.dumps(credential))
+        return credential
 
     def saw(self, *names):
         return [event for event in self.events if event["event"] in names]
@@ -144,11 +163,11 @@ class Crowd:
         (world.folder / "calls").mkdir()
         self.pump = asyncio.create_task(self.feed())
 
-    async def book(self, story, source, target, video=False, says_per_s=2):
+    async def book(self, story, source, target, video=False, says_per_s=2, minting=()):
         """A call with credentials, that nobody has joined yet."""
         call = Call(self.world, story, (source, target), video, says_per_s)
         files = [f"{party.path}.json" for party in call.parties]
-        await self.world.mint("--from", source, "--to", target, *["--video"] * video, *files)
+        await self.world.mint("--from", source, "--to", target, *["--video"] * video, *minting, *files)
         self.calls.append(call)
         return call
 
@@ -163,6 +182,12 @@ class Crowd:
         self.calls.remove(call)
         for stream in call.streams():
             stream.close()
+
+    async def withdraw(self, call):
+        """Ends a call to which the usual promises don't apply, so that its story can judge it."""
+        await call.end()
+        self.forget(call)
+        self.save(call)
 
     def save(self, call):
         """Keeps what a call's parties printed, for whoever must find out what went wrong."""

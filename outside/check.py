@@ -11,18 +11,18 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from commands import commands, no_state, tokens
-from failures import late_or_twice, one_at_a_time, stopped_while_writing, thin_and_far
 from judge import Verdicts
-from mayhem import mayhem
-from messages import parties, stores
-from overload import full_links, full_relays, ring_and_refuse
 from saboteur import sabotage
 from stage import Stage
+from stories import commands, disks, failures, limits, mayhem, messages, overload, readers, states
 
-LONGEST_FIRST = [stores, one_at_a_time, late_or_twice, parties, mayhem, thin_and_far, full_links, full_relays]
-SHORT = [stopped_while_writing, ring_and_refuse, commands, tokens, no_state, sabotage]
-STORIES = {story.__name__: story for story in LONGEST_FIRST + SHORT}
+LONGEST_FIRST = [
+    messages.stores, disks.damaged_disks, failures.one_at_a_time, failures.late_or_twice, messages.parties, disks.another_history,
+    mayhem.mayhem, failures.thin_and_far, overload.full_links, overload.full_relays, failures.stopped_while_writing,
+    readers.slow_readers, states.state_files, states.not_let_in, limits.limits_of_redb, limits.limits_of_etcd, limits.full_redb, limits.full_etcd,
+    overload.ring_and_refuse, commands.commands, commands.tokens, commands.no_state, sabotage,
+]
+STORIES = {story.__name__: story for story in LONGEST_FIRST}
 
 
 def tell(name, args):

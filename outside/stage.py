@@ -8,6 +8,7 @@ from pathlib import Path
 
 from calls import Crowd, until
 from judge import Verdicts, judge
+from loopback import Loopback
 from world import World, alive, with_children
 
 
@@ -18,10 +19,17 @@ class Stage:
     dice: random.Random
     verdicts: Verdicts
 
-    @contextlib.asynccontextmanager
-    async def world(self, *flags, **settings):
+    def world(self, *flags, **settings):
         settings = {"relays_per_site": 3, "relay_mbps": 200, "link_mbps": 100, "loss_percent": 0.1} | settings
-        async with World(self.program, self.folder, settings, *flags) as world:
+        return self.play_in(World(self.program, self.folder, settings, *flags))
+
+    def fleet(self, *flags, **settings):
+        settings = {"sites": ["london", "paris"], "relays_per_site": 2, "stores": 0} | settings
+        return self.play_in(Loopback(self.program, self.folder, settings, *flags))
+
+    @contextlib.asynccontextmanager
+    async def play_in(self, world):
+        async with world:
             crowd = Crowd(world, self.dice)
             try:
                 yield world, crowd
@@ -30,7 +38,7 @@ class Stage:
             pids = await with_children([entry["pid"] for entry in world.processes().values() if entry["running"]])
         crowd.pump.cancel()
         gone = await until(lambda: not any(map(alive, pids)), 2)
-        self.verdicts.expect("`lab up` stops all that it started", gone, list(filter(alive, pids)))
+        self.verdicts.expect("a lab or a store that ends leaves no process behind", gone, list(filter(alive, pids)))
         self.verdicts.figures["our own stalls, ms"] += [(end - start) * 1e3 for start, end in crowd.stalls]
         for call in list(crowd.calls):
             crowd.forget(call)

@@ -50,12 +50,15 @@ class World:
     def relays(self):
         return [name for name, entry in self.processes().items() if "admin" in entry]
 
-    async def ask_lab(self, verb, *words):
-        command = [self.program, "lab", verb, "--dir", self.folder, *words]
-        done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+    async def run(self, *words):
+        """What a command of the program prints."""
+        done = await asyncio.to_thread(subprocess.run, [self.program, *words], capture_output=True, text=True)
         if done.returncode:
-            raise RuntimeError(f"lab {verb} {words}: {done.stderr.strip()}")
+            raise RuntimeError(f"{words}: {done.stderr.strip()}")
         return done.stdout.strip()
+
+    async def ask_lab(self, verb, *words):
+        return await self.run("lab", verb, "--dir", self.folder, *words)
 
     async def mint(self, *words):
         await self.ask_lab("call", *words)
@@ -88,19 +91,27 @@ class World:
         with open(self.folder / "faults.log", "a") as log:
             print(clock(fault.start), fault.what, file=log)
 
-    async def metrics(self, relay):
-        """The relay's /metrics, or None if it does not answer."""
+    async def admin(self, relay, path, token=None):
+        """A page of the relay's admin API, or None if it is not given."""
 
         def fetch(url):
-            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=1) as page:
+            request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"} if token else {})
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=1) as page:
                 return page.read().decode()
 
-        try:
-            text = await asyncio.to_thread(fetch, self.processes()[relay]["admin"] + "/metrics")
-        except OSError:
-            return None
-        rows = (line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
-        return {name: float(value) for name, value in rows}
+        with contextlib.suppress(OSError):
+            return await asyncio.to_thread(fetch, self.processes()[relay]["admin"] + path)
+
+    async def metrics(self, relay):
+        """The relay's /metrics, or None if it does not answer."""
+        text = await self.admin(relay, "/metrics")
+        rows = (line.rsplit(" ", 1) for line in (text or "").splitlines() if not line.startswith("#"))
+        return text and {name: float(value) for name, value in rows}
+
+    async def count(self, counter):
+        """A counter, summed over the relays that answer."""
+        pages = await asyncio.gather(*map(self.metrics, self.relays()))
+        return sum(value for page in pages if page for name, value in page.items() if name.startswith(f"meshline_{counter}_total"))
 
 
 def toml(keys, separator):

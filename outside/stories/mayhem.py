@@ -5,7 +5,7 @@ import time
 
 from endure import SITES, draw_fault
 from judge import AFTERMATH_S
-from messages import come_and_go
+from stories.messages import come_and_go
 
 DURATION_S = 35
 

@@ -1,0 +1,118 @@
+"""Promise 3 when a store node returns with a disk that is worse than old: damaged, or from an earlier life of the cell."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import time
+
+from host import copy
+from stories.messages import collect, come_and_go, leave_messages
+from world import Fault
+
+
+def overwrite(file, at, content):
+    with open(file, "r+b") as opened:
+        opened.seek(at)
+        opened.write(content)
+
+
+def newest_log(disk):
+    return max(disk.rglob("*.wal"))
+
+
+def written(file):
+    """How much of a file is in use: etcd allocates ahead."""
+    with open(file, "rb") as opened:
+        return len(opened.read(1 << 23).rstrip(b"\0"))
+
+
+def garble_log(disk, dice):
+    overwrite(newest_log(disk), written(newest_log(disk)) // 2, dice.randbytes(64))
+
+
+def cut_log(disk, _):
+    os.truncate(newest_log(disk), written(newest_log(disk)) // 2)
+
+
+def garble_database(disk, dice):
+    [database] = disk.rglob("db")
+    overwrite(database, 8192, dice.randbytes(written(database) - 8192))  # All but its two headers.
+
+
+def lose_database(disk, _):
+    [database] = disk.rglob("db")
+    database.unlink()
+
+
+async def strike(stage, fleet, crowd, spoil, together):
+    """Spoils the disk of the node that offices ask first, while it is down alone or `together` with the others."""
+    calls = await asyncio.gather(*(leave_messages(stage, crowd) for _ in range(3)))
+    victim, down = fleet.stores[0], fleet.stores[: 3 if together else 1]
+    what = f"{spoil.__name__}, with {len(down)} down"
+    for call in calls:
+        call.a.name += f" ({what})"
+    await asyncio.gather(*map(fleet.stop, down))
+    await asyncio.to_thread(spoil, fleet.home(victim) / "data", stage.dice)
+    fleet.note(Fault(what, time.time(), time.time(), True))
+    for name in down:
+        fleet.start(name)
+    back = await fleet.serving(fleet.stores, 12 if together else 30)
+    if not back and together:  # The page on the mailbox says what to do then.
+        print(f"the cell needed help: {what}", flush=True)
+        await fleet.stop(victim)
+        shutil.rmtree(fleet.home(victim) / "data")
+        fleet.start(victim)
+        back = await fleet.serving(fleet.stores)
+    stage.verdicts.expect("a cell recovers from one bad disk", back, what)
+    await asyncio.gather(*map(collect, calls))
+
+
+@contextlib.asynccontextmanager
+async def under_load(stage, crowd):
+    over = False
+    restless = [asyncio.create_task(come_and_go(stage, crowd, lambda: over)) for _ in range(3)]
+    yield
+    over = True
+    await asyncio.gather(*restless)
+
+
+async def damaged_disks(stage):
+    async with stage.fleet(stores=3) as (fleet, crowd):
+        await fleet.start_all()
+        async with under_load(stage, crowd):
+            for together in (False, True):
+                for spoil in (garble_log, cut_log, garble_database, lose_database):
+                    await strike(stage, fleet, crowd, spoil, together)
+
+
+async def another_history(stage):
+    """A cell loses all three disks and is founded again. Then a backup from before turns up, with a longer log than the new one."""
+    async with stage.fleet(stores=3) as (fleet, crowd):
+        await fleet.start_all()
+        backup = fleet.folder / "backup"
+        for _ in range(4):  # Each round of restarts raises the term.
+            await asyncio.gather(*map(collect, await asyncio.gather(*(leave_messages(stage, crowd) for _ in range(8)))))
+            await asyncio.gather(*map(fleet.stop, fleet.stores))
+            await copy(fleet.home(fleet.stores[0]) / "data", backup)
+            await fleet.start_all()
+
+        await asyncio.gather(*map(fleet.stop, fleet.stores))
+        for name in fleet.stores:
+            shutil.rmtree(fleet.home(name) / "data")
+            fleet.start(name)
+        founded = await fleet.serving(fleet.stores[:1], 5)
+        stage.verdicts.expect("3 a cell that has served does not start again empty by itself", not founded, "it did")
+        await asyncio.gather(*map(fleet.stop, fleet.stores))
+        for name in fleet.stores:
+            (fleet.home(name) / "served").unlink()
+        await fleet.start_all()
+
+        def restore_backup(disk, _):
+            shutil.rmtree(disk)
+            shutil.copytree(backup, disk)
+
+        async with under_load(stage, crowd):
+            for together in (False, True):
+                await strike(stage, fleet, crowd, restore_backup, together)
+        shutil.rmtree(backup)

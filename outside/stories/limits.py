@@ -1,0 +1,108 @@
+"""Promise 3 at the mailbox's limits: its quota, its retention, and a disk that is full."""
+
+import asyncio
+import contextlib
+
+from calls import until
+from judge import judge_control
+from smalldisk import SmallDisk
+from stories.messages import collect, leave_messages
+
+QUOTA, RETENTION_S = 20, 8
+OVERSTAY_S = RETENTION_S / 16 + 4 + 1  # By how much a letter may be kept too long, and a second for etcd to notice.
+
+
+async def ring(crowd, story, sizes):
+    """A call whose party A talks before B has joined."""
+    call = await crowd.book(story, "london", "paris", says_per_s=0)
+    call.a.start()
+    for size in sizes:
+        call.a.say(size)
+    return call
+
+
+async def over_quota(stage, crowd):
+    call = await ring(crowd, "quota", [0] * (QUOTA + 10))
+    await asyncio.sleep(3)
+    right = 0 < call.a.acked() <= QUOTA and call.a.saw("error")
+    stage.verdicts.expect("3 a full mailbox gives an error, and no acknowledgement", right, f"{call.name}: {call.a.acked()} acknowledged")
+    call.b.start()
+    passed = await until(lambda: call.a.acked() == len(call.a.said), 5)
+    stage.verdicts.expect("3 what the mailbox rejected is still tried directly", passed, call.name)
+
+
+async def collected_after(stage, crowd, wait_s):
+    """A's first messages are `wait_s` old when B comes for them, and its last are fresh. A is dead by then."""
+    call = await ring(crowd, "retention", [0] * 3)
+    await until(lambda: call.a.acked() == 3, 5)
+    await asyncio.sleep(wait_s)
+    call.a.say(), call.a.say()
+    await until(lambda: call.a.acked() == 5, 5)
+    await call.a.kill()
+    call.b.start()
+    await until(lambda: len(call.b.saw("control")) == 5 or call.b.saw("error"), 5)
+    await asyncio.sleep(2)
+    await call.b.kill()
+    await crowd.withdraw(call)
+    if wait_s < RETENTION_S:
+        stage.verdicts.expect("3 a letter is kept for its retention", len(call.b.saw("control")) == 5, f"{call.name}: {call.b.events}")
+        judge_control(call.a, call.b, stage.verdicts)
+    else:
+        right = call.b.saw("error") and not call.b.saw("control")
+        stage.verdicts.expect("3 an expired letter is reported, and none after it is delivered", right, f"{call.name}: {call.b.events}")
+
+
+async def limits(stage, stores):
+    async with stage.fleet(stores=stores) as (fleet, crowd):
+        fleet.configure(fleet.hosts, quota=QUOTA, retention_s=RETENTION_S)
+        await fleet.start_all()
+        waits = RETENTION_S - 1, RETENTION_S + OVERSTAY_S
+        await asyncio.gather(over_quota(stage, crowd), *(collected_after(stage, crowd, wait_s) for wait_s in waits))
+
+
+async def limits_of_redb(stage):
+    await limits(stage, stores=0)
+
+
+async def limits_of_etcd(stage):
+    await limits(stage, stores=3)
+
+
+async def full_disks(stage, stores):
+    """The store's disks fill up while parties go on leaving letters. They die unheard, so the store has the only copy."""
+    async with stage.fleet(stores=stores) as (fleet, crowd):
+        keepers = fleet.stores or ["london/0"]
+        with contextlib.ExitStack() as stack:
+            disks = [stack.enter_context(SmallDisk(fleet.home(name), 200 if stores else 16)) for name in keepers]
+            for name, disk in zip(keepers, disks):
+                fleet.start(name, *disk.enter)
+            await fleet.start_all()
+            early, earlier = await asyncio.gather(leave_messages(stage, crowd), leave_messages(stage, crowd))
+            for disk in disks:
+                disk.fill()
+            calls = [await ring(crowd, "full", [16384] * 12) for _ in range(16)]
+            await asyncio.sleep(9)
+            await asyncio.gather(*(call.a.kill() for call in calls))
+            stopped = [call for call in calls if call.a.acked() < len(call.a.said)]
+            stage.verdicts.hold("3 a full disk stops acknowledgements", [], len(stopped))
+            stage.verdicts.expect("3 a full disk gives the sender an error", any(call.a.saw("error") for call in stopped), f"{stores} stores")
+            early.b.start()
+            fetched = await until(lambda: early.b.saw("peer_hung_up"), 5)
+            stage.verdicts.expect("3 letters can be fetched from a full disk", fetched, early.name)
+            for disk in disks:
+                disk.free()
+            await asyncio.gather(collect(earlier), collect(await leave_messages(stage, crowd, patience_s=30)))
+            for call in calls:
+                call.b.start()
+            await until(lambda: all(len(call.b.saw("control")) >= call.a.acked() for call in calls), 20)
+            await asyncio.gather(*map(crowd.withdraw, calls))
+            for call in calls:
+                judge_control(call.a, call.b, stage.verdicts)
+
+
+async def full_redb(stage):
+    await full_disks(stage, stores=0)
+
+
+async def full_etcd(stage):
+    await full_disks(stage, stores=3)

@@ -1,0 +1,135 @@
+"""Promise 3 at its last step: `connect --state` is killed while its reader is behind, or in the middle of a line."""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import socket
+import subprocess
+import time
+
+from calls import until
+
+DURATION_S = 25
+ESCAPED = "\x01"  # Six bytes in JSON, so the largest message makes a line of 96 KiB.
+
+
+def pipe(_):
+    return os.pipe()
+
+
+def unix_socket(_):
+    ours, theirs = socket.socketpair()
+    theirs.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+    return ours.detach(), theirs.detach()
+
+
+def file(path, flags=0):
+    theirs = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | flags)
+    return os.open(path, os.O_RDONLY), theirs
+
+
+def appended_file(path):
+    return file(path, os.O_APPEND)
+
+
+class SlowReader:
+    """Reads a little at a time, and nothing while it is `stuck`. What a dead party left is read at once."""
+
+    def __init__(self, output, path, dice):
+        self.output, self.path, self.dice = output, path, dice
+        self.stuck, self.cuts = False, 0
+
+    def launch(self, command, **streams):
+        self.ours, theirs = self.output(self.path)
+        os.set_blocking(self.ours, False)
+        process = subprocess.Popen(command, stdout=theirs, **streams)
+        os.close(theirs)
+        return process
+
+    def narrow(self):
+        with contextlib.suppress(OSError):  # It is no pipe, or holds too much just now.
+            fcntl.fcntl(self.ours, fcntl.F_SETPIPE_SZ, 4096)
+
+    async def lines(self, process):
+        rest = b""
+        while True:
+            dead, data = process.poll() is not None, b""
+            with contextlib.suppress(BlockingIOError):
+                data = os.read(self.ours, 1 << 20 if dead else 0 if self.stuck else self.dice.randrange(1 << 15))
+            *whole, rest = (rest + data).split(b"\n")
+            for line in whole:
+                yield line
+            if dead and not data:
+                break
+            await asyncio.sleep(0 if dead else 0.01)
+        self.cuts += bool(rest)
+        os.close(self.ours)
+
+
+async def book(stage, crowd, output):
+    call = await crowd.book(output.__name__, "london", "paris", says_per_s=0)
+    call.b.reader = SlowReader(output, f"{call.b.path}.out", stage.dice)
+    call.a.start(), call.b.start(state=True)
+    await until(lambda: call.since, 10)
+    return call
+
+
+async def killed_behind(stage, crowd, output):
+    """Gives the number of lines that were cut short."""
+    call, dice, end = await book(stage, crowd, output), stage.dice, time.time() + DURATION_S
+    reader = call.b.reader
+    while time.time() < end:
+        await until(lambda: call.b.listening and call.a.acked() == len(call.a.said), 5)
+        if dice.random() < 0.5:
+            reader.narrow()
+        reader.stuck = dice.random() < 0.7
+        for size in dice.choice([[16384, 0, 0], [0] * 300, [0, 3000] * 3]):
+            call.a.say(size, ESCAPED)
+        await asyncio.sleep(dice.uniform(0, 1.2))
+        await call.b.kill()
+        reader.stuck = False
+        call.b.revive()
+    await until(lambda: call.a.acked() == len(call.a.said), 10)
+    await call.end()
+    stage.verdicts.expect("3 a party that is killed behind its reader gets every message", call.a.acked() == len(call.a.said), call.name)
+    if output is appended_file:
+        excuse_one_repeat(call.b)
+    return reader.cuts
+
+
+def excuse_one_repeat(party):
+    """With such an output, a life may begin by printing again the one message that the last had not recorded."""
+    for resumed in party.saw("resumed"):
+        earlier = [event for event in party.saw("control") if event["life"] < resumed["life"]]
+        if earlier and earlier[-1]["seq"] == resumed["received"] + 1:
+            party.events.remove(earlier[-1])
+
+
+async def unread(stage, crowd):
+    """The reader sleeps through far more than a pipe holds. The judge sees to it that media flows meanwhile."""
+    call = await book(stage, crowd, pipe)
+    call.b.reader.stuck = True
+    for _ in range(16):
+        call.a.say()
+    held = await until(lambda: any(event["seq"] == 16 for event in call.a.saw("delivered")), 3)
+    stage.verdicts.expect("a pipe holds 16 unread messages", held, call.name)
+    for _ in range(2000):
+        call.a.say()
+    await asyncio.sleep(10)
+    call.b.reader.stuck = False
+    caught_up = await until(lambda: len(call.b.saw("control")) == len(call.a.said), 15)
+    stage.verdicts.expect("3 `connect` waits for its reader", caught_up, call.name)
+
+
+async def slow_readers(stage):
+    async with stage.world("--redb", sites=["london", "paris"], relays_per_site=2) as (world, crowd):
+
+        async def strike():
+            for _ in range(DURATION_S // 6):
+                await asyncio.sleep(5)
+                await world.fault("crash", 1, target="any")
+
+        outputs = [pipe, pipe, unix_socket, file, appended_file] * 2
+        *cuts, _, _ = await asyncio.gather(*(killed_behind(stage, crowd, output) for output in outputs), unread(stage, crowd), strike())
+    stage.verdicts.hold("kills cut some lines short, as they were meant to", [], sum(cuts))

@@ -1,0 +1,202 @@
+"""Promise 3 when a party's own memory fails it: state files that are old, damaged, full or missing, and tokens that have expired."""
+
+import asyncio
+import shutil
+import socket
+from pathlib import Path
+
+from calls import PromptReader, until
+from judge import AFTERMATH_S, judge_control
+from smalldisk import SmallDisk
+
+SITES = "london", "paris"
+
+
+def bodies(party):
+    return [event["body"] for event in party.saw("control")]
+
+
+def state_of(party):
+    return Path(f"{party.path}.state")
+
+
+async def exchange(call, count=5):
+    """Each says a few things. Gives whether all were acknowledged."""
+    await until(lambda: call.a.listening and call.b.listening, 5)
+    for party in call.parties * count:
+        party.say()
+    return await until(lambda: all(party.acked() == len(party.said) for party in call.parties), 5)
+
+
+async def old_copy(stage, crowd):
+    """A is put back to an earlier state, and says new things under numbers that it has used."""
+    call = await crowd.place("old-state", *SITES, state=True, says_per_s=0)
+    a, files = call.a, [state_of(call.a), Path(f"{call.a.path}.state.printed")]
+    await exchange(call)
+    await a.kill()
+    old = [file.read_bytes() for file in files]
+    a.revive()
+    await exchange(call)
+    await a.kill()
+    for file, content in zip(files, old):
+        file.write_bytes(content)
+    first_story, a.said = a.said, a.said[:5]
+    a.revive()
+    await until(lambda: a.listening, 5)
+    for _ in range(10):
+        a.say(100, "y")
+    await asyncio.sleep(3)
+    await crowd.withdraw(call)
+    last = [event for event in a.events if event["life"] == 2]
+    told, acked = any(e["event"] == "error" for e in last), [e["seq"] for e in last if e["event"] == "acked" and e["seq"] > 5]
+    stage.verdicts.expect("3 an old state file gets an error, and no acknowledgement", told and not acked, f"{call.name}: {last}")
+    numbers = [event["seq"] for event in call.b.saw("control")]
+    once = bodies(call.b)[:10] == first_story and numbers == list(range(1, len(numbers) + 1))
+    stage.verdicts.expect("3 an old state file makes the other party repeat no number", once, f"{call.name}: {numbers}")
+
+
+async def damaged(stage, crowd, suffix):
+    """A party whose file is spoilt must either refuse to start, or be right. The sound file is then put back."""
+    call, dice = await crowd.place("bad-state", *SITES, state=True, says_per_s=0), stage.dice
+    a, file = call.a, Path(f"{call.a.path}.state{suffix}")
+
+    def flip(sound):
+        at = dice.choice([at for at, byte in enumerate(sound) if byte])
+        return sound[:at] + bytes([sound[at] ^ 1 << dice.randrange(8)]) + sound[at + 1 :]
+
+    spoilers = [flip] * 8 + [lambda sound: sound[: len(sound) // 2], lambda sound: dice.randbytes(len(sound))]
+    for spoil in spoilers + [lambda _: Path(f"{call.b.path}.state{suffix}").read_bytes()]:
+        await exchange(call, 2)
+        await asyncio.sleep(0.2)
+        await a.kill()
+        sound = file.read_bytes()
+        file.write_bytes(spoil(sound))
+        a.revive()
+        await until(lambda: a.listening or a.life.done(), 3)
+        if a.life.done():
+            stage.verdicts.expect("a bad state file gives status 2", a.exits[-1] == 2, f"{a.name}: {a.exits}")
+            file.write_bytes(sound)
+            a.revive()
+    stage.verdicts.expect("3 a call goes on after damage to a state file", await exchange(call), call.name)
+    await crowd.withdraw(call)
+    for party in call.parties:
+        judge_control(party, party.peer, stage.verdicts)
+
+
+class OnDisk(PromptReader):
+    def __init__(self, disk):
+        self.disk = disk
+
+    def launch(self, command, **streams):
+        return super().launch(self.disk.enter + command, **streams)
+
+
+async def full_disk(stage, crowd):
+    """A's disk fills while both talk. It may stop or wait, but it must skip and repeat nothing."""
+    call = await crowd.book("full-state", *SITES, says_per_s=10)
+    a, folder = call.a, call.a.path.with_suffix(".disk")
+    folder.mkdir()
+    shutil.copy(f"{a.path}.json", folder)
+    a.path = folder / a.name
+    with SmallDisk(folder, 4) as disk:
+        a.reader = OnDisk(disk)
+        a.start(state=True), call.b.start()
+        for kill in (False, True) * 2:
+            await asyncio.sleep(1.5)
+            disk.fill()
+            a.say(16384), call.b.say(16384)
+            await asyncio.sleep(1.5)
+            if kill or a.life.done():
+                await a.kill()
+            disk.free()
+            if a.life.done():
+                a.revive()
+        call.says_per_s = 0
+        stage.verdicts.expect("3 a call goes on after its state's disk was full", await exchange(call), call.name)
+        await crowd.withdraw(call)
+    for party in call.parties:
+        judge_control(party, party.peer, stage.verdicts)
+
+
+async def new_lines(stage, crowd, presence):
+    """A has three lives without state, and says more in each. `presence` says for which of them B, which keeps state, is there."""
+    call, lives = await crowd.book(f"lines-{presence}", *SITES, says_per_s=0), []
+    a, b = call.parties
+
+    async def bring(wanted):
+        there = b.process and not b.life.done()
+        if there and not wanted:
+            await b.kill()
+        elif wanted and not there:
+            b.start(state=True)
+
+    for life, wanted in enumerate(presence):
+        await bring(wanted == "1")
+        a.start()
+        a.said = []
+        for _ in range(5 + 2 * life):
+            a.say(30, "abc"[life])
+        await asyncio.sleep(3)
+        await a.kill()
+        lives.append((a.said, max((event["seq"] for event in a.saw("acked") if event["life"] == life), default=0)))
+    await bring(True)
+    await asyncio.sleep(5)
+    b.hang_up()
+    await until(b.life.done, 30)
+    await crowd.withdraw(call)
+    for life, (said, acked) in enumerate(lives):
+        got = [body for body in bodies(b) if body in said]
+        right = got == said[: len(got)] and len(got) >= acked
+        stage.verdicts.expect("3 a life without state has its acknowledged messages delivered", right, f"{call.name}, life {life}: {acked} acknowledged, {got}")
+        if presence[life] == "1":
+            stage.verdicts.expect("a party that restarts without state starts a new line", acked == len(said), f"{call.name}, life {life}: {acked}")
+
+
+async def edge_gone(world, crowd):
+    """A party comes back to find that its edge has just died."""
+    call = await crowd.place("orphan", *SITES, state=True)
+    for _ in range(3):
+        await asyncio.sleep(2 + AFTERMATH_S)
+        await call.b.kill()
+        await world.fault("crash", 2, target=call.b.route()["edge"])
+        call.b.revive()
+    await asyncio.sleep(2)
+
+
+async def state_files(stage):
+    async with stage.world("--redb", sites=list(SITES), relays_per_site=2) as (world, crowd):
+        stories = [old_copy(stage, crowd), full_disk(stage, crowd), *(new_lines(stage, crowd, f"{n:03b}") for n in range(8))]
+        await asyncio.gather(*stories, *(damaged(stage, crowd, suffix) for suffix in ("", ".printed")))
+        await edge_gone(world, crowd)
+
+
+async def turned_away(stage, crowd, reason, state):
+    """A leaves messages. B is not let in at first, and collects them when it comes again with a better credential."""
+    name = f"call-{stage.dice.random()}"
+    call = await crowd.book(reason, *SITES, says_per_s=0, minting=["--call", name])
+    good, late = call.b.credential(), await crowd.book("late", *SITES, minting=["--call", name, "--valid-s", "1"])
+    await crowd.withdraw(late)
+    call.a.start()
+    for size in (0, 16384, 0):
+        call.a.say(size)
+    await asyncio.gather(until(lambda: call.a.acked() == 3, 10), asyncio.sleep(2.5))
+    with socket.socket(type=socket.SOCK_DGRAM) as void:
+        void.bind(("127.0.0.1", 0))
+        nowhere = [edge | {"address": "%s:%d" % void.getsockname()} for edge in good["edges"]]
+        call.b.credential(**{"expired": {"token": late.b.credential()["token"]}, "unreachable": {"edges": nowhere}}[reason])
+        call.b.start(state)
+        await until(call.b.life.done, 40)
+    told = [event["reason"] for event in call.b.saw("refused")]
+    stage.verdicts.expect("a party that no edge lets in is told why", (told, call.b.exits) == ([reason], [1]), f"{call.name}: {call.b.events}")
+    call.b.credential(**good)
+    call.b.start(state)
+    waited = await until(lambda: bodies(call.b) == call.a.said and call.since, 10)
+    stage.verdicts.expect("3 the messages of a party that no edge let in wait for it", waited, f"{call.name}: {call.b.events}")
+    await crowd.withdraw(call)
+    judge_control(call.a, call.b, stage.verdicts)
+
+
+async def not_let_in(stage):
+    async with stage.fleet() as (fleet, crowd):
+        await fleet.start_all()
+        await asyncio.gather(*(turned_away(stage, crowd, why, state) for why in ("expired", "unreachable") for state in (False, True)))
