@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks Meshline's promises from outside, in about four minutes. Exits with 1 if any was broken."""
+"""Checks Meshline's promises from outside, in about six minutes. Exits with 1 if any was broken."""
 
 import argparse
 import asyncio
@@ -14,35 +14,43 @@ from pathlib import Path
 from judge import Verdicts
 from saboteur import sabotage
 from stage import Stage
-from stories import commands, disks, failures, limits, mayhem, messages, overload, readers, states
+from stories import commands, details, disks, failures, limits, mayhem, messages, overload
+from stories import readers, runbook, shedding, starving, states, strangers, turn
 
-LONGEST_FIRST = [
-    messages.stores, disks.damaged_disks, failures.one_at_a_time, failures.late_or_twice, messages.parties, disks.another_history,
-    mayhem.mayhem, failures.thin_and_far, overload.full_links, overload.full_relays, failures.stopped_while_writing,
-    readers.slow_readers, states.state_files, states.not_let_in, limits.limits_of_redb, limits.limits_of_etcd, limits.full_redb, limits.full_etcd,
-    overload.ring_and_refuse, commands.commands, commands.tokens, commands.no_state, sabotage,
+LONG = [messages.stores, failures.one_at_a_time, failures.late_or_twice, messages.parties, disks.damaged_disks, disks.another_history]
+MIDDLING = [
+    mayhem.mayhem, failures.thin_and_far, overload.full_links, overload.full_relays, shedding.only_link, runbook.rotating_keys,
+    states.not_let_in, details.details, runbook.changing_the_fleet, readers.slow_readers, starving.starved, turn.turn,
+    failures.stopped_while_writing, strangers.strangers, states.state_files, failures.edge_gone, details.only_just,
 ]
-STORIES = {story.__name__: story for story in LONGEST_FIRST}
+SHORT = [
+    limits.limits_of_redb, limits.limits_of_etcd, limits.redb_on_a_full_disk, limits.etcd_on_full_disks, limits.etcd_at_its_quota,
+    disks.silent_rot, strangers.roaming, shedding.way_round, shedding.no_backup, overload.ring_and_refuse,
+    commands.commands, commands.tokens, commands.no_state, sabotage,
+]
+USUAL = [story.__name__ for story in LONG + MIDDLING + SHORT]
+STORIES = {story.__name__: story for story in LONG + MIDDLING + SHORT + [details.patience]}
 
 
 def tell(name, args):
     stage, errors = Stage(args.program, args.out / name, random.Random(f"{args.seed} {name}"), Verdicts()), []
+    start = time.time()
     try:
         asyncio.run(STORIES[name](stage))
     except Exception:
         errors.append(f"{name}: {traceback.format_exc()}")
     stage.verdicts.hold("each story ran to its end", errors)
-    print(f"{name}: {stage.verdicts.failures()} failures", flush=True)
+    print(f"{name}: {stage.verdicts.failures()} failures, in {time.time() - start:.0f} s", flush=True)
     return stage.verdicts
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("stories", nargs="*", default=list(STORIES), help=f"any of {', '.join(STORIES)}; by default, all")
+    parser.add_argument("stories", nargs="*", default=USUAL, help=f"any of {', '.join(STORIES)}; by default, all but patience")
     parser.add_argument("--program", type=Path, default=Path(__file__).parent.parent / "target/release/meshline")
     parser.add_argument("--out", type=Path, default=Path(tempfile.gettempdir()) / f"outside-{int(time.time())}")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
-    parser.add_argument("--jobs", type=int, default=3, help="how many worlds run at once")
+    parser.add_argument("--jobs", type=int, default=4, help="how many worlds run at once")
     args, verdicts = parser.parse_args(), Verdicts()
     print(f"seed {args.seed}; logs, faults and every party's events are in {args.out}", flush=True)
     with ProcessPoolExecutor(args.jobs) as pool:

@@ -18,6 +18,7 @@ class Loopback(World):
         """Only writes the fleet, so that a story can edit it before `start_all`."""
         self.folder.mkdir(parents=True)
         self.fleet, self.hosts, self.running = self.folder / "fleet", {}, {}
+        self.backend = self.fleet / "directory.toml"  # The copy from which calls are minted.
         self.network = f"127.{100 + os.getpid() // 256 % 100}.{os.getpid() % 256}"  # Apart from other checkers' and from labs'.
         for site in self.sites:
             for number in range(self.settings["relays_per_site"]):
@@ -101,7 +102,7 @@ class Loopback(World):
         return True
 
     async def mint(self, *words):
-        await self.run("mint", "--directory", self.fleet / "directory.toml", *words)
+        await self.run("mint", "--directory", self.backend, *words)
 
 
 def replace(file, text):

@@ -65,8 +65,14 @@ class Stream:
         label = LABEL.pack(*self.label, number)
         return label + hashlib.shake_128(label).digest(self.size - LABEL.size)
 
+    def number_of(self, data):
+        return LABEL.unpack_from(data.ljust(LABEL.size))[3]
+
+    def put(self, data):
+        self.outlet.sendto(data, self.inlet)
+
     def send(self):
-        self.outlet.sendto(self.packet(len(self.sent)), self.inlet)
+        self.put(self.packet(len(self.sent)))
         self.sent.append(time.time())
 
     def hear(self):
@@ -75,7 +81,7 @@ class Stream:
                 data, [(_, _, stamp)], _, _ = self.outlet.recvmsg(65536, 64)
             except BlockingIOError:
                 return
-            number = LABEL.unpack_from(data.ljust(LABEL.size))[3]
+            number = self.number_of(data)
             if number < len(self.sent) and data == self.packet(number):
                 seconds, nanoseconds = struct.unpack("ll", stamp)
                 self.numbers.append(number)

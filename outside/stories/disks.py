@@ -40,6 +40,15 @@ def garble_database(disk, dice):
     overwrite(database, 8192, dice.randbytes(written(database) - 8192))  # All but its two headers.
 
 
+def rot_letters(disk, _):
+    """Flips a bit in the middle of each stored piece of a long message, which is the only thing there that looks random."""
+    [database] = disk.rglob("db")
+    content = database.read_bytes()
+    for at in range(0, len(content), 512):
+        if len(set(content[at : at + 512])) > 212 and len(set(content[at + 224 : at + 288])) > 54:
+            overwrite(database, at + 256, bytes([content[at + 256] ^ 1]))
+
+
 def lose_database(disk, _):
     [database] = disk.rglob("db")
     database.unlink()
@@ -84,6 +93,13 @@ async def damaged_disks(stage):
             for together in (False, True):
                 for spoil in (garble_log, cut_log, garble_database, lose_database):
                     await strike(stage, fleet, crowd, spoil, together)
+
+
+async def silent_rot(stage):
+    """Damage that etcd does not notice, on one disk of three."""
+    async with stage.fleet(stores=3) as (fleet, crowd):
+        await fleet.start_all()
+        await strike(stage, fleet, crowd, rot_letters, together=False)
 
 
 async def another_history(stage):

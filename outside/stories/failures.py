@@ -118,6 +118,22 @@ async def thin_and_far(stage):
             await asyncio.sleep(world.faults[-1].end + AFTERMATH_S - time.time())
 
 
+async def edge_gone(stage):
+    """Parties restart from their state files just before or after their edge dies."""
+    async with stage.world("--redb", sites=["london", "paris"], relays_per_site=2) as (world, crowd):
+
+        async def restart(call):
+            await asyncio.sleep(stage.dice.uniform(0, 0.8))
+            await call.b.kill()
+            call.b.revive()
+
+        calls = await asyncio.gather(*(crowd.place("orphan", "london", "paris", state=True) for _ in range(24)))
+        for turn in range(4):
+            await asyncio.sleep(2)
+            await asyncio.gather(world.fault("crash", 1 + turn // 2, target=f"paris/{turn % 2}"), *map(restart, calls), asyncio.sleep(3))
+        await asyncio.sleep(2)
+
+
 async def stopped_while_writing(stage):
     """Promise 2 at its last step: the receiver is stopped just as it is handing over a backlog."""
     async with stage.world("--redb", sites=["london", "paris"], relays_per_site=2) as (_, crowd):

@@ -68,8 +68,33 @@ async def limits_of_etcd(stage):
     await limits(stage, stores=3)
 
 
+async def overfill(crowd):
+    """Parties leave 3 MB of letters, and die unheard. So the store has the only copy of what it took."""
+    calls = [await ring(crowd, "full", [16384] * 12) for _ in range(16)]
+    await asyncio.sleep(9)
+    await asyncio.gather(*(call.a.kill() for call in calls))
+    return calls
+
+
+async def says_so(stage, calls, earlier):
+    stopped = [call for call in calls if call.a.acked() < len(call.a.said)]
+    stage.verdicts.expect("3 a full store gives the sender an error", any(call.a.saw("error") for call in stopped), stage.folder.name)
+    earlier.b.start()
+    stage.verdicts.expect("3 letters can be fetched from a full store", await until(lambda: earlier.b.saw("peer_hung_up"), 5), stage.folder.name)
+
+
+async def lost_nothing(stage, crowd, calls):
+    stage.verdicts.expect("3 a full store stops acknowledging", any(call.a.acked() < len(call.a.said) for call in calls), stage.folder.name)
+    for call in calls:
+        call.b.start()
+    await until(lambda: all(len(call.b.saw("control")) >= call.a.acked() for call in calls), 20)
+    await asyncio.gather(*(call.b.kill() for call in calls))
+    for call in calls:
+        await crowd.withdraw(call)
+        judge_control(call.a, call.b, stage.verdicts)
+
+
 async def full_disks(stage, stores):
-    """The store's disks fill up while parties go on leaving letters. They die unheard, so the store has the only copy."""
     async with stage.fleet(stores=stores) as (fleet, crowd):
         keepers = fleet.stores or ["london/0"]
         with contextlib.ExitStack() as stack:
@@ -77,32 +102,33 @@ async def full_disks(stage, stores):
             for name, disk in zip(keepers, disks):
                 fleet.start(name, *disk.enter)
             await fleet.start_all()
-            early, earlier = await asyncio.gather(leave_messages(stage, crowd), leave_messages(stage, crowd))
+            earlier = await leave_messages(stage, crowd)
             for disk in disks:
                 disk.fill()
-            calls = [await ring(crowd, "full", [16384] * 12) for _ in range(16)]
-            await asyncio.sleep(9)
-            await asyncio.gather(*(call.a.kill() for call in calls))
-            stopped = [call for call in calls if call.a.acked() < len(call.a.said)]
-            stage.verdicts.hold("3 a full disk stops acknowledgements", [], len(stopped))
-            stage.verdicts.expect("3 a full disk gives the sender an error", any(call.a.saw("error") for call in stopped), f"{stores} stores")
-            early.b.start()
-            fetched = await until(lambda: early.b.saw("peer_hung_up"), 5)
-            stage.verdicts.expect("3 letters can be fetched from a full disk", fetched, early.name)
+            calls = await overfill(crowd)
+            if not stores:  # etcd only exits, as the page on the mailbox says.
+                await says_so(stage, calls, earlier)
             for disk in disks:
                 disk.free()
-            await asyncio.gather(collect(earlier), collect(await leave_messages(stage, crowd, patience_s=30)))
-            for call in calls:
-                call.b.start()
-            await until(lambda: all(len(call.b.saw("control")) >= call.a.acked() for call in calls), 20)
-            await asyncio.gather(*map(crowd.withdraw, calls))
-            for call in calls:
-                judge_control(call.a, call.b, stage.verdicts)
+            await collect(await leave_messages(stage, crowd, patience_s=30))
+            if stores:
+                await collect(earlier)
+            await lost_nothing(stage, crowd, calls)
 
 
-async def full_redb(stage):
+async def redb_on_a_full_disk(stage):
     await full_disks(stage, stores=0)
 
 
-async def full_etcd(stage):
+async def etcd_on_full_disks(stage):
     await full_disks(stage, stores=3)
+
+
+async def etcd_at_its_quota(stage):
+    async with stage.fleet(stores=3) as (fleet, crowd):
+        fleet.configure(fleet.stores, quota_mib=1)
+        await fleet.start_all()
+        earlier = await leave_messages(stage, crowd)
+        calls = await overfill(crowd)
+        await says_so(stage, calls, earlier)
+        await lost_nothing(stage, crowd, calls)

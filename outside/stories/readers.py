@@ -122,6 +122,20 @@ async def unread(stage, crowd):
     stage.verdicts.expect("3 `connect` waits for its reader", caught_up, call.name)
 
 
+async def backlog_first(stage, crowd):
+    """A party resumes to more messages than its pipe holds, and only then finds the other. Its media must not wait for the reader."""
+    call = await book(stage, crowd, pipe)
+    await call.b.kill()
+    for _ in range(400):
+        call.a.say()
+    await until(lambda: call.a.acked() == 400, 10)
+    call.b.reader.stuck = True
+    call.b.revive()
+    await call.a.pause(2)
+    await asyncio.sleep(3)
+    call.b.reader.stuck = False
+
+
 async def slow_readers(stage):
     async with stage.world("--redb", sites=["london", "paris"], relays_per_site=2) as (world, crowd):
 
@@ -131,5 +145,6 @@ async def slow_readers(stage):
                 await world.fault("crash", 1, target="any")
 
         outputs = [pipe, pipe, unix_socket, file, appended_file] * 2
-        *cuts, _, _ = await asyncio.gather(*(killed_behind(stage, crowd, output) for output in outputs), unread(stage, crowd), strike())
+        killed = asyncio.gather(*(killed_behind(stage, crowd, output) for output in outputs))
+        cuts, *_ = await asyncio.gather(killed, unread(stage, crowd), backlog_first(stage, crowd), strike())
     stage.verdicts.hold("kills cut some lines short, as they were meant to", [], sum(cuts))

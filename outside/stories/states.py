@@ -3,10 +3,12 @@
 import asyncio
 import shutil
 import socket
+import subprocess
 from pathlib import Path
 
 from calls import PromptReader, until
-from judge import AFTERMATH_S, judge_control
+from judge import judge_control
+from media import AUDIO, Stream
 from smalldisk import SmallDisk
 
 SITES = "london", "paris"
@@ -118,6 +120,17 @@ async def full_disk(stage, crowd):
         judge_control(party, party.peer, stage.verdicts)
 
 
+async def twins(stage, crowd):
+    """The same command is started again while the first still runs, as a confused supervisor might."""
+    call = await crowd.place("twins", *SITES, state=True, says_per_s=10)
+    ports = [str(Stream(0, 0, AUDIO).inlet[1]) for _ in range(2)]
+    command = [call.program, "connect", f"{call.a.path}.json", "--audio-in", ports[0], "--audio-out", ports[1], "--state", state_of(call.a)]
+    twin = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    await asyncio.sleep(3)
+    twin.kill()
+    stage.verdicts.expect("a state file that is in use gives status 2", twin.wait() == 2, twin.returncode)
+
+
 async def new_lines(stage, crowd, presence):
     """A has three lives without state, and says more in each. `presence` says for which of them B, which keeps state, is there."""
     call, lives = await crowd.book(f"lines-{presence}", *SITES, says_per_s=0), []
@@ -152,22 +165,10 @@ async def new_lines(stage, crowd, presence):
             stage.verdicts.expect("a party that restarts without state starts a new line", acked == len(said), f"{call.name}, life {life}: {acked}")
 
 
-async def edge_gone(world, crowd):
-    """A party comes back to find that its edge has just died."""
-    call = await crowd.place("orphan", *SITES, state=True)
-    for _ in range(3):
-        await asyncio.sleep(2 + AFTERMATH_S)
-        await call.b.kill()
-        await world.fault("crash", 2, target=call.b.route()["edge"])
-        call.b.revive()
-    await asyncio.sleep(2)
-
-
 async def state_files(stage):
-    async with stage.world("--redb", sites=list(SITES), relays_per_site=2) as (world, crowd):
-        stories = [old_copy(stage, crowd), full_disk(stage, crowd), *(new_lines(stage, crowd, f"{n:03b}") for n in range(8))]
+    async with stage.world("--redb", sites=list(SITES), relays_per_site=2) as (_, crowd):
+        stories = [old_copy(stage, crowd), full_disk(stage, crowd), twins(stage, crowd), *(new_lines(stage, crowd, f"{n:03b}") for n in range(8))]
         await asyncio.gather(*stories, *(damaged(stage, crowd, suffix) for suffix in ("", ".printed")))
-        await edge_gone(world, crowd)
 
 
 async def turned_away(stage, crowd, reason, state):

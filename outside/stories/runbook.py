@@ -1,0 +1,171 @@
+"""The runbook, followed step by step under calls: keys are rotated, relays and sites come and go, and nobody should hear it."""
+
+import asyncio
+import contextlib
+import json
+import re
+import shutil
+import signal
+import tomllib
+
+from calls import until
+from judge import AFTERMATH_S, harm
+from loopback import replace
+from stories.strangers import new_issuer, with_issuers
+
+RELOAD_S = 1.5  # A relay reads its files within a second of a change.
+
+
+def directory(fleet):
+    return (fleet.fleet / "directory.toml").read_text()
+
+
+async def send(fleet, text, relays=None):
+    for relay in relays or fleet.relays():
+        replace(fleet.home(relay) / "directory.toml", text)
+    await asyncio.sleep(RELOAD_S)
+
+
+async def publish(fleet, text):
+    await send(fleet, text)
+    replace(fleet.fleet / "directory.toml", text)
+
+
+@contextlib.asynccontextmanager
+async def unheard(stage, crowd, claim):
+    """Calls go on, and new ones are placed, while the change is made. None may be refused or harmed."""
+    over, calls = False, [await crowd.place("kept", "london", "paris", video=n == 0, says_per_s=5) for n in range(6)]
+
+    async def newcomers():
+        while not over:
+            calls.append(call := await crowd.place("new", *stage.dice.sample(["london", "paris"], 2)))
+            await asyncio.sleep(1)
+            await call.end()
+
+    placing = asyncio.create_task(newcomers())
+    yield calls[:6]
+    over = True
+    await placing
+    await asyncio.gather(*(call.end() for call in calls))
+    harms = [why for call in calls if (why := harm(call, call.since, call.until, crowd.stalls) if call.since else f"{call.name} was not admitted")]
+    stage.verdicts.hold(claim, harms, len(calls))
+    rejected = [relay for relay in crowd.world.relays() if (await crowd.world.metrics(relay))["meshline_reload_rejected"]]
+    stage.verdicts.hold(claim, [f"{relay} rejected its files" for relay in rejected], 0)
+
+
+async def crash(fleet, relay):
+    await fleet.stop(relay)
+    await asyncio.sleep(1)
+    fleet.start(relay)
+    await asyncio.sleep(AFTERMATH_S)
+
+
+async def rotate_issuer(stage, fleet, crowd):
+    old, key = tomllib.loads(directory(fleet))["issuers"], fleet.folder / "next-issuer.key"
+    new, stale = await new_issuer(fleet, key), await crowd.book("stale", "london", "paris")
+    async with unheard(stage, crowd, "rotating the issuer's key harms no call"):
+        await publish(fleet, with_issuers(directory(fleet), [*old, new]))
+        key.rename(fleet.fleet / "issuer.key")
+        await asyncio.sleep(2)
+        await publish(fleet, with_issuers(directory(fleet), [new]))  # Early: a call whose issuer has gone is kept.
+        stale.a.start(), stale.b.start()
+        await asyncio.sleep(2)
+    await asyncio.gather(stale.a.kill(), stale.b.kill())
+    await crowd.withdraw(stale)
+    stage.verdicts.expect("the tokens of an issuer that was removed admit nobody", not stale.since, stale.name)
+
+
+async def rotate_secret(stage, fleet, crowd):
+    """The runbook waits a minute before the last step. Tickets are renewed every ten seconds, so we wait twelve."""
+    await fleet.run("keygen", "--kind", "shared", fleet.folder / "next.key")
+    for relay in fleet.relays():
+        shutil.copy(fleet.folder / "next.key", fleet.home(relay))
+    async with unheard(stage, crowd, "rotating the fleet secret harms no call") as calls:
+        for files, wait_s in ((["fleet.key", "next.key"], RELOAD_S), (["next.key", "fleet.key"], 12), (["next.key"], RELOAD_S)):
+            fleet.configure(fleet.relays(), fleet_secret_files=json.dumps(files))
+            await asyncio.sleep(wait_s)
+        await crash(fleet, calls[0].b.route()["edge"])
+        stage.verdicts.expect("tickets are sealed again under a new fleet secret", not await fleet.count("relay_bad_tickets"), "bad_tickets")
+
+
+async def rotate_relay_key(stage, fleet, crowd):
+    async with unheard(stage, crowd, "rotating a relay's key harms no call") as calls:
+        relay, text = calls[0].b.route()["edge"], directory(fleet)
+        old = tomllib.loads(await fleet.run("keygen", "--show", fleet.home(relay) / "relay.key"))
+        new = tomllib.loads(await fleet.run("keygen", fleet.home(relay) / "next-relay.key"))
+        for kind in old:
+            text = text.replace(old[kind], new[kind])
+        fleet.configure([relay], key_file='"next-relay.key"')
+        await send(fleet, text, [relay])
+        await asyncio.sleep(5)
+        await publish(fleet, text)
+        stage.verdicts.expect("a relay comes back with its new key", await fleet.serving([relay], 10), relay)
+
+
+async def rotate_admin_token(stage, fleet):
+    relay, file, tokens = "london/0", fleet.folder / "admin.key", []
+    for name in ("first.key", "second.key"):
+        await fleet.run("keygen", "--kind", "shared", fleet.folder / name)
+        tokens.append((fleet.folder / name).read_text().strip())
+    replace(file, tokens[0])
+    replace(fleet.configuration(relay), fleet.configuration(relay).read_text().replace("[admin]", f'[admin]\ntoken_file = "{file.resolve()}"'))
+    for good in tokens:
+        replace(file, good)
+        await asyncio.sleep(RELOAD_S)
+        let_in = [token for token in (None, *tokens) if await fleet.admin(relay, "/v1/notices", token) is not None]
+        stage.verdicts.expect("the admin API takes only the present token", let_in == [good] and await fleet.serves(relay), len(let_in))
+
+
+async def rotating_keys(stage):
+    async with stage.fleet(relays_per_site=3) as (fleet, crowd):
+        await fleet.start_all()
+        for rotate in (rotate_issuer, rotate_secret, rotate_relay_key):
+            await rotate(stage, fleet, crowd)
+        await rotate_admin_token(stage, fleet)
+
+
+async def rewrite(fleet):
+    """Runs `meshline fleet` again, and gives the new directory, which the backend does not have yet."""
+    held = fleet.fleet / "directory.toml"
+    fleet.backend = fleet.fleet / "backend.toml"
+    shutil.copy(held, fleet.backend)
+    await fleet.write()
+    return held.read_text()
+
+
+async def changing_the_fleet(stage):
+    async with stage.fleet(relays_per_site=2) as (fleet, crowd):
+        await fleet.start_all()
+        async with unheard(stage, crowd, "adding relays and a site harms no call"):
+            for name in ("paris/2", "amsterdam/0"):
+                fleet.enlist(name, name.split("/")[0])
+            await send(fleet, text := await rewrite(fleet))
+            await fleet.start_all()
+            replace(fleet.backend, text)
+            call = await crowd.place("added", "amsterdam", "paris")
+            stage.verdicts.expect("a new site takes calls", call.since and call.a.route()["edge"] == "amsterdam/0", call.a.events[:1])
+            await asyncio.sleep(1)
+            await call.end()
+
+        async with unheard(stage, crowd, "restarting a site's relays in turn harms no call"):
+            for relay in ("london/0", "london/1"):
+                await fleet.stop(relay, signal.SIGTERM)
+                await fleet.start_all()
+                await asyncio.sleep(5)
+
+        async with unheard(stage, crowd, "removing a relay harms no call") as calls:
+            del fleet.hosts[relay := calls[0].b.route()["edge"]]
+            replace(fleet.fleet / "backend.toml", text := await rewrite(fleet))
+            await fleet.stop(relay, signal.SIGTERM)
+            await send(fleet, text)
+
+        # As if its key were stolen: it is struck from everyone's directory but its own, and goes on running.
+        call = await crowd.place("struck", "london", "paris")
+        relay = call.b.route()["edge"]
+        address = re.escape(fleet.hosts[relay][0])
+        text = re.sub(rf'\[\[site.relay\]\]\nnumber = \d+\naddress = "{address}:.*?\n\n', "", text, flags=re.S)
+        await send(fleet, text, [other for other in fleet.relays() if other != relay])
+        left = await until(lambda: call.b.route()["edge"] != relay, 3)
+        await asyncio.sleep(AFTERMATH_S)
+        trunks = (await fleet.metrics(relay))['meshline_trunks{health="good"}']
+        stage.verdicts.expect("a relay that is struck off loses its callers and its trunks", left and not trunks, f"{relay}: {trunks}, {call.b.route()}")

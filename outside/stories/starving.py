@@ -1,0 +1,66 @@
+"""A relay is given less and less processor time, until its calls feel it."""
+
+import asyncio
+import multiprocessing
+import os
+import signal
+import statistics
+import time
+
+from calls import until
+from judge import AFTERMATH_S, LATE_S
+from media import AUDIO, VIDEO
+from stories.shedding import delivered
+from world import Fault
+
+PERIOD_S = 0.005  # Short enough that the relay looks slow, and not stalled.
+CALLS, FIRST_SHARE, STEP, STEP_S = 16, 0.08, 0.88, 1.5
+
+
+def throttle(pid, share):
+    """Lets a process run for only `share` of each period, until that is 1."""
+    while share.value < 1:
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(PERIOD_S * (1 - share.value))
+        os.kill(pid, signal.SIGCONT)
+        awake = time.time() + PERIOD_S * share.value
+        while time.time() < awake:
+            pass
+
+
+async def place(crowd):
+    """A call whose party A knows only London's one relay. Else it would just leave for Paris."""
+    call = await crowd.book("starved", "london", "paris", video=True)
+    call.a.credential(edges=call.a.credential()["edges"][:1])
+    call.a.start(), call.b.start()
+    await until(lambda: call.since or call.refused(), 3)
+    return call
+
+
+async def starved(stage):
+    async with stage.fleet(relays_per_site=1) as (fleet, crowd):
+        await fleet.start_all()
+        calls = [await place(crowd) for _ in range(CALLS)]
+
+        def lately(medium, for_s):
+            end = time.time() - LATE_S - 0.1
+            return statistics.mean(delivered(call, medium, end - for_s, end) for call in calls)
+
+        processes, start = multiprocessing.get_context("spawn"), time.time()
+        share = processes.Value("d", FIRST_SHARE, lock=False)
+        brake = processes.Process(target=throttle, args=(fleet.processes()["london/0"]["pid"], share), daemon=True)
+        await asyncio.to_thread(brake.start)
+        await asyncio.sleep(STEP_S)
+        while lately(VIDEO, 1) > 0.97 and share.value > FIRST_SHARE / 20:
+            share.value *= STEP
+            await asyncio.sleep(STEP_S)
+        late, _ = await asyncio.gather(place(crowd), asyncio.sleep(3))
+        audio, video, share.value = lately(AUDIO, 4), lately(VIDEO, 4), 1
+        await asyncio.to_thread(brake.join)
+        fleet.note(Fault("london/0 was starved, and its callers had no other", start, time.time(), False))
+        stage.verdicts.expect("a starved relay drops video before audio", 1 - audio < (1 - video) / 5, f"audio {audio}, video {video}")
+        stage.verdicts.expect("4 a starved relay refuses new calls", late.refused(), late.a.events[:1])
+        stage.verdicts.figures["audio delivered by a starved relay, %"].append(audio * 100)
+        stage.verdicts.figures["video delivered by a starved relay, %"].append(video * 100)
+        await asyncio.sleep(AFTERMATH_S + 2)
+        stage.verdicts.expect("its video comes back with its processor time", lately(VIDEO, 1) > 0.99, lately(VIDEO, 1))

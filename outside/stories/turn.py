@@ -1,0 +1,103 @@
+"""TURN: a stock client, and then our own, whose packets are held to the promises while links and other relays fail."""
+
+import asyncio
+import itertools
+import json
+import re
+import subprocess
+import time
+
+from calls import TICK_S
+from judge import AFTERMATH_S, judge_media, judge_recovery
+from media import AUDIO
+from turn_client import ChannelStream, TurnClient, xor_address
+
+SITES = ["london", "new-york", "toronto"]
+NUMBERS = itertools.count(1)
+
+
+def secret(world):
+    return json.loads((world.folder / "cluster.json").read_text())["turn_secret"]
+
+
+def server(world, relay):
+    host, port = world.processes()[relay]["turn"].split(":")
+    return host, int(port)
+
+
+async def stock_client(stage, world, *transport):
+    """coturn's own tester, with two pairs of allocations that send to each other."""
+    host, port = server(world, "london/0")
+    command = ["turnutils_uclient", "-y", "-n", "50", "-W", secret(world), "-u", "outside", "-p", str(port), *transport, host]
+    done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, timeout=40)
+    totals = re.findall(r"tot_send_msgs=(\d+), tot_recv_msgs=(\d+)", done.stdout)[-1:]
+    stage.verdicts.expect("TURN serves a stock client over UDP, TCP and TLS", totals == [("200", "200")], f"{transport}: {done.stdout[-300:]}")
+
+
+class TurnCall:
+    """Has what the judge asks of a call."""
+
+    def __init__(self, world):
+        number = next(NUMBERS)
+        self.world, self.name, self.away = world, f"turn-{number}", []
+        self.both = [ChannelStream(number, index, AUDIO) for index in (0, 1)]
+        for stream, back, relay in zip(self.both, self.both[::-1], ("london/0", "new-york/0")):
+            stream.sender = TurnClient(back.outlet, server(world, relay), secret(world))
+
+    def streams(self):
+        return self.both
+
+    async def connect(self):
+        """Gives the worst error code."""
+        a, b = (stream.sender for stream in self.both)
+        return max(await a.allocate(), await b.allocate(), *await asyncio.gather(a.bind(b.relayed), b.bind(a.relayed)))
+
+    async def talk(self, until):
+        self.since, self.until = time.time(), until
+        while time.time() < until + 0.5:
+            for stream in self.both:
+                stream.send(), stream.hear()
+            await asyncio.sleep(TICK_S)
+
+
+async def refusals(stage, world):
+    def client(**options):
+        return TurnClient(ChannelStream(0, 0, AUDIO).outlet, server(world, "london/0"), **options)
+
+    codes = [await client(secret="wrong").allocate(), await client(secret=secret(world), valid_s=-5).allocate()]
+    stage.verdicts.expect("TURN refuses a wrong or expired credential", codes == [401, 401], codes)
+    await (good := client(secret=secret(world))).allocate()
+    peers = [("10.0.0.1", 9), ("169.254.169.254", 80), ("224.0.0.1", 9), ("100.64.0.1", 9)]  # Only named; nothing is sent there.
+    codes = [await good.bind(xor_address(*peer)) for peer in peers]
+    stage.verdicts.expect("TURN refuses peers that are not on the public Internet", set(codes) == {403}, codes)
+
+
+async def turn(stage):
+    link = SITES[:2]
+    faults = [
+        dict(kind="cut", target=link),
+        dict(kind="crash", target="toronto/0", disk="empty"),
+        dict(kind="crash", target="new-york/1"),
+        dict(kind="degrade", target=link, duplicate_percent=50, reorder_percent=30, corrupt_percent=10),
+        dict(kind="degrade", target=link, add_delay_ms=450),
+    ]
+    async with stage.world("--redb", sites=SITES, relays_per_site=2, link_mbps=2) as (world, crowd):
+
+        async def strike():
+            for fault in faults:
+                await asyncio.sleep(AFTERMATH_S)
+                await world.fault(for_s=1.5, **fault)
+                await asyncio.sleep(1.5)
+
+        await refusals(stage, world)
+        calls = [TurnCall(world) for _ in range(40)]
+        codes = await asyncio.gather(*(call.connect() for call in calls))
+        stage.verdicts.expect("4 TURN answers 508 when there is no room", set(codes) == {0, 508}, codes)
+        calls, end = [call for call, code in zip(calls, codes) if not code], time.time() + len(faults) * 4.7 + 2
+        stock = [stock_client(stage, world, *transport) for transport in ([], ["-t"], ["-t", "-S"])]
+        await asyncio.gather(strike(), *stock, *(call.talk(end) for call in calls))
+    for call in calls:
+        judge_recovery(call, crowd.stalls, stage.verdicts)
+        for stream in call.streams():
+            judge_media(call, stream, stage.verdicts)
+            stream.close()
