@@ -44,9 +44,10 @@ def rot_letters(disk, _):
     """Flips a bit in the middle of each stored piece of a long message, which is the only thing there that looks random."""
     [database] = disk.rglob("db")
     content = database.read_bytes()
-    for at in range(0, len(content), 512):
-        if len(set(content[at : at + 512])) > 212 and len(set(content[at + 224 : at + 288])) > 54:
-            overwrite(database, at + 256, bytes([content[at + 256] ^ 1]))
+    sealed = [at for at in range(256, len(content), 512) if len(set(content[at - 256 : at + 256])) > 212 and len(set(content[at - 32 : at + 32])) > 54]
+    assert sealed, "no letters were found"
+    for at in sealed:
+        overwrite(database, at, bytes([content[at] ^ 1]))
 
 
 def lose_database(disk, _):
@@ -61,6 +62,7 @@ async def strike(stage, fleet, crowd, spoil, together):
     what = f"{spoil.__name__}, with {len(down)} down"
     for call in calls:
         call.a.name += f" ({what})"
+    await asyncio.sleep(0.3)  # For etcd to write the letters from its log to its database.
     await asyncio.gather(*map(fleet.stop, down))
     await asyncio.to_thread(spoil, fleet.home(victim) / "data", stage.dice)
     fleet.note(Fault(what, time.time(), time.time(), True))
@@ -99,7 +101,7 @@ async def silent_rot(stage):
     """Damage that etcd does not notice, on one disk of three."""
     async with stage.fleet(stores=3) as (fleet, crowd):
         await fleet.start_all()
-        await strike(stage, fleet, crowd, rot_letters, together=False)
+        await strike(stage, fleet, crowd, rot_letters, together=True)
 
 
 async def another_history(stage):

@@ -84,7 +84,7 @@ async def says_so(stage, calls, earlier):
 
 
 async def lost_nothing(stage, crowd, calls):
-    stage.verdicts.expect("3 a full store stops acknowledging", any(call.a.acked() < len(call.a.said) for call in calls), stage.folder.name)
+    stage.verdicts.expect("3 a full store stops acknowledging", any(call.a.acked() < len(call.a.said) - 2 for call in calls), stage.folder.name)
     for call in calls:
         call.b.start()
     await until(lambda: all(len(call.b.saw("control")) >= call.a.acked() for call in calls), 20)
@@ -126,7 +126,7 @@ async def etcd_on_full_disks(stage):
 
 async def etcd_at_its_quota(stage):
     async with stage.fleet(stores=3) as (fleet, crowd):
-        fleet.configure(fleet.stores, quota_mib=1)
+        fleet.configure(fleet.hosts, quota_mib=1, retention_s=32)  # With the usual retention, it takes over 9 s to notice.
         await fleet.start_all()
         earlier = await leave_messages(stage, crowd)
         calls = await overfill(crowd)
