@@ -26,7 +26,7 @@ MIDDLING = [
 SHORT = [
     limits.limits_of_redb, limits.limits_of_etcd, limits.redb_on_a_full_disk, limits.etcd_on_full_disks, limits.etcd_at_its_quota,
     disks.silent_rot, strangers.roaming, shedding.way_round, shedding.no_backup, overload.ring_and_refuse,
-    commands.commands, commands.tokens, commands.no_state, sabotage,
+    commands.commands, commands.tokens, commands.no_state, commands.simulator, sabotage,
 ]
 USUAL = [story.__name__ for story in LONG + MIDDLING + SHORT]
 STORIES = {story.__name__: story for story in LONG + MIDDLING + SHORT + [details.patience]}
@@ -56,4 +56,4 @@ if __name__ == "__main__":
     with ProcessPoolExecutor(args.jobs) as pool:
         for told in pool.map(tell, args.stories, [args] * len(args.stories)):
             verdicts.absorb(told)
-    sys.exit(verdicts.conclude(args.out))
+    sys.exit(verdicts.conclude(args.out, whole=args.stories == USUAL))

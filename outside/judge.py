@@ -40,8 +40,8 @@ class Verdicts:
             for name, items in theirs.items():
                 ours[name] += items
 
-    def conclude(self, folder):
-        """Prints the table, lists the refusals in `folder`, and gives the exit status."""
+    def conclude(self, folder, whole=True):
+        """Prints the table, lists the refusals in `folder`, and gives the exit status. A whole run must try every claim."""
         (folder / "refusals.log").write_text("".join(f"{line}\n" for line in sorted(self.refusals)))
         for claim, tried in sorted(self.tried.items()):
             failures = len(self.broken[claim])
@@ -50,7 +50,7 @@ class Verdicts:
             count, values = len(values), sorted(values) or [0]
             middle, most = values[len(values) // 2], values[-1]
             print(f"{'':10}{name:72}median {middle:.0f}, most {most:.0f}, of {count}")
-        failed = any(self.broken.values()) or not all(self.tried.values())
+        failed = any(self.broken.values()) or whole and not all(self.tried.values())
         print("VERDICT:", "FAILED" if failed else "all held", flush=True)
         return int(failed)
 

@@ -1,8 +1,10 @@
 """The smaller things that the documents say of the commands."""
 
 import asyncio
+import json
 import os
 import subprocess
+from pathlib import Path
 
 from calls import until
 from judge import AFTERMATH_S, harm
@@ -16,6 +18,11 @@ async def commands(stage):
         route, relays = call.a.route(), world.relays()
         apart = route["edge"] != route["standby"] and not set(route["path"][1:-1]) & set(route["backup"][1:-1])
         expect("a call has a standby edge and a disjoint backup", apart and route["path"] != route["backup"], route)
+
+        traced = await world.run("trace", "--dir", world.folder, call.a.credential()["call"])
+        hops = json.loads(await world.run("route", "--dir", world.folder, "--json", "london", "new-york"))["primary"]
+        agree = route["edge"] in traced and ["london", *(hop["to"] for hop in hops)] == route["path"]
+        expect("`trace` and `route` agree with what a party is told", agree, f"{route}, {hops}, {traced}")
 
         command = [world.program, "connect", world.folder / "cluster.json", "--audio-in", "1", "--audio-out", "2"]
         done = await asyncio.to_thread(subprocess.run, command, capture_output=True, stdin=subprocess.DEVNULL)
@@ -72,3 +79,14 @@ async def no_state(stage):
         await call.a.kill()
         call.a.revive(state=False)
         await asyncio.sleep(5)
+
+
+async def simulator(stage):
+    """The README's first scenario. A seed must fix everything that the callers felt."""
+    scenario, felt = Path(__file__).parents[2] / "scenarios/first-failures.toml", []
+    for run, seed in enumerate("112"):
+        out = stage.folder / str(run)
+        subprocess.run([stage.program, "sim", "run", scenario, "--out", out, "--seed", seed], capture_output=True, check=True)
+        report = json.loads((out / "report.json").read_text())
+        felt.append([report[key] for key in ("calls", "media", "control", "gap_ms", "delay_ms", "faults")])
+    stage.verdicts.expect("a seed fixes a simulated run", felt[0] == felt[1] != felt[2], felt)

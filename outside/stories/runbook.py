@@ -134,7 +134,7 @@ async def rewrite(fleet):
 
 
 async def changing_the_fleet(stage):
-    async with stage.fleet(relays_per_site=2) as (fleet, crowd):
+    async with stage.fleet("--lanes", "2") as (fleet, crowd):
         await fleet.start_all()
         async with unheard(stage, crowd, "adding relays and a site harms no call"):
             for name in ("paris/2", "amsterdam/0"):

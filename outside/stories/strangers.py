@@ -27,7 +27,7 @@ async def behind_nats(crowd, story, **options):
 
 async def roaming(stage):
     """Parties change address, one or both at once, and at times just as their edge dies. The judge allows no gap of 1 s."""
-    async with stage.fleet(relays_per_site=3) as (fleet, crowd):
+    async with stage.fleet("--lanes", "2", relays_per_site=3) as (fleet, crowd):
         await fleet.start_all()
         calls = [await behind_nats(crowd, "roaming", video=n == 0, says_per_s=10) for n in range(4)]
         for turn in range(12):

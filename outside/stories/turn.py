@@ -3,14 +3,17 @@
 import asyncio
 import itertools
 import json
+import os
 import re
+import struct
 import subprocess
 import time
 
 from calls import TICK_S
 from judge import AFTERMATH_S, judge_media, judge_recovery
 from media import AUDIO
-from turn_client import ChannelStream, TurnClient, xor_address
+from nat import close, listen
+from turn_client import BINDING, COOKIE, ChannelStream, TurnClient, xor_address
 
 SITES = ["london", "new-york", "toronto"]
 NUMBERS = itertools.count(1)
@@ -72,6 +75,18 @@ async def refusals(stage, world):
     stage.verdicts.expect("TURN refuses peers that are not on the public Internet", set(codes) == {403}, codes)
 
 
+async def rationed(stage, world):
+    """A stranger asks 2,000 times in two seconds, and is owed a burst of 200 and 100 a second."""
+    answers, start = [], time.time()
+    sock = listen("127.99.99.2", lambda data, _: answers.append(data))
+    for _ in range(100):
+        for _ in range(20):
+            sock.sendto(struct.pack("!HHI", BINDING, 0, COOKIE) + os.urandom(12), server(world, "london/1"))
+        await asyncio.sleep(TICK_S)
+    close(sock)
+    stage.verdicts.expect("TURN rations its answers to strangers", 200 <= len(answers) <= 201 + 100 * (time.time() - start), len(answers))
+
+
 async def turn(stage):
     link = SITES[:2]
     faults = [
@@ -89,7 +104,7 @@ async def turn(stage):
                 await world.fault(for_s=1.5, **fault)
                 await asyncio.sleep(1.5)
 
-        await refusals(stage, world)
+        await asyncio.gather(refusals(stage, world), rationed(stage, world))
         calls = [TurnCall(world) for _ in range(40)]
         codes = await asyncio.gather(*(call.connect() for call in calls))
         stage.verdicts.expect("4 TURN answers 508 when there is no room", set(codes) == {0, 508}, codes)

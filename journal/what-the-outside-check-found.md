@@ -1,0 +1,81 @@
+# What the check from outside found
+
+[The list of promises](../outside/README.md) gives the latest verdict on each. This page keeps the earlier runs, and every failure in them. All were release builds.
+
+## On one machine
+
+| commit | seed | verdict |
+|---|---|---|
+| `2f26951` | 147240 | **failed**, three times. A receiver that was stopped as it wrote handed over packets of 560 and 801 ms. A refused party left without its acknowledged messages. A party that restarted without state went unheard for up to 3.7 s |
+| `73b021a` | 147240 | all held |
+| `530891a` | 794755 | all held |
+| `30d2e60` | 161767 | all held |
+| `7b485d5` | 840636 | all held. The longest gap was 537 ms. Of 24 calls, 2 noticed a lossy relay, 3 a congested link and 3 a link with bursts of loss |
+| `7a84e66` | 906623 | **failed**: [a first message was printed twice](#a-first-message-that-was-printed-twice). The longest gap was 424 ms. Of 24 calls, 1 noticed a lossy relay and 2 a congested link; when full, 3 of 9 and 1 of 8 noticed a cut |
+| `67c5af4` | 906623 | all held, in the stories of that time |
+| `67c5af4` | 405246 | **failed**, in the first whole run of [the stories that were added then](#what-new-stories-found) |
+
+## On twenty machines
+
+All had seed 2701.
+
+| commit | verdict | usable, of the calls that single faults hit | longest that a store node was out | longest with no acknowledgement |
+|---|---|---|---|---|
+| `7071d38` | **failed**: 7 of 286 refused calls left without their messages. It also showed [two faults of the checker's own](checking-from-outside-on-many-machines.md) | | | |
+| `2f26951` | **failed**: 2 of 227 did, and one party of a call was sometimes not told of its refusal | | 236 s | |
+| `3fc32b1` | **failed**: 57 senders were not acknowledged within 30 s, and two messages were printed again after a kill | | 82 s | 48 s |
+| `30d2e60` | **failed**: 1 sender of 925 waited over 30 s, when two nodes lost power 20 s apart. A crash and a pause of the leader each took over 4 s | 870 of 884 | 255 s | 25.2 s |
+| `8a5fc73` | all held | 900 of 917 | 58 s | 14.6 s |
+| `7b485d5` | **failed**: twice in 2,255 returns, a party that had restarted [was silent for over 2 s](checking-from-outside-on-many-machines.md) | 923 of 931 | 81 s | 14.5 s |
+| `7a84e66` | all held | 870 of 883 | 29 s | 14.9 s |
+
+No stored letter was lost in any of them.
+
+## What new stories found
+
+About twenty lines of the list had said "not checked". Stories for them were first run at `67c5af4`.
+
+| story | what happened | since then |
+|---|---|---|
+| `another_history` | A cell lost its disks and was founded again. All three nodes then went down, and one came back with a backup from before, whose log was higher. It became the host, and **75 of 75 acknowledged messages were lost** | not mended yet |
+| `silent_rot` | Bits were flipped in the letters on one disk of three. Receivers got **1 of 25 acknowledged messages**, and ended with `settled` true and no error | not mended yet |
+| `state_files` | A party whose disk was full went on printing messages. Killed and resumed, it **printed 18 of them again** | not mended yet |
+| `only_link` | On a link of 60% of their load, 24 calls got from 23 to 82% of their audio, and not even shares | not mended yet |
+| `way_round` | On a link with room for 32 of 40 calls, 29 stayed in one run but 12 in another | not mended yet |
+| `slow_readers` | Once, a party that restarted 0.4 s after its edge had died was silent for 1.27 s | not explained. `edge_gone` aims 96 restarts at that moment, and has not seen it |
+
+Six of the new checks first asked for more than turned out to be so, where nothing acknowledged was at stake. The documents or the list now say what does happen,
+and the checks ask for that.
+
+| first asked for | what happens | now |
+|---|---|---|
+| an error and working fetches when etcd's file system is full | etcd exits until there is space | asked of redb, and of etcd at its quota. On full disks, etcd must lose nothing and come back |
+| an error within 9 s at a quota of 1 MiB | 3 MB were taken. It seems to be noticed only when a lease is granted | the story has a retention of 32 s, and so more leases |
+| that three lives without state all be acknowledged while the other party is away | the later ones are rejected, with an error | whatever is acknowledged must be delivered, in eight patterns of presence |
+| that nothing from an old state file reach the other party | messages with numbers that are still unused do, unacknowledged | no number may be repeated |
+| that 95% of packets that take 385 ms arrive | 89 to 93% do | a figure, since no document promises delivery |
+| that a call be admitted 2.5 s after its only link was congested | it is refused, though the link is idle | a figure. Admission with no backup is checked in a world of its own |
+
+## A first message that was printed twice
+
+In `stores`, `resumed-4a` was started with `--state`, was admitted, printed message 1 some 8 ms later, and was killed. Started again 4 s later,
+it printed no `resumed`, as if it had no state, and printed message 1 again. It seems that a message can be printed before the state file is
+first written, and that `FILE.printed` then counts for nothing. [The clients' page](../docs/clients.md#resuming-after-a-crash) promises that a kill
+at any moment repeats none. A party now writes its state before it can hear anything (`67c5af4`), and a test of the library fails without that.
+
+## Why a nearly empty fleet refuses calls
+
+An earlier hour of endurance, at `008d54e`, had 15 refusals, and kept no reasons. `endure.py --minutes 10 --length-s 2 --seed 1` places nearly as many calls, on
+links that they use under a tenth of. At `e059e12`, 12 of 3,755 were refused, all for `capacity` and in four bursts.
+
+- **Nine came just after a link had been congested.** Its gateways go on asking calls to leave for 5 to 10 s after the congestion has ended,
+  and in eight of the nine another link was cut meanwhile. Calls were then refused even where their direct link was sound. We suppose that
+  they found no backup that would take them, where with those links down they would have been admitted unprotected.
+- **Three came within 1.3 s of a relay's return from isolation.** Alone, it had made itself steward and taken all its site's links for down.
+
+At `92172a7` the same faults gave 7 of 3,864, all in one burst of the first kind, after two congested links and a cut.
+
+**The first kind is mended.** The supposition was right: a link that sheds calls though it carries under a tenth of its capacity now counts as
+down when a new call looks for a backup. `crates/sim/tests/found/refused-after-congestion.toml` plays those faults: of its 16 first seeds, 6 had
+25 refusals in all at `e64d55a`, and none has any at `8425621`. Four minutes of `endure.py` at that commit refused none of 1,570 calls, but on
+a busy machine, where the calls were fewer and the faults may have fallen otherwise.
