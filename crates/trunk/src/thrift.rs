@@ -7,7 +7,7 @@ use wire::{Instant, Span};
 pub(crate) const BUNDLING: Span = Span::from_millis(27);
 
 /// A run of probes would be most of what a tiny link is sent.
-pub(crate) const PROBE_SPACING: Span = Span::from_millis(250);
+pub(crate) const PROBE_SPACING: Span = Span::from_millis(600);
 
 /// What a trunk's owner asks it to do without, and until when.
 #[derive(Clone, Copy, Debug, Default)]

@@ -53,6 +53,10 @@ impl Switch {
 
     /// Looks at whether the link to `far` is overflowing, if it is suspect.
     pub fn review_congestion(&mut self, now: Instant, far: SiteId) {
+        // Every call is stuck on the only way, though none of those that pass this gateway may have been told to leave.
+        if self.links[far.index()].relief.shed(now).percent > 0 && self.way_round(far, far, 0).is_none() {
+            self.links[far.index()].last_stuck = now;
+        }
         let said = [self.table.said(self.me.site, far), self.table.said(far, self.me.site)];
         self.links[far.index()].review_congestion(now, said, &mut self.neighbours);
     }

@@ -124,7 +124,7 @@ pub struct Watch {
     /// When anything that asks for an answer was last sent, and when a probe was.
     asked_at: Instant,
     pub probed_at: Instant,
-    idle_probe: Span,
+    pub idle_probe: Span,
     /// Whence the wait for the next idle probe is counted.
     idle_since: Instant,
     /// A run of probes that the owner asked for: when, and how many are left.

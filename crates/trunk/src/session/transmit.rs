@@ -95,8 +95,12 @@ impl Session {
         }
         let wanted = self.watch.probe_at(self.side, self.loss.is_in_doubt() || self.rtt.is_in_doubt());
         // Behind a queue that is growing every answer is overdue, and callers' probes would be most of what fills it.
-        let spacing =
-            if self.side == Side::Caller { (self.rtt.swelling() / 2).min(MOST_SPACING) } else { Span::ZERO };
+        // A standby has least need to hurry.
+        let spacing = match self.side {
+            Side::Caller if self.worked.is_none() && self.rtt.is_swollen() => self.watch.idle_probe / 2,
+            Side::Caller => (self.rtt.swelling() / 2).min(MOST_SPACING),
+            _ => Span::ZERO,
+        };
         wanted
             .max(self.watch.probed_at + spacing)
             .max(self.thrift.unhurried_until.min(self.watch.probed_at + thrift::PROBE_SPACING))

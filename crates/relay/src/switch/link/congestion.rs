@@ -4,7 +4,8 @@ use routing::{Condition, Sign};
 use trunk::{Peer, Thrift};
 use wire::{Address, Instant, Kind, Span};
 
-use super::triage::{self, Triage};
+use super::sounding::Sounding;
+use super::triage::{Alert, Triage};
 use super::{Link, trunks};
 use crate::switch::{Frame, Neighbours, gate};
 
@@ -32,19 +33,16 @@ impl Link {
 
     /// Sheds what has no other way, once the link is losing packets. It is `said` to be in this state, there and back.
     pub fn review_congestion(&mut self, now: Instant, said: [Condition; 2], neighbours: &mut Neighbours) {
-        let is_suspect = self.relief.is_cautious(now) || said[1].shed.percent > 0;
-        let trunks = trunks(&self.far, neighbours);
-        let is_queued = triage::queued(trunks.clone()).is_some();
-        if !self.is_served || !(is_suspect || is_queued) {
+        let (alert, sounding) = (self.alert(now, said[1]), Sounding::of(trunks(&self.far, neighbours)));
+        if !self.is_served || (alert == Alert::Calm && !sounding.is_queued()) {
             return self.triage = None;
         }
-        let trunks: Vec<_> = trunks.collect();
-        let triage = self.triage.get_or_insert_with(|| Triage::new(now, said[0].loss(), &trunks).into());
+        let triage = self.triage.get_or_insert_with(|| Triage::new(now, said[0].loss(), sounding.totals).into());
         // Calls that pass through this site leave only once their edges have heard. Then the rest fit.
         if now >= self.last_stuck + ALL_GONE {
             triage.end_ration();
         }
-        match triage.review(now, &trunks, is_suspect) {
+        match triage.review(now, sounding, alert) {
             Some(overflow) if now < self.last_stuck + SIGN_AGE => {
                 self.relief.overflowing(now, triage.cut(now, overflow, self.lots.get_or_insert_default()))
             }
@@ -54,10 +52,18 @@ impl Link {
             _ => {}
         }
         if let Some(triage) = &self.triage
-            && (triage.austere_until > now || is_queued)
+            && (triage.austere_until > now || sounding.is_queued())
         {
             let thrift = Thrift { unhurried_until: now + THRIFT, unrepaired_until: triage.austere_until };
             self.far.ranked.iter().for_each(|&far| neighbours.endpoint.be_thrifty(Peer::Relay(far), thrift));
+        }
+    }
+
+    fn alert(&self, now: Instant, way_back: Condition) -> Alert {
+        match self.relief.shed(now).or(way_back.shed) {
+            shed if shed.is_dire => Alert::Dire,
+            shed if shed.percent > 0 || self.relief.is_cautious(now) => Alert::Suspect,
+            _ => Alert::Calm,
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! - `choice`: which gateways to use at each end
 //! - `trust`: whether it has failed, or only stalled
+//! - `sounding`: what its trunks show, taken together
 //! - `congestion`: what to make of a queue on it
 //! - `lots`: which calls make up its load
 //! - `triage`, `ration`: who goes without when it has lost capacity, and there is no way round
@@ -10,6 +11,7 @@ mod choice;
 mod congestion;
 mod lots;
 mod ration;
+mod sounding;
 mod triage;
 mod trust;
 

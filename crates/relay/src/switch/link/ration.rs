@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 
 use wire::{Bucket, Instant, Kind, Leg, Rate, Span};
 
-/// Traffic that passes no gateway may keep the queue full whatever the rate. So audio always tries ten times a
-/// second, and anything else four times.
-const LONGEST_QUIET: Span = Span::from_millis(100);
+/// However great the debt, every stream tries several times a second. Video tries oftener, since its packets are
+/// large and get in only while the queue is short.
+const LONGEST_QUIET: Span = Span::from_millis(300);
+const LONGEST_QUIET_OF_VIDEO: Span = Span::from_millis(180);
 const MOST_DEBT: Span = Span::from_millis(250);
 
 /// What those tries take. A lower rate would send no less, and only take longer to grow back.
-const LEAST_EACH: Rate = Rate::from_kbps(14);
+const LEAST_EACH: Rate = Rate::from_kbps(5);
 
 /// Whenever the rate is cut, the link's queue is full, and no large packet gets through until it has drained.
 const FULL_QUEUE: Span = Span::from_millis(100);
@@ -22,8 +23,8 @@ const FULL_QUEUE: Span = Span::from_millis(100);
 /// A debt this short is only streams that happen to meet.
 const FORGIVEN: Span = Span::from_millis(20);
 
-/// Once nothing has overflowed for a while, the rate doubles in this long.
-const DOUBLING: Span = Span::from_millis(1_500);
+/// While the link shows no queue, the rate doubles in this long.
+const DOUBLING: Span = Span::from_millis(500);
 
 pub(super) struct Ration {
     rate: Rate,
@@ -52,11 +53,16 @@ impl Ration {
         self.charge(now, self.rate.bytes_in(FULL_QUEUE));
     }
 
+    /// Keeps the rate from growing any further `until` then.
+    pub fn hold(&mut self, now: Instant, until: Instant) {
+        (self.rate, self.grows_from) = (self.rate(now), self.grows_from.max(until));
+    }
+
     /// Whether this stream's turn has come.
     pub fn lets_through(&mut self, now: Instant, leg: Leg, kind: Kind) -> bool {
         let sent = self.sent.entry((leg, kind as u8)).or_insert(self.began);
         // It differs by lot, or all would go at once.
-        let longest = if kind == Kind::Audio { LONGEST_QUIET } else { MOST_DEBT };
+        let longest = if kind == Kind::Video { LONGEST_QUIET_OF_VIDEO } else { LONGEST_QUIET };
         let longest = longest - longest * leg.call.lot().into() / 200;
         let is_due = now - *sent >= longest.min(self.bucket.debt(now) - FORGIVEN);
         if is_due {
@@ -66,13 +72,16 @@ impl Ration {
     }
 
     pub fn charge(&mut self, now: Instant, bytes: u64) {
-        let rate = self.rate.scaled(((now - self.grows_from).0 as f64 / DOUBLING.0 as f64).min(16.0).exp2());
-        self.bucket.charge(now, bytes as usize, rate, MOST_DEBT);
+        self.bucket.charge(now, bytes as usize, self.rate(now), MOST_DEBT);
     }
 
     /// Whether the link has been carrying all that it is offered, and has not overflowed for it.
     pub fn is_needless(&self, now: Instant) -> bool {
         now >= self.grows_from && self.bucket.debt(now) == Span::ZERO
+    }
+
+    fn rate(&self, now: Instant) -> Rate {
+        self.rate.scaled(((now - self.grows_from).0 as f64 / DOUBLING.0 as f64).min(16.0).exp2())
     }
 }
 
@@ -115,6 +124,6 @@ mod tests {
     fn no_rate_is_so_low_that_a_stream_falls_silent() {
         let mut ration = Ration::new(Instant(0));
         ration.cut(Instant(0), Rate::ZERO, Instant::NEVER);
-        assert!(talk(&mut ration, 0).iter().all(|times| times.len() >= 9));
+        assert!(talk(&mut ration, 0).iter().all(|times| times.len() >= 3));
     }
 }

@@ -5,20 +5,25 @@
 //! chooses: repair goes first, then whole video streams, by lot, and only then is the rest [rationed](super::ration).
 //! Control messages are rationed with the audio, since their senders will repeat them.
 
-use trunk::{Quality, Totals};
+use trunk::Totals;
 use wire::{Address, Header, Instant, Rate, Span};
 
 use super::lots::Lots;
 use super::ration::Ration;
+use super::sounding::Sounding;
 
 /// What is sent is held this far under what was delivered, so that the queue drains.
 const UNDERSHOOT: f32 = 0.82;
 
-/// A link that is truly short ends with a long queue, and loses this much more than it did. A slow thread, or a
-/// burst, only delays packets.
-const LONG_QUEUE: Span = Span::from_millis(60);
+/// A link that is truly short loses this much more than it did. A slow thread, or a burst, only delays packets.
 const OVERFLOWING: f32 = 0.015;
 const FEWEST_LOST: f32 = 1.5;
+
+/// Word of a loss has two full queues to cross. That less than this share of the bytes is coming shows 200 ms sooner.
+const CHOKED: f32 = 0.5;
+
+/// On a link that must be rationed, a longer queue leaves no room for a packet of video.
+const STANDING_QUEUE: Span = Span::from_millis(40);
 
 /// A full queue turns away large packets first, and a lossy path loses all alike. So it is a queue if this much
 /// less of the bytes come than of the datagrams, over at least so many.
@@ -43,6 +48,17 @@ const AUSTERITY: Span = Span::from_secs(1);
 
 /// A few datagrams may not show what gets through, so no cut leaves less than this share of the audio.
 const DEEPEST_CUT: f64 = 0.25;
+
+/// What the gateways at either end have seen of the link lately. The more it is, the less proof is needed: a thin
+/// trunk may never see its queue fill, and a full one looks much like a longer, lossy path.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Alert {
+    Calm,
+    /// Its queue has been seen to fill.
+    Suspect,
+    /// Video has been shed already, so a mistake costs less and a delay more.
+    Dire,
+}
 
 /// More was sent than got through.
 pub(super) struct Overflow {
@@ -69,13 +85,13 @@ pub(super) struct Triage {
 }
 
 impl Triage {
-    pub fn new(now: Instant, background: f32, trunks: &[Quality]) -> Self {
+    pub fn new(now: Instant, background: f32, totals: Totals) -> Self {
         Self {
             background,
             losing: Totals::default(),
             cuts: 0,
             queued: None,
-            look: (now, totals(trunks)),
+            look: (now, totals),
             deaf_until: now,
             austere_until: now,
             ration: None,
@@ -100,47 +116,59 @@ impl Triage {
     }
 
     /// Ends the present look if it has lasted long enough, and says what it found wrong.
-    ///
-    /// A thin trunk may never see its queue fill, and a full one looks much like a longer, lossy path. So more
-    /// proof is needed, unless the link `is_suspect` because some gateway at either end has seen it fill.
-    pub fn review(&mut self, now: Instant, trunks: &[Quality], is_suspect: bool) -> Option<Overflow> {
+    pub fn review(&mut self, now: Instant, sounding: Sounding, alert: Alert) -> Option<Overflow> {
         if !self.is_due(now) {
             return None;
         }
-        let (began, before) = std::mem::replace(&mut self.look, (now, totals(trunks)));
-        let totals = self.look.1.since(before);
-        self.ration.take_if(|ration| ration.is_needless(now));
+        let (began, before) = std::mem::replace(&mut self.look, (now, sounding.totals));
+        let totals = sounding.totals.since(before);
+        self.review_ration(now, sounding.queue);
         // A trunk with a new session counts from nothing again.
         if began < self.deaf_until || totals.bytes_sent > u32::MAX / 2 {
             self.queued = None;
             return None;
         }
-        let (answered, arrived) = (f32::from(totals.answered), f32::from(totals.arrived));
-        let is_losing = answered - arrived >= FEWEST_LOST + answered * (2.0 * self.background + OVERFLOWING);
-        let Some(Quality { rtt, .. }) = queued(trunks.iter().copied()) else {
+        if !sounding.is_queued() {
             (self.losing, self.queued, self.cuts) = (Totals::default(), None, 0);
             return None;
-        };
+        }
         self.losing = [self.losing, totals].into_iter().sum();
+        if !self.is_losing(totals, alert) {
+            return None;
+        }
         let loss = 1.0 - f32::from(self.losing.arrived) / f32::from(self.losing.answered);
-        if is_losing && self.cuts >= MOST_CUTS && loss < REPAIRABLE {
+        if self.cuts >= MOST_CUTS && loss < REPAIRABLE {
             (self.background, self.cuts, self.ration) = (loss, 0, None);
             return None;
         }
-        if !is_losing {
-            return None;
-        }
         let (since, until_then) = *self.queued.get_or_insert((began, before.bytes_delivered));
-        let carried = Rate::of(self.look.1.bytes_delivered.wrapping_sub(until_then).into(), now - since);
+        let carried = Rate::of(sounding.totals.bytes_delivered.wrapping_sub(until_then).into(), now - since);
         let (sent, delivered) = (totals.bytes_sent as f32, totals.bytes_delivered as f32);
         // Losses are told late, so those from before a cut are still coming in while its queue drains.
         let is_draining = self.ration.is_some() && delivered > sent * DRAINED;
         let is_short = !is_draining && delivered * UNDERSHOOT < sent;
-        (is_short && (is_suspect || self.is_biased())).then(|| Overflow {
+        (is_short && (alert > Alert::Calm || self.is_biased())).then(|| Overflow {
             delivered: (delivered / sent).min(0.99),
-            rtt,
+            rtt: sounding.rtt,
             fits: carried.scaled(UNDERSHOOT.into()),
         })
+    }
+
+    /// A ration grows only while there is no queue, and lasts until it holds nothing back. Repair would come out of it.
+    fn review_ration(&mut self, now: Instant, queue: Span) {
+        self.ration.take_if(|ration| ration.is_needless(now));
+        let Some(ration) = &mut self.ration else { return };
+        let next_looks = now + LEAST_LOOK * 2;
+        self.austere_until = self.austere_until.max(next_looks);
+        if queue >= STANDING_QUEUE && now >= self.deaf_until {
+            ration.hold(now, next_looks);
+        }
+    }
+
+    fn is_losing(&self, totals: Totals, alert: Alert) -> bool {
+        let (answered, arrived) = (f32::from(totals.answered), f32::from(totals.arrived));
+        answered - arrived >= FEWEST_LOST + answered * (2.0 * self.background + OVERFLOWING)
+            || (alert == Alert::Dire && (totals.bytes_delivered as f32) < CHOKED * totals.bytes_sent as f32)
     }
 
     /// Makes what is sent fit. Returns the percentage of calls whose video must go, and rations the rest if that
@@ -168,51 +196,28 @@ impl Triage {
     }
 }
 
-/// A trunk that may have a long queue on its way. One that carries little would tell of a queue long after it has gone.
-pub(super) fn queued(mut trunks: impl Iterator<Item = Quality> + Clone) -> Option<Quality> {
-    let most = trunks.clone().map(|trunk| trunk.sent).max()?;
-    trunks.find(|trunk| trunk.sent >= most / 4 && trunk.queue.max(trunk.swelling) >= LONG_QUEUE)
-}
-
-fn totals(trunks: &[Quality]) -> Totals {
-    trunks.iter().map(|trunk| trunk.totals).sum()
-}
-
 #[cfg(test)]
 mod tests {
-    use trunk::Health;
     use wire::{CallId, Kind, Leg, Location, Party, Path, RelayId, SiteId};
 
     use super::*;
 
-    /// One trunk, whose round trip has grown by a full queue.
+    /// Its trunks' round trip has grown by a full queue.
     struct Gateway {
         triage: Triage,
-        trunk: Quality,
+        sounding: Sounding,
         now: Instant,
     }
 
     impl Gateway {
         fn new() -> Self {
-            let now = Instant(1_000_000);
-            let trunk = Quality {
-                health: Health::Good,
-                since: now,
-                silent_since: Instant::NEVER,
-                rtt: Span::from_millis(30),
-                loss: 0.0,
-                sent: Rate::ZERO,
-                totals: Totals::default(),
-                heard: now,
-                confirmed: now,
-                queue: Span::ZERO,
-                swelling: Span::from_millis(100),
-            };
-            Self { triage: Triage::new(now, 0.0, &[trunk]), trunk, now }
+            let (now, totals) = (Instant(1_000_000), Totals::default());
+            let sounding = Sounding { totals, queue: Span::from_millis(100), rtt: Span::from_millis(30) };
+            Self { triage: Triage::new(now, 0.0, totals), sounding, now }
         }
 
         /// A look passes, in which 100 datagrams and 10,000 bytes are sent, and so many percent of each come.
-        fn look(&mut self, datagrams: u16, bytes: u32, is_suspect: bool) -> Option<Overflow> {
+        fn look(&mut self, datagrams: u16, bytes: u32, alert: Alert) -> Option<Overflow> {
             let more = Totals {
                 bytes_sent: 10_000,
                 bytes_answered: 10_000,
@@ -220,22 +225,29 @@ mod tests {
                 answered: 100,
                 arrived: datagrams,
             };
-            (self.now, self.trunk.totals) =
-                (self.now + LEAST_LOOK, [self.trunk.totals, more].into_iter().sum());
-            self.triage.review(self.now, &[self.trunk], is_suspect)
+            (self.now, self.sounding.totals) =
+                (self.now + LEAST_LOOK, [self.sounding.totals, more].into_iter().sum());
+            self.triage.review(self.now, self.sounding, alert)
         }
     }
 
     #[test]
     fn delay_alone_never_costs_a_call_its_video() {
         let mut gateway = Gateway::new();
-        assert!((0..50).all(|_| gateway.look(100, 50, true).is_none()));
+        assert!((0..50).all(|_| gateway.look(100, 50, Alert::Suspect).is_none()));
+    }
+
+    #[test]
+    fn once_video_has_been_shed_a_trickle_of_answers_is_proof_enough() {
+        let verdicts = [(30, Alert::Suspect), (70, Alert::Dire), (30, Alert::Dire)]
+            .map(|(bytes, alert)| Gateway::new().look(100, bytes, alert).is_some());
+        assert_eq!(verdicts, [false, false, true]);
     }
 
     #[test]
     fn loss_is_taken_for_a_queue_only_if_someone_saw_it_fill_or_it_picks_large_packets() {
-        let verdicts = [(75, false), (75, true), (30, false)]
-            .map(|(bytes, is_suspect)| Gateway::new().look(75, bytes, is_suspect).is_some());
+        let verdicts = [(75, Alert::Calm), (75, Alert::Suspect), (30, Alert::Calm)]
+            .map(|(bytes, alert)| Gateway::new().look(75, bytes, alert).is_some());
         assert_eq!(verdicts, [false, true, true]);
     }
 
@@ -245,7 +257,7 @@ mod tests {
             let (mut gateway, mut lots) = (Gateway::new(), Lots::default());
             [12, 57, 93].into_iter().for_each(|lot| lots.note(gateway.now, lot, 3_000, true));
             lots.note(gateway.now, 12, 1_000, false);
-            let overflow = gateway.look(70, delivered, true).unwrap();
+            let overflow = gateway.look(70, delivered, Alert::Suspect).unwrap();
             (gateway.triage.cut(gateway.now, overflow, &lots), gateway.triage.ration.is_some())
         });
         assert_eq!(outcomes, [(60, false), (95, true)]);
@@ -255,7 +267,7 @@ mod tests {
     fn audio_is_thinned_evenly_and_comes_back() {
         let (mut gateway, mut lots, edge) = (Gateway::new(), Lots::default(), RelayId::default());
         lots.note(gateway.now, 0, 10_000, false);
-        let overflow = gateway.look(61, 61, true).unwrap();
+        let overflow = gateway.look(61, 61, Alert::Suspect).unwrap();
         gateway.triage.cut(gateway.now, overflow, &lots);
         // Ten streams send what the link was offered, of which half is now to go.
         let mut kept = vec![Vec::new(); 10];
