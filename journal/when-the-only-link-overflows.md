@@ -73,3 +73,29 @@ Over all three changes, the share of hit calls that stayed usable went from 42% 
   above, 84% stayed usable (81% before), and 99% with the old rule back. Sparing the calls above the threshold at the first cut did as well, and where there
   is no way round it kept 53% usable against 49%. But it left more gaps of 750 ms (18 worlds of 633 against 13), and the promise comes first.
 - *That any trunk's swollen round trip shows a queue.* An idle one tells of it long after it has gone, and a link that then lost 23% at random was rationed to nothing.
+
+## When it falls twice
+
+What the sweep still found was a link that falls again while its video is shed, to 150 to 450 kbit/s. A 100 ms queue then holds two to four packets
+of video, so the trickle gets in only while the queue is nearly empty. That is one seed in 2,500, too rare to learn from. So we gave each of 292 worlds
+of two sites two falls to between 30 and 50%, 5.3 s apart, and counted those in which a stream was silent for a second.
+
+| each row adds to the one above | worlds |
+|---|---|
+| the second design | 93 |
+| the ration holds while a queue stands, and else doubles in 0.5 s; no repair while it lasts; small bundles; a standby is probed five times a second at most | 90 |
+| audio's least share is four or five packets a second, not ten | 46 |
+| on a link that has shed video, cut when under half of the bytes come, and don't wait for word of a loss; a standby is probed twice a second | 30 |
+| fewer probes between gateways | 28 |
+| every gateway of the only way rations, not just those whose own calls were told to leave | 15 |
+| without the small bundles | 10 |
+| **as built: a standby is slowed only while its round trip is swollen** | **23** |
+
+Slowing every standby did better (15, with the other last touches), but a caller then took a lossy relay for a good one, and changed edge three times. In the sweep's own
+354 worlds of two sites with congestion, four broke recovery before, and one did with that variant. The share of hit calls that stayed usable fell from 45.8% to 45.1%.
+
+**Wrong guesses.** That large bundles were what locked audio out: holding them to 420 bytes changed nothing that we could tell from chance. That shrinking the ration while a queue
+stands would drain it: 47 worlds against 46, since the rate was at its floor already. And our earlier finding that audio needs ten tries a second was an effect of the
+standbys' probes, which filled the link by themselves.
+
+**What is left** is mostly under 400 kbit/s, of which acknowledgements and probes take 60 to 190. Below 104 kbit/s no packet of video fits in the queue at all.

@@ -114,6 +114,7 @@ impl Relay {
             Local::Digest(editions) => {
                 self.sharing.on_digest(now, switch, from, &editions, self.steward.is_in_office())
             }
+            Local::Warning(far) => self.steward.on_warning(now, switch.me.site, far),
             Local::Strained => switch.strain.note(now, from),
             Local::Row(row) if self.steward.overrules(now, switch, &row) => {}
             Local::Row(row) => self.sharing.on_row(now, switch, &row),

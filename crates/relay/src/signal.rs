@@ -76,6 +76,8 @@ pub(crate) enum Local {
     Need { far: SiteId, need: Rate, is_short: bool },
     /// Any relay to steward: "I have no processor time for more calls."
     Strained,
+    /// Gateway to steward: "there may be a queue on the link to this site; I will soon know."
+    Warning(SiteId),
 }
 
 impl Envelope {

@@ -80,6 +80,11 @@ impl Condition {
         f32::from(self.half_percents) / 200.0
     }
 
+    /// Whether it loses enough for that to count against it.
+    pub fn is_lossy(self) -> bool {
+        self.loss() > HARMLESS_LOSS
+    }
+
     /// The share of its capacity in use.
     pub fn load(self) -> f32 {
         f32::from(self.twenty_fifths) / 25.0

@@ -108,18 +108,20 @@ impl Survey {
 
     /// Brings the row up to date, and says whether it must be published at once.
     ///
-    /// `credit` ranks the gateways (less is better, `None` is silent); only the best are believed.
+    /// `credit` ranks the gateways and what each says (less is better, `None` is silent); only the best are believed.
     pub fn update(
         &mut self,
         now: Instant,
-        credit: impl Fn(RelayId) -> Option<u8>,
+        credit: impl Fn(RelayId, Condition) -> Option<u8>,
         capacity: impl Fn(SiteId) -> Rate,
     ) -> bool {
         let (mut urgent, sites) = (false, self.links.len());
         self.next_verdict = None;
         for (&far, link) in &mut self.links {
             // What a gateway said before it fell silent must not count again when it returns.
-            link.readings.retain(|&gateway, (_, at)| now - *at < READING_LIFE && credit(gateway).is_some());
+            link.readings.retain(|&gateway, (reading, at)| {
+                now - *at < READING_LIFE && credit(gateway, reading.condition).is_some()
+            });
             let verdict = link.verdict(now);
             let (before, Some(condition)) = (link.published, link.merge(&credit, capacity(far))) else {
                 continue;
@@ -156,9 +158,12 @@ impl Link {
     }
 
     /// A link is down only when no gateway can cross it: evict slowly.
-    fn merge(&self, credit: impl Fn(RelayId) -> Option<u8>, capacity: Rate) -> Option<Condition> {
-        let heard =
-            || self.readings.iter().filter_map(|(&from, (reading, _))| Some((credit(from)?, *reading)));
+    fn merge(&self, credit: impl Fn(RelayId, Condition) -> Option<u8>, capacity: Rate) -> Option<Condition> {
+        let heard = || {
+            self.readings
+                .iter()
+                .filter_map(|(&from, (reading, _))| Some((credit(from, reading.condition)?, *reading)))
+        };
         let working = || heard().filter(|(_, reading)| reading.condition.works());
         let Some(best) = working().map(|(credit, _)| credit).min() else {
             return heard().next().map(|_| Condition::DOWN);
@@ -219,7 +224,7 @@ mod tests {
                 RelayId { site: SiteId(0), index },
                 Reading { far: FAR, condition, sent: Rate(0) },
             );
-            self.0.update(now, |_| Some(0), |_| Rate(1_000));
+            self.0.update(now, |_, _| Some(0), |_| Rate(1_000));
             self.0.conditions()[FAR.index()].standing
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use scenario::{Action, LinkHarm, RelayHarm, World};
+use scenario::{Action, LinkHarm, QUEUE, RelayHarm, World};
 use wire::SiteId;
 
 use super::faults::{Faults, Strike};
@@ -11,6 +11,9 @@ use crate::Target;
 
 /// The delay where there is no way through. Several can be added without overflow.
 const BLOCKED: Time = Time::MAX / 8;
+
+/// One packet of audio, with nothing but its IP and UDP headers. A queue with less room than this drops them all.
+const LEAST_DATAGRAM: u64 = 128;
 
 pub struct Paths {
     /// Between callers at each two sites, in the unharmed world, both access legs included.
@@ -84,6 +87,7 @@ fn link_delay(world: &World, [from, to]: [SiteId; 2], in_force: &[&Strike]) -> T
             0
         }
         Action::Link(_, LinkHarm::Cut { .. }) | Action::Partition(_) => BLOCKED,
+        _ if strike.struck.capacity.is_some_and(|left| left.bytes_in(QUEUE) < LEAST_DATAGRAM) => BLOCKED,
         Action::Link(_, LinkHarm::Degrade(worse)) if worse.loss >= 1.0 => BLOCKED,
         Action::Link(_, LinkHarm::Degrade(worse)) => time(worse.add_delay),
         _ => 0,

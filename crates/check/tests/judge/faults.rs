@@ -109,3 +109,16 @@ fn time_is_left_out_only_while_no_path_under_400_ms_exists() {
     assert_eq!(left_out(&[&london, &new_york]), 0.0, "both callers can reach Toronto");
     assert_eq!(left_out(&[&london, &new_york, &toronto]), 2_000.0);
 }
+
+#[test]
+fn a_congested_link_is_a_path_for_as_long_as_one_packet_fits_in_its_queue() {
+    let left_out = |kbps| {
+        let mut play = Play::new();
+        play.call(lost_in(5_000..7_000));
+        play.strike(5_000, "kind = 'cut', target = ['london', 'toronto'], for_s = 2", &[]);
+        let congest = "kind = 'congest', target = ['london', 'new-york'], load_share = 0.5, for_s = 2";
+        play.strike(5_000, congest, &[0]).capacity = Some(wire::Rate::from_kbps(kbps));
+        play.report().left_out.no_path_ms
+    };
+    assert_eq!([0, 10, 11].map(left_out), [2_000.0, 2_000.0, 0.0]);
+}

@@ -175,6 +175,13 @@ impl Steward {
         }
     }
 
+    /// A gateway suspects one of this site's links.
+    pub fn on_warning(&mut self, now: Instant, from: SiteId, to: SiteId) {
+        if let Some(office) = &mut self.office {
+            office.precedence.on_warning(now, Resource::Link(from, to));
+        }
+    }
+
     pub fn on_withdraw(&mut self, ask: &Ask) {
         if let Some(office) = &mut self.office {
             office.books.withdraw(ask);
@@ -292,8 +299,12 @@ impl Office {
     }
 
     fn survey(&mut self, now: Instant, switch: &Switch) {
-        let credit = |gateway| match switch.neighbours.tier(now, gateway) {
+        // A relay that loses packets sees that loss on every link, and takes all its mates for lossy too.
+        let tier = |relay| switch.neighbours.tier(now, relay);
+        let may_be_sick = !switch.neighbours.mates.iter().any(|&mate| tier(mate).is_sound());
+        let credit = |gateway, seen: Condition| match tier(gateway) {
             Tier::Silent | Tier::Down => None,
+            _ if gateway == switch.me && may_be_sick && seen.is_lossy() => Some(2),
             tier => Some(u8::from(tier == Tier::Lossy)),
         };
         if self.survey.update(now, credit, |far| switch.directory.capacity(switch.me.site, far)) {

@@ -13,6 +13,11 @@ use crate::switch::Switch;
 /// Stranded calls have all asked within this long of the news, or of each other.
 const TURMOIL: Span = Span::from_millis(1_200);
 
+/// A warning holds up new calls until the gateway can have a verdict, but not often: a link that has only grown
+/// longer gives many.
+const WARNING: Span = Span::from_millis(500);
+const BETWEEN_WARNINGS: Span = Span::from_secs(4);
+
 /// Meanwhile a new call may still have what leaves a resource no fuller than this.
 const SLACK_FILL: f64 = 0.55;
 
@@ -34,15 +39,23 @@ pub(super) enum Turn {
 pub(super) struct Precedence {
     turmoil_until: Instant,
     wanted: BTreeMap<Resource, Instant>,
-    /// Gateways send frames round a link that has only just healed, and a new call's would have no room there.
-    healing: BTreeMap<Resource, Instant>,
+    /// Links that take no new call for the moment. Gateways send frames round one that has only just healed, where a
+    /// new call's would have no room; and one with a queue may be about to shed calls.
+    closed: BTreeMap<Resource, Instant>,
 }
 
 impl Precedence {
     /// One of this site's links has failed, or has come back.
     pub fn on_upheaval(&mut self, now: Instant, link: Resource) {
         self.turmoil_until = now + TURMOIL;
-        self.healing.insert(link, now + TURMOIL);
+        self.closed.insert(link, now + TURMOIL);
+    }
+
+    /// A gateway has seen the first sign of a queue on one of this site's links.
+    pub fn on_warning(&mut self, now: Instant, link: Resource) {
+        if self.closed.get(&link).is_none_or(|&until| now >= until + BETWEEN_WARNINGS) {
+            self.closed.insert(link, now + WARNING);
+        }
     }
 
     /// Notes what the ledgers made of `ask`, and says whether that stands.
@@ -89,11 +102,10 @@ impl Precedence {
                 it.primary > it.capacity.scaled(SLACK_FILL) && used.iter().any(|&(_, own)| own == it.resource)
             })
         };
-        let is_healing =
-            || used.iter().any(|(_, own)| self.healing.get(own).is_some_and(|&until| now < until));
+        let is_closed = || used.iter().any(|(_, own)| self.closed.get(own).is_some_and(|&until| now < until));
         if !short.is_empty() {
             Turn::Never(short)
-        } else if now < self.turmoil_until && (is_healing() || is_tight()) {
+        } else if is_closed() || (now < self.turmoil_until && is_tight()) {
             Turn::Later
         } else {
             Turn::Now

@@ -58,7 +58,13 @@ impl Switch {
             self.links[far.index()].last_stuck = now;
         }
         let said = [self.table.said(self.me.site, far), self.table.said(far, self.me.site)];
-        self.links[far.index()].review_congestion(now, said, &mut self.neighbours);
+        let link = &mut self.links[far.index()];
+        let was_watched = link.is_watched();
+        link.review_congestion(now, said, &mut self.neighbours);
+        if link.is_watched() && !was_watched && !self.neighbours.is_slow_elsewhere(now, far) {
+            let steward = self.steward(now);
+            self.tell(now, steward, Signal::Local(Local::Warning(far)));
+        }
     }
 
     /// Another gateway of the link to `far` says what it needs, and wants to hear the same if it `is_short`.

@@ -95,3 +95,24 @@ fn a_full_edge_does_not_count_on_a_mate_that_is_not_ready() {
     let report = run(include_str!("no-mate-to-take-it.toml"));
     assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
 }
+
+/// The steward lost 45% of its packets, and believed itself over its mate. Calls left sound links for a full one.
+#[test]
+fn a_lossy_steward_does_not_blame_its_links() {
+    let report = run(include_str!("lossy-steward.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}
+
+/// Its gateways had seen the queue, and were still waiting for proof.
+#[test]
+fn no_call_is_admitted_to_a_link_that_is_under_suspicion() {
+    let report = run(include_str!("admitted-behind-a-queue.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}
+
+/// Its first packets were on their way to that edge, and a full link was blamed for their loss.
+#[test]
+fn a_call_is_hit_by_the_failure_of_an_edge_that_has_just_admitted_it() {
+    let report = run(include_str!("admitted-as-its-edge-fails.toml"));
+    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
+}

@@ -69,3 +69,13 @@ fn no_audio_stream_is_locked_out_of_the_only_link() {
     let report = run(include_str!("locked-out-audio.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
+
+/// The second fall is to under a third of audio and trickle, some 300 kbit/s, where a queue holds three packets of video.
+#[test]
+fn no_stream_is_locked_out_of_a_link_that_collapses_while_its_video_is_shed() {
+    for seed in 1..=5 {
+        let report =
+            run(&include_str!("congested-twice.toml").replace("seed = 1", &format!("seed = {seed}")));
+        assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+    }
+}

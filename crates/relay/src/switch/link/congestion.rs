@@ -37,7 +37,8 @@ impl Link {
         if !self.is_served || (alert == Alert::Calm && !sounding.is_queued()) {
             return self.triage = None;
         }
-        let triage = self.triage.get_or_insert_with(|| Triage::new(now, said[0].loss(), sounding.totals).into());
+        let triage =
+            self.triage.get_or_insert_with(|| Triage::new(now, said[0].loss(), sounding.totals).into());
         // Calls that pass through this site leave only once their edges have heard. Then the rest fit.
         if now >= self.last_stuck + ALL_GONE {
             triage.end_ration();
@@ -65,6 +66,11 @@ impl Link {
             shed if shed.percent > 0 || self.relief.is_cautious(now) => Alert::Suspect,
             _ => Alert::Calm,
         }
+    }
+
+    /// Whether there has been any sign of congestion that is not over.
+    pub fn is_watched(&self) -> bool {
+        self.triage.is_some()
     }
 
     pub fn is_review_due(&self, now: Instant) -> bool {
