@@ -3,6 +3,7 @@
 
 import argparse
 import asyncio
+import os
 import random
 import sys
 import tempfile
@@ -15,7 +16,7 @@ from judge import Verdicts
 from saboteur import sabotage
 from stage import Stage
 from stories import commands, details, disks, failures, limits, mayhem, messages, overload
-from stories import readers, runbook, shedding, starving, states, strangers, turn
+from stories import power, readers, runbook, shedding, starving, states, strangers, turn
 
 LONG = [messages.stores, failures.one_at_a_time, failures.late_or_twice, messages.parties, disks.damaged_disks, disks.another_history]
 MIDDLING = [
@@ -25,9 +26,10 @@ MIDDLING = [
 ]
 SHORT = [
     limits.limits_of_redb, limits.limits_of_etcd, limits.redb_on_a_full_disk, limits.etcd_on_full_disks, limits.etcd_at_its_quota,
-    disks.silent_rot, strangers.roaming, shedding.way_round, shedding.no_backup, overload.ring_and_refuse,
+    disks.silent_rot, turn.turn_video, strangers.roaming, shedding.way_round, shedding.no_backup, overload.ring_and_refuse,
     commands.commands, commands.tokens, commands.no_state, commands.simulator, sabotage,
 ]
+SHORT += [power.power_cuts] * (os.geteuid() == 0)
 USUAL = [story.__name__ for story in LONG + MIDDLING + SHORT]
 STORIES = {story.__name__: story for story in LONG + MIDDLING + SHORT + [details.patience]}
 

@@ -9,6 +9,8 @@ import subprocess
 import time
 
 from calls import until
+from judge import judge_control
+from smalldisk import SmallDisk
 
 DURATION_S = 25
 ESCAPED = "\x01"  # Six bytes in JSON, so the largest message makes a line of 96 KiB.
@@ -136,6 +138,49 @@ async def backlog_first(stage, crowd):
     call.b.reader.stuck = False
 
 
+async def no_room_to_print(stage, crowd):
+    """The file that it prints to is on a disk that fills. What could not be printed must not count as delivered."""
+    call = await crowd.book("unprinted", "london", "paris", says_per_s=0)
+    (folder := call.b.path.with_suffix(".disk")).mkdir()
+    with SmallDisk(folder, 1) as disk:
+        call.b.reader = SlowReader(file, disk.inside / "out", stage.dice)
+        call.a.start(), call.b.start(state=True)
+        for kill in (True, False) * 2:
+            await until(lambda: call.since and call.b.listening, 10)
+            disk.fill()
+            start = time.time()
+            for size in [3000, 0] * 4:
+                call.a.say(size)
+            await asyncio.sleep(1.5)
+            if kill:
+                await call.b.kill()
+            disk.free()
+            await asyncio.sleep(0.5)
+            if call.b.life.done():
+                call.b.died = start
+                call.b.revive()
+        await until(lambda: call.a.acked() == len(call.a.said), 5)
+        await crowd.withdraw(call)
+    judge_control(call.a, call.b, stage.verdicts)
+    stage.verdicts.expect("3 a call goes on after its output's disk was full", call.a.acked() == len(call.a.said), call.name)
+
+
+async def reader_gone(stage, crowd):
+    """The reader has read everything, and dies. Later messages must wait for the next life."""
+    call = await book(stage, crowd, pipe)
+    reader, nothing = call.b.reader, os.open(os.devnull, os.O_RDONLY)
+    await asyncio.sleep(1)
+    os.dup2(nothing, reader.ours), os.close(nothing)
+    for _ in range(5):
+        call.a.say()
+    await asyncio.sleep(2)
+    await call.b.kill()
+    call.b.revive()
+    await until(lambda: len(call.b.saw("control")) == 5, 5)
+    await crowd.withdraw(call)
+    judge_control(call.a, call.b, stage.verdicts)
+
+
 async def slow_readers(stage):
     async with stage.world("--redb", sites=["london", "paris"], relays_per_site=2) as (world, crowd):
 
@@ -146,5 +191,6 @@ async def slow_readers(stage):
 
         outputs = [pipe, pipe, unix_socket, file, appended_file] * 2
         killed = asyncio.gather(*(killed_behind(stage, crowd, output) for output in outputs))
-        cuts, *_ = await asyncio.gather(killed, unread(stage, crowd), backlog_first(stage, crowd), strike())
+        others = [story(stage, crowd) for story in (unread, backlog_first, no_room_to_print, reader_gone)]
+        cuts, *_ = await asyncio.gather(killed, strike(), *others)
     stage.verdicts.hold("kills cut some lines short, as they were meant to", [], sum(cuts))

@@ -1,15 +1,14 @@
 """Promise 3 when a party's own memory fails it: state files that are old, damaged, full or missing, and tokens that have expired."""
 
 import asyncio
-import shutil
 import socket
 import subprocess
 from pathlib import Path
 
-from calls import PromptReader, until
+from calls import until
 from judge import judge_control
 from media import AUDIO, Stream
-from smalldisk import SmallDisk
+from smalldisk import OnDisk, SmallDisk, move_in
 
 SITES = "london", "paris"
 
@@ -85,22 +84,11 @@ async def damaged(stage, crowd, suffix):
         judge_control(party, party.peer, stage.verdicts)
 
 
-class OnDisk(PromptReader):
-    def __init__(self, disk):
-        self.disk = disk
-
-    def launch(self, command, **streams):
-        return super().launch(self.disk.enter + command, **streams)
-
-
 async def full_disk(stage, crowd):
     """A's disk fills while both talk. It may stop or wait, but it must skip and repeat nothing."""
     call = await crowd.book("full-state", *SITES, says_per_s=10)
-    a, folder = call.a, call.a.path.with_suffix(".disk")
-    folder.mkdir()
-    shutil.copy(f"{a.path}.json", folder)
-    a.path = folder / a.name
-    with SmallDisk(folder, 4) as disk:
+    a = call.a
+    with SmallDisk(move_in(a), 4) as disk:
         a.reader = OnDisk(disk)
         a.start(state=True), call.b.start()
         for kill in (False, True) * 2:
@@ -129,6 +117,22 @@ async def twins(stage, crowd):
     await asyncio.sleep(3)
     twin.kill()
     stage.verdicts.expect("a state file that is in use gives status 2", twin.wait() == 2, twin.returncode)
+
+
+async def after_the_end(stage, crowd):
+    """The command is run again when the call is over, and the mailbox still holds its letters."""
+    call = await crowd.book("over", *SITES, says_per_s=0)
+    call.a.start(state=True)
+    for _ in range(5):
+        call.a.say()
+    await until(lambda: call.a.acked() == 5, 5)
+    call.a.hang_up()
+    for _ in range(2):
+        call.b.start(state=True)
+        await until(call.b.life.done, 10)
+        await call.b.kill()
+    await crowd.withdraw(call)
+    judge_control(call.a, call.b, stage.verdicts)
 
 
 async def new_lines(stage, crowd, presence):
@@ -167,7 +171,8 @@ async def new_lines(stage, crowd, presence):
 
 async def state_files(stage):
     async with stage.world("--redb", sites=list(SITES), relays_per_site=2) as (_, crowd):
-        stories = [old_copy(stage, crowd), full_disk(stage, crowd), twins(stage, crowd), *(new_lines(stage, crowd, f"{n:03b}") for n in range(8))]
+        stories = [story(stage, crowd) for story in (old_copy, full_disk, twins, after_the_end)]
+        stories += [new_lines(stage, crowd, f"{presence:03b}") for presence in range(8)]
         await asyncio.gather(*stories, *(damaged(stage, crowd, suffix) for suffix in ("", ".printed")))
 
 

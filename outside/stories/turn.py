@@ -10,8 +10,8 @@ import subprocess
 import time
 
 from calls import TICK_S
-from judge import AFTERMATH_S, judge_media, judge_recovery
-from media import AUDIO
+from judge import AFTERMATH_S, harm, judge_media, judge_recovery
+from media import AUDIO, VIDEO
 from nat import close, listen
 from turn_client import BINDING, COOKIE, ChannelStream, TurnClient, xor_address
 
@@ -40,10 +40,10 @@ async def stock_client(stage, world, *transport):
 class TurnCall:
     """Has what the judge asks of a call."""
 
-    def __init__(self, world):
+    def __init__(self, world, medium=AUDIO):
         number = next(NUMBERS)
         self.world, self.name, self.away = world, f"turn-{number}", []
-        self.both = [ChannelStream(number, index, AUDIO) for index in (0, 1)]
+        self.both = [ChannelStream(number, index, medium) for index in (0, 1)]
         for stream, back, relay in zip(self.both, self.both[::-1], ("london/0", "new-york/0")):
             stream.sender = TurnClient(back.outlet, server(world, relay), secret(world))
 
@@ -111,8 +111,25 @@ async def turn(stage):
         calls, end = [call for call, code in zip(calls, codes) if not code], time.time() + len(faults) * 4.7 + 2
         stock = [stock_client(stage, world, *transport) for transport in ([], ["-t"], ["-t", "-S"])]
         await asyncio.gather(strike(), *stock, *(call.talk(end) for call in calls))
+    judge(stage, calls, crowd.stalls)
+
+
+async def turn_video(stage):
+    """A flow of 480 kbit/s is more than spare frames may be, so it arrives whole only if a video call is opened for it."""
+    async with stage.world("--redb", sites=SITES, relays_per_site=2) as (world, crowd):
+        await (call := TurnCall(world, VIDEO)).connect()
+        talking = asyncio.create_task(call.talk(time.time() + 9))
+        await asyncio.sleep(4)
+        await world.fault("cut", 1.5, target=SITES[:2])
+        await talking
+    why = harm(call, call.since + 1, call.until, crowd.stalls)
+    stage.verdicts.expect("video through TURN stays usable when its link is cut", not why, why)
+    judge(stage, [call], crowd.stalls)
+
+
+def judge(stage, calls, stalls):
     for call in calls:
-        judge_recovery(call, crowd.stalls, stage.verdicts)
+        judge_recovery(call, stalls, stage.verdicts)
         for stream in call.streams():
             judge_media(call, stream, stage.verdicts)
             stream.close()
