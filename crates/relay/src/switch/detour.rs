@@ -4,6 +4,7 @@
 
 use wire::{Address, Header, Instant, LIFETIME, Path, SiteId, Span};
 
+use super::fate::Fate;
 use super::link::DETOURS;
 use super::{Frame, Link, Switch, planner};
 
@@ -17,28 +18,28 @@ const TIMELY_AGE: Span = Span::from_millis(350);
 impl Switch {
     /// Sends a frame round the link to `next`: on its own backup, where room is held for it, or else
     /// as a spare frame on one of the quickest other paths.
-    pub(super) fn detour(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {
+    pub(super) fn detour(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
         self.detour_by(now, frame, next, frame.born + LIFETIME)
     }
 
     /// Sends a frame round a link that works again, unless it would come late that way.
-    pub(super) fn detour_in_time(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {
+    pub(super) fn detour_in_time(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
         self.detour_by(now, frame, next, frame.born + TIMELY_AGE)
     }
 
-    fn detour_by(&mut self, now: Instant, frame: Frame, next: SiteId, by: Instant) -> bool {
+    fn detour_by(&mut self, now: Instant, frame: Frame, next: SiteId, by: Instant) -> Fate {
         if frame.header.kind.is_media() && !self.policy.makes_detours() {
-            return false;
+            return Fate::Stranded;
         }
         // A site with one relay can't be told from the link to it, so the standby elsewhere gets a copy.
-        let turned = matches!(frame.header.to, Address::Caller(_, location)
-            if location.edge.site == next && location.standby.is_some_and(|standby| standby.site != next))
-            && self.turn(now, frame);
-        self.go_round(now, frame, next, by) || turned
+        let may_turn = matches!(frame.header.to, Address::Caller(_, location)
+            if location.edge.site == next && location.standby.is_some_and(|standby| standby.site != next));
+        let turned = if may_turn { self.turn(now, frame) } else { Fate::Stranded };
+        turned.max(self.go_round(now, frame, next, by))
     }
 
     /// Sends a frame round a link that is only congested, if that is sure to be better than crossing it.
-    pub(super) fn relieve(&mut self, now: Instant, frame: Frame, next: SiteId, is_doomed: bool) -> bool {
+    pub(super) fn relieve(&mut self, now: Instant, frame: Frame, next: SiteId, is_doomed: bool) -> Fate {
         let backup = frame.header.backup.filter(|backup| self.is_open(now, &frame.header, backup));
         let backup = backup.filter(|backup| is_doomed || self.planner().may_step(&frame.header.path, backup));
         let by = frame.born + USABLE_AGE;
@@ -46,41 +47,42 @@ impl Switch {
             (Some(backup), Some(frame)) => self.send_round(now, frame, backup, by),
             // A spare frame may be dropped further on, which is a gain only for one that would be dropped here.
             (None, Some(_)) if is_doomed => self.go_round(now, frame, next, by),
-            _ => false,
+            _ => Fate::Stranded,
         }
     }
 
     /// Media goes only if it would reach the far site `by` then.
-    fn go_round(&mut self, now: Instant, frame: Frame, next: SiteId, by: Instant) -> bool {
-        let Some(mut frame) = frame.diverted() else { return false };
+    fn go_round(&mut self, now: Instant, frame: Frame, next: SiteId, by: Instant) -> Fate {
+        let Some(mut frame) = frame.diverted() else { return Fate::Stranded };
         let own = frame.header.backup.filter(|backup| self.is_open(now, &frame.header, backup));
-        if own.is_some_and(|backup| self.send_round(now, frame, backup, by)) {
-            return true;
-        }
+        let on_own = own.map_or(Fate::Stranded, |backup| self.send_round(now, frame, backup, by));
         frame.header.spare = frame.header.kind.is_media();
         let to = frame.header.path.sites().last().copied().unwrap_or(next);
         let first = frame.flow() as usize / 7 % 2;
-        [first, 1 - first].into_iter().chain(2..DETOURS).any(|variant| {
-            self.way_round(to, next, variant).is_some_and(|path| self.send_round(now, frame, path, by))
+        [first, 1 - first].into_iter().chain(2..DETOURS).fold(on_own, |fate, variant| {
+            fate.or_else(|| match self.way_round(to, next, variant) {
+                Some(path) => self.send_round(now, frame, path, by),
+                None => Fate::Stranded,
+            })
         })
     }
 
-    fn send_round(&mut self, now: Instant, mut frame: Frame, path: Path, by: Instant) -> bool {
+    fn send_round(&mut self, now: Instant, mut frame: Frame, path: Path, by: Instant) -> Fate {
         if frame.header.kind.is_media() && now + self.table.delay(&path) >= by {
-            return false;
+            return Fate::Late;
         }
         (frame.header.path, frame.header.backup, frame.via) = (path, None, self.me);
-        let sent = self.forward(now, frame);
-        self.counters.detoured += u64::from(sent);
-        sent
+        let fate = self.step(now, frame);
+        self.counters.detoured += u64::from(fate.is_sent());
+        fate
     }
 
     /// Sends a frame to its caller's standby instead of its edge.
-    pub(super) fn turn(&mut self, now: Instant, frame: Frame) -> bool {
+    pub(super) fn turn(&mut self, now: Instant, frame: Frame) -> Fate {
         let (Address::Caller(leg, location), Some(mut frame)) = (frame.header.to, frame.diverted()) else {
-            return false;
+            return Fate::Stranded;
         };
-        let Some(location) = location.turned() else { return false };
+        let Some(location) = location.turned() else { return Fate::Stranded };
         let path = if location.edge.site == self.me.site {
             Path::at(self.me.site)
         } else {
@@ -88,7 +90,7 @@ impl Switch {
         };
         frame.header = Header { to: Address::Caller(leg, location), path, backup: None, ..frame.header };
         frame.via = self.me;
-        self.forward(now, frame)
+        self.step(now, frame)
     }
 
     pub(super) fn has_way_round(&mut self, far: SiteId) -> bool {

@@ -5,6 +5,7 @@ use trunk::{Health, Parcel, Peer};
 use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span};
 
 use super::away::Withheld;
+use super::fate::Fate;
 use super::link::Trust;
 use super::{SIGNAL_PATIENCE, Switch};
 use crate::Passage;
@@ -84,17 +85,20 @@ impl Switch {
         }
     }
 
-    /// Sends a frame, whose path starts at this site, one step on. Returns whether it went anywhere.
-    pub fn forward(&mut self, now: Instant, frame: Frame) -> bool {
+    /// Sends a frame, whose path starts at this site, one step on.
+    pub fn forward(&mut self, now: Instant, frame: Frame) {
+        let fate = self.step(now, frame);
+        self.count(fate);
+    }
+
+    pub(super) fn step(&mut self, now: Instant, frame: Frame) -> Fate {
         if frame.header.kind.is_media() {
             self.last_media = now;
             if now - frame.born >= SURELY_LATE {
-                self.counters.late += 1;
-                return false;
+                return Fate::Late;
             }
             if self.overwork.drops(&frame.header) {
-                self.counters.shed += 1;
-                return false;
+                return Fate::Shed;
             }
         }
         match (frame.header.path.sites().get(1), frame.header.to) {
@@ -108,57 +112,59 @@ impl Switch {
         }
     }
 
-    fn cross(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {
+    fn cross(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
         let Some(link) = self.links.get_mut(next.index()).filter(|link| !link.far.ranked.is_empty()) else {
-            return self.detour(now, frame, next) || self.strand();
+            return self.detour(now, frame, next);
         };
         link.refresh(now, self.me, &self.neighbours);
-        let is_cut_off = link.is_unconnected() && self.table.said(self.me.site, next).works();
-        if !link.is_served || is_cut_off || link.defers(&frame, self.me) {
-            if self.pass_to_gateway(now, frame, next) {
-                return true;
-            }
-            if !self.links[next.index()].is_served {
-                return self.detour(now, frame, next) || self.strand();
-            }
+        if !link.is_served {
+            return self.pass_to_gateway(now, frame, next).or_else(|| self.detour(now, frame, next));
         }
-
+        let is_cut_off = link.is_unconnected() && self.table.said(self.me.site, next).works();
+        if (is_cut_off || link.defers(&frame, self.me)) && self.pass_to_gateway(now, frame, next).is_sent() {
+            return Fate::Sent;
+        }
         if self.is_shed(now, &frame.header, next) {
             let is_doomed =
                 frame.header.is_dispensable() && self.links[next.index()].relief.shed(now).is_dire;
-            if self.relieve(now, frame, next, is_doomed) {
-                return true;
+            if self.relieve(now, frame, next, is_doomed).is_sent() {
+                return Fate::Sent;
             }
             self.links[next.index()].last_stuck = now;
             if is_doomed {
-                self.counters.shed += 1;
-                return false;
+                return Fate::Shed;
             }
         }
+        self.across_or_round(now, frame, next)
+    }
+
+    /// A gateway's choice between its link and a detour, or both.
+    fn across_or_round(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
+        let header = &frame.header;
         match self.links[next.index()].trust(now, &self.neighbours) {
             // A replay that finds its link full may find its backup empty.
-            Trust::Clear => {
-                self.send_across(now, frame, next, true)
-                    || (frame.header.spare && frame.header.backup.is_some() && self.detour(now, frame, next))
+            Trust::Clear if header.spare && header.backup.is_some() => {
+                self.send_across(now, frame, next, true).or_else(|| self.detour(now, frame, next))
             }
+            Trust::Clear => self.send_across(now, frame, next, true),
             // Either the sibling or the detour will do, and waiting to learn which costs a round trip.
             Trust::Doubted => {
-                let went_round = self.detour(now, frame, next);
+                let round = self.detour(now, frame, next);
                 // But a second copy must not crowd out admitted calls.
-                if went_round && !self.egress.fits(&Header { spare: true, ..frame.header }) {
-                    return true;
+                if round.is_sent() && !self.egress.fits(&Header { spare: true, ..*header }) {
+                    return round;
                 }
-                self.send_across(now, frame, next, !went_round) || went_round
+                round.max(self.send_across(now, frame, next, !round.is_sent()))
             }
-            Trust::Resting if !frame.header.kind.is_media() => self.send_across(now, frame, next, true),
+            Trust::Resting if !header.kind.is_media() => self.send_across(now, frame, next, true),
             Trust::Resting => {
-                self.detour_in_time(now, frame, next) || self.send_across(now, frame, next, true)
+                self.detour_in_time(now, frame, next).or_else(|| self.send_across(now, frame, next, true))
             }
             // If it is the far site that has died, its callers need the link to reach this one.
-            Trust::Cut => {
-                let is_worth_trying = !frame.header.is_dispensable() || self.links[next.index()].lodgers == 0;
-                self.detour(now, frame, next) || (is_worth_trying && self.send_across(now, frame, next, true))
+            Trust::Cut if header.is_dispensable() && self.links[next.index()].lodgers > 0 => {
+                self.detour(now, frame, next)
             }
+            Trust::Cut => self.detour(now, frame, next).or_else(|| self.send_across(now, frame, next, true)),
         }
     }
 
@@ -183,61 +189,61 @@ impl Switch {
         leg.call.lot() < shed && header.kind.is_media() && header.detours < Header::MAX_DETOURS
     }
 
-    fn pass_to_gateway(&mut self, now: Instant, frame: Frame, next: SiteId) -> bool {
+    fn pass_to_gateway(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
         let gateway = self.links[next.index()].near_gateway(frame.flow(), self.me);
         // Relays can disagree on who the gateways are while a new directory spreads.
         let frame = if frame.is_second_hand(self.me) { frame.diverted() } else { Some(frame) };
         match (gateway.filter(|&gateway| self.neighbours.health(gateway) < Health::Down), frame) {
             (Some(gateway), Some(frame)) => self.pass(now, gateway, frame, frame.due(now, &self.table, 0)),
-            _ => false,
+            _ => Fate::Stranded,
         }
     }
 
     /// Puts a frame on the trunk to a neighbour.
-    pub(super) fn pass(&mut self, now: Instant, to: RelayId, frame: Frame, due: Instant) -> bool {
+    pub(super) fn pass(&mut self, now: Instant, to: RelayId, frame: Frame, due: Instant) -> Fate {
         let Frame { header, born, body, .. } = frame;
         if !self.egress.fits(&header) {
-            self.counters.shed += 1;
-            return false;
+            return Fate::Shed;
         }
         let mut buffer = [0; MAX_HEADER];
         let parcel =
             Parcel { born, due, link_state: header.link_state, head: header.encode(&mut buffer), body };
         if !self.egress.send(now, &mut self.neighbours.endpoint, Peer::Relay(to), &header, parcel) {
-            return self.strand();
+            return Fate::Stranded;
         }
         self.counters.forwarded += 1;
         self.census.saw(&header, false, Some(to.site).filter(|&site| site != self.me.site));
-        true
+        Fate::Sent
     }
 
-    fn reach_caller(&mut self, now: Instant, frame: Frame, leg: Leg, location: Location) -> bool {
+    fn reach_caller(&mut self, now: Instant, frame: Frame, leg: Leg, location: Location) -> Fate {
         let Location { edge, standby } = location;
         if edge == self.me {
-            return self.deliver(now, frame, leg) || self.turn(now, frame) || self.strand();
+            return self.deliver(now, frame, leg).or_else(|| self.turn(now, frame));
         }
         let health = |relay: RelayId| self.neighbours.health(relay);
         let standby_is_fitter = standby.is_some_and(|standby| {
             let elsewhere = standby.site != self.me.site;
             if elsewhere { health(edge) >= Health::Silent } else { health(standby) < health(edge) }
         });
-        if standby_is_fitter && self.turn(now, frame) {
-            return true;
+        if standby_is_fitter && self.turn(now, frame).is_sent() {
+            return Fate::Sent;
         }
         self.pass(now, edge, frame, frame.due(now, &self.table, 0))
     }
 
-    fn deliver(&mut self, now: Instant, frame: Frame, leg: Leg) -> bool {
+    fn deliver(&mut self, now: Instant, frame: Frame, leg: Leg) -> Fate {
         let Frame { mut header, born, body, .. } = frame;
         let Some(port) = self.ports.get_mut(&leg).filter(|_| header.kind != Kind::Signal) else {
-            return false;
+            return Fate::Stranded;
         };
         (port.last_frame, port.frames) = (now, port.frames + 1);
         if let Some(away) = port.away.as_mut().filter(|_| header.kind.is_media())
             && let Err(why) = away.take(now, &frame, &mut self.links)
         {
+            // It has come as far as it can, and is not to be tried again or turned to the standby.
             self.counters.shed += u64::from(matches!(why, Withheld::NoRoom));
-            return true;
+            return Fate::Sent;
         }
         header.borrowed |= port.is_surplus | (header.kind == Kind::Video && port.lag.is_behind(now, born));
         let due = if header.kind.is_media() { born + LIFETIME } else { now + SIGNAL_PATIENCE };
@@ -245,10 +251,10 @@ impl Switch {
         let parcel = Parcel { born, due, link_state: false, head, body };
         self.counters.delivered += 1;
         self.census.saw(&header, true, None);
-        self.egress.send(now, &mut self.neighbours.endpoint, Peer::Access(port.id), &header, parcel)
+        Fate::of(self.egress.send(now, &mut self.neighbours.endpoint, Peer::Access(port.id), &header, parcel))
     }
 
-    fn reach_relay(&mut self, now: Instant, frame: Frame, relay: RelayId) -> bool {
+    fn reach_relay(&mut self, now: Instant, frame: Frame, relay: RelayId) -> Fate {
         if relay != self.me {
             return self.pass(now, relay, frame, frame.due(now, &self.table, 0));
         }
@@ -256,11 +262,6 @@ impl Switch {
             Ok(envelope) if frame.header.kind == Kind::Signal => self.inbox.push_back(envelope),
             _ => self.counters.malformed += 1,
         }
-        true
-    }
-
-    fn strand(&mut self) -> bool {
-        self.counters.stranded += 1;
-        false
+        Fate::Sent
     }
 }

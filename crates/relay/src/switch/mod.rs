@@ -1,11 +1,11 @@
 //! The packet path. A frame's header says where it is going, so nothing here is kept for each call,
 //! but for which callers are attached to this very relay.
 //!
-//! - `forward`: the next step for one frame
+//! - `forward`, `fate`: the next step for one frame, and what became of it
 //! - `link`: the gateways of one link, and whether it can be trusted
 //! - `pacing`, `gate`, `shares`: the way onto a link, which no burst can overfill
+//! - `detour`: the way round a link that can't be trusted
 //! - `away`: the way to a caller that is attached at another site than its own
-//! - `detour`: the way round a link that can't
 //! - `silence`: what happens when a neighbour goes silent
 //! - `strain`: running short of processor time
 //! - `overwork`: who goes without when it has run out
@@ -20,6 +20,7 @@ mod burden;
 mod census;
 mod detour;
 mod egress;
+mod fate;
 mod forward;
 mod gate;
 mod lag;
@@ -234,7 +235,8 @@ impl Switch {
         let path = Path::new(crossing.into_iter().chain([neighbour.site])).expect("two sites fit");
         let header = Header::new(Kind::Signal, Address::Relay(neighbour.index), path);
         let body = wire::encode(&Envelope { from: self.me, signal });
-        self.pass(now, neighbour, Frame { header, born: now, body: &body, via: self.me }, now);
+        let fate = self.pass(now, neighbour, Frame { header, born: now, body: &body, via: self.me }, now);
+        self.count(fate);
     }
 
     pub fn tell_caller(&mut self, now: Instant, id: AccessId, message: &Down) {

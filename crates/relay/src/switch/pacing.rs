@@ -3,6 +3,7 @@
 use trunk::{Health, Peer};
 use wire::{Instant, Rate, RelayId, SiteId, Span};
 
+use super::fate::Fate;
 use super::link::Trust;
 use super::{Frame, Switch};
 use crate::signal::{Local, Signal};
@@ -13,14 +14,13 @@ pub(super) const COMFORT: Span = Span::from_millis(120);
 
 impl Switch {
     /// Sends over the link itself, now or in its turn. A frame that also went round it is not worth repairing.
-    pub(super) fn send_across(&mut self, now: Instant, frame: Frame, next: SiteId, repair: bool) -> bool {
+    pub(super) fn send_across(&mut self, now: Instant, frame: Frame, next: SiteId, repair: bool) -> Fate {
         self.links[next.index()].audit(now, &self.neighbours);
         if self.links[next.index()].is_review_due(now) {
             self.review_congestion(now, next);
         }
         if !self.egress.fits(&frame.header) || !self.links[next.index()].takes(now, &frame) {
-            self.counters.shed += 1;
-            return false;
+            return Fate::Shed;
         }
         let Self { links, table, paced, .. } = self;
         let link = &mut links[next.index()];
@@ -31,7 +31,7 @@ impl Switch {
         if !paced.contains(&next) {
             paced.push(next);
         }
-        true
+        Fate::Sent
     }
 
     /// Sends the frames whose turn has come.
@@ -88,8 +88,9 @@ impl Switch {
         while let Some(waiting) = self.links[next.index()].gate.release(now) {
             // The link may have fallen silent while it waited.
             let went_round =
-                !waiting.is_only_copy || (is_in_doubt && self.detour(now, waiting.frame(), next));
-            self.put_on_link(now, waiting.frame(), next, !went_round);
+                !waiting.is_only_copy || (is_in_doubt && self.detour(now, waiting.frame(), next).is_sent());
+            let fate = self.put_on_link(now, waiting.frame(), next, !went_round);
+            self.count(fate);
         }
         let link = &mut self.links[next.index()];
         if link.gate.is_short() {
@@ -115,17 +116,17 @@ impl Switch {
         }
     }
 
-    fn put_on_link(&mut self, now: Instant, mut frame: Frame, next: SiteId, repair: bool) -> bool {
+    fn put_on_link(&mut self, now: Instant, mut frame: Frame, next: SiteId, repair: bool) -> Fate {
         let link = &mut self.links[next.index()];
         // A new directory may have taken the link away while the frame waited.
         if !link.is_served {
-            return false;
+            return Fate::Stranded;
         }
         let far = link.far_gateway(&mut frame, self.policy.braid);
         let due = if repair { frame.due(now, &self.table, 1) } else { now };
         // The trickle may be all that is left of a stream, and five losses in a row would be a second's gap.
         if frame.header.vital && !link.is_overflowing(now) && self.neighbours.health(far) == Health::Lossy {
-            self.pass(now, far, frame, now);
+            return self.pass(now, far, frame, now).max(self.pass(now, far, frame, due));
         }
         self.pass(now, far, frame, due)
     }

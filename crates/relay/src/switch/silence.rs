@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use trunk::{Health, Parcels, Peer, Repair};
 use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span};
 
+use super::fate::Fate;
 use super::pacing::COMFORT;
 use super::{Frame, Switch};
 use crate::Notice;
@@ -185,14 +186,17 @@ impl Switch {
             self.counters.shed += 1;
             return false;
         }
-        let (frame, shed) = (Frame { header, born, body, via: self.me }, self.counters.shed);
-        let was_sent = match avoids {
+        let frame = Frame { header, born, body, via: self.me };
+        let fate = match avoids {
             Some(far) => self.detour(now, frame, far),
-            None => self.forward(now, frame),
+            None => self.step(now, frame),
         };
-        self.counters.replayed += u64::from(was_sent);
-        // A frame that may be tried again has not been shed.
-        std::mem::replace(&mut self.counters.shed, shed) > shed && !was_sent
+        match fate {
+            Fate::Sent => self.counters.replayed += 1,
+            Fate::Shed => return true,
+            Fate::Late | Fate::Stranded => self.count(fate),
+        }
+        false
     }
 
     pub fn replay_deadline(&self) -> Instant {

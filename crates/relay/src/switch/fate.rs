@@ -1,0 +1,44 @@
+//! What became of a frame. Each step returns it, and it is counted once, when every way has been tried.
+
+use super::Switch;
+
+/// Of several tries, the one that comes last in this order is what counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[must_use]
+pub(super) enum Fate {
+    /// There was no way on.
+    Stranded,
+    /// It could no longer arrive in time.
+    Late,
+    /// There was no room for it, though there may be in a moment.
+    Shed,
+    /// It has gone, or waits for its turn to.
+    Sent,
+}
+
+impl Fate {
+    /// That of a frame which was given to a trunk, if there was one.
+    pub fn of(was_taken: bool) -> Self {
+        if was_taken { Self::Sent } else { Self::Stranded }
+    }
+
+    pub fn is_sent(self) -> bool {
+        self == Self::Sent
+    }
+
+    /// Tries another way, unless it has gone already.
+    pub fn or_else(self, other: impl FnOnce() -> Self) -> Self {
+        if self.is_sent() { self } else { self.max(other()) }
+    }
+}
+
+impl Switch {
+    pub(super) fn count(&mut self, fate: Fate) {
+        match fate {
+            Fate::Stranded => self.counters.stranded += 1,
+            Fate::Late => self.counters.late += 1,
+            Fate::Shed => self.counters.shed += 1,
+            Fate::Sent => {}
+        }
+    }
+}
