@@ -13,6 +13,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 **One hop**
 - [Resend, parity, or both](resend-parity-or-both.md)
 - [Parity against bursts](parity-against-bursts.md)
+- [Parity after a stall](parity-after-a-stall.md)
 - [Telling congestion from loss](telling-congestion-from-loss.md)
 - [Clocks behind a queue](clocks-behind-a-queue.md)
 - [Dating from end to end](dating-from-end-to-end.md)

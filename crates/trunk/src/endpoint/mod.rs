@@ -108,7 +108,7 @@ impl Endpoint {
         }
     }
 
-    /// The way to `peer` is known to be full. Parity stops for a second, and resends are rationed.
+    /// The way to `peer` is known to be full. Parity stops for up to a second, and resends are rationed.
     pub fn economise(&mut self, now: Instant, peer: Peer) {
         if let Some(session) = self.trunks.find(peer).and_then(|slot| self.trunks[slot].session.as_mut()) {
             session.economise(now);

@@ -73,7 +73,8 @@ pub struct Budget {
     /// The most that may be saved, and that resends may borrow.
     limit: i64,
     topped_up: Instant,
-    congested: Option<Instant>,
+    /// The first and the last sign of the latest spell of congestion.
+    congested: Option<(Instant, Instant)>,
 }
 
 impl Budget {
@@ -84,7 +85,11 @@ impl Budget {
     const PERCENT_RECOVERING: usize = 15;
     /// More for a bundle that has parity against bursts, which alone takes 53, and 86 for speech.
     const PERCENT_IN_BURSTS: usize = 65;
-    const RECOVERY: Span = Span::from_secs(1);
+    /// Recovery takes twice as long as the spell has lasted, within these bounds. The rush after a stall gives signs
+    /// for a moment, and a second without parity would cost a lossy path more than the stall did.
+    const RECOVERY: [Span; 2] = [Span::from_millis(100), Span::from_secs(1)];
+    /// A sign that comes this soon after the last is of the same spell: repair may well have brought it back.
+    const RELAPSE: Span = Span::from_secs(3);
     /// Granted whatever is sent, so that a trunk with one call or none can repair too; less after congestion.
     const ALLOWANCE: Rate = Rate::from_kbps(512);
     const ALLOWANCE_TIGHT: Rate = Rate::from_kbps(128);
@@ -100,9 +105,9 @@ impl Budget {
     }
 
     pub fn earn(&mut self, now: Instant, fresh: usize, in_bursts: bool) {
-        let percent = match self.congested.map(|at| now - at) {
+        let percent = match self.congested.map(|(_, last)| now - last) {
             Some(since) if since < Self::STANDING => Self::PERCENT_CONGESTED,
-            Some(since) if since < Self::RECOVERY => Self::PERCENT_RECOVERING,
+            _ if self.is_tight(now) => Self::PERCENT_RECOVERING,
             _ if in_bursts => Self::PERCENT_IN_BURSTS,
             _ => Self::PERCENT,
         };
@@ -122,12 +127,14 @@ impl Budget {
     }
 
     pub fn note_congestion(&mut self, now: Instant) {
-        self.congested = Some(now);
+        let spell = self.congested.filter(|&(_, last)| now - last < Self::RELAPSE);
+        self.congested = Some((spell.map_or(now, |(first, _)| first), now));
     }
 
     /// Whether there was congestion lately. Parity, most of which is never used, then stops.
     pub fn is_tight(&self, now: Instant) -> bool {
-        self.congested.is_some_and(|at| now - at < Self::RECOVERY)
+        let [least, most] = Self::RECOVERY;
+        self.congested.is_some_and(|(first, last)| now - last < ((last - first) * 2).clamp(least, most))
     }
 
     pub fn allows_parity(&self) -> bool {
