@@ -16,7 +16,7 @@ from judge import Verdicts
 from saboteur import sabotage
 from stage import Stage
 from stories import commands, details, disks, failures, limits, mayhem, messages, overload
-from stories import power, readers, runbook, shedding, starving, states, strangers, turn
+from stories import power, readers, runbook, shedding, starving, states, strangers, tls, turn
 
 LONG = [messages.stores, failures.one_at_a_time, failures.late_or_twice, messages.parties, disks.damaged_disks, disks.another_history]
 MIDDLING = [
@@ -26,7 +26,7 @@ MIDDLING = [
 ]
 SHORT = [
     limits.limits_of_redb, limits.limits_of_etcd, limits.redb_on_a_full_disk, limits.etcd_on_full_disks, limits.etcd_at_its_quota,
-    disks.silent_rot, turn.turn_video, strangers.roaming, shedding.way_round, shedding.no_backup, overload.ring_and_refuse,
+    disks.silent_rot, tls.store_with_tls, turn.turn_video, strangers.roaming, shedding.way_round, shedding.no_backup, overload.ring_and_refuse,
     commands.commands, commands.tokens, commands.no_state, commands.simulator, sabotage,
 ]
 SHORT += [power.power_cuts] * (os.geteuid() == 0)

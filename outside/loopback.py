@@ -19,6 +19,7 @@ class Loopback(World):
         self.folder.mkdir(parents=True)
         self.fleet, self.hosts, self.running = self.folder / "fleet", {}, {}
         self.backend = self.fleet / "directory.toml"  # The copy from which calls are minted.
+        self.tls = None  # With which to ask a store's gate.
         self.network = f"127.{100 + os.getpid() // 256 % 100}.{os.getpid() % 256}"  # Apart from other checkers' and from labs'.
         for site in self.sites:
             for number in range(self.settings["relays_per_site"]):
@@ -89,7 +90,7 @@ class Loopback(World):
         if name not in self.stores:
             return await self.admin(name, "/readyz") is not None
         with contextlib.suppress(OSError, ValueError):
-            reader, writer = await asyncio.open_connection(self.hosts[name][0], 2381)
+            reader, writer = await asyncio.open_connection(self.hosts[name][0], 2381, ssl=self.tls)
             with contextlib.closing(writer):
                 return json.loads(await asyncio.wait_for(reader.readline(), 1))["standing"]["serving"]
 
