@@ -80,7 +80,7 @@ impl Caller {
         match self.phase {
             Phase::Live => self.advance_live(now, timed_out),
             Phase::Closing { .. } if self.control.is_settled(now) => {
-                self.summary.settled = true;
+                self.summary.settled = !self.control.has_missed();
                 self.control.owe_note(now);
                 self.phase = Phase::Parting { since: now };
             }

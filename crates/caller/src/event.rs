@@ -160,6 +160,12 @@ pub enum ControlError {
         /// Its number.
         seq: u64,
     },
+    /// No copy that the mailbox gave of a message could be opened. It is asked for again, and none after it is delivered meanwhile.
+    #[error("the other party's message {seq} is damaged in the mailbox; it is being asked for again")]
+    Damaged {
+        /// Its number.
+        seq: u64,
+    },
     /// This party restarted without its latest state. Delivery goes on after the messages that it forgot.
     #[error("the other party's messages up to {seq} were delivered before this party restarted")]
     AlreadyDelivered {

@@ -291,6 +291,7 @@ impl Caller {
         if self.phase != Phase::Ended && now >= self.control_deadline() {
             let Self { attachment, seal, envelopes, pace, .. } = self;
             self.control.advance(now, &mut Post { attachment, seal, envelopes, pace }, &mut self.events);
+            self.heed_goodbye(now);
         }
         if self.phase != Phase::Live {
             self.advance_phase(now);

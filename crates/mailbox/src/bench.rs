@@ -156,7 +156,7 @@ async fn call(offices: Arc<[Mailbox; 3]>, n: usize, load: Load, mut due: Instant
         }
         due += SPACING;
     }
-    let fetched = insist(&offices[(n + 1) % 3], sender.other(), Request::Fetch { from: 1 }).await;
+    let fetched = insist(&offices[(n + 1) % 3], sender.other(), Request::fetch(1)).await;
     let (found, missing): (Vec<_>, Vec<_>) =
         acknowledged.iter().partition(|(letter, _)| fetched.contains(letter));
     let lost = missing.iter().filter(|(_, safe_until)| !fetched.is_empty() && Instant::now() < *safe_until);

@@ -161,6 +161,11 @@ impl Job {
         }
     }
 
+    /// Which of the store's copies it asks for, counted from the nearest.
+    pub fn copy(&self) -> usize {
+        if let Request::Fetch { copy, .. } = self.request { copy.into() } else { 0 }
+    }
+
     /// Whether it is still worth working on.
     pub fn is_open(&self) -> bool {
         self.then.is_some() && Instant::now() < self.due

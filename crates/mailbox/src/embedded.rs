@@ -70,7 +70,7 @@ impl Embedded {
             jobs.retain(Job::is_open);
             self.store(&mut jobs);
             for mut job in jobs.drain(..) {
-                if let Request::Fetch { from } = job.request {
+                if let Request::Fetch { from, .. } = job.request {
                     let replies = self.attempt(|database| fetch(database, job.asker.other(), from));
                     job.finish(replies.unwrap_or_default());
                 }
@@ -141,7 +141,8 @@ fn fetch(database: &Database, sender: Leg, from: u64) -> Result<Vec<Reply>, redb
     let letters = entries.range(&first[..]..&end[..])?.take(FETCH_LIMIT).map(|entry| {
         entry.map(|(key, value)| Letter { number: keys::number(key.value()), body: value.value().1.to_vec() })
     });
-    Ok(ledger(&entries, sender)?.answer(from, letters.collect::<Result<_, _>>()?))
+    let own = ledger(&entries, sender.other())?;
+    Ok(ledger(&entries, sender)?.answer(from, letters.collect::<Result<_, _>>()?, &own))
 }
 
 fn holds(database: &Database, (sender, letter): (Leg, &Letter)) -> Result<bool, redb::Error> {
@@ -152,7 +153,7 @@ fn holds(database: &Database, (sender, letter): (Leg, &Letter)) -> Result<bool, 
 
 fn ledger(entries: &impl ReadableTable<&'static [u8], Entry>, sender: Leg) -> Result<Ledger, redb::Error> {
     let Some(entry) = entries.get(&keys::ledger(sender)[..])? else { return Ok(Ledger::default()) };
-    wire::decode(entry.value().1).map_err(|_| redb::Error::Corrupted("a ledger is unreadable".into()))
+    Ledger::decode(entry.value().1).ok_or_else(|| redb::Error::Corrupted("a ledger is unreadable".into()))
 }
 
 /// The tables, open for writing.
@@ -182,7 +183,7 @@ impl<'t> Shelf<'t> {
         if verdict.is_ok() {
             let until = |life: Duration| now + (life + GRACE).as_millis() as u64;
             self.set(&key, &letter.body, until(limits.letter_life()))?;
-            self.set(&keys::ledger(sender), &wire::encode(&account.ledger), until(limits.ledger_life()))?;
+            self.set(&keys::ledger(sender), &account.ledger.encode(), until(limits.ledger_life()))?;
         }
         Ok(verdict)
     }

@@ -28,10 +28,10 @@ impl MemoryStore {
         self.ledgers.expire(now);
         match request {
             Request::Put(letter) => receipt(&letter, self.put(now, asker, &letter)),
-            Request::Fetch { from } => {
+            Request::Fetch { from, .. } => {
                 let found = self.waiting(asker.other(), from).take(FETCH_LIMIT);
                 let letters = found.map(|(number, body)| Letter { number, body: body.to_vec() });
-                self.ledger(asker.other()).answer(from, letters.collect())
+                self.ledger(asker.other()).answer(from, letters.collect(), &self.ledger(asker))
             }
         }
     }

@@ -19,6 +19,19 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// With a checksum after it, since etcd's database has none.
+    pub fn encode(&self) -> Vec<u8> {
+        let bytes = wire::encode(self);
+        [&bytes[..], &crc32c::crc32c(&bytes).to_le_bytes()].concat()
+    }
+
+    /// Nothing if it is damaged. One from an earlier version has no checksum.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        wire::decode::<Self>(bytes)
+            .ok()
+            .filter(|ledger| ledger.encode() == bytes || wire::encode(ledger) == bytes)
+    }
+
     fn contains(&self, number: u64) -> bool {
         let at = self.runs.partition_point(|&(_, last)| last < number);
         self.runs.get(at).is_some_and(|&(first, _)| first <= number)
@@ -46,12 +59,23 @@ impl Ledger {
         }
     }
 
-    /// The answer to a fetch, given the first `letters` at or after `from`, read together with the ledger.
-    pub fn answer(&self, from: u64, letters: Vec<Letter>) -> Vec<Reply> {
-        let expired = self.contains(from) && letters.first().is_none_or(|letter| letter.number != from);
-        let fetched = Reply::Fetched { from, highest: self.highest(), expired };
+    /// Whether the letter `from` was stored, and yet is not among the first `letters` at or after it.
+    pub fn misses(&self, from: u64, letters: &[Letter]) -> bool {
+        self.contains(from) && !begins_at(letters, from)
+    }
+
+    /// The answer to a fetch, given the first `letters` at or after `from` and the asker's `own` ledger,
+    /// all read together with this one.
+    pub fn answer(&self, from: u64, letters: Vec<Letter>, own: &Self) -> Vec<Reply> {
+        let (found, expired) = (begins_at(&letters, from), self.misses(from, &letters));
+        let fetched =
+            Reply::Fetched { from, highest: self.highest(), expired, own_highest: own.highest(), found };
         letters.into_iter().map(Reply::Letter).chain([fetched]).collect()
     }
+}
+
+fn begins_at(letters: &[Letter], number: u64) -> bool {
+    letters.first().is_some_and(|letter| letter.number == number)
 }
 
 /// What the store holds for one sender.
@@ -104,6 +128,19 @@ mod tests {
             }
             prop_assert_eq!(ledger.highest(), numbers.iter().max().map_or(0, |number| base + number));
             prop_assert!(ledger.runs.windows(2).all(|pair| pair[0].1 + 1 < pair[1].0));
+        }
+    }
+
+    #[test]
+    fn a_ledger_is_read_with_or_without_its_checksum_but_not_with_a_bit_flipped() {
+        let ledger = Ledger { runs: vec![(1, 25), (300, 301)] };
+        for sound in [ledger.encode(), wire::encode(&ledger)] {
+            assert_eq!(Ledger::decode(&sound).as_ref(), Some(&ledger));
+        }
+        for bit in 0..8 * ledger.encode().len() {
+            let mut bytes = ledger.encode();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(Ledger::decode(&bytes), None);
         }
     }
 

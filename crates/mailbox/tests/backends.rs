@@ -48,11 +48,12 @@ impl Subject {
 
     /// The letters of `sender`, the highest number, and whether `from` has expired.
     async fn fetch(&self, sender: Leg, from: u64) -> (Vec<Letter>, u64, bool) {
-        let mut replies = self.ask(sender.other(), Request::Fetch { from }).await;
-        let Some(Reply::Fetched { from: echo, highest, expired }) = replies.pop() else {
+        let mut replies = self.ask(sender.other(), Request::fetch(from)).await;
+        let Some(Reply::Fetched { from: echo, highest, expired, found, .. }) = replies.pop() else {
             panic!("not closed")
         };
         assert_eq!(echo, from);
+        assert_eq!(found, matches!(replies.first(), Some(Reply::Letter(first)) if first.number == from));
         let unwrap = |reply| if let Reply::Letter(letter) = reply { letter } else { panic!("{reply:?}") };
         (replies.into_iter().map(unwrap).collect(), highest, expired)
     }
@@ -97,6 +98,8 @@ async fn each_party_fetches_only_the_others_letters(store: &Subject, a: Leg) {
     assert_eq!(store.put(a.other(), letter(1, "from b")).await, Ok(()));
     assert_eq!(store.fetch(a, 0).await, (vec![letter(u64::MAX, "from a")], u64::MAX, false));
     assert_eq!(store.fetch(a.other(), 1).await, (vec![letter(1, "from b")], 1, false));
+    let both = Reply::Fetched { from: 2, highest: 1, expired: false, own_highest: u64::MAX, found: false };
+    assert_eq!(store.ask(a, Request::fetch(2)).await, [both]);
 }
 
 async fn a_fetch_is_bounded_and_skips_holes(store: &Subject, a: Leg) {
@@ -210,7 +213,7 @@ async fn redb_keeps_the_rules() {
 
     let reopened = Mailbox::open(&Config { limits: ROOMY, ..roomy }).unwrap();
     assert_eq!(
-        insist(&reopened, sender(1).other(), Request::Fetch { from: 1 }).await[0],
+        insist(&reopened, sender(1).other(), Request::fetch(1)).await[0],
         Reply::Letter(letter(1, "offer"))
     );
     racing_puts_have_one_winner_and_keep_the_quota(&[reopened]).await;
@@ -238,7 +241,7 @@ async fn a_cell_with_mutual_tls_serves_its_own_and_no_stranger() {
     let Backend::Etcd { tls, .. } = &mut config.backend else { panic!("not a cell") };
     *tls = Some(Tls { ca: ours.ca, ..theirs });
     let stranger = Mailbox::open(&config).unwrap();
-    assert_eq!(stranger.answer(sender(1).other(), Request::Fetch { from: 1 }).await, []);
+    assert_eq!(stranger.answer(sender(1).other(), Request::fetch(1)).await, []);
     assert_eq!(stranger.counters().unanswered, 1);
 }
 
@@ -270,7 +273,7 @@ async fn a_full_cell_says_so_keeps_what_it_has_and_reopens_as_letters_expire() {
 async fn a_store_that_is_down_answers_nothing_and_queues_only_so_much() {
     let mailbox = Mailbox::open(&Config::etcd(vec!["127.0.0.1:1".into()])).unwrap();
     for call in 0..20_000 {
-        mailbox.ask(sender(call), Request::Fetch { from: 1 }, |replies| assert_eq!(replies, []));
+        mailbox.ask(sender(call), Request::fetch(1), |replies| assert_eq!(replies, []));
     }
     assert!(mailbox.counters().unanswered >= 3_000, "the overflow is turned away at once");
     let began = Instant::now();

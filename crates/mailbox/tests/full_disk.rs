@@ -30,8 +30,7 @@ async fn a_full_file_says_so_keeps_what_it_has_and_carries_on_when_there_is_spac
     }
     assert!((100..2_000).contains(&stored.len()), "{} letters fitted", stored.len());
     let all_are_there = async || {
-        let fetches =
-            stored.iter().map(|sender| (mailbox.clone(), sender.other(), Request::Fetch { from: 1 }));
+        let fetches = stored.iter().map(|sender| (mailbox.clone(), sender.other(), Request::fetch(1)));
         insist_on_all(fetches).await.iter().all(|answer| answer[0] == Reply::Letter(largest(1)))
     };
     assert!(all_are_there().await);

@@ -14,13 +14,23 @@ pub enum Request {
     Fetch {
         /// The first number wanted.
         from: u64,
+        /// Which of the store's copies to read, counted from the nearest: only the asker can tell that one is damaged.
+        #[serde(deserialize_with = "crate::added")]
+        copy: u8,
     },
+}
+
+impl Request {
+    /// A fetch from the nearest copy.
+    pub fn fetch(from: u64) -> Self {
+        Self::Fetch { from, copy: 0 }
+    }
 }
 
 /// One numbered piece of a party's control messages.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Letter {
-    /// Its place among its sender's letters, from 1.
+    /// Its place among its sender's stored letters.
     pub number: u64,
     /// Sealed bytes, at most [`MAX_LETTER`].
     pub body: Vec<u8>,
@@ -43,6 +53,12 @@ pub enum Reply {
         highest: u64,
         /// The letter `from` was stored, and is gone because its retention ran out.
         expired: bool,
+        /// The highest number that the asker itself has stored, or 0: it may have forgotten.
+        #[serde(deserialize_with = "crate::added")]
+        own_highest: u64,
+        /// The letter `from` is part of this answer, so if it has not come it was lost on the way.
+        #[serde(deserialize_with = "crate::added")]
+        found: bool,
     },
 }
 

@@ -5,6 +5,7 @@ use wire::access::{Refusal, Ticket};
 use wire::{Credential, Leg};
 
 use super::letter::{Cursor, Letter, LineId};
+use super::slot::{self, Base};
 
 /// All that a party needs to resume. It holds the text of undelivered messages, but no key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +16,12 @@ pub struct Checkpoint {
     pub(crate) received: Vec<Cursor>,
     /// What its goodbye was for, if not for a hang-up.
     pub(crate) refusal: Option<Refusal>,
+    /// The base of its own line, once the mailbox has told it.
+    #[serde(deserialize_with = "slot::base_or_zero")]
+    pub(crate) base: Option<u64>,
+    /// Those of the lines in `received`.
+    #[serde(deserialize_with = "wire::added")]
+    pub(crate) bases: Vec<Base>,
 }
 
 /// The sender's part of a [`Checkpoint`].
@@ -31,7 +38,7 @@ impl Checkpoint {
     pub(crate) fn blank(leg: Leg, line: LineId) -> Self {
         let start = Cursor::start(line);
         let sent = Sent { written: start, acked: start, delivered: start, letters: Vec::new() };
-        Self { leg, ticket: None, sent, received: Vec::new(), refusal: None }
+        Self { leg, ticket: None, sent, received: Vec::new(), refusal: None, base: None, bases: Vec::new() }
     }
 
     /// Whether it was made by the party that `credential` is for. No other can resume from it.
@@ -52,5 +59,20 @@ impl Checkpoint {
     /// The number of the last message that it had dealt with.
     pub fn received(&self) -> u64 {
         self.received.last().map_or(0, |cursor| cursor.seq)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{CallId, Party};
+
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_from_before_there_were_bases_stores_where_it_always_did() {
+        let blank = Checkpoint::blank(Leg { call: CallId(1), party: Party::A }, 7);
+        let earlier = wire::encode(&(blank.leg, &blank.ticket, &blank.sent, &blank.received, blank.refusal));
+        assert_eq!(wire::decode(&wire::encode(&blank)).ok(), Some(blank.clone()));
+        assert_eq!(wire::decode(&earlier).ok(), Some(Checkpoint { base: Some(0), ..blank }));
     }
 }

@@ -14,43 +14,71 @@ const WAIT_FOR_RESEND: Span = Span::from_millis(800);
 /// The letters that answer one fetch arrive within about this of each other.
 const BATCH: Span = Span::from_millis(40);
 
-/// A letter that this many answers have not brought is not there, so none after it was acknowledged.
-/// One answer is not enough, since the letter and the end of the answer travel separately.
+/// A letter that this many answers have not found is not there, so none after it was acknowledged. One is not
+/// enough: it may have been on its way since before the letter was stored.
 const FRUITLESS_ANSWERS: u8 = 6;
+
+/// By then each of a cell's three copies has been tried.
+const DAMAGED_ANSWERS: u8 = 3;
 
 /// The receiver's dealings with the mailbox.
 pub struct Collecting {
-    /// The highest number that the other party is known to have stored.
-    highest: u64,
-    /// A fetch from this number must be answered, whatever else is known.
+    /// A fetch from this slot must be answered, whatever else is known.
     owed: Option<u64>,
     /// Absent while there is no reason to fetch.
     timer: Option<Backoff>,
     unanswered: bool,
     fruitless: u8,
     turn: usize,
-    reported: Option<u64>,
+    /// Which of the store's copies is asked for.
+    copy: u8,
+    /// Answers in a row in which the letter that was wanted did not open.
+    damaged: u8,
+    /// The slot of a letter that has expired, and that message's number.
+    expired: Option<(u64, u64)>,
 }
 
 impl Collecting {
     pub fn new(incoming: &Incoming) -> Self {
         let owed = Some(incoming.wanted().last().unwrap_or(1));
-        Self { highest: 0, owed, timer: None, unanswered: false, fruitless: 0, turn: 0, reported: None }
+        Self {
+            owed,
+            timer: None,
+            unanswered: false,
+            fruitless: 0,
+            turn: 0,
+            copy: 0,
+            damaged: 0,
+            expired: None,
+        }
     }
 
-    /// Sees to it that there is a fetch from `number`.
-    pub fn owe(&mut self, number: u64) {
-        (self.owed, self.timer) = (Some(number), None);
+    /// Sees to it that there is a fetch from the slot `from`.
+    pub fn owe(&mut self, from: u64) {
+        (self.owed, self.timer) = (Some(from), None);
+    }
+
+    pub fn is_owing(&self) -> bool {
+        self.owed.is_some()
     }
 
     /// Whether all that the mailbox is known to hold, and can be delivered, is here.
     pub fn is_caught_up(&self, incoming: &Incoming) -> bool {
-        self.owed.is_none() && (!incoming.lacks_stored(self.highest) || self.fruitless >= FRUITLESS_ANSWERS)
+        !self.is_owing() && (self.is_fruitless() || incoming.lacks_stored().is_none())
+    }
+
+    fn is_fruitless(&self) -> bool {
+        self.fruitless >= FRUITLESS_ANSWERS
+    }
+
+    /// Whether a letter expired before it was collected, and has not come from its sender since.
+    pub fn has_missed(&self, incoming: &Incoming) -> bool {
+        self.expired.is_some_and(|(at, _)| incoming.awaiting(at, false).is_some())
     }
 
     /// Forgets the pauses so far, since things have changed for the better.
     pub fn reset(&mut self) {
-        (self.timer, self.unanswered, self.fruitless) = (None, false, 0);
+        (self.timer, self.unanswered, self.fruitless, self.damaged) = (None, false, 0, 0);
     }
 
     /// The mailbox has brought something new, so there may be more.
@@ -59,25 +87,36 @@ impl Collecting {
         self.timer = Some(Backoff::starting(now + BATCH));
     }
 
-    pub fn handle_highest(&mut self, now: Instant, highest: u64, incoming: &Incoming) {
-        if highest > self.highest {
-            self.highest = highest;
-            if incoming.lacks_stored(highest) {
-                self.handle_news(now);
-            }
+    /// Takes in the end of the answer to a fetch. A letter that was `found` is waited for, however often it fails to come.
+    pub fn handle_fetched(&mut self, now: Instant, from: u64, found: bool, incoming: &mut Incoming) {
+        self.owed.take_if(|owed| *owed == from);
+        let was_fruitless = std::mem::take(&mut self.unanswered) && !found;
+        self.fruitless = self.fruitless.saturating_add(was_fruitless.into());
+        if self.is_fruitless() && incoming.forsake() {
+            self.handle_news(now);
         }
     }
 
-    /// Takes in the end of the answer to a fetch.
-    pub fn handle_fetched(&mut self, from: u64) {
-        self.owed.take_if(|owed| *owed == from);
-        self.fruitless = self.fruitless.saturating_add(std::mem::take(&mut self.unanswered).into());
+    /// The letter in the slot `at` did not open. If it is wanted, the next fetch goes to another office and another copy.
+    pub fn handle_damage(&mut self, at: u64, incoming: &Incoming, events: &mut Events) {
+        if incoming.lacks_stored() != Some(at) {
+            return;
+        }
+        (self.copy, self.damaged) = (self.copy.wrapping_add(1), self.damaged.saturating_add(1));
+        if self.damaged == DAMAGED_ANSWERS {
+            let seq = incoming.awaiting(at, false);
+            events.extend(seq.map(|seq| Event::ControlFailed(ControlError::Damaged { seq })));
+        }
     }
 
-    /// Tells the owner, once, that the message `seq` will not come from the mailbox.
-    pub fn handle_expiry(&mut self, seq: u64, events: &mut Events) {
-        self.fruitless = FRUITLESS_ANSWERS;
-        if self.reported.replace(seq) != Some(seq) {
+    /// The letter in the slot `at` will not come from the mailbox. If it is awaited the owner is told, once.
+    pub fn handle_expiry(&mut self, at: u64, present: bool, incoming: &mut Incoming, events: &mut Events) {
+        incoming.handle_expiry(at);
+        let Some(seq) = incoming.awaiting(at, present) else { return };
+        if incoming.lacks_stored() == Some(at) {
+            self.fruitless = FRUITLESS_ANSWERS;
+        }
+        if self.expired.replace((at, seq)).is_none_or(|(_, reported)| reported != seq) {
             events.push_back(Event::ControlFailed(ControlError::Expired { seq }));
         }
     }
@@ -94,7 +133,8 @@ impl Collecting {
         if timer.is_due(now) {
             self.turn += 1;
             let next = incoming.wanted().nth(self.turn % incoming.wanted().len().max(1));
-            post.mail(now, Request::Fetch { from: self.owed.or(next).unwrap_or(1) }, self.unanswered);
+            let from = self.owed.or(incoming.lacks_stored()).or(next).unwrap_or(1);
+            post.mail(now, Request::Fetch { from, copy: self.copy }, self.unanswered || self.damaged > 0);
             timer.tried(now, MAIL_RETRY);
             self.unanswered = true;
         }

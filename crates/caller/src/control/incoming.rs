@@ -1,12 +1,16 @@
-//! The other party's letters: put in order, joined into messages, and delivered once.
+//! The other party's lines, of which there is more than one only if it restarted without its state.
+//!
+//! Each message is delivered once, and a line waits for what earlier lines left in the mailbox.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use wire::access::Refusal;
 use wire::prefetch::Pass;
 
-use super::letter::{Cursor, Letter, LineId, Receipt, Role};
+use super::letter::{Cursor, Letter, LineId, Note, Receipt, Role};
+use super::line::Line;
 use super::outgoing::WINDOW_LETTERS;
+use super::slot::{self, Base};
 use crate::event::{ControlError, Event, Events};
 
 /// Letters further ahead of the saved cursor than this are dropped, to be sent or fetched again.
@@ -17,150 +21,147 @@ const HELD_LETTERS: u64 = 2 * WINDOW_LETTERS;
 const MOST_LINES: usize = 1_024;
 const MOST_HELD: usize = 8 * HELD_LETTERS as usize;
 
-/// No honest line gets near this number, and sums of those below it don't overflow.
-const LAST_NUMBER: u64 = 1 << 48;
-
-/// One line, at its receiver.
-struct Line {
-    /// Letters after `read`.
-    held: BTreeMap<u64, Letter>,
-    /// Every letter up to this one has arrived.
-    arrived: u64,
-    /// The numbers of the first and last letters that the sender says it has.
-    offered: (u64, u64),
-    /// Messages up to here were turned into events,
-    read: Cursor,
-    /// up to here the owner has dealt with them,
-    handled: Cursor,
-    /// and up to here that is on disk.
-    saved: Cursor,
-    /// What its goodbye gave as the reason.
-    refusal: Option<Refusal>,
+/// Letters that the mailbox has on one shelf, and that have not arrived.
+struct Shortfall {
+    /// The last slot that is in use there.
+    end: u64,
+    /// Where to fetch from.
+    from: u64,
 }
 
-impl Line {
-    fn new(at: Cursor) -> Self {
-        Self {
-            held: BTreeMap::new(),
-            arrived: at.number,
-            offered: (0, 0),
-            read: at,
-            handled: at,
-            saved: at,
-            refusal: None,
-        }
-    }
-
-    /// Takes the next whole message, or the goodbye, out of `held`.
-    fn read(&mut self) -> Option<Event> {
-        while self.held.contains_key(&(self.arrived + 1)) {
-            self.arrived += 1;
-        }
-        let last =
-            self.held.range(..=self.arrived).map(|(_, it)| it).find(|it| it.role != Role::Continues)?;
-        self.read = self.read.after(last);
-        let mut body = Vec::new();
-        while let Some(letter) = self.held.first_entry().filter(|entry| *entry.key() <= self.read.number) {
-            body.append(&mut letter.remove().text);
-        }
-        if self.read.closed {
-            self.refusal = wire::decode(&body).ok();
-            return Some(Event::PeerHungUp);
-        }
-        Some(Event::Control { seq: self.read.seq, body })
-    }
-}
-
-/// All of the other party's lines. There is more than one only if it restarted without its state.
 pub struct Incoming {
     lines: Vec<Line>,
     /// The line of its latest note.
     present: Option<LineId>,
+    /// The highest slot that it is known to have filled.
+    highest: u64,
+    /// What is missing up to this slot can't be had, so later lines no longer wait for it.
+    forsaken: u64,
+    /// A line has appeared, and the mailbox has yet to say whether an earlier one left letters there.
+    pub unsure: bool,
     /// The cursors after the events that a durable owner has yet to deal with.
     unhandled: Option<VecDeque<Cursor>>,
 }
 
 impl Incoming {
-    pub fn new(saved: &[Cursor], durable: bool) -> Self {
-        let lines = saved.iter().copied().map(Line::new).collect();
-        Self { lines, present: None, unhandled: durable.then(VecDeque::new) }
+    pub fn new(saved: &[Cursor], bases: &[Base], durable: bool) -> Self {
+        // An earlier version saved no bases, and had no other than this.
+        let bases = bases.iter().copied().chain(std::iter::repeat(Base::Seen(0)));
+        let lines = saved.iter().zip(bases).map(|(&at, base)| Line::new(at, base)).collect();
+        Self {
+            lines,
+            present: None,
+            highest: 0,
+            forsaken: 0,
+            unsure: false,
+            unhandled: durable.then(VecDeque::new),
+        }
     }
 
-    pub fn snapshot(&self) -> Vec<Cursor> {
-        self.lines.iter().map(|line| line.handled).collect()
+    pub fn snapshot(&self) -> (Vec<Cursor>, Vec<Base>) {
+        self.lines.iter().map(|line| (line.handled, line.base)).unzip()
     }
 
-    fn line(&mut self, id: LineId) -> &mut Line {
-        let at = self.lines.iter().position(|line| line.read.line == id).unwrap_or_else(|| {
+    pub fn knows(&self, id: LineId) -> bool {
+        self.lines.iter().any(|line| line.read.line == id)
+    }
+
+    /// The line `id`, which is started if it is new and there is room.
+    fn line(&mut self, id: LineId) -> Option<&mut Line> {
+        if !self.knows(id) && self.lines.len() < MOST_LINES {
             self.lines.reserve_exact(1);
-            self.lines.push(Line::new(Cursor::start(id)));
-            self.lines.len() - 1
-        });
-        &mut self.lines[at]
-    }
-
-    fn has_room_for(&self, id: LineId) -> bool {
-        self.lines.len() < MOST_LINES || self.lines.iter().any(|line| line.read.line == id)
+            self.lines.push(Line::new(Cursor::start(id), Base::Unknown));
+        }
+        self.lines.iter_mut().find(|line| line.read.line == id)
     }
 
     /// Takes in what a note says of its sender's line.
-    pub fn handle_offer(&mut self, delivered: Cursor, holds: (u64, u64), events: &mut Events) {
-        if !self.has_room_for(delivered.line) || delivered.number.max(delivered.seq) > LAST_NUMBER {
+    pub fn handle_offer(&mut self, &Note { delivered, holds, base, .. }: &Note, events: &mut Events) {
+        if delivered.number.max(delivered.seq).max(base.unwrap_or(0)) > slot::LAST {
             return;
         }
-        self.present = Some(delivered.line);
-        let line = self.line(delivered.line);
+        let Some(line) = self.line(delivered.line) else { return };
+        line.base.learn(base.map_or(Base::Unknown, Base::Told));
         line.offered = line.offered.max(holds);
         if delivered.number > line.read.number {
             // Only an earlier life of ours can have given that receipt.
-            *line = Line {
-                held: line.held.split_off(&(delivered.number + 1)),
-                offered: holds,
-                ..Line::new(delivered)
-            };
+            let later = line.held.split_off(&(delivered.number + 1));
+            *line = Line { offered: holds, ..Line::new(delivered, line.base) };
+            line.hold(later.into_values());
             events.push_back(Event::ControlFailed(ControlError::AlreadyDelivered { seq: delivered.seq }));
             events.extend(delivered.closed.then_some(Event::PeerHungUp));
-            self.deliver(delivered.line, events);
         }
+        self.present = Some(delivered.line);
     }
 
     /// Takes in a letter, from wherever it came, and says whether it was the next one.
-    pub fn handle_letter(&mut self, id: LineId, letter: Letter, events: &mut Events) -> bool {
+    pub fn handle_letter(&mut self, id: LineId, letter: Letter) -> bool {
         let held: usize = self.lines.iter().map(|line| line.held.len()).sum();
-        if !self.has_room_for(id) || held >= MOST_HELD || letter.seq > LAST_NUMBER {
+        if held >= MOST_HELD || letter.seq > slot::LAST {
             return false;
         }
-        let line = self.line(id);
+        let Some(line) = self.line(id) else { return false };
         let next = letter.number == line.arrived + 1;
         if !(line.arrived + 1..=line.saved.number + HELD_LETTERS).contains(&letter.number) {
             return false;
         }
-        line.held.insert(letter.number, letter);
-        self.deliver(id, events);
+        line.hold([letter]);
         next
     }
 
-    fn deliver(&mut self, id: LineId, events: &mut Events) {
-        while let Some(event) = self.line(id).read() {
-            events.push_back(event);
-            let cursor = self.line(id).read;
-            match &mut self.unhandled {
-                Some(unhandled) => unhandled.push_back(cursor),
-                None => (self.line(id).handled, self.line(id).saved) = (cursor, cursor),
+    /// Takes in a letter that was stored in the slot `at`, and says whether that was news.
+    pub fn handle_stored(&mut self, at: u64, id: LineId, letter: Letter) -> bool {
+        let Some(base) = at.checked_sub(letter.number).filter(|_| at <= slot::LAST) else { return false };
+        self.line(id).is_some_and(|line| line.base.learn(Base::Seen(base))) | self.handle_letter(id, letter)
+    }
+
+    /// Takes in the mailbox's highest slot, and says whether it was news of letters to fetch.
+    pub fn handle_highest(&mut self, highest: u64) -> bool {
+        let before = self.highest;
+        self.highest = before.max(highest);
+        highest > before && self.lacks_stored().is_some()
+    }
+
+    /// The letter in the slot `at` has expired, so it can't show whose it was. It is put down to the last line that fits.
+    pub fn handle_expiry(&mut self, at: u64) {
+        let on_shelf = self.lines.iter_mut().filter(|line| line.shelf() == slot::shelf(at));
+        if let Some(line) = on_shelf.max_by_key(|line| line.is_in_mailbox()) {
+            line.base = Base::Seen(line.slot(0));
+        }
+    }
+
+    /// Turns into events the messages that are whole, and that nothing must come before.
+    pub fn deliver(&mut self, events: &mut Events) {
+        let awaited = self.shortfalls().into_iter().map(|it| it.end).find(|&end| end > self.forsaken);
+        let must_wait = |line: &Line| {
+            awaited.is_some_and(|end| line.age() >= end) || self.unsure && line.base == Base::Unknown
+        };
+        self.lines.sort_by_key(Line::age);
+        for line in self.lines.iter_mut().take_while(|line| !must_wait(line)) {
+            while let Some(event) = line.read() {
+                events.push_back(event);
+                match &mut self.unhandled {
+                    Some(unhandled) => unhandled.push_back(line.read),
+                    None => (line.handled, line.saved) = (line.read, line.read),
+                }
             }
         }
     }
 
     /// The owner has dealt with the oldest message that it had not dealt with.
     pub fn handled(&mut self) {
-        if let Some(cursor) = self.unhandled.as_mut().and_then(VecDeque::pop_front) {
-            advance(&mut self.line(cursor.line).handled, cursor);
+        if let Some(cursor) = self.unhandled.as_mut().and_then(VecDeque::pop_front)
+            && let Some(line) = self.line(cursor.line)
+        {
+            advance(&mut line.handled, cursor);
         }
     }
 
     /// These cursors are on disk. Says whether that is news.
     pub fn saved(&mut self, cursors: &[Cursor]) -> bool {
-        cursors.iter().filter(|&&cursor| advance(&mut self.line(cursor.line).saved, cursor)).count() > 0
+        let is_news =
+            |&&cursor: &&Cursor| self.line(cursor.line).is_some_and(|line| advance(&mut line.saved, cursor));
+        cursors.iter().filter(is_news).count() > 0
     }
 
     pub fn receipt(&self) -> Option<Receipt> {
@@ -168,9 +169,9 @@ impl Incoming {
         Some(Receipt { cursor: line.saved, arrived: line.arrived })
     }
 
-    /// The number of the next letter of each line.
+    /// The slot of the next letter of each line.
     pub fn wanted(&self) -> impl ExactSizeIterator<Item = u64> {
-        self.lines.iter().map(|line| line.arrived + 1)
+        self.lines.iter().map(Line::wanted)
     }
 
     /// Whether a letter that the sender has offered is missing.
@@ -178,28 +179,55 @@ impl Incoming {
         self.lines.iter().any(|line| Some(line.read.line) == self.present && line.offered.1 > line.arrived)
     }
 
-    /// Whether a letter is missing, given that the mailbox's highest is `highest`.
-    pub fn lacks_stored(&self, highest: u64) -> bool {
-        let has_gap = |line: &Line| line.held.last_key_value().is_some_and(|(&last, _)| last > line.arrived);
-        highest > 0
-            && (self.lines.iter().all(|line| line.arrived < highest) || self.lines.iter().any(has_gap))
+    /// What the mailbox is known to have and we have not, from the oldest shelf.
+    fn shortfalls(&self) -> Vec<Shortfall> {
+        let ends = self.lines.iter().map(|line| slot::end_before(line.slot(0))).chain([self.highest]);
+        let ends: BTreeSet<_> = ends.filter(|&end| end > 0).collect();
+        let mut shelves = BTreeMap::<_, Vec<_>>::new();
+        for line in self.lines.iter().filter(|line| line.is_in_mailbox()) {
+            shelves.entry(line.shelf()).or_default().push(line);
+        }
+        let shortfall = |end| {
+            // Its last letter will show whose shelf it is. Lines share one only if an office told them no base.
+            let Some(lines) = shelves.get(&slot::shelf(end)) else {
+                return Some(Shortfall { end, from: end });
+            };
+            let reaches_end = lines.iter().any(|line| line.wanted() > end);
+            let short = lines.iter().filter(|line| line.wanted() <= end && (!reaches_end || line.has_gap()));
+            Some(Shortfall { end, from: short.map(|line| line.wanted()).min()? })
+        };
+        ends.into_iter().filter_map(shortfall).collect()
     }
 
-    /// The message whose letter `number` is awaited, unless the sender is `present` and can send it again.
-    pub fn awaiting(&self, number: u64, present: bool) -> Option<u64> {
-        match self.lines.iter().find(|line| line.arrived + 1 == number) {
-            Some(line) if present && (line.offered.0..=line.offered.1).contains(&number) => None,
+    /// The slot to fetch from, if letters are known to be missing. The latest shelf may still fill, so it is never passed over.
+    pub fn lacks_stored(&self) -> Option<u64> {
+        self.shortfalls().iter().find(|it| it.end > self.forsaken || it.end == self.highest).map(|it| it.from)
+    }
+
+    /// Stops waiting for the oldest shelf that falls short. Says whether there is another to turn to.
+    pub fn forsake(&mut self) -> bool {
+        let ends: Vec<_> =
+            self.shortfalls().iter().map(|it| it.end).filter(|&end| end > self.forsaken).collect();
+        self.forsaken = ends.first().copied().unwrap_or(self.forsaken);
+        ends.len() > 1
+    }
+
+    /// The message whose letter in the slot `at` is awaited, unless the sender is `present` and can send it again.
+    pub fn awaiting(&self, at: u64, present: bool) -> Option<u64> {
+        let is_offered = |line: &Line| (line.offered.0..=line.offered.1).contains(&(line.arrived + 1));
+        match self.lines.iter().find(|line| line.wanted() == at) {
+            Some(line) if present && Some(line.read.line) == self.present && is_offered(line) => None,
             Some(line) => Some(line.read.seq + 1),
-            None => (self.lines.is_empty() && number == 1).then_some(1),
+            None => self.lines.iter().all(|line| line.shelf() != slot::shelf(at)).then_some(1),
         }
     }
 
-    /// Whether the mailbox is known to hold no goodbye, given that its highest letter is `highest`.
+    /// Whether the mailbox is known to hold no goodbye, given that its highest slot is `highest`.
     pub fn is_open(&self, highest: u64) -> bool {
-        let seen = |line: &Line| line.arrived >= highest || line.held.contains_key(&highest);
         let parting =
             |line: &Line| line.held.last_key_value().is_some_and(|(_, it)| it.role == Role::Goodbye);
-        (highest == 0 || self.lines.iter().any(seen)) && !self.is_closed() && !self.lines.iter().any(parting)
+        let is_seen = highest == 0 || self.lines.iter().any(|line| line.has(highest));
+        is_seen && !self.is_closed() && !self.lines.iter().any(parting)
     }
 
     /// Whether the goodbye was read.
@@ -237,12 +265,12 @@ mod tests {
     #[test]
     fn a_hostile_party_can_not_start_lines_or_leave_letters_without_end() {
         for (lines, letters) in [(2_000, 1), (20, 2_000)] {
-            let mut incoming = Incoming::new(&[], false);
+            let mut incoming = Incoming::new(&[], &[], false);
             for (line, number) in
                 (0..lines).flat_map(|line| (2..letters + 2).map(move |number| (line, number)))
             {
                 let letter = Letter { number, seq: 1, mark: 0, role: Role::Continues, text: Vec::new() };
-                incoming.handle_letter(line, letter, &mut Events::new());
+                incoming.handle_letter(line, letter);
             }
             let held: usize = incoming.lines.iter().map(|line| line.held.len()).sum();
             assert!(incoming.lines.len() <= MOST_LINES && held <= MOST_HELD);

@@ -4,6 +4,8 @@ use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use wire::{Party, Secret, mail};
 
+use super::slot;
+
 /// The largest control message. An SDP offer fits.
 pub const MAX_MESSAGE: usize = 16 * 1_024;
 
@@ -79,6 +81,9 @@ pub struct Note {
     pub holds: (u64, u64),
     pub receipt: Option<Receipt>,
     pub letters: Vec<Letter>,
+    /// The base of the sender's line, once it knows it.
+    #[serde(deserialize_with = "slot::base_or_zero")]
+    pub base: Option<u64>,
 }
 
 /// How far a receiver has come.
@@ -92,20 +97,19 @@ pub struct Receipt {
 
 /// Seals letters for the mailbox.
 ///
-/// The nonce is the letter's number, so a sender that restarts writes the same bytes and the store sees no
-/// conflict. GCM-SIV makes it safe that a sender which lost its state uses the number for other text.
+/// The nonce is the letter's slot, so a sender that restarts writes the same bytes and the store sees no
+/// conflict. GCM-SIV makes it safe that a sender with old state uses the slot for other text.
 pub struct Envelopes {
     pub root: Secret,
     pub party: Party,
 }
 
 impl Envelopes {
-    pub fn seal(&self, line: LineId, letter: &Letter) -> mail::Letter {
-        let mut body = wire::encode(&(line, letter));
-        let sealed =
-            self.key(self.party).seal_in_place_append_tag(nonce(letter.number), Aad::empty(), &mut body);
+    pub fn seal(&self, line: LineId, base: u64, letter: &Letter) -> mail::Letter {
+        let (number, mut body) = (base + letter.number, wire::encode(&(line, letter)));
+        let sealed = self.key(self.party).seal_in_place_append_tag(nonce(number), Aad::empty(), &mut body);
         sealed.expect("a letter is far below the cipher's limit");
-        mail::Letter { number: letter.number, body }
+        mail::Letter { number, body }
     }
 
     pub fn open(&self, mut letter: mail::Letter) -> Option<(LineId, Letter)> {
@@ -141,7 +145,7 @@ mod tests {
     #[test]
     fn the_largest_letter_fits_an_envelope_and_a_note() {
         let envelopes = Envelopes { root: Secret([1; 32]), party: Party::A };
-        assert!(envelopes.seal(LineId::MAX, &largest()).body.len() <= mail::MAX_LETTER);
+        assert!(envelopes.seal(LineId::MAX, 0, &largest()).body.len() <= mail::MAX_LETTER);
         assert!(wire::encode(&largest()).len() <= largest().size());
 
         let cursor = Cursor::start(LineId::MAX).after(&largest());
@@ -152,6 +156,7 @@ mod tests {
             holds: (FAR, FAR),
             receipt: Some(Receipt { cursor, arrived: FAR }),
             letters: vec![largest()],
+            base: Some(slot::LAST),
         };
         assert!(wire::encode(&note).len() <= MAX_PLAIN);
     }
@@ -159,8 +164,8 @@ mod tests {
     #[test]
     fn an_envelope_opens_only_for_the_other_party_and_under_its_own_number() {
         let [a, b] = [Party::A, Party::B].map(|party| Envelopes { root: Secret([1; 32]), party });
-        let sealed = a.seal(5, &largest());
-        assert_eq!(sealed, a.seal(5, &largest()));
+        let sealed = a.seal(5, 0, &largest());
+        assert_eq!(sealed, a.seal(5, 0, &largest()));
         assert_eq!(a.open(sealed.clone()), None);
         assert_eq!(b.open(mail::Letter { number: 1, ..sealed.clone() }), None);
         assert_eq!(b.open(sealed), Some((5, largest())));

@@ -1,19 +1,21 @@
 //! Call control: each party's messages reach the other exactly once and in order.
 //!
 //! A message is cut into `letter`s. They wait in `outgoing`, and leave by `direct` or else by `storing`.
-//! At the far end `incoming` puts them in order, whether they came in a note or through `collecting`.
+//! At the far end `incoming` puts them in their `line`, whether they came in a note or through `collecting`.
 
 mod checkpoint;
 mod collecting;
 mod direct;
 mod incoming;
 mod letter;
+mod line;
 mod outgoing;
 mod post;
+mod slot;
 mod storing;
 
 use wire::access::{Refusal, Ticket};
-use wire::mail::Reply;
+use wire::mail::{self, Reply};
 use wire::prefetch::Pass;
 use wire::{Instant, Span};
 
@@ -46,6 +48,10 @@ const AWAY: Span = Span::from_millis(2_500);
 /// A party that was cut off waits this long to hear the other before it turns to the mailbox.
 const BENEFIT_OF_DOUBT: Span = Span::from_millis(400);
 
+/// The longest that a new line waits to hear of earlier ones: a lost fetch and its retry. After that the mailbox is
+/// taken to be down, and the call goes on without it.
+const WAIT_FOR_MAILBOX: Span = Span::from_secs(2);
+
 /// Whether, and when, letters go to the mailbox.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mailbox {
@@ -66,6 +72,8 @@ pub struct Control {
     collecting: Collecting,
     /// The other party is taken to be there until then.
     present_until: Instant,
+    /// When a new line stops waiting for the mailbox.
+    unsure_until: Instant,
     /// When anything last went to it.
     spoke: Instant,
     greeting: Backoff,
@@ -76,16 +84,18 @@ pub struct Control {
 impl Control {
     /// Carries on from `checkpoint`, in the life named by `mark`.
     pub fn new(checkpoint: Checkpoint, mark: u32, mailbox: Mailbox, durable: bool) -> Self {
-        let incoming = Incoming::new(&checkpoint.received, durable);
+        let incoming = Incoming::new(&checkpoint.received, &checkpoint.bases, durable);
+        let base = checkpoint.base.or((mailbox == Mailbox::Absent).then_some(0));
         Self {
             mailbox,
             durable,
-            outgoing: Outgoing::new(mark, checkpoint.sent),
+            outgoing: Outgoing::new(mark, base, checkpoint.sent),
             direct: Direct::new(),
             fence: Fence::default(),
             collecting: Collecting::new(&incoming),
             incoming,
             present_until: Instant::default(),
+            unsure_until: Instant::default(),
             spoke: Instant::default(),
             greeting: Backoff::default(),
             owes_note: false,
@@ -110,6 +120,7 @@ impl Control {
             events.push_back(Event::Save);
         } else {
             (self.outgoing.saved, self.due) = (self.outgoing.written.number, now);
+            self.outgoing.saved_base = self.outgoing.base;
         }
     }
 
@@ -131,12 +142,15 @@ impl Control {
     }
 
     pub fn checkpoint(&self, leg: wire::Leg, ticket: Option<Ticket>, refusal: Option<Refusal>) -> Checkpoint {
+        let (received, bases) = self.incoming.snapshot();
         Checkpoint {
             leg,
             ticket,
             sent: self.outgoing.snapshot(),
-            received: self.incoming.snapshot(),
+            received,
             refusal,
+            base: self.outgoing.base,
+            bases,
         }
     }
 
@@ -146,6 +160,7 @@ impl Control {
 
     pub fn saved(&mut self, now: Instant, checkpoint: &Checkpoint) {
         self.outgoing.saved = self.outgoing.saved.max(checkpoint.sent.written.number);
+        self.outgoing.saved_base = self.outgoing.saved_base.or(checkpoint.base);
         self.owes_note |= self.incoming.saved(&checkpoint.received);
         self.due = now;
     }
@@ -188,17 +203,16 @@ impl Control {
         self.owes_note |= note.wants_echo || !note.letters.is_empty();
         self.due = now;
 
-        let (lines, last_wanted) = (self.incoming.wanted().len(), self.incoming.wanted().last());
-        self.incoming.handle_offer(note.delivered, note.holds, events);
-        if let Some(number) = last_wanted.filter(|_| self.incoming.wanted().len() > lines) {
-            // The sender has forgotten its last line, the end of which may be in the mailbox.
-            self.collecting.owe(number);
+        if !self.incoming.knows(note.delivered.line) {
+            self.meet_line(now);
         }
+        self.incoming.handle_offer(&note, events);
         for letter in note.letters {
-            if self.incoming.handle_letter(note.delivered.line, letter, events) {
+            if self.incoming.handle_letter(note.delivered.line, letter) {
                 self.collecting.reset();
             }
         }
+        self.deliver(now, events);
         if let Some(receipt) = note.receipt.filter(|it| it.cursor.line == self.outgoing.written.line) {
             let before = self.outgoing.delivered;
             self.outgoing.handle_receipt(receipt.cursor, events);
@@ -211,37 +225,74 @@ impl Control {
         }
     }
 
+    /// A note has come from a line that is new to us. The end of the one before may be in the mailbox.
+    fn meet_line(&mut self, now: Instant) {
+        if let Some(from) = self.incoming.wanted().last() {
+            self.collecting.owe(from);
+        }
+        if self.uses_mailbox() {
+            self.unsure_until = now + WAIT_FOR_MAILBOX;
+        }
+    }
+
+    fn deliver(&mut self, now: Instant, events: &mut Events) {
+        self.incoming.unsure = self.collecting.is_owing() && now < self.unsure_until;
+        let before = events.len();
+        self.incoming.deliver(events);
+        self.owes_note |= events.len() > before;
+    }
+
     pub fn handle_mail(&mut self, now: Instant, reply: Reply, envelopes: &Envelopes, events: &mut Events) {
         self.due = now;
         match reply {
-            Reply::Stored(number) => {
-                self.outgoing.get_mut(number).into_iter().for_each(|it| it.stored = true)
-            }
-            Reply::Rejected(number, why) => {
-                storing::handle_rejection(now, &mut self.outgoing, number, why, events)
-            }
-            Reply::Letter(envelope) => {
-                let Some((line, letter)) = envelopes.open(envelope) else { return };
-                if self.incoming.handle_letter(line, letter, events) {
+            Reply::Stored(at) => self.outgoing.in_slot(at).into_iter().for_each(|it| it.stored = true),
+            Reply::Rejected(at, why) => storing::handle_rejection(now, &mut self.outgoing, at, why, events),
+            Reply::Letter(envelope) => self.handle_envelope(now, envelope, envelopes, events),
+            Reply::Fetched { from, highest, expired, own_highest, found } => {
+                if self.outgoing.base.is_none() {
+                    self.outgoing.base = Some(slot::base_after(own_highest));
+                    self.wrote(now, events);
+                }
+                if self.incoming.handle_highest(highest) {
                     self.collecting.handle_news(now);
-                    self.owes_note = true;
                 }
-            }
-            Reply::Fetched { from, highest, expired } => {
-                self.collecting.handle_highest(now, highest, &self.incoming);
-                let was_fenced = self.is_fenced_to_the_end();
-                if !self.fence.handle_fetched(&self.outgoing, from, highest) {
-                    self.collecting.handle_fetched(from);
-                } else if self.is_fenced_to_the_end() && !was_fenced && highest > 0 {
-                    // A line that we never heard of, from a life without its state, would start at 1.
-                    self.collecting.owe(1);
+                if expired {
+                    self.collecting.handle_expiry(from, now < self.present_until, &mut self.incoming, events);
                 }
-                if let Some(seq) = self.incoming.awaiting(from, now < self.present_until).filter(|_| expired)
-                {
-                    self.collecting.handle_expiry(seq, events);
+                if !self.handle_fence(from, highest) {
+                    self.collecting.handle_fetched(now, from, found, &mut self.incoming);
                 }
             }
         }
+        self.deliver(now, events);
+    }
+
+    fn handle_envelope(
+        &mut self,
+        now: Instant,
+        envelope: mail::Letter,
+        envelopes: &Envelopes,
+        events: &mut Events,
+    ) {
+        let at = envelope.number;
+        let Some((line, letter)) = envelopes.open(envelope) else {
+            return self.collecting.handle_damage(at, &self.incoming, events);
+        };
+        if self.incoming.handle_stored(at, line, letter) {
+            self.collecting.handle_news(now);
+            self.owes_note = true;
+        }
+    }
+
+    /// Takes in the end of a fetch, and says whether it was a fence.
+    fn handle_fence(&mut self, from: u64, highest: u64) -> bool {
+        let was_fenced = self.is_fenced_to_the_end();
+        let is_fence = self.fence.handle_fetched(&self.outgoing, from, highest);
+        if self.is_fenced_to_the_end() && !was_fenced {
+            // A hole that was given up on may have been filled since, and this is the last chance to look.
+            self.collecting.reset();
+        }
+        is_fence
     }
 
     pub fn deadline(&self) -> Instant {
@@ -255,9 +306,15 @@ impl Control {
     /// Sends whatever is due. It is called only while there is an edge to send through.
     pub fn advance(&mut self, now: Instant, post: &mut Post, events: &mut Events) {
         let present = now < self.present_until;
+        if self.incoming.unsure {
+            self.deliver(now, events);
+        }
         self.direct.advance(now, &self.outgoing);
         let notes_due = self.send_notes(now, present, post);
         self.due = notes_due.min(self.use_mailbox(now, present, post, events));
+        if self.incoming.unsure {
+            self.due = self.due.min(self.unsure_until);
+        }
         if present {
             self.due = self.due.min(self.present_until).min(self.direct.deadline());
         }
@@ -319,6 +376,7 @@ impl Control {
             holds: (self.outgoing.first(), self.outgoing.saved),
             receipt: self.incoming.receipt(),
             letters,
+            base: self.outgoing.base,
         };
         post.note(now, &note);
         if note.wants_echo {
@@ -329,6 +387,11 @@ impl Control {
 
     fn is_fenced_to_the_end(&self) -> bool {
         self.has_hung_up() && self.fence.latest.ours == self.outgoing.written.number
+    }
+
+    /// Whether a message that may have been acknowledged is known to be lost.
+    pub fn has_missed(&self) -> bool {
+        self.collecting.has_missed(&self.incoming)
     }
 
     /// Whether a party that has hung up may leave: it has every message that will ever be acknowledged,

@@ -29,6 +29,10 @@ pub struct Outgoing {
     pending: VecDeque<Pending>,
     bytes: usize,
     mark: u32,
+    /// Where its letters go in the mailbox. The first answer from there tells it.
+    pub base: Option<u64>,
+    /// None is stored before the base is saved, or a restart would choose another.
+    pub saved_base: Option<u64>,
     pub written: Cursor,
     /// A letter may leave only once it is saved, or a restart could give its number to another.
     pub saved: u64,
@@ -40,11 +44,21 @@ pub struct Outgoing {
 
 impl Outgoing {
     /// Takes up a line where `saved` left it.
-    pub fn new(mark: u32, saved: super::Sent) -> Self {
+    pub fn new(mark: u32, base: Option<u64>, saved: super::Sent) -> Self {
         let super::Sent { written, acked, delivered, letters } = saved;
         let pending = VecDeque::new();
-        let mut line =
-            Self { pending, bytes: 0, mark, written, saved: written.number, acked, delivered, stale: false };
+        let mut line = Self {
+            pending,
+            bytes: 0,
+            mark,
+            base,
+            saved_base: base,
+            written,
+            saved: written.number,
+            acked,
+            delivered,
+            stale: false,
+        };
         letters.into_iter().for_each(|letter| line.keep(letter));
         line
     }
@@ -114,8 +128,13 @@ impl Outgoing {
         self.pending.range_mut(self.index_after(self.acked.number)..)
     }
 
-    pub fn get_mut(&mut self, number: u64) -> Option<&mut Pending> {
+    fn get_mut(&mut self, number: u64) -> Option<&mut Pending> {
         self.pending.get_mut(number.checked_sub(self.first())? as usize)
+    }
+
+    /// The letter that goes in the slot `at`.
+    pub fn in_slot(&mut self, at: u64) -> Option<&mut Pending> {
+        self.get_mut(at.checked_sub(self.saved_base?)?)
     }
 
     /// The number up to which every letter is acknowledged or stored.

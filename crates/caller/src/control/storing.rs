@@ -51,7 +51,7 @@ impl Fence {
             return Instant::NEVER;
         }
         if self.asking.is_due(now) {
-            post.mail(now, Request::Fetch { from: fence_base(line) + safe }, self.asking.was_tried());
+            post.mail(now, Request::fetch(fence_base(line) + safe), self.asking.was_tried());
             self.asking.tried(now, MAIL_RETRY);
         }
         self.asking.at
@@ -75,6 +75,7 @@ impl Fence {
 
 /// Puts the letters that are due, and returns when more will be.
 pub fn put(now: Instant, line: &mut Outgoing, post: &mut Post) -> Instant {
+    let Some(base) = line.saved_base else { return Instant::NEVER };
     let (id, saved, mut next) = (line.written.line, line.saved, Instant::NEVER);
     let ready = line.unacked_mut().take_while(|pending| pending.letter.number <= saved);
     for pending in ready.filter(|pending| !pending.stored).take(PUTS_IN_FLIGHT) {
@@ -82,7 +83,7 @@ pub fn put(now: Instant, line: &mut Outgoing, post: &mut Post) -> Instant {
             if post.opens_at(now) > now {
                 return post.opens_at(now);
             }
-            let envelope = post.envelopes.seal(id, &pending.letter);
+            let envelope = post.envelopes.seal(id, base, &pending.letter);
             post.mail(now, Request::Put(envelope), pending.put.was_tried() && !pending.rejected);
             pending.put.tried(now, MAIL_RETRY);
         }
@@ -92,8 +93,8 @@ pub fn put(now: Instant, line: &mut Outgoing, post: &mut Post) -> Instant {
 }
 
 /// Tells the sender of a rejection, once for each message.
-pub fn handle_rejection(now: Instant, line: &mut Outgoing, number: u64, why: Rejection, events: &mut Events) {
-    let Some(pending) = line.get_mut(number) else { return };
+pub fn handle_rejection(now: Instant, line: &mut Outgoing, slot: u64, why: Rejection, events: &mut Events) {
+    let Some(pending) = line.in_slot(slot) else { return };
     pending.put.at = now + AFTER_REJECTION;
     let (seq, known) = (pending.letter.seq, pending.rejected);
     line.unacked_mut().filter(|it| it.letter.seq == seq).for_each(|it| it.rejected = true);

@@ -99,6 +99,56 @@ fn a_receiver_that_comes_after_retention_is_told_and_given_no_hole() {
     world.run(ms(3_000));
     assert_eq!(world.apps[B].messages(), [b"1"]);
     assert!(world.apps[B].saw(&failed(ControlError::Expired { seq: 2 })));
+    world.hang_up(B);
+    world.run(ms(3_000));
+    assert!(world.apps[B].ended().is_some_and(|summary| !summary.settled));
+}
+
+/// A has left three messages, and gone.
+fn left_in_mailbox() -> World {
+    let mut world = World::new(2, true, 1);
+    world.join(A);
+    [b"1", b"2", b"3"].iter().for_each(|body| world.send(A, *body));
+    world.run(ms(1_000));
+    assert_eq!(world.apps[A].acked(), 3);
+    world.apps[A].caller = None;
+    world
+}
+
+#[test]
+fn a_letter_that_is_damaged_in_one_copy_is_read_from_another() {
+    let mut world = left_in_mailbox();
+    world.store.damaged = vec![(0, 2), (1, 3)];
+    world.join(B);
+    world.run(ms(3_000));
+    assert_eq!(world.apps[B].messages(), [b"1", b"2", b"3"]);
+    assert!(!world.apps[B].saw(&failed(ControlError::Damaged { seq: 2 })));
+}
+
+#[test]
+fn a_letter_that_is_damaged_in_every_copy_is_reported_and_leaves_the_call_unsettled() {
+    let mut world = left_in_mailbox();
+    world.store.damaged = vec![(0, 2), (1, 2), (2, 2)];
+    world.join(B);
+    world.run(ms(5_000));
+    assert!(world.apps[B].saw(&failed(ControlError::Damaged { seq: 2 })));
+    world.hang_up(B);
+    world.run(ms(70_000));
+    assert_eq!(world.apps[B].messages(), [b"1"]);
+    assert!(world.apps[B].ended().is_some_and(|summary| !summary.settled));
+}
+
+#[test]
+fn a_letter_that_keeps_being_lost_on_the_way_is_not_taken_for_a_hole() {
+    let mut world = left_in_mailbox();
+    world.store.drops_letters = true;
+    world.join(B);
+    world.hang_up(B);
+    world.run(ms(20_000));
+    world.store.drops_letters = false;
+    world.run(ms(4_000));
+    assert_eq!(world.apps[B].messages(), [b"1", b"2", b"3"]);
+    assert!(world.apps[B].ended().is_some_and(|summary| summary.settled));
 }
 
 #[test]

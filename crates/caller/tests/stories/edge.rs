@@ -35,6 +35,10 @@ pub struct Fleet {
 #[derive(Default)]
 pub struct Store {
     pub letters: [BTreeMap<u64, Vec<u8>>; 2],
+    /// Letters that have a bit flipped, each in one of the three copies.
+    pub damaged: Vec<(u8, u64)>,
+    /// Only the ends of its answers get through.
+    pub drops_letters: bool,
     pub down: bool,
     pub rejects: Option<Rejection>,
     pub requests: usize,
@@ -52,14 +56,20 @@ impl Store {
                 }
                 None => Reply::Rejected(number, Rejection::Conflict),
             }],
-            Request::Fetch { from } => {
+            Request::Fetch { from, copy } => {
                 let letters = &self.letters[party.other() as usize];
-                let highest = letters.keys().last().copied().unwrap_or(0);
-                let end =
-                    Reply::Fetched { from, highest, expired: letters.get(&from).is_some_and(Vec::is_empty) };
-                let found = letters.range(from..).filter(|(_, body)| !body.is_empty()).take(8);
-                let letter =
-                    |(&number, body): (_, &Vec<u8>)| Reply::Letter(Letter { number, body: body.clone() });
+                let [highest, own_highest] = [party.other(), party]
+                    .map(|it| self.letters[it as usize].keys().last().copied().unwrap_or(0));
+                let expired = letters.get(&from).is_some_and(Vec::is_empty);
+                let found = letters.contains_key(&from) && !expired;
+                let end = Reply::Fetched { from, highest, expired, own_highest, found };
+                let found =
+                    letters.range(from..).filter(|(_, body)| !body.is_empty() && !self.drops_letters).take(8);
+                let letter = |(&number, body): (_, &Vec<u8>)| {
+                    let mut body = body.clone();
+                    body[0] ^= u8::from(self.damaged.contains(&(copy % 3, number)));
+                    Reply::Letter(Letter { number, body })
+                };
                 found.map(letter).chain([end]).collect()
             }
         }

@@ -6,5 +6,6 @@ mod edge;
 mod ending;
 mod failover;
 mod joining;
+mod lives;
 mod media;
 mod world;

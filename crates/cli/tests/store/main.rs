@@ -139,7 +139,7 @@ fn put(office: &Mailbox, letters: &Letters) -> Letters {
 /// Fetches each of `letters`, and gives those that were found intact and those that were denied.
 /// The rest got no answer.
 fn fetch(office: &Mailbox, letters: &Letters) -> (Letters, Letters) {
-    let fetches = letters.iter().map(|&(call, from)| (sender(call).other(), Request::Fetch { from }));
+    let fetches = letters.iter().map(|&(call, from)| (sender(call).other(), Request::fetch(from)));
     let (mut found, mut denied) = (Letters::new(), Letters::new());
     for (&(call, number), replies) in letters.iter().zip(ask_all(office, fetches)) {
         if let Some(first) = replies.first() {

@@ -41,9 +41,14 @@ impl Contact {
         Self { clients, terms }
     }
 
-    /// Runs `work` on the best node once there is one. It is dropped if the choice changes meanwhile.
-    pub async fn with_best<F: Future>(&self, work: impl FnOnce(Client) -> F) -> Option<F::Output> {
-        let mut terms = self.terms.clone();
+    /// Runs `work` on the node with this `rank`, from 0 for the best, once there is one. It is dropped if the
+    /// choice changes meanwhile.
+    pub async fn with_node<F: Future>(
+        &self,
+        rank: usize,
+        work: impl FnOnce(Client) -> F,
+    ) -> Option<F::Output> {
+        let (mut terms, choose) = (self.terms.clone(), |terms: &Terms| choose(terms, rank));
         let choice =
             terms.wait_for(|terms| choose(terms).is_some()).await.ok().and_then(|terms| choose(&terms))?;
         tokio::select! {
@@ -53,10 +58,10 @@ impl Contact {
     }
 }
 
-/// The nearest node among those in the latest term: one that is behind still trusts a deposed leader.
-fn choose(terms: &Terms) -> Option<Choice> {
+/// Counts round the nodes in the latest term, from the nearest: one that is behind still trusts a deposed leader.
+fn choose(terms: &Terms, rank: usize) -> Option<Choice> {
     let latest = *terms.iter().flatten().max()?;
-    Some((terms.iter().position(|&term| term == Some(latest))?, latest))
+    Some(((0..terms.len()).filter(|&node| terms[node] == Some(latest)).cycle().nth(rank)?, latest))
 }
 
 async fn poll(node: usize, client: Client, news: watch::Sender<Terms>) {

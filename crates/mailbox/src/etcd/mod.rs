@@ -3,6 +3,8 @@
 //! A batch of puts takes two requests. The first reads each sender's account from the nearest node.
 //! The second writes each sender's letters and ledger, if that ledger is still the one that was read.
 //! Every put rewrites the ledger, so this one test covers write-if-absent, the quota and stale reads.
+//!
+//! etcd does not notice when a bit of its database flips. So whatever looks wrong on one node is read from the next.
 
 mod client;
 mod contact;
@@ -16,12 +18,12 @@ use std::time::Duration;
 pub use client::{Client, endpoints, url};
 use contact::Contact;
 use leases::Leases;
-use proto::{Compare, Operation, Put, Range, Ranged, Txn};
+use proto::{Compare, KeyValue, Operation, Put, Range, Ranged, Txn};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::transport::Endpoint;
 use tonic::{Code, Status};
-use tracing::debug;
+use tracing::{debug, warn};
 use wire::Leg;
 use wire::mail::{Letter, Rejection, Request};
 
@@ -31,8 +33,10 @@ use crate::{Limits, keys};
 
 /// Batches in flight from one office. With 60 ms to commit, that is 8,000 letters a second.
 pub const CLERKS: usize = 8;
-/// Requests in a batch. Each takes two operations, and etcd allows 128 in a transaction.
+/// Requests in a batch. A put takes two operations, and etcd allows 128 in a transaction.
 const BATCH: usize = 60;
+/// A fetch takes three.
+const FETCHES_AT_ONCE: usize = 42;
 /// A clerk starts a batch that is not full at most this often: etcd's cost is mostly per request.
 const PACE: Duration = Duration::from_millis(20);
 /// An attempt gets this long even if its jobs fall due sooner. Behind a long queue they all do, and
@@ -74,8 +78,9 @@ impl Office {
         let mut batch = Vec::new();
         while queue.recv_many(&mut batch, BATCH).await > 0 {
             let next = Instant::now() + PACE;
-            let (puts, fetches) = batch.drain(..).partition(|job| job.put().is_some());
-            tokio::join!(self.persevere(puts), self.persevere(fetches));
+            let (puts, fetches): (_, Vec<_>) = batch.drain(..).partition(|job| job.put().is_some());
+            let (nearest, farther) = fetches.into_iter().partition(|job| job.copy() == 0);
+            tokio::join!(self.persevere(puts), self.persevere(nearest), self.persevere(farther));
             if queue.len() < BATCH {
                 sleep_until(next).await;
             }
@@ -84,20 +89,22 @@ impl Office {
 
     /// Tries `jobs`, all puts or all fetches, until each is answered or overdue. Repeating either is harmless.
     async fn persevere(&self, mut jobs: Vec<Job>) {
+        let mut doubts = 0;
         loop {
             jobs.retain(Job::is_open);
             let Some(due) = jobs.iter().map(|job| job.due).max() else { return };
             let due = due.max(Instant::now() + FAIR_CHANCE);
             let jobs = &mut jobs[..];
-            let attempt = self.contact.with_best(|client| async move {
+            let attempt = self.contact.with_node(jobs[0].copy() + doubts, |client| async move {
                 if jobs[0].put().is_some() {
                     self.store(&client, jobs).await
                 } else {
-                    fetch(&client, jobs).await
+                    fetch(&client, jobs, doubts > 0).await
                 }
             });
             if let Ok(Some(Err(status))) = timeout_at(due, attempt).await {
                 debug!(%status, "etcd refused a batch");
+                doubts += usize::from(status.code() == Code::DataLoss);
                 if status.code() == Code::NotFound {
                     self.letter_leases.forget().await;
                     self.ledger_leases.forget().await;
@@ -193,7 +200,7 @@ impl Draft {
 
     fn txn(&self, sender: Leg, letter_lease: i64, ledger_lease: i64) -> Txn {
         let ledger =
-            Put { key: keys::ledger(sender), value: wire::encode(&self.account.ledger), lease: ledger_lease };
+            Put { key: keys::ledger(sender), value: self.account.ledger.encode(), lease: ledger_lease };
         let letters = self.letters.iter().map(|(&number, body)| Put {
             key: keys::letter(sender, number),
             value: body.clone(),
@@ -204,36 +211,43 @@ impl Draft {
     }
 }
 
-/// One linearizable read serves all of `jobs`, so each ledger and its letters are of the same moment.
-async fn fetch(client: &Client, jobs: &mut [Job]) -> Result<(), Status> {
+/// One linearizable read serves many of `jobs`, so each ledger and its letters are of the same moment.
+///
+/// A letter whose key is damaged looks as if it had expired, so that is believed only as a `second_opinion`.
+async fn fetch(client: &Client, jobs: &mut [Job], second_opinion: bool) -> Result<(), Status> {
     let wanted = |job: &Job| match job.request {
-        Request::Fetch { from } => (job.asker.other(), from),
+        Request::Fetch { from, .. } => (job.asker.other(), from),
         Request::Put(_) => unreachable!("puts and fetches are batched apart"),
     };
-    let ranges = jobs.iter().map(wanted).map(|(sender, from)| {
+    let ranges = jobs.iter().take(FETCHES_AT_ONCE).map(wanted).map(|(sender, from)| {
         let (key, end, limit) = (keys::letter(sender, from), keys::end(sender), FETCH_LIMIT as i64);
-        [
-            Range { key: keys::ledger(sender), ..Range::default() },
-            Range { key, end, limit, serializable: false },
-        ]
+        let [account, own] =
+            [sender, sender.other()].map(|leg| Range { key: keys::ledger(leg), ..Range::default() });
+        [account, own, Range { key, end, limit, serializable: false }]
     });
     let found = read(client, ranges.collect()).await?;
-    for (job, [account, letters]) in jobs.iter_mut().zip(found) {
+    let answer = |job: &Job, [account, own, letters]: [Ranged; 3]| {
         let (sender, from) = wanted(job);
-        let letters = letters
-            .found
-            .into_iter()
-            .map(|entry| Letter { number: keys::number(&entry.key), body: entry.value });
-        job.finish(ledger(sender, &account)?.0.answer(from, letters.collect()));
+        let letter = |entry: KeyValue| Letter { number: keys::number(&entry.key), body: entry.value };
+        let letters: Vec<_> = letters.found.into_iter().map(letter).collect();
+        let (account, own) = (ledger(sender, &account)?.0, ledger(job.asker, &own)?.0);
+        if account.misses(from, &letters) && !second_opinion {
+            return Err(Status::data_loss("a letter is missing"));
+        }
+        Ok(account.answer(from, letters, &own))
+    };
+    let mut outcome = Ok(());
+    for (job, found) in jobs.iter_mut().zip(found) {
+        outcome = answer(job, found).map(|replies| job.finish(replies)).and(outcome);
     }
-    Ok(())
+    outcome
 }
 
-/// Reads a pair of ranges for each job, all at one revision.
-async fn read(client: &Client, ranges: Vec<[Range; 2]>) -> Result<Vec<[Ranged; 2]>, Status> {
+/// Reads a few ranges for each job, all at one revision.
+async fn read<const N: usize>(client: &Client, ranges: Vec<[Range; N]>) -> Result<Vec<[Ranged; N]>, Status> {
     let answer = client.transact(Txn::new(None, ranges.into_iter().flatten().map(Operation::Range))).await?;
-    let mut found = answer.outcomes.into_iter().map(|outcome| outcome.range);
-    Ok(std::iter::from_fn(|| Some([found.next()??, found.next()??])).collect())
+    let mut found = answer.outcomes.into_iter().map_while(|outcome| outcome.range);
+    Ok(std::iter::from_fn(|| found.by_ref().take(N).collect::<Vec<_>>().try_into().ok()).collect())
 }
 
 /// The sender's ledger and its revision, from a range that starts at its key.
@@ -241,6 +255,9 @@ fn ledger(sender: Leg, range: &Ranged) -> Result<(Ledger, i64), Status> {
     let Some(entry) = range.found.first().filter(|entry| entry.key == keys::ledger(sender)) else {
         return Ok((Ledger::default(), 0));
     };
-    let ledger = wire::decode(&entry.value).map_err(|_| Status::data_loss("a ledger is unreadable"))?;
+    let Some(ledger) = Ledger::decode(&entry.value) else {
+        warn!("a ledger is damaged on one of the cell's disks");
+        return Err(Status::data_loss("a ledger is damaged"));
+    };
     Ok((ledger, entry.mod_revision))
 }

@@ -126,7 +126,7 @@ fn small_fetches_can_not_draw_a_flood_of_letters_across_the_overlay() {
     let mut world = World::new(fleet);
     let greedy = Plot::hatch(&mut world, Class::Audio, [0, 1]).parties[0];
     for _ in 0..1_000 {
-        world.rogue(greedy).tell(&Up::Mail { attempt: 0, request: Request::Fetch { from: 1 } });
+        world.rogue(greedy).tell(&Up::Mail { attempt: 0, request: Request::fetch(1) });
         world.run(ms(10));
         for (_, job) in std::mem::take(&mut world.mail) {
             let (now, letter) = (world.now, |number| Letter { number, body: vec![0; MAX_LETTER] });

@@ -38,7 +38,7 @@ impl Trial {
     }
 
     fn letters(&mut self) -> Option<usize> {
-        let (replies, _) = self.cell.ask(self.now, SiteId(0), SENDER.other(), Request::Fetch { from: 1 })?;
+        let (replies, _) = self.cell.ask(self.now, SiteId(0), SENDER.other(), Request::fetch(1))?;
         Some(replies.iter().filter(|reply| matches!(reply, Reply::Letter(_))).count())
     }
 }

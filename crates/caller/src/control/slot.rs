@@ -1,0 +1,62 @@
+//! Where letters lie in the mailbox, which has one run of numbers for all of a party's lines.
+//!
+//! A letter's *slot* is its number plus its line's *base*. The first line to store anything has the base 0. A later one
+//! starts a *shelf* beyond the highest slot in use. So no two lines meet, and each base says where the line before ended.
+
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// At the policed rate, a line needs years to fill this many slots.
+const SHELF: u64 = 1 << 32;
+
+/// No honest number, slot or base gets near this, and sums of those below it don't overflow.
+pub const LAST: u64 = 1 << 48;
+
+/// The base for a line that begins when the party's highest slot in use is `end`.
+pub fn base_after(end: u64) -> u64 {
+    if end == 0 { 0 } else { end.min(LAST) + SHELF }
+}
+
+/// The inverse of [`base_after`].
+pub fn end_before(base: u64) -> u64 {
+    base.saturating_sub(SHELF)
+}
+
+pub fn shelf(slot: u64) -> u64 {
+    slot / SHELF
+}
+
+/// Reads a base from the end of a note or a checkpoint. An earlier version wrote none, and its bases were all 0.
+pub fn base_or_zero<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+    Ok(Option::deserialize(from).unwrap_or(Some(0)))
+}
+
+/// What a receiver knows of a line's base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Base {
+    Unknown,
+    /// Its sender said so. A line that stores nothing has the same base as the next.
+    Told(u64),
+    /// The mailbox has shown a letter of this line there.
+    Seen(u64),
+}
+
+impl Base {
+    pub fn known(self) -> Option<u64> {
+        match self {
+            Self::Unknown => None,
+            Self::Told(base) | Self::Seen(base) => Some(base),
+        }
+    }
+
+    /// Takes in `news` if it is the better evidence, and says whether it was.
+    pub fn learn(&mut self, news: Self) -> bool {
+        let is_better = matches!(
+            (*self, news),
+            (Self::Unknown, Self::Told(_)) | (Self::Unknown | Self::Told(_), Self::Seen(_))
+        );
+        if is_better {
+            *self = news;
+        }
+        is_better
+    }
+}
