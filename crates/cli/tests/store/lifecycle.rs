@@ -117,3 +117,84 @@ fn a_disk_from_before_the_cell_was_founded_anew_does_not_host_it() {
     rig.settle();
     assert_eq!([&former, &letters].map(|letters| count_lost(&rig.office(1, 1), letters)), [former.len(), 0]);
 }
+
+/// The cell loses every disk and goes back to a backup. A later one, of the history that it left, then turns up.
+#[test]
+fn a_disk_from_before_the_cell_was_restored_does_not_host_it() {
+    let mut rig = Rig::serving(|config| Config { election_ms: 200, ..config });
+    let [former, letters]: [Letters; 2] =
+        [0..100, 100..200].map(|calls| calls.map(|call| (call, 1)).collect());
+    rig.back_up(0);
+    for _ in 0..3 {
+        rig.restart_all([Disk::Kept; 3]);
+    }
+    store(&rig.office(1, 1), &former);
+    rig.back_up(1);
+    rig.restart_all([Disk::Old, Disk::Empty, Disk::Empty]);
+    store(&rig.office(0, 3), &letters);
+    rig.restart_all([Disk::Kept, Disk::Old, Disk::Kept]);
+    assert_eq!([&former, &letters].map(|letters| count_lost(&rig.office(1, 1), letters)), [former.len(), 0]);
+}
+
+/// The highest log must not be taken for another history's because the seats that both others have are gone from it.
+#[test]
+fn members_that_were_removed_before_a_snapshot_are_not_strangers() {
+    let etcd = PathBuf::from(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/rigged-etcd"));
+    let mut rig = Rig::serving(|config| Config { election_ms: 200, etcd: etcd.clone(), ..config });
+    store(&rig.office(0, 3), &[(0, 1)].into());
+    [1, 2].into_iter().for_each(|place| rig.back_up(place));
+    rig.crash(2, Disk::Kept);
+    rig.start(2);
+    rig.settle();
+    let (office, mut letters) = (rig.office(0, 1), Letters::new());
+    let snapshots = rig.cell.config(0).data_dir.join("member/snap");
+    while !std::fs::read_dir(&snapshots)
+        .unwrap()
+        .any(|file| file.unwrap().path().extension() == Some("snap".as_ref()))
+    {
+        let more = (1..=64).map(|call| (call + letters.len() as u64, 1)).collect();
+        store(&office, &more);
+        letters.extend(more);
+    }
+    rig.restart_all([Disk::Kept, Disk::Old, Disk::Old]);
+    assert_eq!(count_lost(&rig.office(0, 3), &letters), 0);
+}
+
+/// etcd has no checksum in its database, so the node starts and answers as if nothing had happened.
+#[test]
+fn what_is_damaged_on_the_nearest_disk_is_read_from_another() {
+    let mut rig = Rig::serving(|config| Config { election_ms: 200, ..config });
+    let (in_body, in_key, in_ledger) = ((1, 1), (2, 1), (3, 0x7654_3210));
+    store(&rig.office(0, 1), &[in_body, in_key, in_ledger].into());
+    let database = rig.cell.config(0).data_dir.join("member/snap/db");
+    let targets = [
+        letter(in_body.0, in_body.1).body,
+        [&in_key.0.to_be_bytes()[..], &[Party::A as u8], &in_key.1.to_be_bytes()].concat(),
+        wire::encode(&vec![(in_ledger.1, in_ledger.1)]),
+    ];
+    let ends = |bytes: &[u8], target: &[u8]| -> Vec<usize> {
+        (target.len()..bytes.len()).filter(|&end| bytes[..end].ends_with(target)).collect()
+    };
+    wait_until("etcd to write its database", || {
+        let bytes = std::fs::read(&database).unwrap();
+        targets.iter().all(|target| !ends(&bytes, target).is_empty())
+    });
+    rig.crash(0, Disk::Kept);
+    let mut bytes = std::fs::read(&database).unwrap();
+    let places: Vec<_> = targets.iter().flat_map(|target| ends(&bytes, target)).collect();
+    places.into_iter().for_each(|end| bytes[end - 1] ^= 2);
+    std::fs::write(&database, bytes).unwrap();
+    rig.start(0);
+    rig.settle();
+
+    let office = rig.office(0, 3);
+    wait_until("the office to turn to the damaged node", || !fetch(&office, &[in_body].into()).1.is_empty());
+    let ask = |(call, from), copy| {
+        ask_all(&office, [(sender(call).other(), Request::Fetch { from, copy })]).concat()
+    };
+    for ((call, number), copy) in [(in_body, 1), (in_key, 0), (in_ledger, 0)] {
+        let end =
+            Reply::Fetched { from: number, highest: number, expired: false, own_highest: 0, found: true };
+        assert_eq!(ask((call, number), copy), [Reply::Letter(letter(call, number)), end]);
+    }
+}

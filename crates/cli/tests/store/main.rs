@@ -89,6 +89,13 @@ impl Rig {
             run(Command::new("cp").arg("-a").args([&self.old_disk(place), data_dir]));
         }
     }
+
+    /// Crashes all three, and waits until they serve again.
+    fn restart_all(&mut self, disks: [Disk; 3]) {
+        (0..3).for_each(|place| self.crash(place, disks[place]));
+        (0..3).for_each(|place| self.start(place));
+        self.settle();
+    }
 }
 
 fn run(command: &mut Command) {

@@ -47,8 +47,8 @@ impl Lender {
         let _loan = timeout(SILENCE * 2, self.loans.acquire()).await?;
         let wal = spawn_blocking(move || Wal::read(&self.member_dir)).await?.ok().flatten();
         let entries = wal.as_ref().and_then(|wal| wal.after(landmark));
-        let founding = wal.as_ref().filter(|_| entries.is_some()).and_then(|wal| wal.log.founding);
-        timeout(SILENCE, write_line(&mut borrower, &founding)).await??;
+        let cluster = wal.as_ref().filter(|_| entries.is_some()).map(|wal| wal.cluster);
+        timeout(SILENCE, write_line(&mut borrower, &cluster)).await??;
         for entry in entries.into_iter().flatten().chain([Ok(Vec::new())]) {
             let entry = entry?;
             let frame = [&(entry.len() as u32).to_be_bytes()[..], &entry].concat();
@@ -70,13 +70,13 @@ pub async fn borrow(
         return Ok(None);
     }
     write_line(&mut lender, &landmark).await?;
-    let founding = match timeout(SILENCE, read_line(&mut lender)).await? {
-        Ok(Some(founding)) => founding,
+    let cluster = match timeout(SILENCE, read_line(&mut lender)).await? {
+        Ok(Some(cluster)) => cluster,
         // A gate of an earlier version hangs up after its report.
         Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
         _ => return Ok(None),
     };
-    let mut wal = wal.map_or_else(|| Wal::create(member_dir, founding), Ok)?;
+    let mut wal = wal.map_or_else(|| Wal::create(member_dir, cluster), Ok)?;
     let (mut batch, mut bytes, mut synced) = (Vec::new(), 0, 0);
     while let Some(entry) = timeout(SILENCE, next_entry(&mut lender)).await?? {
         bytes += entry.len();

@@ -38,8 +38,8 @@ const SETTINGS_OF_SOME_VERSIONS: [(&str, &str); 4] = [
 pub enum Start {
     /// With its disk as it is.
     Resume,
-    /// With an empty disk, as a founder of a new cell. etcd derives the cell's identifier from this number,
-    /// which is drawn afresh so that the disks of an earlier founding can be told apart.
+    /// With an empty disk, as a founder of a new cell. etcd derives the founders' identifiers from this
+    /// number, which is drawn afresh so that they are strangers to the disks of an earlier founding.
     Found(u64),
     /// With an empty disk, in the seat that the cell has for its address.
     Blank {

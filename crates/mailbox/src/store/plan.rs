@@ -4,7 +4,9 @@
 //! That node is the host. It invites one guest, and since the third stays out nobody can be elected
 //! without the host's vote, which goes to no shorter log.
 //!
-//! That holds among logs of one history. A disk from before the cell was founded anew counts as empty.
+//! That holds among logs of one history. A cell that is founded anew, or restored from backups, begins another,
+//! and a disk from the one that it left may have the highest log. But every start seats a member under a new
+//! identifier, so such a log has never heard of a member that the others have. It then counts as empty.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -32,20 +34,19 @@ pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Res
         let start = Start::Found(rand::random());
         return Ok(Plan { host: 0, host_start: start, guest: 1, guest_start: start });
     }
-    let logs = of_one_founding(logs)?;
-    let rank = |place: usize| (logs[place].map(|log| (log.term, log.index)), Reverse(place));
-    // While a node is a learner, every acknowledged write is on both of the others.
-    let is_voter = |log: &Log| log.voters.contains(&log.member);
-    let host = (0..3).filter(|&place| logs[place].is_some_and(is_voter)).max_by_key(|&place| rank(place));
-    let host =
-        host.ok_or("both voters' disks are lost: to start an empty cell, empty the third data_dir too")?;
+    let logs = of_one_history(logs)?;
+    let host = highest(logs)?;
     let Log { voters, learners, .. } = logs[host].expect("the host has a log");
 
     // The guest is the second highest, unless it was in the middle of rejoining and has no vote.
     let is_among =
         |place: usize, members: &BTreeSet<u64>| logs[place].is_some_and(|log| members.contains(&log.member));
     let mut guests = [(host + 1) % 3, (host + 2) % 3];
-    guests.sort_by_key(|&place| Reverse((is_among(place, voters), !rejoining[place], rank(place))));
+    // One that knows the host's voters is of its history. Of the other that is only likely.
+    let is_abreast = |place: usize| logs[place].is_some_and(|log| log.voters == *voters);
+    guests.sort_by_key(|&place| {
+        Reverse((is_among(place, voters), !rejoining[place], is_abreast(place), rank(logs, place)))
+    });
     // A disk can be unfit to start from, and the mark of a rejoin can be lost with its disk. So take turns.
     let guest = guests[failures as usize % 2];
     let guest_start = if is_among(guest, voters) || is_among(guest, learners) {
@@ -62,20 +63,41 @@ fn may_hold_letters(log: &Log) -> bool {
     log.index > LAST_INDEX_WITHOUT_LETTERS
 }
 
-/// Leaves out the logs of any other founding than the one that most disks with letters belong to.
-fn of_one_founding(logs: [Option<&Log>; 3]) -> Result<[Option<&Log>; 3], &'static str> {
-    // A copy that has no seat yet only repeats its lender, so it has no say.
-    let have_a_say = logs.iter().flatten().filter(|log| may_hold_letters(log) && log.member != NO_SEAT);
-    let foundings: Vec<_> = have_a_say.filter_map(|log| log.founding).collect();
-    if foundings.is_empty() {
-        return Ok(logs);
+fn rank(logs: [Option<&Log>; 3], place: usize) -> impl Ord {
+    (logs[place].map(|log| (log.term, log.index)), Reverse(place))
+}
+
+/// The place of the highest voter's log. While a node is a learner, every acknowledged write is on both of the others.
+fn highest(logs: [Option<&Log>; 3]) -> Result<usize, &'static str> {
+    let voters = (0..3).filter(|&place| logs[place].is_some_and(|log| log.voters.contains(&log.member)));
+    let highest = voters.max_by_key(|&place| rank(logs, place));
+    highest.ok_or("both voters' disks are lost: to start an empty cell, empty the third data_dir too")
+}
+
+/// Leaves out a log that the other two outvote. In one history, the highest has heard of every member there ever was.
+fn of_one_history(mut logs: [Option<&Log>; 3]) -> Result<[Option<&Log>; 3], &'static str> {
+    loop {
+        let host = highest(logs)?;
+        let strangers = &logs[host].expect("the host has a log").strangers;
+        // A copy that has no seat yet only repeats its lender, so it has no say.
+        let has_a_say = |log: &&Log| may_hold_letters(log) && log.member != NO_SEAT;
+        let others = [(host + 1) % 3, (host + 2) % 3];
+        let is_foreign = others.map(|place| {
+            logs[place].filter(has_a_say).map(|log| log.seats().any(|seat| strangers.contains(&seat)))
+        });
+        let outvoted = match is_foreign {
+            [None | Some(false), None | Some(false)] => return Ok(logs),
+            [Some(true), Some(true)] => host,
+            [Some(true), Some(false)] => others[0],
+            [Some(false), Some(true)] => others[1],
+            [Some(true), None] | [None, Some(true)] => {
+                return Err(
+                    "the disks are from different histories of this cell: empty the data_dir of each that is out of date",
+                );
+            }
+        };
+        logs[outvoted] = None;
     }
-    let has_majority =
-        |one: &&u64| foundings.iter().filter(|other| other == one).count() * 2 > foundings.len();
-    let &chosen = foundings.iter().find(has_majority).ok_or(
-        "the disks are from different foundings of this cell: empty the data_dir of each that is out of date",
-    )?;
-    Ok(logs.map(|log| log.filter(|log| log.founding.is_none_or(|founding| founding == chosen))))
 }
 
 #[cfg(test)]
@@ -84,7 +106,7 @@ mod tests {
 
     fn log(member: u64, (term, index): (u64, u64), voters: &[u64], learners: &[u64]) -> Log {
         let [voters, learners] = [voters, learners].map(|members| members.iter().copied().collect());
-        Log { term, index, member, voters, learners, founding: Some(1) }
+        Log { term, index, member, voters, learners, strangers: [].into() }
     }
 
     fn first_plan(logs: [Option<&Log>; 3]) -> (usize, usize, Start) {
@@ -110,9 +132,10 @@ mod tests {
     }
 
     #[test]
-    fn a_log_of_another_founding_is_outvoted_however_high_it_is() {
-        let [a, b] = [(1, (2, 50)), (2, (2, 40))].map(|(id, at)| log(id, at, &[1, 2, 3], &[]));
-        let former = Log { founding: Some(2), ..log(3, (9, 900), &[1, 2, 3], &[]) };
+    fn a_log_of_another_history_is_outvoted_however_high_it_is() {
+        let [a, b] = [(1, (2, 50)), (2, (2, 40))]
+            .map(|(id, at)| Log { strangers: [4].into(), ..log(id, at, &[1, 2, 3], &[]) });
+        let former = Log { strangers: [3].into(), ..log(4, (9, 900), &[1, 2, 4], &[]) };
         assert_eq!(first_plan([Some(&former), Some(&a), Some(&b)]), (1, 2, Start::Resume));
 
         let its_copy = Log { member: NO_SEAT, ..former.clone() };

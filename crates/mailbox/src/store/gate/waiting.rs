@@ -11,7 +11,7 @@ use crate::store::node::Start;
 use crate::store::plan::plan;
 use crate::store::rejoin;
 use crate::store::report::{Invitation, Phase, Report};
-use crate::store::wal::Wal;
+use crate::store::wal::{Log, Wal};
 
 impl Gate {
     /// One visit to the gate. It ends with a way in, or with none if that way has closed again.
@@ -26,6 +26,11 @@ impl Gate {
             let rejoining = self.config.rejoining_mark().exists();
             self.report.send_modify(|report| (report.witness, report.rejoining) = (witness, rejoining));
             let others = self.look().await;
+            if let (Some(wal), Some(others)) = (&wal, &others) {
+                let seats = others.iter().filter_map(Report::log).flat_map(Log::seats);
+                let strangers = seats.filter(|&seat| !wal.has_heard_of(seat)).collect();
+                self.announce(Phase::Waiting { visit, log: Some(Log { strangers, ..wal.log.clone() }) });
+            }
             let hindrance = match &others {
                 None => "both of the other stores must be up before this one can start",
                 Some(others) if others.iter().any(|other| other.invites(visit).is_some()) => {

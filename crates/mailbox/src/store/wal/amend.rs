@@ -12,14 +12,14 @@ use super::{Landmark, NO_SEAT, Wal};
 
 impl Wal {
     /// Starts a log in `member_dir`, which must not exist. It is no member's until [`Wal::reseat`].
-    pub fn create(member_dir: &Path, founding: u64) -> io::Result<Self> {
+    pub fn create(member_dir: &Path, cluster: u64) -> io::Result<Self> {
         let file = member_dir.join(format!("wal/{0:016x}-{0:016x}.wal", 0));
         private_folder(&member_dir.join("wal"))?;
         File::create_new(&file)?;
         // The file's name, and those of the two new folders.
         file.ancestors().skip(1).take(3).try_for_each(sync)?;
         let mut wal = Self { files: vec![file], ..Self::default() };
-        let metadata = Metadata { member: NO_SEAT, cluster: founding }.encode_to_vec();
+        let metadata = Metadata { member: NO_SEAT, cluster }.encode_to_vec();
         wal.append([(Record::CHECKSUM, vec![]), (Record::METADATA, metadata), (Record::SNAPSHOT, vec![])])?;
         Ok(wal)
     }

@@ -119,6 +119,8 @@ pub struct SnapshotFile {
 
 #[derive(Message)]
 pub struct Snapshot {
+    #[prost(bytes = "vec", tag = "1")]
+    pub data: Vec<u8>,
     #[prost(message, required, tag = "2")]
     pub metadata: SnapshotMetadata,
 }

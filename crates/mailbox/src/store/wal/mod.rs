@@ -37,10 +37,16 @@ pub struct Log {
     pub voters: BTreeSet<u64>,
     /// Likewise the learners.
     pub learners: BTreeSet<u64>,
-    /// etcd's identifier for the cell, which is another each time that the cell is founded. A gate of an
-    /// earlier version does not tell it.
+    /// Members that the other disks at the gate have, and that this log has never heard of.
     #[serde(default)]
-    pub founding: Option<u64>,
+    pub strangers: BTreeSet<u64>,
+}
+
+impl Log {
+    /// Members that the cell has surely had: each was added by an entry that was committed.
+    pub fn seats(&self) -> impl Iterator<Item = u64> {
+        self.voters.iter().copied().chain([self.member]).filter(|&seat| seat != NO_SEAT)
+    }
 }
 
 /// Names an entry. Two logs that have it are the same up to there. The digest is for a cell that was founded
@@ -64,8 +70,12 @@ struct Line {
 #[derive(Default)]
 pub struct Wal {
     pub log: Log,
+    /// etcd's identifier for the cell.
+    pub cluster: u64,
     state: HardState,
     snapshots: Vec<SnapshotMark>,
+    /// What the last of them says of members, past and present, in JSON.
+    roll: String,
     /// Changes of membership, with the term and index of each.
     changes: Vec<(u64, u64, Change)>,
     /// The last entries, with no gap between them.
@@ -121,6 +131,13 @@ impl Wal {
         Some(change.member).filter(|id| self.log.voters.contains(id) || self.log.learners.contains(id))
     }
 
+    /// Whether `seat` is or ever was a member, as far as this log goes.
+    pub fn has_heard_of(&self, seat: u64) -> bool {
+        self.log.seats().any(|known| known == seat)
+            || self.changes.iter().any(|(.., change)| change.member == seat)
+            || self.roll.contains(&format!("members/{seat:x}\""))
+    }
+
     fn line(&self, index: u64) -> Option<&Line> {
         self.lines.get(index.checked_sub(self.lines.front()?.mark.index)? as usize)
     }
@@ -150,7 +167,7 @@ impl Wal {
         match kind {
             Record::METADATA => {
                 let Metadata { member, cluster } = Metadata::decode(data)?;
-                (self.log.member, self.log.founding) = (member, Some(cluster));
+                (self.log.member, self.cluster) = (member, cluster);
             }
             Record::STATE => self.state = HardState::decode(data)?,
             Record::SNAPSHOT => {
@@ -196,7 +213,9 @@ impl Wal {
                 }
                 file => file?,
             };
-            let seats = SnapshotFile::decode(&file[..])?.snapshot.metadata.seats;
+            let snapshot = SnapshotFile::decode(&file[..])?.snapshot;
+            let seats = snapshot.metadata.seats;
+            self.roll = String::from_utf8_lossy(&snapshot.data).into();
             (log.voters, log.learners) =
                 (seats.voters.into_iter().collect(), seats.learners.into_iter().collect());
             (log.term, log.index) = (log.term, log.index).max((term, index));

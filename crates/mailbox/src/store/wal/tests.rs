@@ -42,7 +42,7 @@ fn a_later_leader_overwrites_entries_and_their_changes() {
     let wal = read(&disk(vec![change(2, 6, Change::ADD_VOTER, 4), write(2, 7), write(3, 6)], 0));
     assert_eq!(
         wal.log,
-        Log { term: 3, index: 6, member: 4, voters: [1, 2].into(), learners: [4].into(), founding: Some(9) }
+        Log { term: 3, index: 6, member: 4, voters: [1, 2].into(), learners: [4].into(), ..Log::default() }
     );
 }
 
@@ -71,8 +71,8 @@ fn a_copy_replaces_what_was_never_committed_and_brings_only_what_was() {
     let mut wal = read(&borrower);
     wal.extend(lend(&lender, &wal).unwrap()).unwrap();
     wal.reseat(5).unwrap();
-    let Wal { log, state, .. } = read(&borrower);
-    assert_eq!((log.term, log.index, log.member, log.founding), (3, 7, 5, Some(9)));
+    let Wal { log, state, cluster, .. } = read(&borrower);
+    assert_eq!((log.term, log.index, log.member, cluster), (3, 7, 5, 9));
     assert_eq!((state.term, state.vote, state.commit), (3, 0, 7));
 }
 
