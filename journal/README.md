@@ -34,6 +34,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 **Call control**
 - [Control messages: directly first, or always through the store?](direct-first-or-always-store.md)
 - [Hanging up without losing an acknowledged message](hanging-up-without-losing-messages.md)
+- [Lives without state, and disks that lie](lives-without-state-and-disks-that-lie.md)
 - [The gate before etcd](the-gate-before-etcd.md)
 - [Copying the log between gates](copying-the-log-between-gates.md)
 - [Keys, leases and compaction](keys-leases-and-compaction.md)

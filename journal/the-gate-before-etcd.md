@@ -126,3 +126,22 @@ In 16 rounds of random faults on loopback, no node was started again for this.
 The node that took 255 s was started again 16 times, mostly 5 to 7 s apart, and once more when it already had its vote and another node had just
 lost power. We guessed that loopback through a throttle stood for a long link, and it seems not to. The check still failed, so the restarts were taken out,
 and [the gates now copy the log themselves](copying-the-log-between-gates.md).
+
+## A disk from another history
+
+"The highest log has everything" is true only among logs of one history. A cell lost its disks and was founded again; all three
+nodes went down, and one came back with a backup from before. It was the host, and 75 of 75 acknowledged messages were lost.
+
+| how to tell | verdict |
+|---|---|
+| name each founding at random, and let two disks outvote one | built first. But a cell that is restored from a backup keeps its name, and a later backup of the history that it left is as foreign |
+| the host shows that it has the others' last committed entries | it keeps only 10,000 within reach, and a sound host can be farther ahead than that. Not built |
+| a new name at each restore | nothing on a disk says that it was restored. Not built |
+| the host shows that it has heard of the others' members | chosen |
+
+Every start through the gate seats a member under a new identifier, and etcd's snapshots keep those that were removed. So the members
+are a record of the history that needs no writing, and that existing disks already have. A founding still draws a random token, which makes
+even its founders strangers. With the check switched off, the test of a restored cell did not come up in 60 s. With the removed members left
+out of it, a sound host was outvoted by two old disks and 2,176 letters were lost, so that has a test too.
+
+One gap is left. After a restore, the new identifier comes with the third node, a moment after the first two begin to acknowledge.

@@ -26,7 +26,7 @@ use wire::prefetch::{Pass, Way};
 use wire::{CallId, Claims, Credential, Instant, Kind, Leg, MAX_SEALED, Outbox, Secret, Span};
 
 use crate::attachment::{Admission, Attachment};
-pub use crate::control::{Checkpoint, MAX_MESSAGE};
+pub use crate::control::{Checkpoint, LineId, MAX_MESSAGE};
 use crate::control::{Control, Envelopes, Mailbox, Pace, Post};
 use crate::dating::Told;
 use crate::ending::Phase;
@@ -348,6 +348,11 @@ impl Caller {
     /// [`Self::saved`]. One checkpoint may cover many such events, and media never waits for it.
     pub fn checkpoint(&self) -> Checkpoint {
         self.control.checkpoint(self.leg, self.attachment.admission.ticket.clone(), self.refusal())
+    }
+
+    /// The line of the oldest message that was not yet dealt with. Each line numbers its messages from 1.
+    pub fn line_in_hand(&self) -> Option<LineId> {
+        self.control.line_in_hand()
     }
 
     /// The oldest message or hang-up that was not yet dealt with has been, and is not to be delivered again.

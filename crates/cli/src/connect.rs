@@ -65,7 +65,7 @@ impl Args {
         let config = Config { state_file: self.state.clone(), linger: Duration::from_secs(self.linger) };
         let session = Arc::new(Session { call: Call::join(&credential, config)?, bridge });
         let resumed = session.call.resumed_from();
-        let printer = self.state.map(|state| Printer::open(&state, resumed)).transpose()?;
+        let printer = self.state.map(|state| Printer::open(&state, &session.call)).transpose()?;
         if let Some((saved, printer)) = resumed.zip(printer.as_ref()) {
             let (sent, acked, received) =
                 (saved.sent(), saved.acked(), printer.unrecorded().unwrap_or(saved.received()));
@@ -133,7 +133,9 @@ impl Session {
             }
             let seq = if let Event::Message { seq, .. } = event { Some(seq) } else { None };
             let printed = describe(event).map(|event| match printer.as_mut().zip(seq) {
-                Some((printer, seq)) => printer.print(&mut io::stdout().lock(), seq, line(&event).as_bytes()),
+                Some((printer, seq)) => {
+                    printer.print(&mut io::stdout().lock(), &self.call, seq, line(&event).as_bytes())
+                }
                 None => print(&event),
             });
             // Asking for another event would count this one as delivered.

@@ -60,8 +60,13 @@ impl Ledger {
     }
 
     /// Whether the letter `from` was stored, and yet is not among the first `letters` at or after it.
-    pub fn misses(&self, from: u64, letters: &[Letter]) -> bool {
+    fn misses(&self, from: u64, letters: &[Letter]) -> bool {
         self.contains(from) && !begins_at(letters, from)
+    }
+
+    /// Whether it and those `letters` tell one story. They do not if a letter has expired, or either is damaged.
+    pub fn agrees_with(&self, from: u64, letters: &[Letter]) -> bool {
+        !self.misses(from, letters) && letters.iter().all(|letter| self.contains(letter.number))
     }
 
     /// The answer to a fetch, given the first `letters` at or after `from` and the asker's `own` ledger,

@@ -6,12 +6,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use caller::{Caller, Options};
+use caller::{Caller, LineId, Options};
 
 use crate::network::Network;
 use crate::saver::Saver;
 use crate::shared::{Inner, START, Shared};
-use crate::{Checkpoint, Credential, EndReason, Error, Event, Packet, SendError, Stream, Summary};
+use crate::{
+    Checkpoint, ControlError, Credential, EndReason, Error, Event, Packet, SendError, Stream, Summary,
+};
 
 /// How to join.
 #[derive(Clone, Debug)]
@@ -55,7 +57,8 @@ impl Call {
         let options = Options { linger: config.linger.into(), durable, resume, ..Options::default() };
         let shared = Arc::new(Shared::new(Caller::new(START, credential, options, seed), waker));
         if let Some(saver) = saver.as_ref().filter(|_| resumed.is_none()) {
-            saver.begin(&shared);
+            // So that the next life knows of this one, whatever the app does before a save.
+            saver.record(&shared);
         }
 
         let mut call = Self { shared, saver, resumed, in_hand: false.into(), threads: Vec::new() };
@@ -124,7 +127,8 @@ impl Call {
     /// one thread, and ask again soon. While that file can't be written, no further message comes.
     pub fn next_event(&self, timeout: Option<Duration>) -> Option<Event> {
         if let Some(saver) = self.saver.as_ref().filter(|_| self.in_hand.swap(false, Ordering::Relaxed)) {
-            saver.handled(&self.shared);
+            self.shared.lock().caller.handled();
+            saver.record(&self.shared);
         }
         match self.shared.wait_for(&self.shared.news_came, timeout, Inner::take_event)? {
             Event::Ended(_) => Some(Event::Ended(self.summary())),
@@ -133,11 +137,21 @@ impl Call {
                 self.in_hand.store(true, Ordering::Relaxed);
                 self.next_event(timeout)
             }
+            // The file must know where delivery goes on before the next message is handed over.
+            event @ Event::ControlFailed(ControlError::AlreadyDelivered { .. }) => {
+                self.saver.iter().for_each(|saver| saver.record(&self.shared));
+                Some(event)
+            }
             event => {
                 self.in_hand.store(event.is_delivery(), Ordering::Relaxed);
                 Some(event)
             }
         }
+    }
+
+    /// The line of the message that was taken last, if there is a state file.
+    pub(crate) fn line_in_hand(&self) -> Option<LineId> {
+        self.shared.lock().caller.line_in_hand()
     }
 
     /// Stops sending. Messages are still settled both ways, and then [`Event::Ended`] comes.

@@ -11,6 +11,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use aws_lc_rs::digest::{SHA256, digest};
+use caller::LineId;
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
@@ -18,7 +19,7 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::mman::{MapFlags, ProtFlags, mmap};
 
-use crate::{Checkpoint, Error};
+use crate::{Call, Error};
 
 /// What a pipe holds of lines that are written in the usual way.
 const USUAL_BACKLOG: libc::c_int = 64 << 10;
@@ -31,50 +32,85 @@ struct Slip {
     /// Zero while the rest is being changed.
     len: AtomicU64,
     printed: AtomicU64,
+    /// One more than the name of the sender's line, or zero if an earlier version wrote the rest.
+    origin: AtomicU64,
+}
+
+/// Which message a line of output is. A sender that restarts without its state uses the numbers again.
+#[derive(Clone, Copy, PartialEq)]
+struct Label {
+    origin: Option<LineId>,
+    seq: u64,
 }
 
 /// Prints the messages of a call that has a state file.
 pub struct Printer {
     slip: &'static Slip,
-    /// The message that the last life printed and did not record, which will come again.
-    repeat: Option<(u64, u64)>,
+    /// The message that the last life printed and did not record, which will come again, and its fingerprint.
+    repeat: Option<(Label, u64)>,
 }
 
 impl Printer {
-    /// Opens the file beside the `state`, of which the call has made what it `resumed` from.
-    pub fn open(state: &Path, resumed: Option<&Checkpoint>) -> Result<Self, Error> {
+    /// Opens the file beside the `state` with which the `call` was joined.
+    pub fn open(state: &Path, call: &Call) -> Result<Self, Error> {
         let path = state.with_added_extension("printed");
         let slip = map(&path).map_err(|error| Error::State { path, what: error.to_string() })?;
-        Ok(Self::after(slip, resumed.map(Checkpoint::received)))
+        let received = |origin: Option<LineId>| {
+            call.resumed_from().map(|saved| origin.map_or(saved.received(), |line| saved.received_in(line)))
+        };
+        Ok(Self::after(slip, received))
     }
 
-    fn after(slip: &'static Slip, received: Option<u64>) -> Self {
+    /// `received` says how far the state file has come in one of the sender's lines, if there was such a file.
+    fn after(slip: &'static Slip, received: impl FnOnce(Option<LineId>) -> Option<u64>) -> Self {
+        let [seq, fingerprint, len, printed, origin] =
+            [&slip.seq, &slip.fingerprint, &slip.len, &slip.printed, &slip.origin]
+                .map(|field| field.load(SeqCst));
+        let origin = origin.checked_sub(1).map(|line| line as LineId);
+        let received = received(origin);
         if received.is_none() {
             slip.len.store(0, SeqCst);
         }
-        let [seq, fingerprint, len, printed] =
-            [&slip.seq, &slip.fingerprint, &slip.len, &slip.printed].map(|field| field.load(SeqCst));
         let is_unrecorded = len > 0 && printed == len && received.is_some_and(|received| seq == received + 1);
-        Self { slip, repeat: is_unrecorded.then_some((seq, fingerprint)) }
+        Self { slip, repeat: is_unrecorded.then_some((Label { origin, seq }, fingerprint)) }
     }
 
     /// The number of the last message printed, if the state file has not heard of it.
     pub fn unrecorded(&self) -> Option<u64> {
-        self.repeat.map(|(seq, _)| seq)
+        self.repeat.map(|(label, _)| label.seq)
     }
 
-    /// Writes the `line` for message `seq`, unless the last life did. It waits for a reader who is far behind.
-    pub fn print(&mut self, out: &mut (impl Write + AsFd), seq: u64, line: &[u8]) -> io::Result<()> {
+    /// Writes the `line` for message `seq`, which was just taken from the `call`, unless the last life did.
+    /// It waits for a reader who is far behind.
+    pub fn print(
+        &mut self,
+        out: &mut (impl Write + AsFd),
+        call: &Call,
+        seq: u64,
+        line: &[u8],
+    ) -> io::Result<()> {
+        self.print_once(out, Label { origin: call.line_in_hand(), seq }, line)
+    }
+
+    fn print_once(&mut self, out: &mut (impl Write + AsFd), label: Label, line: &[u8]) -> io::Result<()> {
         let fingerprint =
             u64::from_le_bytes(*digest(&SHA256, line).as_ref().first_chunk().expect("32 bytes"));
-        if self.repeat.take_if(|repeat| *repeat == (seq, fingerprint)).is_some() {
+        let is_this = |(last, its_fingerprint): &mut (Label, u64)| {
+            *its_fingerprint == fingerprint && (*last == label || last.origin.is_none())
+        };
+        if self.repeat.take_if(is_this).is_some() {
             return Ok(());
         }
         let (slip, len) = (self.slip, line.len() as u64);
+        let origin = label.origin.map_or(0, |line| u64::from(line) + 1);
         slip.len.store(0, SeqCst);
-        for (field, value) in
-            [(&slip.seq, seq), (&slip.fingerprint, fingerprint), (&slip.printed, 0), (&slip.len, len)]
-        {
+        for (field, value) in [
+            (&slip.seq, label.seq),
+            (&slip.origin, origin),
+            (&slip.fingerprint, fingerprint),
+            (&slip.printed, 0),
+            (&slip.len, len),
+        ] {
             field.store(value, SeqCst);
         }
         // Not everything can be sent to so. What is left is written, and a real failure shows then.
@@ -124,12 +160,10 @@ fn make_room(out: BorrowedFd) {
 
 /// The mapping is never undone. It is one page, and a process has one.
 fn map(path: &Path) -> io::Result<&'static Slip> {
-    let file =
-        OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
-    if file.metadata()?.len() < size_of::<Slip>() as u64 {
-        // Written, not just extended, so that a full disk is an error here and not a fault later.
-        (&file).write_all(&[0; size_of::<Slip>()])?;
-    }
+    let file = OpenOptions::new().read(true).append(true).create(true).mode(0o600).open(path)?;
+    let lacking = size_of::<Slip>().saturating_sub(file.metadata()?.len() as usize);
+    // Written, not just extended, so that a full disk is an error here and not a fault later.
+    (&file).write_all(&vec![0; lacking])?;
     let (size, access) =
         (size_of::<Slip>().try_into().expect("it has fields"), ProtFlags::PROT_READ | ProtFlags::PROT_WRITE);
     // SAFETY: the file is long enough, a page is aligned enough, and any bits make a `Slip`.
@@ -148,21 +182,33 @@ fn backlog(out: BorrowedFd) -> libc::c_int {
 mod tests {
     use super::*;
 
+    fn label(line: LineId, seq: u64) -> Label {
+        Label { origin: Some(line), seq }
+    }
+
     #[test]
     fn the_kernel_itself_records_a_line_and_the_next_life_does_not_print_it_again() {
         let (folder, (reader, mut writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
-        let life = |received| Printer::after(map(&folder.path().join("printed")).unwrap(), received);
+        let life = |received| Printer::after(map(&folder.path().join("printed")).unwrap(), |_| received);
         let mut first = life(None);
-        first.print(&mut writer, 1, b"one\n").unwrap();
+        first.print_once(&mut writer, label(7, 1), b"one\n").unwrap();
         first.slip.printed.store(0, SeqCst);
         assert_eq!(life(Some(0)).unrecorded(), None);
         first.send(writer.as_fd(), b"ONE\n").unwrap();
         assert_eq!([Some(0), Some(1)].map(|received| life(received).unrecorded()), [Some(1), None]);
 
         let mut second = life(Some(0));
-        second.print(&mut writer, 1, b"one\n").unwrap();
+        second.print_once(&mut writer, label(7, 1), b"one\n").unwrap();
         drop(writer);
         assert_eq!(io::read_to_string(reader).unwrap(), "one\nONE\n");
+    }
+
+    #[test]
+    fn a_slip_from_before_lines_were_named_still_counts() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, [3_u64, 99, 4, 4].map(u64::to_ne_bytes).concat()).unwrap();
+        let printer = Printer::after(map(file.path()).unwrap(), |origin| origin.is_none().then_some(2));
+        assert_eq!(printer.unrecorded(), Some(3));
     }
 
     /// A pipe that refuses the plain writes after which a kill would repeat a line.
@@ -187,9 +233,9 @@ mod tests {
     #[test]
     fn lines_are_recorded_as_they_are_printed_however_far_behind_the_reader_is() {
         let (folder, (reader, writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
-        let mut printer = Printer::after(map(&folder.path().join("printed")).unwrap(), None);
+        let mut printer = Printer::after(map(&folder.path().join("printed")).unwrap(), |_| None);
         let mut out = OnlySentTo(writer);
-        let mut print = |seq| printer.print(&mut out, seq, &[b'.'; 40]).unwrap();
+        let mut print = |seq| printer.print_once(&mut out, label(7, seq), &[b'.'; 40]).unwrap();
 
         // Nobody is reading yet. Anyone may make a pipe of 256 pages.
         (0..250).for_each(&mut print);

@@ -32,16 +32,8 @@ impl Saver {
         Ok((Self(Mutex::new(file)), saved))
     }
 
-    /// Leaves a first checkpoint, so that the next life knows of this one whatever the app does before a save.
-    pub fn begin(&self, shared: &Shared) {
-        let has_failed = self.write(shared).is_err();
-        // The thread tries again, and reports it.
-        shared.lock().must_save |= has_failed;
-    }
-
-    /// The app has dealt with a message. That is written down at once, and synced soon.
-    pub fn handled(&self, shared: &Shared) {
-        shared.lock().caller.handled();
+    /// Writes a checkpoint at once, and has it synced soon.
+    pub fn record(&self, shared: &Shared) {
         // If this fails so will the thread's own try, which reports it.
         self.write(shared).ok();
         shared.lock().must_save = true;

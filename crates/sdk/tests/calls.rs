@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use fleet::Fleet;
-use meshline_sdk::{Call, Config, EndReason, Event, MAX_MESSAGE, SendError, Stream};
+use meshline_sdk::{Call, Config, EndReason, Event, MAX_MESSAGE, Printer, SendError, Stream};
 
 /// Far longer than anything takes, even on a busy machine.
 const PATIENCE: Option<Duration> = Some(Duration::from_secs(30));
@@ -85,4 +85,32 @@ fn a_party_has_state_to_resume_from_before_it_hears_anything() {
     let _first = Call::join(&for_a, config("a")).unwrap();
     std::fs::copy(folder.path().join("a"), folder.path().join("as-if-killed")).unwrap();
     assert!(Call::join(&for_a, config("as-if-killed")).unwrap().resumed_from().is_some());
+}
+
+/// The receiver is killed each time between printing a message and telling its state file.
+#[test]
+fn the_first_message_of_each_life_of_its_sender_is_printed_once() {
+    let (fleet, folder) = (Fleet::start(), tempfile::tempdir().unwrap());
+    let ([for_a, for_b], state) = (fleet.call("call"), folder.path().join("b"));
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let receiver = || {
+        let call =
+            Call::join(&for_b, Config { state_file: Some(state.clone()), ..Config::default() }).unwrap();
+        (Printer::open(&state, &call).unwrap(), call)
+    };
+    let (mut printer, mut b) = receiver();
+    for _ in 0..2 {
+        let a = Call::join(&for_a, Config::default()).unwrap();
+        a.send_message(b"ring\n").unwrap();
+        let (seq, body) = next_message(&b);
+        printer.print(&mut writer, &b, seq, &body).unwrap();
+        drop(b);
+
+        (printer, b) = receiver();
+        let (seq, body) = next_message(&b);
+        printer.print(&mut writer, &b, seq, &body).unwrap();
+        b.next_event(Some(Duration::ZERO));
+    }
+    drop(writer);
+    assert_eq!(std::io::read_to_string(reader).unwrap(), "ring\nring\n");
 }

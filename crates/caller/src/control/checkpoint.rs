@@ -60,6 +60,11 @@ impl Checkpoint {
     pub fn received(&self) -> u64 {
         self.received.last().map_or(0, |cursor| cursor.seq)
     }
+
+    /// The same, among the messages of one `line`.
+    pub fn received_in(&self, line: LineId) -> u64 {
+        self.received.iter().find(|cursor| cursor.line == line).map_or(0, |cursor| cursor.seq)
+    }
 }
 
 #[cfg(test)]

@@ -148,6 +148,11 @@ impl Incoming {
         }
     }
 
+    /// The line of the oldest message that a durable owner has not dealt with.
+    pub fn line_in_hand(&self) -> Option<LineId> {
+        Some(self.unhandled.as_ref()?.front()?.line)
+    }
+
     /// The owner has dealt with the oldest message that it had not dealt with.
     pub fn handled(&mut self) {
         if let Some(cursor) = self.unhandled.as_mut().and_then(VecDeque::pop_front)

@@ -25,7 +25,7 @@ use self::collecting::Collecting;
 use self::direct::Direct;
 use self::incoming::Incoming;
 use self::letter::Note;
-pub use self::letter::{Envelopes, MAX_MESSAGE};
+pub use self::letter::{Envelopes, LineId, MAX_MESSAGE};
 use self::outgoing::Outgoing;
 pub use self::post::{Pace, Post};
 use self::storing::Fence;
@@ -152,6 +152,10 @@ impl Control {
             base: self.outgoing.base,
             bases,
         }
+    }
+
+    pub fn line_in_hand(&self) -> Option<LineId> {
+        self.incoming.line_in_hand()
     }
 
     pub fn handled(&mut self) {

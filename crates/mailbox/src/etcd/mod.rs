@@ -213,7 +213,7 @@ impl Draft {
 
 /// One linearizable read serves many of `jobs`, so each ledger and its letters are of the same moment.
 ///
-/// A letter whose key is damaged looks as if it had expired, so that is believed only as a `second_opinion`.
+/// What lies under a damaged key looks as if it had expired, so that is believed only as a `second_opinion`.
 async fn fetch(client: &Client, jobs: &mut [Job], second_opinion: bool) -> Result<(), Status> {
     let wanted = |job: &Job| match job.request {
         Request::Fetch { from, .. } => (job.asker.other(), from),
@@ -231,8 +231,8 @@ async fn fetch(client: &Client, jobs: &mut [Job], second_opinion: bool) -> Resul
         let letter = |entry: KeyValue| Letter { number: keys::number(&entry.key), body: entry.value };
         let letters: Vec<_> = letters.found.into_iter().map(letter).collect();
         let (account, own) = (ledger(sender, &account)?.0, ledger(job.asker, &own)?.0);
-        if account.misses(from, &letters) && !second_opinion {
-            return Err(Status::data_loss("a letter is missing"));
+        if !account.agrees_with(from, &letters) && !second_opinion {
+            return Err(Status::data_loss("a ledger and its letters disagree"));
         }
         Ok(account.answer(from, letters, &own))
     };
