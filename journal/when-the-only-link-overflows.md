@@ -35,7 +35,7 @@ At `30d2e60`, 11709 (a gap of 1.5 s) and 15529 (1.3 s) were broken again, which 
 - *That media is the load.* On a link cut to 300 kbit/s, nine trunks' allowances for resends could fill it by themselves.
 
 **The price.** Once it thins audio it tends to overshoot: we saw links at 20% of what they could carry for two seconds. Those calls
-were unusable already. A path that gains both delay and loss could be taken for a full queue, so four cuts that cure nothing are undone.
+were unusable already. A path that gains both delay and loss could be taken for a full queue, so cuts that cure nothing are undone.
 
 **It also cut calls that it need not have.** Calls that only pass through a site leave a full link when their edges hear of it, a
 little after the gateway has begun to thin audio. It went on thinning those that stayed, although they now fitted. It now stops
@@ -89,12 +89,29 @@ of two sites two falls to between 30 and 50%, 5.3 s apart, and counted those in 
 | fewer probes between gateways | 28 |
 | every gateway of the only way rations, not just those whose own calls were told to leave | 15 |
 | without the small bundles | 10 |
-| **as built: a standby is slowed only while its round trip is swollen** | **23** |
+| a standby is slowed only while its round trip is swollen | 23 |
+| without holding the ration while a queue stands | 21 |
+| **as built, with the care described below** | **27** |
 
 Slowing every standby did better (15, with the other last touches), but a caller then took a lossy relay for a good one, and changed edge three times. In the sweep's own
 354 worlds of two sites with congestion, four broke recovery before, and one did with that variant. The share of hit calls that stayed usable fell from 45.8% to 45.1%.
 
-**Wrong guesses.** That large bundles were what locked audio out: holding them to 420 bytes changed nothing that we could tell from chance. That shrinking the ration while a queue
+**That made another case worse**, as the next sweep showed. A link that gains delay and random loss soon after congestion looks like a full queue, and with the lower floor a
+ration left too few tries. The same worlds were given 10 to 30% of loss and up to 150 ms more delay, half of them after a spell of congestion:
+
+| | worlds with a gap of a second | those that fall twice |
+|---|---|---|
+| the second design | 19 | 93 |
+| the changes above | 27 | 21 |
+| a rationed link is judged on at least 14 datagrams, where it had been two to six | 26 | 23 |
+| the ration is undone after two cuts that cure nothing, not four | 13 | 25 |
+| (after one) | 9 | 118 |
+| **the trickle is sent twice on a lossy trunk, rationed or not** | **8** | **27** |
+
+**Video came back too slowly.** After 0.3 s of congestion, some calls went without it for 15 s. Steps now double once four have done no harm, so it is 9 s at most. With the capacity
+down for good, 64% of hit calls stayed usable against 63% (72 worlds). Beginning after 2 s instead of 5 took that to 55%, so the wait stays.
+
+**Wrong guesses.** That the ration should not grow while a queue stands: we built it, and only later ran without it. That large bundles were what locked audio out: holding them to 420 bytes changed nothing that we could tell from chance. That shrinking the ration while a queue
 stands would drain it: 47 worlds against 46, since the rate was at its floor already. And our earlier finding that audio needs ten tries a second was an effect of the
 standbys' probes, which filled the link by themselves.
 

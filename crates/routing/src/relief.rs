@@ -26,6 +26,10 @@ const LONGEST_HOLD: Span = Span::from_secs(40);
 const STEP: u8 = 5;
 const STEP_EVERY: Span = Span::from_millis(500);
 
+/// So many steps are more than the cut left free, so the link has probably healed. If calls are waiting for their
+/// video, each further step is twice the last.
+const CAUTIOUS_STEPS: u64 = 4;
+
 /// What a congested link demands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shed {
@@ -77,6 +81,10 @@ impl Relief {
             return Shed::default();
         }
         let steps = (now - self.held_until).0 / STEP_EVERY.0;
+        let steps = match steps.checked_sub(CAUTIOUS_STEPS).filter(|_| self.shed.is_dire) {
+            Some(bolder) => CAUTIOUS_STEPS + (2 << bolder.min(8)) - 2,
+            None => steps,
+        };
         let percent = u64::from(self.shed.percent).saturating_sub(steps * u64::from(STEP)) as u8;
         Shed { percent, is_dire: self.shed.is_dire && percent > 0 }
     }
@@ -160,6 +168,14 @@ mod tests {
 
         relief.congested(at(7_000), Sign { delivered: 0.99, ..HALVED });
         assert_eq!([7_000, 17_000, 18_000, 23_000].map(|ms| relief.shed(at(ms)).percent), [54, 54, 44, 0]);
+    }
+
+    #[test]
+    fn video_comes_back_ever_faster_while_the_link_bears_it() {
+        let mut relief = Relief::default();
+        relief.overflowing(at(0), 100);
+        let shed = [5_000, 7_000, 7_500, 8_000, 8_500, 9_000].map(|ms| relief.shed(at(ms)).percent);
+        assert_eq!(shed, [100, 80, 70, 50, 10, 0]);
     }
 
     #[test]

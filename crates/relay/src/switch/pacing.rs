@@ -125,7 +125,7 @@ impl Switch {
         let far = link.far_gateway(&mut frame, self.policy.braid);
         let due = if repair { frame.due(now, &self.table, 1) } else { now };
         // The trickle may be all that is left of a stream, and five losses in a row would be a second's gap.
-        if frame.header.vital && !link.is_overflowing(now) && self.neighbours.health(far) == Health::Lossy {
+        if frame.header.vital && self.neighbours.health(far) == Health::Lossy {
             return self.pass(now, far, frame, now).max(self.pass(now, far, frame, due));
         }
         self.pass(now, far, frame, due)

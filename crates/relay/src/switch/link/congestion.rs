@@ -77,10 +77,6 @@ impl Link {
         self.triage.as_ref().is_some_and(|triage| triage.is_due(now))
     }
 
-    pub fn is_overflowing(&self, now: Instant) -> bool {
-        self.triage.as_ref().is_some_and(|triage| now < triage.austere_until)
-    }
-
     /// Whether a frame may cross, in which case it is counted.
     pub fn takes(&mut self, now: Instant, frame: &Frame) -> bool {
         let header = &frame.header;

@@ -23,7 +23,7 @@ const FULL_QUEUE: Span = Span::from_millis(100);
 /// A debt this short is only streams that happen to meet.
 const FORGIVEN: Span = Span::from_millis(20);
 
-/// While the link shows no queue, the rate doubles in this long.
+/// Once nothing has overflowed for a while, the rate doubles in this long.
 const DOUBLING: Span = Span::from_millis(500);
 
 pub(super) struct Ration {
@@ -53,11 +53,6 @@ impl Ration {
         self.charge(now, self.rate.bytes_in(FULL_QUEUE));
     }
 
-    /// Keeps the rate from growing any further `until` then.
-    pub fn hold(&mut self, now: Instant, until: Instant) {
-        (self.rate, self.grows_from) = (self.rate(now), self.grows_from.max(until));
-    }
-
     /// Whether this stream's turn has come.
     pub fn lets_through(&mut self, now: Instant, leg: Leg, kind: Kind) -> bool {
         let sent = self.sent.entry((leg, kind as u8)).or_insert(self.began);
@@ -72,16 +67,13 @@ impl Ration {
     }
 
     pub fn charge(&mut self, now: Instant, bytes: u64) {
-        self.bucket.charge(now, bytes as usize, self.rate(now), MOST_DEBT);
+        let rate = self.rate.scaled(((now - self.grows_from).0 as f64 / DOUBLING.0 as f64).min(16.0).exp2());
+        self.bucket.charge(now, bytes as usize, rate, MOST_DEBT);
     }
 
     /// Whether the link has been carrying all that it is offered, and has not overflowed for it.
     pub fn is_needless(&self, now: Instant) -> bool {
         now >= self.grows_from && self.bucket.debt(now) == Span::ZERO
-    }
-
-    fn rate(&self, now: Instant) -> Rate {
-        self.rate.scaled(((now - self.grows_from).0 as f64 / DOUBLING.0 as f64).min(16.0).exp2())
     }
 }
 

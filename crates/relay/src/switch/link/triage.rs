@@ -20,10 +20,9 @@ const OVERFLOWING: f32 = 0.015;
 const FEWEST_LOST: f32 = 1.5;
 
 /// Word of a loss has two full queues to cross. That less than this share of the bytes is coming shows 200 ms sooner.
+/// It proves nothing among a ration's few datagrams, or on a path that loses the second share anyway.
 const CHOKED: f32 = 0.5;
-
-/// On a link that must be rationed, a longer queue leaves no room for a packet of video.
-const STANDING_QUEUE: Span = Span::from_millis(40);
+const LOSSY: f32 = 0.1;
 
 /// A full queue turns away large packets first, and a lossy path loses all alike. So it is a queue if this much
 /// less of the bytes come than of the datagrams, over at least so many.
@@ -31,11 +30,15 @@ const BIASED: f32 = 0.6;
 const FEWEST_FOR_BIAS: u16 = 30;
 
 /// If so many cuts in a row have not ended the loss, and it is no more than repair can make up for, it is the path's own.
-const MOST_CUTS: u8 = 4;
+const MOST_CUTS: u8 = 2;
 const REPAIRABLE: f32 = 0.33;
 
 /// What it takes to see every stream a few times.
 const LEAST_LOOK: Span = Span::from_millis(90);
+
+/// A rationed link may be sent only a few datagrams in that time, and random loss would then pass for anything.
+const FEWEST_IN_A_LOOK: u16 = 14;
+const LONGEST_LOOK: Span = Span::from_millis(400);
 
 /// A remedy shows in the acknowledgements after a round trip, and the time that a full queue takes to drain.
 const DRAINING: Span = Span::from_millis(150);
@@ -117,12 +120,16 @@ impl Triage {
 
     /// Ends the present look if it has lasted long enough, and says what it found wrong.
     pub fn review(&mut self, now: Instant, sounding: Sounding, alert: Alert) -> Option<Overflow> {
-        if !self.is_due(now) {
+        if !self.is_due(now) || self.has_seen_too_little(now, sounding.totals) {
             return None;
         }
         let (began, before) = std::mem::replace(&mut self.look, (now, sounding.totals));
         let totals = sounding.totals.since(before);
-        self.review_ration(now, sounding.queue);
+        // Repair would come out of the ration.
+        self.ration.take_if(|ration| ration.is_needless(now));
+        if self.ration.is_some() {
+            self.austere_until = self.austere_until.max(now + LEAST_LOOK * 2);
+        }
         // A trunk with a new session counts from nothing again.
         if began < self.deaf_until || totals.bytes_sent > u32::MAX / 2 {
             self.queued = None;
@@ -154,21 +161,19 @@ impl Triage {
         })
     }
 
-    /// A ration grows only while there is no queue, and lasts until it holds nothing back. Repair would come out of it.
-    fn review_ration(&mut self, now: Instant, queue: Span) {
-        self.ration.take_if(|ration| ration.is_needless(now));
-        let Some(ration) = &mut self.ration else { return };
-        let next_looks = now + LEAST_LOOK * 2;
-        self.austere_until = self.austere_until.max(next_looks);
-        if queue >= STANDING_QUEUE && now >= self.deaf_until {
-            ration.hold(now, next_looks);
-        }
+    fn has_seen_too_little(&self, now: Instant, totals: Totals) -> bool {
+        let (began, before) = self.look;
+        self.ration.is_some()
+            && (self.deaf_until..now).contains(&began)
+            && now < began + LONGEST_LOOK
+            && totals.since(before).answered < FEWEST_IN_A_LOOK
     }
 
     fn is_losing(&self, totals: Totals, alert: Alert) -> bool {
         let (answered, arrived) = (f32::from(totals.answered), f32::from(totals.arrived));
+        let is_choked = (totals.bytes_delivered as f32) < CHOKED * totals.bytes_sent as f32;
         answered - arrived >= FEWEST_LOST + answered * (2.0 * self.background + OVERFLOWING)
-            || (alert == Alert::Dire && (totals.bytes_delivered as f32) < CHOKED * totals.bytes_sent as f32)
+            || (is_choked && alert == Alert::Dire && self.ration.is_none() && self.background < LOSSY)
     }
 
     /// Makes what is sent fit. Returns the percentage of calls whose video must go, and rations the rest if that
