@@ -24,7 +24,8 @@ The gate could read etcd's log already. Now it also lends it (`store/copy.rs`), 
 rounds until one brings under 64 KiB or they stop halving, and only then trades its seat, because the leader's first message starts from that
 entry. What is copied is synced each megabyte, so an interrupted copy goes on where it stopped. The restarts are left only for a node that starts
 blank, because no gate could lend to it, and each now tries the gates' copy first. We had taken them out altogether, and then such a node
-never came to serve in `slow_copy.rs`, once its tests were also run with gates that lend nothing.
+never came to serve in `slow_copy.rs`, once its tests were also run with gates that lend nothing. On a busy machine that test still failed 4 times in 72: the node
+was level, so its gate stopped watching, and then its promotion waited behind the repeats. It is now watched until it has its vote, and 96 runs of 96 passed.
 
 **Why it is safe.** The rules for votes have not changed: a node that returns alone still takes a new seat, as a learner, and its log is
 written again under that name. Only committed entries are lent. They are added as a follower would add them, so a guest loses no entry

@@ -10,22 +10,23 @@ use std::time::Duration;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::wal::Wal;
+use super::wal::{Log, Wal};
 use crate::etcd::Client;
 
 /// Looks in a row that settle either question. A single one could be a slow sync, or a lull.
 const LOOKS: u32 = 2;
 
-/// Whether the node whose disk is `member_dir` gets stuck before it is level with the `others`. It is looked at
-/// `every` so often, and is never called stuck before something has reached it: a large copy is slow to land.
+/// Whether the node whose disk is `member_dir` gets stuck before it is a voter and level with the `others`.
+/// It is looked at `every` so often, and is never called stuck before something has reached it: a large copy is slow to land.
 pub async fn gets_stuck(member_dir: PathBuf, others: [Client; 2], every: Duration) -> bool {
-    let first = last_index(&member_dir).await;
+    let first = read_log(&member_dir).await.index;
     let (mut goal, mut least_gap, mut level_looks, mut vain_looks) = (None, i64::MAX, 0, 0);
     loop {
         sleep(every).await;
-        let index = last_index(&member_dir).await;
+        let Log { index, member, voters, .. } = read_log(&member_dir).await;
         level_looks = if goal.is_some_and(|goal| index >= goal) { level_looks + 1 } else { 0 };
-        if level_looks >= LOOKS {
+        // A learner that is level has one entry still to come, and its promotion can wait behind the copies too.
+        if level_looks >= LOOKS && voters.contains(&member) {
             return false;
         }
         // A host that waits for this very node answers nobody, and commits nothing.
@@ -44,10 +45,10 @@ pub async fn gets_stuck(member_dir: PathBuf, others: [Client; 2], every: Duratio
     }
 }
 
-async fn last_index(member_dir: &Path) -> u64 {
+async fn read_log(member_dir: &Path) -> Log {
     let member_dir = member_dir.to_owned();
-    let read = spawn_blocking(move || Wal::read(&member_dir).ok().flatten().map(|wal| wal.log.index));
-    read.await.ok().flatten().unwrap_or(0)
+    let read = spawn_blocking(move || Wal::read(&member_dir).ok().flatten().map(|wal| wal.log));
+    read.await.ok().flatten().unwrap_or_default()
 }
 
 async fn committed(others: &[Client; 2], limit: Duration) -> Option<u64> {
