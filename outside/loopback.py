@@ -33,7 +33,7 @@ class Loopback(World):
     async def __aexit__(self, *_):
         await asyncio.gather(*map(self.stop, list(self.running)))
         for name in self.stores:
-            shutil.rmtree(self.home(name) / "data", ignore_errors=True)
+            shutil.rmtree(self.home(name))  # Its disk and backups are large.
 
     def enlist(self, name, line):
         taken = [int(address.split(".")[-1]) for address, _ in self.hosts.values()]

@@ -108,7 +108,7 @@ async def another_history(stage):
     """A cell loses all three disks and is founded again. Then a backup from before turns up, with a longer log than the new one."""
     async with stage.fleet(stores=3) as (fleet, crowd):
         await fleet.start_all()
-        backup = fleet.folder / "backup"
+        backup = fleet.home(fleet.stores[0]) / "backup"
         for _ in range(4):  # Each round of restarts raises the term.
             await asyncio.gather(*map(collect, await asyncio.gather(*(leave_messages(stage, crowd) for _ in range(8)))))
             await asyncio.gather(*map(fleet.stop, fleet.stores))
@@ -133,4 +133,25 @@ async def another_history(stage):
         async with under_load(stage, crowd):
             for together in (False, True):
                 await strike(stage, fleet, crowd, restore_backup, together)
-        shutil.rmtree(backup)
+
+
+async def restored(stage):
+    """A cell is put back to backups of all three disks. Then a later backup of the history that it left turns up."""
+    async with stage.fleet(stores=3) as (fleet, crowd):
+
+        async def back_up(to):
+            await asyncio.gather(*map(collect, await asyncio.gather(*(leave_messages(stage, crowd) for _ in range(8)))))
+            await asyncio.gather(*map(fleet.stop, fleet.stores))
+            await asyncio.gather(*(copy(fleet.home(name) / "data", fleet.home(name) / to) for name in fleet.stores))
+
+        def later_backup(disk, _):
+            shutil.rmtree(disk)
+            shutil.copytree(disk.with_name("later"), disk)
+
+        for to in ("earlier", "later", "later", "later", "later"):
+            await fleet.start_all()
+            await back_up(to)
+        await asyncio.gather(*(copy(fleet.home(name) / "earlier", fleet.home(name) / "data") for name in fleet.stores))
+        await fleet.start_all()
+        for together in (True, False):
+            await strike(stage, fleet, crowd, later_backup, together)

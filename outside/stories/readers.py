@@ -194,3 +194,25 @@ async def slow_readers(stage):
         others = [story(stage, crowd) for story in (unread, backlog_first, no_room_to_print, reader_gone)]
         cuts, *_ = await asyncio.gather(killed, strike(), *others)
     stage.verdicts.hold("kills cut some lines short, as they were meant to", [], sum(cuts))
+
+
+async def stuck_and_orphaned(stage):
+    """A party restarts just after its edge has died, and more messages come than its pipe holds. Media must not wait for the reader."""
+    async with stage.world("--redb", sites=["london", "paris"], relays_per_site=2) as (world, crowd):
+
+        async def restart(call):
+            await asyncio.sleep(stage.dice.uniform(0.2, 0.7))
+            await call.b.kill()
+            call.b.revive()
+            await until(lambda: call.b.listening, 5)
+            call.b.reader.stuck = True
+            for _ in range(300):
+                call.a.say()
+            await asyncio.sleep(3)
+            call.b.reader.stuck = False
+
+        calls = await asyncio.gather(*(book(stage, crowd, pipe) for _ in range(16)))
+        for relay in ("paris/0", "paris/1"):
+            await asyncio.sleep(2)
+            await asyncio.gather(world.fault("crash", 1, target=relay), *map(restart, calls))
+        await asyncio.sleep(2)

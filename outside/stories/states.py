@@ -135,8 +135,11 @@ async def after_the_end(stage, crowd):
     judge_control(call.a, call.b, stage.verdicts)
 
 
-async def new_lines(stage, crowd, presence):
-    """A has three lives without state, and says more in each. `presence` says for which of them B, which keeps state, is there."""
+async def new_lines(stage, crowd, presence, goodbye):
+    """A has three lives without state, and says more in each. `presence` says for which of them B, which keeps state, is there.
+
+    With `goodbye`, the last life hangs up. Else it is killed like the others.
+    """
     call, lives = await crowd.book(f"lines-{presence}", *SITES, says_per_s=0), []
     a, b = call.parties
 
@@ -154,9 +157,12 @@ async def new_lines(stage, crowd, presence):
         for _ in range(5 + 2 * life):
             a.say(30, "abc"[life])
         await asyncio.sleep(3)
+        if goodbye and life == 2:
+            a.hang_up()
+            await until(a.life.done, 30)
         await a.kill()
         lives.append((a.said, max((event["seq"] for event in a.saw("acked") if event["life"] == life), default=0)))
-    await bring(True)
+    await bring(not b.saw("ended"))
     await asyncio.sleep(5)
     b.hang_up()
     await until(b.life.done, 30)
@@ -165,14 +171,15 @@ async def new_lines(stage, crowd, presence):
         got = [body for body in bodies(b) if body in said]
         right = got == said[: len(got)] and len(got) >= acked
         stage.verdicts.expect("3 a life without state has its acknowledged messages delivered", right, f"{call.name}, life {life}: {acked} acknowledged, {got}")
-        if presence[life] == "1":
-            stage.verdicts.expect("a party that restarts without state starts a new line", acked == len(said), f"{call.name}, life {life}: {acked}")
+        stage.verdicts.expect("a party that restarts without state starts a new line", acked == len(said), f"{call.name}, life {life}: {acked}")
+    in_order = bodies(b) == [body for said, _ in lives for body in said]
+    stage.verdicts.expect("3 an earlier line is delivered first", in_order, f"{call.name}: {[body.split()[1] + body[-1] for body in bodies(b)]}")
 
 
 async def state_files(stage):
     async with stage.world("--redb", sites=list(SITES), relays_per_site=2) as (_, crowd):
         stories = [story(stage, crowd) for story in (old_copy, full_disk, twins, after_the_end)]
-        stories += [new_lines(stage, crowd, f"{presence:03b}") for presence in range(8)]
+        stories += [new_lines(stage, crowd, f"{presence:03b}", goodbye) for presence in range(8) for goodbye in (False, True)]
         await asyncio.gather(*stories, *(damaged(stage, crowd, suffix) for suffix in ("", ".printed")))
 
 
