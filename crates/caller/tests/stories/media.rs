@@ -41,6 +41,21 @@ fn late_packets_and_copies_are_dropped_and_counted() {
     assert_eq!((summary.duplicates_dropped, summary.received), (151, world.apps[A].spoken - 50));
 }
 
+/// The hop's clock used to come round to taking half of the queue for distance, and the receiver's followed it.
+#[test]
+fn a_queue_that_never_drains_makes_no_late_packet_seem_in_time() {
+    let mut world = World::talking(2);
+    (world.weather.delay, world.uplink_queue) = (ms(281), ms(100));
+    world.run(ms(1_000));
+    let heard = world.caller(B).summary().received;
+    world.run(ms(300_000));
+    assert_eq!(world.caller(B).summary().received, heard, "each took 401 ms");
+
+    world.uplink_queue = ms(0);
+    world.run(ms(1_000));
+    assert!(world.caller(B).summary().received > heard + 30);
+}
+
 #[test]
 fn time_that_a_packet_waited_at_its_sender_counts() {
     let mut world = World::talking(2);

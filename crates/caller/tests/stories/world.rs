@@ -46,6 +46,8 @@ pub struct World {
     /// The share of their datagrams that these relays lose.
     pub lossy: BTreeMap<RelayId, f64>,
     pub weather: Weather,
+    /// What is added to the delay from party A to its relays, but not to the way back.
+    pub uplink_queue: Span,
     pub store: Store,
     pub options: Options,
     /// The sessions that party A has tried to open.
@@ -91,6 +93,7 @@ impl World {
             edges: BTreeMap::new(),
             lossy: BTreeMap::new(),
             weather: Weather { delay: ms(30), jitter: Span::ZERO, loss: 0.0, duplication: 0.0 },
+            uplink_queue: Span::ZERO,
             store: Store::default(),
             options: Options::default(),
             hellos: BTreeSet::new(),
@@ -239,7 +242,8 @@ impl World {
                 .map_or(0.0, |(_, loss)| *loss);
             let cut_off = self.apps.iter().any(|app| app.offline && ends.contains(&app.address));
             if !cut_off && !self.random.random_bool(loss) {
-                let delay = ms(if site(from) == site(to) { 10 } else { 25 });
+                let queue = if from == self.apps[A].address { self.uplink_queue } else { Span::ZERO };
+                let delay = ms(if site(from) == site(to) { 10 } else { 25 }) + queue;
                 self.launch(delay, InFlight::Datagram { from, to, bytes: bytes.to_vec() });
             }
         }

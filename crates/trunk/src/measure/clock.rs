@@ -3,18 +3,17 @@
 //! A raw delay is one machine's reading at arrival less the other's at sending: the true delay plus or
 //! minus the offset between the clocks. The least raw delays in the two directions, taken to be equal
 //! in truth, give the offset. Queues and pauses only raise delays, so they leave it alone, unless the
-//! session has never known the path without them. Most of this file is about that. What it can't
-//! see, the receiving caller does (`caller/dating.rs`).
+//! session has never known the path without them, or they outlast the drift of the clocks. Most of this
+//! file is about that. What it can't see, the receiving caller does (`caller/dating.rs`).
 
 use wire::{Instant, Span};
 
 use super::calm::Calm;
 use super::inflow::{CLOSE, Count, Inflow};
+use super::shortest::Shortest;
 
 /// Each least delay rises by one part in this many (100 ppm), as fast as two crystals drift apart.
 const CREEP: u64 = 10_000;
-/// Drift leaves a round trip alone, so the shortest rises slower, and only because paths change.
-const SHORTEST_CREEP: u64 = 40_000;
 /// Round trips after which even a path too jittery for two of them to agree has shown its best.
 const MOST_ROUNDS: u8 = 5;
 /// No real path has a longer round trip; if none was shorter, something was paused.
@@ -46,8 +45,7 @@ pub struct Clock {
     inward: Option<i64>,
     outward: Option<i64>,
     crept: Instant,
-    /// The least round trip between the two sites that either end has known, in any session.
-    shortest: Option<Span>,
+    shortest: Shortest,
     /// What no round trip can be shorter than, if the owner has reason to suspect a queue.
     floor: Option<Span>,
     rounds: u8,
@@ -68,12 +66,11 @@ impl Clock {
         let stamp = newest + i64::from(stamp.wrapping_sub(newest as u32).cast_signed());
         self.newest = Some(newest.max(stamp));
 
-        let steps = (now - self.crept).0 / SHORTEST_CREEP;
-        self.crept += Span(steps * SHORTEST_CREEP);
+        let steps = (now - self.crept).0 / CREEP;
+        self.crept += Span(steps * CREEP);
         for least in [&mut self.inward, &mut self.outward].into_iter().flatten() {
-            *least += (steps * SHORTEST_CREEP / CREEP) as i64;
+            *least += steps as i64;
         }
-        self.shortest = self.shortest.map(|shortest| shortest + Span(steps));
         lower(&mut self.inward, now.0 as i64 - stamp);
         (stamp, Span((newest - stamp).max(0) as u64))
     }
@@ -115,13 +112,13 @@ impl Clock {
         }
         self.tilt = 2 * outward - rtt.0 as i64;
         if let Some(round_trip) = self.round_trip().filter(|_| self.is_settled()) {
-            self.recall(Span(round_trip.max(0) as u64));
+            self.shortest.note(now, Span(round_trip.max(0) as u64), rtt);
         }
     }
 
     /// Takes word of a round trip that was once measured between the two sites.
     pub fn recall(&mut self, round_trip: Span) {
-        lower(&mut self.shortest, round_trip);
+        self.shortest.recall(self.crept, round_trip);
     }
 
     /// Takes word that a queue may have stood on the way in from the start, though there was no sign of it,
@@ -130,13 +127,14 @@ impl Clock {
         self.floor = self.floor.max(Some(at_least));
     }
 
+    /// The shortest round trip that other sessions should be told of.
     pub fn shortest(&self) -> Option<Span> {
-        self.shortest
+        self.shortest.handed_down()
     }
 
     /// By how much this session's least round trip is longer than the shortest known.
     pub fn excess(&self) -> Span {
-        let both = self.round_trip().zip(self.shortest);
+        let both = self.round_trip().zip(self.shortest.known());
         both.map_or(Span::ZERO, |(own, shortest)| Span(own.max(0) as u64) - shortest)
     }
 
@@ -178,11 +176,9 @@ impl Clock {
     }
 
     /// How much of the way out, in µs, may really be a queue on the way in: all that it seems to have
-    /// gained since the path was at its shortest, as far as queues can hold so much.
+    /// gained since the path was at its shortest.
     fn doubt_from_memory(&self) -> i64 {
-        let gained = self.excess().0 as i64 / 2;
-        let is_longer_path = gained > 2 * HIDDEN_QUEUES && self.inflow.has_been_clean;
-        if is_longer_path { 0 } else { gained.min(HIDDEN_QUEUES) }
+        self.excess().0 as i64 / 2
     }
 
     /// The same by the latest round trip alone. A queue in the least delay is found out when it drains, but
@@ -208,7 +204,7 @@ impl Clock {
     }
 }
 
-fn lower<T: Ord + Copy>(least: &mut Option<T>, sample: T) {
+fn lower(least: &mut Option<i64>, sample: i64) {
     *least = Some(least.map_or(sample, |least| least.min(sample)));
 }
 

@@ -8,6 +8,7 @@ mod inflow;
 mod loss;
 mod overflow;
 mod round_trip;
+mod shortest;
 
 pub use bursts::Bursts;
 pub use clock::Clock;

@@ -24,13 +24,51 @@ fn ages_stay_true_for_ten_minutes_between_clocks_that_drift() {
     }
 }
 
+/// The end that has lost sight of its quickest way out can't tell drift from a way in that slowly grows longer
+/// too. So it must err old by what crystals can drift, and may by no more.
 #[test]
-fn a_delay_in_one_direction_does_not_move_the_clocks() {
+fn a_delay_in_one_direction_moves_the_clocks_no_further_than_they_can_drift() {
     let mut rig = Rig::relays(path(72), 1);
+    let since = rig.now;
     rig.start_calls(5, 0);
     rig.ends[NEAR].wire.conditions.delay += ms(300);
+    rig.flattery = ms(1) / 2;
     rig.run(ms(30_000));
-    assert!(worst_excess(&rig, Instant(0)) < ms(3));
+    for packet in &rig.packets {
+        let drift = if packet.from == NEAR { Span::ZERO } else { (packet.born - since) / 10_000 };
+        assert!(packet.ages.is_none_or(|(age, told)| told < age + drift + ms(1) / 2), "{:?}", packet.ages);
+    }
+}
+
+/// Sends one parcel each way, at each of so many steps.
+fn murmur(rig: &mut Rig, steps: u64, step: Span) {
+    for _ in 0..steps {
+        rig.send(NEAR, 100);
+        rig.send(FAR, 100);
+        rig.run(step);
+    }
+}
+
+/// The least delays creep up to it, which takes 50 minutes for 300 ms.
+#[test]
+fn a_delay_in_one_direction_flatters_nothing_however_long_it_lasts() {
+    for (longer, fast) in [(30, NEAR), (100, FAR), (300, NEAR), (450, FAR)] {
+        let mut rig = Rig::strangers(path(72), Default::default(), 1);
+        (rig.ends[fast].drift, rig.flattery) = (80, ms(1));
+        rig.link(NEAR);
+        rig.run(ms(4_000));
+        rig.ends[NEAR].wire.conditions.delay += ms(longer);
+        murmur(&mut rig, 2_000, Span::from_secs(3));
+        rig.restart(FAR);
+        murmur(&mut rig, 200, Span::from_secs(3));
+        assert!(rig.packets.iter().rev().take(300).all(|packet| packet.ages.is_some()));
+
+        rig.set_path(path(72));
+        murmur(&mut rig, 10, ms(500));
+        let since = rig.now;
+        murmur(&mut rig, 10, ms(500));
+        assert!(worst_excess(&rig, since) < ms(2), "{longer} ms");
+    }
 }
 
 #[test]
