@@ -50,3 +50,15 @@ runs again (`sdk/src/outlet.rs`).
 With the timer alone, 16 runs of `outside/check.py stopped_while_writing` on an overloaded virtual machine delivered one packet late, at 481 ms. In the nine that
 were watched, the stop fell between the look at the clock and the send's return 381 times, and did no harm. The cause of the one is not known. It may have been a timer on a processor that
 the host had taken away, so `SIGCONT` now spoils the address too. Or the thread was pre-empted inside the system call itself, which no program can prevent, and for which only 4 ms are kept.
+
+## The first step
+
+Reading the way in with the same eye found three more ways to lose time. None had been seen in a run.
+
+| where | now |
+|---|---|
+| `connect` worked out how long a datagram had lain in its socket, and then read the clock again to date it. A stop between the two was not counted. | It passes on the moment, not the age. |
+| The kernel's stamp is by the wall clock. Had that been set back meanwhile, the datagram counted as new. | It is read by the clocks as they stood before, too (`sdk/src/arrival.rs`). |
+| The standard monotonic clock stands still while a machine is suspended, so what lay in its socket woke up young. | Callers and relays count from boot. We had no machine to suspend, so this is untested. |
+
+One is left: a time service that slews a clock by more than 100 ppm makes ages err, either way, by up to what it has slewed.

@@ -1,16 +1,13 @@
 //! Joins a call to local UDP ports, so that any program that speaks RTP can use it.
 
-use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::os::fd::AsRawFd;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::{Duration, SystemTime};
 
 use mio::{Events, Poll, Token, Waker};
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
-use nix::sys::time::{TimeVal, TimeValLike};
+use nix::sys::socket::{setsockopt, sockopt};
 
+use crate::arrival::{self, Readings};
 use crate::outlet::Outlet;
 use crate::{Call, Error, MAX_PAYLOAD, Stream, network};
 
@@ -31,10 +28,16 @@ pub struct Bridge {
     poll: Mutex<Poll>,
     waker: Waker,
     /// Held while a datagram is between its socket and the call, so that a flush leaves none behind.
-    buffer: Mutex<Vec<u8>>,
+    intake: Mutex<Intake>,
     open: AtomicBool,
     closed: AtomicBool,
     stale: AtomicU64,
+}
+
+struct Intake {
+    buffer: Vec<u8>,
+    /// From before the sockets were last emptied.
+    readings: Readings,
 }
 
 impl Bridge {
@@ -43,6 +46,7 @@ impl Bridge {
     pub fn bind(streams: impl IntoIterator<Item = Ports>) -> Result<Self, Error> {
         Outlet::reserve_signal().map_err(Error::System)?;
         let poll = Poll::new().map_err(Error::System)?;
+        let intake = Intake { buffer: vec![0; MAX_PAYLOAD], readings: Readings::now() };
         let listen = |ports: Ports| {
             let stamped = network::listen(&poll, local(ports.input)).and_then(|socket| {
                 setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
@@ -54,7 +58,7 @@ impl Bridge {
             inputs: streams.into_iter().map(listen).collect::<Result<_, _>>()?,
             waker: Waker::new(poll.registry(), Token(1)).map_err(Error::System)?,
             poll: poll.into(),
-            buffer: vec![0; MAX_PAYLOAD].into(),
+            intake: intake.into(),
             open: false.into(),
             closed: false.into(),
             stale: 0.into(),
@@ -89,14 +93,15 @@ impl Bridge {
         if !self.open.load(Ordering::Acquire) {
             return;
         }
-        let mut buffer = self.buffer.lock().expect("nothing panics here");
+        let Intake { buffer, readings } = &mut *self.intake.lock().expect("nothing panics here");
+        let before = std::mem::replace(readings, Readings::now());
         let mut carry_one = |(ports, socket): &&(Ports, mio::net::UdpSocket)| {
-            let Ok((len, age)) = socket.try_io(|| receive(socket, &mut buffer)) else { return false };
-            if age > wire::MAX_AGE.into() {
-                self.stale.fetch_add(1, Ordering::Relaxed);
-            } else {
+            let Ok((len, came)) = socket.try_io(|| arrival::receive(socket, buffer, before)) else { return false };
+            if let Some(came) = came.filter(|came| came.elapsed() <= wire::MAX_AGE.into()) {
                 // It fails only once the call is over, when the packet is of no use.
-                call.send_aged_media(ports.stream, &buffer[..len], age).ok();
+                call.send_media_made_at(came, ports.stream, &buffer[..len]).ok();
+            } else {
+                self.stale.fetch_add(1, Ordering::Relaxed);
             }
             true
         };
@@ -125,19 +130,4 @@ impl Bridge {
 
 fn local(port: u16) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, port).into()
-}
-
-/// Reads a datagram, and returns its length and how long it lay in the socket.
-fn receive(socket: &impl AsRawFd, buffer: &mut [u8]) -> io::Result<(usize, Duration)> {
-    let (mut slices, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeVal));
-    let message = recvmsg::<()>(socket.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty())?;
-    let arrived = message.cmsgs()?.find_map(|control| match control {
-        ControlMessageOwned::ScmTimestamp(time) => {
-            Some(Duration::from_micros(time.num_microseconds() as u64))
-        }
-        _ => None,
-    });
-    // The kernel stamps by the wall clock. A step of it misjudges only what is in the socket at that moment.
-    let age = arrived.and_then(|arrived| (SystemTime::UNIX_EPOCH + arrived).elapsed().ok());
-    Ok((message.bytes, age.unwrap_or_default()))
 }

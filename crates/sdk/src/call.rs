@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use caller::{Caller, LineId, Options};
 
@@ -83,12 +83,13 @@ impl Call {
 
     /// Sends a media packet. It never blocks.
     pub fn send_media(&self, stream: Stream, payload: &[u8]) -> Result<(), SendError> {
-        self.send_aged_media(stream, payload, Duration::ZERO)
+        self.send_media_made_at(Instant::now(), stream, payload)
     }
 
-    /// Sends a media packet that has already waited for `age`, which counts against its 400 ms.
-    pub fn send_aged_media(&self, stream: Stream, payload: &[u8], age: Duration) -> Result<(), SendError> {
-        let born = self.shared.now() - wire::Span::from(age);
+    /// Sends a media packet whose 400 ms began at `made`.
+    pub fn send_media_made_at(&self, made: Instant, stream: Stream, payload: &[u8]) -> Result<(), SendError> {
+        // In this order, a stop between the two readings can only make it seem older.
+        let born = self.shared.now() - wire::Span::from(made.elapsed());
         self.shared.feed(|caller, now| caller.send_media_born(now, born, stream, payload))
     }
 
@@ -109,10 +110,7 @@ impl Call {
 
     /// The next media packet. `None` means that the `timeout` has passed or the call is over.
     pub fn next_media(&self, timeout: Option<Duration>) -> Option<Packet> {
-        self.shared.wait_for(&self.shared.media_came, timeout, |inner| {
-            inner.expire_media();
-            inner.media.pop_front()
-        })
+        self.shared.wait_for(&self.shared.media_came, timeout, |inner| self.shared.take_media(inner))
     }
 
     /// A packet that was taken could not be passed on in time.

@@ -2,10 +2,12 @@
 
 use std::time::{Duration, Instant};
 
+use wire::Span;
+
 use crate::{ControlError, Placement, Refusal, Stream, Summary};
 
-/// What is left of a packet's lifetime for the app to be scheduled, and take it.
-const LAST_STEP: Duration = Duration::from_millis(4);
+/// The rest of a packet's lifetime is left for the app to be scheduled, and take it.
+pub const HANDED_OVER_WITHIN: Span = Span(wire::LIFETIME.0 - Span::from_millis(4).0);
 
 /// A media packet from the other party.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,7 +23,7 @@ pub struct Packet {
 impl Packet {
     /// The last moment to use it. It is handed over by then, or not at all.
     pub fn due(&self) -> Instant {
-        self.sent + Duration::from(wire::LIFETIME) - LAST_STEP
+        self.sent + Duration::from(HANDED_OVER_WITHIN)
     }
 }
 

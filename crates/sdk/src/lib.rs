@@ -18,6 +18,7 @@
 //! A [`Call`] can be shared between threads. Most apps give one to [`Call::next_media`] and one to
 //! [`Call::next_event`], so that neither waits for the other.
 
+mod arrival;
 mod bridge;
 mod call;
 mod error;

@@ -5,13 +5,16 @@ use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use caller::Caller;
+use nix::time::ClockId;
 
-use crate::{Event, Packet, Summary};
+use crate::event::HANDED_OVER_WITHIN;
+use crate::{Event, Packet, Stream, Summary};
 
 /// The state machine, and what it has produced that nobody has taken.
 pub struct Inner {
     pub caller: Caller,
-    pub media: VecDeque<Packet>,
+    /// Each with its birth, by the machine's clock.
+    media: VecDeque<(wire::Instant, Stream, Vec<u8>)>,
     pub events: VecDeque<Event>,
     /// Packets that grew too old after the machine had delivered them.
     pub expired: u64,
@@ -35,8 +38,8 @@ impl Inner {
     }
 
     /// Drops the packets at the front that can no longer be handed over in time.
-    pub fn expire_media(&mut self) {
-        while self.media.pop_front_if(|packet| Instant::now() > packet.due()).is_some() {
+    fn expire_media(&mut self, now: wire::Instant) {
+        while self.media.pop_front_if(|(born, ..)| now - *born > HANDED_OVER_WITHIN).is_some() {
             self.expired += 1;
         }
     }
@@ -51,7 +54,7 @@ impl Inner {
 
 pub struct Shared {
     inner: Mutex<Inner>,
-    origin: Instant,
+    origin: Duration,
     /// Notified when there is media,
     pub media_came: Condvar,
     /// and when there is anything else.
@@ -69,7 +72,7 @@ impl Shared {
         let (media, events) = Default::default();
         let (must_save, cannot_save, over) = Default::default();
         let inner = Mutex::new(Inner { caller, media, events, expired: 0, must_save, cannot_save, over });
-        Self { inner, origin: Instant::now(), media_came: Condvar::new(), news_came: Condvar::new(), waker }
+        Self { inner, origin: uptime(), media_came: Condvar::new(), news_came: Condvar::new(), waker }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Inner> {
@@ -78,7 +81,16 @@ impl Shared {
 
     /// The time, for the machine. Read it with the lock held, so that the machine never sees it go back.
     pub fn now(&self) -> wire::Instant {
-        START + self.origin.elapsed().into()
+        START + (uptime() - self.origin).into()
+    }
+
+    /// The next packet that is still in time.
+    pub fn take_media(&self, inner: &mut Inner) -> Option<Packet> {
+        // In this order, a stop between the two readings can only make it seem older.
+        let (apps_now, now) = (Instant::now(), self.now());
+        inner.expire_media(now);
+        let (born, stream, payload) = inner.media.pop_front()?;
+        Some(Packet { stream, payload, sent: apps_now - Duration::from(now - born) })
     }
 
     /// Gives the machine some input, and has the network thread act on it.
@@ -116,8 +128,7 @@ impl Shared {
         let (mut media, mut news) = (false, false);
         while let Some(event) = inner.caller.poll_event() {
             if let caller::Event::Media { stream, payload, born } = event {
-                let sent = self.origin + Duration::from(born - START) - Duration::from(START - born);
-                inner.media.push_back(Packet { stream, payload, sent });
+                inner.media.push_back((born, stream, payload));
                 media = true;
             } else {
                 inner.must_save |= event == caller::Event::Save;
@@ -128,13 +139,18 @@ impl Shared {
         }
         if media || inner.over {
             // This bounds the queue of an app that takes no media.
-            inner.expire_media();
+            inner.expire_media(self.now());
             self.media_came.notify_all();
         }
         if news || inner.over {
             self.news_came.notify_all();
         }
     }
+}
+
+/// [`Instant`] stands still while a device sleeps, and packets that lay in its socket would wake up young.
+fn uptime() -> Duration {
+    ClockId::CLOCK_BOOTTIME.now().expect("Linux has had this clock since 2011").into()
 }
 
 fn for_the_app(event: caller::Event) -> Option<Event> {
