@@ -47,5 +47,5 @@ and waived beyond 200, so a longer one-way delay was half hidden from any sessio
 
 Ages are now never 1 ms too low in 110 minutes behind 30 to 450 ms, with 80 ppm of drift either way and a restart near the end.
 **The price** is that a way *out* that has grown makes ages too high, by 6 ms more each minute until that is all of its growth. It was 5.25 ms, for some hours.
-An older test allowed 3 ms in 30 s, which is just what the crystals can drift, so no sound clock could pass it; it now allows that drift and 0.5 ms, and on the delayed way only the 0.5.
+An older test allowed 3 ms in 30 s, which is just what the crystals can drift, so no sound clock could pass it; it now allows that drift and 0.25 ms, and on the delayed way only the 0.25.
 A round trip is handed down to new sessions for a day, so a route that has changed for good is forgiven at the next restart after that.

@@ -21,6 +21,9 @@ pub enum Up {
         ticket: Option<Ticket>,
         /// The party has hung up: it needs no room, and stays only to settle control messages.
         hung_up: bool,
+        /// What the edge may send in this session, beyond what every caller understands.
+        #[serde(deserialize_with = "crate::added")]
+        understands: Extensions,
     },
     /// "Another relay is my edge since `epoch`; deliver whatever reaches you."
     StandBy {
@@ -36,6 +39,24 @@ pub enum Up {
         /// What is asked.
         request: mail::Request,
     },
+}
+
+/// A set of the additions to the protocol that do harm where they are not understood. Whoever does not say has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extensions(pub u8);
+
+impl Extensions {
+    /// The mark on audio that was [vouched for](crate::Header::vouched). A caller that does not know it would
+    /// drop the audio, and a relay would pass the mark on without vouching.
+    pub const VOUCHING: Self = Self(1);
+
+    /// Those of this version.
+    pub const OURS: Self = Self::VOUCHING;
+
+    /// Whether it has all of `these`.
+    pub fn include(self, these: Self) -> bool {
+        self.0 & these.0 == these.0
+    }
 }
 
 /// From an edge.

@@ -25,7 +25,8 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// Stands for [`Self::Audio`] on the way from an edge to its caller, if the frame was [`Header::vouched`] for.
+    /// Stands for [`Self::Audio`] on the way from an edge to its caller, if the frame was [`Header::vouched`] for
+    /// and the caller has said that it understands this.
     pub const VOUCHED_AUDIO: u8 = 4;
 
     /// The kind with this number, if there is one.

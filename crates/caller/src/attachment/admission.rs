@@ -1,6 +1,6 @@
 //! The conversation with the edge: `Attach` until it says where the call stands.
 
-use wire::access::{Epoch, Reason, Refusal, State, Ticket, Trickle, Up};
+use wire::access::{Extensions, Epoch, Reason, Refusal, State, Ticket, Trickle, Up};
 use wire::{Instant, Span};
 
 use super::Attachment;
@@ -131,6 +131,7 @@ impl Attachment {
             standby: self.standby.map(|at| self.edges[at].hint.id),
             ticket: admission.ticket.clone(),
             hung_up: admission.hung_up,
+            understands: Extensions::OURS,
         };
         self.tell(now, edge, &attach);
     }

@@ -158,7 +158,7 @@ impl Edge {
             Up::Attach { .. } if self.mood == Mood::Elsewhere && !guest.admitted => {
                 self.tell(now, id, &Down::Elsewhere)
             }
-            Up::Attach { epoch, standby, ticket, hung_up } => {
+            Up::Attach { epoch, standby, ticket, hung_up, .. } => {
                 (guest.epoch, guest.admitted) = (Some(epoch), guest.admitted || ticket.is_some());
                 fleet.locations[guest.party as usize] = Some((self.id, standby));
                 fleet.hung_up[guest.party as usize] = hung_up;

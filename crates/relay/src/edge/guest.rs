@@ -2,7 +2,7 @@
 //! reaches it, and holds nothing else.
 
 use trunk::AccessId;
-use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up};
+use wire::access::{Extensions, Down, Epoch, Reason, Refusal, State, Ticket, Up};
 use wire::{CellId, Claims, Class, Instant, Kind, Leg, MAX_SEALED, PublicKey, RelayId, SiteId, Span, mail};
 
 use super::allowance::Allowance;
@@ -108,6 +108,7 @@ impl Guest {
             id: self.id,
             last_frame: cx.now,
             frames: 0,
+            understands: Extensions::default(),
             away: self.pass.is_away(cx).then(|| Away::new(self.pass.homes[0])),
             is_surplus: false,
             lag: Lag::default(),
@@ -179,7 +180,10 @@ impl Guest {
 
     pub fn on_message(&mut self, cx: &mut Context, message: Up) {
         match message {
-            Up::Attach { epoch, standby, ticket, hung_up } if self.advance_to(epoch) => {
+            Up::Attach { epoch, standby, ticket, hung_up, understands } if self.advance_to(epoch) => {
+                if let Some(port) = cx.switch.ports.get_mut(&self.pass.leg).filter(|port| port.id == self.id) {
+                    port.understands = understands;
+                }
                 self.attach(cx, epoch, standby, ticket.as_ref(), hung_up);
             }
             Up::StandBy { epoch } if self.advance_to(epoch) => self.detach(cx, Ending::Moved),

@@ -16,7 +16,7 @@ impl Edge {
             id
         });
         let Offloaded { epoch, standby, ticket, .. } = caller;
-        let attach = wire::access::Up::Attach { epoch, standby, ticket, hung_up: false };
+        let attach = wire::access::Up::Attach { epoch, standby, ticket, hung_up: false, understands: Default::default() };
         self.with(now, switch, id, |guest, cx| guest.on_message(cx, attach));
     }
 

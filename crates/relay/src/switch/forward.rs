@@ -2,6 +2,7 @@
 
 use routing::Table;
 use trunk::{Health, Parcel, Peer};
+use wire::access::Extensions;
 use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span};
 
 use super::away::Withheld;
@@ -247,7 +248,8 @@ impl Switch {
         }
         header.borrowed |= port.is_surplus | (header.kind == Kind::Video && port.lag.is_behind(now, born));
         let due = if header.kind.is_media() { born + LIFETIME } else { now + SIGNAL_PATIENCE };
-        let head = &[if header.vouched { Kind::VOUCHED_AUDIO } else { header.kind as u8 }];
+        let is_marked = header.vouched && port.understands.include(Extensions::VOUCHING);
+        let head = &[if is_marked { Kind::VOUCHED_AUDIO } else { header.kind as u8 }];
         let parcel = Parcel { born, due, link_state: false, head, body };
         self.counters.delivered += 1;
         self.census.saw(&header, true, None);

@@ -40,6 +40,7 @@ use std::sync::Arc;
 use routing::{Planner, SiteTariff, Standing, Table, Tree};
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Endpoint, Parcel, Peer};
+use wire::access::Extensions;
 use wire::access::Down;
 use wire::{Address, Directory, Header, Instant, Kind, Leg, Outbox, Path, Rate, RelayId, SiteId, Span};
 
@@ -71,6 +72,8 @@ pub(crate) struct Port {
     pub id: AccessId,
     pub last_frame: Instant,
     pub frames: u64,
+    /// Nothing, until it has attached.
+    pub understands: Extensions,
     /// If the way to it crosses a link.
     pub away: Option<Box<Away>>,
     /// This relay has no room for it, so its video counts as borrowed.

@@ -8,6 +8,7 @@ mod restarts;
 mod room;
 mod strain;
 mod tokens;
+mod versions;
 
 use siege::{Handle, World, directory};
 use wire::access::Ticket;

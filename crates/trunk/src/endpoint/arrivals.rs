@@ -45,7 +45,7 @@ impl Endpoint {
     /// The earliest that a parcel of the last datagram can have been `born`, as far as this hop goes. A hop that has
     /// never been seen calm may have taken a queue for distance, and does not vouch if that could cost `too_much`.
     pub fn vouch(&self, born: Instant, too_much: Span) -> Option<Instant> {
-        (self.shared.leeway < too_much).then(|| born - self.shared.leeway)
+        self.shared.leeway.filter(|&leeway| leeway < too_much).map(|leeway| born - leeway)
     }
 
     fn handle_sealed(

@@ -70,7 +70,7 @@ pub struct Shared {
     /// The bytes of repair that the machine's own way out has room for just now, if its owner has said.
     pub repair_room: Option<u64>,
     /// That of the clock of the latest datagram's session.
-    pub leeway: Span,
+    pub leeway: Option<Span>,
     ack: Vec<u8>,
     scratch: Vec<u8>,
 }
@@ -130,6 +130,8 @@ pub struct Session {
     flight: Flight,
     watch: Watch,
     clock: Clock,
+    /// An older relay passes on what others have vouched for, whatever it thinks of its own hop.
+    pub peer_vouches: bool,
     rtt: RoundTrip,
     loss: Loss,
     /// Six video frames, so that one key frame does not look like a surge.
@@ -176,6 +178,7 @@ impl Session {
             flight: Flight::default(),
             watch: Watch::new(now, margin, Span::from_secs(1)),
             clock: Clock::new(now),
+            peer_vouches: true,
             rtt: RoundTrip::at_most(HORIZON),
             loss: Loss::default(),
             meter: Meter::default(),
@@ -299,6 +302,11 @@ impl Session {
 
     pub fn suspect_queue(&mut self, at_least: Span) {
         self.clock.suspect_queue(at_least);
+    }
+
+    /// How much older than it says a parcel can be, unless the peer may have hidden more.
+    pub fn leeway(&self) -> Option<Span> {
+        self.peer_vouches.then(|| self.clock.leeway())
     }
 
     /// The least that it has measured or been told of.

@@ -77,7 +77,7 @@ impl Session {
         let held_up = self.clock.held_up(now, stamp);
         self.watch.note_held_up(now, held_up, &outlook);
         let sent = self.clock.local(stamp).min(now);
-        shared.leeway = self.clock.leeway();
+        shared.leeway = self.leeway();
         let deliver = |bundle: &[u8]| {
             unbundle(bundle, label.stamp).for_each(|(age, parcel)| into.push(sent - age, parcel));
         };

@@ -36,7 +36,7 @@ fn a_delay_in_one_direction_moves_the_clocks_no_further_than_they_can_drift() {
     rig.run(ms(30_000));
     for packet in &rig.packets {
         let drift = if packet.from == NEAR { Span::ZERO } else { (packet.born - since) / 10_000 };
-        assert!(packet.ages.is_none_or(|(age, told)| told < age + drift + ms(1) / 2), "{:?}", packet.ages);
+        assert!(packet.ages.is_none_or(|(age, told)| told < age + drift + ms(1) / 4), "{:?}", packet.ages);
     }
 }
 
