@@ -12,6 +12,7 @@
 //! A failure may come before a call's first calm. But most hops are older than the call and have had calms of their
 //! own, so they *vouch* for their ages. Until the calm, a packet for which all of them did gives the offset.
 
+use wire::access::SHORT_ACCESS;
 use wire::{Instant, LIFETIME, MAX_AGE, Span};
 
 use crate::Stream;
@@ -134,6 +135,8 @@ struct Calm {
     quickest: i64,
     /// How many they were.
     spells: u64,
+    /// It was the first, when the callers' own trunks may still have been counting their ways twice.
+    is_early: bool,
 }
 
 impl Calm {
@@ -146,9 +149,13 @@ impl Calm {
         self.doubt(sample.at) < DOUBT && self.offset.over(sample.offset).unsigned_abs() < WILD
     }
 
-    /// Whether a packet that met no new queue is said to be much younger: a hop has lost its doubts.
+    /// Whether a packet that was vouched for is younger than this makes it, because a hop has lost its doubts.
+    /// It is so if it met no new queue, or if the callers' trunks account for all of the difference.
     fn erred_old(&self, sample: Sample) -> bool {
-        sample.offset.over(self.offset) > CLOSE && sample.transit.over(self.offset) - self.quickest <= CLOSE
+        let younger_by = sample.offset.over(self.offset);
+        let is_as_quick = sample.transit.over(self.offset) - self.quickest <= CLOSE;
+        let counted_twice = AGREEMENT as i64..2 * SHORT_ACCESS.0 as i64;
+        (is_as_quick && younger_by > CLOSE) || (self.is_early && counted_twice.contains(&younger_by))
     }
 }
 
@@ -169,7 +176,8 @@ impl Dating {
         self.watch(sample, place);
         if is_vouched {
             let quickest = sample.transit.over(sample.offset);
-            self.vouched = Some(Calm { at: now, offset: sample.offset, quickest, spells: 1 });
+            self.vouched =
+                Some(Calm { at: now, offset: sample.offset, quickest, spells: 1, is_early: false });
             self.calm.take_if(|calm| calm.erred_old(sample));
         }
         let known = [self.calm, self.vouched].into_iter().flatten().find(|calm| calm.outweighs(sample));
@@ -187,7 +195,8 @@ impl Dating {
         if lasted < SPELL || close < WITNESSES.max(far) {
             return;
         }
-        let mut new = Calm { at: sample.at, offset, quickest: first.transit.over(offset), spells: 1 };
+        let (quickest, is_early) = (first.transit.over(offset), self.calm.is_none());
+        let mut new = Calm { at: sample.at, offset, quickest, spells: 1, is_early };
         if let Some(calm) = self.calm.filter(|calm| calm.outweighs(sample)) {
             // Slower packets may have met a queue. If they are as quick and only seem older, a hop has new doubts.
             let slower_by = first.transit.over(calm.offset) - calm.quickest;
@@ -293,6 +302,17 @@ mod tests {
         assert_eq!(talk.run(20, |_| Some((80, 80))), (0, 0));
         talk.is_vouched = false;
         assert_eq!(talk.run(8_000, overflowing), (0, 0));
+    }
+
+    #[test]
+    fn only_a_first_calm_yields_to_hops_that_vouch_for_a_slower_path() {
+        for (calm_for, then_errs_by) in [(700, 0), (1_400, 20)] {
+            let mut talk = Talk { is_vouched: true, ..Talk::new() };
+            talk.run(calm_for, |_| Some((30, 50)));
+            assert_eq!(talk.run(2_000, |_| Some((380, 380))), (then_errs_by, then_errs_by));
+        }
+        let mut talk = Talk { is_vouched: true, ..Talk::after_a_calm() };
+        assert_eq!(talk.run(2_000, overflowing), (0, 0));
     }
 
     #[test]

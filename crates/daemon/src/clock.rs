@@ -17,10 +17,7 @@ pub(crate) struct Clock {
 
 impl Clock {
     pub fn start() -> Self {
-        Self {
-            started: since_boot(),
-            unix_start: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
-        }
+        Self { started: since_boot(), unix_start: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() }
     }
 
     pub fn now(&self) -> Instant {

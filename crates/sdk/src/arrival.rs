@@ -31,7 +31,11 @@ impl Readings {
 
 /// Reads a datagram from a socket that stamps them, and was empty at the readings taken `before`.
 /// Returns its length, and the earliest that it can have come, if that can be told.
-pub fn receive(socket: &impl AsRawFd, buffer: &mut [u8], before: Readings) -> io::Result<(usize, Option<Instant>)> {
+pub fn receive(
+    socket: &impl AsRawFd,
+    buffer: &mut [u8],
+    before: Readings,
+) -> io::Result<(usize, Option<Instant>)> {
     let (mut slices, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeVal));
     let message = recvmsg::<()>(socket.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty())?;
     let stamp = message.cmsgs()?.find_map(|control| match control {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use trunk::{Endpoint, Event, Health, Parcel, Parcels, Peer};
-use wire::access::{Extensions, Down, Epoch, State, Ticket, Up};
+use wire::access::{Down, Epoch, Extensions, State, Ticket, Up};
 use wire::{Header, Instant, Kind, LIFETIME, MAX_HEADER, Outbox, RelayId};
 
 /// A hand-made caller, or a host that passes for a relay.
@@ -68,7 +68,14 @@ impl Rogue {
     /// "You are my edge."
     pub fn attach(&mut self, ticket: Option<Ticket>, standby: Option<RelayId>) {
         self.epoch.moves += 1;
-        self.tell(&Up::Attach { epoch: self.epoch, standby, ticket, hung_up: false, understands: Extensions::OURS });
+        self.tell(&Up::Attach {
+            epoch: self.epoch,
+            standby,
+            ticket,
+            hung_up: false,
+            understands: Extensions::OURS,
+            last_mile: Default::default(),
+        });
     }
 
     /// "You are only my standby."

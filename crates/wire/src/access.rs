@@ -24,6 +24,9 @@ pub enum Up {
         /// What the edge may send in this session, beyond what every caller understands.
         #[serde(deserialize_with = "crate::added")]
         understands: Extensions,
+        /// The least that its round trip to its home site can be, or zero. Away from home, so much is no queue on a link.
+        #[serde(deserialize_with = "crate::added")]
+        last_mile: Span,
     },
     /// "Another relay is my edge since `epoch`; deliver whatever reaches you."
     StandBy {

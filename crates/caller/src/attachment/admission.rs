@@ -1,6 +1,6 @@
 //! The conversation with the edge: `Attach` until it says where the call stands.
 
-use wire::access::{Extensions, Epoch, Reason, Refusal, State, Ticket, Trickle, Up};
+use wire::access::{Epoch, Extensions, Reason, Refusal, State, Ticket, Trickle, Up};
 use wire::{Instant, Span};
 
 use super::Attachment;
@@ -132,6 +132,7 @@ impl Attachment {
             ticket: admission.ticket.clone(),
             hung_up: admission.hung_up,
             understands: Extensions::OURS,
+            last_mile: self.last_mile,
         };
         self.tell(now, edge, &attach);
     }

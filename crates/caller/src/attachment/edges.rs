@@ -2,7 +2,7 @@
 
 use trunk::{AccessId, Health};
 use wire::access::Reason;
-use wire::{EdgeHint, Instant};
+use wire::{EdgeHint, Instant, Span};
 
 use crate::backoff::Backoff;
 
@@ -35,6 +35,8 @@ pub struct Session {
     pub dismissed: Option<Instant>,
     /// It was left for losing packets, which an idle trunk soon forgets.
     pub doubted_until: Instant,
+    /// The round trip of the link between its site and home, if it has said that there is one.
+    pub link: Option<Span>,
 }
 
 impl Session {
@@ -48,6 +50,7 @@ impl Session {
             attached: false,
             dismissed: None,
             doubted_until: now,
+            link: None,
         }
     }
 }

@@ -49,6 +49,8 @@ pub struct Attachment {
     recommended: Option<usize>,
     /// This caller's place, from 0 to 1, in any crowd that has to be spread over time.
     lot: f64,
+    /// The round trip to the last edge at home, as far as it was surely no queue.
+    last_mile: Span,
     need: Need,
     rounds: Backoff,
     /// When it last came to pass that no relay answered.
@@ -71,6 +73,7 @@ impl Attachment {
             standby: None,
             former: None,
             recommended: None,
+            last_mile: Span::ZERO,
             need: Need::Anything,
             rounds: Backoff::default(),
             stranded: Instant::default(),
@@ -145,7 +148,10 @@ impl Attachment {
             Down::Elsewhere => self.dismiss(now, at, Reason::Capacity),
             Down::Prefer(sibling) if from_edge => self.prefer(now, sibling),
             Down::Refuge(site) if from_edge => self.take_refuge_at(now, site),
-            Down::Away { round_trip } => self.trunks.crosses_a_link(id, round_trip),
+            Down::Away { round_trip } => {
+                self.session_mut(at).link = Some(round_trip);
+                self.note_link(at);
+            }
             Down::Prefer(_) | Down::Refuge(_) => {}
         }
         self.review_at = now;
@@ -183,9 +189,25 @@ impl Attachment {
             }
             match health {
                 Some(health) => self.handle_health(now, at, health),
-                None => self.drop_session(now, at, !self.edges[at].is_connected()),
+                None => self.handle_closed(now, at),
             }
             self.review_at = now;
+        }
+    }
+
+    fn handle_closed(&mut self, now: Instant, at: usize) {
+        let was_connected = self.edges[at].is_connected();
+        self.drop_session(now, at, !was_connected);
+        // A relay that says it has forgotten us has come back, and may be the only one.
+        if was_connected && self.need == Need::Anything {
+            self.rounds.at = now;
+        }
+    }
+
+    /// Tells the trunk to a relay at another site how long its round trip would be without any queue.
+    fn note_link(&mut self, at: usize) {
+        if let Session { id, link: Some(link), .. } = *self.session(at) {
+            self.trunks.crosses_a_link(id, link + self.last_mile);
         }
     }
 

@@ -190,6 +190,10 @@ impl Attachment {
         if self.admission.is_attached() {
             self.former = old.map(|old| (old, now));
         }
+        if let Some(home) = old.filter(|&old| self.edges[old].distance == 0) {
+            self.last_mile = self.trunks.sure_round_trip(self.session(home).id);
+        }
+        self.note_link(next);
         self.session_mut(next).attached = true;
         self.trunks.set_idle_probe(now, self.session(next).id, EDGE_PROBE);
         self.admission.moved(now, true);

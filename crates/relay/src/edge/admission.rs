@@ -4,7 +4,7 @@
 use routing::{Ask, Claimant, Resource, Role, Shortage, Trip};
 use rustc_hash::FxHashMap;
 use wire::access::{Reason, Refusal};
-use wire::{Class, Instant, Party, Path, Route, SiteId, Span};
+use wire::{Class, Instant, MAX_AGE, Party, Path, Route, SiteId, Span};
 
 use super::host::Stage;
 use super::{Context, Host};
@@ -37,6 +37,9 @@ const SAVED_TURNS: Span = Span::from_millis(50);
 
 /// A key frame with its headers and parity, and half of another that happens to be ahead of it.
 const KEY_FRAME_BITS: u64 = 450_000;
+
+/// The most that a hop adds to an age for a queue that it only suspects: half of a full one.
+const MOST_DOUBT: Span = Span::from_millis(50);
 
 /// What stewards have lately said is full. One call's answer saves the others a round trip.
 #[derive(Default)]
@@ -161,7 +164,8 @@ impl Host {
         let is_out_of_time = cx.now >= *self.asking.first_try.get_or_insert(cx.now) + PATIENCE;
         let route = match cx.switch.policy.steering {
             Steering::Reserved if self.asking.denials >= MOST_ROUTES => Err(Reason::Capacity),
-            Steering::Reserved => cx.switch.planner().route(trip, cx.desk.shortages.of(self.pass.class)),
+            Steering::Reserved => (cx.switch.planner().route(trip, cx.desk.shortages.of(self.pass.class)))
+                .and_then(|route| self.audible(cx, trip, route)),
             Steering::Naive | Steering::Direct => {
                 return super::steering::unreserved_route(cx, trip)
                     .into_iter()
@@ -174,6 +178,20 @@ impl Host {
             Err(_) => self.asking.not_before = cx.now + NO_PATH_RETRY,
             Ok(route) => self.ask(cx, route, None),
         }
+    }
+
+    /// A caller that begins away from home can't tell its last mile from a queue on the link, so for some seconds
+    /// that counts twice in its packets' ages. A new call on which they would all seem late is as good as unreachable.
+    fn audible(&self, cx: &Context, trip: Trip, route: Route) -> Result<Route, Reason> {
+        let near = self.access_delay(cx);
+        let legs = [(trip.from, near), (trip.to, trip.access - near)].into_iter().zip(self.pass.homes);
+        let away = legs.filter(|&((edge, _), home)| edge != home);
+        let doubt: Span = away
+            .map(|((edge, access), home)| (access - cx.switch.table.said(edge, home).delay()).min(MOST_DOUBT))
+            .sum();
+        let is_heard =
+            doubt == Span::ZERO || cx.switch.table.delay(&route.primary) + trip.access + doubt <= MAX_AGE;
+        is_heard.then_some(route).ok_or(Reason::Unreachable)
     }
 
     pub fn trip(&self, cx: &Context, to: SiteId) -> Trip {

@@ -2,8 +2,10 @@
 //! reaches it, and holds nothing else.
 
 use trunk::AccessId;
-use wire::access::{Extensions, Down, Epoch, Reason, Refusal, State, Ticket, Up};
-use wire::{CellId, Claims, Class, Instant, Kind, Leg, MAX_SEALED, PublicKey, RelayId, SiteId, Span, mail};
+use wire::access::{Down, Epoch, Extensions, Reason, Refusal, State, Ticket, Up};
+use wire::{
+    CellId, Claims, Class, Instant, Kind, LIFETIME, Leg, MAX_SEALED, PublicKey, RelayId, SiteId, Span, mail,
+};
 
 use super::allowance::Allowance;
 use super::host::Stage;
@@ -103,7 +105,9 @@ impl Guest {
         if self.is_void(cx) || cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
             return None;
         }
-        self.note_if_away(cx);
+        if let Some(round_trip) = self.note_if_away(cx, Span::ZERO) {
+            cx.switch.tell_caller(cx.now, self.id, &Down::Away { round_trip });
+        }
         let port = Port {
             id: self.id,
             last_frame: cx.now,
@@ -117,14 +121,15 @@ impl Guest {
     }
 
     /// The trunk of a caller that is away from home crosses a link, whose queue must not be taken for distance.
-    fn note_if_away(&self, cx: &mut Context) {
+    /// Gives that link's round trip.
+    fn note_if_away(&self, cx: &mut Context, last_mile: Span) -> Option<Span> {
         let (here, home) = (cx.switch.me.site, self.pass.homes[0]);
-        if here != home {
+        (here != home).then(|| {
             let said = cx.switch.table.said(here, home).delay() * 2;
             let round_trip = cx.switch.endpoint().shortest_to(home).unwrap_or(said);
-            cx.switch.endpoint().crosses_a_link(self.id, round_trip);
-            cx.switch.tell_caller(cx.now, self.id, &Down::Away { round_trip });
-        }
+            cx.switch.endpoint().crosses_a_link(self.id, round_trip + last_mile.min(LIFETIME));
+            round_trip
+        })
     }
 
     /// Takes on what the leg's last session had used up.
@@ -180,10 +185,14 @@ impl Guest {
 
     pub fn on_message(&mut self, cx: &mut Context, message: Up) {
         match message {
-            Up::Attach { epoch, standby, ticket, hung_up, understands } if self.advance_to(epoch) => {
-                if let Some(port) = cx.switch.ports.get_mut(&self.pass.leg).filter(|port| port.id == self.id) {
+            Up::Attach { epoch, standby, ticket, hung_up, understands, last_mile }
+                if self.advance_to(epoch) =>
+            {
+                if let Some(port) = cx.switch.ports.get_mut(&self.pass.leg).filter(|port| port.id == self.id)
+                {
                     port.understands = understands;
                 }
+                self.note_if_away(cx, last_mile);
                 self.attach(cx, epoch, standby, ticket.as_ref(), hung_up);
             }
             Up::StandBy { epoch } if self.advance_to(epoch) => self.detach(cx, Ending::Moved),

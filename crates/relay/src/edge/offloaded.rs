@@ -16,7 +16,14 @@ impl Edge {
             id
         });
         let Offloaded { epoch, standby, ticket, .. } = caller;
-        let attach = wire::access::Up::Attach { epoch, standby, ticket, hung_up: false, understands: Default::default() };
+        let attach = wire::access::Up::Attach {
+            epoch,
+            standby,
+            ticket,
+            hung_up: false,
+            understands: Default::default(),
+            last_mile: Default::default(),
+        };
         self.with(now, switch, id, |guest, cx| guest.on_message(cx, attach));
     }
 

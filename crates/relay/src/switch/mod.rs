@@ -40,8 +40,8 @@ use std::sync::Arc;
 use routing::{Planner, SiteTariff, Standing, Table, Tree};
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Endpoint, Parcel, Peer};
-use wire::access::Extensions;
 use wire::access::Down;
+use wire::access::Extensions;
 use wire::{Address, Directory, Header, Instant, Kind, Leg, Outbox, Path, Rate, RelayId, SiteId, Span};
 
 pub(crate) use self::away::Away;

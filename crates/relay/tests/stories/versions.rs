@@ -23,7 +23,14 @@ fn sent_to_one_who_says(attach: &[u8]) -> (BTreeSet<u8>, usize) {
 
 fn attach(understands: Extensions) -> Vec<u8> {
     let epoch = Epoch { life: 5, moves: 6 };
-    wire::encode(&Up::Attach { epoch, standby: None, ticket: None, hung_up: false, understands })
+    wire::encode(&Up::Attach {
+        epoch,
+        standby: None,
+        ticket: None,
+        hung_up: false,
+        understands,
+        last_mile: ms(0),
+    })
 }
 
 #[test]

@@ -40,3 +40,27 @@ fn a_hop_that_wandered_at_first_adds_no_doubt_once_it_has_been_calm() {
     let report = run(include_str!("key-frames-taken-for-a-queue.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
+
+/// A call's first calm came while its trunks counted their ways twice, and it kept those 20 ms on a path of 380.
+#[test]
+fn a_first_calm_gives_way_to_hops_that_have_lost_their_doubts() {
+    let report = run(include_str!("first-calm-counted-twice.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+    assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
+}
+
+/// Two young callers fled to an edge 157 ms away, and each doubted its own 25 ms until its trunk had been clean.
+#[test]
+fn a_caller_away_from_home_does_not_take_its_last_mile_for_a_queue() {
+    let report = run(include_str!("last-mile-taken-for-a-queue.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+    assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
+}
+
+/// A link grew longer and lossy, which looked like a queue, and its bundles then waited up to 27 ms to be filled.
+#[test]
+fn a_packet_that_is_only_just_in_time_waits_for_no_others() {
+    let report = run(include_str!("late-for-waiting-in-a-bundle.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+    assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
+}

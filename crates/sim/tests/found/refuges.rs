@@ -71,3 +71,19 @@ fn callers_replay_no_audio_to_a_refuge_that_is_far_away() {
     let report = run(include_str!("replayed-to-a-far-refuge.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
+
+/// With its home dark, a call was admitted on a path of 364 ms, to which its caller's doubt added 38.
+#[test]
+fn a_call_that_would_be_unheard_away_from_home_is_not_admitted() {
+    let report = run(include_str!("admitted-to-be-unheard.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+    assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
+}
+
+/// Both relays were down. One came back and said so, but callers waited a second for their next round of dials.
+#[test]
+fn a_caller_with_no_edge_dials_at_once_a_relay_that_has_forgotten_it() {
+    let report = run(include_str!("only-relay-comes-back.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+    assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
+}

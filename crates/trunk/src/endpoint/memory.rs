@@ -14,12 +14,18 @@ use crate::{AccessId, Peer};
 const UNKNOWN: u32 = u32::MAX;
 
 impl Endpoint {
-    /// Says that an access trunk, which has connected, crosses a link between sites, and what is known of that
-    /// link's `round_trip`. A trunk so thin can slip through a full queue with no sign of it.
+    /// Says that an access trunk, which has connected, crosses a link between sites, and what is known of its
+    /// `round_trip` without a queue. A trunk so thin can slip through a full queue with no sign of it.
     pub fn crosses_a_link(&mut self, id: AccessId, round_trip: Span) {
         if let Some(slot) = self.trunks.find(Peer::Access(id)) {
             self.trunks[slot].session.iter_mut().for_each(|session| session.suspect_queue(round_trip));
         }
+    }
+
+    /// As much of an access trunk's round trip as it does not suspect of being a queue.
+    pub fn sure_round_trip(&self, id: AccessId) -> Span {
+        let session = self.trunks.find(Peer::Access(id)).and_then(|slot| self.trunks[slot].session.as_ref());
+        session.map_or(Span::ZERO, Session::sure_round_trip)
     }
 
     /// What to tell `peer` in a handshake. A caller is told nothing.
@@ -61,7 +67,8 @@ mod tests {
         let endpoint = Endpoint::for_caller(Instant(0), Default::default(), [0; 32]);
         let relay = RelayId { site: SiteId(1), index: 0 };
         let keys = Keys { sending: Secret([2; 32]), receiving: Secret([1; 32]) };
-        let mut session = Session::new(Instant(0), 0, Side::Relay { leads: true }, ([0; 4], 0).into(), keys, Span(0));
+        let mut session =
+            Session::new(Instant(0), 0, Side::Relay { leads: true }, ([0; 4], 0).into(), keys, Span(0));
         endpoint.remind(&mut session, Peer::Relay(relay), &endpoint.memory_for(Some(relay)));
         assert!(session.leeway().is_some());
         endpoint.remind(&mut session, Peer::Relay(relay), &70_000_u32.to_le_bytes());

@@ -148,19 +148,28 @@ impl Clock {
         self.rounds >= MOST_ROUNDS
     }
 
-    /// When the peer's clock read `stamp`, by ours. While unsure it gives the earliest time that this
-    /// can have been, as if the way out took no longer than the link that it is known to cross, if any.
+    /// When the peer's clock read `stamp`, by ours. While unsure it gives the earliest time that this can have been.
     pub fn local(&self, stamp: i64) -> Instant {
-        let Some((round_trip, outward)) = self.round_trip().zip(self.outward) else { return Instant(0) };
+        let Some((_, outward)) = self.inward.zip(self.outward) else { return Instant(0) };
+        Instant((stamp - outward + self.way_out().0 as i64).max(0) as u64)
+    }
+
+    /// How long the way out takes at least. While unsure, that is only as long as what it is known to cross.
+    pub fn way_out(&self) -> Span {
+        let Some(round_trip) = self.round_trip() else { return Span::ZERO };
         let way_out = if self.is_settled() && round_trip < LONGEST_ROUND_TRIP {
             let doubt =
                 self.doubt_from_memory().max(self.doubt_from_signs(round_trip)).max(self.doubt_from_latest());
-            round_trip / 2 - doubt.min((round_trip / 2).max(0))
+            round_trip / 2 - doubt
         } else {
-            // A floor that is above the round trip is out of date.
-            self.floor.map(|floor| floor.0 as i64).filter(|&floor| floor <= round_trip).unwrap_or(0) / 2
+            // What is well above the round trip is out of date, and what others remember may have had queues in it.
+            let half = |known: Option<Span>| {
+                let known = known.map(|known| known.0 as i64).filter(|&known| known <= round_trip + CLOSE);
+                known.unwrap_or(0).min(round_trip) / 2
+            };
+            half(self.floor).max(half(self.shortest.known()) - HIDDEN_QUEUES)
         };
-        Instant((stamp - outward + way_out).max(0) as u64)
+        Span(way_out.max(0) as u64)
     }
 
     /// How much too late [`Self::local`] can be: until there has been a calm, by all that it takes for the way out.

@@ -208,7 +208,7 @@ impl Session {
             })
         });
         let apart = outflow.encoder.as_ref().is_some_and(|encoder| encoder.favours_speech(now));
-        outflow.store.push(now, parcel, apart)
+        outflow.store.push(now, parcel, apart) | self.hurry(now, parcel.due)
     }
 
     pub fn prefetch(&self, pass: Pass) {
@@ -302,6 +302,10 @@ impl Session {
 
     pub fn suspect_queue(&mut self, at_least: Span) {
         self.clock.suspect_queue(at_least);
+    }
+
+    pub fn sure_round_trip(&self) -> Span {
+        self.clock.way_out() * 2
     }
 
     /// How much older than it says a parcel can be, unless the peer may have hidden more.

@@ -22,6 +22,8 @@ const LONG_BATCH: usize = 4;
 const MOST_PADDING_IF_LONG: usize = 200;
 /// However long a caller's queue, it may probe as often as a silent trunk does.
 const MOST_SPACING: Span = Span::from_millis(50);
+/// When a parcel is due is known only this well: it rests on a guess at the far caller's access leg.
+const ROUGHLY: Span = Span::from_millis(20);
 /// How often resends that wait for the budget are looked at again.
 const BUDGET_RETRY: Span = Span::from_millis(5);
 
@@ -127,6 +129,14 @@ impl Session {
     /// How long after the last a bundle that is not full may leave.
     fn bundling(&self, flushed: Instant) -> Span {
         if flushed < self.thrift.unhurried_until { thrift::BUNDLING } else { self.side.bundling() }
+    }
+
+    /// Has the open bundle leave at once, if the wait for more could make a parcel that is `due` then late.
+    pub(super) fn hurry(&mut self, now: Instant, due: Instant) -> bool {
+        let (arrival, wait) = (now + self.one_way(), self.bundling(now));
+        let is_pressing = wait > Span::ZERO && arrival < due + ROUGHLY && due < arrival + wait + ROUGHLY;
+        let outflow = self.outflow.as_mut().filter(|_| is_pressing);
+        outflow.map(|outflow| outflow.flushed = Instant(0)).is_some()
     }
 
     fn flush_at(&self, outflow: &Outflow) -> Instant {

@@ -109,6 +109,19 @@ fn the_very_first_parcels_of_a_long_trunk_are_in_time() {
     assert!(worst_excess(&rig, Instant(0)) < ms(150));
 }
 
+/// Relays drop what seems 500 ms old, so counting the whole round trip would silence this link for two of them.
+#[test]
+fn the_first_parcels_after_a_restart_count_on_what_is_remembered_of_a_very_long_path() {
+    for restarted in [NEAR, FAR] {
+        let mut rig = Rig::relays(path(650), 1);
+        rig.restart(restarted);
+        rig.link(restarted);
+        rig.start_calls(1, 0);
+        rig.run(ms(4_000));
+        assert!(worst_excess(&rig, Instant(0)) < ms(105));
+    }
+}
+
 #[test]
 fn a_session_that_begins_behind_a_full_queue_flatters_nothing_once_it_has_seen_loss() {
     for seed in seeds() {
