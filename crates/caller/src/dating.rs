@@ -149,6 +149,16 @@ impl Calm {
         self.doubt(sample.at) < DOUBT && self.offset.over(sample.offset).unsigned_abs() < WILD
     }
 
+    fn agrees_with(&self, other: &Self) -> bool {
+        other.offset.over(self.offset).unsigned_abs() <= AGREEMENT + self.doubt(other.at).0
+    }
+
+    /// What this and a `later` one that agrees show together. The offset that makes packets older is the safer.
+    fn confirmed(self, later: Self) -> Self {
+        let offset = later.offset.at_most(self.offset, self.doubt(later.at));
+        Self { offset, quickest: later.quickest.min(self.quickest), spells: self.spells + 1, ..later }
+    }
+
     /// Whether a packet that was vouched for is younger than this makes it, because a hop has lost its doubts.
     /// It is so if it met no new queue, or if the callers' trunks account for all of the difference.
     fn erred_old(&self, sample: Sample) -> bool {
@@ -175,15 +185,33 @@ impl Dating {
         let sample = Sample { at: now, transit: Lead::of(now, stamp), offset: Lead::of(born, stamp) };
         self.watch(sample, place);
         if is_vouched {
-            let quickest = sample.transit.over(sample.offset);
-            self.vouched =
-                Some(Calm { at: now, offset: sample.offset, quickest, spells: 1, is_early: false });
-            self.calm.take_if(|calm| calm.erred_old(sample));
+            self.take_word(sample);
         }
-        let known = [self.calm, self.vouched].into_iter().flatten().find(|calm| calm.outweighs(sample));
-        let Some(calm) = known else { return (born - DOUBT, MARGIN[0]) };
+        let Some(calm) = self.best_known(sample) else { return (born - DOUBT, MARGIN[0]) };
         let born = Instant(born.0.saturating_add_signed(calm.offset.over(sample.offset))).min(now);
-        (born - calm.doubt(now), (MARGIN[0] / calm.spells).max(MARGIN[1]))
+        (born - calm.doubt(now), (MARGIN[0] / calm.spells.max(1)).max(MARGIN[1]))
+    }
+
+    /// The call's own calms come first. But a lossy path has few, and the hops may have said the same for longer.
+    fn best_known(&self, sample: Sample) -> Option<Calm> {
+        match [self.calm, self.vouched].map(|known| known.filter(|it| it.outweighs(sample))) {
+            [Some(calm), Some(vouched)] if vouched.spells > calm.spells && calm.agrees_with(&vouched) => {
+                Some(vouched)
+            }
+            [calm, vouched] => calm.or(vouched),
+        }
+    }
+
+    /// Notes a packet that was vouched for. Each time that the hops have kept to their word for a spell counts as one.
+    fn take_word(&mut self, sample: Sample) {
+        let Sample { at, offset, transit } = sample;
+        let new = Calm { at, offset, quickest: transit.over(offset), spells: 0, is_early: false };
+        self.vouched = Some(match self.vouched.filter(|old| old.agrees_with(&new)) {
+            Some(old) if at - old.at < SPELL => old,
+            Some(old) => old.confirmed(new),
+            None => new,
+        });
+        self.calm.take_if(|calm| calm.erred_old(sample));
     }
 
     fn watch(&mut self, sample: Sample, (stream, sequence): (Stream, u32)) {
@@ -201,10 +229,8 @@ impl Dating {
             // Slower packets may have met a queue. If they are as quick and only seem older, a hop has new doubts.
             let slower_by = first.transit.over(calm.offset) - calm.quickest;
             let is_disputed = slower_by > if offset.over(calm.offset) < 0 { -2 * CLOSE } else { 2 * CLOSE };
-            if offset.over(calm.offset).unsigned_abs() <= AGREEMENT + calm.doubt(sample.at).0 {
-                // Of two that agree, the one that makes packets older is the safer.
-                new.offset = offset.at_most(calm.offset, calm.doubt(sample.at));
-                (new.quickest, new.spells) = (new.quickest.min(calm.quickest), calm.spells + 1);
+            if calm.agrees_with(&new) {
+                new = calm.confirmed(new);
             } else if is_disputed && lasted < SPELL_IN_DISPUTE {
                 return;
             }
@@ -322,6 +348,18 @@ mod tests {
         talk.run(2_000, |_| Some((80, 80)));
         assert_eq!(talk.margin, MARGIN[1]);
         talk.run(700, |_| Some((80, 77)));
+        assert_eq!(talk.margin, MARGIN[0]);
+    }
+
+    #[test]
+    fn on_a_lossy_path_it_narrows_no_sooner_and_only_while_the_hops_keep_to_their_word() {
+        let lossy = |told| move |n: u64| (!n.is_multiple_of(10)).then_some((80, told));
+        let mut talk = Talk { is_vouched: true, ..Talk::new() };
+        talk.run(1_100, lossy(80));
+        assert_eq!(talk.margin, MARGIN[0]);
+        talk.run(1_500, lossy(80));
+        assert_eq!(talk.margin, MARGIN[1]);
+        talk.run(40, lossy(77));
         assert_eq!(talk.margin, MARGIN[0]);
     }
 
