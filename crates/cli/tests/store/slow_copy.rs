@@ -1,6 +1,6 @@
 //! A node catches up over a path on which that takes many election timeouts.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -51,6 +51,27 @@ impl Paths {
 enum Copier {
     Gate,
     Etcd,
+    /// As for a log that no longer goes back to its first entry: etcd must begin, and a gate can go on.
+    EtcdThenGate,
+}
+
+/// The other gates can borrow from this one only to continue a log.
+fn lending_no_whole_log(mut config: Config) -> Config {
+    let known = TcpListener::bind(config.listen.gate).unwrap();
+    config.listen.gate.set_port(config.listen.gate.port() + 100);
+    let pass = move |borrower: TcpStream| {
+        let mut lender = BufReader::new(TcpStream::connect(config.listen.gate)?);
+        let (mut report, mut landmark) = (String::new(), String::new());
+        lender.read_line(&mut report)?;
+        (&borrower).write_all(report.as_bytes())?;
+        if BufReader::new(&borrower).read_line(&mut landmark)? > 0 && landmark != "null\n" {
+            lender.get_mut().write_all(landmark.as_bytes())?;
+            io::copy(&mut lender, &mut &borrower)?;
+        }
+        io::Result::Ok(())
+    };
+    spawn(move || known.incoming().flatten().for_each(|borrower| _ = spawn(move || pass(borrower))));
+    config
 }
 
 fn rig(copier: Copier) -> (Rig, Arc<Paths>) {
@@ -67,6 +88,7 @@ fn rig(copier: Copier) -> (Rig, Arc<Paths>) {
         match copier {
             Copier::Gate => divert(&mut config.listen.gate),
             Copier::Etcd => config = mid_rejoin::lending_nothing(config),
+            Copier::EtcdThenGate => config = lending_no_whole_log(config),
         }
         Config { election_ms: ELECTION_MS, ..config }
     });
@@ -124,6 +146,33 @@ fn become_a_spare(copier: Copier) {
     wait_until("it to serve", || rig.cell.standing(far).serving);
     rig.crash(near, Disk::Kept);
     store(&rig.office(leader, 1), &[(0, 2)].into());
+}
+
+#[test]
+fn a_node_that_etcd_stops_catching_up_borrows_the_rest() {
+    let (mut rig, paths) = rig(Copier::EtcdThenGate);
+    let (leader, letters) = (rig.settle(), (0..3_000).map(|call| (call, 1)).collect());
+    let [far, near] = [(leader + 1) % 3, (leader + 2) % 3];
+    store(&rig.office(leader, 1), &letters);
+    rig.crash(far, Disk::Empty);
+    let log = rig.cell.config(far).data_dir.with_extension("log");
+    std::fs::remove_file(&log).unwrap();
+    paths.are_slow.store(true, Relaxed);
+    rig.start(far);
+    wait_until("it to serve", || rig.cell.standing(far).serving);
+
+    let log = std::fs::read_to_string(log).unwrap();
+    let has_borrowed = |(_, since): (_, &str)| since.contains("copied what the log lacked");
+    assert!(log.split_once("stopped catching up").is_some_and(has_borrowed), "{log}");
+    paths.are_slow.store(false, Relaxed);
+    rig.crash(near, Disk::Kept);
+    store(&rig.office(leader, 1), &[(0, 2)].into());
+    // Its log must be good enough to start the cell from.
+    [leader, far]
+        .into_iter()
+        .for_each(|place| rig.crash(place, if place == far { Disk::Kept } else { Disk::Empty }));
+    (0..3).for_each(|place| rig.start(place));
+    assert_eq!(count_lost(&rig.office(far, 1), &(&letters | &[(0, 2)].into())), 0);
 }
 
 /// The bytes that cross until a follower, back with `disk`, stands in for the other. It had 1.5 MB, and missed 0.5.

@@ -59,7 +59,9 @@ impl Gate {
                 self.etcd.start(&self.config, self.place, start)?;
             }
             if matches!(catching_up.try_join_next(), Some(Ok(true))) && fresh_starts.next().is_some() {
-                self.start_afresh().await?;
+                if !self.start_afresh(entry).await? {
+                    return Ok(());
+                }
                 catching_up.spawn(self.gets_stuck());
             }
             sleep(if is_serving { GLANCE } else { LOOK }).await;
@@ -78,16 +80,26 @@ impl Gate {
         backlog::gets_stuck(self.config.member_dir(), others, self.config.election())
     }
 
-    /// This needs no visit to the gate: the disk has been in our hands throughout.
-    async fn start_afresh(&mut self) -> Result<(), Error> {
+    /// Stops an etcd that is stuck, and says whether it has been started again. That needs no visit to the
+    /// gate, since the disk has been in our hands throughout.
+    async fn start_afresh(&mut self, entry: &Entry) -> Result<bool, Error> {
         info!("etcd has stopped catching up, so it is started again");
         self.etcd.kill().await;
         self.note(None)?;
-        // A snapshot may have brought the log within a lender's reach. If not, etcd carries on by itself.
+        if matches!(entry, Entry::Learner(..)) && self.borrow_the_rest().await {
+            return Ok(false);
+        }
+        self.etcd.start(&self.config, self.place, Start::Resume).map(|()| true)
+    }
+
+    /// Says whether what etcd has received so far has brought the log within a lender's reach.
+    ///
+    /// If so the node must go back to the gate for a new seat. To this one the leader would repeat, without end, what
+    /// the log now has. So a guest, whose seat the cell can't do without, borrows nothing here.
+    async fn borrow_the_rest(&self) -> bool {
         // One that waits at the gate is no lender, since nothing is known of its disk.
         let inside = self.look().await.into_iter().flatten().filter(|other| other.visit().is_none());
-        _ = self.catch_up(&inside.map(|other| other.place).collect::<Vec<_>>()).await;
-        self.etcd.start(&self.config, self.place, Start::Resume)
+        self.catch_up(&inside.map(|other| other.place).collect::<Vec<_>>()).await.unwrap_or(false)
     }
 
     /// Whether the silence may be that of a guest catching up. etcd won't say, but an election shows in the log.
