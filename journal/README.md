@@ -35,8 +35,10 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Control messages: directly first, or always through the store?](direct-first-or-always-store.md)
 - [Hanging up without losing an acknowledged message](hanging-up-without-losing-messages.md)
 - [Lives without state, and disks that lie](lives-without-state-and-disks-that-lie.md)
+- [Printing a message exactly once](printing-a-message-exactly-once.md)
 - [The gate before etcd](the-gate-before-etcd.md)
 - [Copying the log between gates](copying-the-log-between-gates.md)
+- [A disk from an earlier founding](a-disk-from-an-earlier-founding.md)
 - [Keys, leases and compaction](keys-leases-and-compaction.md)
 
 **Keys and attackers**

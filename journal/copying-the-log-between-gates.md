@@ -23,14 +23,18 @@ On twenty machines a store node had no vote for 255 s, and a sender waited over 
 The gate could read etcd's log already. Now it also lends it (`store/copy.rs`), and appends to its own (`store/wal/amend.rs`). It copies in
 rounds until one brings under 64 KiB or they stop halving, and only then trades its seat, because the leader's first message starts from that
 entry. What is copied is synced each megabyte, so an interrupted copy goes on where it stopped. The restarts are left only for a node that starts
-blank, because no gate could lend to it, and each now tries the gates' copy first. We had taken them out altogether, and then such a node
+blank, because no gate could lend to it, and a learner now tries the gates' copy at each. We had taken them out altogether, and then such a node
 never came to serve in `slow_copy.rs`, once its tests were also run with gates that lend nothing. On a busy machine that test still failed 4 times in 72: the node
 was level, so its gate stopped watching, and then its promotion waited behind the repeats. It is now watched until it has its vote, and 96 runs of 96 passed.
 
 **Why it is safe.** The rules for votes have not changed: a node that returns alone still takes a new seat, as a learner, and its log is
 written again under that name. Only committed entries are lent. They are added as a follower would add them, so a guest loses no entry
 that agrees with the host's. And a learner's disk is built on only if the lender has its last committed entry, with the same digest: term and index
-are not enough, since a cell that is founded anew uses the same ones again.
+are not enough, since a cell that is founded anew uses the same ones again. So can one that has lost a leader's disk, and so
+each copied entry is compared by its digest too.
+
+**A gate lends to four at a time**, since each loan reads the whole log. A fifth waits, and is not refused: a borrower takes a refusal
+to mean that its log can't be continued, and throws its disk away.
 
 **What is given up.** A rejoin used to replace a database that was silently damaged. Now only one that makes etcd exit is replaced.
 
@@ -69,6 +73,10 @@ fell while another node was still out after losing its disk.
 - That the log grows as fast as letters arrive. The check leaves about 50 kB of messages a second for absent parties, and the log grew
   by about 200 kB a second. We suspect puts that are repeated, or that lose a race for the ledger, since each goes into the log with its
   letters. That has not been measured, and is the next thing to look at: every copy would shrink with it.
+- That a node could borrow between two starts of etcd, and carry on in the same seat. That went untested at first, and the first test of it
+  failed, twice in two runs: the node borrowed 2.3 MB, and had still not served a minute later. As we read it, the leader went on repeating the
+  entries that the node now had, and since its log no longer grew, the gate did not see that it was stuck. A learner that has borrowed now goes back to the gate for a new
+  seat, and the same test takes under 6 s, six times in six. A guest can't change seats, so it only starts etcd again.
 
 ## Still slow
 
