@@ -1,3 +1,5 @@
+//! The modelled cell fails and recovers as a real one does.
+
 use scenario::Atlas;
 use stage::Harm;
 use wire::mail::Letter;

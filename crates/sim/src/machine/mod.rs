@@ -1,15 +1,20 @@
 //! One relay's host: it does for the shipped [`Relay`] what the daemon and the operating system do.
 
+mod costs;
+mod process;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
-use relay::{Event, Notice, Offloaded, Policy, READING, Relay, ReplyTo, Setup};
+use relay::{Event, Notice, Offloaded, Policy, Relay, Setup};
 use scenario::{Scenario, Stalled};
 use stage::{Act, Clock, Dice, Fleet, Use};
 use wire::{Identity, Instant, Leg, Outbox, Purpose, Rate, RelayId, Span};
 
-use crate::cell::{Answer, Question};
+pub use self::costs::Costs;
+use self::process::Process;
+use crate::cell::Question;
 use crate::engine::{Envelope, Sack, TICK};
 use crate::layout::Address;
 use crate::stalls::Stalls;
@@ -17,14 +22,8 @@ use crate::stalls::Stalls;
 /// What a process's socket holds before the kernel drops datagrams, as the daemon sizes it.
 const SOCKET_BUFFER: usize = 8 << 20;
 
-/// The daemon reads so many datagrams at once.
-const BATCH: usize = 32;
-
 /// A shorter part of a handshake, such as a cookie, took no key exchange.
 const KEY_BYTES: usize = 32;
-
-/// Memory for so many bytes of datagrams is kept from tick to tick.
-const USUAL_BATCH: usize = 8 << 10;
 
 /// A relay has a core for control for each so much of its rate, and at least one. A real one has many more lanes.
 const RATE_PER_CORE: Rate = Rate::from_kbps(25_000_000);
@@ -35,97 +34,6 @@ const SWITCHED_ON: u64 = 1_798_761_600;
 /// The true time, in seconds since 1970.
 pub fn unix_time(now: Instant) -> u64 {
     SWITCHED_ON + now.0 / 1_000_000
-}
-
-/// How long a relay's core is busy with things. Meanwhile its timers wait, and so do datagrams.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Costs {
-    /// To receive or to send one.
-    datagram: Span,
-    /// To act on one, on top of that.
-    signal: Span,
-    /// Its half of one.
-    handshake: Span,
-    /// Its socket may hold more than it can read in a turn, so it reads in batches, as the daemon does.
-    is_starved: bool,
-}
-
-impl Costs {
-    /// `docs/scale.md` says how they were measured.
-    pub const MEASURED: Self = Self {
-        datagram: Span::from_micros(3),
-        signal: Span::from_micros(6),
-        handshake: Span::from_micros(370),
-        is_starved: false,
-    };
-
-    /// What they come to for a relay that gets only this `share` of a core.
-    pub fn starved(share: f64) -> Self {
-        let Self { datagram, signal, handshake, .. } = Self::MEASURED;
-        let [datagram, signal, handshake] =
-            [datagram, signal, handshake].map(|cost| cost.scaled(1.0 / share));
-        Self { datagram, signal, handshake, is_starved: true }
-    }
-}
-
-/// A running relay, and all that dies with it.
-struct Process {
-    relay: Relay,
-    clock: Clock,
-    paused: bool,
-    /// What has come since it last ran.
-    socket: Sack,
-    turn_began: Option<Instant>,
-    costs: Costs,
-    cores: u64,
-    busy_until: Instant,
-    /// Work that is too little to share among its cores.
-    owed: Span,
-    /// Its questions to stores that have not been answered.
-    asked: BTreeMap<u64, ReplyTo>,
-    /// A paused process gets its SIGTERM when it wakes.
-    told_to_drain: bool,
-    draining: bool,
-}
-
-impl Process {
-    fn spend(&mut self, now: Instant, time: Span) {
-        self.owed += time;
-        let whole = self.owed / self.cores;
-        self.owed -= whole * self.cores;
-        self.busy_until = self.busy_until.max(now) + whole;
-    }
-
-    /// Reads from its socket. Says whether it will read more before it does anything else.
-    fn read(&mut self, now: Instant) -> bool {
-        let most = if self.costs.is_starved { BATCH } else { usize::MAX };
-        let mut socket = std::mem::take(&mut self.socket);
-        socket.drain_oldest(most, |envelope, datagram| self.take_in(now, envelope, datagram));
-        self.socket = socket;
-        if self.socket.is_empty() {
-            self.socket.trim(USUAL_BATCH);
-        } else if now < *self.turn_began.get_or_insert(now) + READING {
-            return true;
-        } else {
-            self.relay.note_backlog(self.clock.read(now));
-        }
-        self.turn_began = None;
-        false
-    }
-
-    fn take_in(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
-        let reading = self.clock.read(now);
-        let Address::Cell(_) = envelope.from.into() else {
-            let before = self.relay.signals_handled();
-            self.relay.handle_datagram(reading, envelope.from.into(), datagram);
-            let signals = self.relay.signals_handled() - before;
-            return self.spend(now, self.costs.datagram + self.costs.signal * signals);
-        };
-        let Answer { id, replies } = wire::decode(datagram).expect("cells are not reached by lossy links");
-        if let Some(to) = self.asked.remove(&id) {
-            replies.into_iter().for_each(|reply| self.relay.handle_mail(reading, to, reply));
-        }
-    }
 }
 
 /// A host, whose relay may be running, paused or dead.

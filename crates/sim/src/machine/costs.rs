@@ -1,0 +1,34 @@
+//! What a relay's work costs in processor time, in the runs that count it.
+
+use wire::Span;
+
+/// How long a relay's core is busy with things. Meanwhile its timers wait, and so do datagrams.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Costs {
+    /// To receive or to send one.
+    pub(super) datagram: Span,
+    /// To act on one, on top of that.
+    pub(super) signal: Span,
+    /// Its half of one.
+    pub(super) handshake: Span,
+    /// Its socket may hold more than it can read in a turn, so it reads in batches, as the daemon does.
+    pub(super) is_starved: bool,
+}
+
+impl Costs {
+    /// `docs/scale.md` says how they were measured.
+    pub const MEASURED: Self = Self {
+        datagram: Span::from_micros(3),
+        signal: Span::from_micros(6),
+        handshake: Span::from_micros(370),
+        is_starved: false,
+    };
+
+    /// What they come to for a relay that gets only this `share` of a core.
+    pub fn starved(share: f64) -> Self {
+        let Self { datagram, signal, handshake, .. } = Self::MEASURED;
+        let [datagram, signal, handshake] =
+            [datagram, signal, handshake].map(|cost| cost.scaled(1.0 / share));
+        Self { datagram, signal, handshake, is_starved: true }
+    }
+}
