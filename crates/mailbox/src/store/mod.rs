@@ -18,6 +18,7 @@ mod janitor;
 mod local;
 mod node;
 mod plan;
+mod port;
 mod rejoin;
 mod report;
 mod wal;
@@ -57,7 +58,7 @@ pub async fn serve(config: Config) -> Result<Infallible, Error> {
 /// Asks the gate at `address`, which must not use TLS, how its node is. Blocks for 3 s at most.
 pub fn inquire(address: &str) -> io::Result<Standing> {
     let ask = || {
-        let standing = async { Ok(report::ask(address, None).await?.0.standing) };
+        let standing = async { Ok(port::ask(address, None).await?.0.standing) };
         crate::runtime().map_err(io::Error::other)?.block_on(standing)
     };
     // On a thread of its own, since a runtime can't be started inside the caller's.

@@ -17,8 +17,9 @@ use tokio_rustls::TlsConnector;
 
 use super::copy::Lender;
 use super::node::{Etcd, Start};
+use super::port::{self, Connection};
 use super::rejoin::Learner;
-use super::report::{self, Connection, Phase, Report, Standing};
+use super::report::{Phase, Report, Standing};
 use super::{Config, janitor};
 use crate::Error;
 use crate::etcd::{self, Client};
@@ -101,7 +102,7 @@ impl Gate {
         };
         let (report, reports) = watch::channel(first);
         let mut _chores = JoinSet::new();
-        _chores.spawn(report::publish(listener, acceptor, reports, Lender::new(config.member_dir())));
+        _chores.spawn(port::publish(listener, acceptor, reports, Lender::new(config.member_dir())));
         _chores.spawn(janitor::tend(clients[place].clone(), config.quota_bytes()));
         let others = [(place + 1) % 3, (place + 2) % 3];
         Ok(Self {
@@ -145,7 +146,7 @@ impl Gate {
     }
 
     async fn call(&self, place: usize) -> io::Result<(Report, Connection)> {
-        let (report, connection) = report::ask(&self.config.nodes[place].gate, self.tls.as_ref()).await?;
+        let (report, connection) = port::ask(&self.config.nodes[place].gate, self.tls.as_ref()).await?;
         if (&report.cell, report.place) != (&self.config.cell, place) {
             return Err(io::Error::other("another store answers at that address"));
         }
