@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use mailbox::Mailbox;
 use prometheus::process_collector::ProcessCollector;
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, TextEncoder};
-use relay::{Hop, Standing};
+use relay::{Hop, Ledger, Standing};
 use wire::CellId;
 
 use super::Report;
@@ -23,22 +23,7 @@ pub(super) fn render(
 ) -> String {
     let (page, status) = (Page(Registry::new()), &report.status);
     page.0.register(Box::new(ProcessCollector::for_self())).expect(VALID);
-    page.gauges("build_info", "The program's version.", "version", [(report.version.as_str(), 1.0)]);
-    page.gauge("lanes", "How many lanes the relay runs.", report.lanes.into());
-    page.gauge("ready", "Whether calls can be placed here.", status.ready.into());
-    page.gauge("draining", "Whether it is sending its calls away.", status.draining.into());
-    page.gauge("steward", "Whether it keeps its site's ledgers.", status.steward.into());
-    page.gauge("callers", "Callers whose edge it is.", status.callers as f64);
-    page.gauge("standbys", "Callers whose standby it is.", status.standbys as f64);
-    page.gauge(
-        "reload_rejected",
-        "Whether the files on disk were refused.",
-        report.reloads.problem.is_some().into(),
-    );
-    let trunks = HEALTHS
-        .map(|health| (health, status.trunks.iter().filter(|trunk| trunk.health == health).count() as f64));
-    page.gauges("trunks", "Trunks to other relays.", "health", trunks);
-
+    page.state(report);
     page.counters("relay", &[], [(vec![], counts(&status.counters))]);
     page.counters("trunk", &[], [(vec![], counts(&status.trunk_counters))]);
     page.counters("socket", &[], [(vec![], counts(&report.traffic))]);
@@ -51,28 +36,51 @@ pub(super) fn render(
         page.gauge("turn_calls", "Overlay calls that they are a party of.", population.calls as f64);
     }
 
-    let each_link = |name, help, value: fn(&Hop) -> f64| {
-        page.gauges(name, help, "to", links.iter().map(|link| (link.to.as_str(), value(link))));
-    };
-    each_link("link_up", "Whether the link from this site works.", |link| {
-        matches!(link.standing, Standing::Up | Standing::Unsettled).into()
-    });
-    each_link("link_delay_seconds", "Its delay, one way.", |link| link.delay_ms / 1e3);
-    each_link("link_loss_ratio", "Its loss before repair.", |link| link.loss.into());
-    each_link("link_load_ratio", "The share of its capacity in use.", |link| link.load.into());
-    let reserved = status
-        .ledgers
-        .iter()
-        .map(|room| (room.to.as_deref().unwrap_or_default(), room.peak_mbps / room.capacity_mbps));
-    let help =
-        "The share of a link that is spoken for, backups included; with no `to`, of this site's relays.";
-    page.gauges("reserved_ratio", help, "to", reserved);
+    page.links(links, &status.ledgers);
     TextEncoder::new().encode_to_string(&page.0.gather()).expect(VALID)
 }
 
 struct Page(Registry);
 
 impl Page {
+    fn state(&self, report: &Report) {
+        let status = &report.status;
+        self.gauges("build_info", "The program's version.", "version", [(report.version.as_str(), 1.0)]);
+        self.gauge("lanes", "How many lanes the relay runs.", report.lanes.into());
+        self.gauge("ready", "Whether calls can be placed here.", status.ready.into());
+        self.gauge("draining", "Whether it is sending its calls away.", status.draining.into());
+        self.gauge("steward", "Whether it keeps its site's ledgers.", status.steward.into());
+        self.gauge("callers", "Callers whose edge it is.", status.callers as f64);
+        self.gauge("standbys", "Callers whose standby it is.", status.standbys as f64);
+        self.gauge(
+            "reload_rejected",
+            "Whether the files on disk were refused.",
+            report.reloads.problem.is_some().into(),
+        );
+        let trunks = HEALTHS.map(|health| {
+            (health, status.trunks.iter().filter(|trunk| trunk.health == health).count() as f64)
+        });
+        self.gauges("trunks", "Trunks to other relays.", "health", trunks);
+    }
+
+    fn links(&self, links: &[Hop], ledgers: &[Ledger]) {
+        let each_link = |name, help, value: fn(&Hop) -> f64| {
+            self.gauges(name, help, "to", links.iter().map(|link| (link.to.as_str(), value(link))));
+        };
+        each_link("link_up", "Whether the link from this site works.", |link| {
+            matches!(link.standing, Standing::Up | Standing::Unsettled).into()
+        });
+        each_link("link_delay_seconds", "Its delay, one way.", |link| link.delay_ms / 1e3);
+        each_link("link_loss_ratio", "Its loss before repair.", |link| link.loss.into());
+        each_link("link_load_ratio", "The share of its capacity in use.", |link| link.load.into());
+        let reserved = ledgers
+            .iter()
+            .map(|room| (room.to.as_deref().unwrap_or_default(), room.peak_mbps / room.capacity_mbps));
+        let help =
+            "The share of a link that is spoken for, backups included; with no `to`, of this site's relays.";
+        self.gauges("reserved_ratio", help, "to", reserved);
+    }
+
     fn gauge(&self, name: &str, help: &str, value: f64) {
         self.family(name, help, &[]).with_label_values::<&str>(&[]).set(value);
     }

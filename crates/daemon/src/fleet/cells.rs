@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 use mailbox::store::{self, Listen, Node};
 use wire::{Cell, CellId, Directory, RelayId};
 
+use super::furnish::local_ip;
 use super::hosts::{Host, RELAY_PORT};
-use super::{Placed, local_ip, make_folder};
+use super::{Placed, make_folder};
 use crate::Problem;
 use crate::document::Document;
 

@@ -1,7 +1,9 @@
+//! Fleets written into a temporary folder, and written again as their hosts change.
+
 use tempfile::TempDir;
 
 use super::*;
-use crate::Settings;
+use crate::{Config, Settings};
 
 const THREE: &str = "
 192.0.2.1 london at=51.5,-0.1   # the first host has the mailbox

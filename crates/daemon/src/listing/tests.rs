@@ -1,3 +1,5 @@
+//! A directory file, and the mistakes that can be made in one.
+
 use super::*;
 
 const FILE: &str = r#"issuers = ["AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"]

@@ -1,3 +1,5 @@
+//! Real sockets on loopback, with and without the kernel's offloads.
+
 use std::time::{Duration, Instant};
 
 use super::*;

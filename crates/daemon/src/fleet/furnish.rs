@@ -1,0 +1,67 @@
+//! What goes into a new relay's folder: its keys, and a configuration that suits its host.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::Path;
+
+use wire::Directory;
+
+use super::cells::NewCell;
+use super::hosts::{Host, RELAY_PORT};
+use super::{Newcomer, Options, folder, make_folder, shared_secret};
+use crate::{ADMIN_PORT, AdminConfig, Config, Office, Problem, TurnConfig, secrets};
+
+/// The one that clients assume (RFC 8656, section 5).
+const TURN_PORT: u16 = 3478;
+
+/// Writes a new relay's keys and configuration.
+pub(super) fn furnish(
+    out: &Path,
+    directory: &Directory,
+    &Newcomer { id, host, ref key }: &Newcomer,
+    new_cells: &[NewCell],
+    options: &Options,
+) -> Result<(), Problem> {
+    let (folder, fleet_secret) = (folder(out, directory, id), secrets::read(&out.join("fleet.key"))?);
+    let mut config = Config::new(directory.relay_name(id), (local_ip(host), host.address.port()).into());
+    make_folder(&folder)?;
+    secrets::write(&folder.join(&config.key_file), key)?;
+    secrets::write(&folder.join(&config.fleet_secret_files[0]), &fleet_secret)?;
+    if options.open_admin || host.address.ip().is_loopback() {
+        config.admin = AdminConfig { listen: config.listen, token_file: None };
+    }
+    config.admin.listen.set_port(admin_port(host));
+    if options.open_admin {
+        secrets::write(&folder.join("admin.key"), &shared_secret(out, "admin.key")?)?;
+        config.admin.token_file = Some("admin.key".into());
+    }
+    if options.turn {
+        secrets::write(&folder.join("turn.secret"), &shared_secret(out, "turn.secret")?)?;
+        config.turn = Some(TurnConfig::new((config.listen.ip(), TURN_PORT).into(), "turn.secret"));
+    }
+    let cells = directory.cells.iter().filter(|(_, cell)| cell.offices.contains(&id));
+    let store = |cell| match new_cells.iter().find(|new| new.id == cell) {
+        Some(new) => new.seen_from(&host.site),
+        None => mailbox::Config::redb("mail.redb"),
+    };
+    config.mailbox = cells.map(|(&cell, _)| Office { cell, store: store(cell) }).collect();
+    config.write(&folder.join("relay.toml"))
+}
+
+/// A cloud host's public address is seldom on any of its own interfaces, so listen on all of them.
+pub(super) fn local_ip(host: &Host) -> IpAddr {
+    match host.address.ip() {
+        ip if ip.is_loopback() => ip,
+        IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    }
+}
+
+/// Relays that share a host must not share this port. It is TCP, so it can't meet their own.
+fn admin_port(host: &Host) -> u16 {
+    if host.address.port() == RELAY_PORT { ADMIN_PORT } else { host.address.port() }
+}
+
+pub(super) fn admin_url(host: &Host, options: &Options) -> Option<String> {
+    let address = SocketAddr::new(host.address.ip(), admin_port(host));
+    (options.open_admin || address.ip().is_loopback()).then(|| format!("http://{address}"))
+}
