@@ -38,7 +38,6 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Printing a message exactly once](printing-a-message-exactly-once.md)
 - [The gate before etcd](the-gate-before-etcd.md)
 - [Copying the log between gates](copying-the-log-between-gates.md)
-- [A disk from an earlier founding](a-disk-from-an-earlier-founding.md)
 - [Keys, leases and compaction](keys-leases-and-compaction.md)
 
 **Keys and attackers**

@@ -77,6 +77,8 @@ fell while another node was still out after losing its disk.
   failed, twice in two runs: the node borrowed 2.3 MB, and had still not served a minute later. As we read it, the leader went on repeating the
   entries that the node now had, and since its log no longer grew, the gate did not see that it was stuck. A learner that has borrowed now goes back to the gate for a new
   seat, and the same test takes under 6 s, six times in six. A guest can't change seats, so it only starts etcd again.
+- That the learner whose promotion was stuck (above) hung because nothing new had reached it since its last start. A limit on that wait changed
+  nothing: 6 runs of 80 still hung. Logging each look showed the cause.
 
 ## Still slow
 

@@ -53,6 +53,7 @@ was between 40 and 130 on 32 cores.
 | at `4084659`, seeds 11 to 13, load average about 35 | 72 | 598,611 | 0 | 9.9 s, in a fault that lasted 1.0 s |
 | at `f567c85`, seeds 14 and 15 | 48 | 365,079 | 0 | 6.6 s, in a fault that lasted 2.0 s |
 | at `8a5fc73`, which keeps disks, seeds 21 and 22 | 48 | 343,806 | 0 | 6.8 s, in a fault that lasted 2.1 s |
+| with each founding named at random, seeds 31 and 32 | 48 | 316,719 | 0 | 9.9 s, in a fault that lasted 2.1 s |
 
 ## Wrong guesses
 

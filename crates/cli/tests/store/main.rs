@@ -98,6 +98,17 @@ impl Rig {
     }
 }
 
+impl Drop for Rig {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for place in 0..3 {
+                let log = std::fs::read_to_string(self.cell.config(place).data_dir.with_extension("log"));
+                eprintln!("--- store {place}\n{}", log.unwrap_or_default());
+            }
+        }
+    }
+}
+
 fn run(command: &mut Command) {
     assert!(command.status().unwrap().success(), "{command:?} failed");
 }
