@@ -133,7 +133,7 @@ fn a_party_whose_reader_is_far_behind_holds_nothing_up_and_a_kill_then_repeats_n
     let mut receiver = Survivor { credential: &credentials[1], party, sent: 0, printed: Vec::new() };
     let mut sender = Survivor::new(&credentials[0]);
     sender.party.event("admitted");
-    (0..UNREAD).for_each(|_| sender.send());
+    (1..=UNREAD).for_each(|seq| say(&mut sender.party, &format!("{seq} unread")));
     while sender.party.event("acked")["seq"] != UNREAD {}
     sender.party.reaches(&receiver.party, 0..400);
     receiver.party.reaches(&sender.party, 0..400);
