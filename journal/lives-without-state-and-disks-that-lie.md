@@ -21,6 +21,11 @@ A first line is stored where it always was, so stores, state files and earlier v
 joined together, its message came before 60 stored ones. Now a line waits until either party has heard from the mailbox, which costs time only when both have
 just joined, or 2 s when the store is down. On `control-chaos.toml` the median acknowledgement went from 112.6 ms to 112.7, and the p99 from 7,143.5 to 7,144.3.
 
+**Another:** that the first fetch settles it. About one in 750 random stories of restarts still lost a message. A life died with a put in flight, the next was told
+that nothing was stored, took the same shelf, and took its predecessor's `Stored` for its own. `Stored` now quotes the end of the letter's seal. And the ledger,
+which every put rewrites anyway, now remembers whose it is, so the loser of that race stores nothing and can move. At first a refusal named only the line,
+and a late one made a line move again after it had stored: 1 story in 800. It now names the whole claim, and 20,000 stories passed.
+
 ## A flipped bit
 
 Receivers got 1 of 25 messages from a node whose database had rotted, and ended `settled`. A letter that did not open was dropped in silence, and six answers

@@ -150,7 +150,7 @@ async fn call(offices: Arc<[Mailbox; 3]>, n: usize, load: Load, mut due: Instant
         let letter = Letter { number, body };
         sleep_until(due).await;
         let safe_until = Instant::now() + load.limits.letter_life();
-        if insist(&offices[n % 3], sender, Request::Put(letter.clone())).await == [Reply::Stored(number)] {
+        if insist(&offices[n % 3], sender, Request::put(letter.clone())).await == [letter.stored()] {
             score.lock().expect("nothing panics with the score").micros += due.elapsed().as_micros() as u64;
             acknowledged.push((Reply::Letter(letter), safe_until));
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-use wire::mail::{Letter, Reply, Request};
+use wire::mail::{Claim, Letter, Reply, Request};
 use wire::{Leg, mix};
 
 use crate::embedded::Embedded;
@@ -89,7 +89,7 @@ impl Mailbox {
         let then = Some(Box::new(then) as _);
         let mut job =
             Job { asker, request, due: Instant::now() + PATIENCE, tally: self.0.tally.clone(), then };
-        if let Request::Put(letter) = &job.request
+        if let Request::Put(letter, _) = &job.request
             && let Err(why) = rules::check_size(letter)
         {
             return job.finish(rules::receipt(letter, Err(why)));
@@ -130,6 +130,9 @@ impl Drop for Desk {
     }
 }
 
+/// A put's sender, letter and claim.
+pub type Posting<'a> = (Leg, &'a Letter, Option<Claim>);
+
 /// One request on its way. Dropping it answers with nothing, so no path can leave an asker hanging.
 pub struct Job {
     pub asker: Leg,
@@ -145,7 +148,7 @@ impl Job {
         let Some(then) = self.then.take() else { return };
         let counter = match replies.last() {
             None => &self.tally.unanswered,
-            Some(Reply::Stored(_)) => &self.tally.stored,
+            Some(Reply::Stored(..)) => &self.tally.stored,
             Some(Reply::Rejected(..)) => &self.tally.rejected,
             Some(Reply::Letter(_) | Reply::Fetched { .. }) => &self.tally.fetches,
         };
@@ -153,10 +156,10 @@ impl Job {
         then(replies);
     }
 
-    /// The sender and its letter, if this is a put.
-    pub fn put(&self) -> Option<(Leg, &Letter)> {
+    /// Nothing, if this is a fetch.
+    pub fn put(&self) -> Option<Posting<'_>> {
         match &self.request {
-            Request::Put(letter) => Some((self.asker, letter)),
+            Request::Put(letter, claim) => Some((self.asker, letter, *claim)),
             Request::Fetch { .. } => None,
         }
     }

@@ -11,7 +11,7 @@ use tracing::warn;
 use wire::Leg;
 use wire::mail::{Letter, Rejection, Reply, Request};
 
-use crate::desk::Job;
+use crate::desk::{Job, Posting};
 use crate::rules::{Account, FETCH_LIMIT, Ledger, receipt};
 use crate::{Error, Limits, keys};
 
@@ -118,7 +118,7 @@ impl Embedded {
 
 fn commit(
     database: &Database,
-    puts: &[(Leg, &Letter)],
+    puts: &[Posting],
     limits: Limits,
     now: u64,
 ) -> Result<Vec<Result<(), Rejection>>, redb::Error> {
@@ -128,7 +128,7 @@ fn commit(
     transaction.open_table(CLOCK)?.insert((), now)?;
     let mut shelf = Shelf::open(&transaction)?;
     shelf.expire(now)?;
-    let verdicts = puts.iter().map(|&(sender, letter)| shelf.put(sender, letter, limits, now));
+    let verdicts = puts.iter().map(|&put| shelf.put(put, limits, now));
     let verdicts = verdicts.collect::<Result<_, _>>()?;
     drop(shelf);
     transaction.commit()?;
@@ -145,7 +145,7 @@ fn fetch(database: &Database, sender: Leg, from: u64) -> Result<Vec<Reply>, redb
     Ok(ledger(&entries, sender)?.answer(from, letters.collect::<Result<_, _>>()?, &own))
 }
 
-fn holds(database: &Database, (sender, letter): (Leg, &Letter)) -> Result<bool, redb::Error> {
+fn holds(database: &Database, (sender, letter, _): Posting) -> Result<bool, redb::Error> {
     let entries = database.begin_read()?.open_table(ENTRIES)?;
     let present = entries.get(&keys::letter(sender, letter.number)[..])?;
     Ok(present.is_some_and(|entry| entry.value().1 == letter.body))
@@ -169,8 +169,7 @@ impl<'t> Shelf<'t> {
 
     fn put(
         &mut self,
-        sender: Leg,
-        letter: &Letter,
+        (sender, letter, claim): Posting,
         limits: Limits,
         now: u64,
     ) -> Result<Result<(), Rejection>, redb::Error> {
@@ -179,7 +178,7 @@ impl<'t> Shelf<'t> {
             self.entries.range(&keys::letter(sender, 0)[..]..&keys::end(sender)[..])?.count() as u64;
         let mut account = Account { ledger: ledger(&self.entries, sender)?, waiting };
         let present = self.entries.get(&key[..])?.map(|entry| entry.value().1.to_vec());
-        let verdict = account.admit(letter, present.as_deref(), limits.quota);
+        let verdict = account.admit(letter, claim, present.as_deref(), limits.quota);
         if verdict.is_ok() {
             let until = |life: Duration| now + (life + GRACE).as_millis() as u64;
             self.set(&key, &letter.body, until(limits.letter_life()))?;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wire::mail::{Letter, Rejection, Reply, Request};
+use wire::mail::{Claim, Letter, Rejection, Reply, Request};
 use wire::{Instant, Leg, Span};
 
 use crate::Limits;
@@ -27,7 +27,7 @@ impl MemoryStore {
         self.letters.expire(now);
         self.ledgers.expire(now);
         match request {
-            Request::Put(letter) => receipt(&letter, self.put(now, asker, &letter)),
+            Request::Put(letter, claim) => receipt(&letter, self.put(now, asker, &letter, claim)),
             Request::Fetch { from, .. } => {
                 let found = self.waiting(asker.other(), from).take(FETCH_LIMIT);
                 let letters = found.map(|(number, body)| Letter { number, body: body.to_vec() });
@@ -41,11 +41,17 @@ impl MemoryStore {
         self.letters.entries.len()
     }
 
-    fn put(&mut self, now: Instant, sender: Leg, letter: &Letter) -> Result<(), Rejection> {
+    fn put(
+        &mut self,
+        now: Instant,
+        sender: Leg,
+        letter: &Letter,
+        claim: Option<Claim>,
+    ) -> Result<(), Rejection> {
         let key = (sender, letter.number);
         let waiting = self.waiting(sender, 0).count() as u64;
         let mut account = Account { ledger: self.ledger(sender), waiting };
-        account.admit(letter, self.letters.get(key).map(Vec::as_slice), self.limits.quota)?;
+        account.admit(letter, claim, self.letters.get(key).map(Vec::as_slice), self.limits.quota)?;
         self.letters.set(key, letter.body.clone(), now + Span::from(self.limits.letter_life()));
         self.ledgers.set(sender, account.ledger, now + Span::from(self.limits.ledger_life()));
         Ok(())

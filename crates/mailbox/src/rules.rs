@@ -1,7 +1,7 @@
 //! What may be stored and what a fetch is told, whatever holds the bytes.
 
 use serde::{Deserialize, Serialize};
-use wire::mail::{Letter, MAX_LETTER, Rejection, Reply};
+use wire::mail::{Claim, Letter, MAX_LETTER, Rejection, Reply};
 
 /// The most letters in the answer to one fetch: two messages of the largest size, and a little more.
 pub const FETCH_LIMIT: usize = 32;
@@ -16,6 +16,9 @@ const MAX_RUNS: usize = 512;
 pub struct Ledger {
     /// First and last number of each unbroken run, in order.
     runs: Vec<(u64, u64)>,
+    /// The claim under which the last letter was stored. No other is granted unless it knows how far this one came.
+    #[serde(deserialize_with = "wire::added")]
+    writer: Option<Claim>,
 }
 
 impl Ledger {
@@ -29,7 +32,7 @@ impl Ledger {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         wire::decode::<Self>(bytes)
             .ok()
-            .filter(|ledger| ledger.encode() == bytes || wire::encode(ledger) == bytes)
+            .filter(|ledger| ledger.encode() == bytes || wire::encode(&ledger.runs) == bytes)
     }
 
     fn contains(&self, number: u64) -> bool {
@@ -94,8 +97,20 @@ pub struct Account {
 impl Account {
     /// Books `letter`, given the body that is `present` under its number. If this succeeds the letter
     /// and the ledger are to be written, even for a repeat: retention counts from the last `Stored`.
-    pub fn admit(&mut self, letter: &Letter, present: Option<&[u8]>, quota: u64) -> Result<(), Rejection> {
+    pub fn admit(
+        &mut self,
+        letter: &Letter,
+        claim: Option<Claim>,
+        present: Option<&[u8]>,
+        quota: u64,
+    ) -> Result<(), Rejection> {
         check_size(letter)?;
+        if let Some((claim, writer)) = claim.zip(self.ledger.writer)
+            && claim != writer
+            && claim.after < self.ledger.highest()
+        {
+            return Err(Rejection::Overtaken(claim));
+        }
         match present {
             Some(body) if body != letter.body => return Err(Rejection::Conflict),
             Some(_) => {}
@@ -103,6 +118,7 @@ impl Account {
             None => self.waiting += 1,
         }
         self.ledger.record(letter.number);
+        self.ledger.writer = claim;
         Ok(())
     }
 }
@@ -113,7 +129,7 @@ pub fn check_size(letter: &Letter) -> Result<(), Rejection> {
 
 /// The answer to a put.
 pub fn receipt(letter: &Letter, verdict: Result<(), Rejection>) -> Vec<Reply> {
-    vec![verdict.map_or_else(|why| Reply::Rejected(letter.number, why), |()| Reply::Stored(letter.number))]
+    vec![verdict.map_or_else(|why| Reply::Rejected(letter.number, why), |()| letter.stored())]
 }
 
 #[cfg(test)]
@@ -138,10 +154,12 @@ mod tests {
 
     #[test]
     fn a_ledger_is_read_with_or_without_its_checksum_but_not_with_a_bit_flipped() {
-        let ledger = Ledger { runs: vec![(1, 25), (300, 301)] };
-        for sound in [ledger.encode(), wire::encode(&ledger)] {
-            assert_eq!(Ledger::decode(&sound).as_ref(), Some(&ledger));
-        }
+        let ledger = Ledger { runs: vec![(1, 25), (300, 301)], writer: Some(Claim { line: 7, after: 25 }) };
+        assert_eq!(Ledger::decode(&ledger.encode()).as_ref(), Some(&ledger));
+        assert_eq!(
+            Ledger::decode(&wire::encode(&ledger.runs)),
+            Some(Ledger { writer: None, ..ledger.clone() })
+        );
         for bit in 0..8 * ledger.encode().len() {
             let mut bytes = ledger.encode();
             bytes[bit / 8] ^= 1 << (bit % 8);

@@ -11,7 +11,7 @@ use meshline_mailbox::{Backend, Config, FETCH_LIMIT, Limits, Mailbox, MemoryStor
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use wire::mail::{Letter, MAX_LETTER, Rejection, Reply, Request};
+use wire::mail::{Claim, Letter, MAX_LETTER, Rejection, Reply, Request};
 use wire::{Leg, Span};
 
 const ROOMY: Limits = Limits { retention_s: 600, memory_s: 600, quota: 40 };
@@ -39,8 +39,8 @@ impl Subject {
     }
 
     async fn put(&self, sender: Leg, letter: Letter) -> Result<(), Rejection> {
-        match self.ask(sender, Request::Put(letter.clone())).await[..] {
-            [Reply::Stored(number)] if number == letter.number => Ok(()),
+        match self.ask(sender, Request::put(letter.clone())).await[..] {
+            [ref reply] if *reply == letter.stored() => Ok(()),
             [Reply::Rejected(number, why)] if number == letter.number => Err(why),
             ref other => panic!("a put was answered with {other:?}"),
         }
@@ -79,6 +79,7 @@ async fn keeps_the_rules(roomy: Subject, brief: Subject) {
         each_party_fetches_only_the_others_letters(&roomy, sender(2)),
         a_fetch_is_bounded_and_skips_holes(&roomy, sender(3)),
         size_and_quota_are_enforced(&roomy, sender(4)),
+        a_line_takes_over_only_if_it_knows_where_the_last_one_ended(&roomy, sender(6)),
     );
     expiry_is_told_and_frees_the_quota(&brief, sender(5)).await;
 }
@@ -100,6 +101,23 @@ async fn each_party_fetches_only_the_others_letters(store: &Subject, a: Leg) {
     assert_eq!(store.fetch(a.other(), 1).await, (vec![letter(1, "from b")], 1, false));
     let both = Reply::Fetched { from: 2, highest: 1, expired: false, own_highest: u64::MAX, found: false };
     assert_eq!(store.ask(a, Request::fetch(2)).await, [both]);
+}
+
+async fn a_line_takes_over_only_if_it_knows_where_the_last_one_ended(store: &Subject, a: Leg) {
+    let [first, hasty, second] = [(7, 0), (8, 0), (8, 5)].map(|(line, after)| Claim { line, after });
+    for (claim, number, is_stored) in [
+        (first, 5, true),
+        (hasty, 1, false),
+        (second, 100, true),
+        (first, 6, false),
+        (hasty, 2, false),
+        (second, 101, true),
+    ] {
+        let letter = letter(number, "claimed");
+        let expected =
+            if is_stored { letter.stored() } else { Reply::Rejected(number, Rejection::Overtaken(claim)) };
+        assert_eq!(store.ask(a, Request::Put(letter, Some(claim))).await, [expected]);
+    }
 }
 
 async fn a_fetch_is_bounded_and_skips_holes(store: &Subject, a: Leg) {
@@ -149,13 +167,10 @@ async fn racing_puts_have_one_winner_and_keep_the_quota(offices: &[Mailbox]) {
     let rivals = |number| (0..6).map(move |rival| (rival, letter(number, &rival.to_string())));
     let puts: Vec<_> = (1..=2 * ROOMY.quota).flat_map(rivals).collect();
     let ask = |(rival, letter): &(usize, Letter)| {
-        (offices[rival % offices.len()].clone(), sender(9), Request::Put(letter.clone()))
+        (offices[rival % offices.len()].clone(), sender(9), Request::put(letter.clone()))
     };
     let answers = insist_on_all(puts.iter().map(ask)).await;
-    let won = puts
-        .into_iter()
-        .zip(answers)
-        .filter(|((_, letter), answer)| *answer == [Reply::Stored(letter.number)]);
+    let won = puts.into_iter().zip(answers).filter(|((_, letter), answer)| *answer == [letter.stored()]);
     let winners: Vec<_> = won.map(|((_, letter), _)| letter).collect();
     assert_eq!(winners.len() as u64, ROOMY.quota);
     let reader = Subject::Real(offices[0].clone(), Instant::now());
@@ -235,7 +250,10 @@ async fn a_cell_with_mutual_tls_serves_its_own_and_no_stranger() {
         ["ours", "theirs"].map(|name| certify(dir.path(), name, stores[0].listen.gate.ip().to_string()));
     let (_cell, mut config) = start(&stores.map(|store| store::Config { tls: Some(ours.clone()), ..store }));
     for office in offices(&config) {
-        assert_eq!(insist(&office, sender(1), Request::Put(letter(1, "hello"))).await, [Reply::Stored(1)]);
+        assert_eq!(
+            insist(&office, sender(1), Request::put(letter(1, "hello"))).await,
+            [letter(1, "hello").stored()]
+        );
     }
 
     let Backend::Etcd { tls, .. } = &mut config.backend else { panic!("not a cell") };
@@ -256,7 +274,7 @@ async fn a_full_cell_says_so_keeps_what_it_has_and_reopens_as_letters_expire() {
 
     let began = lasting.tick().await;
     for wave in 1.. {
-        let puts = (0..400).map(|n| (brief.clone(), sender(400 * wave + n), Request::Put(largest(1))));
+        let puts = (0..400).map(|n| (brief.clone(), sender(400 * wave + n), Request::put(largest(1))));
         if insist_on_all(puts).await.contains(&vec![Reply::Rejected(1, Rejection::DiskFull)]) {
             break;
         }

@@ -20,10 +20,10 @@ async fn a_full_file_says_so_keeps_what_it_has_and_carries_on_when_there_is_spac
     let mut stored = Vec::new();
     for wave in 0..40 {
         let senders = (100 * wave..100 * (wave + 1)).map(sender);
-        let puts = senders.clone().map(|sender| (mailbox.clone(), sender, Request::Put(largest(1))));
+        let puts = senders.clone().map(|sender| (mailbox.clone(), sender, Request::put(largest(1))));
         for (sender, answer) in senders.zip(insist_on_all(puts).await) {
             match answer[..] {
-                [Reply::Stored(1)] => stored.push(sender),
+                [Reply::Stored(1, _)] => stored.push(sender),
                 _ => assert_eq!(answer, [Reply::Rejected(1, Rejection::DiskFull)]),
             }
         }
@@ -34,10 +34,10 @@ async fn a_full_file_says_so_keeps_what_it_has_and_carries_on_when_there_is_spac
         insist_on_all(fetches).await.iter().all(|answer| answer[0] == Reply::Letter(largest(1)))
     };
     assert!(all_are_there().await);
-    assert_eq!(insist(&mailbox, stored[0], Request::Put(largest(1))).await, [Reply::Stored(1)]);
+    assert_eq!(insist(&mailbox, stored[0], Request::put(largest(1))).await, [largest(1).stored()]);
 
     setrlimit(Resource::RLIMIT_FSIZE, usual, most).unwrap();
-    let puts = (0..4_000).map(|call| (mailbox.clone(), sender(call), Request::Put(letter(2, "after"))));
-    assert!(insist_on_all(puts).await.iter().all(|answer| *answer == [Reply::Stored(2)]));
+    let puts = (0..4_000).map(|call| (mailbox.clone(), sender(call), Request::put(letter(2, "after"))));
+    assert!(insist_on_all(puts).await.iter().all(|answer| *answer == [letter(2, "after").stored()]));
     assert!(all_are_there().await);
 }

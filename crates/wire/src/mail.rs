@@ -9,7 +9,7 @@ pub const MAX_LETTER: usize = 1_150;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Store one of my letters, unless it is there already.
-    Put(Letter),
+    Put(Letter, #[serde(deserialize_with = "crate::added")] Option<Claim>),
     /// Send me the other party's letters, starting at this number.
     Fetch {
         /// The first number wanted.
@@ -21,10 +21,24 @@ pub enum Request {
 }
 
 impl Request {
+    /// A put that claims nothing, as those of an earlier version.
+    pub fn put(letter: Letter) -> Self {
+        Self::Put(letter, None)
+    }
+
     /// A fetch from the nearest copy.
     pub fn fetch(from: u64) -> Self {
         Self::Fetch { from, copy: 0 }
     }
+}
+
+/// Who puts a letter. A party that restarts without its state may find its last life's puts still on their way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The name of its line.
+    pub line: u32,
+    /// The highest number that it believes earlier lines to have stored. It takes over from them only if that is so.
+    pub after: u64,
 }
 
 /// One numbered piece of a party's control messages.
@@ -36,11 +50,23 @@ pub struct Letter {
     pub body: Vec<u8>,
 }
 
+impl Letter {
+    /// The end of its seal. It tells this letter from one that an earlier life of its sender put under the same number.
+    pub fn stamp(&self) -> u32 {
+        self.body.last_chunk().copied().map_or(0, u32::from_le_bytes)
+    }
+
+    /// The answer when it has been stored.
+    pub fn stored(&self) -> Reply {
+        Reply::Stored(self.number, Some(self.stamp()))
+    }
+}
+
 /// What the mailbox answers. A store that is down answers nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    /// The letter with this number is on a quorum of disks.
-    Stored(u64),
+    /// The letter with this number and [`Letter::stamp`] is on a quorum of disks. An earlier version gives no stamp.
+    Stored(u64, #[serde(deserialize_with = "crate::added")] Option<u32>),
     /// It was not stored.
     Rejected(u64, Rejection),
     /// One of the letters that a fetch found.
@@ -77,4 +103,7 @@ pub enum Rejection {
     /// Another letter with this number is there.
     #[error("a different letter with this number is stored")]
     Conflict,
+    /// Another line has stored more than this claim allows for, so it will never be granted.
+    #[error("another life of this party has stored letters since")]
+    Overtaken(Claim),
 }

@@ -193,7 +193,7 @@ impl Incoming {
             shelves.entry(line.shelf()).or_default().push(line);
         }
         let shortfall = |end| {
-            // Its last letter will show whose shelf it is. Lines share one only if an office told them no base.
+            // Its last letter will show whose shelf it is. Only an earlier version lets lines share one.
             let Some(lines) = shelves.get(&slot::shelf(end)) else {
                 return Some(Shortfall { end, from: end });
             };

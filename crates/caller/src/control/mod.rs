@@ -15,7 +15,7 @@ mod slot;
 mod storing;
 
 use wire::access::{Refusal, Ticket};
-use wire::mail::{self, Reply};
+use wire::mail::{self, Rejection, Reply};
 use wire::prefetch::Pass;
 use wire::{Instant, Span};
 
@@ -164,7 +164,9 @@ impl Control {
 
     pub fn saved(&mut self, now: Instant, checkpoint: &Checkpoint) {
         self.outgoing.saved = self.outgoing.saved.max(checkpoint.sent.written.number);
-        self.outgoing.saved_base = self.outgoing.saved_base.or(checkpoint.base);
+        if checkpoint.base == self.outgoing.base {
+            self.outgoing.saved_base = checkpoint.base;
+        }
         self.owes_note |= self.incoming.saved(&checkpoint.received);
         self.due = now;
     }
@@ -249,7 +251,13 @@ impl Control {
     pub fn handle_mail(&mut self, now: Instant, reply: Reply, envelopes: &Envelopes, events: &mut Events) {
         self.due = now;
         match reply {
-            Reply::Stored(at) => self.outgoing.in_slot(at).into_iter().for_each(|it| it.stored = true),
+            Reply::Stored(at, stamp) => storing::handle_stored(&mut self.outgoing, at, stamp),
+            // It was meant for an earlier life, or an earlier try.
+            Reply::Rejected(_, Rejection::Overtaken(claim)) if Some(claim) != self.outgoing.claim() => {}
+            Reply::Rejected(_, Rejection::Overtaken(_)) if !self.outgoing.is_base_fixed => {
+                self.outgoing.give_up_base();
+                self.collecting.owe(self.incoming.wanted().last().unwrap_or(1));
+            }
             Reply::Rejected(at, why) => storing::handle_rejection(now, &mut self.outgoing, at, why, events),
             Reply::Letter(envelope) => self.handle_envelope(now, envelope, envelopes, events),
             Reply::Fetched { from, highest, expired, own_highest, found } => {

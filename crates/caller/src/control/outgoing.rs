@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 
+use wire::mail::Claim;
+
 use super::letter::{Cursor, Letter, MAX_MESSAGE, MAX_TEXT, Role};
+use super::slot;
 use crate::backoff::Backoff;
 use crate::event::{ControlError, Event, Events, SendError};
 
@@ -18,6 +21,8 @@ const KEPT_BYTES: usize = 2 * WINDOW_BYTES;
 /// A letter that has had no receipt.
 pub struct Pending {
     pub letter: Letter,
+    /// That of its envelope, once it has been put.
+    pub stamp: Option<u32>,
     pub stored: bool,
     pub rejected: bool,
     pub put: Backoff,
@@ -33,6 +38,8 @@ pub struct Outgoing {
     pub base: Option<u64>,
     /// None is stored before the base is saved, or a restart would choose another.
     pub saved_base: Option<u64>,
+    /// A letter is stored under that base, or may have been by an earlier life, so it can no longer change.
+    pub is_base_fixed: bool,
     pub written: Cursor,
     /// A letter may leave only once it is saved, or a restart could give its number to another.
     pub saved: u64,
@@ -53,6 +60,7 @@ impl Outgoing {
             mark,
             base,
             saved_base: base,
+            is_base_fixed: base.is_some(),
             written,
             saved: written.number,
             acked,
@@ -106,7 +114,13 @@ impl Outgoing {
 
     fn keep(&mut self, letter: Letter) {
         self.bytes += letter.size();
-        self.pending.push_back(Pending { letter, stored: false, rejected: false, put: Backoff::default() });
+        self.pending.push_back(Pending {
+            letter,
+            stamp: None,
+            stored: false,
+            rejected: false,
+            put: Backoff::default(),
+        });
     }
 
     /// The number of the oldest letter that is still here.
@@ -135,6 +149,17 @@ impl Outgoing {
     /// The letter that goes in the slot `at`.
     pub fn in_slot(&mut self, at: u64) -> Option<&mut Pending> {
         self.get_mut(at.checked_sub(self.saved_base?)?)
+    }
+
+    /// What it puts its letters under.
+    pub fn claim(&self) -> Option<Claim> {
+        Some(Claim { line: self.written.line, after: slot::end_before(self.saved_base?) })
+    }
+
+    /// An earlier line has stored more than we had heard, so the base is to be asked for again.
+    pub fn give_up_base(&mut self) {
+        (self.base, self.saved_base) = (None, None);
+        self.unacked_mut().for_each(|pending| (pending.stamp, pending.put) = Default::default());
     }
 
     /// The number up to which every letter is acknowledged or stored.

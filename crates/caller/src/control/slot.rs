@@ -50,10 +50,12 @@ impl Base {
 
     /// Takes in `news` if it is the better evidence, and says whether it was.
     pub fn learn(&mut self, news: Self) -> bool {
-        let is_better = matches!(
-            (*self, news),
-            (Self::Unknown, Self::Told(_)) | (Self::Unknown | Self::Told(_), Self::Seen(_))
-        );
+        let is_better = match (*self, news) {
+            (Self::Seen(_), _) | (_, Self::Unknown) => false,
+            // A line moves on if it finds its shelf taken.
+            (Self::Told(before), Self::Told(base)) => base > before,
+            _ => true,
+        };
         if is_better {
             *self = news;
         }

@@ -9,7 +9,7 @@ use wire::mail::{Rejection, Request};
 use wire::{Instant, Span};
 
 use super::letter::LineId;
-use super::outgoing::Outgoing;
+use super::outgoing::{Outgoing, Pending};
 use super::{MAIL_RETRY, Post};
 use crate::backoff::Backoff;
 use crate::event::{ControlError, Event, Events};
@@ -77,6 +77,7 @@ impl Fence {
 pub fn put(now: Instant, line: &mut Outgoing, post: &mut Post) -> Instant {
     let Some(base) = line.saved_base else { return Instant::NEVER };
     let (id, saved, mut next) = (line.written.line, line.saved, Instant::NEVER);
+    let claim = line.claim();
     let ready = line.unacked_mut().take_while(|pending| pending.letter.number <= saved);
     for pending in ready.filter(|pending| !pending.stored).take(PUTS_IN_FLIGHT) {
         if pending.put.is_due(now) {
@@ -84,12 +85,23 @@ pub fn put(now: Instant, line: &mut Outgoing, post: &mut Post) -> Instant {
                 return post.opens_at(now);
             }
             let envelope = post.envelopes.seal(id, base, &pending.letter);
-            post.mail(now, Request::Put(envelope), pending.put.was_tried() && !pending.rejected);
+            pending.stamp = Some(envelope.stamp());
+            post.mail(now, Request::Put(envelope, claim), pending.put.was_tried() && !pending.rejected);
             pending.put.tried(now, MAIL_RETRY);
         }
         next = next.min(pending.put.at);
     }
     next
+}
+
+/// Takes the store's word for a letter, unless that was meant for an earlier life.
+pub fn handle_stored(line: &mut Outgoing, slot: u64, stamp: Option<u32>) {
+    let is_ours =
+        |pending: &&mut Pending| pending.stamp.is_some_and(|ours| stamp.is_none_or(|stamp| stamp == ours));
+    if let Some(pending) = line.in_slot(slot).filter(is_ours) {
+        pending.stored = true;
+        line.is_base_fixed = true;
+    }
 }
 
 /// Tells the sender of a rejection, once for each message.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use trunk::{AccessId, Endpoint, Health, Parcel, Parcels, Peer};
 use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up};
-use wire::mail::{Letter, Rejection, Reply, Request};
+use wire::mail::{Claim, Letter, Rejection, Reply, Request};
 use wire::{Claims, Directory, Identity, Instant, Kind, LIFETIME, Party, RelayId, Secret, Span};
 
 pub fn identity(id: RelayId) -> Identity {
@@ -35,6 +35,7 @@ pub struct Fleet {
 #[derive(Default)]
 pub struct Store {
     pub letters: [BTreeMap<u64, Vec<u8>>; 2],
+    writers: [Option<Claim>; 2],
     /// Letters that have a bit flipped, each in one of the three copies.
     pub damaged: Vec<(u8, u64)>,
     /// Only the ends of its answers get through.
@@ -45,17 +46,28 @@ pub struct Store {
 }
 
 impl Store {
+    fn put(&mut self, party: Party, letter: &Letter, claim: Claim) -> Result<(), Rejection> {
+        let (letters, writer) = (&mut self.letters[party as usize], &mut self.writers[party as usize]);
+        if let Some(why) = self.rejects {
+            return Err(why);
+        } else if *writer != Some(claim)
+            && letters.keys().last().is_some_and(|&highest| highest > claim.after)
+        {
+            return Err(Rejection::Overtaken(claim));
+        }
+        *writer = Some(claim);
+        let is_same = *letters.entry(letter.number).or_insert(letter.body.clone()) == letter.body;
+        is_same.then_some(()).ok_or(Rejection::Conflict)
+    }
+
     pub fn answer(&mut self, party: Party, request: Request) -> Vec<Reply> {
         self.requests += 1;
         match request {
             _ if self.down => Vec::new(),
-            Request::Put(Letter { number, body }) => vec![match self.rejects {
-                Some(why) => Reply::Rejected(number, why),
-                None if *self.letters[party as usize].entry(number).or_insert(body.clone()) == body => {
-                    Reply::Stored(number)
-                }
-                None => Reply::Rejected(number, Rejection::Conflict),
-            }],
+            Request::Put(letter, claim) => {
+                let verdict = self.put(party, &letter, claim.expect("callers make claims"));
+                vec![verdict.map_or_else(|why| Reply::Rejected(letter.number, why), |()| letter.stored())]
+            }
             Request::Fetch { from, copy } => {
                 let letters = &self.letters[party.other() as usize];
                 let [highest, own_highest] = [party.other(), party]

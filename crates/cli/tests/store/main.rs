@@ -146,10 +146,10 @@ type Letters = BTreeSet<(u64, u64)>;
 
 /// Tries to store `letters`, and gives those that were acknowledged.
 fn put(office: &Mailbox, letters: &Letters) -> Letters {
-    let puts = letters.iter().map(|&(call, number)| (sender(call), Request::Put(letter(call, number))));
+    let puts = letters.iter().map(|&(call, number)| (sender(call), Request::put(letter(call, number))));
     let answered = letters.iter().zip(ask_all(office, puts)).filter(|(_, replies)| !replies.is_empty());
     answered
-        .inspect(|((_, number), replies)| assert_eq!(*replies, [Reply::Stored(*number)]))
+        .inspect(|((call, number), replies)| assert_eq!(*replies, [letter(*call, *number).stored()]))
         .map(|(&key, _)| key)
         .collect()
 }

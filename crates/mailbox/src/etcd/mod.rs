@@ -121,7 +121,7 @@ impl Office {
             return Ok(());
         }
         let mut settle = |job: usize, verdict| {
-            let replies = jobs[job].put().map(|(_, letter)| receipt(letter, verdict));
+            let replies = jobs[job].put().map(|(_, letter, _)| receipt(letter, verdict));
             jobs[job].finish(replies.unwrap_or_default());
         };
         match self.write(client, &drafts).await {
@@ -141,7 +141,7 @@ impl Office {
 
     /// Reads the senders' accounts, answers the puts that the rules refuse, and drafts the others.
     async fn draft(&self, client: &Client, jobs: &mut [Job]) -> Result<BTreeMap<Leg, Draft>, Status> {
-        let ranges = jobs.iter().filter_map(Job::put).map(|(sender, letter)| {
+        let ranges = jobs.iter().filter_map(Job::put).map(|(sender, letter, _)| {
             let account =
                 Range { key: keys::ledger(sender), end: keys::end(sender), limit: 1, serializable: true };
             [
@@ -152,11 +152,11 @@ impl Office {
         let found = read(client, ranges.collect()).await?;
         let mut drafts = BTreeMap::new();
         for (place, (job, [account, stored])) in jobs.iter_mut().zip(found).enumerate() {
-            let Some((sender, letter)) = job.put() else { continue };
+            let Some((sender, letter, claim)) = job.put() else { continue };
             let draft = drafts.entry(sender).or_insert(Draft::new(sender, &account)?);
             let stored = stored.found.first().map(|entry| &entry.value);
             let present = stored.or(draft.letters.get(&letter.number)).map(Vec::as_slice);
-            if let Err(why) = draft.account.admit(letter, present, self.quota) {
+            if let Err(why) = draft.account.admit(letter, claim, present, self.quota) {
                 job.finish(receipt(letter, Err(why)));
             } else {
                 draft.letters.insert(letter.number, letter.body.clone());
@@ -217,7 +217,7 @@ impl Draft {
 async fn fetch(client: &Client, jobs: &mut [Job], second_opinion: bool) -> Result<(), Status> {
     let wanted = |job: &Job| match job.request {
         Request::Fetch { from, .. } => (job.asker.other(), from),
-        Request::Put(_) => unreachable!("puts and fetches are batched apart"),
+        Request::Put(..) => unreachable!("puts and fetches are batched apart"),
     };
     let ranges = jobs.iter().take(FETCHES_AT_ONCE).map(wanted).map(|(sender, from)| {
         let (key, end, limit) = (keys::letter(sender, from), keys::end(sender), FETCH_LIMIT as i64);

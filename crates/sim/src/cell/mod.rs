@@ -140,7 +140,7 @@ impl Cell {
             |node| Some(self.round_trip(now, office, node)? + self.round_trip(now, node, self.leader)?);
         let reach = self.voters().filter_map(by_way_of).min()?;
         let replies = self.store.handle(now, asker, request.clone());
-        if matches!(replies[..], [Reply::Stored(_)]) {
+        if matches!(replies[..], [Reply::Stored(..)]) {
             self.log.push((now, asker, request));
             self.replicate(now);
         }

@@ -35,7 +35,7 @@ impl Trial {
 
     /// How long it takes to store a letter from `site`, if it is stored.
     fn put(&mut self, site: u8, number: u64) -> Option<Span> {
-        let put = Request::Put(Letter { number, body: vec![7] });
+        let put = Request::put(Letter { number, body: vec![7] });
         self.cell.ask(self.now, SiteId(site), SENDER, put).map(|answer| answer.1)
     }
 
