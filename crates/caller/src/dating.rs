@@ -135,7 +135,7 @@ struct Calm {
     quickest: i64,
     /// How many they were.
     spells: u64,
-    /// It was the first, when the callers' own trunks may still have been counting their ways twice.
+    /// It was the first, and nothing has shown that the callers' own trunks had stopped counting their ways twice.
     is_early: bool,
 }
 
@@ -206,12 +206,15 @@ impl Dating {
     fn take_word(&mut self, sample: Sample) {
         let Sample { at, offset, transit } = sample;
         let new = Calm { at, offset, quickest: transit.over(offset), spells: 0, is_early: false };
-        self.vouched = Some(match self.vouched.filter(|old| old.agrees_with(&new)) {
+        let word = *self.vouched.insert(match self.vouched.filter(|old| old.agrees_with(&new)) {
             Some(old) if at - old.at < SPELL => old,
             Some(old) => old.confirmed(new),
             None => new,
         });
         self.calm.take_if(|calm| calm.erred_old(sample));
+        if let Some(calm) = self.calm.as_mut().filter(|calm| word.spells > 1 && calm.agrees_with(&word)) {
+            calm.is_early = false;
+        }
     }
 
     fn watch(&mut self, sample: Sample, (stream, sequence): (Stream, u32)) {
@@ -223,7 +226,8 @@ impl Dating {
         if lasted < SPELL || close < WITNESSES.max(far) {
             return;
         }
-        let (quickest, is_early) = (first.transit.over(offset), self.calm.is_none());
+        let (quickest, is_early) =
+            (first.transit.over(offset), self.calm.is_none() && self.vouched.is_some());
         let mut new = Calm { at: sample.at, offset, quickest, spells: 1, is_early };
         if let Some(calm) = self.calm.filter(|calm| calm.outweighs(sample)) {
             // Slower packets may have met a queue. If they are as quick and only seem older, a hop has new doubts.
@@ -337,8 +341,13 @@ mod tests {
             talk.run(calm_for, |_| Some((30, 50)));
             assert_eq!(talk.run(2_000, |_| Some((380, 380))), (then_errs_by, then_errs_by));
         }
-        let mut talk = Talk { is_vouched: true, ..Talk::after_a_calm() };
-        assert_eq!(talk.run(2_000, overflowing), (0, 0));
+        let mut never_vouched = Talk { is_vouched: true, ..Talk::after_a_calm() };
+        let mut borne_out = Talk { is_vouched: true, ..Talk::new() };
+        borne_out.run(700, |_| Some((80, 80)));
+        borne_out.run(700, |n| Some((80, 80)).filter(|_| n % 10 > 0));
+        for talk in [&mut never_vouched, &mut borne_out] {
+            assert_eq!(talk.run(2_000, |_| Some((380, 360))), (0, 0));
+        }
     }
 
     #[test]
