@@ -19,6 +19,9 @@ const GRACE: Span = Span::from_secs(2);
 /// More than a link loses by chance, as a rule.
 const LOSING: f32 = 0.015;
 
+/// More than jitter takes off a link's delay.
+const QUICKER: Span = Span::from_millis(10);
+
 /// Readings in one signal; each takes at most twelve bytes.
 const PAGE: usize = 96;
 
@@ -98,8 +101,13 @@ impl Gateway {
             self.reported.get(&far).filter(|before| before.works() && link.relief.is_cautious(now));
         let read = |trunk: Quality| {
             let queue = if switch.policy.steering == Steering::Naive { trunk.queue } else { Span::ZERO };
-            let mut condition =
-                uncongested.copied().unwrap_or(Condition::up(trunk.rtt / 2 + queue, trunk.loss, 0.0));
+            let delay = trunk.rtt / 2 + queue;
+            // No queue makes a link quicker, so that much is news even then.
+            let mut condition = match uncongested {
+                Some(before) if delay + QUICKER < before.delay() => Condition::up(delay, before.loss(), 0.0),
+                Some(&before) => before,
+                None => Condition::up(delay, trunk.loss, 0.0),
+            };
             condition.shed = link.relief.own(now);
             Reading { far, condition, sent: trunk.sent }
         };

@@ -260,8 +260,8 @@ impl Host {
         }
         cx.switch.forward(cx.now, Frame { header, born, body, via });
 
-        if let Some(path) = course.route.backup.filter(|_| kind == Kind::Audio && course.is_audio_doubled) {
-            let header = Header { spare: true, vouched, ..Header::new(kind, to, path) };
+        if let Some(path) = course.double(cx.switch.planner(), &header) {
+            let header = Header { spare: true, vouched, vital: header.vital, ..Header::new(kind, to, path) };
             cx.switch.forward(cx.now, Frame { header, born, body, via });
         }
         if let Some(path) = course.hedge(cx.switch.planner()).filter(|_| !header.is_dispensable()) {

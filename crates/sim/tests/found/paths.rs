@@ -53,3 +53,17 @@ fn a_path_that_loses_half_is_left_without_asking() {
         assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
     }
 }
+
+/// A link kept the delay of a fault that had ended, because it seemed congested, so the only way round looked too slow.
+#[test]
+fn a_link_that_has_grown_quicker_says_so_even_while_it_sheds_calls() {
+    let report = run(include_str!("quicker-while-congested.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
+
+/// The far link of a path of 284 ms grew slower. Audio lived by its copies, but video waited 1.2 s for the news.
+#[test]
+fn video_trickles_over_the_backup_where_news_would_take_a_second() {
+    let report = run(include_str!("news-too-slow-for-video.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
+}
