@@ -145,4 +145,8 @@ are a record of the history that needs no writing, and that existing disks alrea
 even its founders strangers. With the check switched off, the test of a restored cell did not come up in 60 s. With the removed members left
 out of it, a sound host was outvoted by two old disks and 2,176 letters were lost, so that has a test too.
 
+We took etcd's identifiers to be random. They come from the address and the second, and once the test restored its cell within the second
+of the last rejoin: the foreign disk was the host, and the cell stayed down. That was 2 runs in 48.
+Unless the cell is new, a node that finds it down now takes no seat until the next second, and 120 runs of 120 passed.
+
 One gap is left. After a restore, the new identifier comes with the third node, a moment after the first two begin to acknowledge.

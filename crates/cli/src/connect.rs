@@ -128,9 +128,6 @@ impl Session {
     /// Prints events until the call is over.
     fn report_events(&self, mut printer: Option<Printer>) {
         while let Some(event) = self.call.next_event(None) {
-            if matches!(event, Event::Admitted(_)) {
-                self.bridge.open();
-            }
             let seq = if let Event::Message { seq, .. } = event { Some(seq) } else { None };
             let printed = describe(event).map(|event| match printer.as_mut().zip(seq) {
                 Some((printer, seq)) => {

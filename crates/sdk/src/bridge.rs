@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use mio::{Events, Poll, Token, Waker};
 use nix::sys::socket::{setsockopt, sockopt};
@@ -29,7 +30,6 @@ pub struct Bridge {
     waker: Waker,
     /// Held while a datagram is between its socket and the call, so that a flush leaves none behind.
     intake: Mutex<Intake>,
-    open: AtomicBool,
     closed: AtomicBool,
     stale: AtomicU64,
 }
@@ -41,7 +41,7 @@ struct Intake {
 }
 
 impl Bridge {
-    /// Listens at the input ports. What arrives waits there, and ages, until [`Self::open`].
+    /// Listens at the input ports. What arrives waits there, and ages, until the call is admitted.
     /// Call it before starting any thread.
     pub fn bind(streams: impl IntoIterator<Item = Ports>) -> Result<Self, Error> {
         Outlet::reserve_signal().map_err(Error::System)?;
@@ -59,26 +59,20 @@ impl Bridge {
             waker: Waker::new(poll.registry(), Token(1)).map_err(Error::System)?,
             poll: poll.into(),
             intake: intake.into(),
-            open: false.into(),
             closed: false.into(),
             stale: 0.into(),
         })
     }
 
-    /// The call was admitted, so input can be sent.
-    pub fn open(&self) {
-        self.open.store(true, Ordering::Release);
-        self.waker.wake().ok();
-    }
-
-    /// Makes [`Self::carry_input`] return.
+    /// Makes [`Self::carry_input`] return, once the call is admitted or over.
     pub fn close(&self) {
         self.closed.store(true, Ordering::Release);
         self.waker.wake().ok();
     }
 
-    /// Sends what arrives at the input ports, until [`Self::close`].
+    /// Sends what arrives at the input ports, until [`Self::close`]. It does not wait for the app to take any event.
     pub fn carry_input(&self, call: &Call) {
+        call.is_admitted_within(None);
         let (mut poll, mut ready) =
             (self.poll.lock().expect("nothing panics here"), Events::with_capacity(4));
         while !self.closed.load(Ordering::Acquire) {
@@ -90,7 +84,7 @@ impl Bridge {
 
     /// Sends what is waiting at the input ports now.
     pub fn flush(&self, call: &Call) {
-        if !self.open.load(Ordering::Acquire) {
+        if !call.is_admitted_within(Some(Duration::ZERO)) {
             return;
         }
         let Intake { buffer, readings } = &mut *self.intake.lock().expect("nothing panics here");

@@ -113,6 +113,11 @@ impl Call {
         self.shared.wait_for(&self.shared.media_came, timeout, |inner| self.shared.take_media(inner))
     }
 
+    /// Waits for admission, until the `timeout` has passed or the call is over, and says whether it came.
+    pub(crate) fn is_admitted_within(&self, timeout: Option<Duration>) -> bool {
+        self.shared.wait_for(&self.shared.news_came, timeout, |inner| inner.admitted.then_some(())).is_some()
+    }
+
     /// A packet that was taken could not be passed on in time.
     pub(crate) fn count_as_late(&self) {
         self.shared.lock().expired += 1;

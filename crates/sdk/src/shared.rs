@@ -18,6 +18,8 @@ pub struct Inner {
     pub events: VecDeque<Event>,
     /// Packets that grew too old after the machine had delivered them.
     pub expired: u64,
+    /// Whether or not the app has taken that event.
+    pub admitted: bool,
     pub must_save: bool,
     /// The last try to write the state file failed, so it may lack a message that the app has had.
     pub cannot_save: bool,
@@ -70,8 +72,9 @@ impl Shared {
     /// Wraps a caller that was made at [`START`].
     pub fn new(caller: Caller, waker: mio::Waker) -> Self {
         let (media, events) = Default::default();
-        let (must_save, cannot_save, over) = Default::default();
-        let inner = Mutex::new(Inner { caller, media, events, expired: 0, must_save, cannot_save, over });
+        let (admitted, must_save, cannot_save, over) = Default::default();
+        let inner =
+            Mutex::new(Inner { caller, media, events, expired: 0, admitted, must_save, cannot_save, over });
         Self { inner, origin: uptime(), media_came: Condvar::new(), news_came: Condvar::new(), waker }
     }
 
@@ -131,6 +134,7 @@ impl Shared {
                 inner.media.push_back((born, stream, payload));
                 media = true;
             } else {
+                inner.admitted |= matches!(event, caller::Event::Admitted(_));
                 inner.must_save |= event == caller::Event::Save;
                 inner.over |= matches!(event, caller::Event::Ended(_));
                 inner.events.extend(for_the_app(event));

@@ -2,11 +2,12 @@
 
 mod fleet;
 
+use std::net::UdpSocket;
 use std::thread::sleep;
 use std::time::Duration;
 
 use fleet::Fleet;
-use meshline_sdk::{Call, Config, EndReason, Event, MAX_MESSAGE, Printer, SendError, Stream};
+use meshline_sdk::{Bridge, Call, Config, EndReason, Event, MAX_MESSAGE, Ports, Printer, SendError, Stream};
 
 /// Far longer than anything takes, even on a busy machine.
 const PATIENCE: Option<Duration> = Some(Duration::from_secs(30));
@@ -53,6 +54,26 @@ fn media_that_the_app_leaves_waiting_is_dropped_as_late() {
     a.send_media(Stream::Audio, b"fresh").unwrap();
     assert_eq!(b.next_media(PATIENCE).unwrap().payload, b"fresh");
     assert_eq!((b.summary().received, b.summary().late_dropped), (1, 1));
+}
+
+/// Its admission may stand in line behind messages that it has nowhere to print.
+#[test]
+fn a_bridge_carries_media_for_an_app_that_takes_no_events() {
+    let fleet = Fleet::start();
+    let input = UdpSocket::bind("127.0.0.1:0").and_then(|free| free.local_addr()).unwrap();
+    let bridge = Bridge::bind([Ports { stream: Stream::Audio, input: input.port(), output: 9 }]).unwrap();
+    let [a, b] = fleet.call("call").map(|credential| Call::join(&credential, Config::default()).unwrap());
+    let microphone = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let speak = |_| {
+        microphone.send_to(b"hello", input).ok().and_then(|_| b.next_media(Some(Duration::from_millis(100))))
+    };
+    let heard = std::thread::scope(|scope| {
+        scope.spawn(|| bridge.carry_input(&a));
+        let heard = (0..300).find_map(speak);
+        bridge.close();
+        heard
+    });
+    assert_eq!(heard.unwrap().payload, b"hello");
 }
 
 #[test]

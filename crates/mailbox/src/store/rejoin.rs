@@ -1,9 +1,9 @@
 //! How a node gets a seat while the other two carry on without it.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 
 use super::wal::Wal;
@@ -27,6 +27,13 @@ pub struct Learner {
 /// others, and so is all before it. It disarms no alarm, but works on a full disk.
 pub async fn prove_unneeded(cell: &Client) -> Result<(), Status> {
     step(cell.alarm(AlarmRequest { action: AlarmRequest::DISARM, ..AlarmRequest::default() })).await.map(drop)
+}
+
+/// etcd makes a member's identifier from its address and the second in which it is added. A cell that is down may
+/// have been restored, and must not repeat an identifier of the history that it left, however quickly that was done.
+pub fn when_identifiers_are_new() -> Instant {
+    let into_second = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_nanos();
+    Instant::now() + (Duration::from_secs(1) - Duration::from_nanos(into_second.into()))
 }
 
 /// Trades the node's old seat for a learner's. Its own etcd must be dead. Any step may be cut short

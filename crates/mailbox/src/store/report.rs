@@ -70,6 +70,11 @@ impl Report {
         }
     }
 
+    /// Whether it founded the cell, and has not been to the gate since.
+    pub fn is_founder(&self) -> bool {
+        matches!(self.phase, Phase::Inside { invitation: Some(Invitation { start: Start::Found(_), .. }) })
+    }
+
     /// How it invites `visit` to start, if it does.
     pub fn invites(&self, visit: u64) -> Option<Start> {
         match self.phase {

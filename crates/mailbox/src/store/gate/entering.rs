@@ -2,7 +2,7 @@
 
 use std::{fs, io};
 
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 use tracing::info;
 
 use super::{Entry, GLANCE, Gate};
@@ -23,6 +23,7 @@ impl Gate {
             let lenders = self.nearest_first().await;
             // Before the seat is made, since the leader's first message starts from there.
             let has_log = self.catch_up_or_start_over(&lenders).await?;
+            sleep_until(self.seat_after).await;
             let others = lenders.map(|other| &self.clients[other]);
             let learner = rejoin::enrol(others, &self.own_url()).await.map_err(io::Error::other)?;
             if !has_log {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_rustls::TlsConnector;
 
 use super::copy::Lender;
@@ -71,6 +71,8 @@ pub struct Gate {
     failures_as_host: u32,
     /// Whether the disk may be damaged or full, and so is not kept if the cell can do without it.
     doubts_disk: bool,
+    /// It takes no seat before this, so that the seat's identifier is new.
+    seat_after: Instant,
     _chores: JoinSet<()>,
 }
 
@@ -116,6 +118,7 @@ impl Gate {
             failures: 0,
             failures_as_host: 0,
             doubts_disk: false,
+            seat_after: Instant::now(),
             _chores,
         })
     }

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::{Entry, Gate, LOOK};
@@ -30,6 +30,11 @@ impl Gate {
                 let seats = others.iter().filter_map(Report::log).flat_map(Log::seats);
                 let strangers = seats.filter(|&seat| !wal.has_heard_of(seat)).collect();
                 self.announce(Phase::Waiting { visit, log: Some(Log { strangers, ..wal.log.clone() }) });
+            }
+            if others.iter().flatten().any(Report::is_founder) {
+                self.seat_after = Instant::now();
+            } else if before.is_none() && others.iter().flatten().any(|other| !other.standing.serving) {
+                self.seat_after = rejoin::when_identifiers_are_new();
             }
             let hindrance = match &others {
                 None => "both of the other stores must be up before this one can start",
