@@ -26,6 +26,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Single file on a narrow link](single-file-on-a-narrow-link.md)
 - [When the only link overflows](when-the-only-link-overflows.md)
 - [Admitted calls come first](admitted-calls-come-first.md)
+- [Calls admitted into a failure](calls-admitted-into-a-failure.md)
 - [How much is admitted](how-much-is-admitted.md)
 - [Relays with room for only a few calls](small-relays.md)
 - [Room for callers away from home](room-for-callers-away-from-home.md)

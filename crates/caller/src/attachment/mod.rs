@@ -28,6 +28,10 @@ const REVIEW: Span = Span::from_millis(50);
 /// The same, while there is a choice of first edges to be made.
 const REVIEW_ON_JOINING: Span = Span::from_millis(5);
 
+/// The trickle is all that is left of a stream, and under heavy loss its resends come too late. So it is sent this
+/// many times to a lossy edge, which is still an eighth of the video that it stands for.
+const TRICKLE_TIMES: usize = 3;
+
 /// Splits a parcel into its kind and its body.
 pub fn split(parcel: &[u8]) -> Option<(Kind, &[u8])> {
     let (&kind, body) = parcel.split_first()?;
@@ -108,9 +112,10 @@ impl Attachment {
 
     /// Sends a parcel through the edge. Without one it is lost, like any other packet.
     pub fn send(&mut self, now: Instant, born: Instant, kind: Kind, body: &[u8]) {
-        if let Some(at) = self.edge {
-            self.send_to(now, at, born, kind, body);
-        }
+        let Some(at) = self.edge else { return };
+        let is_trickle = kind == Kind::Video && self.admission.is_video_shed();
+        let times = if is_trickle && self.session(at).health == Health::Lossy { TRICKLE_TIMES } else { 1 };
+        (0..times).for_each(|_| self.send_to(now, at, born, kind, body));
     }
 
     /// Gives the call's room back, but stays attached.

@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use wire::access::{Reason, Refusal};
 use wire::{Class, Instant, MAX_AGE, Party, Path, Route, SiteId, Span};
 
+use super::escort::Escort;
 use super::host::Stage;
 use super::{Context, Host};
 use crate::Steering;
@@ -270,6 +271,9 @@ impl Host {
         cx.switch.census.admitted(self.pass.leg.call, &route.primary);
         self.enter(cx, Stage::Admitted(route));
         self.set_out(cx, route);
+        if let Some(backup) = &route.backup {
+            self.escort = Escort::begin(cx, self.pass.class, backup);
+        }
     }
 
     /// An edge that the caller has left may have admitted the call. Once the other party's edge has answered

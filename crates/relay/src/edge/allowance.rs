@@ -43,7 +43,9 @@ const MAIL_BURST: Span = Span::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Allowance {
-    pub trickle: Trickle,
+    trickle: Trickle,
+    /// The end of the last packet of the trickle, which is as good as random.
+    last_vital: Option<[u8; 4]>,
     pub lag: Lag,
     class: Bucket,
     speech: Bucket,
@@ -58,6 +60,16 @@ impl Allowance {
     pub fn covers(&mut self, now: Instant, class: Class, kind: Kind, bytes: usize) -> bool {
         let has_claim = kind == Kind::Audio || class == Class::Video;
         has_claim && self.class.take(now, bytes + FRAME_OVERHEAD, class.rate(), depth(kind))
+    }
+
+    /// Whether a packet of video is part of the trickle. A caller may send one several times, and it counts once.
+    pub fn is_vital(&mut self, now: Instant, body: &[u8]) -> bool {
+        let mark = body.last_chunk().copied();
+        let is_vital = mark != self.last_vital && self.trickle.lets_through(now, body.len());
+        if is_vital {
+            self.last_vital = mark;
+        }
+        is_vital
     }
 
     /// Whether audio that it covers is no more than speech.

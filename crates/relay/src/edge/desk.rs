@@ -29,6 +29,8 @@ pub(super) struct Desk {
     pub is_draining: bool,
     /// When a leg that is under way may next ask for room.
     pub next_turn: Instant,
+    /// When a new leg may next have an escort, if none had been saved up.
+    pub next_escort: Instant,
     pub orders: VecDeque<Orders>,
 }
 
@@ -46,6 +48,7 @@ impl Desk {
             dice,
             is_draining: false,
             next_turn: now,
+            next_escort: now,
             orders: VecDeque::new(),
         }
     }

@@ -9,6 +9,7 @@ use super::Context;
 use super::admission::Asking;
 use super::allowance::Allowance;
 use super::contact::{Contact, Hello};
+use super::escort::Escort;
 use super::guest::Pass;
 use super::levelling::Seat;
 use super::lodging::Lodging;
@@ -49,6 +50,7 @@ pub(super) struct Host {
     pub asking: Asking,
     pub lodging: Option<Box<Lodging>>,
     pub seat: Seat,
+    pub escort: Escort,
     /// How its media crosses the overlay, while it is admitted.
     pub course: Option<Course>,
     /// The route that this edge claims for it, and when it may begin to.
@@ -95,6 +97,7 @@ impl Host {
             asking: Asking::new(cx),
             lodging: Lodging::needed(cx, id, &pass, admission.as_ref()),
             seat: Seat::default(),
+            escort: Escort::default(),
             course: None,
             claimed: None,
             claim_from: cx.now,
@@ -250,7 +253,7 @@ impl Host {
                 && (allowance.lag.is_behind(cx.now, born) || self.seat.is_surplus || course.is_displaced());
             // It is always marked, so that any relay can shed the rest without a word to this one.
             header.vital = (kind, self.pass.class) == (Kind::Video, wire::Class::Video)
-                && allowance.trickle.lets_through(cx.now, body.len());
+                && allowance.is_vital(cx.now, body);
             header.spare |= is_excess && !header.vital;
             if header.is_dispensable() && course.is_video_shed {
                 return cx.switch.counters.shed += 1;
@@ -260,7 +263,8 @@ impl Host {
         }
         cx.switch.forward(cx.now, Frame { header, born, body, via });
 
-        if let Some(path) = course.double(cx.switch.planner(), &header) {
+        let escorted = course.route.backup.filter(|_| self.escort.covers(cx.now, kind));
+        if let Some(path) = escorted.or_else(|| course.double(cx.switch.planner(), &header)) {
             let header = Header { spare: true, vouched, vital: header.vital, ..Header::new(kind, to, path) };
             cx.switch.forward(cx.now, Frame { header, born, body, via });
         }

@@ -6,6 +6,7 @@
 //! - `allowance`: what a leg may send
 //! - `contact`: keeping in touch with the other party's edge
 //! - `admission`: asking the stewards for room
+//! - `escort`: copies of a new leg's media, on its backup
 //! - `levelling`: sending callers to a mate that has more room
 //! - `lodging`: room for a caller whose own site is dark
 //! - `refuge`: where a caller should go if its site goes dark
@@ -17,6 +18,7 @@ mod admission;
 mod allowance;
 mod contact;
 mod desk;
+mod escort;
 mod guest;
 mod host;
 mod levelling;

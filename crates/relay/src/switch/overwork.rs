@@ -83,8 +83,15 @@ impl Switch {
         let was_on = overwork.is_on();
         overwork.next_look = now + LOOK;
         overwork.look(wait);
-        if overwork.is_on() && !was_on {
+        if !overwork.is_on() {
+            return;
+        }
+        if !was_on {
             self.notice(Notice::Overworked { behind_ms: wait.as_millis_f64() as u32 });
+        }
+        // No new call may come in while an admitted one goes without.
+        if self.policy.most_busy.is_finite() {
+            self.declare_strain(now, 1.0);
         }
     }
 }

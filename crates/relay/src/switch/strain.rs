@@ -52,12 +52,17 @@ impl Switch {
         let inherited =
             Some(mates.count()).filter(|&mates| mates > 0).map_or(0.0, |n| (busy - WAKING) / n as f64);
         if busy + inherited > self.policy.most_busy {
-            if !self.strain.is_on(now, self.me) {
-                self.notice(Notice::Strained { busy_percent: (busy * 100.0) as u8 });
-            }
-            self.strain.note(now, self.me);
-            self.tell(now, self.steward(now), Signal::Local(Local::Strained));
+            self.declare_strain(now, busy);
         }
+    }
+
+    /// Takes no new calls for a while, being `busy` for that share of its time.
+    pub(super) fn declare_strain(&mut self, now: Instant, busy: f64) {
+        if !self.strain.is_on(now, self.me) {
+            self.notice(Notice::Strained { busy_percent: (busy * 100.0) as u8 });
+        }
+        self.strain.note(now, self.me);
+        self.tell(now, self.steward(now), Signal::Local(Local::Strained));
     }
 
     /// Whether most of the working gateways of the link to `far` are strained.

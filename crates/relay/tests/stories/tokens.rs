@@ -139,7 +139,8 @@ fn a_packet_of_one_call_that_is_put_into_another_is_dropped_and_counted() {
     stolen.iter().for_each(|packet| world.rogue(mole).say(Kind::Audio, packet));
     world.run(ms(100));
     let summary = world.phone(listener).caller.summary();
-    assert_eq!((summary.received, summary.unreadable_dropped), (0, 20));
+    // The call is so young that each came by the backup too.
+    assert_eq!((summary.received, summary.unreadable_dropped), (0, 2 * 20));
 }
 
 #[test]

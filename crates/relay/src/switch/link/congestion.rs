@@ -12,6 +12,10 @@ use crate::switch::{Frame, Neighbours, gate};
 /// A sign of congestion tells of what was sent up to a round trip and this long ago.
 const SIGN_AGE: Span = Span::from_millis(200);
 
+/// The rush after any neighbour's stall can make a full link seem to deliver as little as this. It passes, so the
+/// sign must come twice.
+const GENTLE: f32 = 0.7;
+
 /// A call that is still on the link sends something within this long.
 const ALL_GONE: Span = Span::from_millis(50);
 
@@ -23,9 +27,10 @@ const THRIFT: Span = Span::from_secs(2);
 
 impl Link {
     /// A queue is building on the link, which delivers only this share of what it is sent.
-    pub fn on_congestion(&mut self, now: Instant, delivered: f32, rtt: Span) {
+    pub fn on_congestion(&mut self, now: Instant, delivered: f32, rtt: Span, neighbours: &Neighbours) {
         let is_recent = |at: Instant| now < at + rtt + SIGN_AGE;
-        let (after_burst, is_stuck) = (is_recent(self.last_burst), is_recent(self.last_stuck));
+        let after_stall = is_recent(neighbours.last_silence) && delivered > GENTLE;
+        let (after_burst, is_stuck) = (after_stall || is_recent(self.last_burst), is_recent(self.last_stuck));
         let (present, share) = (self.relief.shed(now).percent, (1.0 - delivered) * SURELY_MOVED);
         let at_least = self.lots.as_ref().map_or(0, |lots| lots.to_move(present, share));
         self.relief.congested(now, Sign { delivered, at_least, rtt, after_burst, is_stuck });
@@ -48,7 +53,7 @@ impl Link {
                 self.relief.overflowing(now, triage.cut(now, overflow, self.lots.get_or_insert_default()))
             }
             Some(overflow) if self.relief.shed(now).percent == 0 => {
-                self.on_congestion(now, overflow.delivered, overflow.rtt)
+                self.on_congestion(now, overflow.delivered, overflow.rtt, neighbours)
             }
             _ => {}
         }
