@@ -62,3 +62,10 @@ That run also delivered four packets late, at up to 405 ms.
 It led to [dating from end to end](dating-from-end-to-end.md). The likely cause is a caller's new session
 with a starved edge, whose wait to be read hides in the clock offset. We tried doubting every access trunk whose early delays
 wander. It did not pass a story written for the case, and it made ages too old after a pause in the handshake.
+
+## A packet that was never sent
+
+A test of stalls on full links began to fail when an unrelated change moved its dice. On 48 seeds, 12 then lost a packet or moved calls, so it had been passing by luck.
+We first blamed the sign of congestion, which in those runs always came while a gateway was working off a backlog; a mild one must now come twice then. That left six.
+Five of them lost one packet of video. When a trunk fell silent, its owner took back the bundle that had not yet left, and replayed it as a spare frame, which a full link may drop.
+That bundle now leaves as well. None of the 48 then lost a packet or moved a call.

@@ -91,7 +91,7 @@ of two sites two falls to between 30 and 50%, 5.3 s apart, and counted those in 
 | without the small bundles | 10 |
 | a standby is slowed only while its round trip is swollen | 23 |
 | without holding the ration while a queue stands | 21 |
-| **as built, with the care described below** | **27** |
+| **as built, with the care described below** | **26** |
 
 Slowing every standby did better (15, with the other last touches), but a caller then took a lossy relay for a good one, and changed edge three times. In the sweep's own
 354 worlds of two sites with congestion, four broke recovery before, and one did with that variant. The share of hit calls that stayed usable fell from 45.8% to 45.1%.
@@ -107,6 +107,10 @@ ration left too few tries. The same worlds were given 10 to 30% of loss and up t
 | the ration is undone after two cuts that cure nothing, not four | 13 | 25 |
 | (after one) | 9 | 118 |
 | **the trickle is sent twice on a lossy trunk, rationed or not** | **8** | **27** |
+
+**And a third**, which the check from outside found: audio was thinned although it fitted. A key frame, or video that was being let back, choked a gateway that had no video of its own to shed.
+With 8 video and 6 audio calls on a link that stays at 5 Mbit/s, the audio calls lost a mean of 153 packets in 24 runs before all this, and 472 after. Two choked looks are now needed, none counts once video is on its way
+back, and audio is spared at a first cut that is mild. The mean is 128, and 26 of the worlds that fall twice have a gap of a second.
 
 **Video came back too slowly.** After 0.3 s of congestion, some calls went without it for 15 s. Steps now double once four have done no harm, so it is 9 s at most. With the capacity
 down for good, 64% of hit calls stayed usable against 63% (72 worlds). Beginning after 2 s instead of 5 took that to 55%, so the wait stays.

@@ -47,7 +47,7 @@ impl Gateway {
             && (trunk.loss >= LOSING || !switch.neighbours.is_slow_elsewhere(now, far.site))
             && let Some(link) = switch.links.get_mut(far.site.index()).filter(|link| link.is_served)
         {
-            link.on_congestion(now, delivered, trunk.rtt, &switch.neighbours);
+            link.on_congestion(now, delivered, trunk.rtt);
             switch.review_congestion(now, far.site);
         }
         self.report(now, switch, Some(far.site));

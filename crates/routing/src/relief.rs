@@ -94,6 +94,11 @@ impl Relief {
         self.own(now).or(self.published)
     }
 
+    /// Whether the demand in force is dire, and so recent that no video has been let back yet.
+    pub fn is_holding_back_video(&self, now: Instant) -> bool {
+        self.shed(now).is_dire && self.raised.is_some_and(|raised| now < raised + FIRST_HOLD + STEP_EVERY)
+    }
+
     /// Whether spare frames must stay off the link.
     pub fn is_cautious(&self, now: Instant) -> bool {
         now < self.cautious_until || self.shed(now).percent > 0

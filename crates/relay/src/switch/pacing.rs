@@ -94,6 +94,7 @@ impl Switch {
         }
         let link = &mut self.links[next.index()];
         if link.gate.is_short() {
+            link.last_short = now;
             // A young trunk sends parity against loss that it has yet to see, and that is the first to go.
             // Room is kept for that of a single file.
             for &far in &link.far.ranked {

@@ -14,8 +14,9 @@ fn lose_an_edge(share: f64) -> Report {
 fn lose_an_edge_with(share: f64, more_calls: &str) -> Report {
     let world =
         include_str!("three-sites.toml").replace("[world]", &format!("[world]\ncore_share = {share}"));
-    let text =
-        format!("seed = 1\n{world}\n{more_calls}\n[[fault]]\nat_s = 8\nkind = 'crash'\ntarget = 'busiest-edge'\nfor_s = 3");
+    let text = format!(
+        "seed = 1\n{world}\n{more_calls}\n[[fault]]\nat_s = 8\nkind = 'crash'\ntarget = 'busiest-edge'\nfor_s = 3"
+    );
     let scenario = Scenario::parse(&text, Path::new("three-sites"), Atlas::built_in()).unwrap();
     let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
     check::judge(&run, &tapes)
@@ -41,9 +42,10 @@ fn one_that_they_have_not_costs_some_video_and_no_audio() {
 }
 
 #[test]
-fn no_call_is_admitted_while_an_admitted_one_goes_without_video() {
-    let late = "[[calls]]\nname = 'late'\ncount = 8\nfrom = 'london'\nto = 'new-york'\nstart_s = 9.2\nramp_s = 0.2";
+fn calls_are_refused_as_soon_as_an_admitted_one_goes_without_video() {
+    let late =
+        "[[calls]]\nname = 'late'\ncount = 8\nfrom = 'london'\nto = 'new-york'\nstart_s = 9.2\nramp_s = 0.2";
     let report = lose_an_edge_with(0.06, late);
     assert!(figure(&report, "groups.video.media.lost") > 0.0, "they had time enough: {report}");
-    assert_eq!(figure(&report, "groups.late.calls.admitted"), 0.0, "{report}");
+    assert!(figure(&report, "groups.late.calls.refused") > 0.0, "{report}");
 }

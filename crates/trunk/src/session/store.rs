@@ -51,7 +51,8 @@ impl Store {
         let due = parcel.due.min(now + HORIZON);
         let is_speech = len <= LONGEST_SPEECH;
         let fits = |open: &Bundle| {
-            usize::from(open.len) + PARCEL_HEADER + len <= MAX_BUNDLE
+            !open.settled
+                && usize::from(open.len) + PARCEL_HEADER + len <= MAX_BUNDLE
                 && (!apart || open.only_speech == is_speech)
         };
         let begins = self.unsent == 0 || !self.bundles.back().is_some_and(fits);
@@ -126,7 +127,8 @@ impl Store {
         [&front[start.min(split)..end.min(split)], &back[start.max(split) - split..end.max(split) - split]]
     }
 
-    /// Hands back the parcels of every bundle that is unsettled and not yet due.
+    /// Hands back the parcels of every bundle that is unsettled and not yet due. Those that are unsent still go: the
+    /// peer may only have stalled, and the owner may have no room for a second try.
     pub fn reclaim(&mut self, now: Instant, into: &mut Parcels) {
         let mut joined = Vec::new();
         for bundle in self.bundles.iter().filter(|bundle| !bundle.settled && now <= bundle.last_due) {
@@ -135,7 +137,6 @@ impl Store {
             unbundle(&joined, now.0 as u32).for_each(|(age, parcel)| into.push(now - age, parcel));
         }
         self.bundles.iter_mut().for_each(|bundle| bundle.settled = true);
-        self.unsent = 0;
     }
 
     /// Gives back its memory, if it holds nothing.

@@ -12,8 +12,8 @@ use crate::switch::{Frame, Neighbours, gate};
 /// A sign of congestion tells of what was sent up to a round trip and this long ago.
 const SIGN_AGE: Span = Span::from_millis(200);
 
-/// The rush after any neighbour's stall can make a full link seem to deliver as little as this. It passes, so the
-/// sign must come twice.
+/// Gateways that are working off a backlog, as after a stall, may together overrun a sound link until it seems to
+/// deliver as little as this. That passes, so such a sign must come twice.
 const GENTLE: f32 = 0.7;
 
 /// A call that is still on the link sends something within this long.
@@ -27,10 +27,10 @@ const THRIFT: Span = Span::from_secs(2);
 
 impl Link {
     /// A queue is building on the link, which delivers only this share of what it is sent.
-    pub fn on_congestion(&mut self, now: Instant, delivered: f32, rtt: Span, neighbours: &Neighbours) {
+    pub fn on_congestion(&mut self, now: Instant, delivered: f32, rtt: Span) {
         let is_recent = |at: Instant| now < at + rtt + SIGN_AGE;
-        let after_stall = is_recent(neighbours.last_silence) && delivered > GENTLE;
-        let (after_burst, is_stuck) = (after_stall || is_recent(self.last_burst), is_recent(self.last_stuck));
+        let after_rush = is_recent(self.last_short) && delivered > GENTLE;
+        let (after_burst, is_stuck) = (after_rush || is_recent(self.last_burst), is_recent(self.last_stuck));
         let (present, share) = (self.relief.shed(now).percent, (1.0 - delivered) * SURELY_MOVED);
         let at_least = self.lots.as_ref().map_or(0, |lots| lots.to_move(present, share));
         self.relief.congested(now, Sign { delivered, at_least, rtt, after_burst, is_stuck });
@@ -53,7 +53,7 @@ impl Link {
                 self.relief.overflowing(now, triage.cut(now, overflow, self.lots.get_or_insert_default()))
             }
             Some(overflow) if self.relief.shed(now).percent == 0 => {
-                self.on_congestion(now, overflow.delivered, overflow.rtt, neighbours)
+                self.on_congestion(now, overflow.delivered, overflow.rtt)
             }
             _ => {}
         }
@@ -66,10 +66,12 @@ impl Link {
     }
 
     fn alert(&self, now: Instant, way_back: Condition) -> Alert {
-        match self.relief.shed(now).or(way_back.shed) {
-            shed if shed.is_dire => Alert::Dire,
-            shed if shed.percent > 0 || self.relief.is_cautious(now) => Alert::Suspect,
-            _ => Alert::Calm,
+        if self.relief.is_holding_back_video(now) {
+            Alert::Dire
+        } else if self.relief.is_cautious(now) || way_back.shed.percent > 0 {
+            Alert::Suspect
+        } else {
+            Alert::Calm
         }
     }
 

@@ -59,6 +59,8 @@ pub(crate) struct Link {
     /// When it was last sent video that no room was ever held for, and one that it had turned away.
     last_burst: Instant,
     pub(super) last_stuck: Instant,
+    /// When frames last waited in numbers at its gate.
+    pub(super) last_short: Instant,
     pub(super) detours: Option<Box<[Cached; DETOURS]>>,
 }
 

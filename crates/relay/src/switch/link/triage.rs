@@ -49,6 +49,9 @@ const DRAINED: f32 = 0.9;
 /// Nothing is repaired for this long after the link last overflowed.
 const AUSTERITY: Span = Span::from_secs(1);
 
+/// If this much gets through, audio is spared at the first cut. The other gateways may have video to shed.
+const MILD: f32 = 0.7;
+
 /// A few datagrams may not show what gets through, so no cut leaves less than this share of the audio.
 const DEEPEST_CUT: f64 = 0.25;
 
@@ -59,7 +62,7 @@ pub(super) enum Alert {
     Calm,
     /// Its queue has been seen to fill.
     Suspect,
-    /// Video has been shed already, so a mistake costs less and a delay more.
+    /// Video has been shed and none let back, so a new overflow is a new fall. There is no time to lose.
     Dire,
 }
 
@@ -79,6 +82,8 @@ pub(super) struct Triage {
     /// When the queue was first seen to overflow since the last cut, and the bytes delivered until then.
     queued: Option<(Instant, u32)>,
     cuts: u8,
+    /// Whether the last look found it choked, and the one before. One key frame can do that to one.
+    choked: [bool; 2],
     /// When the present look began, and the trunks' totals then.
     look: (Instant, Totals),
     deaf_until: Instant,
@@ -93,6 +98,7 @@ impl Triage {
             background,
             losing: Totals::default(),
             cuts: 0,
+            choked: [false; 2],
             queued: None,
             look: (now, totals),
             deaf_until: now,
@@ -125,6 +131,7 @@ impl Triage {
         }
         let (began, before) = std::mem::replace(&mut self.look, (now, sounding.totals));
         let totals = sounding.totals.since(before);
+        self.choked = [(totals.bytes_delivered as f32) < CHOKED * totals.bytes_sent as f32, self.choked[0]];
         // Repair would come out of the ration.
         self.ration.take_if(|ration| ration.is_needless(now));
         if self.ration.is_some() {
@@ -171,7 +178,7 @@ impl Triage {
 
     fn is_losing(&self, totals: Totals, alert: Alert) -> bool {
         let (answered, arrived) = (f32::from(totals.answered), f32::from(totals.arrived));
-        let is_choked = (totals.bytes_delivered as f32) < CHOKED * totals.bytes_sent as f32;
+        let is_choked = self.choked == [true; 2];
         answered - arrived >= FEWEST_LOST + answered * (2.0 * self.background + OVERFLOWING)
             || (is_choked && alert == Alert::Dire && self.ration.is_none() && self.background < LOSSY)
     }
@@ -180,6 +187,7 @@ impl Triage {
     /// is not enough.
     pub fn cut(&mut self, now: Instant, Overflow { delivered, rtt, fits }: Overflow, lots: &Lots) -> u8 {
         let (percent, is_enough) = lots.to_drop(1.0 - delivered * UNDERSHOOT);
+        let is_enough = is_enough || (self.cuts == 0 && delivered > MILD);
         (self.deaf_until, self.cuts) = (now + rtt + DRAINING, self.cuts.saturating_add(1));
         self.austere_until = self.deaf_until + AUSTERITY;
         if !is_enough {
@@ -244,9 +252,11 @@ mod tests {
 
     #[test]
     fn once_video_has_been_shed_a_trickle_of_answers_is_proof_enough() {
-        let verdicts = [(30, Alert::Suspect), (70, Alert::Dire), (30, Alert::Dire)]
-            .map(|(bytes, alert)| Gateway::new().look(100, bytes, alert).is_some());
-        assert_eq!(verdicts, [false, false, true]);
+        let verdicts = [(30, Alert::Suspect), (70, Alert::Dire), (30, Alert::Dire)].map(|(bytes, alert)| {
+            let mut gateway = Gateway::new();
+            [(); 2].map(|()| gateway.look(100, bytes, alert).is_some())
+        });
+        assert_eq!(verdicts, [[false, false], [false, false], [false, true]]);
     }
 
     #[test]
