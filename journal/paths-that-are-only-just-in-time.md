@@ -75,7 +75,7 @@ own time on the wire; and it must be under 399 ms, or 396 in a call's first seco
 | 108117, 203445, 259839, 260165 | 385 to 398 | a degraded link, with jitter of 20 to 29, or 15% lost | missed |
 | 237868 | 393 | relays of 14 Mbit/s, whose queues take the rest | missed |
 
-Five others are understood and not mended. Three are calls that were under 0.2 s old, or began during the failure, on new hops that doubt themselves: 241208 and 104194
+Five others were understood and not mended then. Three were calls that were under 0.2 s old, or began during the failure, on new hops that doubt themselves: 241208 and 104194
 (away from home, paths of 376 and 386 ms), and 253937, where the first copy of each packet came by a standby whose clock had not settled, was found
 late, and made the second a duplicate. In 11870 a second relay fails and only the trickle is being sent, whose spacing stretches the gap to 1.06 s.
 In 219989 a site comes back at the very moment that its best link is cut.
@@ -83,3 +83,36 @@ In 219989 a site comes back at the very moment that its best link is cut.
 **A new trunk across a known link.** Later 105415 broke again, with a call that was 40 ms old when its site's only relay died. Its trunks to the
 refuge had not settled, so each counted its whole round trip as the way, and a path of 246 ms seemed to take over 500. But the edge knows the link's least round
 trip from its own trunks, and a way across it can't take less than half of that. An unsettled trunk now counts on so much. That mended 104194 and 253937 too.
+
+## A second look, packet by packet
+
+We swept only worlds of two to four sites that can have such paths, about one seed in twenty, and printed each packet's true age beside the age that its
+receiver found. Most failures were as before. These were not:
+
+| seed | what happened | now |
+|---|---|---|
+| 853332, 859442, 865481 | A call's first calm came while its callers' trunks counted their ways twice. It kept those 20 ms on a path of 380, against hops that by then knew better. | A first calm gives way to hops that vouch, by that much at most, until they have borne it out. |
+| 862216, 241208, 804757 | A young caller fled its site, and took its own last mile for a queue on the link. Two such added 50 ms, for four seconds. | It tells its new edge its round trip at home. The first is mended; gaps of 3.5 and 2.4 s became 1.2 and 1.1. |
+| 701967, 822649 | A call began away from home, where it can't know its last mile, and was admitted on a path that this doubt made late. | It is not admitted there. |
+| 259839, 260165, 823330 | A link that grew longer and lossy looked queued, so its bundles waited up to 27 ms to fill. Any bundle could wait 1 ms. | A parcel that is about to be due waits for nothing. |
+| 835220, 10559 | A lossy path has few calms, so a call of 4 s still kept a margin of 4 ms. | Each 0.6 s for which the hops vouch for one offset counts too. |
+| 219989 | A restarted relay counted a whole round trip of 654 ms as the way, so for two of them all its frames were dropped. | It counts on what is remembered of the path, less 100 ms. The gap is 1.2 s, from 1.6. |
+| 947205 | A link that seemed congested went on reporting the delay of a fault that had ended, so the only way round looked too slow. | It reports any fall. |
+| 809265 | The only relay came back and disowned its callers, who then waited for their next round of dials. | They dial at once. |
+
+No packet was flattered by more than its margin, and none was delivered older than 399.0 ms, in 3,025 such worlds (seeds from 940000 and from 1000000), or in
+660 in which a site comes back behind full links. **The rate does not show the gain**: 12 of 2,729 worlds broke recovery before, and 16 of those 3,025 after.
+Of the 16:
+
+| how many | the quickest packets took, ms | verdict |
+|---|---|---|
+| 7 | 398.2 to 400.5, and most over 399 | can't be met with a margin of 1 ms; in three, hardly with none |
+| 2 | 392 to 398.7, with jitter that makes most late | some come, and at times none for a second |
+| 4 | 334 to 396, in calls about a second old or less, which doubt 4 to 70 ms | missed. Less doubt would risk late packets |
+| 1 | 396, after a drain, with another site dark | missed by 21 ms |
+| 1 | 313, on a path that the edge did not take (947205) | mended since |
+| 1 | 352 by the backup, where audio went all along (955330) | missed: the news of a slower link took a second, and video waited for it |
+
+**Built and taken out.** Doubling the trickle of video on the longest paths mended that last seed, and 902682. But the sender has not been told to lower its rate, so no
+decoder could use those packets: it [improved the number and not the call](a-detour-or-audio-on-both-paths.md).
+And more parity for speech, since a call of four seconds can bear only one late packet: it cost 1.5% more bytes, and 10 of about 5,290 short calls were unusable where 9 had been.

@@ -27,3 +27,6 @@ idle trunk had yet to show the loss. Tickets now name the edge that wrote them, 
 **Also found.** Seed 200331 left an acknowledged message undelivered. A draining relay's dismissal crossed a new caller's first `Attach`: the caller gave up,
 and the relay then admitted the other party, whose message was stored for nobody. Having the caller wait for an answer first made every such refusal
 slow. Instead an edge starts no call for a caller that it has sent away.
+
+**Later**, callers at a refuge were found to doubt their own last mile, and calls to be admitted there that could not be heard. [Both are mended](paths-that-are-only-just-in-time.md#a-second-look-packet-by-packet),
+but for a call that began away from home and then has to move again (956262: a path of 386 ms, and 25 of doubt).

@@ -263,8 +263,8 @@ impl Host {
         }
         cx.switch.forward(cx.now, Frame { header, born, body, via });
 
-        let escorted = course.route.backup.filter(|_| self.escort.covers(cx.now, kind));
-        if let Some(path) = escorted.or_else(|| course.double(cx.switch.planner(), &header)) {
+        let is_doubled = self.escort.covers(cx.now, kind) || (kind == Kind::Audio && course.is_audio_doubled);
+        if let Some(path) = course.route.backup.filter(|_| is_doubled) {
             let header = Header { spare: true, vouched, vital: header.vital, ..Header::new(kind, to, path) };
             cx.switch.forward(cx.now, Frame { header, born, body, via });
         }

@@ -5,7 +5,7 @@
 
 use routing::{Planner, Resource, Trip};
 use serde::{Deserialize, Serialize};
-use wire::{Class, Header, Instant, Kind, Path, Route, SiteId, Span};
+use wire::{Class, Instant, Path, Route, SiteId, Span};
 
 use super::guest::Pass;
 use super::{Context, Host};
@@ -39,10 +39,6 @@ const LOOK_AGAIN: Span = Span::from_millis(1_500);
 /// 200 ms, less 20 between audio packets and about 50 to detect the failure.
 const UNHEARD: Span = Span::from_millis(130);
 
-/// A link that grows slower is sure of that after a round trip and 250 ms. Then the news comes back, and the backup
-/// is crossed. On a longer path than this that takes over a second, so the trickle of video is doubled with the audio.
-const SLOW_NEWS: Span = Span::from_millis(220);
-
 /// How a leg's media crosses the overlay. It travels in the ticket, but for what each edge works out afresh.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Course {
@@ -74,14 +70,6 @@ impl Course {
     /// Whether it is where a failure drove it. The sites there may have only lent it their spare relays.
     pub fn is_displaced(&self) -> bool {
         self.home.is_some()
-    }
-
-    /// The backup, if a copy of this frame goes there all the time.
-    pub fn double(&self, planner: Planner, frame: &Header) -> Option<Path> {
-        let is_news_slow = || planner.table.delay(&self.route.primary) > SLOW_NEWS;
-        self.route.backup.filter(|_| {
-            self.is_audio_doubled && (frame.kind == Kind::Audio || (frame.vital && is_news_slow()))
-        })
     }
 
     /// The broken path that is still worth a copy, since this one is late. It may only have grown slow, or be cut

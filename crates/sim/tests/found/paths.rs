@@ -60,10 +60,3 @@ fn a_link_that_has_grown_quicker_says_so_even_while_it_sheds_calls() {
     let report = run(include_str!("quicker-while-congested.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
-
-/// The far link of a path of 284 ms grew slower. Audio lived by its copies, but video waited 1.2 s for the news.
-#[test]
-fn video_trickles_over_the_backup_where_news_would_take_a_second() {
-    let report = run(include_str!("news-too-slow-for-video.toml"));
-    assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
-}
