@@ -14,6 +14,8 @@
 | `7a84e66` | 906623 | **failed**: [a first message was printed twice](#a-first-message-that-was-printed-twice). The longest gap was 424 ms. Of 24 calls, 1 noticed a lossy relay and 2 a congested link; when full, 3 of 9 and 1 of 8 noticed a cut |
 | `67c5af4` | 906623 | all held, in the stories of that time |
 | `67c5af4` | 405246 | **failed**, in the first whole run of [the stories that were added then](#what-new-stories-found) |
+| `4b7616c` | 997523 | **failed**: `silent_rot`, `slow_readers`, and `only_link` twice |
+| `6e62f65` | 776673 | **failed**: `slow_readers`, `stuck_and_orphaned`, `way_round`, and `only_link` twice. No message was lost or repeated |
 
 ## On twenty machines
 
@@ -33,16 +35,18 @@ No stored letter was lost in any of them.
 
 ## What new stories found
 
-About twenty lines of the list had said "not checked". Stories for them were first run at `67c5af4`.
+About twenty lines of the list had said "not checked". Stories for them were first run at `67c5af4`. Those that are not mended keep their limits, and still fail.
 
 | story | what happened | since then |
 |---|---|---|
-| `another_history` | A cell lost its disks and was founded again. All three nodes then went down, and one came back with a backup from before, whose log was higher. It became the host, and **75 of 75 acknowledged messages were lost** | not mended yet |
-| `silent_rot` | Bits were flipped in the letters on one disk of three. Receivers got **1 of 25 acknowledged messages**, and ended with `settled` true and no error | not mended yet |
-| `state_files` | A party whose disk was full went on printing messages. Killed and resumed, it **printed 18 of them again** | not mended yet |
-| `only_link` | On a link of 60% of their load, 24 calls got from 23 to 82% of their audio, and not even shares | not mended yet |
-| `way_round` | On a link with room for 32 of 40 calls, 29 stayed in one run but 12 in another | not mended yet |
-| `slow_readers` | Once, a party that restarted 0.4 s after its edge had died was silent for 1.27 s | not explained. `edge_gone` aims 96 restarts at that moment, and has not seen it |
+| `another_history` | A cell lost its disks and was founded again. All three nodes then went down, and one came back with a backup from before, whose log was higher. It became the host, and **75 of 75 acknowledged messages were lost** | mended by `4b7616c`. `restored` now tries the like after a restore |
+| `silent_rot` | Bits were flipped in the letters on one disk of three. Receivers got **1 of 25 acknowledged messages**, and ended with `settled` true and no error | mended at `ed25164`: another copy is read |
+| `state_files` | A party whose disk was full went on printing messages. Killed and resumed, it **printed 18 of them again** | mended by `4b7616c` |
+| `only_link` | On a link of 60% of their load, 24 calls got from 23 to 82% of their audio, and not even shares. Through one gateway they got from 29 to 51% (`one_gateway`, at `43927a2`) | **not mended.** The documents no longer say that shares are even |
+| `only_link` | At `4b7616c` and `6e62f65`, in two runs of three, some calls lost 10 to 15% of their audio while others still got video | addressed at `f66ccd7` |
+| `way_round` | On a link with room for 32 of 40 calls, from 10 to 29 stayed, in eight runs | **not mended.** The documents now say so |
+| `starved` | In one run of four, a relay that had been dropping video for 1.8 s admitted a new video call | mended at `bddbb99` |
+| `slow_readers` | Now and then, a party that restarted just after its edge had died was silent for 1.3 s. If its pipe filled before `admitted` was printed, **media waited for the reader**. `stuck_and_orphaned` showed it in 15 calls of 16 | mended at `42f69e7` |
 
 Six of the new checks first asked for more than turned out to be so, where nothing acknowledged was at stake. The documents or the list now say what does happen,
 and the checks ask for that.
@@ -51,9 +55,9 @@ and the checks ask for that.
 |---|---|---|
 | an error and working fetches when etcd's file system is full | etcd exits until there is space | asked of redb, and of etcd at its quota. On full disks, etcd must lose nothing and come back |
 | an error within 9 s at a quota of 1 MiB | 3 MB were taken. It seems to be noticed only when a lease is granted | the story has a retention of 32 s, and so more leases |
-| that three lives without state all be acknowledged while the other party is away | the later ones are rejected, with an error | whatever is acknowledged must be delivered, in eight patterns of presence |
+| that three lives without state all be acknowledged while the other party is away | the later ones are rejected, with an error | mended at `ed25164`. All must be acknowledged, and delivered in order, in eight patterns of presence |
 | that nothing from an old state file reach the other party | messages with numbers that are still unused do, unacknowledged | no number may be repeated |
-| that 95% of packets that take 385 ms arrive | 89 to 93% do | a figure, since no document promises delivery |
+| that 95% of packets that take 385 ms arrive | 89 to 93% did, and 100% at `6e62f65` | a figure, since no document promises delivery |
 | that a call be admitted 2.5 s after its only link was congested | it is refused, though the link is idle | a figure. Admission with no backup is checked in a world of its own |
 
 ## A first message that was printed twice

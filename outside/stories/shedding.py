@@ -27,6 +27,15 @@ async def squeeze(world, for_s, **keys):
     return fault.start + SETTLING_S, fault.end - LATE_S
 
 
+async def thin_audio(world, crowd):
+    """The shares of their audio that 24 calls get through a link of 60% of their load, from the least."""
+    calls = await asyncio.gather(*(crowd.place("thin", "london", "new-york", says_per_s=0) for _ in range(24)))
+    await asyncio.sleep(2)
+    span = await squeeze(world, 9, load_share=0.6)
+    await asyncio.sleep(AFTERMATH_S)
+    return sorted(round(delivered(call, AUDIO, *span), 2) for call in calls)
+
+
 async def only_link(stage):
     """There is no way round. Eight video calls need 14 Mbit/s, and their audio 0.7."""
     expect, figures = stage.verdicts.expect, stage.verdicts.figures
@@ -48,13 +57,9 @@ async def only_link(stage):
         figures["time for all video to come back, ms"].append((time.time() - start) * 1e3)
         await asyncio.gather(*(call.end() for call in calls))
 
-        calls = await asyncio.gather(*(crowd.place("thin", "london", "new-york", says_per_s=0) for _ in range(24)))
-        await asyncio.sleep(2)
-        span = await squeeze(world, 9, load_share=0.6)
-        audio = sorted(delivered(call, AUDIO, *span) for call in calls)
+        audio = await thin_audio(world, crowd)
         expect("a link too small for its audio shares it evenly", audio[0] > audio[-1] * 2 / 3, audio)
         figures["audio delivered by a link of 60% of its load, %"] += [share * 100 for share in audio]
-        await asyncio.sleep(AFTERMATH_S)
 
 
 async def way_round(stage):
@@ -85,3 +90,10 @@ async def no_backup(stage):
         stage.verdicts.expect("a call is admitted with no backup if there is none", call.since and not call.a.route()["backup"], call.a.events[:1])
         gained = await until(lambda: call.a.route()["backup"], 30)
         stage.verdicts.expect("it gains a backup when a second path returns", gained, call.a.route())
+
+
+async def one_gateway(stage):
+    """As in `only_link`, but all the audio leaves by one relay."""
+    async with stage.world("--redb", sites=["london", "new-york"], relays_per_site=1) as (world, crowd):
+        audio = await thin_audio(world, crowd)
+        stage.verdicts.expect("one gateway shares too small a link evenly", audio[0] > audio[-1] * 2 / 3, audio)
