@@ -7,10 +7,11 @@ the hit calls suffer, and counts as a bystander.
 **No ledger can prevent it.** A fall in capacity shows only as a queue, which takes 20 ms or more to stand out, and a round trip to be seen by the gateway. Loss on a thin
 trunk takes 0.4 to 1 s to prove. Asking again before admitting only moves that blind spell.
 
-**Three things were done.**
+**Three things were tried.**
 
-1. *A call that an edge has just admitted counts as carried by it.* In six of the first 25 failures that we read, the call's own edge or link died as it was admitted. Its gap was the
-   failover's, and the judge blamed whichever link was full meanwhile. Such calls now count as hit, so they also count against the main number.
+1. *Counting a call that an edge has just admitted as carried by it.* In six of the first 25 failures that we read, the call's own edge or link died as it was admitted. Its gap was the
+   failover's, and the judge blamed whichever link was full meanwhile. We counted such calls as hit. A reviewer showed that this is laxer than the definition: it could hide a real breach,
+   and raised one run's main number from 36.8% to 38.1%. **It was taken out again**, so those seeds still fail. The figures below were measured with it.
 2. *A warning.* A gateway tells its steward at the first queue of 60 ms, and the steward answers no new call on that link for half a second. It only delays, since a false
    alarm must not cost a refusal. That mended one seed of the 44 then known. A lower threshold would catch more, but every noisy host would then slow every set-up.
 3. *An escort.* If the failure can't be known, the call can still be made to survive it: for its first moments it also sends on its backup.

@@ -119,4 +119,6 @@ down for good, 64% of hit calls stayed usable against 63% (72 worlds). Beginning
 stands would drain it: 47 worlds against 46, since the rate was at its floor already. And our earlier finding that audio needs ten tries a second was an effect of the
 standbys' probes, which filled the link by themselves.
 
+The ration's own test asked for nine tries a second at the lowest rate. It now asks for four, and no gap over 240 ms, which is a weaker guarantee that we chose.
+
 **What is left** is mostly under 400 kbit/s, of which acknowledgements and probes take 60 to 190. Below 104 kbit/s no packet of video fits in the queue at all.

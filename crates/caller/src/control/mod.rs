@@ -210,7 +210,7 @@ impl Control {
         self.due = now;
 
         if !self.incoming.knows(note.delivered.line) {
-            self.meet_line(now);
+            self.meet_line(now, note.base);
         }
         self.incoming.handle_offer(&note, events);
         for letter in note.letters {
@@ -232,9 +232,11 @@ impl Control {
     }
 
     /// A note has come from a line that is new to us. The end of the one before may be in the mailbox.
-    fn meet_line(&mut self, now: Instant) {
+    fn meet_line(&mut self, now: Instant, base: Option<u64>) {
         if let Some(from) = self.incoming.wanted().last() {
             self.collecting.owe(from);
+        } else if base.is_none() && !self.collecting.is_owing() {
+            self.collecting.owe(1);
         }
         if self.uses_mailbox() {
             self.unsure_until = now + WAIT_FOR_MAILBOX;

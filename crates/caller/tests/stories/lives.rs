@@ -86,3 +86,19 @@ proptest! {
         prop_assert!(world.apps[B].ended().is_some_and(|summary| summary.settled));
     }
 }
+
+/// The receiver has heard of no line at all, and the first that it meets is the second.
+#[test]
+fn a_receiver_that_was_offline_throughout_collects_an_earlier_life_first() {
+    let mut world = World::new(2, true, 1);
+    world.join(B);
+    world.run(ms(1_000));
+    world.apps[B].offline = true;
+    assert_eq!(live(&mut world, 1, 3, 3_000).len(), 3);
+    world.apps[A].caller = None;
+    world.apps[B].offline = false;
+    live(&mut world, 2, 1, 0);
+    world.hang_up(A);
+    world.run(ms(70_000));
+    assert_eq!(world.apps[B].messages().len(), 4);
+}

@@ -268,7 +268,6 @@ impl Host {
     fn admit(&mut self, cx: &mut Context, route: Route) {
         self.asking.abandon(cx);
         cx.switch.counters.admitted += 1;
-        cx.switch.census.admitted(self.pass.leg.call, &route.primary);
         self.enter(cx, Stage::Admitted(route));
         self.set_out(cx, route);
         if let Some(backup) = &route.backup {

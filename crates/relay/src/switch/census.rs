@@ -1,7 +1,7 @@
 //! Which calls pass through this relay. Transit keeps nothing for a call, so it must be asked to look.
 
 use rustc_hash::FxHashSet;
-use wire::{Address, CallId, Header, Path, SiteId};
+use wire::{Address, CallId, Header, SiteId};
 
 use crate::Sighting;
 
@@ -24,13 +24,6 @@ impl Census {
             && !header.spare
         {
             seen.insert((leg.call, own_caller, link));
-        }
-    }
-
-    /// A call has been admitted here, on `path`. The media that it sends at once may not have come yet.
-    pub(crate) fn admitted(&mut self, call: CallId, path: &Path) {
-        if let Some(seen) = &mut self.0 {
-            seen.insert((call, true, path.sites().get(1).copied()));
         }
     }
 

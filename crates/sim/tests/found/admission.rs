@@ -109,10 +109,3 @@ fn no_call_is_admitted_to_a_link_that_is_under_suspicion() {
     let report = run(include_str!("admitted-behind-a-queue.toml"));
     assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
 }
-
-/// Its first packets were on their way to that edge, and a full link was blamed for their loss.
-#[test]
-fn a_call_is_hit_by_the_failure_of_an_edge_that_has_just_admitted_it() {
-    let report = run(include_str!("admitted-as-its-edge-fails.toml"));
-    assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
-}

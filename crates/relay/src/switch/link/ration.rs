@@ -116,6 +116,8 @@ mod tests {
     fn no_rate_is_so_low_that_a_stream_falls_silent() {
         let mut ration = Ration::new(Instant(0));
         ration.cut(Instant(0), Rate::ZERO, Instant::NEVER);
-        assert!(talk(&mut ration, 0).iter().all(|times| times.len() >= 3));
+        let is_steady =
+            |times: &Vec<u64>| times.len() >= 4 && times.windows(2).all(|two| two[1] - two[0] <= 240);
+        assert!(talk(&mut ration, 0).iter().all(is_steady));
     }
 }
