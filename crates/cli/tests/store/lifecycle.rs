@@ -84,9 +84,7 @@ fn a_disk_from_before_the_cell_was_founded_anew_is_not_built_on() {
         [0..200, 200..2_000].map(|calls| calls.map(|call| (call, 1)).collect());
     store(&rig.office(1, 1), &former);
     rig.back_up(1);
-    (0..3).for_each(|place| rig.crash(place, Disk::Empty));
-    (0..3).for_each(|place| rig.start(place));
-    rig.settle();
+    rig.restart_all([Disk::Empty; 3]);
     store(&rig.office(0, 3), &letters);
     rig.crash(1, Disk::Old);
     rig.start(1);
@@ -102,19 +100,13 @@ fn a_disk_from_before_the_cell_was_founded_anew_does_not_host_it() {
         [0..2_000, 2_000..2_100].map(|calls| calls.map(|call| (call, 1)).collect());
     // Each of these starts takes an election, so the former cell's term is the higher too.
     for _ in 0..3 {
-        (0..3).for_each(|place| rig.crash(place, Disk::Kept));
-        (0..3).for_each(|place| rig.start(place));
-        rig.settle();
+        rig.restart_all([Disk::Kept; 3]);
     }
     store(&rig.office(1, 1), &former);
     rig.back_up(1);
-    (0..3).for_each(|place| rig.crash(place, Disk::Empty));
-    (0..3).for_each(|place| rig.start(place));
-    rig.settle();
+    rig.restart_all([Disk::Empty; 3]);
     store(&rig.office(0, 3), &letters);
-    (0..3).for_each(|place| rig.crash(place, if place == 1 { Disk::Old } else { Disk::Kept }));
-    (0..3).for_each(|place| rig.start(place));
-    rig.settle();
+    rig.restart_all([Disk::Kept, Disk::Old, Disk::Kept]);
     assert_eq!([&former, &letters].map(|letters| count_lost(&rig.office(1, 1), letters)), [former.len(), 0]);
 }
 
