@@ -86,6 +86,10 @@ meshline sim sweep --first 100000 --seeds 10000    # 7 minutes on 28 threads
 | `d845489` | 4,000 | 30 | 0.75% |
 | `30d2e60` | 10,000 | 85 | 0.85% |
 | `48daa8e` | 10,000 (700000 on) | 19 | 0.19% |
+| `a05aa4a` | 10,000 (800000 on) | 25 | 0.25% |
+| `c5bfa66`, with a laxer count of calls hit | 10,000 (810000 on) | 22 | 0.22% |
+| `f66ccd7`, likewise | 10,000 (820000 on) | 15 | 0.15% |
+| `d888579` | 10,000 (900000 on) | 21 | 0.21% |
 
 Of the 85, 27 broke recovery and 60 admission. Reading them all led to [single file on narrow links](single-file-on-a-narrow-link.md),
 [a ration for the only link](when-the-only-link-overflows.md#the-second-design), [less doubt on slow paths](paths-that-are-only-just-in-time.md),
@@ -93,25 +97,30 @@ Of the 85, 27 broke recovery and 60 admission. Reading them all led to [single f
 A caller that changed address showed it to its standby only a second later (6516). And an edge that had no room for a call counted on sending
 it to a mate that was not ready (7516).
 
+The next round read some sixty more. It led to [an escort for new calls](calls-admitted-into-a-failure.md), [a better ration](when-the-only-link-overflows.md#when-it-falls-twice),
+and [more mends on the slowest paths](paths-that-are-only-just-in-time.md). Each helped in worlds made to provoke its fault. **On fresh seeds the total did not fall by more than chance:**
+19 and 25 before, and 21 after. What remains is many rare kinds, and no common one.
+
 ## What is left
 
-**The aim is none, and it is not met.** None of the 19 broke at-most-once, control or the ledgers. We read each.
+**The aim is none, and it is not met.** At `d888579`, 21 of seeds 900000 to 909999 fail. None broke at-most-once, control or the ledgers. We read each.
 
 | promise | kind | seeds | verdict |
 |---|---|---|---|
-| recovery | The only path takes 391.6, 396.2 or 398.4 ms. | 701967, 701523, 708062 | The last two have up to 3 ms of jitter on each link, and receivers stop at 399. The first is a call that began on that path, when they stop at 396 and still doubt. Gaps of 1.3, 3.4 and 1.1 s. |
-| recovery | The only link falls to 31 to 44% of a load from which video had already been shed. | 701589, 704166, 705138, 709114 | Missed. Much of what is left is the trickle, in packets too large to slip through a full queue. Gaps of 1.1 to 2.2 s. |
-| admission | The call was admitted 24, 32, 124, 228 or 376 ms after a fault on its path. No fault *hit* it, by the definition. | 702091, 701630, 708436, 708329, 703191 | The first two can't be met: see below. The others were sooner than the news, which took 180 to 360 ms to begin its way. |
-| admission | It was admitted while a relay lost 9 or 25% of its packets, and repair had filled a thin link. | 705451, 701815 | Missed. |
-| admission | One or two packets of a call of under 2 s took over 300 ms, on a long path with random loss. | 700043, 703718, 705132 | The judge blames any link near the path that was full for a tenth of a second. In 700043 the call never crossed it. |
-| admission | A bystander on a thin link or small relay, when several relays failed at once. | 700240, 703406 | Missed. Room is kept for one failure. |
+| recovery | The only way round is within a few milliseconds of the limit. | 907774, 905940, 906586 | In the first, the quickest packet of video takes 399.2 ms, and receivers stop at 399. The second is a call under a second old, which keeps 4 ms in hand. The third looks the same, and was not traced. Gaps of 3.9, 1.1 and 2.3 s. |
+| recovery | A far link grows 117 ms longer, on a path that was over 300 ms already. | 902682 | Missed. Video waits 1.2 s for the news; audio is unharmed. |
+| recovery | The only link is congested, while it is cut, to a share of the little that it carried. | 902477 | Missed. Audio returns with the link, and video 1.9 s later. |
+| admission | The call's own edge died within 20 ms of admitting it, so no fault *hit* it. | 902496, 903526, 906381 | It loses the time that a change of site takes, as every call there does. The judge blames a link that was full meanwhile. |
+| admission | It was admitted 15, 111 or 154 ms after a cut or a fall in capacity on its path. | 905949, 901688, 902163 | Sooner than the news could come: see below. |
+| admission | It was admitted while a link or relay lost 24 to 34% of its packets, and repair had filled a thin link. | 901618, 906459, 907040 | Missed. |
+| admission | It was placed from a site that was dark, over a thin or congested link to a refuge. | 903923, 906741, 908323 | Missed. Callers' own trunks pass no gate. |
+| admission | One to three packets of a call of 2 or 3 s took over 300 ms, on a long, thin link. | 904111, 907666 | No fault was in force. The judge blames any link near the path that was full for a tenth of a second. |
+| admission | A bystander at a relay of 10 Mbit/s, which took over from a lossy mate, or from two that were down. | 901249, 901103 | Missed. Room is kept for one failure, and not for the repair that loss brings. |
 
 **Some can never be met.** A fall in capacity shows only as a queue. At half the load it grows by 1 ms in each, so it takes 20 ms to stand out from jitter,
-and at least the link's delay to be seen at either end. A call that is granted in that time is like any that was there already, and loses what they
-lose; asking again before admitting it only moves the blind spell.
+and at least the link's delay to be seen at either end. A call that is granted in that time is like any that was there already. With no second path it loses what they
+lose; asking again before admitting it only moves the blind spell. And the judge counts a path of 399.96 ms as one under 400 (825361), although the hops inside
+its sites make every packet take 400.4.
 
-**The judge was left as it is**, although it blames too much: it can't tell which queue a packet met without believing the relays. We did correct which calls
-a fault on a link hits. A caller whose edge was at the other party's site had been left out.
-
-Of seeds 0 to 1999, which the command sweeps by default, none fails at `67c5af4`. That is partly luck: at `48daa8e` 973 did, of the fifth kind, and nothing was changed for it.
-We had read that range several times, so it is no fair sample.
+**The judge was left nearly as it is**, although it blames too much: it can't tell which queue a packet met without believing the relays. Two things were corrected, and reviewed.
+A fault on a link also hits a caller whose edge is at the other party's site. And a link whose queue can't hold one packet of audio is no path.
