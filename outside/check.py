@@ -26,7 +26,8 @@ MIDDLING = [
 ]
 SHORT = [
     limits.limits_of_redb, limits.limits_of_etcd, limits.redb_on_a_full_disk, limits.etcd_on_full_disks, limits.etcd_at_its_quota,
-    disks.restored, disks.silent_rot, tls.store_with_tls, readers.stuck_and_orphaned, turn.turn_video, strangers.roaming, shedding.way_round, shedding.one_gateway, shedding.no_backup, overload.ring_and_refuse,
+    limits.etcd_at_its_quota_with_short_leases, disks.restored, disks.silent_rot, tls.store_with_tls, readers.stuck_and_orphaned,
+    turn.turn_video, strangers.roaming, shedding.way_round, shedding.one_gateway, shedding.no_backup, overload.ring_and_refuse,
     commands.commands, commands.tokens, commands.no_state, commands.simulator, sabotage,
 ]
 SHORT += [power.power_cuts] * (os.geteuid() == 0)

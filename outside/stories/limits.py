@@ -124,11 +124,20 @@ async def etcd_on_full_disks(stage):
     await full_disks(stage, stores=3)
 
 
-async def etcd_at_its_quota(stage):
+async def etcd_quota(stage, **limits):
     async with stage.fleet(stores=3) as (fleet, crowd):
-        fleet.configure(fleet.hosts, quota_mib=1, retention_s=32)  # With the usual retention, it takes over 9 s to notice.
+        fleet.configure(fleet.hosts, quota_mib=1, **limits)
         await fleet.start_all()
         earlier = await leave_messages(stage, crowd)
         calls = await overfill(crowd)
         await says_so(stage, calls, earlier)
         await lost_nothing(stage, crowd, calls)
+
+
+async def etcd_at_its_quota(stage):
+    await etcd_quota(stage)
+
+
+async def etcd_at_its_quota_with_short_leases(stage):
+    """etcd seems to notice its quota only when it grants a lease, which a short retention makes it do sooner."""
+    await etcd_quota(stage, retention_s=32)

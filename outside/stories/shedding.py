@@ -74,8 +74,8 @@ async def way_round(stage):
         stage.verdicts.figures["calls of 40 that stayed on a link with room for 32"].append(stayed)
         stage.verdicts.expect("only the excess leaves a congested link", 16 <= stayed < 40, f"{stayed} of 40 stayed")
         await asyncio.gather(*(call.end() for call in calls))
-        await unprotected(world, crowd)  # Refusals break no promise, so this is only a figure.
-        stage.verdicts.figures["calls of 1 refused by an idle link just after its congestion"].append(crowd.calls[-1].refused())
+        call = await unprotected(world, crowd)
+        stage.verdicts.expect("an idle link takes a call just after its congestion", call.since, call.a.events[:1])
 
 
 async def unprotected(world, crowd):
