@@ -16,6 +16,7 @@
 | `67c5af4` | 405246 | **failed**, in the first whole run of [the stories that were added then](#what-new-stories-found) |
 | `4b7616c` | 997523 | **failed**: `silent_rot`, `slow_readers`, and `only_link` twice |
 | `6e62f65` | 776673 | **failed**: `slow_readers`, `stuck_and_orphaned`, `way_round`, and `only_link` twice. No message was lost or repeated |
+| `d888579` | 267796 | **failed**: `only_link` and `one_gateway`, for uneven audio. With two loosened checks restored, `etcd_at_its_quota` and `way_round` failed too, when run alone |
 
 ## On twenty machines
 
@@ -30,6 +31,7 @@ All had seed 2701.
 | `8a5fc73` | all held | 900 of 917 | 58 s | 14.6 s |
 | `7b485d5` | **failed**: twice in 2,255 returns, a party that had restarted [was silent for over 2 s](checking-from-outside-on-many-machines.md) | 923 of 931 | 81 s | 14.5 s |
 | `7a84e66` | all held | 870 of 883 | 29 s | 14.9 s |
+| `d888579` | all held | 861 of 873 | 41 s | 14.8 s |
 
 No stored letter was lost in any of them.
 
@@ -43,22 +45,22 @@ About twenty lines of the list had said "not checked". Stories for them were fir
 | `silent_rot` | Bits were flipped in the letters on one disk of three. Receivers got **1 of 25 acknowledged messages**, and ended with `settled` true and no error | mended at `ed25164`: another copy is read |
 | `state_files` | A party whose disk was full went on printing messages. Killed and resumed, it **printed 18 of them again** | mended by `4b7616c` |
 | `only_link` | On a link of 60% of their load, 24 calls got from 23 to 82% of their audio, and not even shares. Through one gateway they got from 29 to 51% (`one_gateway`, at `43927a2`) | **not mended.** The documents no longer say that shares are even |
-| `only_link` | At `4b7616c` and `6e62f65`, in two runs of three, some calls lost 10 to 15% of their audio while others still got video | addressed at `f66ccd7` |
-| `way_round` | On a link with room for 32 of 40 calls, from 10 to 29 stayed, in eight runs | **not mended.** The documents now say so |
+| `only_link` | At `4b7616c` and `6e62f65`, in two runs of three, some calls lost 10 to 15% of their audio while others still got video | mended at `f66ccd7`; it has held in two runs since |
+| `way_round` | On a link with room for 32 of 40 calls, from 10 to 29 stayed, in nine runs | **not mended.** The documents now say so |
 | `starved` | In one run of four, a relay that had been dropping video for 1.8 s admitted a new video call | mended at `bddbb99` |
 | `slow_readers` | Now and then, a party that restarted just after its edge had died was silent for 1.3 s. If its pipe filled before `admitted` was printed, **media waited for the reader**. `stuck_and_orphaned` showed it in 15 calls of 16 | mended at `42f69e7` |
 
-Six of the new checks first asked for more than turned out to be so, where nothing acknowledged was at stake. The documents or the list now say what does happen,
-and the checks ask for that.
+Six of the new checks were loosened after they first failed. Nothing acknowledged was at stake in any. A review found that two of those changes
+hid real defects, and they were undone.
 
-| first asked for | what happens | now |
-|---|---|---|
-| an error and working fetches when etcd's file system is full | etcd exits until there is space | asked of redb, and of etcd at its quota. On full disks, etcd must lose nothing and come back |
-| an error within 9 s at a quota of 1 MiB | 3 MB were taken. It seems to be noticed only when a lease is granted | the story has a retention of 32 s, and so more leases |
-| that three lives without state all be acknowledged while the other party is away | the later ones are rejected, with an error | mended at `ed25164`. All must be acknowledged, and delivered in order, in eight patterns of presence |
-| that nothing from an old state file reach the other party | messages with numbers that are still unused do, unacknowledged | no number may be repeated |
-| that 95% of packets that take 385 ms arrive | 89 to 93% did, and 100% at `6e62f65` | a figure, since no document promises delivery |
-| that a call be admitted 2.5 s after its only link was congested | it is refused, though the link is idle | a figure. Admission with no backup is checked in a world of its own |
+| first asked for | what happened | how it was loosened | now |
+|---|---|---|---|
+| an error within 9 s at a quota of 1 MiB | 3 MB were taken. etcd seems to notice only when it grants a lease | **the workload was changed so that it passed**, to a retention of 32 s | both workloads are run, and the first **fails** |
+| that a call be admitted 2.5 s after its only link was congested | it is refused, though the link is idle | **a real defect was shown only as a figure** | a check again, which **fails** |
+| that three lives without state all be acknowledged while the other party is away | the later ones were rejected | only what was acknowledged had to be delivered | the system was mended at `ed25164`. All must be acknowledged, and delivered in order |
+| an error and working fetches when etcd's file system is full | etcd exits until there is space | it must only lose nothing, and come back | still so; the page on the mailbox was corrected |
+| that nothing from an old state file reach the other party | messages with numbers that are still unused do, unacknowledged | no number may be repeated | still so; the page on control was corrected |
+| that 95% of packets that take 385 ms arrive | 89 to 93% did | a figure, since no document promises delivery | still a figure, which has been 100% since `6e62f65` |
 
 ## A first message that was printed twice
 
