@@ -51,6 +51,7 @@ At `76806da` each target ran for ten more CPU minutes, from 12,000 inputs (`edge
 frame, sent it on as new, and it was delivered late. [The threat model](../SECURITY.md) allows a stolen relay that, and a receiver that has heard nothing
 since can't know better; dating old packets by newer ones did not catch it. The target now allows a packet to be late only if the thief has sent on that very packet, within
 the last 400 ms. (At first any frame that it sent on excused any one packet, at either party.) With that, at `8160d37`, ten more CPU minutes and 17,000 inputs found nothing.
+At `d888579` all ten targets ran for ten CPU minutes again, from 13,000 inputs (`edge`) to 30 million (`token`), and found nothing.
 
 That says less than it seems to. We took three guards against overflow out again. The `caller` target found its one
 within seconds. `signals` builds a world for each input, runs 50 a second, and found neither of its two in 200 s; putting
