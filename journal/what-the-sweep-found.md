@@ -124,3 +124,6 @@ its sites make every packet take 400.4.
 
 **The judge was left nearly as it is**, although it blames too much: it can't tell which queue a packet met without believing the relays. Two things were corrected, and reviewed.
 A fault on a link also hits a caller whose edge is at the other party's site. And a link whose queue can't hold one packet of audio is no path.
+
+Of seeds 0 to 1999, which the command sweeps by default, two fail at `d888579`: 147 and 970, in calls admitted 78 ms after a partition and 185 ms after a fall in capacity.
+None did at `67c5af4`, which was luck: every change of timing deals such calls anew.
