@@ -9,10 +9,10 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tracing::warn;
 use wire::Leg;
-use wire::mail::{Letter, Rejection, Reply, Request};
+use wire::mail::{FETCH_LIMIT, Letter, Rejection, Reply, Request};
 
 use crate::desk::{Job, Posting};
-use crate::rules::{Account, FETCH_LIMIT, Ledger, receipt};
+use crate::rules::{Account, Ledger, receipt};
 use crate::{Error, Limits, keys};
 
 /// A letter's body or a ledger, and the reading of the file's clock at which it expires.

@@ -21,8 +21,8 @@ use std::path::PathBuf;
 pub use config::{Backend, Config, Limits};
 pub use desk::{Counters, Mailbox};
 pub use memory::MemoryStore;
-pub use rules::FETCH_LIMIT;
 pub use tls::Tls;
+pub use wire::mail::FETCH_LIMIT;
 
 /// Why a mailbox or a store could not be started.
 #[derive(Debug, thiserror::Error)]

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wire::mail::{Claim, Letter, Rejection, Reply, Request};
+use wire::mail::{Claim, FETCH_LIMIT, Letter, Rejection, Reply, Request};
 use wire::{Instant, Leg, Span};
 
 use crate::Limits;
-use crate::rules::{Account, FETCH_LIMIT, Ledger, receipt};
+use crate::rules::{Account, Ledger, receipt};
 
 /// A store with no disk and no clock of its own. The same inputs always give the same answers.
 #[derive(Clone, Debug)]

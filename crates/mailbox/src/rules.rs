@@ -3,9 +3,6 @@
 use serde::{Deserialize, Serialize};
 use wire::mail::{Claim, Letter, MAX_LETTER, Rejection, Reply};
 
-/// The most letters in the answer to one fetch: two messages of the largest size, and a little more.
-pub const FETCH_LIMIT: usize = 32;
-
 /// Keeps a ledger under 10 KiB even if its sender picks numbers to spite it. Beyond this the oldest
 /// hole is closed: a thousand letters later, it is a letter that went directly, and not one on its way.
 const MAX_RUNS: usize = 512;

@@ -93,8 +93,13 @@ impl Relay {
             Signal::Introduce(hello) => self.edge.on_hello(now, switch, hello, false),
 
             Signal::Mail { cell, leg, request } => {
-                let reply_to = ReplyTo { edge: from, leg };
-                switch.events.push_back(Event::Mail(MailJob { cell, leg, request, reply_to }));
+                // Each lane has its own limit, so only the call's own lane may answer.
+                if switch.directory.carries(leg.call) && self.fetch_limit.admit(now, leg, &request) {
+                    let reply_to = ReplyTo { edge: from, leg };
+                    switch.events.push_back(Event::Mail(MailJob { cell, leg, request, reply_to }));
+                } else {
+                    switch.counters.policed += 1;
+                }
             }
             Signal::MailReply { leg, reply } => self.edge.on_mail(now, switch, leg, reply),
         }

@@ -7,6 +7,7 @@
 
 mod dispatch;
 mod edge;
+mod fetch_limit;
 mod gateway;
 mod meeting;
 mod observe;
@@ -27,6 +28,7 @@ use wire::prefetch::in_batches;
 use wire::{Directory, Identity, Instant, Outbox, RelayId, Secret, Span, mail};
 
 use self::edge::Edge;
+use self::fetch_limit::FetchLimit;
 use self::gateway::Gateway;
 use self::meeting::Meeting;
 pub use self::observe::*;
@@ -78,6 +80,7 @@ pub struct Relay {
     steward: Steward,
     sharing: Sharing,
     meeting: Meeting,
+    fetch_limit: FetchLimit,
     parcels: Parcels,
     started: Instant,
     now: Instant,
@@ -99,6 +102,7 @@ impl Relay {
             steward: Steward::new(identity),
             sharing: Sharing::default(),
             meeting: Meeting::default(),
+            fetch_limit: FetchLimit::default(),
             parcels: Parcels::default(),
             started: now,
             now,
@@ -153,6 +157,7 @@ impl Relay {
 
     /// Takes a mailbox's reply to a [`MailJob`].
     pub fn handle_mail(&mut self, now: Instant, to: ReplyTo, reply: mail::Reply) {
+        self.fetch_limit.handle_reply(to.leg, &reply);
         self.switch.tell(now, to.edge, Signal::MailReply { leg: to.leg, reply });
         self.handle_signals(now);
     }
@@ -260,6 +265,7 @@ impl Relay {
         self.sharing.tick(now, switch);
         self.edge.tick(now, switch);
         self.meeting.tick(now);
+        self.fetch_limit.expire(now);
         switch.events.shrink_to_fit();
     }
 }

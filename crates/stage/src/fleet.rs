@@ -55,6 +55,7 @@ impl Fleet {
             issuers: vec![issuer.public_key()],
             cells: (0..).map(CellId).zip(world.stores.iter().map(|sites| cell(world, sites))).collect(),
             lanes,
+            view_of: None,
         };
         Self { directory: Arc::new(directory), cells: world.stores.clone(), root, issuer }
     }

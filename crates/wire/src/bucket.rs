@@ -23,15 +23,23 @@ impl Bucket {
 
     /// Takes `bytes` whether or not they are there, but never owes more than `limit`.
     pub fn charge(&mut self, now: Instant, bytes: usize, rate: Rate, limit: Span) {
-        let cost = bytes as u64 * 8_000_000_000 / rate.0.max(1);
-        let owed = self.full_at_nanos.max(now.0 * 1_000) + cost;
+        let owed = self.full_at_nanos.max(now.0 * 1_000) + nanos_for(bytes, rate);
         self.full_at_nanos = owed.min((now + limit).0.saturating_mul(1_000));
+    }
+
+    /// Gives back `bytes` that were taken and not used.
+    pub fn refund(&mut self, bytes: usize, rate: Rate) {
+        self.full_at_nanos = self.full_at_nanos.saturating_sub(nanos_for(bytes, rate));
     }
 
     /// How long the bucket needs to fill again.
     pub fn debt(&self, now: Instant) -> Span {
         Instant(self.full_at_nanos / 1_000) - now
     }
+}
+
+fn nanos_for(bytes: usize, rate: Rate) -> u64 {
+    bytes as u64 * 8_000_000_000 / rate.0.max(1)
 }
 
 #[cfg(test)]

@@ -23,6 +23,8 @@ pub struct Directory {
     /// How many independent copies of the overlay each relay runs, to use its cores. Lane `n` is at
     /// the relay's port plus `n`, and has an equal share of every capacity.
     pub lanes: u8,
+    /// In [one lane's view](Self::lane): that lane, and how many the fleet has.
+    pub view_of: Option<(u8, u8)>,
 }
 
 /// A place with relays.
@@ -85,6 +87,7 @@ impl Directory {
             issuers: Vec::new(),
             cells: BTreeMap::new(),
             lanes: 1,
+            view_of: None,
         }
     }
 
@@ -161,6 +164,7 @@ impl Directory {
     pub fn lane(&self, lane: u8) -> Self {
         let lanes = u64::from(self.lanes.max(1));
         let mut view = Self { link_rate: self.link_rate / lanes, lanes: 1, ..self.clone() };
+        view.view_of = Some((lane, self.lanes));
         view.links.values_mut().for_each(|rate| *rate = *rate / lanes);
         for member in view.sites.values_mut().flat_map(|site| site.relays.values_mut()) {
             member.address.set_port(member.address.port() + u16::from(lane));
@@ -168,5 +172,10 @@ impl Directory {
             member.packets = member.packets.map(|packets| packets / lanes);
         }
         view
+    }
+
+    /// Whether `call` belongs here. In one lane's view, the calls of other lanes do not.
+    pub fn carries(&self, call: CallId) -> bool {
+        self.view_of.is_none_or(|(lane, lanes)| call.lane(lanes) == lane)
     }
 }

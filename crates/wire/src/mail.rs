@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 /// The largest letter: it crosses the overlay in one frame. Longer messages are sent as several.
 pub const MAX_LETTER: usize = 1_150;
 
+/// The most letters in the answer to one fetch: two messages of the largest size, and a little more.
+pub const FETCH_LIMIT: usize = 32;
+
 /// What a party asks of its call's mailbox. Who asks is known from the token, not from the request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {

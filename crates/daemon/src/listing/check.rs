@@ -32,6 +32,7 @@ pub fn listing(document: &Document) -> Result<Listing, Problem> {
         issuers: file.issuers.clone(),
         cells: BTreeMap::new(),
         lanes: file.lanes.unwrap_or(1),
+        view_of: None,
     };
     let (admin, ports, keys) = Default::default();
     let mut reader = Reader { document, directory, admin, ports, keys };

@@ -25,10 +25,10 @@ use tonic::transport::Endpoint;
 use tonic::{Code, Status};
 use tracing::{debug, warn};
 use wire::Leg;
-use wire::mail::{Letter, Rejection, Request};
+use wire::mail::{FETCH_LIMIT, Letter, Rejection, Request};
 
 use crate::desk::Job;
-use crate::rules::{Account, FETCH_LIMIT, Ledger, receipt};
+use crate::rules::{Account, Ledger, receipt};
 use crate::{Limits, keys};
 
 /// Batches in flight from one office. With 60 ms to commit, that is 8,000 letters a second.

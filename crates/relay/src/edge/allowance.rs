@@ -36,11 +36,6 @@ const SIGNAL_BYTES: usize = 200;
 const SURE_CONTROL: Rate = Rate::from_kbps(32);
 const SURE_CONTROL_BURST: Span = Span::from_millis(4_500);
 
-/// One small fetch brings up to 32 letters, so fetches wait while the answers run ahead of this: twice the
-/// rate at which letters can be written. The burst is 256 kB.
-const MAIL: Rate = Rate::from_kbps(512);
-const MAIL_BURST: Span = Span::from_secs(4);
-
 #[derive(Default)]
 pub(super) struct Allowance {
     trickle: Trickle,
@@ -52,7 +47,6 @@ pub(super) struct Allowance {
     excess: Bucket,
     control: Bucket,
     sure_control: Bucket,
-    mail: Bucket,
 }
 
 impl Allowance {
@@ -99,18 +93,10 @@ impl Allowance {
         self.sure_control.take(now, bytes + FRAME_OVERHEAD, SURE_CONTROL, SURE_CONTROL_BURST)
     }
 
-    pub fn may_fetch(&self, now: Instant) -> bool {
-        self.mail.debt(now) < MAIL_BURST
-    }
-
-    pub fn note_letter(&mut self, now: Instant, bytes: usize) {
-        self.mail.charge(now, bytes, MAIL, Span(u64::MAX));
-    }
-
     /// Whether a new one would allow more.
     pub fn is_in_debt(&self, now: Instant) -> bool {
-        let Self { class, speech, excess, control, sure_control, mail, .. } = self;
-        [class, speech, excess, control, sure_control, mail].iter().any(|it| it.debt(now) > Span::ZERO)
+        let Self { class, speech, excess, control, sure_control, .. } = self;
+        [class, speech, excess, control, sure_control].iter().any(|it| it.debt(now) > Span::ZERO)
     }
 }
 

@@ -303,9 +303,6 @@ impl Guest {
     /// Sends a request to an office of the call's cell: the nearest at first, and then each in turn.
     fn post(&self, cx: &mut Context, attempt: u8, request: mail::Request) {
         let Pass { leg, cell: Some(cell), .. } = self.pass else { return };
-        if matches!(request, mail::Request::Fetch { .. }) && !self.allowance.may_fetch(cx.now) {
-            return cx.switch.counters.policed += 1;
-        }
         let Some(offices) = cx.switch.directory.cells.get(&cell).filter(|_| !self.is_void(cx)) else {
             return;
         };
@@ -318,10 +315,7 @@ impl Guest {
         }
     }
 
-    pub fn on_mail(&mut self, cx: &mut Context, reply: mail::Reply) {
-        if let mail::Reply::Letter(letter) = &reply {
-            self.allowance.note_letter(cx.now, letter.body.len());
-        }
+    pub fn on_mail(&self, cx: &mut Context, reply: mail::Reply) {
         cx.switch.tell_caller(cx.now, self.id, &Down::Mail(reply));
     }
 

@@ -1,0 +1,79 @@
+//! A small mailbox fetch draws up to 32 messages across the overlay. These try to use that as an amplifier.
+
+use siege::{World, address, directory, relay};
+use wire::access::{Down, Up};
+use wire::mail::{Letter, MAX_LETTER, Reply, Request};
+use wire::{CallId, Cell, CellId, Class, Directory, RelayId, Span};
+
+use crate::ms;
+
+const PROXY: RelayId = relay(1, 0);
+const FETCH: Up = Up::Mail { attempt: 0, request: Request::Fetch { from: 1, copy: 0 } };
+
+fn fleet() -> Directory {
+    let mut fleet = directory(&[6, 1, 2], 1_000.0);
+    fleet.cells.insert(CellId(0), Cell { offices: vec![PROXY] });
+    fleet
+}
+
+/// Answers each waiting fetch with `count` messages of the largest size.
+fn answer(world: &mut World, count: u64) {
+    for (_, job) in std::mem::take(&mut world.mail) {
+        let letters = (1..=count).map(|number| Reply::Letter(Letter { number, body: vec![0; MAX_LETTER] }));
+        let end =
+            Reply::Fetched { from: 1, highest: count, expired: false, own_highest: 0, found: count > 0 };
+        let now = world.now;
+        letters.chain([end]).for_each(|reply| world.relay(PROXY).handle_mail(now, job.reply_to, reply));
+    }
+}
+
+#[test]
+fn fetching_at_every_edge_and_leaving_before_the_answers_draws_no_more_than_one_legs_rate() {
+    let mut world = World::new(fleet());
+    let [credential, _] = world.mint(Class::Audio, [0, 1]);
+    let edges: Vec<_> = world.directory.relays().collect();
+    world.tap = Some(Vec::new());
+    for _ in 0..5 {
+        let until = world.now + Span::from_secs(2);
+        for &edge in &edges {
+            let caller = world.intrude(edge, &credential.token);
+            (0..100).for_each(|_| world.rogue(caller).tell(&FETCH));
+            world.rogue(caller).tell(&Up::Leave);
+            world.run(ms(50));
+            answer(&mut world, 32);
+        }
+        world.run(until - world.now);
+    }
+    let sent = world.tap.iter().flatten().filter(|(from, ..)| *from == address(PROXY));
+    let kbps = sent.map(|(.., datagram)| datagram.len()).sum::<usize>() * 8 / 10_000;
+    assert!((400..1_200).contains(&kbps), "the store proxy sent {kbps} kbit/s");
+}
+
+#[test]
+fn only_the_calls_own_lane_answers_its_fetches() {
+    let mut world = World::new(Directory { lanes: 2, ..fleet() }.lane(0));
+    let mut answered = [0, 0];
+    for _ in 0..16 {
+        let [credential, _] = world.mint(Class::Audio, [0, 1]);
+        let caller = world.intrude(credential.edges[0].id, &credential.token);
+        world.rogue(caller).tell(&FETCH);
+        world.run(ms(50));
+        answered[usize::from(CallId::named(&credential.call).lane(2))] +=
+            std::mem::take(&mut world.mail).len();
+    }
+    assert!(matches!(answered, [1..16, 0]), "{answered:?}");
+}
+
+#[test]
+fn a_caller_that_polls_an_empty_mailbox_is_always_answered() {
+    let mut world = World::new(fleet());
+    let [credential, _] = world.mint(Class::Audio, [0, 1]);
+    let caller = world.intrude(credential.edges[0].id, &credential.token);
+    for _ in 0..100 {
+        world.rogue(caller).tell(&FETCH);
+        world.run(ms(40));
+        answer(&mut world, 0);
+    }
+    world.run(ms(40));
+    assert_eq!(world.rogue(caller).messages().filter(|down| matches!(down, Down::Mail(_))).count(), 100);
+}
