@@ -35,8 +35,8 @@ function edgesNear(sites, home, callId, lane) {
   });
 }
 
-// Returns the credentials of parties A and B. `media` is "audio" or "video".
-async function mint(directory, issuer, [siteA, siteB], media = "audio", validFor = "1h") {
+// Returns the credentials of parties A and B. Each may send audio, and up to `videoKbps` of video.
+async function mint(directory, issuer, [siteA, siteB], videoKbps = 0, validFor = "1h") {
   const sites = new Map(directory.site.map((site) => [site.name, site]));
   const [call, secret] = [randomBytes(12).toString("hex"), randomBytes(32).toString("base64url")];
   const callId = createHash("sha256").update(call).digest().readBigUInt64BE();
@@ -44,7 +44,7 @@ async function mint(directory, issuer, [siteA, siteB], media = "audio", validFor
   const cell = ranked(directory.cell ?? [], callId, (cell) => cell.id)[0]?.id ?? null;
 
   async function credential(party, home, peerHome) {
-    const claims = { call, party, class: media, home: sites.get(home).id, peer_home: sites.get(peerHome).id, cell };
+    const claims = { call, party, video_kbps: videoKbps, home: sites.get(home).id, peer_home: sites.get(peerHome).id, cell };
     const token = await new SignJWT(claims).setProtectedHeader({ alg: "EdDSA" }).setExpirationTime(validFor).sign(issuer);
     return { call, party, token, secret, edges: edgesNear(sites, home, callId, lane) };
   }

@@ -41,8 +41,8 @@ def edges_near(sites, home, call_id, lane):
             }
 
 
-def mint(directory, issuer, homes, media="audio", valid_s=3600):
-    """Returns the credentials of parties A and B. `media` is "audio" or "video"."""
+def mint(directory, issuer, homes, video_kbps=0, valid_s=3600):
+    """Returns the credentials of parties A and B. Each may send audio, and up to `video_kbps` of video."""
     sites = {site["name"]: site for site in directory["site"]}
     call, secret = secrets.token_hex(12), secrets.token_urlsafe(32)
     call_id = int.from_bytes(hashlib.sha256(call.encode()).digest()[:8], "big")
@@ -53,7 +53,7 @@ def mint(directory, issuer, homes, media="audio", valid_s=3600):
         claims = {
             "call": call,
             "party": party,
-            "class": media,
+            "video_kbps": video_kbps,
             "exp": int(time.time()) + valid_s,
             "home": sites[home]["id"],
             "peer_home": sites[peer_home]["id"],

@@ -6,7 +6,7 @@ use anyhow::Result;
 use caller::{Caller, Event, Options, Stream};
 use daemon::secrets;
 use trunk::{AccessId, Endpoint, Health, Parcels, Peer, Settings};
-use wire::{Class, Credential, Instant, Invitation, Outbox, SiteId};
+use wire::{Credential, Instant, Invitation, Outbox, SiteId, VideoRate};
 
 use crate::fleet::Fleet;
 use crate::phones::{Exchange, Phone, Phones};
@@ -28,12 +28,12 @@ pub struct Standby {
 
 /// Calls from the fleet's first site to its last, which may be the same.
 pub fn crew(fleet: &Fleet, media: Media, per_socket: usize) -> Result<Phones<Party>> {
-    let class = if media == Media::Video { Class::Video } else { Class::Audio };
+    let video = if media == Media::Video { VideoRate::USUAL } else { VideoRate::NONE };
     let join = |credential: Credential| Party {
         caller: Caller::new(now(), &credential, Options::default(), secrets::random().0),
         is_admitted: false,
     };
-    Phones::new(exchange(fleet, class, join), per_socket)
+    Phones::new(exchange(fleet, video, join), per_socket)
 }
 
 /// Callers that take their first edge for a standby: they show a token, and then only probe.
@@ -42,15 +42,16 @@ pub fn standbys(fleet: &Fleet, per_socket: usize) -> Result<Phones<Standby>> {
         let mut trunks = Endpoint::for_caller(now(), Settings::default(), secrets::random().0);
         Standby { id: trunks.dial(now(), edges[0].address, edges[0].key, token.as_bytes()), trunks }
     };
-    Phones::new(exchange(fleet, Class::Audio, dial), per_socket)
+    Phones::new(exchange(fleet, VideoRate::NONE, dial), per_socket)
 }
 
-fn exchange<P: 'static>(fleet: &Fleet, class: Class, phone: fn(Credential) -> P) -> Exchange<P> {
+fn exchange<P: 'static>(fleet: &Fleet, video: VideoRate, phone: fn(Credential) -> P) -> Exchange<P> {
     let (issuer, directory) = (fleet.issuer.clone(), fleet.directory.clone());
     let homes = [SiteId(0), SiteId(directory.sites.len() as u8 - 1)];
     Box::new(move |_| {
         let call = String::from(secrets::random());
-        let invitation = Invitation { call, class, homes, expires: EXPIRY, secret: secrets::random() };
+        let invitation =
+            Invitation { call, video: [video; 2], homes, expires: EXPIRY, secret: secrets::random() };
         Ok(issuer.mint(&directory, &invitation).map(phone))
     })
 }

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use serde::Serialize;
-use wire::access::Refusal;
+use wire::access::{AllowedVideo, Refusal};
 use wire::mail::Rejection;
-use wire::{Instant, Kind};
+use wire::{Instant, Kind, VideoRate};
 
 use crate::{MAX_MESSAGE, MAX_PAYLOAD};
 
@@ -48,8 +48,12 @@ pub enum Event {
         /// The earliest that it can have been sent, by this machine's clock. Whoever queues it must check it again.
         born: Instant,
     },
-    /// Whether this party's video is being dropped for lack of room.
-    VideoShed(bool),
+    /// How much video this party should now send, and why. It follows [`Event::Admitted`], and each change.
+    Rate(AllowedVideo),
+    /// The rate that was asked for with [`crate::Caller::request_video`] is reserved.
+    VideoGranted(VideoRate),
+    /// There is no capacity for that rate. The call goes on as it was, and may ask again.
+    VideoRefused(VideoRate),
     /// This party's message is safe: it and all before it are with the other party or on a quorum of disks.
     Acked {
         /// Its number.
@@ -132,6 +136,9 @@ pub enum SendError {
     /// Over [`MAX_MESSAGE`] or [`MAX_PAYLOAD`].
     #[error("too large: a control message holds {MAX_MESSAGE} bytes and a media packet {MAX_PAYLOAD}")]
     TooLarge,
+    /// A request for more video than the token allows.
+    #[error("the token allows at most {} kbit/s of video", .0.0)]
+    OverLimit(VideoRate),
     /// Back-pressure: try again after the next [`Event::Acked`].
     #[error("too many control messages are waiting to be acknowledged")]
     Full,

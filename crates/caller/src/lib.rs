@@ -23,9 +23,9 @@ use std::net::SocketAddr;
 use trunk::{Endpoint, Parcels, Peer};
 use wire::access::SHORT_ACCESS;
 use wire::prefetch::{Pass, Way};
-use wire::{CallId, Claims, Credential, Instant, Kind, Leg, MAX_SEALED, Outbox, Secret, Span};
+use wire::{CallId, Claims, Credential, Instant, Kind, Leg, MAX_SEALED, Outbox, Secret, Span, VideoRate};
 
-use crate::attachment::{Admission, Attachment};
+use crate::attachment::{Admission, Attachment, Video};
 pub use crate::control::{Checkpoint, LineId, MAX_MESSAGE};
 use crate::control::{Control, Envelopes, Mailbox, Pace, Post};
 use crate::dating::Told;
@@ -42,6 +42,8 @@ use crate::window::Seen;
 pub struct Options {
     /// For the trunks to its edges.
     pub trunk: trunk::Settings,
+    /// The video rate to ask for at admission, if it is to be less than the token allows.
+    pub video: Option<VideoRate>,
     /// Store each message before sending it on, instead of only when it has had no receipt.
     pub always_store: bool,
     /// After a hang-up, how long to go on trying to settle messages when neither the other party nor the
@@ -57,7 +59,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         let (trunk, linger) = (trunk::Settings::default(), Span::from_secs(60));
-        Self { trunk, always_store: false, linger, durable: false, resume: None }
+        Self { trunk, video: None, always_store: false, linger, durable: false, resume: None }
     }
 }
 
@@ -98,7 +100,9 @@ impl Caller {
         let resumed = options.resume.filter(|checkpoint| checkpoint.leg == leg);
         let checkpoint = resumed.unwrap_or_else(|| Checkpoint::blank(leg, life));
         let refusal = checkpoint.refusal;
-        let mailbox = match Claims::peek(&credential.token) {
+        let claims = Claims::peek(&credential.token);
+        let limit = claims.as_ref().map_or(VideoRate::NONE, |claims| claims.video_kbps.min(VideoRate::MOST));
+        let mailbox = match claims {
             Ok(Claims { cell: None, .. }) => Mailbox::Absent,
             _ if options.always_store => Mailbox::Always,
             _ => Mailbox::Fallback,
@@ -110,7 +114,7 @@ impl Caller {
                 now,
                 credential,
                 trunks,
-                Admission::new(life, checkpoint.ticket.clone()),
+                Admission::new(life, checkpoint.ticket.clone(), Video::new(limit, options.video)),
             ),
             seal: Seal::new(root, leg.party, salt),
             arrivals: Arrivals::new(now),
@@ -248,6 +252,29 @@ impl Caller {
         Ok(())
     }
 
+    /// Asks to raise or lower the video rate that is reserved for this party. [`Event::VideoGranted`] or
+    /// [`Event::VideoRefused`] follows, unless another request comes first.
+    pub fn request_video(&mut self, now: Instant, video: VideoRate) -> Result<(), SendError> {
+        self.want_video(now, video, false)
+    }
+
+    /// As [`Self::request_video`], for an increase that both parties ask for: both get it, or neither.
+    pub fn request_video_jointly(&mut self, now: Instant, video: VideoRate) -> Result<(), SendError> {
+        self.want_video(now, video, true)
+    }
+
+    fn want_video(&mut self, now: Instant, video: VideoRate, is_joint: bool) -> Result<(), SendError> {
+        let admission = &mut self.attachment.admission;
+        if self.phase != Phase::Live {
+            return Err(SendError::Ended);
+        } else if video > admission.video.limit {
+            return Err(SendError::OverLimit(admission.video.limit));
+        }
+        admission.video.want(video, is_joint);
+        admission.moved(now, false);
+        Ok(())
+    }
+
     /// Sends a control message, even before admission, and returns its number.
     pub fn send_control(&mut self, now: Instant, body: &[u8]) -> Result<u64, SendError> {
         match self.phase {
@@ -278,6 +305,7 @@ impl Caller {
 
     fn think(&mut self, now: Instant) {
         self.attachment.advance(now);
+        self.attachment.admission.announce_rate(&mut self.events);
         if !self.attachment.is_online() {
             self.offline_since.get_or_insert(now);
         } else if self.offline_since.take().is_some() {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use daemon::secrets;
 use scenario::Scenario;
-use wire::{Class, Credential};
+use wire::{Credential, VideoRate};
 
 use crate::outcome::Failure;
 
@@ -39,6 +39,9 @@ pub struct NewCall {
     /// Let the call carry video as well as audio
     #[arg(long)]
     video: bool,
+    /// The most video that each party may send, in kbit/s [default with --video: 1500]
+    #[arg(long, value_name = "KBPS")]
+    video_kbps: Option<u32>,
     /// Where to write party A's credential
     a: PathBuf,
     /// Where to write party B's
@@ -46,8 +49,8 @@ pub struct NewCall {
 }
 
 impl NewCall {
-    pub fn class(&self) -> Class {
-        if self.video { Class::Video } else { Class::Audio }
+    pub fn video(&self) -> VideoRate {
+        self.video_kbps.map_or(if self.video { VideoRate::USUAL } else { VideoRate::NONE }, VideoRate)
     }
 
     /// A credential has the call's secret in it, so only the file's owner may read it.

@@ -152,7 +152,11 @@ fn describe(event: Event) -> Option<Value> {
         Event::Refused(refusal) => {
             json!({"event": "refused", "reason": refusal.reason, "retry_after_ms": refusal.retry_after.0 / 1_000})
         }
-        Event::VideoShed(shed) => json!({"event": "video_shed", "shed": shed}),
+        Event::Rate(allowed) => {
+            json!({"event": "rate", "video_kbps": allowed.video, "reason": allowed.reason})
+        }
+        Event::VideoGranted(video) => json!({"event": "video_granted", "video_kbps": video}),
+        Event::VideoRefused(video) => json!({"event": "video_refused", "video_kbps": video}),
         Event::Acked(seq) => json!({"event": "acked", "seq": seq}),
         Event::Delivered(seq) => json!({"event": "delivered", "seq": seq}),
         Event::Message { seq, body } => {

@@ -91,7 +91,7 @@ impl Args {
             }
             Self::Fault { dir, fault } => println!("{}", Remote::at(&dir).fault(&fault)?),
             Self::Call { dir, call } => {
-                call.write(&Remote::at(&dir).call(&call.from, &call.to, call.class())?)?
+                call.write(&Remote::at(&dir).call(&call.from, &call.to, call.video())?)?
             }
         }
         Ok(Exit::OK)

@@ -40,7 +40,7 @@ impl Args {
         }
         let invitation = Invitation {
             call: self.call.unwrap_or_else(random_name),
-            class: self.new_call.class(),
+            video: [self.new_call.video(); 2],
             homes: [listing.site(&self.new_call.from)?, listing.site(&self.new_call.to)?],
             expires: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() + u64::from(self.valid_s),
             secret: secrets::random(),

@@ -53,7 +53,7 @@ fn log_quality(CallRecord { status: leg, ending }: &CallRecord) {
         target: "call",
         call = leg.call,
         party = ?leg.party,
-        class = ?leg.class,
+        video_kbps = leg.video_kbps.0,
         ending = ending.name(),
         seconds = leg.seconds,
         far_edge = leg.far_edge,

@@ -25,6 +25,8 @@ typedef enum MeshlineStatus {
   MESHLINE_STATUS_FULL,
   // The state file was out of date, so no message can be sent. Join again without it.
   MESHLINE_STATUS_STALE_STATE,
+  // More video was asked for than the token allows.
+  MESHLINE_STATUS_OVER_LIMIT,
 } MeshlineStatus;
 
 // One of a party's two flows of media.
@@ -43,10 +45,12 @@ typedef enum MeshlineEventKind {
   MESHLINE_EVENT_KIND_ROUTE,
   // The call was not admitted. `text` says why, and `number` is the milliseconds to wait before another.
   MESHLINE_EVENT_KIND_REFUSED,
-  // Our video is being dropped for lack of room.
-  MESHLINE_EVENT_KIND_VIDEO_SHED,
-  // It no longer is.
-  MESHLINE_EVENT_KIND_VIDEO_RESTORED,
+  // Send no more than `number` kbit/s of video now. `text` says why: `access`, `overlay` or `none`.
+  MESHLINE_EVENT_KIND_RATE,
+  // The `number` kbit/s of video that were asked for are reserved.
+  MESHLINE_EVENT_KIND_VIDEO_GRANTED,
+  // There is no capacity for `number` kbit/s of video. The call goes on as it was, and may ask again.
+  MESHLINE_EVENT_KIND_VIDEO_REFUSED,
   // Our message `number` is safe: with the other party, or on a quorum of disks.
   MESHLINE_EVENT_KIND_ACKED,
   // The other party has our message `number`.

@@ -21,6 +21,8 @@ pub enum Status {
     Full,
     /// The state file was out of date, so no message can be sent. Join again without it.
     StaleState,
+    /// More video was asked for than the token allows.
+    OverLimit,
 }
 
 impl From<SendError> for Status {
@@ -28,6 +30,7 @@ impl From<SendError> for Status {
         match error {
             SendError::NotAdmitted => Self::NotAdmitted,
             SendError::TooLarge => Self::TooLarge,
+            SendError::OverLimit(_) => Self::OverLimit,
             SendError::Full => Self::Full,
             SendError::StaleState => Self::StaleState,
             SendError::Ended => Self::Ended,
@@ -78,10 +81,12 @@ pub enum EventKind {
     Route,
     /// The call was not admitted. `text` says why, and `number` is the milliseconds to wait before another.
     Refused,
-    /// Our video is being dropped for lack of room.
-    VideoShed,
-    /// It no longer is.
-    VideoRestored,
+    /// Send no more than `number` kbit/s of video now. `text` says why: `access`, `overlay` or `none`.
+    Rate,
+    /// The `number` kbit/s of video that were asked for are reserved.
+    VideoGranted,
+    /// There is no capacity for `number` kbit/s of video. The call goes on as it was, and may ask again.
+    VideoRefused,
     /// Our message `number` is safe: with the other party, or on a quorum of disks.
     Acked,
     /// The other party has our message `number`.
@@ -129,8 +134,11 @@ impl Lent {
             sdk::Event::Refused(it) => {
                 (EventKind::Refused, it.retry_after.0 / 1_000, format!("{:?}", it.reason).to_lowercase())
             }
-            sdk::Event::VideoShed(true) => bare(EventKind::VideoShed, 0),
-            sdk::Event::VideoShed(false) => bare(EventKind::VideoRestored, 0),
+            sdk::Event::Rate(it) => {
+                (EventKind::Rate, it.video.0.into(), format!("{:?}", it.reason).to_lowercase())
+            }
+            sdk::Event::VideoGranted(video) => bare(EventKind::VideoGranted, video.0.into()),
+            sdk::Event::VideoRefused(video) => bare(EventKind::VideoRefused, video.0.into()),
             sdk::Event::Acked(seq) => bare(EventKind::Acked, seq),
             sdk::Event::Delivered(seq) => bare(EventKind::Delivered, seq),
             sdk::Event::Message { seq, body } => {

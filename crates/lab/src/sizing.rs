@@ -1,7 +1,7 @@
 //! How many threads and lanes a scenario needs, of the cores that this machine has.
 
 use scenario::{Group, Scenario};
-use wire::Class;
+use wire::VideoRate;
 
 use crate::addresses::MAX_LANES;
 
@@ -76,6 +76,6 @@ impl Sizing {
 }
 
 fn packets_each_way(group: &Group) -> f64 {
-    let (audio, video) = (Class::Audio.packets() as f64, Class::Video.packets() as f64);
+    let (audio, video) = (VideoRate::NONE.packets() as f64, VideoRate::USUAL.packets() as f64);
     f64::from(group.count) * (audio + group.video_share * (video - audio))
 }

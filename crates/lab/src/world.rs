@@ -11,7 +11,7 @@ use daemon::admin::Client;
 use daemon::udp::open_more_files;
 use scenario::{CELL_NODES, Scenario};
 use stage::{Fleet, StoreNode};
-use wire::{CellId, Class, Credential, RelayId, Secret, SiteId, Span};
+use wire::{CellId, Credential, RelayId, Secret, SiteId, Span, VideoRate};
 
 use crate::addresses::{Addresses, MAX_LANES, MAX_SITES, Service};
 use crate::hosts::{Deployment, Hosts};
@@ -80,9 +80,9 @@ impl World {
     }
 
     /// The credentials of parties A and B. They name the addresses that relays advertise.
-    pub fn mint(&self, call: &str, class: Class, homes: [SiteId; 2]) -> [Credential; 2] {
+    pub fn mint(&self, call: &str, video: VideoRate, homes: [SiteId; 2]) -> [Credential; 2] {
         let expires = Duration::from(time::wall() + CREDENTIAL_LIFE).as_secs();
-        self.fleet.mint(call, class, homes, expires)
+        self.fleet.mint(call, video, homes, expires)
     }
 
     pub fn admin(&self, relay: RelayId) -> Client {

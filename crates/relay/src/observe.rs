@@ -4,7 +4,7 @@ use std::fmt;
 
 use routing::Standing;
 use serde::{Deserialize, Serialize};
-use wire::{CallId, CellId, Class, Leg, Party, RelayId, SiteId, mail};
+use wire::{CallId, CellId, Leg, Party, RelayId, SiteId, VideoRate, mail};
 
 /// Something for the shell to act on or to log.
 #[derive(Clone, Debug)]
@@ -80,8 +80,8 @@ pub struct CallStatus {
     pub call: String,
     /// Which end.
     pub party: Party,
-    /// What it may send.
-    pub class: Class,
+    /// The video that is reserved for it, or that it asks for until it is admitted.
+    pub video_kbps: VideoRate,
     /// `waiting`, `admitted`, `refused` or `hung-up`.
     pub stage: String,
     /// This relay.
@@ -104,7 +104,7 @@ pub struct CallStatus {
     pub frames_up: u64,
     /// Frames to the caller.
     pub frames_down: u64,
-    /// Frames from the caller that were over its class.
+    /// Frames from the caller that were over its reservation.
     pub frames_policed: u64,
     /// Changes of path.
     pub reroutes: u32,
@@ -191,7 +191,7 @@ pub struct Counters {
     pub stranded: u64,
     /// Spare frames, and video on a congested link, dropped for want of room.
     pub shed: u64,
-    /// Frames that callers sent beyond their class.
+    /// Frames that callers sent beyond their reservations.
     pub policed: u64,
     /// Authentic datagrams with contents that made no sense.
     pub malformed: u64,

@@ -4,8 +4,8 @@
 //! ticketed and rerouted like any other, and no other relay can tell the difference. Whatever carries its
 //! media follows the edge's [`Orders`], and each gateway's [`Passage`].
 
-use wire::access::{Epoch, Refusal, Ticket};
-use wire::{Class, Instant, Leg, Path, Rate, RelayId, Route, SiteId};
+use wire::access::{Epoch, Refusal, Ticket, VideoRequest, VideoStatus};
+use wire::{Instant, Leg, Path, Rate, RelayId, Route, SiteId, VideoRate};
 
 use crate::Relay;
 
@@ -16,8 +16,8 @@ pub struct Offloaded {
     pub tag: u32,
     /// Who it is.
     pub leg: Leg,
-    /// What it may send.
-    pub class: Class,
+    /// The video that it wants reserved.
+    pub video: VideoRequest,
     /// Its home site, and the other party's.
     pub homes: [SiteId; 2],
     /// Orders this among its other moves.
@@ -48,8 +48,10 @@ pub struct Dispatch {
     pub far_edge: RelayId,
     /// Without room of its own, its video is spare.
     pub is_reserved: bool,
-    /// Its video is dropped.
-    pub is_video_shed: bool,
+    /// Its video rate.
+    pub video: VideoStatus,
+    /// What the other party has reserved.
+    pub far_video: VideoRate,
     /// A spare copy of its audio takes the backup.
     pub is_audio_doubled: bool,
 }

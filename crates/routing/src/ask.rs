@@ -1,9 +1,9 @@
 //! What an edge asks of the stewards along a route, and what they may say is lacking.
 
 use serde::{Deserialize, Serialize};
-use wire::{Class, Leg, Route, SiteId};
+use wire::{Leg, Route, SiteId, VideoRate};
 
-use crate::{Demand, Resource, Role, resources};
+use crate::{Demand, Reservation, Resource, Role, resources};
 
 /// A request for room, sent to the steward of each site on the route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,21 +12,29 @@ pub struct Ask {
     pub leg: Leg,
     /// Counts the leg's asks. Until it is admitted, a later one replaces an earlier one.
     pub attempt: u32,
-    /// For what.
-    pub class: Class,
     /// Where.
     pub route: Route,
-    /// The route that the leg holds already, and will give up for this one. A new call holds nothing,
-    /// and asks for both of its directions at once, so that it gets both or neither.
-    pub held: Option<Route>,
+    /// What the leg wants there.
+    pub stream: Stream,
+    /// What the other party wants on the same route reversed. The call gets both or neither.
+    pub back: Option<Stream>,
     /// How badly it is needed.
     pub claimant: Claimant,
+}
+
+/// One direction of a call, in an [`Ask`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stream {
+    /// The video rate that it wants.
+    pub video: VideoRate,
+    /// What it holds already, and will give up in exchange. A new call holds nothing.
+    pub held: Option<Reservation>,
 }
 
 /// Who asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Claimant {
-    /// A call that is not yet admitted.
+    /// A call that is not yet admitted, or one that wants a higher rate.
     New,
     /// An admitted one that has room, and would like better.
     Settled,
@@ -44,29 +52,43 @@ pub struct Shortage {
 }
 
 impl Ask {
-    pub(crate) fn streams(&self) -> impl Iterator<Item = (Leg, Route)> + use<> {
-        let back = self.held.is_none().then(|| (self.leg.other(), self.route.reversed()));
-        [(self.leg, self.route)].into_iter().chain(back)
+    pub(crate) fn streams(&self) -> impl Iterator<Item = (Leg, Route, Stream)> + use<> {
+        let back = self.back.map(|back| (self.leg.other(), self.route.reversed(), back));
+        [(self.leg, self.route, self.stream)].into_iter().chain(back)
     }
 
-    /// What `route` needs beyond the primary that is held.
-    pub(crate) fn needs(&self, route: &Route) -> impl Iterator<Item = (Resource, Role, Demand)> {
-        let held = self.held.map(|held| held.primary).unwrap_or_default();
-        Demand::of(route, self.class)
-            .filter(move |(resource, ..)| !resources(&held).any(|had| had == *resource))
+    /// What the asking leg will hold if it is granted.
+    pub fn reservation(&self) -> Reservation {
+        Reservation { route: self.route, video: self.stream.video }
     }
 
-    /// What the backup that is held will give back of `resource`. Without this credit, calls that had
-    /// fled a full link could never return to it, for it would be full of their own backups.
-    pub(crate) fn gives_back(&self, resource: Resource) -> Option<Demand> {
-        Demand::of(&self.held?, self.class).find(|&(held, ..)| held == resource).map(|(.., demand)| demand)
+    /// The greater of the rates that it asks for.
+    pub fn video(&self) -> VideoRate {
+        self.streams().map(|(.., stream)| stream.video).max().unwrap_or_default()
     }
 
     /// The sites whose stewards must agree.
     pub fn sites(&self) -> Vec<SiteId> {
-        let mut sites: Vec<_> = self.needs(&self.route).map(|(resource, ..)| resource.owner()).collect();
+        let needs = self.streams().flat_map(|(_, route, stream)| stream.needs(route));
+        let mut sites: Vec<_> = needs.map(|(resource, ..)| resource.owner()).collect();
         sites.sort_unstable();
         sites.dedup();
         sites
+    }
+}
+
+impl Stream {
+    /// What it needs on `route`, except where its primary holds that much already.
+    pub(crate) fn needs(self, route: Route) -> impl Iterator<Item = (Resource, Role, Demand)> {
+        let enough = self.held.filter(|held| held.video >= self.video);
+        let held = enough.map(|held| held.route.primary).unwrap_or_default();
+        Demand::of(Reservation { route, video: self.video })
+            .filter(move |(resource, ..)| !resources(&held).any(|had| had == *resource))
+    }
+
+    /// What it will give back of `resource`. Without this credit, calls that had
+    /// fled a full link could never return to it, for it would be full of their own backups.
+    pub(crate) fn gives_back(&self, resource: Resource) -> Option<Demand> {
+        Demand::of(self.held?).find(|&(held, ..)| held == resource).map(|(.., demand)| demand)
     }
 }

@@ -1,7 +1,7 @@
 //! What a route needs, of what, and in the event of which failure.
 
 use serde::{Deserialize, Serialize};
-use wire::{Class, Route, SiteId};
+use wire::{Route, SiteId, VideoRate};
 
 /// Something that can run out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -38,25 +38,45 @@ pub enum Role {
     Backup,
 }
 
-/// So many one-way streams. Counts, unlike rates, still add up after a reload changes what they cost.
+/// A route, and the video that is reserved on it beside the audio.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reservation {
+    /// Where.
+    pub route: Route,
+    /// How much.
+    pub video: VideoRate,
+}
+
+/// So many one-way streams. They are counted and not priced, so that sums stay right when a reload changes prices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
-    /// Of audio calls.
+    /// Streams of audio alone.
     pub audio: i32,
-    /// Of video calls.
+    /// Streams of audio and video.
     pub video: i32,
+    /// The sum of their video rates.
+    pub video_kbps: i32,
 }
 
 impl Load {
-    /// One of `class`.
-    pub fn of(class: Class) -> Self {
-        Self { audio: (class == Class::Audio).into(), video: (class == Class::Video).into() }
+    /// One stream with this much video.
+    pub fn of(video: VideoRate) -> Self {
+        let video_kbps = video.min(VideoRate::MOST).0 as i32;
+        Self { audio: (!video.is_some()).into(), video: video.is_some().into(), video_kbps }
     }
 
     /// Adds `other` if `sign` is 1, and takes it away if it is -1.
     pub fn adjust(&mut self, other: Self, sign: i32) {
-        let step = |count: i32, by: i32| count.wrapping_add(by.wrapping_mul(sign));
-        *self = Self { audio: step(self.audio, other.audio), video: step(self.video, other.video) };
+        *self = self.combine(other, |count, by| count.wrapping_add(by.wrapping_mul(sign)));
+    }
+
+    /// Applies `each` to the matching fields of two loads.
+    pub(crate) fn combine(self, other: Self, each: impl Fn(i32, i32) -> i32) -> Self {
+        Self {
+            audio: each(self.audio, other.audio),
+            video: each(self.video, other.video),
+            video_kbps: each(self.video_kbps, other.video_kbps),
+        }
     }
 }
 
@@ -70,9 +90,11 @@ pub struct Demand {
 }
 
 impl Demand {
-    /// What one stream of `class` on `route` needs.
-    pub(crate) fn of(route: &Route, class: Class) -> impl Iterator<Item = (Resource, Role, Self)> {
-        let load = Load::of(class);
+    /// What one reservation needs.
+    pub(crate) fn of(
+        Reservation { route, video }: Reservation,
+    ) -> impl Iterator<Item = (Resource, Role, Self)> {
+        let load = Load::of(video);
         let (primary, backup) = (route.primary, route.backup.unwrap_or_default());
         let links = primary.links().map(|(a, b)| Risk::Link(a.min(b), a.max(b)));
         let sites = primary.transit().iter().filter(|site| !backup.transit().contains(site));

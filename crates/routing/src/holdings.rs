@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wire::{Class, Leg, Route, SiteId, Span};
+use wire::{Leg, SiteId, Span};
 
-use crate::{Demand, Load, Resource};
+use crate::{Demand, Load, Reservation, Resource};
 
 /// How often each claim is repeated.
 pub const REFRESH: Span = Span::from_secs(1);
@@ -14,8 +14,8 @@ pub const REFRESH: Span = Span::from_secs(1);
 /// edge let it go, even if that had to be sent twice, so they never count it at both.
 pub const HANDOVER: Span = Span::from_millis(600);
 
-/// Entries in one message. None takes over eleven bytes at any real load, so this many fit in a frame.
-const PAGE: usize = 100;
+/// Entries in one message. None takes over fourteen bytes at any real load, so this many fit in a frame.
+const PAGE: usize = 80;
 
 /// A leg with its route takes as much as this many.
 const PARTING: usize = 3;
@@ -29,7 +29,7 @@ pub struct Claims {
     /// Legs that are now counted in the claims, so that their grants can be forgotten.
     pub(crate) settled: Vec<Leg>,
     /// Legs that are no longer counted in them, but may have moved to another edge.
-    pub(crate) parted: Vec<(Leg, Class, Route)>,
+    pub(crate) parted: Vec<(Leg, Reservation)>,
 }
 
 /// The sum of an edge's routes.
@@ -43,27 +43,27 @@ struct AtSite {
     claims_made: u32,
     demands: BTreeMap<Resource, Demand>,
     settled: Vec<Leg>,
-    parted: Vec<(Leg, Class, Route)>,
+    parted: Vec<(Leg, Reservation)>,
 }
 
 impl Holdings {
-    /// Starts to hold `route` for `leg`.
-    pub fn hold(&mut self, leg: Leg, class: Class, route: &Route) {
-        self.adjust(class, route, 1);
-        for site in route.sites() {
+    /// Starts to claim what is `held` for `leg`.
+    pub fn hold(&mut self, leg: Leg, held: Reservation) {
+        self.adjust(held, 1);
+        for site in held.route.sites() {
             self.sites.entry(site).or_default().settled.push(leg);
         }
     }
 
     /// Undoes [`Self::hold`].
-    pub fn release(&mut self, class: Class, route: &Route) {
-        self.adjust(class, route, -1);
+    pub fn release(&mut self, held: Reservation) {
+        self.adjust(held, -1);
     }
 
     /// Has the stewards keep what was just released for a leg, until the edge that it may have moved to claims it.
-    pub fn hand_over(&mut self, leg: Leg, class: Class, route: Route) {
-        for site in route.sites() {
-            self.sites.entry(site).or_default().parted.push((leg, class, route));
+    pub fn hand_over(&mut self, leg: Leg, held: Reservation) {
+        for site in held.route.sites() {
+            self.sites.entry(site).or_default().parted.push((leg, held));
         }
     }
 
@@ -98,8 +98,8 @@ impl Holdings {
         book.pages
     }
 
-    fn adjust(&mut self, class: Class, route: &Route, sign: i32) {
-        for (resource, _, demand) in Demand::of(route, class) {
+    fn adjust(&mut self, held: Reservation, sign: i32) {
+        for (resource, _, demand) in Demand::of(held) {
             let site = self.sites.entry(resource.owner()).or_default();
             site.demands.entry(resource).or_default().adjust(&demand, sign);
         }
@@ -130,7 +130,7 @@ fn abridged(demand: &Demand) -> Demand {
     while short.backups.len() >= PAGE
         && let Some((_, load)) = short.backups.pop()
     {
-        worst = Load { audio: worst.audio.max(load.audio), video: worst.video.max(load.video) };
+        worst = worst.combine(load, i32::max);
     }
     short.primary.adjust(worst, 1);
     short

@@ -19,10 +19,10 @@ mod survey;
 mod table;
 mod tariff;
 
-pub use ask::{Ask, Claimant, Shortage};
+pub use ask::{Ask, Claimant, Shortage, Stream};
 pub use books::{Balance, Books};
 pub use condition::{Condition, Standing};
-pub use demand::{Demand, Load, Resource, Risk, Role, resources};
+pub use demand::{Demand, Load, Reservation, Resource, Risk, Role, resources};
 pub use gateways::{Gateways, flow};
 pub use holdings::{Claims, HANDOVER, Holdings, REFRESH};
 pub use paths::Tree;

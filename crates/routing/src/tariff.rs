@@ -1,6 +1,6 @@
 //! What each resource can give out, and what a stream takes from it.
 
-use wire::{Class, Directory, Rate, SiteId, Span};
+use wire::{Directory, Rate, SiteId, Span, VideoRate};
 
 use crate::{Demand, Gateways, Load, Resource, Table};
 
@@ -29,7 +29,7 @@ const REPAIR_PER_LOSS: f64 = 4.0;
 const BUNDLED_AUDIO: Rate = Rate::from_kbps(68);
 const BUNDLES: Rate = Rate::from_kbps(560);
 
-/// What a resource can give out, and what a stream of each class takes from it.
+/// What a resource can give out, and what a stream takes from it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tariff {
     /// What it can give out.
@@ -38,8 +38,10 @@ pub struct Tariff {
     burst_room: Rate,
     /// What backups may have beyond it.
     loan: Rate,
-    audio: Rate,
-    video: Rate,
+    /// How many times it sends each stream.
+    sends: u64,
+    /// What each packet a second costs at least, where relays are limited in packets.
+    per_packet: Rate,
     /// What bundles cost all of a link's trunks at most.
     bundles: Option<Rate>,
 }
@@ -65,14 +67,10 @@ impl SiteTariff {
         // A stream is sent once in a site where all are gateways, and else by an edge and a gateway.
         let (sends, fill) =
             if Gateways::are_whole_site(directory, site) { (1, FILL) } else { (2, ROUGH_FILL) };
-        let price = |class: Class| {
-            let by_packets = packets.map_or(Rate::ZERO, |packets| least * class.packets() / packets.max(1));
-            class.rate().max(by_packets) * sends
-        };
+        let per_packet = packets.map_or(Rate::ZERO, |packets| least / packets.max(1));
         let each = least.scaled(fill).min(least - RELAY_ROOM.min(least / 3));
         let (capacity, loan) = if relays > 1 { (each * (relays - 1), each) } else { (each, Rate::ZERO) };
-        let (audio, video) = (price(Class::Audio), price(Class::Video));
-        Self { site: Tariff { capacity, loan, audio, video, ..Tariff::default() }, each, relays }
+        Self { site: Tariff { capacity, loan, sends, per_packet, ..Tariff::default() }, each, relays }
     }
 
     /// What each relay has when the site is full and level.
@@ -93,22 +91,27 @@ impl Tariff {
         let trunks = directory.relays_at(from).count() * directory.relays_at(to).count();
         let share = whole.scaled(FILL.min(0.96 / (1.0 + repair)));
         // Video comes in whole streams. Their number is rounded to the nearest, if that leaves room for bursts.
-        let rounded = Class::Video.rate() * ((share + Class::Video.rate() / 2).0 / Class::Video.rate().0);
+        let stream = VideoRate::USUAL.wire_rate();
+        let rounded = stream * ((share + stream / 2).0 / stream.0);
         Self {
             capacity: if rounded + BURST_ROOM <= whole { share.max(rounded) } else { share },
             burst_room: BURST_ROOM + parity - whole.scaled(1.0 - FILL),
             loan: Rate::ZERO,
-            audio: Class::Audio.rate(),
-            video: Class::Video.rate(),
+            sends: 1,
+            per_packet: Rate::ZERO,
             bundles: Some(BUNDLES * trunks as u64),
         }
     }
 
     /// What `load` takes.
     pub fn price(&self, load: Load) -> Rate {
-        let (audio, video) = (load.audio.max(0) as u64, load.video.max(0) as u64);
+        let [audio, video, kbps] = [load.audio, load.video, load.video_kbps].map(|sum| sum.max(0) as u64);
+        let cost = |parties, with_video, kbps| {
+            let by_packets = self.per_packet * VideoRate::packets_of(parties, with_video, kbps);
+            VideoRate::wire_rate_of(parties, with_video, kbps).max(by_packets) * self.sends
+        };
         let bundled = self.bundles.map_or(Rate(u64::MAX), |bundles| BUNDLED_AUDIO * audio + bundles);
-        (self.audio * audio).min(bundled) + self.video * video
+        cost(audio, 0, 0).min(bundled) + cost(video, video, kbps)
     }
 
     /// What `primary` takes after the worst of the failures that each trigger one of `backups`, less the loan.
@@ -144,7 +147,7 @@ impl Tariff {
             2.. => self.burst_room,
             // A lone stream waits behind no other's key frames, but its own drain only as fast as the audio
             // lets them. So audio counts four times, until as much is free as several streams would need.
-            1 => ((peak - self.video) * 3).min(self.burst_room),
+            1 => ((peak - self.price(Load::of(VideoRate::USUAL))) * 3).min(self.burst_room),
             _ => Rate::ZERO,
         };
         peak + bursts <= self.capacity

@@ -36,8 +36,12 @@ pub enum Event {
     Route(Placement),
     /// The call was not admitted. [`Event::Ended`] follows.
     Refused(Refusal),
-    /// Whether our video is being dropped for lack of room. Lower its rate, or stop it, while it is.
-    VideoShed(bool),
+    /// How much video to send now, and why. It follows [`Event::Admitted`], and each change.
+    Rate(wire::access::AllowedVideo),
+    /// The video rate that was asked for is reserved.
+    VideoGranted(wire::VideoRate),
+    /// There is no capacity for that rate. The call goes on as it was, and may ask again.
+    VideoRefused(wire::VideoRate),
     /// Our message with this number is safe: with the other party, or on a quorum of disks.
     Acked(u64),
     /// The other party has our message with this number.

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use trunk::{Endpoint, Event, Health, Parcel, Parcels, Peer};
-use wire::access::{Down, Epoch, Extensions, State, Ticket, Up};
-use wire::{Header, Instant, Kind, LIFETIME, MAX_HEADER, Outbox, RelayId};
+use wire::access::{Down, Epoch, Extensions, State, Ticket, Up, VideoRequest};
+use wire::{Header, Instant, Kind, LIFETIME, MAX_HEADER, Outbox, RelayId, VideoRate};
 
 /// A hand-made caller, or a host that passes for a relay.
 pub struct Rogue {
@@ -75,6 +75,7 @@ impl Rogue {
             hung_up: false,
             understands: Extensions::OURS,
             last_mile: Default::default(),
+            video: VideoRequest { video: VideoRate::MOST, ..VideoRequest::default() },
         });
     }
 

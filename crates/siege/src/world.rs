@@ -8,8 +8,8 @@ use caller::{Caller, Checkpoint, Options};
 use relay::{MailJob, Policy, Relay, Setup, Status};
 use trunk::{Endpoint, Peer};
 use wire::{
-    CallId, Class, Credential, Directory, Identity, Instant, Invitation, Issuer, LIFETIME, Leg, Outbox,
-    RelayId, Secret, SiteId, Span,
+    CallId, Credential, Directory, Identity, Instant, Invitation, Issuer, LIFETIME, Leg, Outbox, RelayId,
+    Secret, SiteId, Span, VideoRate,
 };
 
 use crate::network::{Datagram, Network};
@@ -125,32 +125,33 @@ impl World {
     }
 
     /// The credentials of a new call between two sites.
-    pub fn mint(&mut self, class: Class, homes: [u8; 2]) -> [Credential; 2] {
+    pub fn mint(&mut self, video: VideoRate, homes: [u8; 2]) -> [Credential; 2] {
         let (secret, expires) = (Secret(self.seed()), self.unix_time() + TOKEN_LIFE_S);
         let (call, homes) = (format!("call-{}", self.serial), homes.map(SiteId));
-        Issuer::new(&APP_KEY).mint(&self.directory, &Invitation { call, class, homes, expires, secret })
+        Issuer::new(&APP_KEY)
+            .mint(&self.directory, &Invitation { call, video: [video; 2], homes, expires, secret })
     }
 
     /// An honest party starts to join.
-    pub fn join(&mut self, credential: &Credential, class: Class) -> Handle {
-        self.join_with(credential, class, Options::default())
+    pub fn join(&mut self, credential: &Credential, video: VideoRate) -> Handle {
+        self.join_with(credential, video, Options::default())
     }
 
     /// A party that was killed starts again from what it had saved.
-    pub fn resume(&mut self, credential: &Credential, class: Class, saved: Checkpoint) -> Handle {
-        self.join_with(credential, class, Options { resume: Some(saved), ..Options::default() })
+    pub fn resume(&mut self, credential: &Credential, video: VideoRate, saved: Checkpoint) -> Handle {
+        self.join_with(credential, video, Options { resume: Some(saved), ..Options::default() })
     }
 
-    fn join_with(&mut self, credential: &Credential, class: Class, options: Options) -> Handle {
+    fn join_with(&mut self, credential: &Credential, video: VideoRate, options: Options) -> Handle {
         let caller = Caller::new(self.now, credential, options, self.seed());
         let leg = Leg { call: CallId::named(&credential.call), party: credential.party };
-        let phone = Phone::new(caller, leg, class == Class::Video);
+        let phone = Phone::new(caller, leg, video.is_some());
         self.settle(credential.edges[0].id.site, Host::Phone(phone.into()))
     }
 
     /// An honest call, which has had a second to be admitted or refused.
-    pub fn call(&mut self, class: Class, homes: [u8; 2]) -> [Handle; 2] {
-        let parties = self.mint(class, homes).map(|credential| self.join(&credential, class));
+    pub fn call(&mut self, video: VideoRate, homes: [u8; 2]) -> [Handle; 2] {
+        let parties = self.mint(video, homes).map(|credential| self.join(&credential, video));
         self.run(Span::from_secs(1));
         parties
     }

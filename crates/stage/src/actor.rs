@@ -104,8 +104,8 @@ impl Actor {
         let mut dice = Dice::new(call.seed, Use::Party, party as u64);
         let clock = Clock::new(now, &mut dice);
         let caller = Caller::new(clock.read(now), credential, script.options.clone(), dice.seed());
-        let Call { number, group, class, homes, .. } = call;
-        let mut diary = Diary::new(now, check::Call { number, group, class, homes }, party);
+        let Call { number, group, video, homes, .. } = call;
+        let mut diary = Diary::new(now, check::Call { number, group, video, homes }, party);
         diary.measured(now, 1.0);
         let silent_from = call.length.map_or(script.end, |length| script.end.min(call.join + length));
         // Sometimes one party hears of the other's hang-up first, and sometimes the two cross.
@@ -217,10 +217,15 @@ impl Actor {
                 self.diary.admitted(now);
                 self.route(now, &placement);
                 if matches!(self.phase, Phase::Joining) {
-                    let pattern = Pattern::new(now, self.call.class, &mut self.dice);
+                    let pattern = Pattern::new(now, self.call.video, &mut self.dice);
                     let next_control = control_after(now, &self.call, &self.script, &mut self.dice);
                     self.phase = Phase::Talking { pattern, next_control };
                     log.news.push(News::Admitted(number));
+                }
+            }
+            Event::Rate(allowed) => {
+                if let Phase::Talking { pattern, .. } = &mut self.phase {
+                    pattern.follow(allowed.video);
                 }
             }
             Event::Route(placement) => self.route(now, &placement),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use scenario::{Scenario, World};
 use wire::{
-    Cell, CellId, Class, Credential, Directory, Identity, Invitation, Issuer, Member, RelayId, Secret, Site,
-    SiteId,
+    Cell, CellId, Credential, Directory, Identity, Invitation, Issuer, Member, RelayId, Secret, Site, SiteId,
+    VideoRate,
 };
 
 /// With two offices at each of its sites, a cell is still reached there after one relay dies.
@@ -82,9 +82,12 @@ impl Fleet {
     }
 
     /// The credentials of parties A and B, good until `expires` seconds after 1970.
-    pub fn mint(&self, call: &str, class: Class, homes: [SiteId; 2], expires: u64) -> [Credential; 2] {
+    pub fn mint(&self, call: &str, video: VideoRate, homes: [SiteId; 2], expires: u64) -> [Credential; 2] {
         let secret = self.root.derive(format!("call {call}").as_bytes());
-        self.issuer.mint(&self.directory, &Invitation { call: call.into(), class, homes, expires, secret })
+        self.issuer.mint(
+            &self.directory,
+            &Invitation { call: call.into(), video: [video; 2], homes, expires, secret },
+        )
     }
 }
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use scenario::{Group, Scenario, World};
-use wire::{CallId, Class, Instant, SiteId, Span};
+use wire::{CallId, Instant, SiteId, Span, VideoRate};
 
 use crate::{Dice, Use};
 
@@ -21,7 +21,7 @@ pub struct Call {
     /// The index of its group.
     pub group: usize,
     /// What it sends.
-    pub class: Class,
+    pub video: VideoRate,
     /// Where parties A and B are.
     pub homes: [SiteId; 2],
     /// When both parties join.
@@ -115,7 +115,7 @@ impl Workload {
             number: self.next_number,
             named_after: self.next_number,
             group: index,
-            class: if dice.chance(group.video_share) { Class::Video } else { Class::Audio },
+            video: if dice.chance(group.video_share) { VideoRate::USUAL } else { VideoRate::NONE },
             homes: group.draw_sites(&self.world, [dice.fraction(), dice.fraction()]),
             join,
             length: group.mean_length.map(|mean| dice.wait(mean)),

@@ -9,7 +9,7 @@ use caller::{Caller, Event, Options, Stream};
 use meshline_stage::Fleet;
 use relay::{Policy, Relay, Setup};
 use scenario::{Atlas, Scenario};
-use wire::{Class, Identity, Instant, Outbox, RelayId, Secret, SiteId, Span};
+use wire::{Identity, Instant, Outbox, RelayId, Secret, SiteId, Span, VideoRate};
 
 const CALLS: usize = 10;
 
@@ -71,7 +71,7 @@ impl World {
             (fleet.directory.relays().map(start).collect(), Default::default());
         let mut world = Self { now, relays, callers, in_flight, outbox, allocations: 0, heard: 0 };
         world.run(5_000, 0);
-        let mint = |call: usize| fleet.mint(&call.to_string(), Class::Video, [SiteId(0), SiteId(1)], 100);
+        let mint = |call: usize| fleet.mint(&call.to_string(), VideoRate::USUAL, [SiteId(0), SiteId(1)], 100);
         for (credential, seed) in (0..CALLS).flat_map(mint).zip(100..) {
             world.callers.push(Caller::new(world.now, &credential, Options::default(), [seed; 32]));
         }

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Instant, Rate, RelayId, SiteId, Span, mail};
+use crate::{Bucket, Instant, Rate, RelayId, SiteId, Span, VideoRate, mail};
 
 /// From a caller. An edge that has been told nothing is a standby.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,9 @@ pub enum Up {
         /// The least that its round trip to its home site can be, or zero. Away from home, so much is no queue on a link.
         #[serde(deserialize_with = "crate::added")]
         last_mile: Span,
+        /// The video that it wants reserved.
+        #[serde(deserialize_with = "crate::added")]
+        video: VideoRequest,
     },
     /// "Another relay is my edge since `epoch`; deliver whatever reaches you."
     StandBy {
@@ -104,8 +107,8 @@ pub enum State {
         path: Vec<String>,
         /// Its backup.
         backup: Option<Vec<String>>,
-        /// No path has room for this party's video: all but about 60 kbit/s of it is being dropped.
-        video_shed: bool,
+        /// This party's video rate.
+        video: VideoStatus,
         /// From this edge the other party is so far that little or nothing arrives in time.
         #[serde(deserialize_with = "crate::added")]
         is_late: bool,
@@ -115,6 +118,62 @@ pub enum State {
     },
     /// The call was not admitted.
     Refused(Refusal),
+}
+
+/// The video rate that a party wants reserved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VideoRequest {
+    /// Counts the party's requests. A repeat has the same number, and is not decided again.
+    pub number: u32,
+    /// The rate.
+    pub video: VideoRate,
+    /// An increase is wanted only if the other party gets its own too, or has as much already.
+    pub is_joint: bool,
+}
+
+/// Where a party's video rate stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VideoStatus {
+    /// The number of its latest request, once that is decided. It was refused if less is `reserved`.
+    pub answered: Option<u32>,
+    /// What is reserved for it.
+    pub reserved: VideoRate,
+    /// What it may send now.
+    pub allowed: AllowedVideo,
+}
+
+/// The video that a party may send now, and why it is no more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AllowedVideo {
+    /// The rate, which is never above the reservation.
+    pub video: VideoRate,
+    /// What holds it below the reservation.
+    pub reason: Bottleneck,
+}
+
+impl AllowedVideo {
+    /// The whole of a reservation.
+    pub fn all_of(reserved: VideoRate) -> Self {
+        Self { video: reserved, reason: Bottleneck::None }
+    }
+
+    /// The lesser of this and `video`, with that one's reason.
+    pub fn at_most(self, video: VideoRate, reason: Bottleneck) -> Self {
+        if video < self.video { Self { video, reason } } else { self }
+    }
+}
+
+/// What holds a party's video below its reservation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Bottleneck {
+    /// Nothing does.
+    #[default]
+    None,
+    /// Either party's last mile.
+    Access,
+    /// A link or a relay.
+    Overlay,
 }
 
 /// Beyond this round trip to an edge away from home, the move there is heard whatever is done, and any queue on the
@@ -191,12 +250,12 @@ mod tests {
             ticket: Ticket(vec![9]),
             path: vec!["a".into()],
             backup: None,
-            video_shed: true,
+            video: VideoStatus::default(),
             is_late: false,
             is_refuge_narrow: false,
         };
         let status = Down::Status { epoch: Epoch { life: 5, moves: 6 }, revision: 7, state };
-        let first_form = [1, 0, 5, 6, 7, 1, 1, 9, 1, 1, b'a', 0, 1];
+        let first_form = [1, 0, 5, 6, 7, 1, 1, 9, 1, 1, b'a', 0, 0, 0, 0, 0];
         assert!(crate::encode(&status).starts_with(&first_form));
         assert_eq!(crate::decode(&first_form), Ok(status));
     }

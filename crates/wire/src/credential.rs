@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
 
-use crate::{CallId, CellId, Class, Directory, Leg, Party, PublicKey, RelayId, Secret, SiteId, mix};
+use crate::{CallId, CellId, Directory, Leg, Party, PublicKey, RelayId, Secret, SiteId, VideoRate, mix};
 
 /// How many edges a credential names at the home site, and then at each of its nearest neighbours.
 pub(crate) const EDGES_BY_SITE: [usize; 3] = [EDGES_AT_HOME, 2, 1];
@@ -20,8 +20,8 @@ pub struct Claims {
     pub call: String,
     /// Which end the holder is.
     pub party: Party,
-    /// What the call may send. It is the same for both parties.
-    pub class: Class,
+    /// The most video that the holder may send, or 0 for audio only. The other party's may differ.
+    pub video_kbps: VideoRate,
     /// Until when the holder may join, in seconds since 1970.
     pub exp: u64,
     /// The holder's home site.
@@ -107,8 +107,8 @@ impl EdgeHint {
 pub struct Invitation {
     /// Its name.
     pub call: String,
-    /// Its class.
-    pub class: Class,
+    /// The most video that parties A and B may send.
+    pub video: [VideoRate; 2],
     /// The home sites of parties A and B.
     pub homes: [SiteId; 2],
     /// Until when the parties may join, in seconds since 1970.
@@ -150,12 +150,14 @@ impl Issuer {
 
     /// The credentials of parties A and B.
     pub fn mint(&self, directory: &Directory, invitation: &Invitation) -> [Credential; 2] {
-        let Invitation { ref call, class, homes, expires, secret } = *invitation;
+        let Invitation { ref call, video, homes, expires, secret } = *invitation;
         let id = CallId::named(call);
         let cell = directory.cells.keys().copied().max_by_key(|cell| mix(id.0, cell.0.into()));
         [Party::A, Party::B].map(|party| {
             let (home, peer_home) = (homes[party as usize], homes[party.other() as usize]);
-            let claims = Claims { call: call.clone(), party, class, exp: expires, home, peer_home, cell };
+            let video_kbps = video[party as usize];
+            let claims =
+                Claims { call: call.clone(), party, video_kbps, exp: expires, home, peer_home, cell };
             let edges =
                 directory.edges_for(home, id).filter_map(|edge| EdgeHint::new(directory, edge, id)).collect();
             Credential { call: call.clone(), party, token: self.sign(&claims), secret, edges }
@@ -170,16 +172,23 @@ mod tests {
     #[test]
     fn only_a_listed_issuers_untouched_token_is_honoured() {
         let (ours, theirs) = (Issuer::new(&Secret([1; 32])), Issuer::new(&Secret([2; 32])));
-        let (home, class) = (SiteId(1), Class::Audio);
-        let claims =
-            Claims { call: "c".into(), party: Party::B, class, exp: 9, home, peer_home: home, cell: None };
+        let (home, video_kbps) = (SiteId(1), VideoRate::NONE);
+        let claims = Claims {
+            call: "c".into(),
+            party: Party::B,
+            video_kbps,
+            exp: 9,
+            home,
+            peer_home: home,
+            cell: None,
+        };
         let token = ours.sign(&claims);
         let verify = |token: &str| Claims::verify(token.as_bytes(), &[ours.public_key()]);
 
         assert_eq!(verify(&token), Ok(claims.clone()));
         assert_eq!(verify(&theirs.sign(&claims)), Err(TokenError));
 
-        let richer = ours.sign(&Claims { class: Class::Video, ..claims });
+        let richer = ours.sign(&Claims { video_kbps: VideoRate::USUAL, ..claims });
         let spliced = [richer.rsplit_once('.').unwrap().0, token.rsplit_once('.').unwrap().1].join(".");
         assert_eq!(verify(&spliced), Err(TokenError));
     }

@@ -5,8 +5,6 @@ use std::fmt;
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
-use crate::Rate;
-
 /// A site's number in the directory. It is written there, so it survives reloads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SiteId(pub u8);
@@ -121,34 +119,6 @@ impl Location {
     /// The same two relays with their roles exchanged, if there are two.
     pub fn turned(self) -> Option<Self> {
         Some(Self { edge: self.standby?, standby: Some(self.edge) })
-    }
-}
-
-/// What a call may send, and so what is reserved for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Class {
-    /// 40 kbit/s of audio.
-    Audio,
-    /// That, and 1.5 Mbit/s of video.
-    Video,
-}
-
-impl Class {
-    /// What one direction costs a link, with every header, if nothing is bundled.
-    pub const fn rate(self) -> Rate {
-        match self {
-            Self::Audio => Rate::from_kbps(86),
-            Self::Video => Rate::from_kbps(1_740),
-        }
-    }
-
-    /// Packets a second in one direction.
-    pub const fn packets(self) -> u64 {
-        match self {
-            Self::Audio => 50,
-            Self::Video => 215,
-        }
     }
 }
 

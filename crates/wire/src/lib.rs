@@ -13,6 +13,7 @@ pub mod mail;
 mod path;
 pub mod prefetch;
 mod units;
+mod video;
 
 pub use batch::Batch;
 pub use bucket::Bucket;
@@ -20,10 +21,11 @@ pub use credential::{Claims, Credential, EDGES_AT_HOME, EdgeHint, Invitation, Is
 pub use datagram::{IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PARCEL, MAX_SEALED, Outbox, Purpose};
 pub use directory::{Cell, Directory, Member, Site};
 pub use frame::{Address, Header, Kind, MAX_HEADER};
-pub use ids::{CallId, CellId, Class, Leg, Location, Party, RelayId, SiteId, mix};
+pub use ids::{CallId, CellId, Leg, Location, Party, RelayId, SiteId, mix};
 pub use keys::{Identity, PublicKey, Secret};
 pub use path::{Path, Route};
 pub use units::{Instant, Rate, Span, WallClock};
+pub use video::VideoRate;
 
 /// No media packet is delivered later than this after it was sent.
 pub const LIFETIME: Span = Span::from_millis(400);

@@ -1,10 +1,12 @@
 //! The conversation with the edge: `Attach` until it says where the call stands.
 
-use wire::access::{Epoch, Extensions, Reason, Refusal, State, Ticket, Trickle, Up};
-use wire::{Instant, Span};
+use wire::access::{
+    AllowedVideo, Bottleneck, Epoch, Extensions, Reason, Refusal, State, Ticket, Trickle, Up,
+};
+use wire::{Instant, Span, VideoRate};
 
-use super::Attachment;
 use super::edges::Edge;
+use super::{Attachment, Video};
 use crate::backoff::Backoff;
 use crate::event::{Event, Events, Placement};
 
@@ -37,7 +39,7 @@ pub struct Admission {
     /// Whether that status answers the present epoch, and if so whether it is final.
     answer: Option<bool>,
     ask: Backoff,
-    video_shed: bool,
+    pub video: Video,
     /// As the edge last said.
     pub is_refuge_narrow: bool,
     /// The way to the edge is so long or so narrow that video waits for its word.
@@ -48,7 +50,7 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn new(life: u32, ticket: Option<Ticket>) -> Self {
+    pub fn new(life: u32, ticket: Option<Ticket>, video: Video) -> Self {
         Self {
             epoch: Epoch { life, moves: 0 },
             ticket,
@@ -59,7 +61,7 @@ impl Admission {
             latest: None,
             answer: None,
             ask: Backoff::default(),
-            video_shed: false,
+            video,
             is_refuge_narrow: false,
             holds_video: false,
             is_late: false,
@@ -68,12 +70,24 @@ impl Admission {
     }
 
     pub fn is_video_shed(&self) -> bool {
-        self.video_shed
+        self.video.allowed_by_edge().is_some_and(|allowed| allowed.reason == Bottleneck::Overlay)
+    }
+
+    /// The video that may be sent now, once the call is admitted: the least of the edge's limits and our own.
+    fn allowed_video(&self) -> Option<AllowedVideo> {
+        let on_the_way =
+            if self.holds_video && !self.is_attached() { VideoRate::LEAST } else { VideoRate::MOST };
+        Some(self.video.allowed_by_edge()?.at_most(on_the_way, Bottleneck::Overlay))
+    }
+
+    /// Tells the owner of any change in [`Self::allowed_video`].
+    pub fn announce_rate(&mut self, events: &mut Events) {
+        self.allowed_video().inspect(|&allowed| self.video.announce(allowed, events));
     }
 
     /// Video that the edge would only drop is dropped here, since it may be the way to the edge that is full.
     pub fn lets_video_through(&mut self, now: Instant, bytes: usize) -> bool {
-        let is_shed = self.video_shed || (self.holds_video && !self.is_attached());
+        let is_shed = self.is_video_shed() || (self.holds_video && !self.is_attached());
         !is_shed || self.trickle.lets_through(now, bytes)
     }
 
@@ -131,6 +145,7 @@ impl Attachment {
             standby: self.standby.map(|at| self.edges[at].hint.id),
             ticket: admission.ticket.clone(),
             hung_up: admission.hung_up,
+            video: admission.video.request,
             understands: Extensions::OURS,
             last_mile: self.last_mile,
         };
@@ -156,14 +171,15 @@ impl Attachment {
         }
         admission.latest = order;
         if epoch == admission.epoch {
-            let is_final = admission.hung_up || matches!(state, State::Admitted { .. });
+            let is_final = admission.hung_up
+                || matches!(&state, State::Admitted { video, .. } if admission.video.is_answered_by(video));
             if is_final || admission.answer != Some(false) {
                 admission.ask = Backoff::starting(now + if is_final { REFRESH } else { WAITING[0] });
             }
             admission.answer = Some(is_final);
         }
         match state {
-            State::Admitted { ticket, path, backup, video_shed, is_late, is_refuge_narrow }
+            State::Admitted { ticket, path, backup, video, is_late, is_refuge_narrow }
                 if !admission.hung_up =>
             {
                 admission.ticket = Some(ticket);
@@ -175,9 +191,8 @@ impl Attachment {
                     Some(old) if old != placement => events.push_back(Event::Route(placement)),
                     Some(_) => {}
                 }
-                if std::mem::replace(&mut admission.video_shed, video_shed) != video_shed {
-                    events.push_back(Event::VideoShed(video_shed));
-                }
+                admission.video.handle_status(video, events);
+                admission.announce_rate(events);
             }
             State::Refused(refusal) if admission.is_open() && refusal.reason != Reason::Expired => {
                 admission.refusal = Some(refusal);

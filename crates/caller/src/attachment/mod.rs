@@ -7,6 +7,7 @@ mod admission;
 mod dialling;
 mod edges;
 mod moving;
+mod rate;
 
 use trunk::{AccessId, Endpoint, Health, Parcel, Peer};
 use wire::access::{Down, Reason, Up};
@@ -16,6 +17,7 @@ use wire::{Credential, Instant, Kind, Span, mail};
 pub use self::admission::{Admission, RETRY_AFTER};
 use self::dialling::Need;
 use self::edges::{Edge, Session, Standing};
+pub use self::rate::Video;
 use crate::backoff::Backoff;
 use crate::event::Events;
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use trunk::{AccessId, Endpoint, Health, Parcel, Parcels, Peer};
-use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up};
+use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up, VideoStatus};
 use wire::mail::{Claim, Letter, Rejection, Reply, Request};
 use wire::{Claims, Directory, Identity, Instant, Kind, LIFETIME, Party, RelayId, Secret, Span};
 
@@ -215,7 +215,7 @@ impl Edge {
                     ticket: Ticket(vec![1]),
                     path,
                     backup: None,
-                    video_shed: false,
+                    video: VideoStatus { answered: Some(0), ..VideoStatus::default() },
                     is_late: false,
                     is_refuge_narrow: false,
                 }

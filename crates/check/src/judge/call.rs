@@ -121,7 +121,7 @@ impl<'a> Examination<'a> {
         Case {
             call: call.number,
             group: scenario.groups[call.group].name.clone(),
-            class: call.class,
+            video: call.video,
             sites: [flow.sender, flow.sender.other()].map(|party| name(call.homes[party as usize])),
             sender: flow.sender,
             stream: flow.stream,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use scenario::Scenario;
-use wire::Class;
+use wire::VideoRate;
 
 use super::faults::Faults;
 use super::shelf::Dossier;
@@ -30,7 +30,7 @@ pub struct Head<'a> {
 }
 
 /// Calls of one group and class, either all admitted or all not.
-type Kind = (usize, Class, bool);
+type Kind = (usize, VideoRate, bool);
 
 /// Every call in order of number. Damaged records are reported in `invalid`.
 pub fn take<'a>(
@@ -65,7 +65,7 @@ pub fn take<'a>(
 /// true number. A sample can then favour the calls that were hit without bending any total.
 fn weigh(heads: &mut [Head], faults: &Faults) {
     let stratum = |head: &Head| -> (Kind, Vec<usize>) {
-        ((head.call.group, head.call.class, head.life.is_some()), faults.hitting(head.call.number).collect())
+        ((head.call.group, head.call.video, head.life.is_some()), faults.hitting(head.call.number).collect())
     };
     let mut strata = BTreeMap::<_, (f64, f64)>::new();
     for head in heads.iter() {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use wire::prefetch::Pass;
-use wire::{Class, Instant, Party, RelayId, SiteId};
+use wire::{Instant, Party, RelayId, SiteId, VideoRate};
 
 use super::packets::{Cursor, Stream};
 use super::payload::{CONTROL, Label};
@@ -22,7 +22,7 @@ pub struct Call {
     /// Its group's index in the scenario.
     pub group: usize,
     /// What it sends.
-    pub class: Class,
+    pub video: VideoRate,
     /// The sites of parties A and B.
     pub homes: [SiteId; 2],
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Serialize, Serializer};
 use serde_json::Value;
-use wire::{Class, Party};
+use wire::{Party, VideoRate};
 
 use crate::{Mode, Stream};
 
@@ -173,7 +173,7 @@ pub struct FaultFigures {
 pub struct Case {
     pub call: u32,
     pub group: String,
-    pub class: Class,
+    pub video: VideoRate,
     pub sites: [String; 2],
     pub sender: Party,
     pub stream: Stream,

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use meshline_check::{Call, Diary, Mode, Recorder, Report, Run, Stream, Struck, Tape, Target, judge};
 use scenario::{Action, Atlas, LinkTarget, RelayTarget, Scenario, SiteTarget};
-use wire::{Class, Instant, Party, SiteId, Span};
+use wire::{Instant, Party, SiteId, Span, VideoRate};
 
 pub const LONDON: SiteId = SiteId(0);
 pub const NEW_YORK: SiteId = SiteId(1);
@@ -75,7 +75,7 @@ impl Play {
         let call = Call {
             number: self.calls.len() as u32,
             group: 0,
-            class: Class::Audio,
+            video: VideoRate::NONE,
             homes: [LONDON, NEW_YORK],
         };
         self.calls.push_mut([Party::A, Party::B].map(|party| Diary::new(at(20), call, party)))

@@ -14,9 +14,10 @@ fn assert_mints_working_credentials(program: &str, script: &str) {
 
     let (theirs, directory) = (fleet.credentials(), fleet.listing().directory);
     let claims = |token: &str| Claims::verify(token.as_bytes(), &directory.issuers).unwrap();
-    let Claims { call, class, exp, .. } = claims(&theirs[0].token);
+    let Claims { call, video_kbps, exp, .. } = claims(&theirs[0].token);
     let homes = ["paris", "london"].map(|site| directory.site_named(site).unwrap());
-    let invitation = Invitation { call, class, homes, expires: exp, secret: theirs[0].secret };
+    let invitation =
+        Invitation { call, video: [video_kbps; 2], homes, expires: exp, secret: theirs[0].secret };
     let ours = Issuer::new(&daemon::secrets::read(&fleet.shared("issuer.key")).unwrap())
         .mint(&directory, &invitation);
     for (theirs, ours) in theirs.iter().zip(&ours) {

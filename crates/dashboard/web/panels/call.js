@@ -13,7 +13,7 @@ export function callPanel({ fleet, call, legs, leg }) {
     );
   const far = legs.find((other) => other.party !== leg.party && other.edge === leg.far_edge);
   const ends = [leg.edge, leg.far_edge].filter(Boolean).map(siteOf);
-  const heading = title(ends.join(" ⇄ "), `${leg.class === "video" ? "Video" : "Audio"} call ${leg.call}`);
+  const heading = title(ends.join(" ⇄ "), `${leg.video_kbps > 0 ? "Video" : "Audio"} call ${leg.call}`);
   if (leg.stage !== "admitted") return [heading, h("p.warn", `At ${leg.edge}, it is ${leg.stage}.`)];
 
   const access = (leg.access_rtt_ms + (far?.access_rtt_ms ?? 0)) / 2;

@@ -56,7 +56,7 @@ export function callRow(leg, chosen) {
       transit.length > 0 && h("span.dim", ` via ${transit.join(", ")}`),
     ),
     leg.reroutes > 0 && h("span.move", `moved ${leg.reroutes}×`),
-    leg.class === "video" && h("span.tag", "video"),
+    leg.video_kbps > 0 && h("span.tag", "video"),
     h("span.figure", millis(delayOf(leg.path))),
   );
 }

@@ -112,7 +112,7 @@ function overlayCall(fleet, servers) {
   const JUST_BEGUN_S = 10;
   const joins = (leg) => servers.every(({ relay }) => [leg.edge, leg.far_edge].includes(relay));
   const young = fleet.calls.filter(
-    (leg) => leg.class === "video" && leg.seconds < JUST_BEGUN_S && joins(leg),
+    (leg) => leg.video_kbps > 0 && leg.seconds < JUST_BEGUN_S && joins(leg),
   );
   return young.sort((a, b) => a.seconds - b.seconds)[0];
 }

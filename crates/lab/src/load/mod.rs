@@ -118,7 +118,7 @@ impl Load {
         Arc::new(move |call| {
             let (homes, secret) =
                 (call.homes.map(|home| sites[home.index()]), key.derive(call.name().as_bytes()));
-            let invitation = Invitation { call: call.name(), class: call.class, homes, expires, secret };
+            let invitation = Invitation { call: call.name(), video: [call.video; 2], homes, expires, secret };
             let is_here = |party: Party| shard.has(call.homes[party as usize], call.number);
             issuer.mint(&directory, &invitation).into_iter().filter(|minted| is_here(minted.party)).collect()
         })

@@ -11,7 +11,7 @@ use check::{Struck, Target};
 use parking_lot::Mutex;
 use scenario::Fault;
 use serde::{Deserialize, Serialize};
-use wire::{Class, Credential, Directory, SiteId};
+use wire::{Credential, Directory, SiteId, VideoRate};
 
 use super::Cluster;
 use crate::addresses::relay_ip;
@@ -91,11 +91,11 @@ impl Handle {
     }
 
     /// The credentials of a new call's parties, whose traffic will come from the two sites.
-    pub fn call(&self, from: &str, to: &str, class: Class) -> Result<[Credential; 2]> {
+    pub fn call(&self, from: &str, to: &str, video: VideoRate) -> Result<[Credential; 2]> {
         let homes = [self.site(from)?, self.site(to)?];
         let random = daemon::secrets::random().0;
         let name = format!("lab-{:016x}", u64::from_be_bytes(std::array::from_fn(|index| random[index])));
-        let mut credentials = self.world.mint(&name, class, homes);
+        let mut credentials = self.world.mint(&name, video, homes);
         for (credential, home) in credentials.iter_mut().zip(homes) {
             for edge in &mut credential.edges {
                 edge.address.set_ip(relay_ip(edge.id, Some(home)).into());

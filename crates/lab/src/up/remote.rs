@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow};
 use nix::poll::{PollFd, PollFlags, poll};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use wire::{Class, Credential};
+use wire::{Credential, VideoRate};
 
 use super::{Blow, Handle};
 use crate::Stop;
@@ -24,7 +24,7 @@ const IDLE_MS: u8 = 50;
 #[derive(Serialize, Deserialize)]
 enum Request {
     Fault(String),
-    Call { from: String, to: String, class: Class },
+    Call { from: String, to: String, video: VideoRate },
 }
 
 /// A lab that another process has brought up.
@@ -42,8 +42,8 @@ impl Remote {
     }
 
     /// As [`Handle::call`].
-    pub fn call(&self, from: &str, to: &str, class: Class) -> Result<[Credential; 2]> {
-        self.ask(&Request::Call { from: from.into(), to: to.into(), class })
+    pub fn call(&self, from: &str, to: &str, video: VideoRate) -> Result<[Credential; 2]> {
+        self.ask(&Request::Call { from: from.into(), to: to.into(), video })
     }
 
     fn ask<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
@@ -80,7 +80,7 @@ fn answer(stream: &UnixStream, lab: &Handle) -> io::Result<()> {
     let in_words = |error: anyhow::Error| format!("{error:#}");
     match hear(stream)? {
         Request::Fault(line) => say(stream, &lab.fault(&line).map_err(in_words)),
-        Request::Call { from, to, class } => say(stream, &lab.call(&from, &to, class).map_err(in_words)),
+        Request::Call { from, to, video } => say(stream, &lab.call(&from, &to, video).map_err(in_words)),
     }
 }
 

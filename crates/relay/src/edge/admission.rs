@@ -1,13 +1,14 @@
 //! Asking for room. A call is admitted when the steward of every site on its primary and its backup
 //! has granted it; a shortage sends it to the next best route, and it is refused when none is left.
 
-use routing::{Ask, Claimant, Resource, Role, Shortage, Trip};
+use routing::{Ask, Claimant, Reservation, Resource, Role, Shortage, Stream, Trip};
 use rustc_hash::FxHashMap;
 use wire::access::{Reason, Refusal};
-use wire::{Class, Instant, MAX_AGE, Party, Path, Route, SiteId, Span};
+use wire::{Instant, MAX_AGE, Party, Path, Route, SiteId, Span, VideoRate};
 
 use super::escort::Escort;
 use super::host::Stage;
+use super::steering::Course;
 use super::{Context, Host};
 use crate::Steering;
 use crate::signal::Signal;
@@ -20,10 +21,10 @@ const ANSWER_SLACK: Span = Span::from_millis(120);
 const LONGEST_WAIT: Span = Span::from_millis(1_200);
 
 /// A call waits this long for paths and answers: enough for two stewards in a row to take office.
-const PATIENCE: Span = Span::from_secs(6);
+pub(super) const PATIENCE: Span = Span::from_secs(6);
 
 /// A call is refused after this many routes were short, so that a refusal is prompt.
-const MOST_ROUTES: u8 = 12;
+pub(super) const MOST_ROUTES: u8 = 12;
 
 /// How soon a call looks again for a path when there is none.
 const NO_PATH_RETRY: Span = Span::from_millis(250);
@@ -36,34 +37,34 @@ const RETRY_AFTER: Span = Span::from_secs(5);
 const TURN: Span = Span::from_micros(50);
 const SAVED_TURNS: Span = Span::from_millis(50);
 
-/// A key frame with its headers and parity, and half of another that happens to be ahead of it.
-const KEY_FRAME_BITS: u64 = 450_000;
-
 /// The most that a hop adds to an age for a queue that it only suspects: half of a full one.
 const MOST_DOUBT: Span = Span::from_millis(50);
 
-/// What stewards have lately said is full. One call's answer saves the others a round trip.
+/// What stewards have lately said is full, and for what rate. One call's answer saves the others a round trip.
+/// Audio has entries of its own, so that its refusals and video's do not overwrite each other.
 #[derive(Default)]
-pub(super) struct Shortages(FxHashMap<(Resource, Class, Option<Path>), Instant>);
+pub(super) struct Shortages(FxHashMap<(Resource, bool, Option<Path>), (VideoRate, Instant)>);
 
 impl Shortages {
     pub fn note(&mut self, now: Instant, ask: &Ask, short: &[Shortage]) {
+        let (video, until) = (ask.video(), now + SHORTAGE_LIFE);
         for &Shortage { resource, role } in short {
-            self.0.insert((resource, ask.class, None), now + SHORTAGE_LIFE);
+            self.0.insert((resource, video.is_some(), None), (video, until));
             if role == Role::Backup {
-                self.0.insert((resource, ask.class, Some(ask.route.primary)), now + SHORTAGE_LIFE);
+                self.0.insert((resource, video.is_some(), Some(ask.route.primary)), (video, until));
             }
         }
     }
 
     pub fn forget(&mut self, now: Instant) {
-        self.0.retain(|_, until| now < *until);
+        self.0.retain(|_, (_, until)| now < *until);
     }
 
-    /// In the form that the planner takes.
-    pub fn of(&self, class: Class) -> impl Fn(Resource, Option<&Path>) -> bool {
+    /// What is too full for `video`, in the form that the planner takes.
+    pub fn of(&self, video: VideoRate) -> impl Fn(Resource, Option<&Path>) -> bool {
         move |resource, backup_of| {
-            !self.0.is_empty() && self.0.contains_key(&(resource, class, backup_of.copied()))
+            let refused = || self.0.get(&(resource, video.is_some(), backup_of.copied()));
+            !self.0.is_empty() && refused().is_some_and(|&(refused, _)| refused <= video)
         }
     }
 }
@@ -105,13 +106,22 @@ impl Asking {
         self.open.as_ref().map(|open| open.until).or(wait).unwrap_or(Instant::NEVER)
     }
 
-    /// Whether a new ask may be made. One that has gone unanswered is given up.
+    /// Whether a new ask may be made.
     pub fn is_free(&mut self, cx: &mut Context) -> bool {
+        self.is_idle(cx) && cx.now >= self.not_before
+    }
+
+    /// Whether no ask is open. One that has gone unanswered is given up.
+    pub fn is_idle(&mut self, cx: &mut Context) -> bool {
         if self.open.as_ref().is_some_and(|open| cx.now >= open.until) {
             self.silences = self.silences.saturating_add(1);
             self.abandon(cx);
         }
-        self.open.is_none() && cx.now >= self.not_before
+        self.open.is_none()
+    }
+
+    pub fn denials(&self) -> u8 {
+        self.denials
     }
 
     /// Whether anything was denied since the last grant, or since it was last [forgiven](Self::forgive).
@@ -151,7 +161,12 @@ impl Host {
     pub fn seek_admission(&mut self, cx: &mut Context) {
         let Some(peer) = self.contact.peer else { return };
         match (self.stage, peer.stage) {
-            (_, Stage::Admitted(route)) => self.admit(cx, route.reversed()),
+            (_, Stage::Admitted(route)) => {
+                self.admit(
+                    cx,
+                    Reservation { route: route.reversed(), video: peer.far_video.min(self.video()) },
+                );
+            }
             (_, Stage::Refused(refusal)) => self.refuse(cx, refusal.reason),
             (_, Stage::HungUp) => self.asking.abandon(cx),
             _ if self.pass.leg.party == Party::B || self.pass.is_stray => {}
@@ -163,21 +178,25 @@ impl Host {
 
     fn try_a_route(&mut self, cx: &mut Context, trip: Trip) {
         let is_out_of_time = cx.now >= *self.asking.first_try.get_or_insert(cx.now) + PATIENCE;
+        let (video, far) = (self.video(), self.rates.far);
         let route = match cx.switch.policy.steering {
             Steering::Reserved if self.asking.denials >= MOST_ROUTES => Err(Reason::Capacity),
-            Steering::Reserved => (cx.switch.planner().route(trip, cx.desk.shortages.of(self.pass.class)))
+            Steering::Reserved => (cx.switch.planner().route(trip, cx.desk.shortages.of(video.max(far))))
                 .and_then(|route| self.audible(cx, trip, route)),
             Steering::Naive | Steering::Direct => {
                 return super::steering::unreserved_route(cx, trip)
                     .into_iter()
-                    .for_each(|route| self.admit(cx, route));
+                    .for_each(|route| self.admit(cx, Reservation { route, video }));
             }
         };
         match route {
             Err(Reason::Capacity) => self.refuse_for_want_of_room(cx),
             _ if is_out_of_time => self.refuse(cx, Reason::Unreachable),
             Err(_) => self.asking.not_before = cx.now + NO_PATH_RETRY,
-            Ok(route) => self.ask(cx, route, None),
+            Ok(route) => {
+                let [stream, back] = [video, far].map(|video| Stream { video, held: None });
+                self.ask_as_new(cx, route, stream, Some(back));
+            }
         }
     }
 
@@ -195,7 +214,12 @@ impl Host {
         is_heard.then_some(route).ok_or(Reason::Unreachable)
     }
 
+    /// Until it is admitted, a leg plans for both directions.
     pub fn trip(&self, cx: &Context, to: SiteId) -> Trip {
+        self.trip_at(cx, to, self.course.map_or(self.video().max(self.rates.far), |course| course.video))
+    }
+
+    pub fn trip_at(&self, cx: &Context, to: SiteId, video: VideoRate) -> Trip {
         let access = self.access_delay(cx) + self.contact.peer.map_or(Span::ZERO, |peer| peer.access);
         // Links differ, but the direct one is a fair sample of those that the call may take.
         let capacity = cx.switch.directory.capacity(cx.switch.me.site, to);
@@ -205,36 +229,41 @@ impl Host {
             to,
             admitted: self.course.is_some(),
             access,
-            burst: match self.pass.class {
-                Class::Audio => Span::ZERO,
-                Class::Video => Span(KEY_FRAME_BITS * 1_000_000 / capacity.0.max(1)),
-            },
+            // A key frame, and half of another that happens to be ahead of it.
+            burst: Span(video.key_frame_bits() * 3 / 2 * 1_000_000 / capacity.0.max(1)),
         }
     }
 
-    /// Asks for `route`, but for what is `held` already.
-    pub fn ask(&mut self, cx: &mut Context, route: Route, held: Option<Route>) {
-        if self.course.is_some() && !self.asking.take_turn(cx) {
+    /// Asks to move an admitted leg from the route that is `held` to `route`, at the same rate.
+    pub fn ask(&mut self, cx: &mut Context, route: Route, held: Route) {
+        let Some(Course { video, is_reserved, .. }) = self.course.filter(|_| self.asking.take_turn(cx))
+        else {
             return;
-        }
-        let claimant = match self.course {
-            None => Claimant::New,
-            Some(course) if course.is_reserved => Claimant::Settled,
-            Some(_) => Claimant::Stranded,
         };
+        let claimant = if is_reserved { Claimant::Settled } else { Claimant::Stranded };
+        let stream = Stream { video, held: Some(Reservation { route: held, video }) };
+        self.send_ask(cx, route, stream, None, claimant);
+    }
+
+    /// Asks for what the call never had, and so must give way to all that is admitted.
+    pub fn ask_as_new(&mut self, cx: &mut Context, route: Route, stream: Stream, back: Option<Stream>) {
+        self.send_ask(cx, route, stream, back, Claimant::New);
+    }
+
+    fn send_ask(
+        &mut self,
+        cx: &mut Context,
+        route: Route,
+        stream: Stream,
+        back: Option<Stream>,
+        claimant: Claimant,
+    ) {
         let asking = &mut self.asking;
         asking.attempt = asking.attempt.wrapping_add(1);
-        let ask = Ask {
-            leg: self.pass.leg,
-            attempt: asking.attempt,
-            class: self.pass.class,
-            route,
-            held,
-            claimant,
-        };
+        let ask = Ask { leg: self.pass.leg, attempt: asking.attempt, route, stream, back, claimant };
         let unanswered = ask.sites();
         if unanswered.is_empty() {
-            return self.on_grant(cx, route);
+            return self.on_grant(cx, &ask);
         }
         let paths = cx.switch.signal_paths();
         let farthest = unanswered.iter().filter_map(|&site| paths.cost_to(site)).max().unwrap_or_default();
@@ -252,26 +281,35 @@ impl Host {
             self.asking.abandon(cx);
         } else if open.unanswered.is_empty() {
             // The answers took a round trip, and the route may have come to grief meanwhile.
-            if self.course.is_none() && !cx.switch.planner().welcomes(&ask.route.primary) {
+            if ask.claimant == Claimant::New && !cx.switch.planner().welcomes(&ask.route.primary) {
                 return self.asking.abandon(cx);
             }
             self.asking.open = None;
-            self.on_grant(cx, ask.route);
+            self.on_grant(cx, ask);
         }
     }
 
-    fn on_grant(&mut self, cx: &mut Context, route: Route) {
+    fn on_grant(&mut self, cx: &mut Context, ask: &Ask) {
         (self.asking.silences, self.asking.denials) = (0, 0);
-        if self.course.is_some() { self.take_granted(cx, route) } else { self.admit(cx, route) }
+        if self.course.is_none() {
+            ask.back.inspect(|back| self.rates.far = back.video);
+            return self.admit(cx, ask.reservation());
+        }
+        self.take_granted(cx, ask.reservation());
+        if ask.claimant == Claimant::New {
+            self.on_increase_granted(cx, ask.route, ask.back);
+        }
     }
 
-    fn admit(&mut self, cx: &mut Context, route: Route) {
+    /// If the party wants more than was `granted`, that goes on as an increase.
+    fn admit(&mut self, cx: &mut Context, granted: Reservation) {
         self.asking.abandon(cx);
         cx.switch.counters.admitted += 1;
-        self.enter(cx, Stage::Admitted(route));
-        self.set_out(cx, route);
-        if let Some(backup) = &route.backup {
-            self.escort = Escort::begin(cx, self.pass.class, backup);
+        self.rates.increase.take_if(|wanted| wanted.video <= granted.video);
+        self.enter(cx, Stage::Admitted(granted.route));
+        self.set_out(cx, granted);
+        if let Some(backup) = &granted.route.backup {
+            self.escort = Escort::begin(cx, granted.video, backup);
         }
     }
 

@@ -1,11 +1,11 @@
 //! What one leg may send. It outlives the leg's sessions, so that leaving and coming back wins nothing.
 
 use wire::access::Trickle;
-use wire::{Bucket, Class, Instant, Kind, Rate, Span};
+use wire::{Bucket, Instant, Kind, Rate, Span, VideoRate};
 
 use crate::switch::Lag;
 
-/// A leg may run this far ahead of its class: a key frame, and a replay from its last edge on top.
+/// A leg may run this far ahead of its reservation: a key frame, and a replay from its last edge on top.
 const BURST: Span = Span::from_millis(600);
 
 /// A burst is no more than a key frame until the leg is this far ahead. Beyond that it is sure of its way only
@@ -16,13 +16,13 @@ const HALF_A_QUEUE: Span = Span::from_millis(50);
 /// Audio may run this much further, so that a leg which sends too much video loses only video.
 const AUDIO_HEADROOM: Span = Span::from_millis(100);
 
-/// Audio goes ahead of everything, so only this much of a class may be spent on it: Opus at 128 kbit/s.
+/// Audio goes ahead of everything, so only this much of a reservation may be spent on it: Opus at 128 kbit/s.
 const SPEECH: Rate = Rate::from_kbps(176);
 
-/// Beyond its class, a leg may send this much as spare frames: enough for the richest audio codecs.
+/// Beyond its reservation, a leg may send this much as spare frames: enough for the richest audio codecs.
 const EXCESS: Rate = Rate::from_kbps(384);
 
-/// What a frame costs a link beyond its body, as the classes' rates count it.
+/// What a frame costs a link beyond its body, as reservations count it.
 const FRAME_OVERHEAD: usize = 85;
 
 /// What a caller may send besides media. The burst holds several of the largest control messages.
@@ -42,7 +42,7 @@ pub(super) struct Allowance {
     /// The end of the last packet of the trickle, which is as good as random.
     last_vital: Option<[u8; 4]>,
     pub lag: Lag,
-    class: Bucket,
+    reserved: Bucket,
     speech: Bucket,
     excess: Bucket,
     control: Bucket,
@@ -50,10 +50,10 @@ pub(super) struct Allowance {
 }
 
 impl Allowance {
-    /// Whether a media frame is within the leg's class.
-    pub fn covers(&mut self, now: Instant, class: Class, kind: Kind, bytes: usize) -> bool {
-        let has_claim = kind == Kind::Audio || class == Class::Video;
-        has_claim && self.class.take(now, bytes + FRAME_OVERHEAD, class.rate(), depth(kind))
+    /// Whether a media frame is within the leg's reservation.
+    pub fn covers(&mut self, now: Instant, video: VideoRate, kind: Kind, bytes: usize) -> bool {
+        let has_claim = kind == Kind::Audio || video.is_some();
+        has_claim && self.reserved.take(now, bytes + FRAME_OVERHEAD, video.wire_rate(), depth(kind))
     }
 
     /// Whether a packet of video is part of the trickle. A caller may send one several times, and it counts once.
@@ -72,10 +72,10 @@ impl Allowance {
     }
 
     /// Whether a burst that it covers has grown too long for the `thinnest` link on its way.
-    pub fn swamps(&self, now: Instant, class: Class, thinnest: impl FnOnce() -> Option<Rate>) -> bool {
-        let ahead = self.class.debt(now);
+    pub fn swamps(&self, now: Instant, video: VideoRate, thinnest: impl FnOnce() -> Option<Rate>) -> bool {
+        let ahead = self.reserved.debt(now);
         ahead > KEY_FRAME
-            && thinnest().is_some_and(|link| class.rate().bytes_in(ahead) > link.bytes_in(HALF_A_QUEUE))
+            && thinnest().is_some_and(|link| video.wire_rate().bytes_in(ahead) > link.bytes_in(HALF_A_QUEUE))
     }
 
     /// Whether a frame that is not covered may go as a spare frame.
@@ -95,8 +95,8 @@ impl Allowance {
 
     /// Whether a new one would allow more.
     pub fn is_in_debt(&self, now: Instant) -> bool {
-        let Self { class, speech, excess, control, sure_control, .. } = self;
-        [class, speech, excess, control, sure_control].iter().any(|it| it.debt(now) > Span::ZERO)
+        let Self { reserved, speech, excess, control, sure_control, .. } = self;
+        [reserved, speech, excess, control, sure_control].iter().any(|it| it.debt(now) > Span::ZERO)
     }
 }
 

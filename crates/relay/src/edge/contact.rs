@@ -6,9 +6,10 @@
 use serde::{Deserialize, Serialize};
 use trunk::{Peer, Quality};
 use wire::access::Epoch;
-use wire::{Address, Instant, Leg, Location, RelayId, STALL, SiteId, Span, mix};
+use wire::{Address, Instant, Leg, Location, RelayId, STALL, SiteId, Span, VideoRate, mix};
 
 use super::host::Stage;
+use super::rate::{Proposal, Verdict};
 use super::{Context, Host};
 use crate::signal::Signal;
 
@@ -30,6 +31,12 @@ pub(crate) struct Hello {
     pub location: Location,
     pub epoch: Epoch,
     pub stage: Stage,
+    /// What is reserved for the party or, until it is admitted, what it asks for.
+    pub video: VideoRate,
+    /// What the author knows to be reserved for the reader's party.
+    pub far_video: VideoRate,
+    pub proposal: Option<Proposal>,
+    pub verdict: Option<Verdict>,
     /// Changes with any of the above.
     version: u32,
     /// One way between the party and its edge.
@@ -92,7 +99,11 @@ impl Host {
             (contact.is_known, contact.tries, contact.next_try) = (false, 0, cx.now);
         }
         contact.owes_answer |= first_hand && hello.wants_answer;
-        self.has_news |= has_moved && self.course.is_some();
+        // A party that has restarted without its ticket says what it wants, which is not yet what it holds.
+        let is_reserved = matches!(hello.stage, Stage::Admitted(_));
+        let far = if is_reserved || self.course.is_none() { hello.video } else { self.rates.far };
+        let has_new_rate = std::mem::replace(&mut self.rates.far, far) != far;
+        self.has_news |= (has_moved || has_new_rate) && self.course.is_some();
     }
 
     /// Sends what is due to the other edge and the meeting places, and returns when more will be.
@@ -151,6 +162,10 @@ impl Host {
             location: self.location,
             epoch: self.epoch,
             stage: if self.is_refusal_in_doubt { Stage::Waiting } else { self.stage },
+            video: self.video(),
+            far_video: self.rates.far,
+            proposal: self.proposal(cx),
+            verdict: self.rates.verdict,
             version,
             access: self.access_delay(cx),
             heard,

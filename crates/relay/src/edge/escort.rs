@@ -2,7 +2,7 @@
 //! while the grants are on their way. No ledger can know that. So at first its media also takes the backup, as spare
 //! frames, and the receiver keeps whichever copy comes first.
 
-use wire::{Class, Instant, Kind, Path, Span};
+use wire::{Instant, Kind, Path, Span, VideoRate};
 
 use super::Context;
 use crate::Protection;
@@ -28,14 +28,14 @@ pub(super) struct Escort {
 
 impl Escort {
     /// For a leg that has just been admitted with this `backup`.
-    pub fn begin(cx: &mut Context, class: Class, backup: &Path) -> Self {
+    pub fn begin(cx: &mut Context, video: VideoRate, backup: &Path) -> Self {
         let Context { now, switch, desk } = cx;
         if switch.policy.protection != Protection::Mixed || desk.next_escort >= *now + SAVED {
             return Self::default();
         }
         let links = backup.links().map(|(from, to)| switch.directory.capacity(from, to));
-        let has_video = class == Class::Video
-            && links.chain([switch.egress.rate()]).all(|rate| rate >= class.rate() * ROOMY);
+        let has_video = video.is_some()
+            && links.chain([switch.egress.rate()]).all(|rate| rate >= video.wire_rate() * ROOMY);
         desk.next_escort = desk.next_escort.max(*now) + if has_video { BETWEEN_VIDEO } else { BETWEEN_AUDIO };
         Self { until: *now + LASTS, has_video }
     }

@@ -2,9 +2,10 @@
 //! reaches it, and holds nothing else.
 
 use trunk::AccessId;
-use wire::access::{Down, Epoch, Extensions, Reason, Refusal, State, Ticket, Up};
+use wire::access::{Down, Epoch, Extensions, Reason, Refusal, State, Ticket, Up, VideoRequest};
 use wire::{
-    CellId, Claims, Class, Instant, Kind, LIFETIME, Leg, MAX_SEALED, PublicKey, RelayId, SiteId, Span, mail,
+    CellId, Claims, Instant, Kind, LIFETIME, Leg, MAX_SEALED, PublicKey, RelayId, SiteId, Span, VideoRate,
+    mail,
 };
 
 use super::allowance::Allowance;
@@ -24,7 +25,8 @@ const SCOLD_EVERY: Span = Span::from_millis(50);
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Pass {
     pub leg: Leg,
-    pub class: Class,
+    /// The most video that may be reserved for it.
+    pub video_limit: VideoRate,
     pub homes: [SiteId; 2],
     cell: Option<CellId>,
     expires: u64,
@@ -67,17 +69,26 @@ impl Guest {
         let unverified = str::from_utf8(token).ok().and_then(|token| Claims::peek(token).ok());
         let is_fleets = unverified.is_some_and(|claims| claims.call.starts_with(Claims::FLEET_CALLS));
         let claims = Claims::verify(token, if is_fleets { fleet } else { &switch.directory.issuers });
-        let Claims { class, home, peer_home, cell, exp, .. } =
+        let Claims { video_kbps, home, peer_home, cell, exp, .. } =
             *claims.as_ref().inspect_err(|_| switch.counters.bad_tokens += 1).ok()?;
         let (leg, homes) = (claims.ok()?.leg(), [home, peer_home]);
         let is_stray = !is_fleets && !switch.directory.is_near(home, leg.call, switch.me);
-        Some(Self::new(id, Pass { leg, class, homes, cell, expires: exp, is_stray, offloaded: None }))
+        let video_limit = video_kbps.min(VideoRate::MOST);
+        Some(Self::new(id, Pass { leg, video_limit, homes, cell, expires: exp, is_stray, offloaded: None }))
     }
 
-    pub fn vouched_for(id: AccessId, &Offloaded { tag, leg, class, homes, .. }: &Offloaded) -> Self {
+    pub fn vouched_for(id: AccessId, &Offloaded { tag, leg, homes, .. }: &Offloaded) -> Self {
         Self::new(
             id,
-            Pass { leg, class, homes, cell: None, expires: u64::MAX, is_stray: false, offloaded: Some(tag) },
+            Pass {
+                leg,
+                video_limit: VideoRate::MOST,
+                homes,
+                cell: None,
+                expires: u64::MAX,
+                is_stray: false,
+                offloaded: Some(tag),
+            },
         )
     }
 
@@ -185,7 +196,7 @@ impl Guest {
 
     pub fn on_message(&mut self, cx: &mut Context, message: Up) {
         match message {
-            Up::Attach { epoch, standby, ticket, hung_up, understands, last_mile }
+            Up::Attach { epoch, standby, ticket, hung_up, video, understands, last_mile }
                 if self.advance_to(epoch) =>
             {
                 if let Some(port) = cx.switch.ports.get_mut(&self.pass.leg).filter(|port| port.id == self.id)
@@ -193,7 +204,7 @@ impl Guest {
                     port.understands = understands;
                 }
                 self.note_if_away(cx, last_mile);
-                self.attach(cx, epoch, standby, ticket.as_ref(), hung_up);
+                self.attach(cx, epoch, standby, ticket.as_ref(), hung_up, video);
             }
             Up::StandBy { epoch } if self.advance_to(epoch) => self.detach(cx, Ending::Moved),
             Up::Mail { attempt, request } => self.post(cx, attempt, request),
@@ -217,6 +228,7 @@ impl Guest {
         standby: Option<RelayId>,
         ticket: Option<&Ticket>,
         hung_up: bool,
+        video: VideoRequest,
     ) {
         if self.host.is_none() {
             let admission = ticket.and_then(|ticket| cx.desk.seal.open(ticket, self.pass.leg));
@@ -232,11 +244,13 @@ impl Guest {
                 return self.send_away(cx.now, cx.switch);
             }
             let overheard = self.overheard.take().map(|hello| *hello);
-            self.host = Some(Box::new(Host::new(cx, self.id, self.pass, epoch, admission, overheard)));
+            self.host =
+                Some(Box::new(Host::new(cx, self.id, self.pass, epoch, admission, overheard, video.video)));
         }
         if let Some(host) = &mut self.host {
             let standby = standby.filter(|&standby| cx.switch.directory.member(standby).is_some());
             host.on_attach(cx, epoch, standby, hung_up);
+            host.on_video_request(cx, video);
         }
         if cx.desk.is_draining {
             self.send_away(cx.now, cx.switch);
@@ -259,8 +273,8 @@ impl Guest {
             let held = host.claimed.filter(|_| ending != Ending::Vanished && !self.is_offloaded());
             host.end(cx, ending);
             host.brief_successor(cx);
-            if let Some(route) = held {
-                cx.desk.holdings.hand_over(self.pass.leg, self.pass.class, route);
+            if let Some(held) = held {
+                cx.desk.holdings.hand_over(self.pass.leg, held);
             }
         }
     }

@@ -1,9 +1,10 @@
 //! A leg whose edge this relay is: its stage in life, and its media.
 
+use routing::Reservation;
 use serde::{Deserialize, Serialize};
 use trunk::{AccessId, Peer};
-use wire::access::{Epoch, Refusal, SHORT_ACCESS, State, Ticket};
-use wire::{Address, Header, Instant, Kind, Location, Path, RelayId, Route, SiteId, Span};
+use wire::access::{Epoch, Refusal, SHORT_ACCESS, State, Ticket, VideoRequest, VideoStatus};
+use wire::{Address, Header, Instant, Kind, Location, Path, RelayId, Route, SiteId, Span, VideoRate};
 
 use super::Context;
 use super::admission::Asking;
@@ -13,6 +14,7 @@ use super::escort::Escort;
 use super::guest::Pass;
 use super::levelling::Seat;
 use super::lodging::Lodging;
+use super::rate::Rates;
 use super::steering::Course;
 use super::ticket::Admission;
 use crate::switch::{Frame, Switch};
@@ -49,12 +51,15 @@ pub(super) struct Host {
     pub contact: Contact,
     pub asking: Asking,
     pub lodging: Option<Box<Lodging>>,
+    pub rates: Rates,
+    /// The number of the caller's latest request for a rate.
+    video_request: Option<u32>,
     pub seat: Seat,
     pub escort: Escort,
     /// How its media crosses the overlay, while it is admitted.
     pub course: Option<Course>,
-    /// The route that this edge claims for it, and when it may begin to.
-    pub claimed: Option<Route>,
+    /// What this edge claims for it, and when it may begin to.
+    pub claimed: Option<Reservation>,
     pub claim_from: Instant,
     /// The caller's status and ticket are out of date.
     pub has_news: bool,
@@ -78,6 +83,7 @@ impl Host {
         epoch: Epoch,
         mut admission: Option<Admission>,
         overheard: Option<Hello>,
+        wanted: VideoRate,
     ) -> Self {
         let mut remembered = admission.as_ref().and_then(|admission| admission.peer);
         // The call may have ended long ago, so it needs the other edge's word, or else new room.
@@ -87,15 +93,20 @@ impl Host {
         }
         let newer =
             overheard.filter(|heard| !remembered.is_some_and(|known| heard.epoch.is_before(known.epoch)));
+        let video =
+            admission.as_ref().map_or(wanted.min(pass.video_limit), |admission| admission.course.video);
+        let far = newer.or(remembered).map_or(VideoRate::NONE, |peer| peer.video);
         let mut host = Self {
             id,
             pass,
             epoch,
             location: Location { edge: cx.switch.me, standby: None },
-            stage: if super::levelling::is_crowded(cx, pass.class) { Stage::Crowded } else { Stage::Waiting },
+            stage: if super::levelling::is_crowded(cx, video) { Stage::Crowded } else { Stage::Waiting },
             contact: Contact::new(cx, newer.or(remembered)),
             asking: Asking::new(cx),
-            lodging: Lodging::needed(cx, id, &pass, admission.as_ref()),
+            lodging: Lodging::needed(cx, id, &pass, video.max(far), admission.as_ref()),
+            rates: Rates { far, ..Rates::default() },
+            video_request: None,
             seat: Seat::default(),
             escort: Escort::default(),
             course: None,
@@ -120,7 +131,9 @@ impl Host {
             if pass.offloaded.is_none() {
                 host.claim_from = cx.now + routing::HANDOVER;
             }
-            host.resume(cx, course);
+            host.resume(cx, course.at(video.min(pass.video_limit)));
+        } else {
+            host.want_video(cx, video, false);
         }
         host
     }
@@ -136,6 +149,18 @@ impl Host {
             self.enter(cx, Stage::HungUp);
         }
         self.has_news = true;
+    }
+
+    /// Takes up the caller's request, unless it is a repeat.
+    pub fn on_video_request(&mut self, cx: &mut Context, request: VideoRequest) {
+        if self.video_request.replace(request.number) != Some(request.number) {
+            self.want_video(cx, request.video, request.is_joint);
+        }
+    }
+
+    pub fn video_status(&self) -> VideoStatus {
+        let answered = self.video_request.filter(|_| !self.awaits_increase());
+        VideoStatus { answered, reserved: self.video(), allowed: self.allowed_video() }
     }
 
     pub fn enter(&mut self, cx: &Context, stage: Stage) {
@@ -206,7 +231,7 @@ impl Host {
                 ticket: self.ticket(cx, course),
                 path: names(course.route.primary),
                 backup: course.route.backup.map(names),
-                video_shed: course.is_video_shed,
+                video: self.video_status(),
                 is_late: course.is_late,
                 is_refuge_narrow: course.is_refuge_narrow,
             },
@@ -252,8 +277,7 @@ impl Host {
             header.borrowed = kind == Kind::Video
                 && (allowance.lag.is_behind(cx.now, born) || self.seat.is_surplus || course.is_displaced());
             // It is always marked, so that any relay can shed the rest without a word to this one.
-            header.vital = (kind, self.pass.class) == (Kind::Video, wire::Class::Video)
-                && allowance.is_vital(cx.now, body);
+            header.vital = kind == Kind::Video && course.video.is_some() && allowance.is_vital(cx.now, body);
             header.spare |= is_excess && !header.vital;
             if header.is_dispensable() && course.is_video_shed {
                 return cx.switch.counters.shed += 1;
@@ -275,7 +299,7 @@ impl Host {
         }
     }
 
-    /// Whether a media frame must go as a spare one, or nothing if it is too far beyond the leg's class to carry.
+    /// Whether a media frame must go as a spare one, or nothing if it is too far beyond the leg's reservation to carry.
     fn police(
         &mut self,
         cx: &mut Context,
@@ -284,13 +308,13 @@ impl Host {
         bytes: usize,
     ) -> Option<bool> {
         self.frames += 1;
-        if allowance.covers(cx.now, self.pass.class, kind, bytes) {
+        if allowance.covers(cx.now, self.video(), kind, bytes) {
             let links = self.course.iter().flat_map(|course| course.route.primary.links());
             let thinnest = || links.map(|(from, to)| cx.switch.directory.capacity(from, to)).min();
             // Speech must not pay for the video beside it, and nothing else may pass for speech.
             return Some(match kind {
                 Kind::Audio => !allowance.is_speech(cx.now, bytes),
-                _ => allowance.swamps(cx.now, self.pass.class, thinnest),
+                _ => allowance.swamps(cx.now, self.video(), thinnest),
             });
         }
         self.policed += 1;
@@ -317,7 +341,7 @@ impl Host {
         CallStatus {
             call: self.pass.leg.call.to_string(),
             party: self.pass.leg.party,
-            class: self.pass.class,
+            video_kbps: self.video(),
             stage: stage.to_owned(),
             edge: name(self.location.edge),
             standby: self.location.standby.map(name),

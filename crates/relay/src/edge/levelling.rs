@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use routing::Load;
 use wire::access::Down;
-use wire::{Class, EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span};
+use wire::{EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span, VideoRate};
 
 use super::{Context, Host};
 use crate::Steering;
@@ -73,13 +73,20 @@ pub(super) struct Seat {
     pub is_surplus: bool,
 }
 
+impl Seat {
+    /// The leg's rate has risen, so it may be asked to move as a new one would.
+    pub fn renew(&mut self, now: Instant) {
+        self.since = now;
+    }
+}
+
 /// Whether this edge has no room for another caller, whatever room its site has.
-pub(super) fn is_crowded(cx: &Context, class: Class) -> bool {
+pub(super) fn is_crowded(cx: &Context, video: VideoRate) -> bool {
     // One that does not quite fit can be sent to a mate, if they are all ready to take it.
     let (taken, tariff) = (cx.desk.seats.staying(), cx.switch.tariff);
     let can_level = || cx.switch.neighbours.mates.iter().all(|&mate| is_ready(cx, mate));
     let is_full = taken >= tariff.each
-        || (taken + tariff.site.price(Load::of(class)) * 2 > tariff.each && !can_level());
+        || (taken + tariff.site.price(Load::of(video)) * 2 > tariff.each && !can_level());
     let is_brimming = cx.switch.neighbours.burdens.sending() > cx.switch.egress.rate().scaled(BRIMMING);
     let is_strained = cx.switch.strain.is_on(cx.now, cx.switch.me);
     cx.switch.policy.steering == Steering::Reserved && (is_brimming || is_strained || is_full)
@@ -114,8 +121,9 @@ impl Host {
         }
     }
 
-    fn stream(&self, cx: &Context) -> Rate {
-        cx.switch.tariff.site.price(Load::of(self.pass.class))
+    /// What the leg's own stream and the other party's take of this edge.
+    fn streams(&self, cx: &Context) -> [Rate; 2] {
+        [self.video(), self.rates.far].map(|video| cx.switch.tariff.site.price(Load::of(video)))
     }
 
     /// The other party's edge, if that is at this site too.
@@ -125,8 +133,9 @@ impl Host {
 
     fn take_seat(&mut self, cx: &mut Context) {
         // Two parties at one site share an edge, which then sends each stream only once.
-        let sends = if self.sibling(cx).is_some() { 1 } else { 2 };
-        let taken = self.course.map_or(Rate::ZERO, |_| self.stream(cx) * sends);
+        let [up, down] = self.streams(cx);
+        let taken =
+            self.course.map_or(Rate::ZERO, |_| if self.sibling(cx).is_some() { down } else { up + down });
         let is_new = self.seat.taken == Rate::ZERO;
         if is_new {
             self.seat.since = cx.now;
@@ -142,7 +151,7 @@ impl Host {
     }
 
     fn offer_a_move(&mut self, cx: &mut Context) {
-        let call = self.stream(cx) * 2;
+        let call = self.streams(cx).into_iter().sum();
         let (mate, moved) = match self.sibling(cx) {
             Some(sibling) if self.pass.leg.party == Party::B => (self.to_rejoin(cx, sibling), Rate::ZERO),
             _ => (self.lighter_mate(cx, call), call),

@@ -4,10 +4,10 @@
 //! this site's steward for room on that link. Without it a new call is refused, and an admitted one
 //! keeps its audio but not its video, so that a dark site's callers don't drown each other.
 
-use routing::{Ask, Claimant};
+use routing::{Ask, Claimant, Reservation, Stream};
 use trunk::{AccessId, Peer};
 use wire::access::FAR_REFUGE;
-use wire::{Class, Instant, Path, Route, Span};
+use wire::{Instant, Path, Route, Span, VideoRate};
 
 use super::guest::Pass;
 use super::host::Stage;
@@ -35,7 +35,7 @@ const ATTEMPT: u32 = u32::MAX;
 
 pub(super) struct Lodging {
     /// The link is asked for in one direction only, since the steward of the other may be dead.
-    /// A call's two directions are alike, so the one stands for both.
+    /// It stands for both, at the greater of their rates.
     ask: Ask,
     tenure: Tenure,
     next_ask: Instant,
@@ -50,12 +50,11 @@ enum Tenure {
 }
 
 impl Tenure {
-    fn streams(self, class: Class) -> &'static [Class] {
-        match (self, class) {
-            (Self::Awaited, _) => &[],
-            (Self::Granted, Class::Video) => &[Class::Video],
-            (Self::Denied, Class::Video) => &[Class::Audio, Class::Audio],
-            (_, Class::Audio) => &[Class::Audio],
+    fn held(self, wanted: Reservation) -> Option<Reservation> {
+        match self {
+            Self::Awaited => None,
+            Self::Granted => Some(wanted),
+            Self::Denied => Some(Reservation { video: wanted.video.min(VideoRate::LEAST), ..wanted }),
         }
     }
 }
@@ -65,6 +64,7 @@ impl Lodging {
         cx: &mut Context,
         id: AccessId,
         pass: &Pass,
+        video: VideoRate,
         admission: Option<&Admission>,
     ) -> Option<Box<Self>> {
         let (here, home) = (cx.switch.me.site, pass.homes[0]);
@@ -73,14 +73,14 @@ impl Lodging {
         let primary = Path::new([here, home])
             .filter(|_| crosses_a_link && cx.switch.policy.steering == Steering::Reserved)?;
         let (route, held) =
-            (Route { primary, backup: None }, Some(Route { primary: Path::at(home), backup: None }));
+            (Route { primary, backup: None }, Route { primary: Path::at(home), backup: None });
+        let stream = Stream { video, held: Some(Reservation { route: held, video: VideoRate::MOST }) };
         let claimant = if admission.is_some() { Claimant::Stranded } else { Claimant::New };
         let is_far =
             cx.switch.neighbours.endpoint.quality(Peer::Access(id)).is_some_and(|it| it.rtt > FAR_REFUGE);
-        let gives_way =
-            admission.is_none_or(|it| it.is_refuge_narrow || (is_far && pass.class == Class::Video));
+        let gives_way = admission.is_none_or(|it| it.is_refuge_narrow || (is_far && video.is_some()));
         let next_ask = if gives_way { cx.now + GIVING_WAY } else { cx.now };
-        let ask = Ask { leg: pass.leg, attempt: ATTEMPT, class: pass.class, route, held, claimant };
+        let ask = Ask { leg: pass.leg, attempt: ATTEMPT, route, stream, back: None, claimant };
         Some(Box::new(Self { ask, tenure: Tenure::Awaited, next_ask }))
     }
 }
@@ -88,9 +88,10 @@ impl Lodging {
 impl Host {
     /// Asks for room on the link home, if the leg needs it and it is time, or gives up room that is not there.
     pub fn seek_lodging(&mut self, cx: &mut Context) {
+        self.resize_lodging(cx);
         let Some(lodging) = &mut self.lodging else { return };
         let access = cx.switch.neighbours.endpoint.quality(Peer::Access(self.id));
-        if lodging.ask.class == Class::Video
+        if lodging.ask.video().is_some()
             && access.is_some_and(|it| it.swelling >= QUEUED)
             && self.course.is_some()
         {
@@ -104,6 +105,15 @@ impl Host {
         }
     }
 
+    /// Starts afresh if either party's rate has changed.
+    fn resize_lodging(&mut self, cx: &mut Context) {
+        let video = self.video().max(self.rates.far);
+        if self.lodging.as_ref().is_some_and(|lodging| lodging.ask.video() != video) {
+            self.lodge(cx, Tenure::Awaited);
+            self.lodging.iter_mut().for_each(|it| (it.ask.stream.video, it.next_ask) = (video, cx.now));
+        }
+    }
+
     pub fn on_lodging_answer(&mut self, cx: &mut Context, ask: &Ask, is_granted: bool) {
         if !self.lodging.as_ref().is_some_and(|it| it.ask == *ask && it.tenure != Tenure::Granted) {
             return;
@@ -111,10 +121,7 @@ impl Host {
         if !is_granted && self.stage == Stage::Waiting {
             return self.enter(cx, Stage::Crowded);
         }
-        self.lodge(
-            cx,
-            if is_granted || ask.class == Class::Audio { Tenure::Granted } else { Tenure::Denied },
-        );
+        self.lodge(cx, if is_granted || !ask.video().is_some() { Tenure::Granted } else { Tenure::Denied });
     }
 
     /// When a new call that must have room on the link home, before anything else, will next ask for it.
@@ -125,10 +132,8 @@ impl Host {
 
     /// When the way to the caller should next be looked at.
     pub fn lodging_deadline(&self, now: Instant) -> Instant {
-        let has_video = self
-            .lodging
-            .as_ref()
-            .is_some_and(|it| (it.tenure, it.ask.class) == (Tenure::Granted, Class::Video));
+        let has_video =
+            self.lodging.as_ref().is_some_and(|it| it.tenure == Tenure::Granted && it.ask.video().is_some());
         if has_video { now + WATCH } else { Instant::NEVER }
     }
 
@@ -145,10 +150,10 @@ impl Host {
     /// The one place where a tenure changes, so that the holdings and the port always match.
     fn lodge(&mut self, cx: &mut Context, tenure: Tenure) {
         let Some(lodging) = self.lodging.as_mut().filter(|it| it.tenure != tenure) else { return };
-        let (Ask { leg, class, route, .. }, before) =
-            (lodging.ask, std::mem::replace(&mut lodging.tenure, tenure));
-        before.streams(class).iter().for_each(|&class| cx.desk.holdings.release(class, &route));
-        tenure.streams(class).iter().for_each(|&class| cx.desk.holdings.hold(leg, class, &route));
+        let (leg, wanted) = (lodging.ask.leg, lodging.ask.reservation());
+        let before = std::mem::replace(&mut lodging.tenure, tenure);
+        before.held(wanted).inspect(|&held| cx.desk.holdings.release(held));
+        tenure.held(wanted).inspect(|&held| cx.desk.holdings.hold(leg, held));
         if let Some(link) = cx.switch.links.get_mut(self.pass.homes[0].index()) {
             link.lodgers =
                 link.lodgers + u32::from(before == Tenure::Awaited) - u32::from(tenure == Tenure::Awaited);

@@ -6,6 +6,7 @@
 //! - `allowance`: what a leg may send
 //! - `contact`: keeping in touch with the other party's edge
 //! - `admission`: asking the stewards for room
+//! - `rate`: raising and lowering a leg's video rate
 //! - `escort`: copies of a new leg's media, on its backup
 //! - `levelling`: sending callers to a mate that has more room
 //! - `lodging`: room for a caller whose own site is dark
@@ -24,6 +25,7 @@ mod host;
 mod levelling;
 mod lodging;
 mod offloaded;
+mod rate;
 mod refuge;
 mod steering;
 mod ticket;

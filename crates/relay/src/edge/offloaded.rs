@@ -15,12 +15,13 @@ impl Edge {
             self.on_proof(now, switch, id);
             id
         });
-        let Offloaded { epoch, standby, ticket, .. } = caller;
+        let Offloaded { epoch, standby, ticket, video, .. } = caller;
         let attach = wire::access::Up::Attach {
             epoch,
             standby,
             ticket,
             hung_up: false,
+            video,
             understands: Default::default(),
             last_mile: Default::default(),
         };
@@ -61,7 +62,8 @@ impl Host {
                     route: course.route,
                     far_edge: far.location.edge,
                     is_reserved: course.is_reserved,
-                    is_video_shed: course.is_video_shed,
+                    video: self.video_status(),
+                    far_video: self.rates.far,
                     is_audio_doubled: course.is_audio_doubled,
                 };
                 Ok((dispatch, self.ticket(cx, course)))

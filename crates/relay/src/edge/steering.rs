@@ -3,11 +3,10 @@
 //! It leaves a bad primary at once, for the backup whose room it holds already, and asks for a new
 //! backup afterwards. Every other move waits for a grant, and waits longer each time the leg was displaced.
 
-use routing::{Planner, Resource, Trip};
+use routing::{Planner, Reservation, Resource, Trip};
 use serde::{Deserialize, Serialize};
-use wire::{Class, Instant, Path, Route, SiteId, Span};
+use wire::{Instant, Path, Route, SiteId, Span, VideoRate};
 
-use super::guest::Pass;
 use super::{Context, Host};
 use crate::{Protection, Steering};
 
@@ -43,6 +42,8 @@ const UNHEARD: Span = Span::from_millis(130);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Course {
     pub route: Route,
+    /// The video that is reserved on it.
+    pub video: VideoRate,
     /// It is false after a move that could not wait for a grant. Video is then carried as spare.
     pub is_reserved: bool,
     pub is_video_shed: bool,
@@ -63,6 +64,14 @@ pub(super) struct Course {
 }
 
 impl Course {
+    pub fn at(self, video: VideoRate) -> Self {
+        Self { video, ..self }
+    }
+
+    pub fn reservation(&self) -> Reservation {
+        Reservation { route: self.route, video: self.video }
+    }
+
     pub fn leads_to(&self, site: SiteId) -> bool {
         self.route.primary.sites().last() == Some(&site)
     }
@@ -99,10 +108,11 @@ pub(super) fn unreserved_route(cx: &Context, trip: Trip) -> Option<Route> {
 }
 
 impl Host {
-    /// Starts a newly admitted leg on `route`.
-    pub fn set_out(&mut self, cx: &mut Context, route: Route) {
+    /// Starts a newly admitted leg on what it was granted.
+    pub fn set_out(&mut self, cx: &mut Context, Reservation { route, video }: Reservation) {
         let course = Course {
             route,
+            video,
             is_reserved: true,
             is_video_shed: false,
             is_audio_doubled: false,
@@ -127,6 +137,7 @@ impl Host {
     pub fn steer(&mut self, cx: &mut Context) {
         self.claim(cx);
         self.escape(cx);
+        self.seek_increase(cx);
         if cx.switch.policy.steering == Steering::Reserved
             && !self.pass.is_stray
             && self.asking.is_free(cx)
@@ -136,21 +147,21 @@ impl Host {
         }
     }
 
-    /// The stewards have granted `route` to a leg that is under way.
-    pub fn take_granted(&mut self, cx: &mut Context, route: Route) {
+    /// The stewards have granted a new route or rate to a leg that is under way.
+    pub fn take_granted(&mut self, cx: &mut Context, Reservation { route, video }: Reservation) {
         let Some(course) = self.course else { return };
         // Each route that is claimed settles one grant, and the handover has left one too.
         self.claim_from = cx.now;
         self.claim(cx);
         let home = course.home.filter(|_| route.primary == course.route.primary);
-        self.follow(cx, Course { is_reserved: true, home, ..course }, route);
+        self.follow(cx, Course { is_reserved: true, video, home, ..course }, route);
     }
 
     /// The one place where a course changes, so that the holdings always match.
     pub fn set_course(&mut self, cx: &mut Context, mut course: Option<Course>) {
         if let Some(course) = &mut course {
             course.is_audio_doubled = doubles_audio(cx, &course.route);
-            course.is_refuge_narrow = self.pass.class == Class::Video && self.is_refuge_narrow(cx);
+            course.is_refuge_narrow = course.video.max(self.rates.far).is_some() && self.is_refuge_narrow(cx);
             let trip = self.contact.peer.map(|peer| self.trip(cx, peer.location.edge.site));
             let (planner, primary) = (cx.switch.planner(), &course.route.primary);
             // A caller that is away from home may be able to get round a broken path by changing site.
@@ -169,10 +180,10 @@ impl Host {
     /// Has the edge claim the room that the course holds, unless its last edge may still be claiming that.
     pub fn claim(&mut self, cx: &mut Context) {
         let held = self.course.filter(|course| course.is_reserved && cx.now >= self.claim_from);
-        let (held, Pass { leg, class, .. }) = (held.map(|course| course.route), self.pass);
+        let held = held.map(|course| course.reservation());
         if held != self.claimed {
-            self.claimed.inspect(|route| cx.desk.holdings.release(class, route));
-            self.claimed = held.inspect(|route| cx.desk.holdings.hold(leg, class, route));
+            self.claimed.inspect(|&held| cx.desk.holdings.release(held));
+            self.claimed = held.inspect(|&held| cx.desk.holdings.hold(self.pass.leg, held));
         }
     }
 
@@ -220,7 +231,7 @@ impl Host {
             let route = Route { primary, backup: backup.filter(|backup| !planner.is_broken(backup)) };
             let has_no_room = self.is_lodging_denied() || (!course.is_reserved && self.is_full(cx, &primary));
             let is_video_shed =
-                self.pass.class == Class::Video && (has_no_room || planner.sheds_video(&primary, trip.call));
+                course.video.is_some() && (has_no_room || planner.sheds_video(&primary, trip.call));
             self.set_course(cx, Some(Course { route, is_video_shed, ..course }));
         }
     }
@@ -249,7 +260,7 @@ impl Host {
         let Route { primary, backup } = course.route;
         let here = Route { primary, backup: None };
         let nothing = Route { primary: Path::at(trip.from), backup: None };
-        let held = Some(if course.is_reserved { course.route } else { nothing });
+        let held = if course.is_reserved { course.route } else { nothing };
         if !course.is_reserved && !self.is_full(cx, &primary) {
             return self.ask(cx, here, held);
         }
@@ -263,7 +274,7 @@ impl Host {
         if is_protected || trip.from == trip.to {
             return;
         }
-        match planner.backup(trip, &primary, cx.desk.shortages.of(self.pass.class)) {
+        match planner.backup(trip, &primary, cx.desk.shortages.of(self.video())) {
             Ok(Some(other)) if Some(other) == backup => self.follow(cx, course, course.route),
             Ok(Some(other)) => self.ask(cx, Route { backup: Some(other), ..here }, held),
             Ok(None) | Err(_) => self.asking.not_before = cx.in_about(LOOK_AGAIN),
@@ -299,7 +310,7 @@ impl Host {
                     .any(|it| it == resource)
         };
         let is_full = |resource, backup_of: Option<&Path>| {
-            (cx.desk.shortages.of(self.pass.class)(resource, backup_of) && !is_own(resource))
+            (cx.desk.shortages.of(self.video())(resource, backup_of) && !is_own(resource))
                 || (backup_of.is_none() && is_closed(resource))
         };
         let route = planner.route(trip, is_full).ok();
@@ -325,7 +336,7 @@ impl Host {
     }
 
     fn is_full(&self, cx: &Context, path: &Path) -> bool {
-        routing::resources(path).any(|resource| cx.desk.shortages.of(self.pass.class)(resource, None))
+        routing::resources(path).any(|resource| cx.desk.shortages.of(self.video())(resource, None))
     }
 
     fn cost(&self, cx: &Context, path: Option<Path>) -> Span {

@@ -72,7 +72,7 @@ mod tests {
     /// A restart moves calls to mates that may be of an earlier or a later version.
     #[test]
     fn a_ticket_keeps_its_first_form_and_only_grows_at_the_end() {
-        let (leg, route, flags, costs, home) = ([42, 1], [2, 3, 4, 0], [1, 0, 1], [50, 60], [0, 2]);
+        let (leg, route, flags, costs, home) = ([42, 1], [2, 3, 4, 0, 0], [1, 0, 1], [50, 60], [0, 2]);
         let first_form = [&[1][..], &leg, &route, &flags, &costs, &home, &[0, 99]].concat();
         let admission: Admission = wire::decode(&first_form).unwrap();
         assert_eq!((admission.course.is_audio_doubled, admission.written), (true, 99));

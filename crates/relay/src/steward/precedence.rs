@@ -83,7 +83,7 @@ impl Precedence {
         let here = switch.me.site;
         // The way back uses the same links the other way, and it is their near ends that answer for them.
         let used = routing::resources(&ask.route.primary).filter_map(|resource| match resource {
-            Resource::Link(from, to) if to == here && ask.held.is_none() => {
+            Resource::Link(from, to) if to == here && ask.back.is_some() => {
                 Some((resource, Resource::Link(to, from)))
             }
             _ => (resource.owner() == here).then_some((resource, resource)),
@@ -116,7 +116,7 @@ impl Precedence {
 /// A call that is well where it is may not move to gateways that have no processor time for it.
 fn moves_onto_strain(now: Instant, ask: &Ask, switch: &Switch) -> Option<Shortage> {
     let (from, to) = ask.route.primary.links().find(|&(from, _)| from == switch.me.site)?;
-    let is_new = ask.held.is_none_or(|held| held.primary.links().all(|link| link != (from, to)));
+    let is_new = ask.stream.held.is_none_or(|held| held.route.primary.links().all(|link| link != (from, to)));
     let shortage = Shortage { resource: Resource::Link(from, to), role: Role::Primary };
     (is_new && switch.is_strained_towards(now, to)).then_some(shortage)
 }

@@ -3,7 +3,7 @@
 use siege::{World, address, directory, relay};
 use wire::access::{Down, Up};
 use wire::mail::{Letter, MAX_LETTER, Reply, Request};
-use wire::{CallId, Cell, CellId, Class, Directory, RelayId, Span};
+use wire::{CallId, Cell, CellId, Directory, RelayId, Span, VideoRate};
 
 use crate::ms;
 
@@ -30,7 +30,7 @@ fn answer(world: &mut World, count: u64) {
 #[test]
 fn fetching_at_every_edge_and_leaving_before_the_answers_draws_no_more_than_one_legs_rate() {
     let mut world = World::new(fleet());
-    let [credential, _] = world.mint(Class::Audio, [0, 1]);
+    let [credential, _] = world.mint(VideoRate::NONE, [0, 1]);
     let edges: Vec<_> = world.directory.relays().collect();
     world.tap = Some(Vec::new());
     for _ in 0..5 {
@@ -54,7 +54,7 @@ fn only_the_calls_own_lane_answers_its_fetches() {
     let mut world = World::new(Directory { lanes: 2, ..fleet() }.lane(0));
     let mut answered = [0, 0];
     for _ in 0..16 {
-        let [credential, _] = world.mint(Class::Audio, [0, 1]);
+        let [credential, _] = world.mint(VideoRate::NONE, [0, 1]);
         let caller = world.intrude(credential.edges[0].id, &credential.token);
         world.rogue(caller).tell(&FETCH);
         world.run(ms(50));
@@ -67,7 +67,7 @@ fn only_the_calls_own_lane_answers_its_fetches() {
 #[test]
 fn a_caller_that_polls_an_empty_mailbox_is_always_answered() {
     let mut world = World::new(fleet());
-    let [credential, _] = world.mint(Class::Audio, [0, 1]);
+    let [credential, _] = world.mint(VideoRate::NONE, [0, 1]);
     let caller = world.intrude(credential.edges[0].id, &credential.token);
     for _ in 0..100 {
         world.rogue(caller).tell(&FETCH);

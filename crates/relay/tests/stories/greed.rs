@@ -3,18 +3,18 @@
 use siege::{Handle, World, directory, relay};
 use wire::access::{Down, Up};
 use wire::mail::{Letter, MAX_LETTER, Reply, Request};
-use wire::{Cell, CellId, Class, Kind, Span};
+use wire::{Cell, CellId, Kind, Span, VideoRate};
 
 use crate::{Plot, attach, ms, streams_held, three_sites};
 
 /// Two sites whose link is full, with a plot of this class and with as many honest calls as fit beside it.
-fn full_link(class: Class) -> (World, Plot, Vec<[Handle; 2]>) {
+fn full_link(video: VideoRate) -> (World, Plot, Vec<[Handle; 2]>) {
     let mut world = World::new(directory(&[1, 1], 2.5));
-    let plot = Plot::hatch(&mut world, class, [0, 1]);
+    let plot = Plot::hatch(&mut world, video, [0, 1]);
     let mut honest = Vec::new();
-    for class in [Class::Video, Class::Audio] {
+    for video in [VideoRate::USUAL, VideoRate::NONE] {
         loop {
-            let call = world.call(class, [0, 1]);
+            let call = world.call(video, [0, 1]);
             if world.phone(call[0]).placement.is_none() {
                 break;
             }
@@ -43,15 +43,15 @@ fn flood(
 
 #[test]
 fn a_caller_that_sends_beyond_its_class_harms_only_itself() {
-    for (class, kind) in [Class::Audio, Class::Video]
+    for (video, kind) in [VideoRate::NONE, VideoRate::USUAL]
         .into_iter()
-        .flat_map(|class| [Kind::Audio, Kind::Video, Kind::Control].map(|kind| (class, kind)))
+        .flat_map(|video| [Kind::Audio, Kind::Video, Kind::Control].map(|kind| (video, kind)))
     {
-        let (mut world, plot, honest) = full_link(class);
+        let (mut world, plot, honest) = full_link(video);
         let kbps = flood(&mut world, &plot, kind, |_, sender| sender);
-        assert!(kbps as u64 <= class.rate().0 / 1_000 * 12 / 10 + 460, "{kbps} kbit/s of {kind:?}");
+        assert!(kbps as u64 <= video.wire_rate().0 / 1_000 * 12 / 10 + 460, "{kbps} kbit/s of {kind:?}");
         assert!(world.status(plot.edge(0)).counters.policed > 8_000);
-        assert!(honest.iter().all(|&call| world.lost(call) == 0), "{class:?} {kind:?}");
+        assert!(honest.iter().all(|&call| world.lost(call) == 0), "{video:?} {kind:?}");
     }
 }
 
@@ -59,7 +59,7 @@ fn a_caller_that_sends_beyond_its_class_harms_only_itself() {
 fn attaching_again_and_again_wins_no_fresh_allowance() {
     for (kind, is_new_session) in [(Kind::Video, false), (Kind::Video, true), (Kind::Control, true)] {
         let mut world = three_sites(100.0);
-        let plot = Plot::hatch(&mut world, Class::Video, [0, 1]);
+        let plot = Plot::hatch(&mut world, VideoRate::USUAL, [0, 1]);
         let kbps = flood(&mut world, &plot, kind, |world, sender| {
             if is_new_session {
                 world.rogue(sender).tell(&Up::Leave);
@@ -76,7 +76,7 @@ fn attaching_again_and_again_wins_no_fresh_allowance() {
 #[test]
 fn one_token_holds_room_only_at_the_few_edges_that_its_credential_could_name() {
     let mut world = World::new(directory(&[12, 1, 2, 2], 1_000.0));
-    let plot = Plot::hatch(&mut world, Class::Video, [0, 1]);
+    let plot = Plot::hatch(&mut world, VideoRate::USUAL, [0, 1]);
     let everywhere: Vec<_> = world.directory.relays().collect();
     for has_ticket in [true, false] {
         for &edge in &everywhere {
@@ -91,7 +91,7 @@ fn one_token_holds_room_only_at_the_few_edges_that_its_credential_could_name() {
 #[test]
 fn a_call_that_has_to_move_to_an_edge_outside_its_circle_is_still_carried() {
     let mut world = three_sites(100.0);
-    let plot = Plot::hatch(&mut world, Class::Audio, [0, 1]);
+    let plot = Plot::hatch(&mut world, VideoRate::NONE, [0, 1]);
     let moved = plot.resume(&mut world, relay(2, 0));
     world.rogue(moved).say(Kind::Audio, b"there");
     world.run(ms(100));
@@ -103,7 +103,7 @@ fn a_call_that_has_to_move_to_an_edge_outside_its_circle_is_still_carried() {
 #[test]
 fn a_bogus_standby_is_ignored_or_costs_a_few_hops() {
     let mut world = three_sites(100.0);
-    let plot = Plot::hatch(&mut world, Class::Audio, [0, 1]);
+    let plot = Plot::hatch(&mut world, VideoRate::NONE, [0, 1]);
     let ([a, b], call) = (plot.parties, wire::CallId::named(&plot.credentials[0].call));
     for (standby, believed) in [(relay(9, 9), None), (relay(2, 0), Some("madrid/0".into()))] {
         world.rogue(a).attach(None, Some(standby));
@@ -124,7 +124,7 @@ fn small_fetches_can_not_draw_a_flood_of_letters_across_the_overlay() {
     let (mut fleet, office) = (directory(&[1, 1], 100.0), relay(1, 0));
     fleet.cells.insert(CellId(0), Cell { offices: vec![office] });
     let mut world = World::new(fleet);
-    let greedy = Plot::hatch(&mut world, Class::Audio, [0, 1]).parties[0];
+    let greedy = Plot::hatch(&mut world, VideoRate::NONE, [0, 1]).parties[0];
     for _ in 0..1_000 {
         world.rogue(greedy).tell(&Up::Mail { attempt: 0, request: Request::fetch(1) });
         world.run(ms(10));
@@ -143,7 +143,7 @@ fn small_fetches_can_not_draw_a_flood_of_letters_across_the_overlay() {
 fn attaching_again_and_again_piles_up_no_grants() {
     for is_at_home in [true, false] {
         let mut world = three_sites(1_000.0);
-        let plot = Plot::hatch(&mut world, Class::Video, [1, 2]);
+        let plot = Plot::hatch(&mut world, VideoRate::USUAL, [1, 2]);
         let caller = plot.resume(&mut world, relay(is_at_home.into(), 0));
         world.kill(plot.parties[0]);
         world.run(Span::from_secs(32));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use routing::{Condition, Row, Standing};
 use siege::{World, address, directory, identity, relay};
-use wire::{Address, Class, Header, Kind, Path, Purpose, RelayId, SiteId, Span};
+use wire::{Address, Header, Kind, Path, Purpose, RelayId, SiteId, Span, VideoRate};
 
 use crate::{ms, three_sites};
 
@@ -114,6 +114,6 @@ fn a_relay_that_restarts_with_the_same_files_repeats_no_nonce_and_takes_no_old_d
         }
     }
     assert!(sent.len() > 100);
-    let call = world.call(Class::Audio, [0, 0]);
+    let call = world.call(VideoRate::NONE, [0, 0]);
     assert_eq!(world.lost(call), 0);
 }

@@ -13,7 +13,7 @@ mod versions;
 
 use siege::{Handle, World, directory};
 use wire::access::Ticket;
-use wire::{Class, Credential, RelayId, Span};
+use wire::{Credential, RelayId, Span, VideoRate};
 
 fn ms(millis: u64) -> Span {
     Span::from_millis(millis)
@@ -32,8 +32,8 @@ struct Plot {
 }
 
 impl Plot {
-    fn hatch(world: &mut World, class: Class, homes: [u8; 2]) -> Self {
-        let credentials = world.mint(class, homes);
+    fn hatch(world: &mut World, video: VideoRate, homes: [u8; 2]) -> Self {
+        let credentials = world.mint(video, homes);
         let parties = credentials.each_ref().map(|it| attach(world, it.edges[0].id, &it.token, None));
         world.run(ms(500));
         let tickets = parties.map(|party| world.rogue(party).ticket().expect("the call is admitted"));
@@ -63,5 +63,5 @@ fn attach(world: &mut World, edge: RelayId, token: &str, ticket: Option<Ticket>)
 fn streams_held(world: &World) -> f64 {
     let on_links = |ledger: &meshline_relay::Ledger| ledger.to.as_ref().map_or(0.0, |_| ledger.primary_mbps);
     let mbps: f64 = world.total(|status| status.ledgers.iter().map(on_links).sum::<f64>());
-    (mbps / Class::Video.rate().as_mbps() * 100.0).round() / 100.0
+    (mbps / VideoRate::USUAL.wire_rate().as_mbps() * 100.0).round() / 100.0
 }

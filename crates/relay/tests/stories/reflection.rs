@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use siege::{World, address, relay};
-use wire::{Class, Span};
+use wire::{Span, VideoRate};
 
 use crate::{ms, three_sites};
 
@@ -28,7 +28,7 @@ fn no_datagram_that_was_ever_sent_draws_a_larger_reply_from_a_relay_that_has_for
     world.tap = Some(Vec::new());
     (0..2).for_each(|index| world.start(relay(0, index)));
     world.run(Span::from_secs(3));
-    world.call(Class::Audio, [0, 0]).into_iter().for_each(|party| world.kill(party));
+    world.call(VideoRate::NONE, [0, 0]).into_iter().for_each(|party| world.kill(party));
     let overheard = world.tap.replace(Vec::new()).unwrap();
 
     (0..2).for_each(|index| world.start(relay(0, index)));
@@ -50,9 +50,9 @@ fn no_datagram_that_was_ever_sent_draws_a_larger_reply_from_a_relay_that_has_for
 #[test]
 fn a_caller_can_not_turn_its_video_on_a_victim() {
     let mut world = three_sites(100.0);
-    let [talker, listener] = world.mint(Class::Video, [0, 1]);
+    let [talker, listener] = world.mint(VideoRate::USUAL, [0, 1]);
     let edge = listener.edges[0].id;
-    world.join(&talker, Class::Video);
+    world.join(&talker, VideoRate::USUAL);
     let rogue = crate::attach(&mut world, edge, &listener.token, None);
     world.run(Span::from_secs(1));
     assert!(world.rogue(rogue).heard.len() > 100);

@@ -1,14 +1,16 @@
 //! The fleet changes under its calls.
 
 use siege::{Handle, World, address, directory, relay};
-use wire::{Class, SiteId, Span};
+use wire::{SiteId, Span, VideoRate};
 
 fn path(world: &mut World, [a, _]: [Handle; 2]) -> Vec<String> {
     world.phone(a).placement.clone().expect("the call is admitted").path
 }
 
 fn calls(world: &mut World, homes: [u8; 2]) -> Vec<[Handle; 2]> {
-    [Class::Video, Class::Audio, Class::Audio, Class::Audio].map(|class| world.call(class, homes)).into()
+    [VideoRate::USUAL, VideoRate::NONE, VideoRate::NONE, VideoRate::NONE]
+        .map(|video| world.call(video, homes))
+        .into()
 }
 
 fn lost(world: &mut World, calls: &[[Handle; 2]]) -> usize {
@@ -21,7 +23,7 @@ fn relays_and_a_site_are_added_and_used_and_no_call_is_harmed() {
     let mut calls = calls(&mut world, [0, 2]);
     world.reload(directory(&[7, 3, 6, 2], 100.0));
     world.run(Span::from_secs(8));
-    calls.extend([[0, 3], [3, 2], [2, 0]].map(|homes| world.call(Class::Video, homes)));
+    calls.extend([[0, 3], [3, 2], [2, 0]].map(|homes| world.call(VideoRate::USUAL, homes)));
     assert_eq!(lost(&mut world, &calls), 0);
 }
 
@@ -36,7 +38,7 @@ fn relays_are_drained_and_removed_and_no_call_is_harmed() {
     leavers.iter().for_each(|&id| world.kill(address(id)));
     world.reload(directory(&[2, 4, 2], 100.0));
     world.run(Span::from_secs(6));
-    calls.push(world.call(Class::Video, [0, 2]));
+    calls.push(world.call(VideoRate::USUAL, [0, 2]));
     assert_eq!(lost(&mut world, &calls), 0);
 }
 
@@ -61,7 +63,7 @@ fn a_site_that_is_removed_is_left_by_old_calls_and_avoided_by_new_ones() {
     smaller.sites.values_mut().for_each(|site| site.neighbours.clear());
     world.reload(smaller);
     world.run(Span::from_secs(3));
-    calls.push(world.call(Class::Video, [0, 2]));
+    calls.push(world.call(VideoRate::USUAL, [0, 2]));
     for &call in &calls {
         assert_eq!(path(&mut world, call), ["london", "madrid"]);
     }
@@ -72,7 +74,7 @@ fn a_site_that_is_removed_is_left_by_old_calls_and_avoided_by_new_ones() {
 fn a_relay_whose_neighbours_all_restart_at_once_keeps_its_callers() {
     for wait in (0..200).step_by(20) {
         let mut world = World::new(directory(&[2, 2, 2], 100.0));
-        let [a, b] = world.call(Class::Audio, [0, 0]);
+        let [a, b] = world.call(VideoRate::NONE, [0, 0]);
         world.run(Span::from_millis(wait));
         let edge = world.phone(a).placement.clone().unwrap().edge;
         let (fleet, survivor) = (world.directory.clone(), world.directory.relay_named(&edge));

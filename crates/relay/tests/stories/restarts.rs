@@ -1,7 +1,7 @@
 //! A party dies, and comes back remembering nothing, or what is no longer true.
 
 use siege::{Handle, World, address, directory};
-use wire::{Class, SiteId, Span};
+use wire::{SiteId, Span, VideoRate};
 
 use crate::ms;
 
@@ -9,8 +9,8 @@ use crate::ms;
 fn a_party_without_its_ticket_is_soon_heard_again_wherever_the_two_had_moved() {
     for (party, moves) in [0, 1].into_iter().flat_map(|party| (0..3).map(move |moves| (party, moves))) {
         let mut world = World::new(directory(&[4, 4], 100.0));
-        let credentials = world.mint(Class::Audio, [0, 1]);
-        let phones = credentials.each_ref().map(|credential| world.join(credential, Class::Audio));
+        let credentials = world.mint(VideoRate::NONE, [0, 1]);
+        let phones = credentials.each_ref().map(|credential| world.join(credential, VideoRate::NONE));
         for rank in 0..moves {
             world.run(Span::from_secs(1));
             credentials.iter().for_each(|credential| world.pause(address(credential.edges[rank].id)));
@@ -21,7 +21,7 @@ fn a_party_without_its_ticket_is_soon_heard_again_wherever_the_two_had_moved() {
 
         world.kill(phones[party]);
         world.phone(phones[1 - party]).longest_gap = Span::ZERO;
-        let reborn = world.join(&credentials[party], Class::Audio);
+        let reborn = world.join(&credentials[party], VideoRate::NONE);
         world.run(Span::from_secs(1));
         assert!(world.phone(reborn).placement.is_some(), "party {party}, after {moves} moves");
         assert!(world.phone(phones[1 - party]).longest_gap < ms(300), "party {party}, after {moves} moves");
@@ -41,8 +41,8 @@ fn a_party_whose_ticket_says_that_the_other_is_abroad_looks_for_it_at_home_too()
     let mut directory = directory(&[2, 2, 2], 100.0);
     directory.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(1)];
     let mut world = World::new(directory);
-    let credentials = world.mint(Class::Audio, [0, 2]);
-    let [a, b] = credentials.each_ref().map(|credential| world.join(credential, Class::Audio));
+    let credentials = world.mint(VideoRate::NONE, [0, 2]);
+    let [a, b] = credentials.each_ref().map(|credential| world.join(credential, VideoRate::NONE));
     world.run(Span::from_secs(1));
     let home: Vec<_> =
         credentials[0].edges.iter().filter(|it| it.id.site.0 == 0).map(|it| address(it.id)).collect();
@@ -54,10 +54,10 @@ fn a_party_whose_ticket_says_that_the_other_is_abroad_looks_for_it_at_home_too()
     home.iter().for_each(|&edge| world.wake(edge));
     world.run(Span::from_secs(4));
 
-    let a = world.resume(&credentials[0], Class::Audio, saved_a);
+    let a = world.resume(&credentials[0], VideoRate::NONE, saved_a);
     world.run(ms(300));
     world.kill(b);
-    let b = world.resume(&credentials[1], Class::Audio, saved_b);
+    let b = world.resume(&credentials[1], VideoRate::NONE, saved_b);
     assert!(are_in_touch(&mut world, [a, b]));
 }
 
@@ -67,17 +67,17 @@ fn two_parties_that_restart_at_about_the_same_time_soon_hear_each_other() {
         [[0, 0], [0, 1]].into_iter().flat_map(|homes| (0..40).map(move |n| (homes, ms(4 * n))))
     {
         let mut world = World::new(directory(&[3, 3], 100.0));
-        let credentials = world.mint(Class::Audio, homes);
-        let [a, b] = credentials.each_ref().map(|credential| world.join(credential, Class::Audio));
+        let credentials = world.mint(VideoRate::NONE, homes);
+        let [a, b] = credentials.each_ref().map(|credential| world.join(credential, VideoRate::NONE));
         world.run(Span::from_secs(1));
         let [saved_a, saved_b] = [a, b].map(|phone| world.phone(phone).caller.checkpoint());
         world.kill(b);
         world.run(ms(240));
-        let b = world.resume(&credentials[1], Class::Audio, saved_b);
+        let b = world.resume(&credentials[1], VideoRate::NONE, saved_b);
         world.run(apart);
         world.kill(a);
         world.run(ms(35));
-        let a = world.resume(&credentials[0], Class::Audio, saved_a);
+        let a = world.resume(&credentials[0], VideoRate::NONE, saved_a);
         assert!(are_in_touch(&mut world, [a, b]), "{homes:?}, {apart:?} apart");
     }
 }
@@ -86,8 +86,8 @@ fn two_parties_that_restart_at_about_the_same_time_soon_hear_each_other() {
 #[test]
 fn an_edge_does_not_speak_for_a_caller_that_has_fallen_silent() {
     let mut world = World::new(directory(&[3, 3], 100.0));
-    let credentials = world.mint(Class::Audio, [0, 1]);
-    let [a, b] = credentials.each_ref().map(|credential| world.join(credential, Class::Audio));
+    let credentials = world.mint(VideoRate::NONE, [0, 1]);
+    let [a, b] = credentials.each_ref().map(|credential| world.join(credential, VideoRate::NONE));
     world.run(Span::from_secs(1));
     // Party B ends up at an edge that its next life will not dial.
     let first_two = [0, 1].map(|rank| address(credentials[1].edges[rank].id));
@@ -97,9 +97,9 @@ fn an_edge_does_not_speak_for_a_caller_that_has_fallen_silent() {
     world.kill(b);
     first_two.into_iter().for_each(|edge| world.wake(edge));
     world.run(ms(300));
-    let b = world.resume(&credentials[1], Class::Audio, saved_b);
+    let b = world.resume(&credentials[1], VideoRate::NONE, saved_b);
     world.run(ms(400));
     world.kill(a);
-    let a = world.resume(&credentials[0], Class::Audio, saved_a);
+    let a = world.resume(&credentials[0], VideoRate::NONE, saved_a);
     assert!(are_in_touch(&mut world, [a, b]));
 }

@@ -1,7 +1,7 @@
 //! Room comes back when its holder has gone, and is never given out twice.
 
 use siege::{World, address, directory, relay};
-use wire::{Class, RelayId, SiteId, Span};
+use wire::{RelayId, SiteId, Span, VideoRate};
 
 use crate::{ms, streams_held, three_sites};
 
@@ -18,7 +18,7 @@ fn has_empty_ledgers(world: &World) -> bool {
 #[test]
 fn a_steward_that_goes_deaf_does_not_tell_the_world_that_its_links_are_down() {
     let mut world = World::new(directory(&[3, 2, 2], 100.0));
-    let calls = [1, 2, 1, 2, 1, 2, 1, 2].map(|far| world.call(Class::Video, [0, far]));
+    let calls = [1, 2, 1, 2, 1, 2, 1, 2].map(|far| world.call(VideoRate::USUAL, [0, far]));
     world.run(Span::from_secs(6));
     let deaf = address(steward(&mut world, 0));
     world.deafen(deaf);
@@ -33,7 +33,7 @@ fn a_steward_that_goes_deaf_does_not_tell_the_world_that_its_links_are_down() {
 #[test]
 fn room_is_returned_soon_after_a_hang_up() {
     let mut world = three_sites(100.0);
-    let [a, _] = world.call(Class::Video, [0, 1]);
+    let [a, _] = world.call(VideoRate::USUAL, [0, 1]);
     assert_eq!(streams_held(&world), 2.0);
     let now = world.now;
     world.phone(a).caller.hang_up(now);
@@ -45,7 +45,7 @@ fn room_is_returned_soon_after_a_hang_up() {
 #[test]
 fn room_is_kept_for_callers_that_vanish_until_they_can_not_be_coming_back() {
     let mut world = three_sites(100.0);
-    world.call(Class::Video, [0, 1]).into_iter().for_each(|party| world.kill(party));
+    world.call(VideoRate::USUAL, [0, 1]).into_iter().for_each(|party| world.kill(party));
     world.run(Span::from_secs(29));
     assert_eq!(streams_held(&world), 2.0);
     world.run(Span::from_secs(3));
@@ -56,7 +56,7 @@ fn room_is_kept_for_callers_that_vanish_until_they_can_not_be_coming_back() {
 #[test]
 fn room_is_counted_once_after_an_edge_vanishes() {
     let mut world = three_sites(100.0);
-    let call = world.call(Class::Video, [0, 1]);
+    let call = world.call(VideoRate::USUAL, [0, 1]);
     world.run(Span::from_secs(6));
     let edge = world.phone(call[0]).placement.clone().unwrap().edge;
     world.kill(address(world.directory.relay_named(&edge).unwrap()));
@@ -74,11 +74,11 @@ fn room_is_counted_once_after_an_edge_vanishes() {
 fn a_steward_that_restarts_grants_nothing_until_it_has_heard_the_claims_again() {
     for wait in (0..3_000).step_by(250) {
         let mut world = World::new(directory(&[2, 2], 3.0));
-        let first = world.call(Class::Video, [0, 1]);
+        let first = world.call(VideoRate::USUAL, [0, 1]);
         let stewards = [0, 1].map(|site| steward(&mut world, site));
         stewards.iter().for_each(|&id| world.start(id));
         world.run(ms(wait));
-        let second = world.call(Class::Video, [0, 1]);
+        let second = world.call(VideoRate::USUAL, [0, 1]);
         world.run(Span::from_secs(7));
         assert!(second.iter().all(|&party| world.phone(party).is_refused), "after {wait} ms");
         assert_eq!(streams_held(&world), 2.0);
@@ -94,12 +94,12 @@ fn a_steward_that_was_paused_grants_nothing_until_it_has_heard_the_claims_again(
         let sleepers = [0, 1].map(|site| address(steward(&mut world, site)));
         sleepers.iter().for_each(|&sleeper| world.pause(sleeper));
         world.run(Span::from_secs(4));
-        let first = world.call(Class::Video, [0, 1]);
+        let first = world.call(VideoRate::USUAL, [0, 1]);
         assert!(world.phone(first[0]).placement.is_some());
 
         sleepers.iter().for_each(|&sleeper| world.wake(sleeper));
         world.run(ms(wait));
-        let second = world.call(Class::Video, [0, 1]);
+        let second = world.call(VideoRate::USUAL, [0, 1]);
         world.run(Span::from_secs(7));
         assert!(second.iter().all(|&party| world.phone(party).is_refused), "after {wait} ms");
         assert_eq!((streams_held(&world), world.lost(first)), (2.0, 0));
@@ -111,7 +111,7 @@ fn a_caller_that_is_refused_away_from_home_and_lingers_leaves_no_room_held() {
     let mut fleet = directory(&[1, 1, 1], 100.0);
     fleet.links.extend([0, 1].map(|site| ((SiteId(site), SiteId(2)), wire::Rate::from_mbps(1.0))));
     let mut world = World::new(fleet);
-    let [a, b] = world.mint(Class::Video, [1, 2]);
+    let [a, b] = world.mint(VideoRate::USUAL, [1, 2]);
     let parties = [(relay(0, 0), a), (relay(2, 0), b)]
         .map(|(edge, it)| crate::attach(&mut world, edge, &it.token, None));
     world.run(Span::from_secs(10));
@@ -125,13 +125,13 @@ fn calls_are_admitted_promptly_while_a_steward_dies_and_while_it_returns() {
     world.run(Span::from_secs(3));
     let dead = steward(&mut world, 1);
     world.kill(address(dead));
-    let during = world.call(Class::Video, [0, 2]);
+    let during = world.call(VideoRate::USUAL, [0, 2]);
     assert!(during.iter().all(|&party| world.phone(party).placement.is_some()));
 
     world.run(Span::from_secs(3));
     world.start(dead);
     world.run(ms(300));
-    let after = world.call(Class::Video, [0, 2]);
+    let after = world.call(VideoRate::USUAL, [0, 2]);
     assert!(after.iter().all(|&party| world.phone(party).placement.is_some()));
     assert_eq!(steward(&mut world, 1), dead);
 }
@@ -143,8 +143,10 @@ fn a_steward_that_dies_as_a_link_fills_leaves_no_room_to_be_given_out_twice() {
         let mut world = World::new(directory(&[2, 2], 20.0));
         let mut parties = Vec::new();
         let mut place = |world: &mut World, calls| {
-            for credential in (0..calls).flat_map(|_| world.mint(Class::Video, [0, 1])).collect::<Vec<_>>() {
-                parties.push(world.join(&credential, Class::Video));
+            for credential in
+                (0..calls).flat_map(|_| world.mint(VideoRate::USUAL, [0, 1])).collect::<Vec<_>>()
+            {
+                parties.push(world.join(&credential, VideoRate::USUAL));
             }
         };
         place(&mut world, early);

@@ -2,7 +2,7 @@
 
 use meshline_relay::BUSY_EVERY;
 use siege::{World, address, relay};
-use wire::{Class, RelayId, Span};
+use wire::{RelayId, Span, VideoRate};
 
 use crate::{ms, three_sites};
 
@@ -19,7 +19,7 @@ fn path(world: &mut World, relays: &[RelayId], readings: &[f64]) -> Option<usize
         world.run(BUSY_EVERY);
     };
     readings.iter().for_each(|&busy| read(world, busy));
-    let [a, _] = world.mint(Class::Audio, [0, 2]).map(|it| world.join(&it, Class::Audio));
+    let [a, _] = world.mint(VideoRate::NONE, [0, 2]).map(|it| world.join(&it, VideoRate::NONE));
     (0..12).for_each(|_| read(world, readings[readings.len() - 1]));
     let sites = world.phone(a).placement.as_ref().map(|placement| placement.path.len());
     assert_eq!(world.phone(a).is_refused, sites.is_none());
@@ -30,7 +30,7 @@ fn path(world: &mut World, relays: &[RelayId], readings: &[f64]) -> Option<usize
 fn edges_and_gateways_keep_time_for_the_calls_of_a_mate_that_may_die() {
     for (site, when_strained) in [(0, REFUSED), (1, DIRECT), (2, REFUSED)] {
         let (mut world, both) = (three_sites(100.0), [relay(site, 0), relay(site, 1)]);
-        let first = world.call(Class::Audio, [0, 2]);
+        let first = world.call(VideoRate::NONE, [0, 2]);
         assert_eq!(path(&mut world, &both, &[0.5; 4]), THROUGH_PARIS);
         assert_eq!(path(&mut world, &both, &[0.6; 4]), when_strained);
         assert_eq!(path(&mut world, &both, &[0.3; 12]), THROUGH_PARIS);
@@ -52,7 +52,7 @@ fn neither_a_burst_nor_one_busy_gateway_closes_a_site() {
 fn a_flood_of_hellos_makes_no_relay_refuse_a_call() {
     const HANDSHAKE: Span = Span::from_micros(370);
     let (mut world, edge) = (World::new(siege::directory(&[1, 1], 100.0)), relay(0, 0));
-    let (first, mut sessions) = (world.call(Class::Audio, [0, 1]), 0_u32..);
+    let (first, mut sessions) = (world.call(VideoRate::NONE, [0, 1]), 0_u32..);
     let mut flood = |world: &mut World| {
         let before = world.status(edge).trunk_counters.forged;
         for _ in 0..BUSY_EVERY.0 / ms(1).0 {
@@ -66,7 +66,7 @@ fn a_flood_of_hellos_makes_no_relay_refuse_a_call() {
         world.relay(edge).note_busy(now, (spent.0 as f64 / BUSY_EVERY.0 as f64).min(1.0));
     };
     (0..6).for_each(|_| flood(&mut world));
-    let second = world.mint(Class::Audio, [0, 1]).map(|it| world.join(&it, Class::Audio));
+    let second = world.mint(VideoRate::NONE, [0, 1]).map(|it| world.join(&it, VideoRate::NONE));
     (0..4).for_each(|_| flood(&mut world));
     assert_eq!([first, second].map(|call| world.lost(call)), [0, 0]);
 }

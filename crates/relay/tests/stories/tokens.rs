@@ -2,16 +2,16 @@
 
 use siege::{APP_KEY, FLEET_SECRET, UNIX_START, address, relay};
 use wire::access::{Reason, Refusal, State, Ticket};
-use wire::{Claims, Class, Issuer, Kind, Secret, Span};
+use wire::{Claims, Issuer, Kind, Secret, Span, VideoRate};
 
 use crate::{Plot, attach, ms, streams_held, three_sites};
 
 #[test]
 fn a_forged_token_is_counted_and_gets_no_answer() {
     let mut world = three_sites(100.0);
-    let [honest, _] = world.mint(Class::Audio, [0, 1]);
+    let [honest, _] = world.mint(VideoRate::NONE, [0, 1]);
     let claims = Claims::peek(&honest.token).unwrap();
-    let richer = Issuer::new(&APP_KEY).sign(&Claims { class: Class::Video, ..claims.clone() });
+    let richer = Issuer::new(&APP_KEY).sign(&Claims { video_kbps: VideoRate::USUAL, ..claims.clone() });
     let [_, body, signature] = honest.token.split('.').collect::<Vec<_>>()[..] else { panic!() };
     let forgeries = [
         Issuer::new(&Secret([1; 32])).sign(&claims),
@@ -34,7 +34,8 @@ fn a_forged_token_is_counted_and_gets_no_answer() {
 #[test]
 fn an_expired_token_joins_nothing_but_its_admitted_call_may_still_move() {
     let mut world = three_sites(100.0);
-    let (plot, [late, _]) = (Plot::hatch(&mut world, Class::Audio, [0, 1]), world.mint(Class::Audio, [0, 1]));
+    let (plot, [late, _]) =
+        (Plot::hatch(&mut world, VideoRate::NONE, [0, 1]), world.mint(VideoRate::NONE, [0, 1]));
     world.run(Span::from_secs(62));
 
     let latecomer = attach(&mut world, relay(0, 0), &late.token, None);
@@ -49,7 +50,7 @@ fn an_expired_token_joins_nothing_but_its_admitted_call_may_still_move() {
 #[test]
 fn one_token_keeps_one_session_at_a_relay_and_a_long_dead_one_keeps_none() {
     let mut world = three_sites(100.0);
-    let [live, _] = world.mint(Class::Audio, [0, 1]);
+    let [live, _] = world.mint(VideoRate::NONE, [0, 1]);
     let claims =
         Claims { call: "old".into(), exp: UNIX_START - 2 * 86_400, ..Claims::peek(&live.token).unwrap() };
     for token in [live.token, Issuer::new(&APP_KEY).sign(&claims)] {
@@ -63,7 +64,7 @@ fn one_token_keeps_one_session_at_a_relay_and_a_long_dead_one_keeps_none() {
 fn a_handshake_that_is_replayed_with_its_token_does_not_unseat_the_caller() {
     let mut world = three_sites(100.0);
     world.tap = Some(Vec::new());
-    let call = world.call(Class::Audio, [0, 1]);
+    let call = world.call(VideoRate::NONE, [0, 1]);
     let overheard: Vec<_> =
         world.tap.take().unwrap().into_iter().filter(|(from, ..)| *from == call[0]).collect();
     let before = world.total(|status| status.trunk_counters.replayed);
@@ -77,8 +78,8 @@ fn a_handshake_that_is_replayed_with_its_token_does_not_unseat_the_caller() {
 #[test]
 fn a_ticket_that_is_forged_or_is_another_legs_admits_nobody() {
     let mut world = three_sites(100.0);
-    let plot = Plot::hatch(&mut world, Class::Audio, [0, 1]);
-    let [thief, _] = world.mint(Class::Audio, [0, 1]);
+    let plot = Plot::hatch(&mut world, VideoRate::NONE, [0, 1]);
+    let [thief, _] = world.mint(VideoRate::NONE, [0, 1]);
     let mut altered = plot.tickets[0].clone();
     altered.0[12] ^= 1;
     let tries = [
@@ -98,10 +99,10 @@ fn a_ticket_that_is_forged_or_is_another_legs_admits_nobody() {
 #[test]
 fn tickets_that_were_hoarded_do_not_get_a_call_onto_a_full_link() {
     let mut world = siege::World::new(siege::directory(&[2, 2], 3.0));
-    let hoarded = Plot::hatch(&mut world, Class::Video, [0, 1]);
+    let hoarded = Plot::hatch(&mut world, VideoRate::USUAL, [0, 1]);
     hoarded.parties.iter().for_each(|&party| world.kill(party));
     world.run(Span::from_secs(310));
-    Plot::hatch(&mut world, Class::Video, [0, 1]);
+    Plot::hatch(&mut world, VideoRate::USUAL, [0, 1]);
 
     let parties = [0, 1].map(|party| {
         let credential = &hoarded.credentials[party];
@@ -116,7 +117,7 @@ fn tickets_that_were_hoarded_do_not_get_a_call_onto_a_full_link() {
 #[test]
 fn an_old_ticket_still_lets_a_party_back_into_a_call_that_goes_on() {
     let mut world = three_sites(100.0);
-    let plot = Plot::hatch(&mut world, Class::Audio, [0, 1]);
+    let plot = Plot::hatch(&mut world, VideoRate::NONE, [0, 1]);
     world.run(Span::from_secs(310));
     world.kill(address(plot.edge(0)));
     world.run(ms(100));
@@ -128,10 +129,10 @@ fn an_old_ticket_still_lets_a_party_back_into_a_call_that_goes_on() {
 #[test]
 fn a_packet_of_one_call_that_is_put_into_another_is_dropped_and_counted() {
     let mut world = three_sites(100.0);
-    let [speaker, spy] = world.mint(Class::Audio, [0, 1]);
-    let [mole, listener] = world.mint(Class::Audio, [0, 1]);
-    world.join(&speaker, Class::Audio);
-    let listener = world.join(&listener, Class::Audio);
+    let [speaker, spy] = world.mint(VideoRate::NONE, [0, 1]);
+    let [mole, listener] = world.mint(VideoRate::NONE, [0, 1]);
+    world.join(&speaker, VideoRate::NONE);
+    let listener = world.join(&listener, VideoRate::NONE);
     let [spy, mole] = [spy, mole].map(|it| attach(&mut world, it.edges[0].id, &it.token, None));
     world.run(ms(1_000));
 
@@ -146,7 +147,7 @@ fn a_packet_of_one_call_that_is_put_into_another_is_dropped_and_counted() {
 #[test]
 fn a_flood_of_handshakes_from_one_host_delays_no_other_caller() {
     let (mut world, edge) = (three_sites(100.0), relay(0, 0));
-    let [honest, _] = world.mint(Class::Audio, [0, 1]);
+    let [honest, _] = world.mint(VideoRate::NONE, [0, 1]);
     let mut sessions = 0_u32..;
     let mut flood = |world: &mut siege::World| {
         for session in sessions.by_ref().take(1_000) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use wire::access::{Epoch, Extensions, Up};
-use wire::{Class, Kind};
+use wire::{Kind, VideoRate};
 
 use crate::{ms, three_sites};
 
@@ -12,8 +12,8 @@ fn sent_to_one_who_says(attach: &[u8]) -> (BTreeSet<u8>, usize) {
     let mut world = three_sites(100.0);
     // An idle hop takes a while to see twelve datagrams, and so to vouch.
     world.run(ms(20_000));
-    let [talker, listener] = world.mint(Class::Audio, [0, 1]);
-    world.join(&talker, Class::Audio);
+    let [talker, listener] = world.mint(VideoRate::NONE, [0, 1]);
+    world.join(&talker, VideoRate::NONE);
     let listener = world.intrude(listener.edges[0].id, &listener.token);
     world.rogue(listener).say(Kind::Signal, attach);
     world.run(ms(3_000));
@@ -30,6 +30,7 @@ fn attach(understands: Extensions) -> Vec<u8> {
         hung_up: false,
         understands,
         last_mile: ms(0),
+        video: Default::default(),
     })
 }
 

@@ -63,7 +63,7 @@ pub struct Books {
 impl Books {
     /// Whether a later ask of the same leg has been granted. This one has been given up, and must not replace that.
     pub fn is_overtaken(&self, ask: &Ask) -> bool {
-        let grants = ask.streams().filter_map(|(leg, _)| self.grants.get(&leg)).flatten();
+        let grants = ask.streams().filter_map(|(leg, ..)| self.grants.get(&leg)).flatten();
         grants
             .filter_map(|grant| grant.attempt)
             .any(|granted| (1..ASKS_IN_FLIGHT).contains(&granted.wrapping_sub(ask.attempt)))
@@ -79,15 +79,15 @@ impl Books {
         table: &Table,
     ) -> Result<(), Vec<Shortage>> {
         let mut short = Vec::new();
-        for (leg, route) in ask.streams() {
-            self.revoke(leg, |_, grant| ask.held.is_none() || grant.attempt == Some(ask.attempt));
+        for (leg, route, stream) in ask.streams() {
+            self.revoke(leg, |_, grant| stream.held.is_none() || grant.attempt == Some(ask.attempt));
             let mut demands = Vec::new();
             for (resource, role, demand) in
-                ask.needs(&route).filter(|(resource, ..)| resource.owner() == site)
+                stream.needs(route).filter(|(resource, ..)| resource.owner() == site)
             {
                 let total = self.totals.entry(resource).or_default();
                 let mut net = demand.clone();
-                ask.gives_back(resource).inspect(|back| net.adjust(back, -1));
+                stream.gives_back(resource).inspect(|back| net.adjust(back, -1));
                 total.adjust(&net, 1);
                 let tariff = Tariff::of(resource, directory, table);
                 if !self.tight.contains(&resource) && tariff.is_tight(total) {
@@ -114,7 +114,7 @@ impl Books {
 
     /// Takes back what `ask` was granted, unless a later attempt has replaced it.
     pub fn withdraw(&mut self, ask: &Ask) {
-        for (leg, _) in ask.streams() {
+        for (leg, ..) in ask.streams() {
             self.revoke(leg, |_, grant| grant.attempt == Some(ask.attempt));
         }
     }
@@ -135,9 +135,9 @@ impl Books {
         }
         // A leg is named once for each route that it took up, so a grant that it still waits for stays.
         claims.settled.into_iter().for_each(|leg| self.revoke(leg, |place, _| place == 0));
-        for (leg, class, route) in claims.parted {
+        for (leg, held) in claims.parted {
             self.revoke(leg, |_, _| true);
-            let here = Demand::of(&route, class).filter(|(resource, ..)| resource.owner() == site);
+            let here = Demand::of(held).filter(|(resource, ..)| resource.owner() == site);
             let demands: Vec<_> = here.map(|(resource, _, demand)| (resource, demand)).collect();
             for (resource, demand) in &demands {
                 self.totals.entry(*resource).or_default().adjust(demand, 1);

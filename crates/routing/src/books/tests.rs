@@ -1,11 +1,12 @@
 //! One steward, and the edges that ask it for room.
 
-use wire::{CallId, Class, Identity, Member, Party, Path, Route, Secret, Site};
+use wire::{CallId, Identity, Member, Party, Path, Route, Secret, Site, VideoRate};
 
 use super::*;
-use crate::{Claimant, Holdings};
+use crate::{Claimant, Holdings, Reservation, Stream};
 
 const HERE: SiteId = SiteId(0);
+const NEW: Stream = Stream { video: VideoRate::USUAL, held: None };
 const EDGE: RelayId = RelayId { site: HERE, index: 0 };
 
 /// Site 0's books, in a world whose links each have room for ten video streams.
@@ -27,7 +28,7 @@ impl Steward {
     fn held(&self, to: u8) -> u64 {
         let balances = self.0.balances(&self.1, &Table::new(4));
         let link = balances.iter().find(|balance| balance.resource == Resource::Link(HERE, SiteId(to)));
-        link.map_or(0, |link| link.peak.0 / Class::Video.rate().0)
+        link.map_or(0, |link| link.peak.0 / VideoRate::USUAL.wire_rate().0)
     }
 }
 
@@ -36,13 +37,22 @@ fn route(primary: &[u8], backup: &[u8]) -> Route {
     Route { primary: path(primary), backup: Some(path(backup)) }
 }
 
+fn usual(route: Route) -> Reservation {
+    Reservation { route, video: VideoRate::USUAL }
+}
+
+/// An admitted leg's ask to exchange what it `held` for `wanted`.
+fn exchange(call: u64, held: Reservation, wanted: Reservation) -> Ask {
+    Ask { stream: Stream { video: wanted.video, held: Some(held) }, back: None, ..ask(call, wanted.route) }
+}
+
 fn ask(call: u64, route: Route) -> Ask {
     Ask {
         leg: Leg { call: CallId(call), party: Party::A },
         attempt: 1,
-        class: Class::Video,
         route,
-        held: None,
+        stream: NEW,
+        back: Some(NEW),
         claimant: Claimant::New,
     }
 }
@@ -70,10 +80,10 @@ fn a_call_is_counted_once_from_its_grant_until_its_edge_lets_go_or_vanishes() {
     };
     steward.admits(0..3, route);
     steward.admits(0..3, route);
-    (0..3).for_each(|call| edge.hold(ask(call, route).leg, Class::Video, &route));
+    (0..3).for_each(|call| edge.hold(ask(call, route).leg, usual(route)));
     assert_eq!([steward.held(1), refresh(&mut steward, &mut edge)], [3, 3]);
 
-    edge.release(Class::Video, &route);
+    edge.release(usual(route));
     assert_eq!(refresh(&mut steward, &mut edge), 2);
 
     steward.0.expire(Instant(0) + CLAIM_LIFE, HERE);
@@ -90,12 +100,12 @@ fn a_call_that_changes_edge_is_counted_once_throughout() {
         }
         steward.held(1)
     };
-    old.hold(leg, Class::Video, &route);
+    old.hold(leg, usual(route));
     assert_eq!(refresh(&mut old, 0), 1);
-    old.release(Class::Video, &route);
-    old.hand_over(leg, Class::Video, route);
+    old.release(usual(route));
+    old.hand_over(leg, usual(route));
     assert_eq!(refresh(&mut old, 0), 1);
-    new.hold(leg, Class::Video, &route);
+    new.hold(leg, usual(route));
     assert_eq!([refresh(&mut new, 1), refresh(&mut old, 0)], [1, 1]);
 }
 
@@ -103,12 +113,12 @@ fn a_call_that_changes_edge_is_counted_once_throughout() {
 fn calls_may_return_to_a_link_that_is_full_of_their_own_backups() {
     let (mut steward, mut edge) = (Steward::new(), Holdings::default());
     let (away, home) = (route(&[0, 2, 1], &[0, 1]), route(&[0, 1], &[0, 2, 1]));
-    (0..10).for_each(|call| edge.hold(ask(call, away).leg, Class::Video, &away));
+    (0..10).for_each(|call| edge.hold(ask(call, away).leg, usual(away)));
     edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims));
     assert_eq!(steward.admits(10..11, home), 0);
 
     for call in 0..10 {
-        let back = Ask { held: Some(away), ..ask(call, home) };
+        let back = exchange(call, usual(away), usual(home));
         assert_eq!(steward.0.ask(Instant(0), &back, HERE, &steward.1, &Table::new(4)), Ok(()));
     }
     assert_eq!(steward.held(1), 10);
@@ -118,12 +128,12 @@ fn calls_may_return_to_a_link_that_is_full_of_their_own_backups() {
 fn asking_for_a_new_backup_before_the_first_claim_keeps_the_primarys_room() {
     let (mut steward, first) = (Steward::new(), route(&[0, 1], &[0, 2, 1]));
     steward.admits(0..1, first);
-    let change = Ask { attempt: 2, held: Some(first), ..ask(0, route(&[0, 1], &[0, 3, 1])) };
+    let change = Ask { attempt: 2, ..exchange(0, usual(first), usual(route(&[0, 1], &[0, 3, 1]))) };
     steward.0.ask(Instant(0), &change, HERE, &steward.1, &Table::new(4)).unwrap();
     assert_eq!([steward.held(1), steward.held(3)], [1, 1]);
 
     let mut edge = Holdings::default();
-    edge.hold(change.leg, Class::Video, &first);
+    edge.hold(change.leg, usual(first));
     edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims));
     assert_eq!([steward.held(1), steward.held(3)], [1, 1]);
 }

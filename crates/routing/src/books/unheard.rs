@@ -19,8 +19,9 @@ impl Books {
         table: &Table,
     ) -> bool {
         let mut with_it = BTreeMap::new();
-        for (_, route) in ask.streams() {
-            for (resource, _, demand) in ask.needs(&route).filter(|(resource, ..)| resource.owner() == site) {
+        for (_, route, stream) in ask.streams() {
+            for (resource, _, demand) in stream.needs(route).filter(|(resource, ..)| resource.owner() == site)
+            {
                 let so_far = || self.early.get(&resource).cloned().unwrap_or_default();
                 with_it.entry(resource).or_insert_with(so_far).adjust(&demand, 1);
             }

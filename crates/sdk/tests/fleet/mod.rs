@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use relay::{Relay, Setup};
 use wire::{
-    Class, Credential, Directory, Identity, Instant, Invitation, Issuer, MAX_DATAGRAM, Member, Outbox, Rate,
-    RelayId, Secret, Site, SiteId, Span,
+    Credential, Directory, Identity, Instant, Invitation, Issuer, MAX_DATAGRAM, Member, Outbox, Rate,
+    RelayId, Secret, Site, SiteId, Span, VideoRate,
 };
 
 /// The relay runs for as long as it shares the directory with this.
@@ -41,7 +41,8 @@ impl Fleet {
 
     pub fn call(&self, name: &str) -> [Credential; 2] {
         let (homes, secret) = ([SiteId(0); 2], Secret([5; 32]));
-        let invitation = Invitation { call: name.into(), class: Class::Video, homes, expires: 3_600, secret };
+        let invitation =
+            Invitation { call: name.into(), video: [VideoRate::USUAL; 2], homes, expires: 3_600, secret };
         self.issuer.mint(&self.directory, &invitation)
     }
 }

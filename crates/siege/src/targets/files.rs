@@ -7,7 +7,7 @@ use caller::{Caller, Options};
 use daemon::{Config, Listing};
 use relay::{Policy, Relay, Setup};
 use scenario::{Atlas, Scenario};
-use wire::{Claims, Class, Credential, Directory, Instant, Issuer, Outbox, PublicKey, Span};
+use wire::{Claims, Credential, Directory, Instant, Issuer, Outbox, PublicKey, Span, VideoRate};
 
 use crate::{APP_KEY, FLEET_SECRET, START, UNIX_START, World, identity};
 
@@ -40,7 +40,7 @@ pub fn directory(input: &[u8]) {
         run(&directory.lane(directory.lanes - 1), Policy::default());
         let homes = [directory.sites.keys().min(), directory.sites.keys().max()];
         let homes = homes.map(|home| home.map_or(0, |site| site.0));
-        World::empty(directory).mint(Class::Video, homes);
+        World::empty(directory).mint(VideoRate::USUAL, homes);
     }
 }
 

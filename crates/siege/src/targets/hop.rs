@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use trunk::Peer;
-use wire::{Class, Span};
+use wire::{Span, VideoRate};
 
 use super::script::steps;
 use crate::{World, address, directory, identity, relay};
@@ -16,7 +16,7 @@ pub fn datagram(input: &[u8]) {
     world.tap = Some(Vec::new());
     (0..2).for_each(|index| world.start(relay(0, index)));
     world.run(Span::from_millis(2_500));
-    let call = world.mint(Class::Audio, [0, 0]).map(|credential| world.join(&credential, Class::Audio));
+    let call = world.mint(VideoRate::NONE, [0, 0]).map(|credential| world.join(&credential, VideoRate::NONE));
     world.run(Span::from_millis(100));
     let tap = world.tap.replace(Vec::new()).unwrap_or_default();
     let (openings, sealed): (Vec<_>, Vec<_>) = tap.into_iter().partition(|(.., bytes)| bytes[0] & 3 == 0);

@@ -2,7 +2,7 @@
 
 use trunk::Peer;
 use wire::access::Up;
-use wire::{Address, CallId, Cell, CellId, Class, Header, Kind, Leg, Party, Path, RelayId, Span};
+use wire::{Address, CallId, Cell, CellId, Header, Kind, Leg, Party, Path, RelayId, Span, VideoRate};
 
 use super::script::{Step, steps, word};
 use crate::{Handle, World, directory, identity, relay};
@@ -30,10 +30,10 @@ fn world() -> World {
 /// Another call must lose nothing.
 pub fn edge(input: &[u8]) {
     let mut world = world();
-    let tokens = world.mint(Class::Video, [0, 2]).map(|credential| credential.token);
+    let tokens = world.mint(VideoRate::USUAL, [0, 2]).map(|credential| credential.token);
     let mut sessions = [world.intrude(RELAYS[0], &tokens[0]), world.intrude(RELAYS[3], &tokens[1])].to_vec();
     sessions.iter().for_each(|&session| world.rogue(session).attach(None, None));
-    let bystanders = world.call(Class::Audio, [0, 2]);
+    let bystanders = world.call(VideoRate::NONE, [0, 2]);
     let tickets: Vec<_> = sessions.iter().map(|&session| world.rogue(session).ticket()).collect();
     let words: Vec<_> = tickets.iter().map(|ticket| word(&wire::encode(ticket))).collect();
 
@@ -63,10 +63,10 @@ pub fn edge(input: &[u8]) {
 pub fn signals(input: &[u8]) {
     let Some((&choice, input)) = input.split_first() else { return };
     let mut world = world();
-    let credentials = world.mint(Class::Audio, [0, 2]);
+    let credentials = world.mint(VideoRate::NONE, [0, 2]);
     let call = CallId::named(&credentials[0].call);
     let captured = RELAYS[usize::from(choice % 3)];
-    let join = |world: &mut World| credentials.iter().for_each(|it| _ = world.join(it, Class::Audio));
+    let join = |world: &mut World| credentials.iter().for_each(|it| _ = world.join(it, VideoRate::NONE));
     if choice & 4 == 0 {
         join(&mut world);
         world.run(Span::from_millis(400));

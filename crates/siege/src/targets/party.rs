@@ -3,7 +3,7 @@
 use caller::{Caller, Options};
 use trunk::Endpoint;
 use wire::access::{Down, Epoch, State, Ticket, Up};
-use wire::{Cell, CellId, Class, Instant, Kind, Outbox, Span};
+use wire::{Cell, CellId, Instant, Kind, Outbox, Span, VideoRate};
 
 use super::script::{steps, word};
 use crate::{Rogue, START, World, address, directory, identity, relay};
@@ -39,7 +39,7 @@ pub fn caller(input: &[u8]) {
     let (id, mut directory) = (relay(0, 0), directory(&[1], 100.0));
     directory.cells.extend((choice & 1 == 0).then(|| (CellId(0), Cell { offices: vec![id] })));
     let mut world = World::empty(directory);
-    let [ours, theirs] = world.mint(Class::Video, [0, 0]);
+    let [ours, theirs] = world.mint(VideoRate::USUAL, [0, 0]);
     let options = Options { durable: choice & 2 != 0, always_store: choice & 4 != 0, ..Options::default() };
     let endpoint = Endpoint::for_relay(START, id, &identity(id), world.directory, options.trunk, [1; 32]);
     let mut other = Caller::new(START, &theirs, Options::default(), [2; 32]);
@@ -65,7 +65,7 @@ pub fn caller(input: &[u8]) {
                     ticket: Ticket(step.bytes),
                     path: vec![],
                     backup: None,
-                    video_shed: false,
+                    video: Default::default(),
                     is_late: false,
                     is_refuge_narrow: false,
                 };

@@ -9,8 +9,8 @@ use relay::{Dispatch, Offloaded, Orders};
 use scenario::Scenario;
 use serde::{Deserialize, Serialize};
 use stage::{Call, Dice, Fleet, Log, News, Use};
-use wire::access::{Epoch, Ticket};
-use wire::{CallId, Class, Instant, LIFETIME, Leg, Party, SiteId, Span};
+use wire::access::{Epoch, Ticket, VideoRequest};
+use wire::{CallId, Instant, LIFETIME, Leg, Party, SiteId, Span, VideoRate};
 
 use super::currents::{Current, Currents};
 use super::{Ground, Word, relay};
@@ -29,7 +29,7 @@ pub(super) struct Extra {
     pub number: u32,
     pub leg: Leg,
     group: u16,
-    class: Class,
+    video: VideoRate,
     homes: [SiteId; 2],
     joined: Instant,
     hangs_up: Instant,
@@ -71,10 +71,10 @@ pub struct Extras {
 
 impl Extra {
     fn write(&mut self, log: &mut Log, entries: impl FnOnce(&mut Diary)) {
-        let Self { number, group, class, homes, leg, .. } = *self;
+        let Self { number, group, video, homes, leg, .. } = *self;
         let mut diary = match self.pages {
             0 => {
-                Diary::new(self.joined, check::Call { number, group: group.into(), class, homes }, leg.party)
+                Diary::new(self.joined, check::Call { number, group: group.into(), video, homes }, leg.party)
             }
             pages => Diary::reopen(number, leg.party, pages),
         };
@@ -94,9 +94,9 @@ impl Extra {
 
     fn lay(&self, ground: &mut Ground, currents: &mut Currents, sign: i64) {
         let (Some(dispatch), Some(edge)) = (self.dispatch, self.edge) else { return };
-        let kbps = |class: Class| sign * (class.rate().0 / 1_000) as i64;
-        let (whole, audio) = (kbps(self.class), kbps(Class::Audio));
-        let video = if dispatch.is_video_shed { 0 } else { whole - audio };
+        let kbps = |video: VideoRate| sign * (video.wire_rate().0 / 1_000) as i64;
+        let (incoming, audio) = (kbps(dispatch.far_video), kbps(VideoRate::NONE));
+        let video = kbps(dispatch.video.allowed.video) - audio;
         let spare = if dispatch.is_reserved { 0 } else { video };
 
         let (path, backup, lot) = (dispatch.route.primary, dispatch.route.backup, self.leg.call.lot());
@@ -107,10 +107,10 @@ impl Extra {
             currents.pour(ground, Current { path, backup: None, spare: true, ..current }, audio);
         }
         // Its edge sends what it says to a gateway, and what the other party says to it.
-        currents.load_edge(edge, audio + video + whole);
+        currents.load_edge(edge, audio + video + incoming);
         let home = self.homes[self.leg.party as usize];
         if home != ground.site {
-            currents.load_visitor(ground.site, home, whole);
+            currents.load_visitor(ground.site, home, incoming);
         }
     }
 
@@ -242,12 +242,12 @@ impl Extras {
     }
 
     fn join(&mut self, call: Call, party: Party) {
-        let Call { number, class, homes, join, .. } = call;
+        let Call { number, video, homes, join, .. } = call;
         let extra = Extra {
             number,
             leg: Leg { call: call.id(), party },
             group: call.group as u16,
-            class,
+            video,
             homes,
             joined: join,
             hangs_up: call.length.map_or(Instant::NEVER, |length| join + length + LIFETIME),
@@ -277,11 +277,12 @@ impl Extras {
         };
         (extra.edge, extra.standby) = (Some(edge), best(Some(edge)));
         extra.epoch.moves += 1;
-        let Extra { leg, class, epoch, .. } = *extra;
+        let Extra { leg, video, epoch, .. } = *extra;
         let homes = [leg.party, leg.party.other()].map(|party| extra.homes[party as usize]);
         let standby = extra.standby.map(|index| relay(ground.site, index));
         let ticket = extra.ticket.as_ref().map(|ticket| Ticket(ticket.to_vec()));
-        let caller = Offloaded { tag: seat, leg, class, homes, epoch, standby, ticket };
+        let video = VideoRequest { number: 0, video, is_joint: false };
+        let caller = Offloaded { tag: seat, leg, video, homes, epoch, standby, ticket };
         ground.stir(edge).attach(now, caller);
     }
 

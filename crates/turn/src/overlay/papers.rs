@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use aws_lc_rs::constant_time;
-use wire::{CallId, Claims, Class, Credential, Directory, EdgeHint, Issuer, Party, RelayId, Secret};
+use wire::{CallId, Claims, Credential, Directory, EdgeHint, Issuer, Party, RelayId, Secret, VideoRate};
 
 use super::{Far, Near};
 use crate::Settings;
@@ -53,13 +53,20 @@ impl Papers {
         let near = SocketAddr::new(self.own, port);
         let party = if near < peer { Party::A } else { Party::B };
         let pair = format!("{}{}/{}", Claims::FLEET_CALLS, near.min(peer), near.max(peer));
-        let (call, class) = match video {
-            None => (pair, Class::Audio),
-            Some(number) => (format!("{pair}/{number}"), Class::Video),
+        let (call, video_kbps) = match video {
+            None => (pair, VideoRate::NONE),
+            Some(number) => (format!("{pair}/{number}"), VideoRate::USUAL),
         };
         let (exp, home) = (unix_time + TOKEN_LIFE_S, self.relay.site);
-        let token =
-            self.issuer.sign(&Claims { call: call.clone(), party, class, exp, home, peer_home, cell: None });
+        let token = self.issuer.sign(&Claims {
+            call: call.clone(),
+            party,
+            video_kbps,
+            exp,
+            home,
+            peer_home,
+            cell: None,
+        });
         Credential { edges: self.edges(CallId::named(&call)), call, party, token, secret: CALL_SECRET }
     }
 

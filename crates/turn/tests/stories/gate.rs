@@ -10,7 +10,7 @@ use proptest::test_runner::TestRunner;
 use stun_types::attribute::{AttributeType, AttributeWrite, RawAttribute};
 use stun_types::message::{BINDING, MessageClass, Method};
 use turn_types::message::ALLOCATE;
-use wire::{Claims, Class, Invitation, Issuer, Outbox, Span};
+use wire::{Claims, Invitation, Issuer, Outbox, Span, VideoRate};
 
 use crate::client::User;
 use crate::world::{APP_KEY, FLEET_SECRET, LONDON, SHARED_SECRET, UNIX_START, World};
@@ -89,7 +89,7 @@ fn neither_the_app_nor_the_fleet_can_sign_for_the_others_calls() {
         let mut world = World::lone(Rules::default());
         let (homes, expires) = ([LONDON.site; 2], UNIX_START + 60);
         let invitation =
-            Invitation { call: call.into(), class: Class::Audio, homes, expires, secret: APP_KEY };
+            Invitation { call: call.into(), video: [VideoRate::NONE; 2], homes, expires, secret: APP_KEY };
         let [credential, _] = issuer.mint(&world.host(LONDON).settings.directory, &invitation);
         let mut hellos = Outbox::default();
         Caller::new(world.now, &credential, Default::default(), [1; 32]).advance(world.now, &mut hellos);

@@ -1,0 +1,198 @@
+//! A leg's video rate: raising and lowering its reservation, and what its caller may send now.
+//!
+//! Lowering takes effect at once. An increase is admitted as a new call is, by the leader of each site on the
+//! route, and on another route if the present one is full. A refusal leaves the leg as it was.
+//!
+//! A *joint* increase is granted to both parties or to neither. As at admission, party A's edge asks for both
+//! directions, and tells party B's the result.
+
+use routing::{Reservation, Stream, Trip};
+use serde::{Deserialize, Serialize};
+use wire::access::{AllowedVideo, Bottleneck};
+use wire::{Instant, Party, Route, VideoRate};
+
+use super::admission::{MOST_ROUTES, PATIENCE};
+use super::steering::Course;
+use super::{Context, Host};
+use crate::Steering;
+
+/// What a leg knows of its call's rates, apart from its own reservation, which is in its [`Course`].
+#[derive(Default)]
+pub(super) struct Rates {
+    /// The rate that the party wants and does not have yet.
+    pub increase: Option<Increase>,
+    /// What the other party has reserved.
+    pub far: VideoRate,
+    /// Party A's last answer to a joint increase of party B's.
+    pub verdict: Option<Verdict>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Increase {
+    id: u32,
+    pub video: VideoRate,
+    is_joint: bool,
+    /// When it is refused for lack of an answer. It is set once the leg is admitted.
+    until: Option<Instant>,
+}
+
+/// A joint increase, as one edge tells the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    id: u32,
+    stream: Stream,
+    /// Whether the proposer's own edge can carry it.
+    is_feasible: bool,
+}
+
+/// The answer to the [`Proposal`] with this `id`: party A's route if it was granted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    id: u32,
+    route: Option<Route>,
+}
+
+impl Host {
+    /// The video that the party may send now, and what holds it there.
+    pub fn allowed_video(&self) -> AllowedVideo {
+        let reserved = self.course.map_or(VideoRate::NONE, |course| course.video);
+        let is_shed = self.course.is_some_and(|course| course.is_video_shed);
+        let overlay = if is_shed { VideoRate::LEAST } else { VideoRate::MOST };
+        AllowedVideo::all_of(reserved).at_most(overlay, Bottleneck::Overlay)
+    }
+
+    /// The party now wants to send `video`, or as much of it as its token allows. The answer is known when
+    /// [`Self::awaits_increase`] is false: the reservation has then changed, or else it was refused.
+    pub fn want_video(&mut self, cx: &mut Context, video: VideoRate, is_joint: bool) {
+        let video = video.min(self.pass.video_limit);
+        if self.rates.increase.is_none() && video == self.video() {
+            return;
+        }
+        self.asking.abandon(cx);
+        self.end_increase(cx);
+        match self.course {
+            Some(course) if video <= course.video => self.set_course(cx, Some(course.at(video))),
+            _ => self.rates.increase = Some(Increase { id: cx.roll() as u32, video, is_joint, until: None }),
+        }
+    }
+
+    /// Whether the party wants more than it has, and has not been refused yet.
+    pub fn awaits_increase(&self) -> bool {
+        self.rates.increase.is_some()
+    }
+
+    /// What is reserved for the leg or, until it is admitted, what it asks for.
+    pub fn video(&self) -> VideoRate {
+        let wanted = self.rates.increase.map(|increase| increase.video);
+        self.course.map(|course| course.video).or(wanted).unwrap_or_default()
+    }
+
+    /// What the other party's edge must know of a joint increase.
+    pub fn proposal(&self, cx: &Context) -> Option<Proposal> {
+        let Increase { id, video, .. } = self.rates.increase.filter(|increase| increase.is_joint)?;
+        let stream = Stream { video, held: Some(self.course?.reservation()) };
+        Some(Proposal { id, stream, is_feasible: self.can_carry(cx, video) })
+    }
+
+    /// Takes the next step towards the increase that the party wants, if any.
+    pub fn seek_increase(&mut self, cx: &mut Context) {
+        let (Some(course), Some(increase)) = (self.course, &mut self.rates.increase) else { return };
+        let until = *increase.until.get_or_insert(cx.now + PATIENCE);
+        let Increase { id, video, is_joint, .. } = *increase;
+        let verdict = self.contact.peer.and_then(|peer| peer.verdict).filter(|verdict| verdict.id == id);
+        let proposal = self.far_proposal().filter(|_| is_joint);
+
+        if video <= course.video || cx.switch.policy.steering != Steering::Reserved {
+            self.set_course(cx, Some(course.at(video)));
+            self.end_increase(cx);
+        } else if let Some(Verdict { route, .. }) = verdict {
+            self.asking.abandon(cx);
+            route.inspect(|route| self.take_granted(cx, Reservation { route: route.reversed(), video }));
+            self.end_increase(cx);
+        } else if cx.now >= until {
+            self.refuse_increase(cx);
+        } else if self.asking.is_idle(cx) {
+            match proposal {
+                Some(proposal) if self.pass.leg.party == Party::A => {
+                    self.ask_for_increase(cx, course, video, Some(proposal));
+                }
+                None if !is_joint || self.rates.far >= video => {
+                    self.ask_for_increase(cx, course, video, None)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The site leaders have granted the increase: on `route`, and to the other party too if `back` is given.
+    pub fn on_increase_granted(&mut self, cx: &mut Context, route: Route, back: Option<Stream>) {
+        if let Some((proposal, back)) = self.far_proposal().zip(back) {
+            (self.rates.verdict, self.rates.far) =
+                (Some(Verdict { id: proposal.id, route: Some(route) }), back.video);
+        }
+        self.seat.renew(cx.now);
+        self.end_increase(cx);
+    }
+
+    fn ask_for_increase(
+        &mut self,
+        cx: &mut Context,
+        course: Course,
+        video: VideoRate,
+        far: Option<Proposal>,
+    ) {
+        let back = far.map(|proposal| proposal.stream);
+        let is_feasible = self.can_carry(cx, video) && far.is_none_or(|proposal| proposal.is_feasible);
+        let greater = video.max(back.map_or(VideoRate::NONE, |back| back.video));
+        match self.route_for_increase(cx, course, greater).filter(|_| is_feasible) {
+            Some(route) => {
+                self.ask_as_new(cx, route, Stream { video, held: Some(course.reservation()) }, back)
+            }
+            None => self.refuse_increase(cx),
+        }
+    }
+
+    /// The present route, unless that is known to be full or has lost its backup. Otherwise a new call's route.
+    fn route_for_increase(&self, cx: &Context, course: Course, video: VideoRate) -> Option<Route> {
+        let to = self.contact.peer.filter(|_| self.asking.denials() < MOST_ROUTES)?.location.edge.site;
+        let (planner, is_full) = (cx.switch.planner(), cx.desk.shortages.of(video));
+        let Route { primary, backup } = course.route;
+        let trip = Trip { admitted: false, ..self.trip_at(cx, to, video) };
+        let fits = backup.is_some_and(|backup| {
+            planner.welcomes(&primary)
+                && planner.is_usable(trip, &primary)
+                && !routing::resources(&primary).any(|resource| is_full(resource, None))
+                && !routing::resources(&backup).any(|resource| is_full(resource, Some(&primary)))
+        });
+        let route = if fits { course.route } else { planner.route(trip, is_full).ok()? };
+        planner.may_step(&primary, &route.primary).then_some(route)
+    }
+
+    /// A leg that has lost its reservation must get that back before it may have more.
+    fn can_carry(&self, cx: &Context, video: VideoRate) -> bool {
+        self.course.is_some_and(|course| course.is_reserved && !course.is_video_shed)
+            && !super::levelling::is_crowded(cx, video)
+    }
+
+    /// The other party's joint increase, unless it has been answered.
+    fn far_proposal(&self) -> Option<Proposal> {
+        let proposal = self.contact.peer?.proposal?;
+        self.rates.verdict.is_none_or(|verdict| verdict.id != proposal.id).then_some(proposal)
+    }
+
+    fn refuse_increase(&mut self, cx: &mut Context) {
+        let is_joint = self.rates.increase.is_some_and(|increase| increase.is_joint);
+        if let Some(proposal) = self.far_proposal().filter(|_| is_joint && self.pass.leg.party == Party::A) {
+            self.rates.verdict = Some(Verdict { id: proposal.id, route: None });
+        }
+        self.asking.abandon(cx);
+        self.end_increase(cx);
+    }
+
+    /// Both the caller and the other party's edge must hear how the rate stands now.
+    fn end_increase(&mut self, cx: &Context) {
+        (self.rates.increase, self.has_news) = (None, true);
+        self.asking.forgive();
+        self.contact.changed(cx.now);
+    }
+}
