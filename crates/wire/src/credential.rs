@@ -63,8 +63,9 @@ impl Claims {
 }
 
 /// All that one party needs to join one call. It is kept as JSON.
+///
+/// Readers ignore keys that they don't know, so that fields can be added.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Credential {
     /// The call's name, as in the token.
     pub call: String,
@@ -80,7 +81,6 @@ pub struct Credential {
 
 /// A relay that a caller may attach to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct EdgeHint {
     /// Its name, such as `london/2`.
     pub name: String,
@@ -168,6 +168,19 @@ impl Issuer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_credential_may_have_keys_that_its_reader_does_not_know() {
+        let (name, id) = ("london/0".into(), RelayId { site: SiteId(0), index: 0 });
+        let key = Issuer::new(&Secret([1; 32])).public_key();
+        let edges = vec![EdgeHint { name, id, address: ([127, 0, 0, 1], 7000).into(), key }];
+        let secret = Secret([2; 32]);
+        let credential = Credential { call: "c".into(), party: Party::A, token: "t".into(), secret, edges };
+        let mut json = serde_json::to_value(&credential).unwrap();
+        json["added_later"] = 1.into();
+        json["edges"][0]["added_later"] = 2.into();
+        assert_eq!(serde_json::from_value::<Credential>(json).unwrap(), credential);
+    }
 
     #[test]
     fn only_a_listed_issuers_untouched_token_is_honoured() {

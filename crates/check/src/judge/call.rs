@@ -2,17 +2,17 @@
 
 use wire::{Party, SiteId};
 
-use super::Setting;
 use super::census::Head;
 use super::queues::Place;
 use super::story::{PARTIES, Story};
 use super::stream::{AUDIBLE_GAP, Findings, Gap, SLOW, Terms, Trace};
 use super::time::{MS, Period, Periods, Time, millis, seconds, time};
+use super::{Rules, Setting};
 use crate::{Case, Stream};
 
 /// A queue is taken to be on a call's way if a path through it is within this of the best, whatever the
 /// relays report. The median pair of sites has dozens of such paths.
-const PLAUSIBLE_STRETCH: Time = 50 * MS;
+pub const PLAUSIBLE_STRETCH: Time = 50 * MS;
 
 /// One of a call's four streams.
 pub struct Flow {
@@ -45,6 +45,8 @@ impl<'a> Examination<'a> {
         let flow = |(sender, stream): (Party, Stream)| {
             let of = |party: Party| &packets[party as usize][stream as usize];
             let trace = Trace::new(of(sender), of(sender.other()));
+            let by_frames = stream == Stream::Video && setting.rules == Rules::Current;
+            let trace = if by_frames { trace.by_frames() } else { trace };
             Flow { sender, stream, findings: trace.judge(&terms), trace }
         };
         let flows = PARTIES.into_iter().flat_map(|party| Stream::ALL.map(|stream| (party, stream))).map(flow);
@@ -54,6 +56,12 @@ impl<'a> Examination<'a> {
     /// Over the whole call, or judging only the gaps in a fault's window.
     pub fn is_usable(&self, window: Option<Period>) -> bool {
         self.story.dropped().is_none() && self.flows.iter().all(|flow| flow.findings.is_usable(window))
+    }
+
+    /// Over the whole call, judging its audio alone.
+    pub fn is_audio_usable(&self) -> bool {
+        let mut audio = self.flows.iter().filter(|flow| flow.stream == Stream::Audio);
+        self.story.dropped().is_none() && audio.all(|flow| flow.findings.is_usable(None))
     }
 
     /// Of one kind of stream, or of all.

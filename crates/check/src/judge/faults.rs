@@ -9,7 +9,7 @@ use super::time::{MS, Period, SECOND, Time, time};
 use crate::{Struck, Target};
 
 /// A fault's window lasts this long after its undo, and failures this close count as several at once.
-const AFTERMATH: Time = 3 * SECOND;
+pub const AFTERMATH: Time = 3 * SECOND;
 
 /// A gap begins at the last delivery, which can be a video frame (33 ms) and some jitter before its cause.
 pub const LEAD: Time = 50 * MS;
@@ -82,6 +82,11 @@ impl Strike<'_> {
             self.struck.action,
             Action::Relay(_, RelayHarm::Clock(_)) | Action::Store(..) | Action::Callers { .. }
         )
+    }
+
+    /// Whether it is a failure after which recovery is promised.
+    pub fn is_single_failure(&self) -> bool {
+        self.is_failure() && !self.several
     }
 
     pub fn removes_capacity(&self) -> bool {

@@ -37,6 +37,9 @@ pub fn of_calls(heads: &[&Head], outcomes: &[&Outcome], delays: &Delays, up: &Co
             peak_concurrent: up.peak(),
             measured: count(|head| head.life.is_some() && head.prior.is_some()),
             usable_share: share(judged().map(|(whole, weight)| (whole.usable, weight))),
+            audio_usable_share: share(
+                outcomes.iter().filter(|o| o.whole.is_some()).map(|o| (o.audio_usable, o.head.weight)),
+            ),
             setup_ms: spread(setups, millis),
         },
         gap_ms: spread(judged().map(|(whole, weight)| (whole.gap, weight)), millis),
@@ -44,6 +47,12 @@ pub fn of_calls(heads: &[&Head], outcomes: &[&Outcome], delays: &Delays, up: &Co
         delay_ms: delays.spread(),
         stretch_ms: spread(stretches, millis),
         media: media(outcomes),
+        video: Video {
+            delivered_share: ratio(
+                weighted(outcomes, |outcome| outcome.counts.frame_bytes),
+                weighted(outcomes, |outcome| outcome.counts.video_bytes),
+            ),
+        },
         reroutes: reroutes(heads),
     }
 }
@@ -117,17 +126,16 @@ pub fn overhead(network: &Network, windows: usize, outcomes: &[&Outcome]) -> Ove
         |count: u64, windows: usize| count as f64 * (SECOND / time(WINDOW)) as f64 / windows as f64;
     let between_sites = network.links.iter().filter(|([from, to], _)| from != to);
     let link_bytes =
-        between_sites.map(|(_, link)| link.bytes.sum(windows) + link.bytes_turned_away.sum(windows));
+        between_sites.map(|(_, link)| link.bytes.sum(windows) + link.bytes_turned_away.sum(windows)).sum();
+    let delivered = weighted(outcomes, |outcome| outcome.counts.bytes_delivered);
     let busiest = datagrams(Purpose::LinkState).first(windows).iter().copied().max();
     Overhead {
         probe_pps: Some(per_second(datagrams(Purpose::Probe).sum(windows), windows)),
         link_state_pps: Some(per_second(datagrams(Purpose::LinkState).sum(windows), windows)),
         link_state_peak_pps: Some(per_second(busiest.unwrap_or(0), 1)),
-        wire_ratio: ratio(link_bytes.sum(), weighted(outcomes, |outcome| outcome.counts.byte_links)),
-        bytes_per_payload_byte: ratio(
-            all_bytes,
-            weighted(outcomes, |outcome| outcome.counts.bytes_delivered),
-        ),
+        wire_ratio: ratio(link_bytes, weighted(outcomes, |outcome| outcome.counts.byte_links)),
+        bytes_per_payload_byte: ratio(all_bytes, delivered),
+        site_bytes_per_payload_byte: ratio(link_bytes, delivered),
     }
 }
 

@@ -1,6 +1,7 @@
 //! The judge's steps: shelve the pages, align the clocks, take a census of all calls, examine the
 //! measured ones, and add up.
 
+mod blame;
 mod call;
 mod census;
 mod clocks;
@@ -25,7 +26,7 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 use scenario::Scenario;
 
-use crate::{Figures, Network, Report, Run, WINDOW};
+use crate::{Figures, Mode, Network, Report, Run, WINDOW};
 use call::Examination;
 use census::{Concurrency, Head};
 use close_up::CloseUp;
@@ -39,8 +40,19 @@ use time::{Periods, Time, millis, time};
 /// Calls examined by one thread in one go: enough to make merging their tally a small part of the work.
 const BATCH: usize = 256;
 
+/// Which rules to judge by.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rules {
+    Current,
+    /// Any packet of video ends a gap, any fault exercises recovery, and only the network's queues can break admission.
+    Lenient,
+}
+
 /// What every call is judged against.
 struct Setting<'a> {
+    rules: Rules,
+    /// Whether the network was emulated, so that all it did is known.
+    emulated: bool,
     scenario: &'a Scenario,
     /// When sending stops.
     curtain: Time,
@@ -50,7 +62,7 @@ struct Setting<'a> {
 }
 
 /// Judges the records of one run, from at least one machine.
-pub fn report(machines: &[Machine]) -> Report {
+pub fn report(machines: &[Machine], rules: Rules) -> Report {
     let (run, _) = machines[0];
     let (scenario, world) = (&run.scenario, &run.scenario.world);
     let (curtain, windows) = (time(scenario.duration), scenario.duration.0.div_ceil(WINDOW.0) as usize);
@@ -63,8 +75,8 @@ pub fn report(machines: &[Machine]) -> Report {
     let queues = queues::all(&network, world, &faults, windows);
     let overfilled = queues.par_iter().map(|queue| (queue.place, queue.overfilled()));
     let overfilled = overfilled.filter(|(_, periods)| !periods.is_empty()).collect();
-    let setting =
-        Setting { scenario, curtain, paths: Paths::new(world, &faults, curtain), faults, overfilled };
+    let (paths, emulated) = (Paths::new(world, &faults, curtain), run.mode != Mode::Machines);
+    let setting = Setting { rules, emulated, scenario, curtain, paths, faults, overfilled };
 
     let heads = census::take(&shelf.dossiers(), scenario, &setting.faults, &mut invalid);
     let (outcomes, tally) = examine(&heads, &setting);

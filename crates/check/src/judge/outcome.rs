@@ -1,18 +1,18 @@
 //! What is kept of a measured call once its packets have been looked at and let go.
 
-use super::Setting;
 use super::call::Examination;
 use super::census::Head;
 use super::control::Messages;
 use super::queues::Place;
 use super::stats::{Histogram, Weight};
-use super::stream::Gap;
+use super::stream::{Gap, completed};
 use super::time::{MS, Period, SECOND, Time};
 use super::timeline::Course;
+use super::{Rules, Setting, blame};
 use crate::Stream;
 
 /// After a single failure, media must flow again within this.
-const RECOVERY: Time = SECOND;
+pub const RECOVERY: Time = SECOND;
 
 /// Delays in the report are to a tenth of a millisecond.
 pub type Delays = Histogram<{ MS / 10 }>;
@@ -30,8 +30,19 @@ pub struct Outcome<'a> {
     pub no_path: Time,
     /// A gap that breaks the promise of recovery.
     pub unrecovered: Option<Gap>,
-    /// The overfilled queue that made it unusable, though no fault hit it.
-    pub crowded_out: Option<Place>,
+    /// What made it unusable, though no fault hit it.
+    pub crowded_out: Option<Culprit>,
+    /// Over its whole life.
+    pub audio_usable: bool,
+}
+
+/// What broke the promise of admission for a call.
+#[derive(Clone, Copy)]
+pub enum Culprit {
+    /// An overfilled queue of the network.
+    Queue(Place),
+    /// Relays dropped, held up or slowed its media themselves.
+    Relays,
 }
 
 /// How a call was, over some time.
@@ -56,6 +67,10 @@ pub struct Counts {
     pub corrupt: u64,
     pub late: u64,
     pub bytes_delivered: u64,
+    /// What its video would have been at the senders' full rate.
+    pub video_bytes: u64,
+    /// The bytes of its complete frames.
+    pub frame_bytes: u64,
     /// Each payload's size, times the links of the path that its sender had been told.
     pub byte_links: u64,
 }
@@ -103,7 +118,8 @@ impl<'a> Outcome<'a> {
             offline: call.offline.overlap(life),
             no_path: call.no_path.overlap(life),
             unrecovered: call.unexcused_gap(RECOVERY),
-            crowded_out: if was_hit { None } else { call.spoiled_by_overfilling() },
+            crowded_out: if was_hit { None } else { culprit(&call, setting) },
+            audio_usable: call.is_audio_usable(),
         }
     }
 
@@ -111,6 +127,12 @@ impl<'a> Outcome<'a> {
     pub fn during(&self, fault: Option<usize>) -> Option<Experience> {
         fault.map_or(self.whole, |fault| self.windows[fault])
     }
+}
+
+fn culprit(call: &Examination, setting: &Setting) -> Option<Culprit> {
+    let can_tell = setting.emulated && setting.rules == Rules::Current;
+    let relays = || (can_tell && blame::spoiled_by_relays(call, setting)).then_some(Culprit::Relays);
+    call.spoiled_by_overfilling().map(Culprit::Queue).or_else(relays)
 }
 
 fn experience(call: &Examination, hit: bool, window: Option<Period>) -> Experience {
@@ -137,6 +159,13 @@ fn count(call: &Examination, weight: Weight, tally: &mut Tally) -> (Counts, Opti
         counts.late += flow.trace.late;
         counts.foreign += flow.trace.unsent;
         flow.findings.gaps.iter().for_each(|gap| tally.course.gap(gap));
+        if flow.stream == Stream::Video {
+            for frame in flow.trace.frames().filter(|frame| call.terms.counts(&frame[0])) {
+                let bytes: u64 = frame.iter().map(|fate| u64::from(fate.size)).sum();
+                counts.video_bytes += bytes;
+                counts.frame_bytes += completed(frame).map_or(0, |_| bytes);
+            }
+        }
         let sender = &call.story.sides[flow.sender as usize];
         for fate in &flow.trace.fates {
             let links = sender.route_at(fate.sent).map_or(0, |route| route.path.len() as u64 - 1);

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use scenario::{Action, LinkHarm, QUEUE, RelayHarm, World};
 use wire::SiteId;
 
+use super::call::PLAUSIBLE_STRETCH;
 use super::faults::{Faults, Strike};
+use super::stream::SLOW;
 use super::time::{LIFETIME, Period, Periods, Time, time};
 use crate::Target;
 
@@ -20,6 +22,8 @@ pub struct Paths {
     best: Vec<Vec<Time>>,
     /// When one direction or the other had no path under 400 ms.
     none: Vec<Vec<Periods>>,
+    /// When the best path was so long that a plausible one could be too slow for a usable call.
+    long: Vec<Vec<Periods>>,
 }
 
 impl Paths {
@@ -29,22 +33,31 @@ impl Paths {
         let changes = failures().flat_map(|strike| [strike.in_force.start, strike.in_force.end]);
         let changes: Vec<_> = changes.chain([0, curtain]).collect::<BTreeSet<_>>().into_iter().collect();
         let mut none = vec![vec![Vec::new(); best.len()]; best.len()];
+        let mut long = none.clone();
         for pair in changes.windows(2) {
             let epoch = Period { start: pair[0], end: pair[1] };
             let in_force: Vec<_> =
                 failures().filter(|strike| strike.in_force.contains(epoch.start)).collect();
             let delays = delays(world, &in_force);
-            for (a, row) in none.iter_mut().enumerate() {
-                let cut_off = |(b, _): &(usize, _)| delays[a][*b].max(delays[*b][a]) >= LIFETIME;
-                row.iter_mut().enumerate().filter(cut_off).for_each(|(_, periods)| periods.push(epoch));
+            for (table, limit) in [(&mut none, LIFETIME), (&mut long, SLOW - PLAUSIBLE_STRETCH)] {
+                for (a, row) in table.iter_mut().enumerate() {
+                    let is_over = |(b, _): &(usize, _)| delays[a][*b].max(delays[*b][a]) >= limit;
+                    row.iter_mut().enumerate().filter(is_over).for_each(|(_, periods)| periods.push(epoch));
+                }
             }
         }
-        let none = none.into_iter().map(|row| row.into_iter().map(Periods::from_iter).collect());
-        Self { best, none: none.collect() }
+        let [none, long] = [none, long].map(|table| {
+            table.into_iter().map(|row| row.into_iter().map(Periods::from_iter).collect()).collect()
+        });
+        Self { best, none, long }
     }
 
     pub fn best(&self, [a, b]: [SiteId; 2]) -> Time {
         self.best[a.index()][b.index()]
+    }
+
+    pub fn long(&self, [a, b]: [SiteId; 2]) -> &Periods {
+        &self.long[a.index()][b.index()]
     }
 
     pub fn none(&self, [a, b]: [SiteId; 2]) -> &Periods {

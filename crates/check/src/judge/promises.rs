@@ -1,9 +1,10 @@
 //! The four promises: for each, whether the run put it to the test, and every call for which it failed.
 
-use super::Setting;
 use super::census::Head;
-use super::outcome::{Counts, Outcome};
+use super::faults::Strike;
+use super::outcome::{Counts, Culprit, Outcome};
 use super::time::seconds;
+use super::{Rules, Setting};
 use crate::{Promises, Verdict};
 
 /// Enough to see a pattern, and few enough to read.
@@ -31,10 +32,11 @@ pub fn judge(setting: &Setting, heads: &[Head], outcomes: &[Outcome]) -> (Promis
         outcomes.iter().filter_map(|outcome| Some((outcome.head, find(outcome)?))).collect()
     };
     let drops = heads.iter().filter_map(|head| Some((head, unexcused_drop(setting, head)?)));
+    let tests_recovery = |strike: &Strike| strike.is_single_failure() || setting.rules == Rules::Lenient;
     let promises = Promises {
         recovery: verdict(
             "recovery",
-            strikes.iter().any(|strike| !strike.struck.hit.is_empty()),
+            strikes.iter().any(|strike| tests_recovery(strike) && !strike.struck.hit.is_empty()),
             drops.chain(breaches(&|outcome| outcome.unrecovered.map(|gap| gap.to_string()))).collect(),
         ),
         at_most_once: verdict(
@@ -51,8 +53,13 @@ pub fn judge(setting: &Setting, heads: &[Head], outcomes: &[Outcome]) -> (Promis
             "admission",
             heads.iter().any(|head| head.refused) || strikes.iter().any(|strike| strike.removes_capacity()),
             breaches(&|outcome| {
-                let place = outcome.crowded_out?.name(&setting.scenario.world);
-                Some(format!("no fault hit it, but it became unusable while {place} was overfilled"))
+                let why = match outcome.crowded_out? {
+                    Culprit::Queue(place) => {
+                        format!("while {} was overfilled", place.name(&setting.scenario.world))
+                    }
+                    Culprit::Relays => "because relays dropped, held up or slowed its media".into(),
+                };
+                Some(format!("no fault hit it, but it became unusable {why}"))
             }),
         ),
     };

@@ -26,7 +26,7 @@ pub struct Fate {
 #[derive(Default)]
 pub struct Trace {
     pub fates: Vec<Fate>,
-    /// The moments of the deliveries that were neither repeats nor late, in order.
+    /// The moments at which a packet, or for video a complete frame, first arrived in time, in order.
     deliveries: Vec<Time>,
     pub duplicates: u64,
     pub late: u64,
@@ -112,12 +112,30 @@ impl Trace {
         trace
     }
 
+    /// The same, for video: only a complete frame is a delivery.
+    pub fn by_frames(mut self) -> Self {
+        let mut deliveries: Vec<_> = self.frames().filter_map(completed).collect();
+        deliveries.sort();
+        self.deliveries = deliveries;
+        self
+    }
+
+    /// The packets of each frame. A sender hands over a whole frame at one instant.
+    pub fn frames(&self) -> impl Iterator<Item = &[Fate]> {
+        self.fates.chunk_by(|one, next| one.sent == next.sent)
+    }
+
     pub fn judge(&self, terms: &Terms) -> Findings {
+        self.judge_with(terms, SLOW)
+    }
+
+    /// With another delay from which a packet counts as `slow`.
+    pub fn judge_with(&self, terms: &Terms, slow: Time) -> Findings {
         let mut findings = Findings { gaps: self.gaps(terms), ..Findings::default() };
         for fate in self.fates.iter().filter(|fate| terms.life.contains(fate.sent) && terms.counts(fate)) {
             let in_time = fate.delay.filter(|&delay| delay <= LIFETIME);
             findings.delivered += usize::from(in_time.is_some());
-            findings.slow += usize::from(in_time.is_some_and(|delay| delay >= SLOW));
+            findings.slow += usize::from(in_time.is_some_and(|delay| delay >= slow));
             if fate.sent < terms.life.end - LIFETIME {
                 findings.owed += 1;
                 findings.lost.extend(in_time.is_none().then_some(fate.sent));
@@ -142,9 +160,21 @@ impl Trace {
     }
 }
 
+/// When the last packet of a frame arrived, if all did in time.
+pub fn completed(frame: &[Fate]) -> Option<Time> {
+    let arrival = |fate: &Fate| Some(fate.sent + fate.delay.filter(|&delay| delay <= LIFETIME)?);
+    frame.iter().try_fold(Time::MIN, |latest, fate| Some(latest.max(arrival(fate)?)))
+}
+
 impl Findings {
     pub fn lost_too_many(&self) -> bool {
-        self.lost.len() > LOSSES_ALLOWED && self.lost.len() * 100 > self.owed
+        self.lost_too_many_beyond(0)
+    }
+
+    /// The same, with so many losses excused.
+    pub fn lost_too_many_beyond(&self, excused: usize) -> bool {
+        let lost = self.lost.len().saturating_sub(excused);
+        lost > LOSSES_ALLOWED && lost * 100 > self.owed
     }
 
     pub fn too_slow(&self) -> bool {

@@ -51,6 +51,7 @@ pub struct Figures {
     pub delay_ms: Spread,
     pub stretch_ms: Spread,
     pub media: Media,
+    pub video: Video,
     pub reroutes: Reroutes,
 }
 
@@ -71,6 +72,7 @@ pub struct Calls {
     pub peak_concurrent: u64,
     pub measured: u64,
     pub usable_share: Option<f64>,
+    pub audio_usable_share: Option<f64>,
     pub setup_ms: Spread,
 }
 
@@ -85,6 +87,11 @@ pub struct Media {
     pub foreign: u64,
     pub corrupt: u64,
     pub late_delivered: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Video {
+    pub delivered_share: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -113,6 +120,7 @@ pub struct Overhead {
     pub link_state_peak_pps: Option<f64>,
     pub wire_ratio: Option<f64>,
     pub bytes_per_payload_byte: Option<f64>,
+    pub site_bytes_per_payload_byte: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -88,7 +88,7 @@ impl Report {
 
     /// The figures of the whole run, a topic to a line.
     pub(super) fn topics(&self) -> Vec<(&'static str, String)> {
-        let Figures { calls, media, reroutes, .. } = self.all;
+        let Figures { calls, media, video, reroutes, .. } = self.all;
         let Self { control, overhead, links, left_out, cpu, .. } = self;
         let counts = |counts: &[(u64, &str)]| {
             counts.iter().map(|&(n, what)| format!("{} {what}", count(n))).collect::<Vec<_>>().join(", ")
@@ -99,7 +99,8 @@ impl Report {
         let mut topics = vec![
             ("calls", counts(&[(calls.offered, "offered"), (calls.admitted, "admitted"), (calls.refused, "refused"),
                 (calls.unanswered, "unanswered"), (calls.dropped, "dropped"), (calls.peak_concurrent, "at once")])),
-            ("usable", format!("{} of {} measured", percent(calls.usable_share), count(calls.measured))),
+            ("usable", format!("{} of {} measured; audio alone {}; video delivered {}", percent(calls.usable_share),
+                count(calls.measured), percent(calls.audio_usable_share), percent(video.delivered_share))),
             ("gaps", format!("{} ms (p50 / p99 / max); audio {}", spread(self.all.gap_ms), spread(self.all.audio_gap_ms))),
             ("delay", format!("{} ms; stretch {}; set-up {}",
                 spread(self.all.delay_ms), spread(self.all.stretch_ms), spread(calls.setup_ms))),
@@ -108,8 +109,8 @@ impl Report {
             ("control", format!("{} offered, {} acknowledged in {} ms, {} while away", count(control.offered),
                 percent(control.acked_share), spread(control.ack_ms), count(control.acked_while_away))),
             ("reroutes", counts(&[(reroutes.total, "in all"), (reroutes.max_per_call, "at most for one call")])),
-            ("overhead", format!("wire ratio {}; {probes} probes/s; {link_state} link state/s, peak {peak}",
-                number(overhead.wire_ratio))),
+            ("overhead", format!("wire ratio {}; {} bytes between sites a payload byte; {probes} probes/s; {link_state} link state/s, peak {peak}",
+                number(overhead.wire_ratio), number(overhead.site_bytes_per_payload_byte))),
             ("queues", format!("fullest link {} ({}); {}", percent(Some(links.peak_utilisation)),
                 links.fullest.as_deref().unwrap_or(NONE),
                 counts(&[(links.queue_drops, "drops on links"), (self.relays.queue_drops, "at relays")]))),

@@ -37,8 +37,32 @@ fn a_call_spoiled_by_an_overfilled_link_or_relay_breaks_the_promise() {
 }
 
 #[test]
-fn a_call_that_was_spoiled_at_another_time_or_by_a_fault_does_not() {
-    assert_eq!(spoiled(|play| overfill_link(play, 20_000)).promises.admission, Verdict::NotExercised);
+fn so_does_one_that_nothing_but_the_relays_can_have_spoiled() {
+    let report = spoiled(|play| overfill_link(play, 20_000));
+    assert_eq!(report.promises.admission, Verdict::Broken);
+    assert!(report.broken[0].contains("because relays"), "the link was full at another time: {report}");
+    let held_up = report_of(|sent| Some(BEST + sent.saturating_sub(5_000).min(1_000) / 4));
+    assert_eq!(held_up.promises.admission, Verdict::Broken);
+    let cut = "kind = 'cut', target = ['london', 'toronto'], for_s = 2";
+    assert_eq!(spoiled(|play| _ = play.strike(5_000, cut, &[])).promises.admission, Verdict::Broken);
+}
+
+#[test]
+fn relays_are_not_blamed_for_what_a_link_loses_by_itself() {
+    let verdict = |one_in: u64| {
+        let mut play = Play::with("loss_percent = 2");
+        play.call(|sent| (sent / 20 % one_in != 0).then_some(BEST));
+        let report = play.report();
+        assert_eq!(report.all.calls.usable_share, Some(0.0));
+        report.promises.admission
+    };
+    assert_eq!([verdict(50), verdict(10)], [Verdict::NotExercised, Verdict::Broken]);
+    let degrade = "kind = 'degrade', target = ['london', 'new-york'], loss_percent = 50, for_s = 6";
+    assert_eq!(spoiled(|play| _ = play.strike(0, degrade, &[])).promises.admission, Verdict::NotExercised);
+}
+
+#[test]
+fn a_call_that_a_fault_hit_does_not_break_the_promise() {
     let report = spoiled(|play| {
         overfill_link(play, 5_100);
         play.strike(5_000, "kind = 'congest', target = ['new-york', 'london'], mbps = 1, for_s = 2", &[0]);
@@ -79,6 +103,7 @@ fn overhead_is_counted_until_sending_stops() {
     }
     let Report { overhead: cost, links, .. } = play.report();
     assert_eq!([cost.wire_ratio, cost.bytes_per_payload_byte], [1.5, 3.0].map(Some));
+    assert_eq!(cost.site_bytes_per_payload_byte, Some(1.5));
     assert_eq!([cost.probe_pps, cost.link_state_pps, cost.link_state_peak_pps], [20.0, 3.0, 500.0].map(Some));
     assert_eq!(links.peak_utilisation, 0.04);
 }

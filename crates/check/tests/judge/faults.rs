@@ -34,7 +34,8 @@ fn a_fault_is_judged_by_the_calls_that_it_hit_and_the_rest_are_bystanders() {
     assert_eq!([fault.gap_ms.p50, fault.gap_ms.max, fault.lost_per_call.max], [80.0, 260.0, 12.0].map(Some));
     assert_eq!([fault.usable_share, fault.bystanders_usable_share], [Some(0.5), Some(2.0 / 3.0)]);
     assert_eq!([fault.worst_calls[0].call, fault.worst_bystanders[0].call], [1, 4]);
-    assert_eq!([report.promises.recovery, report.promises.admission], [Verdict::Held; 2]);
+    assert_eq!(report.promises.recovery, Verdict::Held);
+    assert_eq!(report.promises.admission, Verdict::Broken, "only relays can have spoiled calls 4 and 5");
 }
 
 #[test]
@@ -52,8 +53,9 @@ fn a_fault_that_is_never_undone_answers_for_gaps_until_the_next() {
 fn only_several_failures_within_three_seconds_excuse_a_long_gap() {
     let verdict = |faults: &[(u64, &str)]| struck(faults, 8_000..9_500).promises.recovery;
     let outage = "kind = 'outage', target = 'toronto'";
-    assert_eq!(verdict(&[(5_000, CRASH), (8_000, CUT)]), Verdict::Held);
-    assert_eq!(verdict(&[(8_000, outage)]), Verdict::Held);
+    assert_eq!(verdict(&[(5_000, CRASH), (8_000, CUT)]), Verdict::NotExercised);
+    assert_eq!(verdict(&[(8_000, outage)]), Verdict::NotExercised);
+    assert_eq!(verdict(&[(8_000, outage), (20_000, CUT)]), Verdict::Held);
     assert_eq!(verdict(&[(4_900, CRASH), (8_000, CUT)]), Verdict::Broken);
     assert_eq!(verdict(&[(5_500, CUT), (8_000, CUT)]), Verdict::Broken, "one link that flaps");
     assert_eq!(verdict(&[(1_000, outage), (8_000, CRASH)]), Verdict::Broken);

@@ -80,7 +80,7 @@ fn a_gap_of_200_ms_makes_a_call_unusable() {
 
 #[test]
 fn a_gap_of_a_second_breaks_the_promise_of_recovery() {
-    assert_eq!(report_of(lost_in(5_000..5_960)).exit_status(), 0);
+    assert_eq!(report_of(lost_in(5_000..5_960)).promises.recovery, Verdict::NotExercised);
     let report = report_of(lost_in(5_000..5_980));
     assert_eq!((report.all.gap_ms.max, report.promises.recovery), (Some(1_000.0), Verdict::Broken));
     assert_eq!(report.exit_status(), 1);
@@ -162,4 +162,20 @@ fn a_call_has_the_reroutes_of_its_worse_direction() {
     b.route(at(2_000), None, &[NEW_YORK, TORONTO, LONDON]);
     let reroutes = play.report().all.reroutes;
     assert_eq!((reroutes.max_per_call, reroutes.total), (2, 2));
+}
+
+#[test]
+fn only_a_complete_frame_ends_a_gap_in_video() {
+    let mut play = Play::new();
+    let [a, b] = play.call(prompt);
+    for sent in (START..END).step_by(50) {
+        let frame = [0; 3].map(|_| packet(a, sent, Stream::Video));
+        let arriving = if (5_000..6_000).contains(&sent) { &frame[1..] } else { &frame };
+        arriving.iter().for_each(|payload| b.receive(at(sent + BEST), Stream::Video, payload));
+    }
+    play.strike(5_000, "kind = 'crash', target = 'london/1'", &[0]);
+    let report = play.report();
+    assert_eq!((report.all.gap_ms.max, report.promises.recovery), (Some(1_050.0), Verdict::Broken));
+    assert_eq!([report.all.calls.usable_share, report.all.calls.audio_usable_share], [0.0, 1.0].map(Some));
+    assert_eq!(report.get("groups.atlantic.video.delivered_share").unwrap(), 578.0 / 598.0);
 }

@@ -9,13 +9,15 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use audit::Audit;
-use check::Verdict;
+use check::{Report, Run, Tape, Verdict};
 pub use invent::invent;
 use relay::Policy;
 use scenario::{Atlas, Scenario};
 
 use crate::simulation::Simulation;
 use crate::{Costs, Sample};
+
+type Judge = fn(&Run, &[Tape]) -> Report;
 
 /// What became of one scenario.
 #[derive(Clone, Debug, Default)]
@@ -54,7 +56,12 @@ pub fn sweep(
 
 /// Runs one scenario on this thread, and checks the four promises and the ledgers.
 pub fn trial(scenario: &Scenario, policy: Policy) -> Trial {
-    catch_unwind(AssertUnwindSafe(|| examine(scenario, policy))).unwrap_or_else(|panic| {
+    trial_judged_by(scenario, policy, check::judge)
+}
+
+/// The same, with another judge.
+pub fn trial_judged_by(scenario: &Scenario, policy: Policy, judge: Judge) -> Trial {
+    catch_unwind(AssertUnwindSafe(|| examine(scenario, policy, judge))).unwrap_or_else(|panic| {
         let message =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         let failures = vec![format!("panic: {}", message.unwrap_or("no message"))];
@@ -62,7 +69,7 @@ pub fn trial(scenario: &Scenario, policy: Policy) -> Trial {
     })
 }
 
-fn examine(scenario: &Scenario, policy: Policy) -> Trial {
+fn examine(scenario: &Scenario, policy: Policy, judge: Judge) -> Trial {
     let mut nobody = ();
     let mut simulation =
         Simulation::start(scenario, Sample::of(scenario, None), Costs::default(), policy, 1, &mut nobody);
@@ -75,7 +82,7 @@ fn examine(scenario: &Scenario, policy: Policy) -> Trial {
     let (run, tapes) = simulation.records();
     audit.check_return(&mut simulation);
 
-    let report = check::judge(&run, &tapes);
+    let report = judge(&run, &tapes);
     failures.extend(report.broken.iter().cloned().chain(audit.findings));
     let promises = &report.promises;
     let verdicts = [promises.recovery, promises.at_most_once, promises.control, promises.admission];

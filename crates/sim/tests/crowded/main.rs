@@ -1,14 +1,11 @@
 //! Bugs that the sweep found in worlds whose relays have room for only a few video calls.
 
-use std::path::Path;
-
-use relay::Policy;
-use scenario::{Atlas, Scenario};
+#[path = "../common/pinned.rs"]
+mod pinned;
 
 /// All four promises hold, and the ledgers are right.
 fn holds(text: &str) {
-    let scenario = Scenario::parse(text, Path::new("crowded"), Atlas::built_in()).unwrap();
-    assert_eq!(meshline_sim::sweep::trial(&scenario, Policy::default()).failures, [""; 0]);
+    assert_eq!(pinned::failures(&pinned::parse("crowded", text)), [""; 0]);
 }
 
 /// Calls that came in the same instant all passed the edge's own check, and most were hashed to one relay of three.

@@ -27,14 +27,14 @@ fn a_video_call_is_not_sent_where_its_key_frames_would_be_slow() {
 #[test]
 fn an_ask_that_was_overtaken_does_not_undo_the_grant_that_followed_it() {
     let text = include_str!("asks-out-of-order.toml");
-    assert_eq!(meshline_sim::sweep::trial(&parse(text), Policy::default()).failures, [""; 0]);
+    assert_eq!(failures(text), [""; 0]);
 }
 
 /// A brief queue was taken for congestion, and the calls that left took more room than their backups had.
 #[test]
 fn calls_that_begin_together_are_not_taken_for_congestion() {
     let text = include_str!("calls-begin-together.toml");
-    assert_eq!(meshline_sim::sweep::trial(&parse(text), Policy::default()).failures, [""; 0]);
+    assert_eq!(failures(text), [""; 0]);
 }
 
 /// One way round was cut, and the other still shed calls although its congestion was over. The direct link was idle.

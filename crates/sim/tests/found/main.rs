@@ -5,19 +5,16 @@ mod control;
 mod dating;
 mod overflow;
 mod paths;
+#[path = "../common/pinned.rs"]
+mod pinned;
 mod refuges;
 
-use std::path::Path;
-
 use check::{Report, Verdict};
-use relay::Policy;
-use scenario::{Atlas, Scenario};
-
-fn parse(text: &str) -> Scenario {
-    Scenario::parse(text, Path::new("found"), Atlas::built_in()).unwrap()
-}
 
 fn run(text: &str) -> Report {
-    let (run, tapes) = meshline_sim::run(&parse(text), Policy::default(), 2, &mut ());
-    check::judge(&run, &tapes)
+    pinned::run(&pinned::parse("found", text))
+}
+
+fn failures(text: &str) -> Vec<String> {
+    pinned::failures(&pinned::parse("found", text))
 }

@@ -1,9 +1,11 @@
 //! Hosts that are short of cores. What suspicion adds to their work must not feed on itself.
 
+#[path = "../common/pinned.rs"]
+mod pinned;
+
 use std::path::Path;
 
 use check::Report;
-use relay::Policy;
 use scenario::{Atlas, Scenario};
 
 /// The busiest edge dies, and each relay has this `share` of a core.
@@ -17,9 +19,8 @@ fn lose_an_edge_with(share: f64, more_calls: &str) -> Report {
     let text = format!(
         "seed = 1\n{world}\n{more_calls}\n[[fault]]\nat_s = 8\nkind = 'crash'\ntarget = 'busiest-edge'\nfor_s = 3"
     );
-    let scenario = Scenario::parse(&text, Path::new("three-sites"), Atlas::built_in()).unwrap();
-    let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
-    check::judge(&run, &tapes)
+    let name = format!("three-sites-at-{share}.toml");
+    pinned::run(&Scenario::parse(&text, Path::new(&name), Atlas::built_in()).unwrap())
 }
 
 fn figure(report: &Report, key: &str) -> f64 {

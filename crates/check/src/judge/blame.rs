@@ -1,0 +1,82 @@
+//! Whether the relays spoiled a call, decided by elimination.
+//!
+//! What a relay drops or delays inside itself can't be seen on the network. But the judge knows all that the
+//! emulated world does to a call. If the call fared worse than that can explain, the relays did the rest.
+
+use scenario::{Action, LinkHarm, RelayHarm};
+use wire::SiteId;
+
+use super::Setting;
+use super::call::Examination;
+use super::faults::{AFTERMATH, Strike};
+use super::outcome::RECOVERY;
+use super::stream::{AUDIBLE_GAP, Findings, SLOW, Terms};
+use super::time::{Period, Time, time};
+use crate::Target;
+
+/// Links on a plausible path, each of which may add its loss and its jitter.
+const HOPS: u8 = 3;
+
+/// Above this share of random loss, unrepaired, six video frames in a row may be incomplete by chance.
+const LOSS_THAT_MAKES_GAPS: f64 = 0.05;
+
+/// The most that the world's own conditions could do to a call if relays repaired nothing.
+struct Allowance {
+    /// A share of packets.
+    loss: f64,
+    delay: Time,
+}
+
+/// Whether the call is unusable by more than its links, its hosts and the faults on its way can explain.
+pub fn spoiled_by_relays(call: &Examination, setting: &Setting) -> bool {
+    if call.is_usable(None) {
+        return false;
+    }
+    let faults = setting.faults.strikes.iter().filter_map(|strike| explained_by(strike, call));
+    let long_path = setting.paths.long(call.story.call.homes).iter();
+    let left_out = faults.chain(long_path).chain(call.offline.iter()).collect();
+    let terms = Terms::new(call.terms.life, call.terms.best, &left_out);
+    let allowance = Allowance::of(call, setting);
+    let findings = call.flows.iter().map(|flow| flow.trace.judge_with(&terms, SLOW + allowance.delay));
+    findings.into_iter().any(|findings| allowance.is_exceeded_by(&findings))
+}
+
+/// When a fault may have harmed a call that it did not hit, other than by taking capacity away.
+fn explained_by(strike: &Strike, call: &Examination) -> Option<Period> {
+    let is_near = match strike.struck.target {
+        Target::Link([a, b]) => call.might_cross([a, b]) || call.might_cross([b, a]),
+        Target::Relay(relay) => call.might_cross([relay.site; 2]),
+        _ => true,
+    };
+    let onset = Period { start: strike.in_force.start, end: strike.in_force.start + RECOVERY };
+    match strike.struck.action {
+        _ if !is_near || !strike.is_failure() => None,
+        // These harm whatever comes their way later, too.
+        Action::Relay(_, RelayHarm::Lossy(_)) | Action::Link(_, LinkHarm::Degrade(_)) => {
+            Some(strike.in_force.widened(0, AFTERMATH))
+        }
+        // A call that is being set up as something fails is not counted as hit, but may be on it.
+        _ => onset.widened(RECOVERY, 0).contains(call.terms.life.start).then_some(onset),
+    }
+}
+
+impl Allowance {
+    fn of(call: &Examination, setting: &Setting) -> Self {
+        let world = &setting.scenario.world;
+        let pairs = world.ids().flat_map(|from| world.ids().map(move |to| [from, to]));
+        let on_its_way = |&[from, to]: &[SiteId; 2]| from != to && call.might_cross([from, to]);
+        let links = pairs.filter(on_its_way).map(|[from, to]| world.link(from, to));
+        let (loss, jitter) =
+            links.fold((0.0, 0), |(loss, jitter), link| (link.loss.max(loss), time(link.jitter).max(jitter)));
+        let stalls: Time = setting.scenario.stalls.iter().map(|stall| time(stall.longest)).sum();
+        Self { loss: loss * f64::from(HOPS), delay: (jitter + stalls) * Time::from(HOPS) }
+    }
+
+    fn is_exceeded_by(&self, findings: &Findings) -> bool {
+        let gap = findings.longest_gap(None).map_or(0, |gap| gap.len());
+        let by_chance = (self.loss * findings.owed as f64).ceil() as usize;
+        self.loss < LOSS_THAT_MAKES_GAPS && gap >= AUDIBLE_GAP + self.delay
+            || findings.lost_too_many_beyond(by_chance)
+            || findings.too_slow()
+    }
+}
