@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use daemon::Listing;
 use lab::netem;
+use scenario::{Discipline, World};
 
 use crate::arguments::{ScenarioFile, USUAL_DIRECTORY};
 use crate::{Exit, Outcome};
@@ -35,6 +36,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Outcome {
         let world = self.scenario.load()?.world;
+        refuse_other_queues(&world)?;
         let directory = Listing::read(&self.directory)?.directory;
         let site = |name: &str| world.find(name).with_context(|| format!("the scenario has no site {name}"));
         let other = |text: &String| {
@@ -52,6 +54,13 @@ impl Args {
         }
         Ok(Exit::OK)
     }
+}
+
+fn refuse_other_queues(world: &World) -> Result<()> {
+    let is_tail_drop = |a, b| world.link(a, b).buffer.discipline == Discipline::TailDrop;
+    let all_are = world.ids().all(|a| world.ids().all(|b| is_tail_drop(a, b)));
+    ensure!(all_are, "these rules make only tail-drop queues: remove `queue` from the scenario");
+    Ok(())
 }
 
 /// It leaves all of the rules, or none.

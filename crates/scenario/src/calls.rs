@@ -1,7 +1,7 @@
 //! Groups of calls.
 
 use serde::{Deserialize, Serialize};
-use wire::{SiteId, Span};
+use wire::{Rate, SiteId, Span};
 
 use crate::error::{Key, Mistake};
 use crate::{World, file};
@@ -27,6 +27,23 @@ pub struct Group {
     pub mean_length: Option<Span>,
     /// Control messages a second from each party.
     pub control_per_s: f64,
+    /// What both parties run.
+    pub client: Client,
+    /// What each party's video sends at its full rate.
+    pub video_rate: Rate,
+    /// If a video call begins as audio: how long after admission it asks for its video.
+    pub video_from: Option<Span>,
+}
+
+/// The software that a party runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Client {
+    /// Meshline's own library.
+    #[default]
+    Library,
+    /// A WebRTC client that knows nothing of Meshline.
+    Webrtc,
 }
 
 /// Where a call's second party is.
@@ -75,6 +92,7 @@ impl Group {
                 .at("name")
                 .mistake("a group's name is part of report keys", "use one without dots"));
         }
+        refuse_unsupported(file, key)?;
         Ok(Self {
             name: file.name.clone(),
             count: file.count,
@@ -89,7 +107,27 @@ impl Group {
             ramp: key.at("ramp_s").seconds(file.ramp_s.unwrap_or(5.0))?,
             mean_length: file.mean_length_s.map(|n| key.at("mean_length_s").period(n)).transpose()?,
             control_per_s: key.at("control_per_s").within(file.control_per_s.unwrap_or(0.1), 0.0, 1e4)?,
+            client: file.client.unwrap_or_default(),
+            video_rate: key.at("video_mbps").mbps(file.video_mbps.unwrap_or(1.5))?,
+            video_from: file.video_from_s.map(|n| key.at("video_from_s").seconds(n)).transpose()?,
         })
+    }
+}
+
+/// Refuses the keys that the runners can't honour yet, so that none is silently ignored.
+fn refuse_unsupported(file: &file::Calls, key: &Key) -> Result<(), Mistake> {
+    let keys = [
+        ("client", file.client == Some(Client::Webrtc)),
+        // Rates.
+        ("video_mbps", file.video_mbps.is_some()),
+        ("video_from_s", file.video_from_s.is_some()),
+        // Last miles.
+        ("access", file.access.is_some()),
+        ("far_access", file.far_access.is_some()),
+    ];
+    match keys.into_iter().find(|&(_, is_used)| is_used) {
+        Some((name, _)) => Err(key.at(name).mistake(format!("`{name}` can't be run yet"), "remove it")),
+        None => Ok(()),
     }
 }
 

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use wire::{Rate, RelayId, SiteId, Span};
 
+use crate::{BufferKeys, Risk};
+
 /// One start of a fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
@@ -23,6 +25,8 @@ pub enum Action {
     Relay(RelayTarget, RelayHarm),
     /// To one link.
     Link(LinkTarget, LinkHarm),
+    /// Every link that shares this risk is cut.
+    CutRisk(Risk),
     /// All of a site's relays crash.
     Outage(SiteTarget),
     /// The links between two sides are cut.
@@ -50,9 +54,9 @@ impl Action {
             Self::Relay(_, RelayHarm::Isolate) => "isolate",
             Self::Relay(_, RelayHarm::Lossy(_)) => "lossy",
             Self::Relay(_, RelayHarm::Clock(_)) => "clock",
-            Self::Link(_, LinkHarm::Cut { .. }) => "cut",
+            Self::Link(_, LinkHarm::Cut { .. }) | Self::CutRisk(_) => "cut",
             Self::Link(_, LinkHarm::Degrade(_)) => "degrade",
-            Self::Link(_, LinkHarm::CongestTo(_) | LinkHarm::CongestToShare(_)) => "congest",
+            Self::Link(_, LinkHarm::Congest(..)) => "congest",
             Self::Outage(_) => "outage",
             Self::Partition(_) => "partition",
             Self::Store(_, StoreHarm::Crash(_)) => "store-crash",
@@ -127,10 +131,17 @@ pub enum LinkHarm {
     },
     /// Conditions get worse.
     Degrade(Degradation),
-    /// Its capacity falls to this.
-    CongestTo(Rate),
-    /// Its capacity falls to this share of what it carries at that moment.
-    CongestToShare(f64),
+    /// Its capacity falls, and its queue may change.
+    Congest(Capacity, BufferKeys),
+}
+
+/// What congestion leaves of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Capacity {
+    /// This rate.
+    Rate(Rate),
+    /// This share of what it carries at that moment.
+    LoadShare(f64),
 }
 
 /// Worse conditions on a link. Shares are from 0 to 1, and what was not asked for is zero.
@@ -150,6 +161,10 @@ pub struct Degradation {
     pub duplicate: f64,
     /// The share that arrives changed.
     pub corrupt: f64,
+    /// The share of flows, each a pair of addresses and ports, that get nothing through.
+    pub dead_flows: f64,
+    /// Larger IP packets vanish.
+    pub mtu: Option<u16>,
 }
 
 /// Which site.

@@ -5,7 +5,7 @@ use wire::{SiteId, Span};
 use crate::error::{Key, Mistake};
 use crate::fault::*;
 use crate::file::{self, Names};
-use crate::{Group, World};
+use crate::{BufferKeys, Group, World};
 
 const COMMON_KEYS: &[&str] = &["at_s", "kind", "for_s", "repeat", "every_s", "same_target"];
 
@@ -18,6 +18,8 @@ const DEGRADE_KEYS: &[&str] = &[
     "reorder_percent",
     "duplicate_percent",
     "corrupt_percent",
+    "flows_percent",
+    "mtu",
 ];
 
 type Read = fn(&Keys) -> Result<Action, Mistake>;
@@ -30,11 +32,9 @@ const KINDS: &[(&str, &[&str], Read)] = &[
     ("isolate", &["target"], |keys| keys.on_relay(RelayHarm::Isolate)),
     ("lossy", &["target", "loss_percent"], |keys| keys.on_relay(keys.lossy()?)),
     ("clock", &["target", "offset_s"], |keys| keys.on_relay(keys.clock()?)),
-    ("cut", &["target", "one_way"], |keys| {
-        keys.on_link(LinkHarm::Cut { one_way: keys.file.one_way.unwrap_or(false) })
-    }),
+    ("cut", &["target", "one_way"], |keys| keys.cut()),
     ("degrade", DEGRADE_KEYS, |keys| keys.on_link(keys.degrade()?)),
-    ("congest", &["target", "mbps", "load_share"], |keys| keys.on_link(keys.congest()?)),
+    ("congest", &["target", "mbps", "load_share", "queue", "queue_ms"], |keys| keys.on_link(keys.congest()?)),
     ("outage", &["target"], |keys| keys.outage()),
     ("partition", &["sides"], |keys| keys.partition()),
     ("store-crash", &["target", "disk"], |keys| keys.on_store(StoreHarm::Crash(keys.disk()?))),
@@ -168,6 +168,20 @@ impl Keys<'_> {
         Ok(Action::Link(target, harm))
     }
 
+    fn cut(&self) -> Result<Action, Mistake> {
+        let (names, key) = self.target()?;
+        let one_way = self.file.one_way.unwrap_or(false);
+        let Some(name) = names.single().and_then(|name| name.strip_prefix("risk:")) else {
+            return self.on_link(LinkHarm::Cut { one_way });
+        };
+        if one_way {
+            return Err(self.key.at("one_way").mistake("a risk has no direction", "remove `one_way`"));
+        }
+        let risks = || self.world.risks.iter();
+        let unknown = || key.unknown("risk", name, risks().map(|risk| risk.name.as_str()));
+        risks().find(|risk| risk.name == name).cloned().map(Action::CutRisk).ok_or_else(unknown)
+    }
+
     fn on_store(&self, harm: StoreHarm) -> Result<Action, Mistake> {
         let target = match self.single_target()? {
             ("leader", _) => StoreTarget::Leader,
@@ -239,16 +253,21 @@ impl Keys<'_> {
             reorder: percent("reorder_percent", self.file.reorder_percent)?,
             duplicate: percent("duplicate_percent", self.file.duplicate_percent)?,
             corrupt: percent("corrupt_percent", self.file.corrupt_percent)?,
+            dead_flows: percent("flows_percent", self.file.flows_percent)?,
+            mtu: self.file.mtu,
         }))
     }
 
     fn congest(&self) -> Result<LinkHarm, Mistake> {
-        match (self.file.mbps, self.file.load_share) {
-            (Some(mbps), None) => self.key.at("mbps").mbps(mbps).map(LinkHarm::CongestTo),
-            (None, Some(share)) => {
-                self.key.at("load_share").within(share, 0.0, 1e3).map(LinkHarm::CongestToShare)
+        let capacity = match (self.file.mbps, self.file.load_share) {
+            (Some(mbps), None) => Capacity::Rate(self.key.at("mbps").mbps(mbps)?),
+            (None, Some(share)) => Capacity::LoadShare(self.key.at("load_share").within(share, 0.0, 1e3)?),
+            _ => {
+                return Err(self
+                    .key
+                    .mistake("congestion needs one new capacity", "give `mbps` or `load_share`"));
             }
-            _ => Err(self.key.mistake("congestion needs one new capacity", "give `mbps` or `load_share`")),
-        }
+        };
+        Ok(LinkHarm::Congest(capacity, BufferKeys::resolve(self.key, self.file.queue, self.file.queue_ms)?))
     }
 }

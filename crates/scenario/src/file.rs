@@ -6,6 +6,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Client, Discipline};
+
 /// A whole file. It displays as TOML.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -42,6 +44,8 @@ pub struct World {
     pub link_mbps: f64,
     pub loss_percent: Option<f64>,
     pub jitter_ms: Option<f64>,
+    pub queue: Option<Discipline>,
+    pub queue_ms: Option<f64>,
     pub access_ms: Option<f64>,
     pub lanes: Option<u8>,
     pub core_share: Option<f64>,
@@ -60,6 +64,11 @@ pub struct Link {
     pub rtt_ms: Option<f64>,
     pub mbps: Option<f64>,
     pub loss_percent: Option<f64>,
+    pub queue: Option<Discipline>,
+    pub queue_ms: Option<f64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub risks: Vec<String>,
+    pub price: Option<f64>,
 }
 
 /// `[[world.site]]`.
@@ -84,6 +93,11 @@ pub struct Calls {
     pub ramp_s: Option<f64>,
     pub mean_length_s: Option<f64>,
     pub control_per_s: Option<f64>,
+    pub client: Option<Client>,
+    pub video_mbps: Option<f64>,
+    pub video_from_s: Option<f64>,
+    pub access: Option<String>,
+    pub far_access: Option<String>,
 }
 
 /// `[[fault]]`.
@@ -107,8 +121,12 @@ pub struct Fault {
     pub reorder_percent: Option<f64>,
     pub duplicate_percent: Option<f64>,
     pub corrupt_percent: Option<f64>,
+    pub flows_percent: Option<f64>,
+    pub mtu: Option<u16>,
     pub mbps: Option<f64>,
     pub load_share: Option<f64>,
+    pub queue: Option<Discipline>,
+    pub queue_ms: Option<f64>,
     pub sides: Option<Vec<Names>>,
     pub share: Option<f64>,
 }

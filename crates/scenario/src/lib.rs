@@ -4,6 +4,7 @@
 //! filled in and repeats are spelled out. A moment is always a [`Span`] since time 0.
 
 mod atlas;
+mod buffer;
 mod calls;
 mod error;
 mod expect;
@@ -20,15 +21,16 @@ use serde::{Deserialize, Serialize};
 use wire::Span;
 
 pub use atlas::{Atlas, City};
-pub use calls::{Destination, Group};
+pub use buffer::{Buffer, BufferKeys, Discipline, QUEUE};
+pub use calls::{Client, Destination, Group};
 pub use error::Error;
 pub use expect::{Comparison, Expectation, Wanted, report_keys};
 pub use fault::{
-    Action, CallerHarm, Degradation, Disk, Fault, LinkHarm, LinkTarget, RelayHarm, RelayTarget, SiteTarget,
-    StoreHarm, StoreTarget,
+    Action, CallerHarm, Capacity, Degradation, Disk, Fault, LinkHarm, LinkTarget, RelayHarm, RelayTarget,
+    SiteTarget, StoreHarm, StoreTarget,
 };
 pub use stall::{Stall, Stalled};
-pub use world::{CELL_NODES, INSIDE_SITE, Link, QUEUE, Site, World};
+pub use world::{CELL_NODES, INSIDE_SITE, Link, Risk, Site, World};
 
 use error::{Key, Mistake};
 use file::File;

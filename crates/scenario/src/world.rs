@@ -1,19 +1,16 @@
 //! The sites of one scenario, and the links between them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wire::{Rate, RelayId, SiteId, Span};
 
 use crate::error::{Key, Mistake};
 use crate::file::{self, Names};
-use crate::{Atlas, City};
+use crate::{Atlas, Buffer, BufferKeys, City};
 
 /// The one-way delay between two machines of one site.
 pub const INSIDE_SITE: Span = Span::from_micros(200);
-
-/// The depth of the tail-drop queue before each link and each relay's way out.
-pub const QUEUE: Span = Span::from_millis(100);
 
 /// A store cell keeps a quorum when one of this many nodes is lost.
 pub const CELL_NODES: usize = 3;
@@ -33,6 +30,8 @@ pub struct World {
     pub lanes: Option<u8>,
     /// The share of a core that each relay gets in the simulator, if its host is short of them.
     pub core_share: Option<f64>,
+    /// What several links share, in order of name.
+    pub risks: Vec<Risk>,
     links: Vec<Link>,
 }
 
@@ -58,6 +57,39 @@ pub struct Link {
     pub loss: f64,
     /// How much the delay varies.
     pub jitter: Span,
+    /// What happens to traffic above its capacity.
+    pub buffer: Buffer,
+    /// What a byte costs on it. The usual price is 1.
+    pub price: f64,
+}
+
+/// A shared-risk link group: links that fail together, such as those in one cable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Risk {
+    /// Its name in `risks`.
+    pub name: String,
+    /// Its links, each as (lower site, higher site).
+    pub links: BTreeSet<(SiteId, SiteId)>,
+}
+
+impl Risk {
+    /// Whether the link between two sites, in either order, is one of its own.
+    pub fn covers(&self, a: SiteId, b: SiteId) -> bool {
+        self.links.contains(&(a.min(b), a.max(b)))
+    }
+}
+
+impl Link {
+    /// This link, changed by the keys of a `[[world.link]]` other than its round trip and its risks.
+    fn with(self, file: &file::Link, key: &Key) -> Result<Self, Mistake> {
+        Ok(Self {
+            rate: file.mbps.map_or(Ok(self.rate), |n| key.at("mbps").mbps(n))?,
+            loss: file.loss_percent.map_or(Ok(self.loss), |n| key.at("loss_percent").percent(n))?,
+            buffer: self.buffer.with(BufferKeys::resolve(key, file.queue, file.queue_ms)?),
+            price: file.price.map_or(Ok(self.price), |n| key.at("price").within(n, 0.0, 1e6))?,
+            ..self
+        })
+    }
 }
 
 impl World {
@@ -116,12 +148,14 @@ impl World {
             stores: Vec::new(),
             lanes: file.lanes.map(|lanes| at_least_one(&key.at("lanes"), lanes)).transpose()?,
             core_share: file.core_share.map(|it| key.at("core_share").within(it, 0.001, 1.0)).transpose()?,
+            risks: Vec::new(),
             links: Vec::new(),
         };
         for (index, site) in file.site_overrides.iter().enumerate() {
             world.override_site(site, &key.at("site").at(index))?;
         }
         world.links = world.lay_links(file, &key, |a, b| atlas.rtt(cities[a.index()], cities[b.index()]))?;
+        world.risks = world.gather_risks(file, &key)?;
         world.stores = world.place_stores(file, &key.at("stores"))?;
         Ok(world)
     }
@@ -170,13 +204,16 @@ impl World {
         key: &Key,
         known_rtt: impl Fn(SiteId, SiteId) -> Option<Span>,
     ) -> Result<Vec<Link>, Mistake> {
-        let inside = Link { delay: INSIDE_SITE, rate: Rate(u64::MAX), loss: 0.0, jitter: Span::ZERO };
         let usual = Link {
             delay: Span::ZERO,
             rate: key.at("link_mbps").mbps(file.link_mbps)?,
             loss: key.at("loss_percent").percent(file.loss_percent.unwrap_or(0.0))?,
             jitter: key.at("jitter_ms").millis(file.jitter_ms.unwrap_or(0.0))?,
+            buffer: Buffer::default().with(BufferKeys::resolve(key, file.queue, file.queue_ms)?),
+            price: 1.0,
         };
+        let inside =
+            Link { delay: INSIDE_SITE, rate: Rate(u64::MAX), loss: 0.0, jitter: Span::ZERO, ..usual };
         let pairs = || self.ids().flat_map(|a| self.ids().map(move |b| (a, b)));
         let mut links: Vec<_> = pairs().map(|(a, b)| (known_rtt(a, b), usual)).collect();
         for (index, change) in file.links.iter().enumerate() {
@@ -185,9 +222,7 @@ impl World {
             for at in [a * self.sites.len() + b, b * self.sites.len() + a] {
                 let (rtt, link) = &mut links[at];
                 *rtt = change.rtt_ms.map(|n| key.at("rtt_ms").millis(n)).transpose()?.or(*rtt);
-                link.rate = change.mbps.map_or(Ok(link.rate), |n| key.at("mbps").mbps(n))?;
-                link.loss =
-                    change.loss_percent.map_or(Ok(link.loss), |n| key.at("loss_percent").percent(n))?;
+                *link = link.with(change, &key)?;
             }
         }
         let finish = |((a, b), (rtt, link)): (_, (Option<Span>, Link))| match rtt {
@@ -199,6 +234,17 @@ impl World {
             )),
         };
         pairs().zip(links).map(finish).collect()
+    }
+
+    fn gather_risks(&self, file: &file::World, key: &Key) -> Result<Vec<Risk>, Mistake> {
+        let mut risks = BTreeMap::<&String, BTreeSet<_>>::new();
+        for (index, link) in file.links.iter().enumerate() {
+            let [a, b] = self.pair_named(&link.between, &key.at("link").at(index).at("between"))?;
+            for name in &link.risks {
+                risks.entry(name).or_default().insert((a.min(b), a.max(b)));
+            }
+        }
+        Ok(risks.into_iter().map(|(name, links)| Risk { name: name.clone(), links }).collect())
     }
 
     fn place_stores(&self, file: &file::World, key: &Key) -> Result<Vec<Vec<SiteId>>, Mistake> {

@@ -112,7 +112,7 @@ impl Site {
             }
             Address::Throng(_) => unreachable!("only throngs know of each other"),
         };
-        for arrival in self.net.send(now.time(), from, to, datagram) {
+        for arrival in self.net.send(now.time(), from, to, [envelope.from, envelope.to], datagram) {
             let is_between_relays = matches!((from, to), (Host::Relay(_), Host::Relay(_)));
             let arrival = if is_between_relays { self.stalls.delay(arrival) } else { arrival };
             let envelope = Envelope { at: Tick::nearest(arrival), ..envelope };

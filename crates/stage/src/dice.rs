@@ -25,6 +25,8 @@ pub enum Use {
     Extras,
     /// One stall of a simulated host.
     Stalls,
+    /// Which flows one fault stops.
+    Flows,
 }
 
 /// A stream of draws. It is a counter put through [`mix`]: 16 bytes, so every link and party has its own.

@@ -48,10 +48,13 @@ impl Fleet {
         let pairs = || world.ids().flat_map(|a| world.ids().filter(move |&b| a < b).map(move |b| (a, b)));
         let rates = || pairs().map(|(a, b)| ((a, b), world.link(a, b).rate));
         let link_rate = median(rates().map(|(_, rate)| rate).collect()).unwrap_or(world.sites[0].relay_rate);
+        let prices = pairs().map(|(a, b)| ((a, b), world.link(a, b).price));
         let directory = Directory {
             sites: world.ids().map(site).collect(),
             link_rate,
             links: rates().filter(|&(_, rate)| rate != link_rate).collect(),
+            prices: prices.filter(|&(_, price)| price != 1.0).collect(),
+            risks: world.risks.iter().map(|risk| (risk.name.clone(), risk.links.clone())).collect(),
             issuers: vec![issuer.public_key()],
             cells: (0..).map(CellId).zip(world.stores.iter().map(|sites| cell(world, sites))).collect(),
             lanes,

@@ -20,7 +20,7 @@ pub use dice::{Dice, Use};
 pub use faults::{Act, Action, CENSUS, Faults, StoreNode, Trail, Unresolved, Witness};
 pub use fleet::Fleet;
 pub use glimpse::{Glimpse, Sight};
-pub use network::{Arrivals, Change, Harm, Host, Link, LossyRelays, Port, Queue, SiteNet};
+pub use network::{Arrivals, Change, Flow, Harm, Host, Link, LossyRelays, Port, Queue, SiteNet};
 pub use timetable::Timetable;
 pub use workload::{Call, News, Workload};
 

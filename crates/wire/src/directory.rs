@@ -1,7 +1,7 @@
 //! Who is in the fleet. Reading it from a file is the daemon's business.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use crate::credential::EDGES_BY_SITE;
@@ -16,6 +16,10 @@ pub struct Directory {
     pub link_rate: Rate,
     /// The exceptions, under (lower site, higher site).
     pub links: BTreeMap<(SiteId, SiteId), Rate>,
+    /// What a byte costs on the links where that is not 1, under (lower site, higher site).
+    pub prices: BTreeMap<(SiteId, SiteId), f64>,
+    /// Shared-risk link groups by name: links that fail together, each as (lower site, higher site).
+    pub risks: BTreeMap<String, BTreeSet<(SiteId, SiteId)>>,
     /// The keys whose tokens are honoured. There are two while one replaces the other.
     pub issuers: Vec<PublicKey>,
     /// Where control messages are stored.
@@ -84,6 +88,8 @@ impl Directory {
             sites,
             link_rate,
             links: BTreeMap::new(),
+            prices: BTreeMap::new(),
+            risks: BTreeMap::new(),
             issuers: Vec::new(),
             cells: BTreeMap::new(),
             lanes: 1,
@@ -136,6 +142,17 @@ impl Directory {
     /// What each direction between two sites can carry.
     pub fn capacity(&self, a: SiteId, b: SiteId) -> Rate {
         self.links.get(&(a.min(b), a.max(b))).copied().unwrap_or(self.link_rate)
+    }
+
+    /// What a byte costs between two sites. The usual price is 1.
+    pub fn price(&self, a: SiteId, b: SiteId) -> f64 {
+        self.prices.get(&(a.min(b), a.max(b))).copied().unwrap_or(1.0)
+    }
+
+    /// The names of the shared risks of the link between two sites.
+    pub fn risks_of(&self, a: SiteId, b: SiteId) -> impl Iterator<Item = &str> {
+        let link = (a.min(b), a.max(b));
+        self.risks.iter().filter(move |(_, links)| links.contains(&link)).map(|(name, _)| name.as_str())
     }
 
     /// A site's name, or `?` for one that is not listed.

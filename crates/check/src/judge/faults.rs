@@ -1,8 +1,8 @@
 //! The faults as the judge sees them: when each was in force, its window, and what it excuses.
 
-use scenario::{Action, RelayHarm, Scenario, StoreTarget, World};
+use scenario::{Action, Buffer, LinkHarm, RelayHarm, Scenario, StoreTarget, World};
 use serde_json::{Value, json};
-use wire::SiteId;
+use wire::{Rate, SiteId};
 
 use super::shelf::Machine;
 use super::time::{MS, Period, SECOND, Time, time};
@@ -99,10 +99,17 @@ impl Strike<'_> {
             (Action::Partition([left, right]), _) => {
                 left.contains(&a) && right.contains(&b) || left.contains(&b) && right.contains(&a)
             }
+            (Action::CutRisk(risk), _) => risk.covers(a, b),
             (_, Target::Link(link)) => link.contains(&a) && link.contains(&b),
             (_, Target::Site(site)) => [a, b].contains(site),
             _ => false,
         }
+    }
+
+    /// If it congests `link`: the capacity that it leaves, and the buffer before that.
+    pub fn bottleneck(&self, link: &scenario::Link) -> Option<(Rate, Buffer)> {
+        let Action::Link(_, LinkHarm::Congest(_, keys)) = self.struck.action else { return None };
+        Some((self.struck.capacity?.min(link.rate), link.buffer.with(keys)))
     }
 
     /// Its target as a scenario would name it.
@@ -114,6 +121,7 @@ impl Strike<'_> {
             (Target::Link(link), _) => names(link),
             (Target::Site(site), _) => json!(world.name(*site)),
             (Target::Stores(sites), _) => names(sites),
+            (Target::AsWritten, Action::CutRisk(risk)) => json!(format!("risk:{}", risk.name)),
             (Target::AsWritten, Action::Partition([left, right])) => json!([names(left), names(right)]),
             (Target::AsWritten, Action::Callers { group, .. }) => json!(scenario.groups[*group].name),
             (Target::AsWritten, Action::Store(StoreTarget::Leader, _)) => json!("leader"),
@@ -132,7 +140,7 @@ impl Strike<'_> {
         }
     }
 
-    /// Whether it alone fails more than one relay or link.
+    /// Whether it alone counts as several failures. The cut of a shared risk counts as one.
     fn is_wide(&self, world: &World) -> bool {
         match (&self.struck.action, &self.struck.target) {
             (Action::Partition([left, right]), _) => left.len() * right.len() > 1,
@@ -145,6 +153,12 @@ impl Strike<'_> {
     fn joins(&self, other: &Self) -> bool {
         let same = match (&self.struck.target, &other.struck.target) {
             (Target::Link(link), Target::Link(_)) => other.touches(*link),
+            (Target::Link(link), _) if matches!(other.struck.action, Action::CutRisk(_)) => {
+                other.touches(*link)
+            }
+            (_, Target::Link(link)) if matches!(self.struck.action, Action::CutRisk(_)) => {
+                self.touches(*link)
+            }
             (Target::AsWritten, Target::AsWritten) => self.struck.action == other.struck.action,
             (mine, theirs) => mine == theirs,
         };

@@ -2,7 +2,8 @@
 
 use std::cmp::Reverse;
 
-use wire::Purpose;
+use scenario::World;
+use wire::{Purpose, SiteId};
 
 use super::Setting;
 use super::call::Examination;
@@ -116,7 +117,7 @@ pub fn left_out(outcomes: &[&Outcome]) -> LeftOut {
 }
 
 /// All `None` if nothing watched the network, as on separate machines.
-pub fn overhead(network: &Network, windows: usize, outcomes: &[&Outcome]) -> Overhead {
+pub fn overhead(network: &Network, world: &World, windows: usize, outcomes: &[&Outcome]) -> Overhead {
     let all_bytes = network.totals.bytes.sum(windows);
     if all_bytes == 0 {
         return Overhead::default();
@@ -125,17 +126,20 @@ pub fn overhead(network: &Network, windows: usize, outcomes: &[&Outcome]) -> Ove
     let per_second =
         |count: u64, windows: usize| count as f64 * (SECOND / time(WINDOW)) as f64 / windows as f64;
     let between_sites = network.links.iter().filter(|([from, to], _)| from != to);
-    let link_bytes =
-        between_sites.map(|(_, link)| link.bytes.sum(windows) + link.bytes_turned_away.sum(windows)).sum();
+    let sent = between_sites
+        .map(|(&ends, link)| (ends, link.bytes.sum(windows) + link.bytes_turned_away.sum(windows)));
+    let site_bytes = sent.clone().map(|(_, bytes)| bytes).sum();
+    let cost = sent.map(|([from, to], bytes): ([SiteId; 2], u64)| bytes as f64 * world.link(from, to).price);
     let delivered = weighted(outcomes, |outcome| outcome.counts.bytes_delivered);
     let busiest = datagrams(Purpose::LinkState).first(windows).iter().copied().max();
     Overhead {
         probe_pps: Some(per_second(datagrams(Purpose::Probe).sum(windows), windows)),
         link_state_pps: Some(per_second(datagrams(Purpose::LinkState).sum(windows), windows)),
         link_state_peak_pps: Some(per_second(busiest.unwrap_or(0), 1)),
-        wire_ratio: ratio(link_bytes, weighted(outcomes, |outcome| outcome.counts.byte_links)),
+        wire_ratio: ratio(site_bytes, weighted(outcomes, |outcome| outcome.counts.byte_links)),
         bytes_per_payload_byte: ratio(all_bytes, delivered),
-        site_bytes_per_payload_byte: ratio(link_bytes, delivered),
+        site_bytes_per_payload_byte: ratio(site_bytes, delivered),
+        cost_per_payload_byte: ratio(cost.sum::<f64>().round() as u64, delivered),
     }
 }
 

@@ -103,7 +103,7 @@ pub fn report(machines: &[Machine], rules: Rules) -> Report {
         expect: Vec::new(),
         all: figures::of_calls(&heads.iter().collect::<Vec<_>>(), &outcomes, &delays, &up),
         control: figures::control(&outcomes),
-        overhead: figures::overhead(&network, windows, &outcomes),
+        overhead: figures::overhead(&network, world, windows, &outcomes),
         links,
         relays,
         cpu: figures::cpu(machines, &shelf.zeros, &up),

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use scenario::{Action, LinkHarm, QUEUE, RelayHarm, World};
-use wire::SiteId;
+use scenario::{Action, Buffer, Degradation, LinkHarm, RelayHarm, World};
+use wire::{Rate, SiteId, Span};
 
 use super::call::PLAUSIBLE_STRETCH;
 use super::faults::{Faults, Strike};
@@ -99,14 +99,26 @@ fn link_delay(world: &World, [from, to]: [SiteId; 2], in_force: &[&Strike]) -> T
         {
             0
         }
-        Action::Link(_, LinkHarm::Cut { .. }) | Action::Partition(_) => BLOCKED,
-        _ if strike.struck.capacity.is_some_and(|left| left.bytes_in(QUEUE) < LEAST_DATAGRAM) => BLOCKED,
-        Action::Link(_, LinkHarm::Degrade(worse)) if worse.loss >= 1.0 => BLOCKED,
+        Action::Link(_, LinkHarm::Cut { .. }) | Action::CutRisk(_) | Action::Partition(_) => BLOCKED,
+        _ if strike.bottleneck(link).is_some_and(is_too_narrow) => BLOCKED,
+        Action::Link(_, LinkHarm::Degrade(worse)) if stops_everything(worse) => BLOCKED,
         Action::Link(_, LinkHarm::Degrade(worse)) => time(worse.add_delay),
         _ => 0,
     };
     let own = if link.loss >= 1.0 { BLOCKED } else { time(link.delay) };
     in_force.iter().map(harm).fold(own, |delay, harm| (delay + harm).min(BLOCKED))
+}
+
+/// Whether not even one packet of audio fits in the buffer, or gets through in its lifetime. A queue that
+/// the overlay's own traffic fills excuses nothing, however deep it is.
+fn is_too_narrow((rate, buffer): (Rate, Buffer)) -> bool {
+    buffer.bytes(rate).min(rate.bytes_in(Span(LIFETIME as u64))) < LEAST_DATAGRAM
+}
+
+fn stops_everything(worse: Degradation) -> bool {
+    worse.loss >= 1.0
+        || worse.dead_flows >= 1.0
+        || worse.mtu.is_some_and(|mtu| u64::from(mtu) < LEAST_DATAGRAM)
 }
 
 /// Whether any of the site's relays can carry a packet.

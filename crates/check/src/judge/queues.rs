@@ -1,9 +1,9 @@
 //! The network's queues: how full they were, and when they were overfilled.
 
-use scenario::{QUEUE, World};
+use scenario::{Action, Discipline, QUEUE, World};
 use wire::{Rate, RelayId, SiteId};
 
-use super::faults::Faults;
+use super::faults::{Faults, Strike};
 use super::time::{Period, Periods, SECOND, Time, time};
 use crate::{Links, Meter, Network, Relays, Target, WINDOW};
 
@@ -56,15 +56,21 @@ pub fn window(index: usize) -> Period {
 pub fn all<'a>(network: &'a Network, world: &World, faults: &Faults, windows: usize) -> Vec<Queue<'a>> {
     let links = network.links.iter().filter(|([from, to], _)| from != to).map(|(&link, meter)| {
         let touching = || faults.strikes.iter().filter(|strike| strike.touches(link));
+        let unharmed = world.link(link[0], link[1]);
         Queue {
             place: Place::Link(link),
             meter,
-            rate: world.link(link[0], link[1]).rate,
+            rate: unharmed.rate,
             congestion: touching()
                 .filter_map(|strike| Some((strike.in_force, strike.struck.capacity?)))
                 .collect(),
-            touched: touching().map(|strike| strike.in_force.widened(0, time(QUEUE))).collect(),
-            is_named_by_a_fault: touching().any(|strike| matches!(strike.struck.target, Target::Link(_))),
+            touched: touching()
+                .map(|strike| strike.in_force.widened(0, draining(strike, unharmed)))
+                .collect(),
+            is_named_by_a_fault: touching().any(|strike| {
+                matches!(strike.struck.target, Target::Link(_))
+                    || matches!(strike.struck.action, Action::CutRisk(_))
+            }),
             windows,
         }
     });
@@ -78,6 +84,13 @@ pub fn all<'a>(network: &'a Network, world: &World, faults: &Faults, windows: us
         windows,
     });
     links.chain(relays).collect()
+}
+
+/// How long after a fault's undo what had queued on `link` may still be leaving, at the link's own rate.
+fn draining(strike: &Strike, link: &scenario::Link) -> Time {
+    let queue = strike.bottleneck(link).filter(|(_, buffer)| buffer.discipline != Discipline::Policer);
+    let drain = queue.map(|(rate, buffer)| buffer.depth.scaled(rate.0 as f64 / link.rate.0 as f64));
+    time(drain.unwrap_or_default().max(QUEUE))
 }
 
 /// The figures over the links that no fault was touching, and over the relays.

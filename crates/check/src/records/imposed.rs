@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use scenario::{Action, Fault, LinkHarm, LinkTarget, RelayTarget, SiteTarget, StoreTarget};
+use scenario::{Action, Capacity, Fault, LinkHarm, LinkTarget, RelayTarget, SiteTarget, StoreTarget};
 use serde::{Deserialize, Serialize};
 use wire::{Instant, RelayId, SiteId, Span};
 
@@ -45,18 +45,20 @@ fn strike(fault: Fault, runs: &[&mut Run]) -> Result<Struck, Error> {
     let mut capacity = None;
     let target = match fault.action {
         Action::Relay(RelayTarget::Named(relay), _) => Target::Relay(relay),
-        Action::Link(_, LinkHarm::CongestToShare(_)) => {
+        Action::Link(_, LinkHarm::Congest(Capacity::LoadShare(_), _)) => {
             return vague("give the capacity that was left, in `mbps`");
         }
         Action::Link(LinkTarget::Between(ends), harm) => {
-            if let LinkHarm::CongestTo(rate) = harm {
+            if let LinkHarm::Congest(Capacity::Rate(rate), _) = harm {
                 capacity = Some(rate);
             }
             Target::Link(ends)
         }
         Action::Outage(SiteTarget::Named(site)) => Target::Site(site),
         Action::Store(StoreTarget::All, _) => Target::Stores(runs[0].scenario.world.stores.concat()),
-        Action::Store(..) | Action::Partition(_) | Action::Callers { .. } => Target::AsWritten,
+        Action::Store(..) | Action::CutRisk(_) | Action::Partition(_) | Action::Callers { .. } => {
+            Target::AsWritten
+        }
         Action::Relay(..) | Action::Link(..) | Action::Outage(_) => return vague("name its real target"),
     };
     let mut hit = BTreeSet::new();
@@ -90,6 +92,7 @@ fn is_in_the_way(action: &Action, relay: RelayId, onward: &[SiteId]) -> bool {
         Action::Link(LinkTarget::Between([a, b]), harm) => {
             crosses(&[a], &[b]) || harm != (LinkHarm::Cut { one_way: true }) && crosses(&[b], &[a])
         }
+        Action::CutRisk(ref risk) => onward.iter().any(|&site| risk.covers(relay.site, site)),
         Action::Partition([ref left, ref right]) => crosses(left, right) || crosses(right, left),
         Action::Link(..) | Action::Store(..) | Action::Callers { .. } => false,
     }

@@ -92,6 +92,6 @@ pub enum Target {
     Site(SiteId),
     /// The store nodes at these sites.
     Stores(Vec<SiteId>),
-    /// The action says it all: the sides of a partition, or a group of calls.
+    /// The action says it all: a risk, the sides of a partition, or a group of calls.
     AsWritten,
 }

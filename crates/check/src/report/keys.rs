@@ -121,6 +121,7 @@ pub struct Overhead {
     pub wire_ratio: Option<f64>,
     pub bytes_per_payload_byte: Option<f64>,
     pub site_bytes_per_payload_byte: Option<f64>,
+    pub cost_per_payload_byte: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

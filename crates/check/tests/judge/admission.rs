@@ -103,7 +103,7 @@ fn overhead_is_counted_until_sending_stops() {
     }
     let Report { overhead: cost, links, .. } = play.report();
     assert_eq!([cost.wire_ratio, cost.bytes_per_payload_byte], [1.5, 3.0].map(Some));
-    assert_eq!(cost.site_bytes_per_payload_byte, Some(1.5));
+    assert_eq!([cost.site_bytes_per_payload_byte, cost.cost_per_payload_byte], [1.5, 4.5].map(Some));
     assert_eq!([cost.probe_pps, cost.link_state_pps, cost.link_state_peak_pps], [20.0, 3.0, 500.0].map(Some));
     assert_eq!(links.peak_utilisation, 0.04);
 }

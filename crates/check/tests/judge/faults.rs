@@ -124,3 +124,34 @@ fn a_congested_link_is_a_path_for_as_long_as_one_packet_fits_in_its_queue() {
     };
     assert_eq!([0, 10, 11].map(left_out), [2_000.0, 2_000.0, 0.0]);
 }
+
+#[test]
+fn the_cut_of_a_shared_risk_is_one_failure_of_all_its_links() {
+    let [north, atlantic, border] = ["north", "atlantic", "border"]
+        .map(|risk| format!("kind = 'cut', target = 'risk:{risk}', for_s = 2"));
+    let report = struck(&[(5_000, &north)], 5_000..7_000);
+    assert_eq!((report.promises.recovery, &report.faults[0].target), (Verdict::Broken, &json!("risk:north")));
+
+    let report = struck(&[(5_000, &atlantic)], 5_000..7_000);
+    assert_eq!((report.left_out.no_path_ms, report.faults[0].one_of_several), (2_000.0, false));
+
+    let are_several = |other| struck(&[(5_000, CUT), (6_000, other)], 0..0).faults[0].one_of_several;
+    assert_eq!([&north, &border].map(|line| are_several(line.as_str())), [false, true]);
+}
+
+#[test]
+fn a_deep_queue_some_dead_flows_or_a_small_mtu_leave_a_path() {
+    let left_out = |keys: &str| {
+        let mut play = Play::new();
+        play.call(lost_in(5_000..7_000));
+        play.strike(5_000, "kind = 'cut', target = ['london', 'toronto'], for_s = 2", &[]);
+        let line = format!("target = ['london', 'new-york'], for_s = 2, {keys}");
+        play.strike(5_000, &line, &[0]).capacity = keys.contains("mbps").then_some(wire::Rate::from_kbps(50));
+        play.report().left_out.no_path_ms
+    };
+    let congested = |keys| left_out(&format!("kind = 'congest', mbps = 0.05, {keys}"));
+    let buffers = ["queue_ms = 2000", "queue = 'policer', queue_ms = 10", "queue_ms = 10"];
+    assert_eq!(buffers.map(congested), [0.0, 0.0, 2_000.0]);
+    let degraded = |keys| left_out(&format!("kind = 'degrade', {keys}"));
+    assert_eq!(["flows_percent = 99", "mtu = 576", "flows_percent = 100"].map(degraded), [0.0, 0.0, 2_000.0]);
+}

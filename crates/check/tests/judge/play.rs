@@ -29,12 +29,16 @@ link_mbps = 80
 [[world.link]]
 between = ["london", "new-york"]
 rtt_ms = 70
+risks = ["north", "atlantic"]
+price = 3
 [[world.link]]
 between = ["london", "toronto"]
 rtt_ms = 80
+risks = ["atlantic"]
 [[world.link]]
 between = ["toronto", "new-york"]
 rtt_ms = 20
+risks = ["border"]
 "#;
 
 /// A moment on the recorders' clock, whose origin is not time 0.

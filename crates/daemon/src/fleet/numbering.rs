@@ -44,7 +44,11 @@ pub(super) fn sites(
         site.position = host.position.unwrap_or(site.position);
     }
     let positions: BTreeMap<_, _> = directory.sites.iter().map(|(&id, site)| (id, site.position)).collect();
-    directory.links.retain(|(a, b), _| positions.contains_key(a) && positions.contains_key(b));
+    let remains = |(a, b): &(SiteId, SiteId)| positions.contains_key(a) && positions.contains_key(b);
+    directory.links.retain(|link, _| remains(link));
+    directory.prices.retain(|link, _| remains(link));
+    directory.risks.values_mut().for_each(|links| links.retain(remains));
+    directory.risks.retain(|_, links| !links.is_empty());
     for (&id, site) in &mut directory.sites {
         site.neighbours = nearest(id, &positions);
     }

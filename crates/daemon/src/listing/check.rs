@@ -1,6 +1,6 @@
 //! From the file to a [`Listing`], refusing whatever would confuse a relay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use wire::{Cell, Directory, Member, PublicKey, Rate, RelayId, Site, SiteId};
@@ -26,16 +26,12 @@ pub fn listing(document: &Document) -> Result<Listing, Problem> {
         ));
     }
     let directory = Directory {
-        sites: BTreeMap::new(),
-        link_rate: rate(document, "link_mbps", file.link_mbps)?,
-        links: BTreeMap::new(),
         issuers: file.issuers.clone(),
-        cells: BTreeMap::new(),
         lanes: file.lanes.unwrap_or(1),
-        view_of: None,
+        ..Directory::new(BTreeMap::new(), rate(document, "link_mbps", file.link_mbps)?)
     };
-    let (admin, ports, keys) = Default::default();
-    let mut reader = Reader { document, directory, admin, ports, keys };
+    let (admin, ports, keys, links) = Default::default();
+    let mut reader = Reader { document, directory, admin, ports, keys, links };
     each("site", &file.site, |key, site| reader.add_site(key, site))?;
     each("site", &file.site, |key, site| reader.add_neighbours(key, site))?;
     each("link", &file.link, |key, link| reader.add_link(key, link))?;
@@ -69,6 +65,7 @@ struct Reader<'a> {
     admin: BTreeMap<RelayId, String>,
     ports: BTreeMap<SocketAddr, RelayId>,
     keys: BTreeMap<PublicKey, RelayId>,
+    links: BTreeSet<(SiteId, SiteId)>,
 }
 
 impl Reader<'_> {
@@ -178,10 +175,22 @@ impl Reader<'_> {
     fn add_link(&mut self, key: &str, link: &format::Link) -> Result<(), Problem> {
         let ends = each(&format!("{key}.between"), &link.between, |key, name| self.site(key, name))?;
         let (low, high) = (ends[0].min(ends[1]), ends[0].max(ends[1]));
-        let rate = rate(self.document, &format!("{key}.mbps"), link.mbps)?;
-        if low == high || self.directory.links.insert((low, high), rate).is_some() {
+        if low == high || !self.links.insert((low, high)) {
             let remedy = "name two different sites, and each pair once: a link has both directions";
             return self.refuse(key, "between", "this is not a new link", remedy);
+        }
+        if let Some(mbps) = link.mbps {
+            self.directory.links.insert((low, high), rate(self.document, &format!("{key}.mbps"), mbps)?);
+        }
+        if let Some(price) = link.price {
+            if !(0.0..=1e6).contains(&price) {
+                let remedy = "give a number from 0 to a million; other links cost 1";
+                return self.refuse(key, "price", format!("{price} is not a price"), remedy);
+            }
+            self.directory.prices.insert((low, high), price);
+        }
+        for name in &link.risks {
+            self.directory.risks.entry(name.clone()).or_default().insert((low, high));
         }
         Ok(())
     }

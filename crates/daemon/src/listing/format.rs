@@ -1,5 +1,6 @@
 //! The file as it is written: names instead of numbers, and megabits instead of bits.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -49,7 +50,10 @@ pub struct Relay {
 #[serde(deny_unknown_fields)]
 pub struct Link {
     pub between: [String; 2],
-    pub mbps: f64,
+    pub mbps: Option<f64>,
+    pub price: Option<f64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub risks: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,10 +86,14 @@ impl From<&Listing> for File {
                 .map(|(&index, member)| relay(RelayId { site: id, index }, member))
                 .collect(),
         });
-        let links = directory
-            .links
-            .iter()
-            .map(|(&(a, b), rate)| Link { between: [a, b].map(name), mbps: rate.as_mbps() });
+        let unusual = directory.links.keys().chain(directory.prices.keys());
+        let unusual: BTreeSet<_> = unusual.chain(directory.risks.values().flatten()).collect();
+        let links = unusual.into_iter().map(|&(a, b)| Link {
+            between: [a, b].map(name),
+            mbps: directory.links.get(&(a, b)).map(|rate| rate.as_mbps()),
+            price: directory.prices.get(&(a, b)).copied(),
+            risks: directory.risks_of(a, b).map(str::to_owned).collect(),
+        });
         let cells = directory.cells.iter().map(|(&id, cell)| Cell {
             id,
             offices: cell.offices.iter().map(|&office| directory.relay_name(office)).collect(),

@@ -72,3 +72,17 @@ fn each_mistake_is_named_with_its_line() {
         assert!(said.starts_with(expected), "{wrong}: {said}");
     }
 }
+
+#[test]
+fn a_link_may_have_a_price_and_risks_without_a_rate_of_its_own() {
+    let text = FILE.replace("mbps = 200\n", "price = 2.5\nrisks = ['channel', 'carrier']\n");
+    let (listing, folder) = (parse(&text).unwrap(), tempfile::tempdir().unwrap());
+    let (directory, london, paris) = (&listing.directory, SiteId(4), SiteId(1));
+    assert_eq!((directory.capacity(london, paris).as_mbps(), directory.price(london, paris)), (1e3, 2.5));
+    assert!(directory.risks_of(london, paris).eq(["carrier", "channel"]));
+
+    let path = folder.path().join("directory.toml");
+    listing.write(&path).unwrap();
+    assert_eq!(Listing::read(&path).unwrap(), listing);
+    assert!(parse(&text.replace("2.5", "-1")).unwrap_err().to_string().starts_with("d.toml:28: -1 is not"));
+}

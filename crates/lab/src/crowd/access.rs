@@ -3,7 +3,7 @@
 //! Since the delay is imposed here, a datagram crosses the kernel once between a caller and its edge.
 
 use std::cmp::Reverse;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use stage::Host;
@@ -31,6 +31,7 @@ struct Leg {
 pub struct Access {
     network: Arc<Network>,
     socket: Socket,
+    port: u16,
     shared_addresses: bool,
     up: Leg,
     down: Leg,
@@ -40,7 +41,8 @@ impl Access {
     pub fn bind(network: Arc<Network>, shared_addresses: bool) -> std::io::Result<Self> {
         let leg =
             || Leg { entrance: Entrance::default(), held: Wheel::new(time::now(), tick(shared_addresses)) };
-        Ok(Self { network, socket: Socket::bind(0)?, shared_addresses, up: leg(), down: leg() })
+        let socket = Socket::bind(0)?;
+        Ok(Self { network, port: socket.port()?, socket, shared_addresses, up: leg(), down: leg() })
     }
 }
 
@@ -48,7 +50,8 @@ impl Legs for Access {
     fn send(&mut self, now: Instant, from: Ipv4Addr, to: SocketAddr, datagram: &[u8]) -> Option<Ends> {
         let (relay, lane) = self.network.addresses.advertiser(to)?;
         let ends = Ends { local: from, remote: self.network.addresses.private(relay, lane) };
-        let trip = Trip { sent: now, from: Host::Caller(home_of(from)), to: Host::Relay(relay), ends };
+        let flow = [SocketAddrV4::new(from, self.port), ends.remote];
+        let trip = Trip { sent: now, from: Host::Caller(home_of(from)), to: Host::Relay(relay), flow, ends };
         self.up.entrance.push(trip, datagram);
         Some(ends)
     }
@@ -71,11 +74,13 @@ impl Legs for Access {
     }
 
     fn let_in(&mut self, arrived: &mut Batch<Delivery>, pace: &mut Pace) {
-        let Self { network, socket, down, .. } = self;
+        let Self { network, socket, port, down, .. } = self;
         socket.drain(|Arrival { ends, sent, datagrams }| {
             let sender = network.addresses.private_owner(ends.remote);
             let Some((from, _)) = sender.filter(|&(relay, _)| network.has(relay)) else { return };
-            let trip = Trip { sent, from: Host::Relay(from), to: Host::Caller(home_of(ends.local)), ends };
+            let flow = [ends.remote, SocketAddrV4::new(ends.local, *port)];
+            let trip =
+                Trip { sent, from: Host::Relay(from), to: Host::Caller(home_of(ends.local)), flow, ends };
             datagrams.for_each(|datagram| down.entrance.push(trip, datagram));
         });
         down.entrance.enter(network, &mut down.held, pace);

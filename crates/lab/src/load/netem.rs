@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use anyhow::Result;
-use scenario::{QUEUE, World};
+use scenario::World;
 use wire::{Directory, SiteId};
 
 /// About the smallest datagram that carries audio, so that netem's count of packets is never the limit.
@@ -36,7 +36,7 @@ pub fn rules(world: &World, hosts: &BTreeSet<(SiteId, IpAddr)>, from: SiteId, de
         // Handles are in hexadecimal, and the root has taken 1.
         let (link, class) = (world.link(from, to), format!("{:x}", to.index() + 2));
         // What is being delayed counts against netem's limit, as well as what is queueing.
-        let limit = link.rate.bytes_in(link.delay + link.jitter + QUEUE).div_ceil(SMALL_DATAGRAM);
+        let limit = link.rate.bytes_in(link.delay + link.jitter + link.buffer.depth).div_ceil(SMALL_DATAGRAM);
         let (delay, jitter, loss, rate) = (link.delay.0, link.jitter.0, link.loss * 100.0, link.rate.0);
         rules.push(format!("# to {}", world.name(to)));
         rules.push(format!(

@@ -3,7 +3,7 @@
 //! It never sleeps on a site's lock. Threads that do form a convoy, in which each turn costs a wake-up, and
 //! they stay behind for good. A datagram bears its time of sending, so it can as well enter a round later.
 
-use stage::{Arrivals, Host};
+use stage::{Arrivals, Flow, Host};
 use wire::{Instant, SiteId, Span};
 
 use super::{Batch, Ends, Network, Pace, Slot, Wheel};
@@ -18,6 +18,8 @@ pub struct Trip {
     pub sent: Instant,
     pub from: Host,
     pub to: Host,
+    /// The addresses of the sender's and the receiver's own sockets.
+    pub flow: Flow,
     /// The ends with which it comes out.
     pub ends: Ends,
 }
@@ -56,10 +58,10 @@ impl Entrance {
             let Some(mut net) = network.try_site(site, until) else { return true };
             // Only arithmetic is done under the lock: copying could fault, and hold up every other thread.
             fates.extend((0..batch.len()).map(|index| {
-                let (Trip { sent, from, to, .. }, datagram) = batch.get_mut(index);
+                let (Trip { sent, from, to, flow, .. }, datagram) = batch.get_mut(index);
                 let has_caller = matches!(from, Host::Caller(_)) || matches!(to, Host::Caller(_));
                 let access = if has_caller { net.access() } else { Span::ZERO };
-                net.send(sent, from, to, datagram).later(access)
+                net.send(sent, from, to, flow, datagram).later(access)
             }));
             drop(net);
             for (index, fate) in fates.drain(..).enumerate() {

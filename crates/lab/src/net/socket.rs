@@ -74,6 +74,11 @@ impl Socket {
         Ok(Self { socket, joins_runs, overflowed: 0, losses: 0, inbox, names, slices, headers })
     }
 
+    /// The port that it is bound to.
+    pub fn port(&self) -> io::Result<u16> {
+        Ok(self.socket.local_addr()?.as_socket().map_or(0, |address| address.port()))
+    }
+
     /// How many messages were lost here since the last call, for want of room or of a willing kernel.
     pub fn take_losses(&mut self) -> u64 {
         std::mem::take(&mut self.losses)

@@ -52,8 +52,9 @@ impl Switch {
         let mut any = !entrance.is_empty();
         socket.drain(|Arrival { ends, sent, datagrams }| {
             any = true;
-            let Some((from, to, ends)) = route(network, *lane, ends) else { return };
-            datagrams.for_each(|datagram| entrance.push(Trip { sent, from, to, ends }, datagram));
+            let Some((from, to, onward)) = route(network, *lane, ends) else { return };
+            let trip = Trip { sent, from, to, flow: [ends.remote, onward.remote], ends: onward };
+            datagrams.for_each(|datagram| entrance.push(trip, datagram));
         });
         entrance.enter(network, held, pace);
         any

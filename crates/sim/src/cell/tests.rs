@@ -60,7 +60,7 @@ fn a_cell_is_out_for_an_election_and_then_waits_for_its_farther_follower() {
 fn the_minority_of_a_partition_is_not_answered() {
     let mut trial = Trial::new();
     let sides = [vec![SiteId(0)], vec![SiteId(1), SiteId(2)]];
-    trial.cell.apply(trial.now, &Change::Begin(0, Harm::Partition(sides)));
+    trial.cell.apply(trial.now, &Change::Begin(0, Harm::Partition(sides), Instant::NEVER));
     trial.wait(2_000);
     assert_eq!([0, 1, 2].map(|site| trial.put(site, 1).is_some()), [false, true, true]);
 }

@@ -14,7 +14,7 @@ use relay::Policy;
 use scenario::{Atlas, LinkHarm, Scenario};
 use serde::{Deserialize, Serialize};
 use stage::{Action, Change, Harm};
-use wire::{Purpose, SiteId, Span};
+use wire::{Instant, Purpose, SiteId, Span};
 
 use crate::simulation::Simulation;
 use crate::world::World;
@@ -100,7 +100,7 @@ pub fn measure(
     let crossing = 2 * near.len() * far.len();
     let mut learns = |change, down| time_to_learn(&mut simulation, change, down).map(seconds);
     let cut = Harm::Link([SiteId(0), SiteId(1)], LinkHarm::Cut { one_way: false });
-    let cut_s = learns(Change::Begin(0, cut), 2);
+    let cut_s = learns(Change::Begin(0, cut, Instant::NEVER), 2);
     learns(Change::Undo(0), 0);
     Ok(Measures {
         size,
@@ -109,7 +109,7 @@ pub fn measure(
         fullest_link_kbps: carried.max().unwrap_or(0) as f64 * 8e-3 / seconds(WATCHING),
         cold_start_s: cold_start.map(seconds),
         cut_s,
-        partition_s: learns(Change::Begin(1, Harm::Partition([near, far])), crossing),
+        partition_s: learns(Change::Begin(1, Harm::Partition([near, far]), Instant::NEVER), crossing),
         healing_s: learns(Change::Undo(1), 0),
         memory_kib,
     })

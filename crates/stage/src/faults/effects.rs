@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use scenario::{CallerHarm, Disk, RelayHarm, StoreHarm, World};
-use wire::{Party, RelayId};
+use wire::{Instant, Party, RelayId};
 
 use super::target::Target;
 use crate::{Change, Harm};
@@ -38,10 +38,11 @@ impl Action {
     /// One line for a log.
     pub fn describe(&self, world: &World) -> String {
         match self {
-            Self::Network(Change::Begin(fault, harm)) => match *harm {
+            Self::Network(Change::Begin(fault, harm, _)) => match *harm {
                 Harm::Link([a, b], harm) => {
                     format!("{fault} begins: {}-{} {harm:?}", world.name(a), world.name(b))
                 }
+                Harm::Risk(ref risk) => format!("{fault} begins: {} is cut", risk.name),
                 Harm::Partition(_) => format!("{fault} begins: partition"),
                 Harm::Relay(relay, share) => {
                     format!("{fault} begins: {} loses {share}", world.relay_name(relay))
@@ -142,17 +143,21 @@ impl Effects {
         self.relays.iter().filter(|(_, holds)| holds.down + holds.paused > 0).map(|(&relay, _)| relay)
     }
 
-    /// Begins or undoes the fault numbered `fault`.
+    /// Begins or undoes the fault numbered `fault`, which lasts `until` then.
     pub fn turn(
         &mut self,
         world: &World,
-        fault: usize,
+        (fault, until): (usize, Instant),
         (action, target): (&scenario::Action, &Target),
         begins: bool,
     ) -> Vec<Action> {
-        use scenario::Action::{Callers, Link, Outage, Partition, Relay, Store};
+        use scenario::Action::{Callers, CutRisk, Link, Outage, Partition, Relay, Store};
         let network = |harm| {
-            vec![Action::Network(if begins { Change::Begin(fault, harm) } else { Change::Undo(fault) })]
+            vec![Action::Network(if begins {
+                Change::Begin(fault, harm, until)
+            } else {
+                Change::Undo(fault)
+            })]
         };
         match (action, target) {
             (&Relay(_, harm), &Target::Relay(relay)) => match harm {
@@ -168,6 +173,7 @@ impl Effects {
                 }
             },
             (&Link(_, harm), &Target::Link(ends)) => network(Harm::Link(ends, harm)),
+            (CutRisk(_), Target::Risk(risk)) => network(Harm::Risk(risk.clone())),
             (Partition(_), Target::Sides(sides)) => network(Harm::Partition(sides.clone())),
             (Outage(_), &Target::Site(site)) => {
                 let relays = world.relays().filter(|relay| relay.site == site);

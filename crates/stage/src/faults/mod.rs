@@ -57,6 +57,8 @@ pub struct Unresolved {
 struct Begun {
     target: Target,
     start: Instant,
+    /// When it is due to be undone.
+    until: Instant,
     undone: Option<Instant>,
     hit: Vec<u32>,
 }
@@ -181,7 +183,7 @@ impl Faults {
                 Target::Stores(nodes) => check::Target::Stores(
                     nodes.iter().map(|at| self.world.stores[at.cell][at.node]).collect(),
                 ),
-                Target::Sides(_) | Target::Callers(_) => check::Target::AsWritten,
+                Target::Risk(_) | Target::Sides(_) | Target::Callers(_) => check::Target::AsWritten,
             },
             start: begun.start,
             undo: self.planned[number].lasts.and(begun.undone),
@@ -223,14 +225,15 @@ impl Faults {
         let target = target.ok_or(Unresolved { kind: action.kind(), at: now - self.zero })?;
         let hit = aim.hit(action, &target).numbers(workload);
 
-        self.undos.insert((lasts.map_or(self.end, |lasts| self.end.min(now + lasts)), number));
-        self.begun.insert(number, Begun { target, start: now, undone: None, hit });
+        let until = lasts.map_or(self.end, |lasts| self.end.min(now + lasts));
+        self.undos.insert((until, number));
+        self.begun.insert(number, Begun { target, start: now, until, undone: None, hit });
         Ok(())
     }
 
     fn turn(&mut self, fault: usize, begins: bool) -> Vec<Action> {
         let aimed = (&self.planned[fault].action, &self.begun[&fault].target);
-        self.effects.turn(&self.world, fault, aimed, begins)
+        self.effects.turn(&self.world, (fault, self.begun[&fault].until), aimed, begins)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use scenario::{LinkHarm, LinkTarget, RelayTarget, SiteTarget, StoreTarget, World};
+use scenario::{LinkHarm, LinkTarget, RelayTarget, Risk, SiteTarget, StoreTarget, World};
 use wire::{Party, RelayId, SiteId};
 
 use super::census::{Calls, Census, busiest};
@@ -16,6 +16,8 @@ pub(super) enum Target {
     Relay(RelayId),
     /// The link between two sites.
     Link([SiteId; 2]),
+    /// The links that share a risk.
+    Risk(Risk),
     /// All of a site's relays.
     Site(SiteId),
     /// The links between two sides.
@@ -39,7 +41,7 @@ pub(super) struct Aim<'a, W> {
 
 impl<W: Witness> Aim<'_, W> {
     pub fn resolve(&mut self, action: &scenario::Action) -> Option<Target> {
-        use scenario::Action::{Callers, Link, Outage, Partition, Relay, Store};
+        use scenario::Action::{Callers, CutRisk, Link, Outage, Partition, Relay, Store};
         match *action {
             Relay(target, _) => self.relay(target).map(Target::Relay),
             Link(target, _) => self.link(target).map(Target::Link),
@@ -48,6 +50,7 @@ impl<W: Witness> Aim<'_, W> {
                 let load = |site| (site, self.census.on_relays(|relay| relay.site == site).len());
                 busiest(self.world.ids().map(load)).map(Target::Site)
             }
+            CutRisk(ref risk) => Some(Target::Risk(risk.clone())),
             Partition(ref sides) => Some(Target::Sides(sides.clone())),
             Store(target, _) => self.stores(target).map(Target::Stores),
             Callers { group, share, .. } => self.callers(group, share).map(Target::Callers),
@@ -64,6 +67,7 @@ impl<W: Witness> Aim<'_, W> {
                 let one_way = matches!(action, scenario::Action::Link(_, LinkHarm::Cut { one_way: true }));
                 on_links(Harm::Link(ends, LinkHarm::Cut { one_way }))
             }
+            Target::Risk(ref risk) => on_links(Harm::Risk(risk.clone())),
             Target::Sides(ref sides) => on_links(Harm::Partition(sides.clone())),
             Target::Stores(_) => Calls::default(),
             Target::Callers(ref parties) => {

@@ -1,11 +1,11 @@
 //! One direction between two sites.
 
 use check::Meter;
-use scenario::{Degradation, LinkHarm, Scenario};
-use wire::{IP_UDP_OVERHEAD, Instant, Rate, SiteId, Span};
+use scenario::{Buffer, Capacity, Degradation, LinkHarm, Scenario};
+use wire::{IP_UDP_OVERHEAD, Instant, Rate, SiteId, Span, mix};
 
 use super::gauge::{Gauge, Load};
-use super::{Change, Queue};
+use super::{Change, Flow, Queue};
 use crate::{Dice, Use};
 
 /// How long a reordered datagram is held, which lets others pass it even on a link with few calls.
@@ -47,6 +47,8 @@ struct Trouble {
     fault: usize,
     /// Congestion to a share of the load was turned into a rate when it began.
     harm: LinkHarm,
+    /// When it is due to be undone.
+    until: Instant,
     /// Whether a burst of loss is going on, and when that next changes.
     burst: (bool, Instant),
 }
@@ -55,6 +57,7 @@ struct Trouble {
 #[derive(Debug)]
 pub struct Link {
     ends: [SiteId; 2],
+    seed: u64,
     unharmed: scenario::Link,
     troubles: Vec<Trouble>,
     queue: Queue,
@@ -74,9 +77,10 @@ impl Link {
         let unharmed = *scenario.world.link(from, to);
         Self {
             ends: [from, to],
+            seed: scenario.seed,
             unharmed,
             troubles: Vec::new(),
-            queue: Queue::new(unharmed.rate),
+            queue: Queue::new(unharmed.rate, unharmed.buffer),
             jitter: Jitter::default(),
             dice: Dice::new(scenario.seed, Use::Link, u64::from(from.0) << 8 | u64::from(to.0)),
             gauge: Gauge::default(),
@@ -104,28 +108,26 @@ impl Link {
     /// Begins or undoes a fault, if it is on this link.
     pub fn apply(&mut self, now: Instant, change: &Change) {
         match *change {
-            Change::Begin(fault, ref harm) => {
-                let harm = match harm.to_link(self.ends[0], self.ends[1]) {
-                    Some(LinkHarm::CongestToShare(share)) => {
-                        LinkHarm::CongestTo(self.load.rate(now).scaled(share))
-                    }
-                    Some(harm) => harm,
-                    None => return,
-                };
-                if let LinkHarm::CongestTo(rate) = harm {
+            Change::Begin(fault, ref harm, until) => {
+                let Some(mut harm) = harm.to_link(self.ends[0], self.ends[1]) else { return };
+                if let LinkHarm::Congest(capacity, _) = &mut harm {
+                    let rate = match *capacity {
+                        Capacity::Rate(rate) => rate,
+                        Capacity::LoadShare(share) => self.load.rate(now).scaled(share),
+                    };
+                    *capacity = Capacity::Rate(rate);
                     self.fell_to.push((fault, rate));
                 }
-                self.troubles.push(Trouble { fault, harm, burst: (true, now) });
+                self.troubles.push(Trouble { fault, harm, until, burst: (true, now) });
             }
             Change::Undo(fault) => self.troubles.retain(|trouble| trouble.fault != fault),
         }
-        let rates = self.troubles.iter().filter_map(|trouble| match trouble.harm {
-            LinkHarm::CongestTo(rate) => Some(rate),
-            _ => None,
-        });
-        let rate = rates.fold(self.unharmed.rate, Ord::min);
+        let rate_from = |at: Instant| (at, self.bottleneck(|trouble| trouble.until > at).0);
+        let mut coming: Vec<_> = self.troubles.iter().map(|trouble| rate_from(trouble.until)).collect();
+        coming.sort_unstable();
+        let (rate, buffer) = self.bottleneck(|_| true);
         self.set_stream(now, self.stream);
-        self.queue.set_rate(rate);
+        self.queue.change(now, rate, buffer, coming);
     }
 
     /// From now on so much is sent into it steadily, beside the datagrams.
@@ -145,9 +147,9 @@ impl Link {
     }
 
     /// Sends a datagram across, and perhaps damages it on the way.
-    pub fn carry(&mut self, now: Instant, datagram: &mut [u8]) -> Arrivals {
+    pub fn carry(&mut self, now: Instant, flow: Flow, datagram: &mut [u8]) -> Arrivals {
         let bytes = (datagram.len() + IP_UDP_OVERHEAD) as u64;
-        if self.is_cut() {
+        if self.blocks(flow, bytes) {
             self.gauge.blocked(now, bytes);
             return Arrivals::NEVER;
         }
@@ -179,7 +181,32 @@ impl Link {
             LinkHarm::Degrade(worse) => worse.add_delay,
             _ => Span::ZERO,
         });
-        (!self.is_cut()).then(|| self.unharmed.delay + self.queue.backlog(now) + added.sum())
+        (!self.is_cut()).then(|| self.unharmed.delay + self.queue.wait(now) + added.sum())
+    }
+
+    /// Whether a fault stops this flow, or datagrams of this size, before they reach the queue.
+    fn blocks(&self, flow: Flow, bytes: u64) -> bool {
+        self.troubles.iter().any(|trouble| match trouble.harm {
+            LinkHarm::Cut { .. } => true,
+            LinkHarm::Degrade(Degradation { mtu, dead_flows, .. }) => {
+                let [from, to] = flow.map(|end| u64::from(end.ip().to_bits()) << 16 | u64::from(end.port()));
+                let hash = mix(mix(trouble.fault as u64, from), to);
+                mtu.is_some_and(|mtu| bytes > mtu.into())
+                    || Dice::new(self.seed, Use::Flows, hash).chance(dead_flows)
+            }
+            LinkHarm::Congest(..) => false,
+        })
+    }
+
+    /// The rate and the buffer of the worst congestion among the faults that `count`, or else the link's own.
+    fn bottleneck(&self, counts: impl Fn(&Trouble) -> bool) -> (Rate, Buffer) {
+        let scenario::Link { rate: usual, buffer, .. } = self.unharmed;
+        let congestion =
+            self.troubles.iter().filter(|it| counts(it)).filter_map(|trouble| match trouble.harm {
+                LinkHarm::Congest(Capacity::Rate(rate), keys) => Some((rate.min(usual), buffer.with(keys))),
+                _ => None,
+            });
+        congestion.min_by_key(|&(rate, _)| rate).unwrap_or((usual, buffer))
     }
 
     fn is_cut(&self) -> bool {

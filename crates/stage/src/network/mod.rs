@@ -1,11 +1,14 @@
 //! The emulated network. It moves no bytes: it says when each datagram arrives, if it does.
 
 mod change;
+mod codel;
 mod gauge;
 mod link;
 mod port;
 mod queue;
 mod stream;
+
+use std::net::SocketAddrV4;
 
 pub use change::{Change, Harm};
 use check::Totals;
@@ -15,6 +18,9 @@ pub use port::{LossyRelays, Port};
 pub use queue::Queue;
 use scenario::{INSIDE_SITE, Scenario};
 use wire::{IP_UDP_OVERHEAD, Instant, Purpose, Rate, RelayId, SiteId, Span};
+
+/// A datagram's source and destination, as its headers give them.
+pub type Flow = [SocketAddrV4; 2];
 
 /// One end of a datagram's trip.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,7 +98,7 @@ impl SiteNet {
     ///
     /// Access legs are left out: add [`Self::access`] for each end that is a caller. The link's queue is
     /// consulted now rather than when the datagram is out of its port, and the two waits are added.
-    pub fn send(&mut self, now: Instant, from: Host, to: Host, datagram: &mut [u8]) -> Arrivals {
+    pub fn send(&mut self, now: Instant, from: Host, to: Host, flow: Flow, datagram: &mut [u8]) -> Arrivals {
         self.count(now, from, to, datagram);
         let mut wait = Span::ZERO;
         if let Host::Relay(relay) = from {
@@ -102,7 +108,7 @@ impl SiteNet {
             }
         }
         let arrivals = match (from, to) {
-            _ if to.site() != self.site => self.links[to.site().index()].carry(now, datagram),
+            _ if to.site() != self.site => self.links[to.site().index()].carry(now, flow, datagram),
             (Host::Caller(_), _) | (_, Host::Caller(_)) => Arrivals::once(now),
             _ => Arrivals::once(now + INSIDE_SITE),
         };

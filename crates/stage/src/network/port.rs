@@ -1,7 +1,7 @@
 //! Where one relay meets the network.
 
 use check::Meter;
-use scenario::Scenario;
+use scenario::{Buffer, Scenario};
 use wire::{IP_UDP_OVERHEAD, Instant, Rate, RelayId, Span};
 
 use super::gauge::Gauge;
@@ -24,7 +24,7 @@ impl LossyRelays {
     /// Begins or undoes a fault, if it is on a relay.
     pub fn apply(&mut self, change: &Change) {
         match *change {
-            Change::Begin(fault, Harm::Relay(relay, share)) => self.troubles.push((fault, relay, share)),
+            Change::Begin(fault, Harm::Relay(relay, share), _) => self.troubles.push((fault, relay, share)),
             Change::Begin(..) => {}
             Change::Undo(fault) => self.troubles.retain(|trouble| trouble.0 != fault),
         }
@@ -50,7 +50,10 @@ pub struct Port {
 impl Port {
     /// The port of `relay`.
     pub fn new(scenario: &Scenario, relay: RelayId) -> Self {
-        Self { queue: Queue::new(scenario.world.site(relay.site).relay_rate), gauge: Gauge::default() }
+        Self {
+            queue: Queue::new(scenario.world.site(relay.site).relay_rate, Buffer::default()),
+            gauge: Gauge::default(),
+        }
     }
 
     /// Says when time 0 is. Nothing before it is counted.
