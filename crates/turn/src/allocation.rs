@@ -1,18 +1,19 @@
 //! What the server holds for each client: a port, permissions and channels.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 
 use rustc_hash::FxHashMap;
 use stun_types::attribute::ErrorCode;
 use stun_types::message::TransactionId;
-use wire::{Bucket, Instant, Span};
+use wire::{Instant, Span};
 
 use crate::Client;
 use crate::gate::Login;
 use crate::message::{Code, Question};
 use crate::overlay::Near;
 use crate::ports::Grant;
+use crate::users::Permit;
 
 /// RFC 8656, sections 9 and 12.
 const PERMISSION_LIFE: Span = Span::from_secs(300);
@@ -20,6 +21,9 @@ const CHANNEL_LIFE: Span = Span::from_secs(600);
 
 /// A channel that has lapsed is not given to another peer for this long (section 12).
 const CHANNEL_REST: Span = Span::from_secs(300);
+
+/// However often it is refreshed. As with a call's token, a credential then buys nothing a day after it expires.
+const LONGEST_LIFE: Span = Span::from_secs(24 * 3_600);
 
 /// The most permissions, and channels, for one allocation. ICE checks at most 100 pairs in all, over several.
 pub const MOST_PEERS: usize = 64;
@@ -33,7 +37,10 @@ pub struct Allocation {
     /// Tells it from every other owner of its port.
     life: u64,
     pub expires: Instant,
-    pub traffic: Bucket,
+    /// When it was made.
+    made_at: Instant,
+    /// Its place in its user's quota.
+    _permit: Permit,
     pub held: Vec<Held>,
     permissions: Vec<(IpAddr, Instant)>,
     channels: Vec<Channel>,
@@ -56,13 +63,15 @@ struct Channel {
 }
 
 impl Allocation {
+    /// It must be given a lifetime by [`Self::extend`].
     pub fn new(
+        now: Instant,
         client: Client,
         login: Login,
         grant: Grant,
         made_by: TransactionId,
         life: u64,
-        expires: Instant,
+        permit: Permit,
     ) -> Self {
         Self {
             client,
@@ -70,13 +79,20 @@ impl Allocation {
             grant,
             made_by,
             life,
-            expires,
-            traffic: Bucket::default(),
+            expires: now,
+            made_at: now,
+            _permit: permit,
             held: Vec::new(),
             permissions: Vec::new(),
             channels: Vec::new(),
             alarm: Instant::NEVER,
         }
+    }
+
+    /// Lets it live for `seconds` more, or as many of them as it has left. Returns those.
+    pub fn extend(&mut self, now: Instant, seconds: u32) -> u32 {
+        self.expires = (now + Span::from_secs(seconds.into())).min(self.made_at + LONGEST_LIFE);
+        ((self.expires - now).0 / Span::from_secs(1).0) as u32
     }
 
     /// How the overlay knows it.
@@ -137,17 +153,12 @@ impl Allocation {
 pub struct Allocations {
     by_port: FxHashMap<u16, Allocation>,
     ports: FxHashMap<Client, u16>,
-    per_user: BTreeMap<String, usize>,
     alarms: BTreeSet<(Instant, u16)>,
 }
 
 impl Allocations {
     pub fn len(&self) -> usize {
         self.by_port.len()
-    }
-
-    pub fn held_by(&self, user: &str) -> usize {
-        self.per_user.get(user).copied().unwrap_or(0)
     }
 
     pub fn port_of(&self, client: Client) -> Option<u16> {
@@ -164,20 +175,15 @@ impl Allocations {
 
     pub fn insert(&mut self, allocation: Allocation) {
         let port = allocation.grant.port;
-        *self.per_user.entry(allocation.login.user().into()).or_default() += 1;
         self.ports.insert(allocation.client, port);
         self.by_port.insert(port, allocation);
         self.set_alarm(port);
     }
 
     pub fn remove(&mut self, port: u16) {
-        let Some(Allocation { client, login, alarm, .. }) = self.by_port.remove(&port) else { return };
+        let Some(Allocation { client, alarm, .. }) = self.by_port.remove(&port) else { return };
         self.ports.remove(&client);
         self.alarms.remove(&(alarm, port));
-        match self.per_user.get_mut(login.user()) {
-            Some(count @ 2..) => *count -= 1,
-            _ => drop(self.per_user.remove(login.user())),
-        }
     }
 
     /// Call this after changing an allocation's expiry or its held requests.

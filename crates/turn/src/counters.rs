@@ -33,6 +33,8 @@ pub struct Counters {
     pub policed: u64,
     /// Packets dropped because no call was admitted for them in time.
     pub unadmitted: u64,
+    /// Packets dropped because their user has all the calls that it may.
+    pub over_quota: u64,
     /// Overlay calls admitted. Both ends count each.
     pub calls_admitted: u64,
     /// Overlay calls refused.

@@ -6,10 +6,12 @@
 //! - `gate` lets in those who have a credential, and rations what is said to the rest.
 //! - `requests` makes and keeps each `allocation`, on a port from `ports`.
 //! - `relaying` moves data, by whichever way `peers` says that an address is reached.
+//! - `users` holds each user to its quotas, and `direct` shares out the rate for peers outside the fleet.
 //! - `overlay` turns two allocations of the fleet into the two parties of a call.
 
 mod allocation;
 mod counters;
+mod direct;
 mod gate;
 mod message;
 mod overlay;
@@ -18,6 +20,7 @@ mod ports;
 mod relaying;
 mod requests;
 mod settings;
+mod users;
 
 use std::net::SocketAddr;
 
@@ -26,10 +29,11 @@ use rand_chacha::ChaCha20Rng;
 use stun_types::message::{Message, MessageClass};
 use turn_types::channel::ChannelData;
 use turn_types::message::SEND;
-use wire::{Bucket, Instant, Outbox, WallClock};
+use wire::{Instant, Outbox, WallClock};
 
 use crate::allocation::Allocations;
 pub use crate::counters::{Counters, Population};
+use crate::direct::DirectLimit;
 use crate::gate::Gate;
 pub use crate::gate::password;
 pub use crate::message::{MAX_PAYLOAD, framed_length};
@@ -37,6 +41,7 @@ use crate::overlay::{News, Overlay};
 use crate::peers::Peers;
 use crate::ports::Ports;
 pub use crate::settings::{Rules, Settings};
+use crate::users::Users;
 
 /// The far end of one conversation with the server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -67,8 +72,8 @@ pub struct Server {
     ports: Ports,
     allocations: Allocations,
     overlay: Overlay,
-    /// All traffic with peers outside the fleet, for which no room is reserved.
-    direct: Bucket,
+    users: Users,
+    direct: DirectLimit,
     wall_clock: WallClock,
     dice: ChaCha20Rng,
     is_draining: bool,
@@ -88,7 +93,8 @@ impl Server {
             overlay: Overlay::new(&settings, peers.own, dice.random()),
             peers,
             rules: settings.rules,
-            direct: Bucket::default(),
+            users: Users::default(),
+            direct: DirectLimit::default(),
             wall_clock: WallClock::read(now, unix_time),
             dice,
             is_draining: false,

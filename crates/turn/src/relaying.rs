@@ -14,7 +14,7 @@ use crate::peers::Way;
 use crate::{Client, Server, Sockets};
 
 /// Traffic may run this far ahead of its rates: a key frame.
-const BURST: Span = Span::from_millis(500);
+pub const BURST: Span = Span::from_millis(500);
 
 /// What a client has for a peer.
 #[derive(Clone, Copy)]
@@ -78,7 +78,9 @@ impl Server {
                 self.deliver(now, port, peer, payload, sockets)
             }
             Way::Overlay(site) => {
-                self.overlay.send(now, near, Far { address: peer, site }, packet, &mut self.counters)
+                let Some(allocation) = self.allocations.at(port) else { return };
+                let quotas = self.users.get(allocation.login.user()).calls(&self.rules);
+                self.overlay.send(now, near, Far { address: peer, site }, packet, quotas, &mut self.counters)
             }
             Way::Direct => {
                 self.counters.sent_direct += 1;
@@ -152,19 +154,15 @@ impl Server {
         }
     }
 
-    /// Whether direct traffic is so near its limit that one more client would harm those who are here.
-    pub(crate) fn is_saturated(&self, now: Instant) -> bool {
-        self.direct.debt(now) > BURST / 10
-    }
-
-    /// Whether a packet is within its allocation's rate and, if it goes direct, the server's. On the overlay
-    /// the edge has a stricter limit, but a flood should not get as far as a lane.
+    /// Whether a packet is within its user's rate and, if it goes direct, that user's share of the server's.
+    /// On the overlay the edge has a stricter limit, but a flood should not get as far as a lane.
     fn police(&mut self, now: Instant, port: u16, way: Way, payload: &[u8]) -> bool {
-        let bytes = payload.len() + IP_UDP_OVERHEAD;
-        let [each, all] = [self.rules.allocation_mbps, self.rules.direct_mbps].map(Rate::from_mbps);
+        let Some(allocation) = self.allocations.at(port) else { return false };
+        let (user, bytes) = (self.users.get(allocation.login.user()), payload.len() + IP_UDP_OVERHEAD);
+        let [each, all] = [self.rules.user_mbps, self.rules.direct_mbps].map(Rate::from_mbps);
         let fits = payload.len() <= MAX_PAYLOAD
-            && self.allocations.at(port).is_some_and(|it| it.traffic.take(now, bytes, each, BURST))
-            && (way != Way::Direct || self.direct.take(now, bytes, all, BURST));
+            && user.traffic.take(now, bytes, each, BURST)
+            && (way != Way::Direct || self.direct.take(now, &mut user.direct, bytes, all));
         self.counters.policed += u64::from(!fits);
         fits
     }

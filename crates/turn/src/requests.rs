@@ -12,7 +12,7 @@ use turn_types::attribute::{
     XorRelayedAddress,
 };
 use turn_types::message::{ALLOCATE, CHANNEL_BIND, CREATE_PERMISSION, REFRESH};
-use wire::{Instant, Span};
+use wire::{Instant, Rate, Span};
 
 use crate::allocation::{Allocation, Held, MOST_PEERS};
 use crate::gate::{Denial, Login};
@@ -114,11 +114,11 @@ impl Server {
         let lifetime = lifetime(message)?.max(*LIFETIMES.start());
         if !self.serves(client) {
             let wish = self.wish(message)?;
-            if self.allocations.held_by(login.user()) >= self.rules.allocations_per_user {
-                return Err(ErrorCode::ALLOCATION_QUOTA_REACHED);
-            } else if self.is_draining
+            let quota = self.users.enter(now, login.user()).allocations(&self.rules);
+            let permit = quota.take().ok_or(ErrorCode::ALLOCATION_QUOTA_REACHED)?;
+            if self.is_draining
                 || self.allocations.len() >= self.rules.allocations
-                || self.is_saturated(now)
+                || self.direct.is_saturated(now, Rate::from_mbps(self.rules.direct_mbps))
             {
                 return Err(ErrorCode::INSUFFICIENT_CAPACITY);
             }
@@ -126,15 +126,11 @@ impl Server {
                 .ports
                 .take(now, wish, &mut self.dice, sockets)
                 .ok_or(ErrorCode::INSUFFICIENT_CAPACITY)?;
-            let (life, expires) = (self.dice.random(), now + Span::from_secs(lifetime.into()));
-            self.allocations.insert(Allocation::new(
-                client,
-                login.clone(),
-                grant,
-                question.transaction,
-                life,
-                expires,
-            ));
+            let (login, life) = (login.clone(), self.dice.random());
+            let mut allocation =
+                Allocation::new(now, client, login, grant, question.transaction, life, permit);
+            allocation.extend(now, lifetime);
+            self.allocations.insert(allocation);
             self.counters.allocated += 1;
         }
         let made =
@@ -172,7 +168,7 @@ impl Server {
         {
             return Err(ErrorCode::PEER_ADDRESS_FAMILY_MISMATCH);
         }
-        allocation.expires = request.now + Span::from_secs(lifetime.into());
+        let lifetime = allocation.extend(request.now, lifetime);
         self.attend(request.now, port, sockets);
         Ok(request.question.success().with(&Lifetime::new(lifetime)))
     }
@@ -201,9 +197,10 @@ impl Server {
             _ => return Err(ErrorCode::BAD_REQUEST),
         }
         let near @ Near { port, .. } = allocation.near();
+        let quotas = self.users.get(allocation.login.user()).calls(&self.rules);
         peers.retain(|&peer| match self.peers.way_to(peer) {
             Way::Overlay(site) if peer != (self.peers.own, port).into() => {
-                self.overlay.expect(now, near, Far { address: peer, site });
+                self.overlay.expect(now, near, Far { address: peer, site }, quotas);
                 true
             }
             _ => false,

@@ -43,8 +43,12 @@ pub struct Rules {
     pub allocations: usize,
     /// The most for one user name.
     pub allocations_per_user: usize,
-    /// What one allocation may send, and take from peers outside the fleet, in all.
-    pub allocation_mbps: f64,
+    /// The most overlay calls for one user name: one for each pair of allocations that it uses.
+    pub calls_per_user: usize,
+    /// How many of those may have capacity reserved for video.
+    pub video_calls_per_user: usize,
+    /// What one user name may send, and take from peers outside the fleet, in all.
+    pub user_mbps: f64,
     /// What all may exchange with peers outside the fleet. It is on top of the relay's capacity in the directory.
     pub direct_mbps: f64,
 }
@@ -61,8 +65,12 @@ impl Default for Rules {
             allocations: 4_096,
             // A browser takes one for each URL, network and connection, and takes more to restart ICE.
             allocations_per_user: 64,
+            // ICE may try 36 pairs for one connection, and each keeps its call for a minute.
+            calls_per_user: 128,
+            // A mesh of five people, while an ICE restart doubles its pairs.
+            video_calls_per_user: 8,
             // A gallery of video from a conference server.
-            allocation_mbps: 20.0,
+            user_mbps: 20.0,
             direct_mbps: 200.0,
         }
     }

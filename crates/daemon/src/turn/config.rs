@@ -99,12 +99,12 @@ impl TurnConfig {
     }
 
     fn check(&self, document: &Document) -> Result<(), Problem> {
-        let Rules { ref realm, ports: (first, last), allocation_mbps, direct_mbps, .. } = self.rules;
+        let Rules { ref realm, ports: (first, last), user_mbps, direct_mbps, .. } = self.rules;
         let demands = [
             ("secret_files", !self.secret_files.is_empty(), "name at least one file"),
             ("rules.realm", (1..=LONGEST_REALM).contains(&realm.len()), "give a name of 1 to 127 bytes"),
             ("rules.ports", (LOWEST_PORT..=last).contains(&first), "give [first, last], from 1024 up"),
-            ("rules.allocation_mbps", allocation_mbps > 0.0, "give a rate above zero"),
+            ("rules.user_mbps", user_mbps > 0.0, "give a rate above zero"),
             ("rules.direct_mbps", direct_mbps > 0.0, "give a rate above zero"),
         ];
         demands.into_iter().find(|&(_, is_met, _)| !is_met).map_or(Ok(()), |(key, _, remedy)| {

@@ -24,6 +24,9 @@ pub fn config(listen: SocketAddr) -> TurnConfig {
     config.rules.ports = RELAYED_PORTS;
     config.rules.allow_peers = vec!["127.0.0.0/8".parse().expect("a network")];
     // A load generator makes all of its allocations under one name.
-    config.rules.allocations_per_user = config.rules.allocations;
+    let rules = &mut config.rules;
+    rules.user_mbps *= rules.allocations as f64;
+    rules.calls_per_user *= rules.allocations;
+    (rules.allocations_per_user, rules.video_calls_per_user) = (rules.allocations, rules.allocations);
     config
 }

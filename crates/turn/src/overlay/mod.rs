@@ -23,6 +23,7 @@ use wire::{Instant, Outbox, SiteId};
 use self::pair::Pair;
 use self::papers::Papers;
 use crate::relaying::Packet;
+use crate::users::CallQuotas;
 use crate::{Counters, Settings};
 
 /// The most pairs for one allocation. Three URLs and two networks at the far end make six.
@@ -127,9 +128,9 @@ impl Overlay {
     }
 
     /// The client has named `far` in a request, so traffic is likely to follow.
-    pub fn expect(&mut self, now: Instant, near: Near, far: Far) {
+    pub fn expect(&mut self, now: Instant, near: Near, far: Far, quotas: CallQuotas) {
         if let Some(pair) = self.stir_or_make(near, far, MOST_PAIRS) {
-            pair.expect(now);
+            pair.expect(now, quotas);
         }
     }
 
@@ -138,9 +139,17 @@ impl Overlay {
         pair.map_or(Verdict::Refused, Pair::verdict)
     }
 
-    pub fn send(&mut self, now: Instant, near: Near, far: Far, packet: Packet, counters: &mut Counters) {
+    pub fn send(
+        &mut self,
+        now: Instant,
+        near: Near,
+        far: Far,
+        packet: Packet,
+        quotas: CallQuotas,
+        counters: &mut Counters,
+    ) {
         match self.stir_or_make(near, far, MOST_PAIRS) {
-            Some(pair) => pair.send(now, packet, counters),
+            Some(pair) => pair.send(now, packet, quotas, counters),
             None => counters.unadmitted += 1,
         }
     }

@@ -17,6 +17,7 @@ use super::sorter::{self, Sorter};
 use super::{Context, Far, Near, News, PairId, Verdict};
 use crate::Counters;
 use crate::relaying::Packet;
+use crate::users::CallQuotas;
 
 /// A pair gives back its room after this long without a packet. ICE checks a backup pair every 25 s.
 const IDLE: Span = Span::from_secs(60);
@@ -99,12 +100,13 @@ impl Pair {
     }
 
     /// Clients refresh permissions for pairs that they have long stopped using, which opens nothing.
-    pub fn expect(&mut self, now: Instant) {
-        if !self.was_admitted {
-            self.want(now);
+    pub fn expect(&mut self, now: Instant, quotas: CallQuotas) {
+        if !self.was_admitted && !self.audio.claim(now, quotas.audio) {
+            self.audio.is_refused = true;
         }
     }
 
+    /// The far end has knocked. That counts against its user's quota, so that nobody can use up another's.
     pub fn want(&mut self, now: Instant) {
         self.audio.want(now);
     }
@@ -115,15 +117,23 @@ impl Pair {
         self.video.hang_up(now);
     }
 
-    pub fn send(&mut self, now: Instant, Packet { born, payload }: Packet, counters: &mut Counters) {
+    pub fn send(
+        &mut self,
+        now: Instant,
+        Packet { born, payload }: Packet,
+        quotas: CallQuotas,
+        counters: &mut Counters,
+    ) {
         if now - born >= MAX_AGE {
             counters.late_dropped += 1;
             return;
         }
         let stream = self.sorter.sort(now, payload);
-        self.audio.want(now);
-        if stream == Stream::Video {
-            self.video.want(now);
+        if !self.audio.claim(now, quotas.audio)
+            || (stream == Stream::Video && !self.video.claim(now, quotas.video))
+        {
+            counters.over_quota += 1;
+            return;
         }
         if let Some(call) = self.call_for(stream) {
             return call.send(now, born, stream, payload, counters);

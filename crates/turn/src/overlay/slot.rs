@@ -5,6 +5,7 @@ use wire::{Instant, Span};
 
 use super::Context;
 use super::call::Call;
+use crate::users::{Permit, Quota};
 
 /// The least time between a call's end and the next one's opening, for the far end to finish too.
 const PAUSE: Span = Span::from_millis(500);
@@ -21,6 +22,8 @@ pub struct Slot {
     not_before: Instant,
     /// When a packet that needs it last passed, either way.
     pub used: Instant,
+    /// Its place in the quota of this end's user, from that user's first use of it until the call ends.
+    permit: Option<Permit>,
 }
 
 impl Slot {
@@ -31,6 +34,15 @@ impl Slot {
     pub fn want(&mut self, now: Instant) {
         self.used = now;
         self.is_wanted |= self.call.is_none() && now >= self.not_before;
+    }
+
+    /// Wants it for this end's user, unless that is beyond the `quota`.
+    pub fn claim(&mut self, now: Instant, quota: Quota) -> bool {
+        self.permit = self.permit.take().or_else(|| quota.take());
+        if self.permit.is_some() {
+            self.want(now);
+        }
+        self.permit.is_some()
     }
 
     pub fn hang_up(&mut self, now: Instant) {
@@ -51,6 +63,7 @@ impl Slot {
             self.hang_up(cx.now);
         }
         self.call.iter_mut().for_each(|call| call.advance(cx));
+        self.release_if_vacant();
     }
 
     pub fn poll_event(&mut self, cx: &mut Context) -> Option<Event> {
@@ -63,7 +76,14 @@ impl Slot {
             Event::Ended(_) => (self.call, self.not_before) = (None, self.not_before.max(cx.now + PAUSE)),
             _ => {}
         }
+        self.release_if_vacant();
         Some(event)
+    }
+
+    fn release_if_vacant(&mut self) {
+        if self.call.is_none() && !self.is_wanted {
+            self.permit = None;
+        }
     }
 
     pub fn idle_at(&self, idle: Span) -> Instant {

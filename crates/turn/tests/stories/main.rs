@@ -4,4 +4,5 @@ mod client;
 mod gate;
 mod overlay;
 mod protocol;
+mod quotas;
 mod world;

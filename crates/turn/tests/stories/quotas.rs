@@ -1,0 +1,113 @@
+//! What one user can take from the others.
+
+use std::net::SocketAddr;
+
+use meshline_turn::{Rules, password};
+use wire::{RelayId, Span};
+
+use crate::client::{CHANNEL, User};
+use crate::world::{LONDON, PARIS, SHARED_SECRET, UNIX_START, World};
+
+fn allocate(world: &mut World, name: &str, server: RelayId, number: u8) -> Result<User, u16> {
+    let mut user = User::new(server, number);
+    user.username = format!("{}:{name}", UNIX_START + 600);
+    user.password = password(SHARED_SECRET, &user.username);
+    user.allocate(world, &[]).map(|_| user)
+}
+
+/// An RTP packet that is too large to be speech.
+fn video() -> [u8; 1_000] {
+    let mut packet = [0; 1_000];
+    packet[0] = 0x80;
+    packet
+}
+
+fn peer(port: u16) -> SocketAddr {
+    ([203, 0, 113, 1], port).into()
+}
+
+#[test]
+fn one_user_can_not_reserve_a_link_with_a_packet_to_each_of_many_pairs() {
+    let mut world = World::new(30.0, Rules::default());
+    let [mut near, far] = [(LONDON, 10), (PARIS, 20)].map(|(server, first)| {
+        (first..first + 7).map(|n| allocate(&mut world, "eve", server, n).unwrap()).collect::<Vec<_>>()
+    });
+    near.iter_mut().for_each(|user| user.permit(&mut world, far[0].relayed).unwrap());
+    for _ in 0..3 {
+        for user in &mut near {
+            for other in &far {
+                user.send(&mut world, other.relayed, &video());
+                world.run(Span::from_millis(20));
+            }
+        }
+    }
+
+    let [mut a, mut b] = [(LONDON, 1), (PARIS, 2)].map(|(server, n)| User::allocated(&mut world, server, n));
+    a.bind(&mut world, CHANNEL, b.relayed).unwrap();
+    b.bind(&mut world, CHANNEL, a.relayed).unwrap();
+    for burst in [1, 200] {
+        for _ in 0..burst {
+            a.send_on_channel(&mut world, &video());
+            world.run(Span::from_millis(7));
+        }
+        assert_eq!(b.collect(&mut world).len(), burst);
+    }
+    assert_eq!(world.host(LONDON).server.counters().calls_refused, 0);
+}
+
+#[test]
+fn a_users_calls_are_limited_over_all_its_allocations_and_come_back_when_they_end() {
+    let mut world = World::new(100.0, Rules { calls_per_user: 2, ..Rules::default() });
+    let far = allocate(&mut world, "bob", PARIS, 1).unwrap().relayed;
+    let mut users = [2, 3, 4].map(|n| allocate(&mut world, "eve", LONDON, n).unwrap());
+    assert_eq!(users.each_mut().map(|user| user.permit(&mut world, far)), [Ok(()), Ok(()), Err(508)]);
+    assert_eq!(User::allocated(&mut world, LONDON, 5).permit(&mut world, far), Ok(()));
+
+    users[0].refresh(&mut world, 0).unwrap();
+    world.run(Span::from_secs(3));
+    assert_eq!(users[2].permit(&mut world, far), Ok(()));
+}
+
+#[test]
+fn an_allocation_ends_after_a_day_however_often_it_is_refreshed() {
+    let mut world = World::lone(Rules::default());
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    let is_refreshed = |_: &u32| {
+        let granted = user.refresh(&mut world, 3_600);
+        world.now += Span::from_secs(1_800);
+        granted.is_ok()
+    };
+    assert!((48..=49).contains(&(0..100).take_while(is_refreshed).count()));
+    assert_eq!(world.host(LONDON).server.population().allocations, 0);
+}
+
+/// Eve floods from 16 allocations, at 128 Mbit/s in all. Returns her Mbit/s, and how many of Ada's 200 packets left.
+fn flood(world: &mut World) -> (usize, usize) {
+    let mut users: Vec<_> = (10..26).map(|n| allocate(world, "eve", LONDON, n).unwrap()).collect();
+    users.iter_mut().for_each(|user| user.bind(world, CHANNEL, peer(1)).unwrap());
+    let mut ada = User::allocated(world, LONDON, 1);
+    ada.bind(world, CHANNEL, peer(2)).unwrap();
+    for ms in 0..2_000 {
+        users.iter().for_each(|user| user.send_on_channel(world, &[0; 972]));
+        if ms % 10 == 0 {
+            ada.send_on_channel(world, &[0; 972]);
+        }
+        world.run(Span::from_millis(1));
+    }
+    let [eve, ada] = [1, 2].map(|port| world.outside.iter().filter(|(_, to, _)| *to == peer(port)).count());
+    ((eve * 8).div_ceil(2_000), ada)
+}
+
+#[test]
+fn a_user_has_one_rate_for_all_its_allocations() {
+    assert_eq!(flood(&mut World::lone(Rules::default())), (25, 200), "20 Mbit/s, and half a second's burst");
+}
+
+#[test]
+fn a_user_that_fills_the_direct_rate_neither_harms_others_nor_locks_them_out() {
+    let mut world = World::lone(Rules { direct_mbps: 10.0, ..Rules::default() });
+    let (eve_mbps, delivered) = flood(&mut world);
+    assert!((10..=13).contains(&eve_mbps), "{eve_mbps} Mbit/s");
+    assert_eq!(delivered, 200);
+    assert_eq!(allocate(&mut world, "bob", LONDON, 2).map(drop), Ok(()));
+}
