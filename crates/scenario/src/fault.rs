@@ -45,6 +45,11 @@ pub enum Action {
 }
 
 impl Action {
+    /// Whether it makes a relay or a link fail, wholly or in part.
+    pub fn is_failure(&self) -> bool {
+        !matches!(self, Self::Relay(_, RelayHarm::Clock(_)) | Self::Store(..) | Self::Callers { .. })
+    }
+
     /// Its `kind` in a scenario and in a report.
     pub fn kind(&self) -> &'static str {
         match self {

@@ -1,6 +1,6 @@
 //! The faults as the judge sees them: when each was in force, its window, and what it excuses.
 
-use scenario::{Action, Buffer, LinkHarm, RelayHarm, Scenario, StoreTarget, World};
+use scenario::{Action, Buffer, LinkHarm, Scenario, StoreTarget, World};
 use serde_json::{Value, json};
 use wire::{Rate, SiteId};
 
@@ -78,10 +78,7 @@ impl<'a> Faults<'a> {
 impl Strike<'_> {
     /// Whether it makes a relay or a link fail, wholly or in part.
     pub fn is_failure(&self) -> bool {
-        !matches!(
-            self.struck.action,
-            Action::Relay(_, RelayHarm::Clock(_)) | Action::Store(..) | Action::Callers { .. }
-        )
+        self.struck.action.is_failure()
     }
 
     /// Whether it is a failure after which recovery is promised.

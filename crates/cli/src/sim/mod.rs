@@ -1,5 +1,6 @@
 //! `meshline sim`
 
+mod progress;
 mod run;
 mod scale;
 mod sweep;
@@ -7,7 +8,7 @@ mod sweep;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use indicatif::{ProgressBar, ProgressStyle};
+use progress::progress_bar;
 
 use crate::outcome::Outcome;
 
@@ -61,10 +62,4 @@ fn setting(text: &str) -> Result<(String, toml::Value), String> {
     let (key, value) = text.split_once('=').ok_or("write it as key=value")?;
     let parsed = value.trim().parse().unwrap_or_else(|_| toml::Value::from(value.trim()));
     Ok((key.trim().to_owned(), parsed))
-}
-
-/// It draws only on a terminal.
-fn progress_bar(length: u64) -> ProgressBar {
-    let style = ProgressStyle::with_template("{wide_bar} {msg}, {eta} to go").expect("the template is valid");
-    ProgressBar::new(length).with_style(style)
 }

@@ -41,6 +41,7 @@ impl Args {
         let mut screen = Screen { world: &scenario.world, bar, notices: self.notices };
         let sample = sim::Sample::of(&scenario, self.sample);
         let (run, tapes) = sim::run_sampled(&scenario, sample, policy, self.common.threads(), &mut screen);
+        screen.bar.set_message("judging the records");
         let report = check::conclude(&self.out, &run, &tapes);
         screen.bar.finish_and_clear();
 

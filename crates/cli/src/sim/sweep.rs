@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use scenario::Atlas;
 use scenario::file::File;
-use sim::sweep::{Trial, invent, sweep};
+use sim::sweep::{Summary, Trial, Worlds, sweep};
 
 use super::{Common, progress_bar};
 use crate::outcome::{Exit, Outcome};
@@ -17,7 +17,10 @@ pub struct Args {
     /// The first seed
     #[arg(long, value_name = "S", default_value_t = 0)]
     first: u32,
-    /// Where to write the scenarios that fail
+    /// Draw the second sweep's worlds: real queues, stalls, shared risks, hubs and more
+    #[arg(long)]
+    realistic: bool,
+    /// Where to write seeds.tsv, with a line for each seed, and the scenarios that fail
     #[arg(long, value_name = "DIR", default_value = "target/sweep")]
     out: PathBuf,
     #[command(flatten)]
@@ -33,7 +36,7 @@ impl Args {
 
         let (bar, mut trials) = (progress_bar(self.seeds.into()), Vec::new());
         let mut failed = 0;
-        sweep(seeds, &atlas, policy, self.common.threads(), |trial| {
+        sweep(self.worlds().0, seeds, &atlas, policy, self.common.threads(), |trial| {
             failed += usize::from(!trial.failures.is_empty());
             trials.push(trial);
             bar.inc(1);
@@ -43,33 +46,45 @@ impl Args {
 
         trials.sort_by_key(|trial| trial.seed);
         for trial in trials.iter().filter(|trial| !trial.failures.is_empty()) {
-            self.explain(trial, &File { policy: settings.clone(), ..invent(trial.seed, &atlas) })?;
+            self.explain(
+                trial,
+                &File { policy: settings.clone(), ..self.worlds().0.invent(trial.seed, &atlas).0 },
+            )?;
         }
-        let exercised = |promise: usize| trials.iter().filter(|trial| trial.exercised[promise]).count();
-        let [recovery, at_most_once, control, admission] = [0, 1, 2, 3].map(exercised);
-        let hit: usize = trials.iter().map(|trial| trial.calls_hit).sum();
-        println!("{failed} of {} seeds failed. Their faults hit {hit} calls.", trials.len());
-        println!(
-            "Seeds that exercised each promise: recovery {recovery}, at most once {at_most_once}, \
-             control {control}, admission {admission}."
-        );
+        let lines: Vec<_> = trials.iter().map(|trial| format!("{trial}\n")).collect();
+        self.write("seeds.tsv", &format!("{}\n{}", Trial::HEADINGS, lines.concat()))?;
+        print!("{}", Summary(&trials));
         Ok(Exit::passed(failed == 0))
+    }
+
+    /// The worlds that were asked for, and the option that asks for them.
+    fn worlds(&self) -> (Worlds, &'static str) {
+        if self.realistic { (Worlds::Realistic, " --realistic") } else { (Worlds::Basic, "") }
+    }
+
+    fn write(&self, name: &str, text: &str) -> Result<PathBuf, String> {
+        let path = self.out.join(name);
+        std::fs::create_dir_all(&self.out)
+            .and_then(|()| std::fs::write(&path, text))
+            .map_err(|error| format!("can't write {}: {error}; give another --out", path.display()))?;
+        Ok(path)
     }
 
     fn explain(&self, trial: &Trial, scenario: &File) -> Result<(), String> {
         let stem = self.out.join(format!("seed-{}", trial.seed));
-        let path = stem.with_extension("toml");
-        std::fs::create_dir_all(&self.out)
-            .and_then(|()| std::fs::write(&path, scenario.to_string()))
-            .map_err(|error| format!("can't write {}: {error}; give another --out", path.display()))?;
-        let kinds: Vec<_> = scenario.faults.iter().map(|fault| fault.kind.as_str()).collect();
-        println!("seed {} ({})", trial.seed, kinds.join(", "));
+        let path = self.write(&format!("seed-{}.toml", trial.seed), &scenario.to_string())?;
+        let kinds: Vec<_> = trial.hits.iter().map(|hit| hit.kind).collect();
+        println!("seed {} ({}: {})", trial.seed, trial.traits.join(", "), kinds.join(", "));
         trial.failures.iter().for_each(|failure| println!("  {failure}"));
         let world =
             self.common.world.as_ref().map_or(String::new(), |dir| format!(" --world {}", dir.display()));
         println!("  replay: meshline sim run {} --out {}{world} --notices", path.display(), stem.display());
         if trial.failures.iter().any(|failure| failure.starts_with("ledgers")) {
-            println!("  audit:  meshline sim sweep --first {} --seeds 1{world}", trial.seed);
+            println!(
+                "  audit:  meshline sim sweep --first {} --seeds 1{}{world}",
+                trial.seed,
+                self.worlds().1
+            );
         }
         Ok(())
     }

@@ -28,47 +28,57 @@ const KINDS: [&str; 17] = [
 /// Calls have arrived by then, and relays that were new at time 0 have come to be trusted.
 const FIRST_FAULT_S: f64 = 4.0;
 
-/// The scenario for `seed`, among the cities of `atlas`. It takes a second or so to simulate.
-pub fn invent(seed: u64, atlas: &Atlas) -> File {
-    let mut inventor =
-        Inventor { dice: Dice::new(seed, Use::Sweep, 0), sites: Vec::new(), disk_harmed: false };
-    inventor.choose_sites(atlas);
+/// The first sweep's scenario for `seed`. Results are compared across versions by seed, so it must never change.
+pub fn basic(seed: u64, atlas: &Atlas) -> File {
+    let mut inventor = Inventor::new(Dice::new(seed, Use::Sweep, 0));
+    inventor.choose_sites(atlas, 0.5, &[2, 3, 3, 4, 4, 5, 6]);
     let tight = inventor.dice.chance(0.3);
     let world = inventor.world(tight);
     let calls = inventor.calls(tight);
-    let (mut faults, mut at_s) = (Vec::new(), FIRST_FAULT_S + inventor.between(0.0, 2.0));
-    for _ in 0..=inventor.dice.below(3) {
-        let fault = inventor.fault(at_s);
-        let lasts = fault.for_s.unwrap_or(0.0) + fault.every_s.unwrap_or(0.0) * 2.0;
-        // Mostly far enough apart to be single failures, for which recovery is promised.
-        let overlaps = inventor.dice.chance(0.2);
-        at_s += if overlaps { inventor.between(0.0, 2.0) } else { lasts + inventor.between(3.2, 4.0) };
-        faults.push(fault);
-    }
-    File { seed, duration_s: (at_s + 1.0).ceil(), world, calls, faults, ..File::default() }
+    let (faults, duration_s) = inventor.timeline(Inventor::fault);
+    File { seed, duration_s, world, calls, faults, ..File::default() }
 }
 
-struct Inventor {
-    dice: Dice,
-    sites: Vec<String>,
+/// Draws the parts of one scenario.
+pub(super) struct Inventor {
+    pub dice: Dice,
+    pub sites: Vec<String>,
     /// A cell promises to survive one lost disk at a time, so a scenario harms only one.
     disk_harmed: bool,
 }
 
 impl Inventor {
-    /// Half of the worlds lie within one continent, and the others anywhere.
-    fn choose_sites(&mut self, atlas: &Atlas) {
+    pub fn new(dice: Dice) -> Self {
+        Self { dice, sites: Vec::new(), disk_harmed: false }
+    }
+
+    /// One to three faults, each made by `draw` from its start, and the seconds that the run must last.
+    pub fn timeline(&mut self, mut draw: impl FnMut(&mut Self, f64) -> Fault) -> (Vec<Fault>, f64) {
+        let (mut faults, mut at_s) = (Vec::new(), FIRST_FAULT_S + self.between(0.0, 2.0));
+        for _ in 0..=self.dice.below(3) {
+            let fault = draw(self, at_s);
+            let lasts = fault.for_s.unwrap_or(0.0) + fault.every_s.unwrap_or(0.0) * 2.0;
+            // Mostly far enough apart to be single failures, for which recovery is promised.
+            let overlaps = self.dice.chance(0.2);
+            at_s += if overlaps { self.between(0.0, 2.0) } else { lasts + self.between(3.2, 4.0) };
+            faults.push(fault);
+        }
+        (faults, (at_s + 1.0).ceil())
+    }
+
+    /// As many sites as one of `counts`. With the chance `spread` they lie anywhere, and otherwise on one continent.
+    pub fn choose_sites(&mut self, atlas: &Atlas, spread: f64, counts: &[usize]) {
         let home = &atlas.cities[self.dice.below(atlas.cities.len())].continent;
-        let anywhere = self.dice.chance(0.5);
+        let anywhere = self.dice.chance(spread);
         let mut cities: Vec<_> =
             atlas.cities.iter().filter(|city| anywhere || city.continent == *home).collect();
-        for _ in 0..self.pick(&[2, 3, 3, 4, 4, 5, 6]).min(cities.len()) {
+        for _ in 0..self.pick(counts).min(cities.len()) {
             self.sites.push(cities.swap_remove(self.dice.below(cities.len())).name.clone());
         }
     }
 
     /// In a `tight` world, links or relays have room for only some of the calls.
-    fn world(&mut self, tight: bool) -> World {
+    pub fn world(&mut self, tight: bool) -> World {
         let (relay_mbps, link_mbps) = match (tight, self.dice.chance(0.7)) {
             (false, _) => (200.0, 100.0),
             (true, true) => (200.0, self.between(4.0, 12.0)),
@@ -88,7 +98,7 @@ impl Inventor {
         }
     }
 
-    fn calls(&mut self, tight: bool) -> Vec<Calls> {
+    pub fn calls(&mut self, tight: bool) -> Vec<Calls> {
         let everyone = Calls {
             name: "everyone".into(),
             count: 5 + self.dice.below(20) as u32,
@@ -113,7 +123,7 @@ impl Inventor {
         vec![everyone, crossing]
     }
 
-    fn fault(&mut self, at_s: f64) -> Fault {
+    pub fn fault(&mut self, at_s: f64) -> Fault {
         let kind = self.pick(&KINDS);
         let for_s = Some(self.between(0.3, 4.0));
         let mut fault = Fault { at_s: Some(round(at_s)), kind: kind.into(), for_s, ..Fault::default() };
@@ -185,17 +195,17 @@ impl Inventor {
         self.sites[self.dice.below(self.sites.len())].as_str().into()
     }
 
-    fn pair(&mut self) -> Names {
+    pub fn pair(&mut self) -> Names {
         let first = self.dice.below(self.sites.len());
         let second = (first + 1 + self.dice.below(self.sites.len() - 1)) % self.sites.len();
         [first, second].into_iter().map(|site| &self.sites[site]).collect()
     }
 
-    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         self.dice.pick(choices).expect("there are choices")
     }
 
-    fn between(&mut self, least: f64, most: f64) -> f64 {
+    pub fn between(&mut self, least: f64, most: f64) -> f64 {
         round(least + (most - least) * self.dice.fraction())
     }
 
@@ -205,6 +215,6 @@ impl Inventor {
 }
 
 /// To two decimals, so that the file is easy to read.
-fn round(number: f64) -> f64 {
+pub(super) fn round(number: f64) -> f64 {
     (number * 100.0).round() / 100.0
 }

@@ -2,6 +2,9 @@
 
 mod audit;
 mod invent;
+mod realistic;
+mod summary;
+mod trial;
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -9,31 +12,43 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use audit::Audit;
-use check::{Report, Run, Tape, Verdict};
-pub use invent::invent;
+use check::{Report, Run, Tape};
 use relay::Policy;
+use scenario::file::File;
 use scenario::{Atlas, Scenario};
+pub use summary::Summary;
+pub use trial::{Hit, Trial, Usable};
 
 use crate::simulation::Simulation;
 use crate::{Costs, Sample};
 
 type Judge = fn(&Run, &[Tape]) -> Report;
 
-/// What became of one scenario.
-#[derive(Clone, Debug, Default)]
-pub struct Trial {
-    /// Its seed.
-    pub seed: u64,
-    /// Each broken promise, wrong ledger or panic.
-    pub failures: Vec<String>,
-    /// Which of recovery, at most once, control and admission were put to the test.
-    pub exercised: [bool; 4],
-    /// How many calls its faults hit.
-    pub calls_hit: usize,
+/// Which scenarios a sweep draws.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Worlds {
+    /// The first sweep: even meshes, queues of 100 ms and punctual hosts.
+    Basic,
+    /// The second: also other queues, stalls, shared risks, gigabit links, dead flows, small MTUs and uneven shapes.
+    Realistic,
 }
 
-/// Tries the scenario that [`invent`] makes of each seed, and hands over each trial as it ends.
+impl Worlds {
+    /// The scenario for `seed`, among the cities of `atlas`, and the name of its shape. It takes a second or so to run.
+    pub fn invent(self, seed: u64, atlas: &Atlas) -> (File, &'static str) {
+        match self {
+            Self::Basic => (invent::basic(seed, atlas), "mesh"),
+            Self::Realistic => {
+                let (file, shape) = realistic::realistic(seed, atlas);
+                (file, shape.name())
+            }
+        }
+    }
+}
+
+/// Tries the scenario that `worlds` makes of each seed, and hands over each trial as it ends.
 pub fn sweep(
+    worlds: Worlds,
     seeds: Range<u64>,
     atlas: &Atlas,
     policy: Policy,
@@ -44,10 +59,11 @@ pub fn sweep(
     let next = || seeds.lock().expect("counting does not panic").next();
     let work = || {
         while let Some(seed) = next() {
-            let text = invent(seed, atlas).to_string();
-            let scenario =
-                Scenario::parse(&text, Path::new("sweep"), atlas).expect("it is invented to be valid");
-            let trial = trial(&scenario, policy);
+            let (file, shape) = worlds.invent(seed, atlas);
+            let scenario = Scenario::parse(&file.to_string(), Path::new("sweep"), atlas)
+                .expect("it is invented to be valid");
+            let mut trial = trial(&scenario, policy);
+            trial.traits.insert(0, shape);
             tell.lock().expect("the sweep's owner panicked")(trial);
         }
     };
@@ -84,12 +100,5 @@ fn examine(scenario: &Scenario, policy: Policy, judge: Judge) -> Trial {
 
     let report = judge(&run, &tapes);
     failures.extend(report.broken.iter().cloned().chain(audit.findings));
-    let promises = &report.promises;
-    let verdicts = [promises.recovery, promises.at_most_once, promises.control, promises.admission];
-    Trial {
-        seed: scenario.seed,
-        failures,
-        exercised: verdicts.map(|verdict| verdict != Verdict::NotExercised),
-        calls_hit: run.faults.iter().map(|fault| fault.hit.len()).sum(),
-    }
+    Trial::of(&run, &report, failures)
 }
