@@ -18,6 +18,7 @@ mod reload;
 mod run;
 pub mod secrets;
 mod settings;
+mod tcp;
 mod turn;
 pub mod udp;
 

@@ -23,12 +23,17 @@ struct Memory {
     settings: Arc<Settings>,
     reloads: Reloads,
     notices: VecDeque<Bulletin>,
+    is_stopping: bool,
 }
 
 impl Node {
     pub fn new(settings: Settings, lanes: Lanes, turn: Option<Turn>, services: Services) -> Self {
-        let memory =
-            Memory { settings: Arc::new(settings), reloads: Reloads::default(), notices: VecDeque::new() };
+        let memory = Memory {
+            settings: Arc::new(settings),
+            reloads: Reloads::default(),
+            notices: VecDeque::new(),
+            is_stopping: false,
+        };
         Self { lanes, turn, services, memory: Mutex::new(memory) }
     }
 
@@ -52,6 +57,15 @@ impl Node {
 
     pub fn reloads(&self) -> Reloads {
         self.memory().reloads.clone()
+    }
+
+    /// Notes that the relay has been told to stop. Its lanes may go on serving for a while.
+    pub fn set_stopping(&self) {
+        self.memory().is_stopping = true;
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.memory().is_stopping
     }
 
     pub fn remember(&self, bulletin: Bulletin) {

@@ -68,7 +68,12 @@ impl Watch {
     /// file that is still being copied must not be read.
     pub fn has_settled_change(&mut self) -> bool {
         let before = std::mem::replace(&mut self.last_look, stamps(&self.files));
-        self.last_look != self.loaded && self.last_look == before
+        !self.is_unchanged() && self.last_look == before
+    }
+
+    /// Whether the last look found the files as they were when they were last read.
+    pub fn is_unchanged(&self) -> bool {
+        self.last_look == self.loaded
     }
 }
 

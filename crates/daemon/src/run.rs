@@ -8,9 +8,9 @@ use std::time::Duration;
 use futures_util::future::OptionFuture;
 use mailbox::Mailbox;
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{error, info, warn};
 use wire::CellId;
 
@@ -21,7 +21,7 @@ use crate::reload::{self, Watch};
 use crate::turn::Turn;
 use crate::{Office, Problem, Settings, admin, log};
 
-/// A relay is drained within 4 s. With [`FLUSH_LIMIT`], this keeps the promise to exit within 5.
+/// Lanes are drained within 4 s. With [`FLUSH_LIMIT`], a relay that has no TURN allocations exits within 5.
 const DRAIN_LIMIT: Duration = Duration::from_millis(4_300);
 
 /// How long the last log lines may take, if whoever reads them is stuck.
@@ -29,6 +29,9 @@ const FLUSH_LIMIT: Duration = Duration::from_millis(300);
 
 /// How often a draining relay is asked whether it has finished.
 const DRAIN_POLL: Duration = Duration::from_millis(20);
+
+/// How often a rejected reload is tried again. A planet's directory takes a while to read.
+const RETRY_RELOAD: Duration = Duration::from_secs(5);
 
 /// Runs the relay that the file at `config` describes, until SIGTERM or SIGINT. The process should
 /// exit when this returns: the lanes forward stragglers until then.
@@ -60,39 +63,42 @@ fn open_mailboxes(offices: &[Office]) -> Result<BTreeMap<CellId, Mailbox>, Probl
 
 async fn serve(
     config: &Path,
-    mut watch: Watch,
+    watch: Watch,
     settings: Settings,
     mailboxes: BTreeMap<CellId, Mailbox>,
 ) -> Result<(), Problem> {
     let listen = |kind| signal(kind).map_err(Problem::exhausted);
-    let (mut terminate, mut interrupt) = (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?);
-    let mut hangup = listen(SignalKind::hangup())?;
+    let mut stop_signals = [listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?];
+    let hangup = listen(SignalKind::hangup())?;
     let node = start(settings, mailboxes).await?;
-    let follow_files = async {
-        loop {
-            tokio::select! {
-                _ = hangup.recv() => {}
-                () = sleep(reload::LOOK_EVERY) => if !watch.has_settled_change() { continue },
-            }
-            watch.renew();
-            reload(config, &node).await;
+    let serve_until_stopped = async {
+        any_of(&mut stop_signals).await;
+        info!("draining");
+        node.set_stopping();
+        tokio::select! {
+            () = drain_turn(&node) => {}
+            () = any_of(&mut stop_signals) => warn!("told to stop again; TURN allocations end now"),
         }
     };
     tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-        () = follow_files => {}
+        () = serve_until_stopped => {}
+        () = follow_files(config, watch, hangup, &node) => {}
         // Peers deal with a dead relay at once, and badly with half of one.
         () = node.lanes.died() => return Err(crashed("a lane")),
         Some(()) = OptionFuture::from(node.turn.as_ref().map(Turn::died)) => return Err(crashed("the TURN server")),
     }
-    info!("draining");
-    OptionFuture::from(node.turn.as_ref().map(Turn::drain)).await;
     match timeout(DRAIN_LIMIT, drain(&node.lanes)).await {
         Ok(()) => info!("drained"),
         Err(_) => warn!("out of time to drain; the remaining calls will fail over"),
     }
     Ok(())
+}
+
+async fn any_of([first, second]: &mut [Signal; 2]) {
+    tokio::select! {
+        _ = first.recv() => {}
+        _ = second.recv() => {}
+    }
 }
 
 fn crashed(part: &str) -> Problem {
@@ -112,30 +118,60 @@ async fn start(settings: Settings, mailboxes: BTreeMap<CellId, Mailbox>) -> Resu
     info!(name = config.name, listen = %config.listen, admin = %address, lanes = settings.listing.directory.lanes, "started");
     let node = Arc::new(Node::new(settings, lanes, turn, services));
     tokio::spawn(log::record(node.clone(), to_log));
-    tokio::spawn(axum::serve(listener, admin::router(node.clone())).into_future());
+    tokio::spawn(admin::serve(listener, admin::router(node.clone())));
     Ok(node)
 }
 
-async fn reload(config: &Path, node: &Node) {
+/// Reloads on SIGHUP and when a file changes. One that was rejected is tried again, since its cause may lie
+/// outside the files, and it may be what revokes a stolen key.
+async fn follow_files(config: &Path, mut watch: Watch, mut hangup: Signal, node: &Node) {
+    let mut tried = Instant::now();
+    loop {
+        let is_retry = tokio::select! {
+            _ = hangup.recv() => false,
+            () = sleep(reload::LOOK_EVERY) => {
+                let is_due = node.reloads().problem.is_some() && tried.elapsed() >= RETRY_RELOAD;
+                match watch.has_settled_change() {
+                    true => false,
+                    false if is_due && watch.is_unchanged() => true,
+                    false => continue,
+                }
+            }
+        };
+        watch.renew();
+        if let Err(problem) = reload(config, node).await
+            && !(is_retry && node.reloads().problem == Some(problem.in_full()))
+        {
+            error!(reason = problem.in_full(), "reload rejected; the old configuration stays");
+            node.reject(&problem);
+        }
+        tried = Instant::now();
+    }
+}
+
+async fn reload(config: &Path, node: &Node) -> Result<(), Problem> {
     let (path, running) = (config.to_owned(), node.settings());
     let had_key = running.key;
     // A planet's directory takes a while to read, and health checks must be answered meanwhile.
     let loaded = tokio::task::spawn_blocking(move || reload::load(&path, &running)).await;
-    match loaded.unwrap_or_else(|panic| Err(Problem::new(panic, "report this"))) {
-        Ok(settings) => {
-            node.lanes.follow(&settings).await;
-            OptionFuture::from(node.turn.as_ref().map(|turn| turn.follow(&settings))).await;
-            info!(
-                relays = settings.listing.directory.relays().count(),
-                new_key = settings.key != had_key,
-                "reloaded"
-            );
-            node.accept(settings);
-        }
-        Err(problem) => {
-            error!(reason = problem.in_full(), "reload rejected; the old configuration stays");
-            node.reject(&problem);
-        }
+    let settings = loaded.unwrap_or_else(|panic| Err(Problem::new(panic, "report this")))?;
+    node.lanes.follow(&settings).await;
+    OptionFuture::from(node.turn.as_ref().map(|turn| turn.follow(&settings))).await;
+    info!(
+        relays = settings.listing.directory.relays().count(),
+        new_key = settings.key != had_key,
+        "reloaded"
+    );
+    node.accept(settings);
+    Ok(())
+}
+
+/// A TURN allocation can't move to another relay, so the relay waits for them. Its lanes carry their traffic,
+/// and so are drained afterwards.
+async fn drain_turn(node: &Node) {
+    let (Some(turn), Some(config)) = (&node.turn, &node.settings().config.turn) else { return };
+    if timeout(Duration::from_secs(config.drain_s), turn.drain()).await.is_err() {
+        warn!("out of time to drain; the remaining TURN allocations end now");
     }
 }
 

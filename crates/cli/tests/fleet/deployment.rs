@@ -115,6 +115,17 @@ impl Deployment {
             / 1_024
     }
 
+    pub fn pid(&self, relay: &str) -> u32 {
+        self.relays[relay].id()
+    }
+
+    /// Waits for a relay to exit by itself, and says whether it did so cleanly.
+    pub fn wait(&mut self, relay: &str) -> bool {
+        let process = self.relays.get_mut(relay).unwrap();
+        eventually("the relay exits", || process.try_wait().unwrap().is_some());
+        process.wait().unwrap().success()
+    }
+
     pub fn signal(&self, relay: &str, signal: Signal) {
         kill(Pid::from_raw(self.relays[relay].id() as i32), signal).unwrap();
     }

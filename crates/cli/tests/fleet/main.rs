@@ -7,5 +7,6 @@ mod changes;
 mod conversation;
 mod deployment;
 mod floods;
+mod listeners;
 mod load;
 mod turn;

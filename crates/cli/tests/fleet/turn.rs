@@ -5,7 +5,7 @@ use std::net::{IpAddr, UdpSocket};
 use std::process::Command;
 
 use daemon::Certificate;
-use nix::sys::signal::Signal::{SIGCONT, SIGHUP, SIGSTOP};
+use nix::sys::signal::Signal::{SIGCONT, SIGHUP, SIGSTOP, SIGTERM};
 
 use crate::deployment::{Deployment, eventually, ipv4};
 
@@ -62,7 +62,7 @@ impl Site {
 }
 
 /// A new shared secret and certificate. The certificate is also kept under the secret's name.
-fn write_keys(fleet: &Deployment, secret: &str) {
+pub fn write_keys(fleet: &Deployment, secret: &str) {
     let mut parameters = rcgen::CertificateParams::new(["localhost".to_owned()]).unwrap();
     parameters.distinguished_name.push(rcgen::DnType::CommonName, secret);
     let key = rcgen::KeyPair::generate().unwrap();
@@ -138,4 +138,41 @@ fn what_waited_in_the_socket_of_a_paused_server_is_dropped_as_late() {
         site.fleet.signal(RELAY, SIGCONT);
     });
     assert!(site.metric("meshline_turn_late_dropped_total") > 0);
+}
+
+#[test]
+fn a_draining_relay_serves_its_allocations_until_they_end() {
+    let mut site = Site::start(&[]);
+    std::thread::scope(|scope| {
+        // Six seconds, which is longer than the lanes take to drain.
+        scope.spawn(|| site.passes("first", "-y -c -t -z 150"));
+        eventually("the call has begun", || site.metric("meshline_turn_sent_overlay_total") > 0);
+        site.fleet.signal(RELAY, SIGTERM);
+        eventually("it is no longer ready", || !site.fleet.admin(RELAY).is_ready());
+        assert!(site.uclient("first", "-y -c").contains("508"));
+    });
+    assert!(site.fleet.wait(RELAY));
+}
+
+#[test]
+fn a_drain_waits_for_allocations_no_longer_than_the_operator_allows() {
+    for is_signalled_twice in [false, true] {
+        let mut site = Site::start(&[]);
+        if !is_signalled_twice {
+            site.fleet.configure(RELAY, |config| config.turn.as_mut().unwrap().drain_s = 1);
+            eventually("the limit is taken up", || site.fleet.report(RELAY).reloads.accepted > 0);
+        }
+        // Over UDP, the allocations of a client that is killed last ten minutes.
+        let mut client = Command::new("turnutils_uclient");
+        client.args("-u ada -W first -n 9999 -y -c".split(' ')).arg(site.ip.to_string());
+        let mut client = client.stdout(std::process::Stdio::null()).spawn().unwrap();
+        eventually("it has an allocation", || site.metric("meshline_turn_allocations") > 0);
+        client.kill().and_then(|()| client.wait()).unwrap();
+        site.fleet.signal(RELAY, SIGTERM);
+        if is_signalled_twice {
+            eventually("it is no longer ready", || !site.fleet.admin(RELAY).is_ready());
+            site.fleet.signal(RELAY, SIGTERM);
+        }
+        assert!(site.fleet.wait(RELAY));
+    }
 }

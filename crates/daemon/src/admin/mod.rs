@@ -3,11 +3,13 @@
 mod census;
 mod client;
 mod console;
+mod listener;
 mod metrics;
 mod report;
 mod server;
 
 pub use client::Client;
 pub use console::Console;
+pub(crate) use listener::serve;
 pub use report::*;
 pub(crate) use server::router;

@@ -80,7 +80,8 @@ async fn health(State(node): Shared) -> Answer<&'static str> {
 }
 
 async fn readiness(State(node): Shared) -> Answer<&'static str> {
-    if promptly(node.lanes.ask(|lane, _| lane.relay.is_ready())).await?.contains(&false) {
+    let lanes = promptly(node.lanes.ask(|lane, _| lane.relay.is_ready())).await?;
+    if node.is_stopping() || lanes.contains(&false) {
         return Err((StatusCode::SERVICE_UNAVAILABLE, "starting or draining\n".into()));
     }
     Ok("ready\n")

@@ -34,9 +34,17 @@ pub struct TurnConfig {
     pub secret_files: Vec<PathBuf>,
     /// What TLS clients are shown.
     pub tls: Option<Certificate>,
+    /// How long a relay that is told to stop goes on serving its allocations, unless they end sooner.
+    #[serde(default = "default_drain_s")]
+    pub drain_s: u64,
     /// Whom it serves, and how much.
     #[serde(default)]
     pub rules: Rules,
+}
+
+/// Longer than most calls. The service manager must wait as long: see `deploy/meshline-relay.service`.
+fn default_drain_s() -> u64 {
+    3_600
 }
 
 /// Two PEM files.
@@ -66,7 +74,14 @@ impl TurnConfig {
     /// A server with one secret, no TLS and the usual rules.
     pub fn new(listen: SocketAddr, secret_file: impl Into<PathBuf>) -> Self {
         let secret_files = vec![secret_file.into()];
-        Self { listen, also_listen: Vec::new(), secret_files, tls: None, rules: Rules::default() }
+        Self {
+            listen,
+            also_listen: Vec::new(),
+            secret_files,
+            tls: None,
+            drain_s: default_drain_s(),
+            rules: Rules::default(),
+        }
     }
 
     pub(crate) fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {

@@ -1,7 +1,7 @@
-//! The TURN server's shell. It has two threads of its own, so that nothing a stock client does holds up a lane.
+//! The TURN server's shell. It has threads of its own, so that nothing a stock client does holds up a lane.
 //!
 //! - `worker` runs the server and its UDP sockets
-//! - `streams` reads and writes TCP and TLS connections, whose handshakes take milliseconds
+//! - `streams` reads and writes TCP and TLS connections, once an acceptor has done their handshakes
 
 mod config;
 mod sockets;
@@ -10,9 +10,9 @@ mod worker;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio_rustls::rustls::ServerConfig;
 use turn::{Counters, Population, Server};
 use wire::Instant;
 
@@ -20,11 +20,15 @@ pub use self::config::{Certificate, Keys, TurnConfig};
 use self::sockets::Sockets;
 use self::worker::Worker;
 use crate::clock::Clock;
+use crate::tcp::Tls;
 use crate::udp::{Bell, open_more_files};
 use crate::{Problem, Settings, secrets};
 
 /// How many orders may wait. Most are messages from connections, which stop reading when it is full.
 const WAITING_ORDERS: usize = 1_024;
+
+/// How often a draining server is asked whether it has finished.
+const DRAIN_POLL: Duration = Duration::from_millis(100);
 
 type Order = Box<dyn FnOnce(&mut Worker, Instant) + Send>;
 
@@ -45,7 +49,7 @@ impl Door {
 /// A running TURN server.
 pub(crate) struct Turn {
     door: Door,
-    tls: watch::Sender<Option<Arc<ServerConfig>>>,
+    tls: watch::Sender<Tls>,
 }
 
 impl Turn {
@@ -74,8 +78,12 @@ impl Turn {
         self.door.tell(|worker, _| worker.server.follow(plan)).await;
     }
 
+    /// Makes no more allocations, and returns when those that it has have ended.
     pub async fn drain(&self) {
         self.door.tell(|worker, _| worker.server.drain()).await;
+        while self.figures().await.is_some_and(|(_, population)| population.allocations > 0) {
+            tokio::time::sleep(DRAIN_POLL).await;
+        }
     }
 
     pub async fn figures(&self) -> Option<(Counters, Population)> {

@@ -21,6 +21,8 @@ pub fn write_files(hosts: &Path, secret: &Secret) -> Result<()> {
 pub fn config(listen: SocketAddr) -> TurnConfig {
     let mut config = TurnConfig::new(listen, "../turn.secret");
     config.tls = Some(Certificate { cert: "../turn.crt".into(), key: "../turn.key".into() });
+    // A scenario restarts a drained relay at a set time, so it must have gone by then.
+    config.drain_s = 0;
     config.rules.ports = RELAYED_PORTS;
     config.rules.allow_peers = vec!["127.0.0.0/8".parse().expect("a network")];
     // A load generator makes all of its allocations under one name.

@@ -1,0 +1,31 @@
+//! The admin port's connections. A stranger needs no token to open one, so their number and size are bounded.
+
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::TcpListener;
+
+use crate::tcp::{self, BoundedTasks};
+
+/// An eighth of the usual limit of 1,024 descriptors, and many times what scrapers and dashboards use.
+const MOST_CONNECTIONS: usize = 128;
+
+/// For a request's line and headers. It is also how long an idle connection is kept, which is longer than
+/// the 15 s for which [`super::Client`] reuses one.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
+const MOST_HEADER_BYTES: usize = 16 * 1_024;
+
+/// Serves `router` for ever.
+pub(crate) async fn serve(listener: TcpListener, router: Router) {
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MOST_HEADER_BYTES);
+    let mut connections = BoundedTasks::new(MOST_CONNECTIONS);
+    loop {
+        let (stream, from) = tcp::accept(&listener).await;
+        let service = TowerToHyperService::new(router.clone());
+        connections.spawn(from.ip(), http.serve_connection(TokioIo::new(stream), service));
+    }
+}
