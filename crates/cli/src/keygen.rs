@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use daemon::secrets;
-use wire::{Identity, Issuer};
+use wire::{IceKey, Identity, Issuer};
 
 use crate::{Exit, Outcome};
 
@@ -25,14 +25,16 @@ enum Kind {
     Relay,
     /// The key with which the app's backend signs tokens
     Issuer,
-    /// A fleet secret or an admin token, which has no public half
+    /// A fleet secret. What is printed belongs in the backend's ice.key, and is secret too
+    Fleet,
+    /// An admin token or a TURN secret, which has no public half
     Shared,
 }
 
 impl Args {
     pub fn run(self) -> Outcome {
         let secret = if self.show { secrets::read(&self.file)? } else { secrets::create(&self.file)? };
-        // These are lines of the directory file, ready to paste.
+        // These are lines of other files, ready to paste.
         match self.kind {
             Kind::Relay => {
                 let identity = Identity::new(&secret);
@@ -40,6 +42,7 @@ impl Args {
                 println!("signing_key = \"{}\"", String::from(identity.signing_key()));
             }
             Kind::Issuer => println!("issuers = [\"{}\"]", String::from(Issuer::new(&secret).public_key())),
+            Kind::Fleet => println!("{}", String::from(IceKey::of_fleet(&secret).0)),
             Kind::Shared => {}
         }
         Ok(Exit::OK)

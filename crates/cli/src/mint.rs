@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use daemon::{Listing, Problem, secrets};
-use wire::{Invitation, Issuer};
+use wire::{IceKey, Invitation, Issuer};
 
 use crate::arguments::{NewCall, USUAL_DIRECTORY};
 use crate::{Exit, Outcome};
@@ -17,6 +17,9 @@ pub struct Args {
     /// The issuer's key file [default: issuer.key, beside the directory]
     #[arg(long)]
     issuer: Option<PathBuf>,
+    /// The key for the credentials' `ice` parts [default: ice.key beside the directory, if it is there]
+    #[arg(long)]
+    ice_key: Option<PathBuf>,
     #[command(flatten)]
     new_call: NewCall,
     /// The call's name, which must never have been used before [default: a random one]
@@ -45,7 +48,13 @@ impl Args {
             expires: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() + u64::from(self.valid_s),
             secret: secrets::random(),
         };
-        self.new_call.write(&issuer.mint(&listing.directory, &invitation))?;
+        let mut credentials = issuer.mint(&listing.directory, &invitation);
+        let usual_ice_key = Some(self.directory.with_file_name("ice.key")).filter(|path| path.exists());
+        if let Some(path) = self.ice_key.or(usual_ice_key) {
+            let key = IceKey(secrets::read(&path)?);
+            credentials = credentials.map(|credential| credential.with_ice(&key));
+        }
+        self.new_call.write(&credentials)?;
         println!("{}", invitation.call);
         Ok(Exit::OK)
     }

@@ -8,7 +8,7 @@ use std::path::Path;
 const FLOORS: [&[&str]; 8] = [
     &["wire"],
     &["trunk", "routing"],
-    &["relay", "caller", "turn"],
+    &["ice", "relay", "caller", "turn"],
     &["mailbox", "sdk", "ffi", "daemon", "dashboard"],
     &["scenario", "check"],
     &["stage", "siege"],
@@ -17,7 +17,7 @@ const FLOORS: [&[&str]; 8] = [
 ];
 
 /// The state machines, which are given their time, their datagrams and their randomness.
-const PURE: [&str; 6] = ["wire", "trunk", "routing", "relay", "caller", "turn"];
+const PURE: [&str; 7] = ["wire", "trunk", "routing", "ice", "relay", "caller", "turn"];
 
 fn crates_folder() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()

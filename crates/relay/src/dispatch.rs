@@ -13,8 +13,8 @@ const OVERFLOW: u8 = 25;
 impl Relay {
     pub(super) fn handle_trunk_events(&mut self, now: Instant) {
         use trunk::Event::{Closed, Congested, Greeted, Health as Changed, Restarted};
-        let switch = &mut self.switch;
-        while let Some(event) = switch.endpoint().poll_event() {
+        while let Some(event) = self.switch.endpoint().poll_event() {
+            let switch = &mut self.switch;
             match event {
                 Greeted { id, greeting } => self.edge.on_greeting(now, switch, id, &greeting),
                 Changed(Peer::Access(id), Health::Good | Health::Lossy) => {
@@ -25,6 +25,7 @@ impl Relay {
                     switch.on_health(now, relay, health);
                     self.steward.review(now, switch);
                     self.gateway.report(now, switch, Some(relay.site));
+                    self.witness(now, relay, health);
                 }
                 Restarted(Peer::Relay(relay)) => switch.on_restart(now, relay),
                 Congested { peer: Peer::Relay(far), delivered } => {
@@ -36,8 +37,13 @@ impl Relay {
     }
 
     pub(super) fn handle_signals(&mut self, now: Instant) {
-        while let Some(envelope) = self.switch.inbox.pop_front() {
-            self.handle_signal(now, envelope);
+        loop {
+            while let Some(envelope) = self.switch.inbox.pop_front() {
+                self.handle_signal(now, envelope);
+            }
+            if !self.act_for_agent(now) {
+                break;
+            }
         }
         let changes = self.switch.table.take_changes();
         if changes.is_empty() {
@@ -91,6 +97,7 @@ impl Relay {
             Signal::Hello(hello) => self.edge.on_hello(now, switch, hello, true),
             Signal::Seek(hello) => self.meeting.on_seek(now, switch, hello),
             Signal::Introduce(hello) => self.edge.on_hello(now, switch, hello, false),
+            Signal::Ice(message) => switch.webrtc.agent.handle_message(now, from, message),
 
             Signal::Mail { cell, leg, request } => {
                 // Each lane has its own limit, so only the call's own lane may answer.

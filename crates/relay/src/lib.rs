@@ -18,6 +18,7 @@ mod signal;
 mod status;
 mod steward;
 mod switch;
+mod webrtc;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -25,7 +26,7 @@ use std::sync::Arc;
 pub use routing::Standing;
 use trunk::{Endpoint, Parcels, Peer};
 use wire::prefetch::in_batches;
-use wire::{Directory, Identity, Instant, Outbox, RelayId, Secret, Span, mail};
+use wire::{Directory, Identity, Instant, Outbox, RelayId, Secret, Span, WallClock, mail};
 
 use self::edge::Edge;
 use self::fetch_limit::FetchLimit;
@@ -38,6 +39,7 @@ use self::signal::Signal;
 use self::steward::{Sharing, Steward};
 use self::switch::Switch;
 pub use self::switch::{BUSY_EVERY, Census};
+use self::webrtc::{SocketWait, WebRtc};
 
 /// A shell reads datagrams for no longer than this before it lets the relay advance, and sends what that gives. It is
 /// a time and not a count, since a relay that gets a third of a core must still answer well within a trunk's margin.
@@ -82,6 +84,7 @@ pub struct Relay {
     meeting: Meeting,
     fetch_limit: FetchLimit,
     parcels: Parcels,
+    socket_wait: SocketWait,
     started: Instant,
     now: Instant,
     next_tick: Instant,
@@ -95,8 +98,17 @@ impl Relay {
         let dice = u64::from_le_bytes(*Secret(seed).derive(b"dice").0.first_chunk().expect("32 bytes"));
         let endpoint =
             Endpoint::for_relay(now, id, &identity, directory.clone(), policy.trunk_settings(), seed);
+        let (wall_clock, ice_seed) = (WallClock::read(now, unix_time), Secret(seed).derive(b"ice"));
+        let agent = ice::Agent::new(id, directory.clone(), &fleet_secrets, wall_clock, ice_seed);
         Self {
-            switch: Switch::new(now, id, endpoint, directory, policy),
+            switch: Switch::new(
+                now,
+                id,
+                endpoint,
+                WebRtc { agent, legs: Default::default() },
+                directory,
+                policy,
+            ),
             edge: Edge::new(now, unix_time, &fleet_secrets, dice),
             gateway: Gateway::new(now),
             steward: Steward::new(identity),
@@ -104,6 +116,7 @@ impl Relay {
             meeting: Meeting::default(),
             fetch_limit: FetchLimit::default(),
             parcels: Parcels::default(),
+            socket_wait: SocketWait::default(),
             started: now,
             now,
             next_tick: now + Span(dice % TICK.0),
@@ -127,6 +140,9 @@ impl Relay {
 
     /// Takes one datagram. It is decrypted in place.
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
+        if self.switch.webrtc.agent.accepts(from, datagram) {
+            return self.handle_webrtc_datagram(now, from, datagram);
+        }
         let was_absent = now >= self.switch.endpoint().last_heard() + ABSENCE;
         self.parcels.clear();
         let peer = self.switch.endpoint().handle_datagram(now, from, datagram, &mut self.parcels);
@@ -153,6 +169,7 @@ impl Relay {
     /// Notes that the shell has had to leave datagrams unread, so that the wait is not taken for congestion.
     pub fn note_backlog(&mut self, now: Instant) {
         self.switch.note_backlog(now);
+        self.socket_wait.note_backlog();
     }
 
     /// Takes a mailbox's reply to a [`MailJob`].
@@ -184,6 +201,7 @@ impl Relay {
         self.steward.publish(now, &mut self.switch, &mut self.sharing);
         self.sharing.flush(now, &mut self.switch);
         self.edge.advance(now, &mut self.switch);
+        self.switch.webrtc.agent.advance(now);
         self.switch.review_overwork(now);
         self.switch.pace(now);
         self.switch.replay(now);
@@ -192,11 +210,18 @@ impl Relay {
         self.switch.transmit(now, out);
         self.handle_trunk_events(now);
         self.handle_signals(now);
+        self.socket_wait.note_advance(now, self.deadline());
     }
 
     /// When [`Self::advance`] is next needed.
     pub fn deadline(&self) -> Instant {
-        let own = [self.edge.deadline(), self.steward.deadline(), self.sharing.deadline(), self.next_tick];
+        let own = [
+            self.edge.deadline(),
+            self.switch.webrtc.agent.deadline(),
+            self.steward.deadline(),
+            self.sharing.deadline(),
+            self.next_tick,
+        ];
         own.into_iter().fold(self.switch.neighbours.endpoint.deadline().min(self.paced_deadline()), Ord::min)
     }
 
@@ -221,12 +246,14 @@ impl Relay {
 
     /// Follows a new directory.
     pub fn set_directory(&mut self, now: Instant, directory: Arc<Directory>) {
+        self.switch.webrtc.agent.set_directory(directory.clone());
         self.switch.reload(now, directory);
     }
 
     /// Changes the secrets that seal and open tickets. There must be at least one.
     pub fn set_fleet_secrets(&mut self, secrets: Vec<Secret>) {
         self.edge.set_fleet_secrets(&secrets);
+        self.switch.webrtc.agent.set_fleet_secrets(&secrets);
     }
 
     /// Sends callers and neighbours elsewhere, and carries what still comes meanwhile.

@@ -236,6 +236,8 @@ pub struct Status {
     pub counters: Counters,
     /// Those of its trunks.
     pub trunk_counters: trunk::Counters,
+    /// Those of its ICE agent.
+    pub ice_counters: ice::Counters,
     /// Its trunks to other relays.
     pub trunks: Vec<TrunkStatus>,
     /// The ledgers that are not empty, if it is the steward.

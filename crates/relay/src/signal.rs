@@ -56,6 +56,9 @@ pub(crate) enum Signal {
     Burden(Burden),
     /// To a trunk peer: "my directory no longer lists you."
     StruckOff,
+
+    /// Between the candidate edges of WebRTC parties.
+    Ice(ice::Message),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -133,6 +136,6 @@ mod tests {
     fn the_fuzzer_can_spell_every_signal() {
         assert_eq!(Signal::Edition { row: vec![], signature: vec![] }.variant(), 2);
         let is_signal = |variant: u8| wire::decode::<Signal>(&wire::encode(&(variant, [0_u8; 32]))).is_ok();
-        assert!(is_signal(2) && !(16..32).any(is_signal));
+        assert!(is_signal(2) && !(17..32).any(is_signal));
     }
 }

@@ -51,6 +51,7 @@ impl Relay {
             standbys,
             counters: counters.clone(),
             trunk_counters: neighbours.endpoint.counters().clone(),
+            ice_counters: self.switch.webrtc.agent.counters().clone(),
             trunks: neighbours.mates.iter().chain(&neighbours.across).map(trunk).collect(),
             ledgers: self.steward.ledgers(&self.switch),
         }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use scenario::{Scenario, World};
 use wire::{
-    Cell, CellId, Credential, Directory, Identity, Invitation, Issuer, Member, RelayId, Secret, Site, SiteId,
-    VideoRate,
+    Cell, CellId, Credential, Directory, IceKey, Identity, Invitation, Issuer, Member, RelayId, Secret, Site,
+    SiteId, VideoRate,
 };
 
 /// With two offices at each of its sites, a cell is still reached there after one relay dies.
@@ -77,6 +77,11 @@ impl Fleet {
     /// The secret that seals tickets.
     pub fn fleet_secret(&self) -> Secret {
         self.root.derive(b"fleet")
+    }
+
+    /// The key from which WebRTC parties' passwords are derived.
+    pub fn ice_key(&self) -> IceKey {
+        IceKey::of_fleet(&self.fleet_secret())
     }
 
     /// The key of the app's backend.

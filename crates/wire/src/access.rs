@@ -176,6 +176,9 @@ pub enum Bottleneck {
     Overlay,
 }
 
+/// A token's expiry is the last moment to join. An admitted call may go on for a day after it.
+pub const LONGEST_CALL_S: u64 = 24 * 3_600;
+
 /// Beyond this round trip to an edge away from home, the move there is heard whatever is done, and any queue on the
 /// way makes packets late. So video waits until there is known to be room for it beside everyone's audio.
 pub const FAR_REFUGE: Span = Span::from_millis(190);

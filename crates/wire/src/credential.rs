@@ -5,7 +5,10 @@ use std::net::SocketAddr;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
 
-use crate::{CallId, CellId, Directory, Leg, Party, PublicKey, RelayId, Secret, SiteId, VideoRate, mix};
+use crate::{
+    CallId, CellId, Directory, IceClaims, IceCredential, IceKey, Leg, Party, PublicKey, RelayId, Secret,
+    SiteId, VideoRate, mix,
+};
 
 /// How many edges a credential names at the home site, and then at each of its nearest neighbours.
 pub(crate) const EDGES_BY_SITE: [usize; 3] = [EDGES_AT_HOME, 2, 1];
@@ -77,6 +80,18 @@ pub struct Credential {
     pub secret: Secret,
     /// The edges to try, best first: those of the home site, then those of its neighbours.
     pub edges: Vec<EdgeHint>,
+    /// The same edges and claims, for a stock WebRTC client.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ice: Option<IceCredential>,
+}
+
+impl Credential {
+    /// This credential with the `ice` part that goes with its token and its edges.
+    pub fn with_ice(self, key: &IceKey) -> Self {
+        let edges = self.edges.iter().map(|edge| edge.address);
+        let ice = Claims::peek(&self.token).ok().map(|claims| key.mint(&IceClaims::from(&claims), edges));
+        Self { ice, ..self }
+    }
 }
 
 /// A relay that a caller may attach to.
@@ -160,7 +175,7 @@ impl Issuer {
                 Claims { call: call.clone(), party, video_kbps, exp: expires, home, peer_home, cell };
             let edges =
                 directory.edges_for(home, id).filter_map(|edge| EdgeHint::new(directory, edge, id)).collect();
-            Credential { call: call.clone(), party, token: self.sign(&claims), secret, edges }
+            Credential { call: call.clone(), party, token: self.sign(&claims), secret, edges, ice: None }
         })
     }
 }

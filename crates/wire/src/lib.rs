@@ -7,6 +7,7 @@ mod credential;
 mod datagram;
 mod directory;
 mod frame;
+mod ice;
 mod ids;
 mod keys;
 pub mod mail;
@@ -21,6 +22,7 @@ pub use credential::{Claims, Credential, EDGES_AT_HOME, EdgeHint, Invitation, Is
 pub use datagram::{IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PARCEL, MAX_SEALED, Outbox, Purpose};
 pub use directory::{Cell, Directory, Member, Site};
 pub use frame::{Address, Header, Kind, MAX_HEADER};
+pub use ice::{IceClaims, IceCredential, IceKey};
 pub use ids::{CallId, CellId, Leg, Location, Party, RelayId, SiteId, mix};
 pub use keys::{Identity, PublicKey, Secret};
 pub use path::{Path, Route};

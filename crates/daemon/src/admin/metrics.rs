@@ -26,6 +26,7 @@ pub(super) fn render(
     page.state(report);
     page.counters("relay", &[], [(vec![], counts(&status.counters))]);
     page.counters("trunk", &[], [(vec![], counts(&status.trunk_counters))]);
+    page.counters("ice", &[], [(vec![], counts(&status.ice_counters))]);
     page.counters("socket", &[], [(vec![], counts(&report.traffic))]);
     let cells =
         mailboxes.iter().map(|(cell, mailbox)| (vec![cell.0.to_string()], counts(&mailbox.counters())));

@@ -142,7 +142,10 @@ fn unused_number(site: SiteId, old: &Directory, new: &Directory, out: &Path) -> 
 /// A fleet with its shared keys, and no relays yet.
 fn blank(out: &Path) -> Result<Listing, Problem> {
     make_folder(out)?;
-    shared_secret(out, "fleet.key")?;
+    let ice_key = wire::IceKey::of_fleet(&shared_secret(out, "fleet.key")?);
+    if !out.join("ice.key").exists() {
+        secrets::write(&out.join("ice.key"), &ice_key.0)?;
+    }
     let issuers = vec![Issuer::new(&shared_secret(out, "issuer.key")?).public_key()];
     let directory = Directory { issuers, ..Directory::new(BTreeMap::new(), DEFAULT_RATE) };
     Ok(Listing { directory, admin: BTreeMap::new() })

@@ -33,6 +33,7 @@ impl Deployment<'_> {
         Listing { directory: (*self.fleet.directory).clone(), admin }.write(&dir.join("directory.toml"))?;
         replace_secret(&dir.join("hosts/fleet.key"), &self.fleet.fleet_secret())?;
         replace_secret(&dir.join("hosts/issuer.key"), &self.fleet.issuer_secret())?;
+        replace_secret(&dir.join("hosts/ice.key"), &self.fleet.ice_key().0)?;
         turn::write_files(&dir.join("hosts"), self.turn_secret)?;
 
         let shim = Arc::new(Shim::new()?);

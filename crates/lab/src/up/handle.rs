@@ -101,7 +101,7 @@ impl Handle {
                 edge.address.set_ip(relay_ip(edge.id, Some(home)).into());
             }
         }
-        Ok(credentials)
+        Ok(credentials.map(|credential| credential.with_ice(&self.world.fleet.ice_key())))
     }
 
     fn site(&self, name: &str) -> Result<SiteId> {

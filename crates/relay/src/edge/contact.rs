@@ -201,6 +201,9 @@ impl Host {
     }
 
     pub fn access_delay(&self, cx: &Context) -> Span {
+        if let Some(round_trip) = cx.switch.webrtc.agent.round_trip(cx.now, self.pass.leg) {
+            return round_trip / 2;
+        }
         let access = cx.switch.neighbours.endpoint.quality(Peer::Access(self.id));
         access.map_or(Span::ZERO, |trunk| trunk.rtt / 2)
     }
@@ -215,6 +218,8 @@ impl Host {
     fn is_present(&self, cx: &Context) -> bool {
         let access = cx.switch.neighbours.endpoint.quality(Peer::Access(self.id));
         let answers = |trunk: Quality| cx.now < trunk.heard + PRESENT && cx.now - trunk.silent_since < STALL;
-        self.pass.offloaded.is_some() || access.is_some_and(answers)
+        self.pass.offloaded.is_some()
+            || access.is_some_and(answers)
+            || cx.switch.webrtc.agent.round_trip(cx.now, self.pass.leg).is_some()
     }
 }

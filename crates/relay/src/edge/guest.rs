@@ -2,10 +2,12 @@
 //! reaches it, and holds nothing else.
 
 use trunk::AccessId;
-use wire::access::{Down, Epoch, Extensions, Reason, Refusal, State, Ticket, Up, VideoRequest};
+use wire::access::{
+    Down, Epoch, Extensions, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest,
+};
 use wire::{
-    CellId, Claims, Instant, Kind, LIFETIME, Leg, MAX_SEALED, PublicKey, RelayId, SiteId, Span, VideoRate,
-    mail,
+    CellId, Claims, IceClaims, Instant, Kind, LIFETIME, Leg, MAX_SEALED, PublicKey, RelayId, SiteId, Span,
+    VideoRate, mail,
 };
 
 use super::allowance::Allowance;
@@ -14,9 +16,6 @@ use super::{Context, Hello, Host};
 use crate::signal::Signal;
 use crate::switch::{Away, Lag, Port, Switch};
 use crate::{Ending, Offloaded};
-
-/// A token's expiry is the last moment to join. An admitted call may go on for a day after it.
-const LONGEST_CALL_S: u64 = 24 * 3_600;
 
 /// How often a caller that sends through the wrong relay is told so.
 const SCOLD_EVERY: Span = Span::from_millis(50);
@@ -92,6 +91,13 @@ impl Guest {
         )
     }
 
+    pub fn of_webrtc(switch: &Switch, id: AccessId, claims: IceClaims) -> Self {
+        let IceClaims { leg, video_limit, homes, expires } = claims;
+        let video_limit = video_limit.min(VideoRate::MOST);
+        let is_stray = !switch.directory.is_near(homes[0], leg.call, switch.me);
+        Self::new(id, Pass { leg, video_limit, homes, cell: None, expires, is_stray, offloaded: None })
+    }
+
     pub fn is_offloaded(&self) -> bool {
         self.pass.offloaded.is_some()
     }
@@ -121,6 +127,7 @@ impl Guest {
         }
         let port = Port {
             id: self.id,
+            is_webrtc: cx.switch.webrtc.legs.contains_key(&self.id),
             last_frame: cx.now,
             frames: 0,
             understands: Extensions::default(),
@@ -155,7 +162,10 @@ impl Guest {
         if cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
             cx.switch.ports.remove(&self.pass.leg);
         }
-        if self.is_offloaded() {
+        if let Some(leg) = cx.switch.webrtc.legs.remove(&self.id) {
+            cx.switch.webrtc.agent.close(leg);
+            cx.switch.endpoint().release(self.id);
+        } else if self.is_offloaded() {
             cx.switch.endpoint().release(self.id);
         } else {
             cx.switch.endpoint().close(self.id);
@@ -171,17 +181,17 @@ impl Guest {
             cx.switch.counters.malformed += 1;
             return Stay::Yes;
         };
+        self.on_packet(cx, kind, born, body)
+    }
+
+    pub fn on_packet(&mut self, cx: &mut Context, kind: Kind, born: Instant, body: &[u8]) -> Stay {
         if !kind.is_media() && !self.allowance.heeds(cx.now, body.len()) {
             cx.switch.counters.policed += 1;
             return Stay::Yes;
         }
         match (kind, &mut self.host) {
             (Kind::Signal, _) => match wire::decode(body) {
-                Ok(Up::Leave) => {
-                    self.host.iter_mut().for_each(|host| host.pass_on_refusal(cx));
-                    return Stay::No;
-                }
-                Ok(message) => self.on_message(cx, message),
+                Ok(message) => return self.on_message(cx, message),
                 Err(_) => cx.switch.counters.malformed += 1,
             },
             (_, Some(host)) => host.send(cx, &mut self.allowance, kind, born, body),
@@ -194,7 +204,7 @@ impl Guest {
         Stay::Yes
     }
 
-    pub fn on_message(&mut self, cx: &mut Context, message: Up) {
+    pub fn on_message(&mut self, cx: &mut Context, message: Up) -> Stay {
         match message {
             Up::Attach { epoch, standby, ticket, hung_up, video, understands, last_mile }
                 if self.advance_to(epoch) =>
@@ -208,8 +218,13 @@ impl Guest {
             }
             Up::StandBy { epoch } if self.advance_to(epoch) => self.detach(cx, Ending::Moved),
             Up::Mail { attempt, request } => self.post(cx, attempt, request),
-            Up::Attach { .. } | Up::StandBy { .. } | Up::Leave => {}
+            Up::Leave => {
+                self.host.iter_mut().for_each(|host| host.pass_on_refusal(cx));
+                return Stay::No;
+            }
+            Up::Attach { .. } | Up::StandBy { .. } => {}
         }
+        Stay::Yes
     }
 
     /// Notes the caller's epoch, unless the message that gives it was overtaken.

@@ -332,6 +332,7 @@ impl Host {
         let name = |relay| switch.directory.relay_name(relay);
         let hops = |path: Path| path.links().map(|(from, to)| crate::status::hop(switch, from, to)).collect();
         let access = switch.neighbours.endpoint.quality(Peer::Access(self.id));
+        let access_rtt = access.map(|trunk| trunk.rtt).or(switch.webrtc.agent.round_trip(now, self.pass.leg));
         let stage = match self.stage {
             Stage::Waiting | Stage::Crowded => "waiting",
             Stage::Admitted(_) => "admitted",
@@ -349,7 +350,7 @@ impl Host {
             path: self.course.map(|course| hops(course.route.primary)).unwrap_or_default(),
             backup: self.course.and_then(|course| course.route.backup).map(hops),
             seconds: (now - self.started).as_millis_f64() / 1e3,
-            access_rtt_ms: access.as_ref().map_or(0.0, |trunk| trunk.rtt.as_millis_f64()),
+            access_rtt_ms: access_rtt.unwrap_or_default().as_millis_f64(),
             access_loss: access.map_or(0.0, |trunk| trunk.loss),
             frames_up: self.frames,
             frames_down: switch.ports.get(&self.pass.leg).map_or(0, |port| port.frames),

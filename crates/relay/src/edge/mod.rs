@@ -13,6 +13,7 @@
 //! - `refuge`: where a caller should go if its site goes dark
 //! - `steering`: leaving a bad path at once, and coming back slowly
 //! - `offloaded`: legs whose media is carried by other means
+//! - `webrtc`: legs of stock WebRTC clients
 //! - `ticket`: what lets another edge carry on
 
 mod admission;
@@ -29,6 +30,7 @@ mod rate;
 mod refuge;
 mod steering;
 mod ticket;
+mod webrtc;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};

@@ -246,6 +246,9 @@ impl Switch {
             self.counters.shed += u64::from(matches!(why, Withheld::NoRoom));
             return Fate::Sent;
         }
+        if port.is_webrtc {
+            return self.deliver_to_webrtc(now, frame, leg);
+        }
         header.borrowed |= port.is_surplus | (header.kind == Kind::Video && port.lag.is_behind(now, born));
         let due = if header.kind.is_media() { born + LIFETIME } else { now + SIGNAL_PATIENCE };
         let is_marked = header.vouched && port.understands.include(Extensions::VOUCHING);

@@ -33,6 +33,7 @@ mod parting;
 mod shares;
 mod silence;
 mod strain;
+mod webrtc;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -58,6 +59,7 @@ use self::silence::Backlog;
 pub use self::strain::BUSY_EVERY;
 use self::strain::Strain;
 use crate::signal::{Envelope, Signal};
+use crate::webrtc::WebRtc;
 use crate::{Counters, Event, Notice, Policy};
 
 /// How long a hop goes on repairing a frame that has no lifetime of its own: two tries on the longest link.
@@ -70,6 +72,8 @@ const STEWARD: u64 = 0;
 #[derive(Debug)]
 pub(crate) struct Port {
     pub id: AccessId,
+    /// It is reached through the ICE agent, and has no trunk.
+    pub is_webrtc: bool,
     pub last_frame: Instant,
     pub frames: u64,
     /// Nothing, until it has attached.
@@ -91,6 +95,7 @@ pub(crate) struct Switch {
     /// By far site.
     pub links: Vec<Link>,
     pub ports: FxHashMap<Leg, Port>,
+    pub webrtc: WebRtc,
     pub census: Census,
     pub counters: Counters,
     pub inbox: VecDeque<Envelope>,
@@ -124,6 +129,7 @@ impl Switch {
         now: Instant,
         me: RelayId,
         endpoint: Endpoint,
+        webrtc: WebRtc,
         directory: Arc<Directory>,
         policy: Policy,
     ) -> Self {
@@ -135,6 +141,7 @@ impl Switch {
             table: Table::default(),
             links: Vec::new(),
             ports: FxHashMap::default(),
+            webrtc,
             census: Census::default(),
             counters: Counters::default(),
             inbox: VecDeque::new(),
@@ -177,6 +184,8 @@ impl Switch {
         self.counters.shed += self.egress.release(now, endpoint);
         endpoint.limit_repair(self.egress.room_for_repair(now));
         endpoint.advance(now, out);
+        self.webrtc.agent.outbox().iter().for_each(|(to, datagram)| out.push(to, datagram));
+        self.webrtc.agent.outbox().clear();
         self.egress.note_sent(now, out.since(before).map(|(_, datagram)| datagram));
     }
 
@@ -243,6 +252,9 @@ impl Switch {
     }
 
     pub fn tell_caller(&mut self, now: Instant, id: AccessId, message: &Down) {
+        if let Some(&leg) = self.webrtc.legs.get(&id) {
+            return self.webrtc.agent.handle_signal(now, leg, message);
+        }
         let (head, body) = (&[Kind::Signal as u8], &wire::encode(message));
         let parcel = Parcel { born: now, due: now + SIGNAL_PATIENCE, link_state: false, head, body };
         self.endpoint().send(now, Peer::Access(id), parcel);

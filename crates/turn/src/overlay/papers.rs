@@ -67,7 +67,14 @@ impl Papers {
             peer_home,
             cell: None,
         });
-        Credential { edges: self.edges(CallId::named(&call)), call, party, token, secret: CALL_SECRET }
+        Credential {
+            edges: self.edges(CallId::named(&call)),
+            call,
+            party,
+            token,
+            secret: CALL_SECRET,
+            ice: None,
+        }
     }
 
     /// Its own relay, and a sibling to carry the call while that one drains to change its key.

@@ -1,0 +1,128 @@
+//! What a candidate does while it is not the edge: offering itself, watching the edge, and bidding.
+
+use rand::Rng;
+use wire::access::Up;
+use wire::{Instant, RelayId, Span};
+
+use super::{NUDGE, OFFER_INTERVAL, TURN, Timer};
+use crate::session::{Session, Shared};
+use crate::{Action, Admission, Lead, Message, Watched};
+
+/// An edge that was known is given up after this many unanswered offers: a second, as is promised for any repair.
+const PATIENCE: u8 = 7;
+
+/// A bid is repeated this often, and given up after the second span.
+const BID_INTERVAL: Span = Span::from_millis(40);
+const BID_LIFE: Span = Span::from_secs(1);
+
+/// A former edge carries the party's media for a round trip and this long, by when the party has moved.
+const LINGER: Span = Span::from_millis(300);
+
+impl Session {
+    /// Offers itself to the likeliest edge, then to all candidates, and at last concludes that there is no edge.
+    pub fn offer(&mut self, now: Instant, shared: &mut Shared) {
+        if self.election.is_edge || self.election.is_refused() {
+            return;
+        }
+        let (edge, tries) =
+            (self.election.lead.as_ref().map(|lead| lead.edge), self.election.unanswered_offers);
+        if tries > edge.map_or(0, |_| PATIENCE) + self.rank(shared) as u8 {
+            // The party's next check starts the next round.
+            self.election.unanswered_offers = 0;
+            return self.bid(now, shared);
+        }
+        let mut addressees = self.candidates(shared);
+        match edge.or(addressees.first().copied()).filter(|&likeliest| likeliest != shared.me) {
+            Some(likeliest) if tries == 0 => addressees = vec![likeliest],
+            Some(likeliest) if !addressees.contains(&likeliest) => addressees.push(likeliest),
+            _ => {}
+        }
+        let (me, offer) = (shared.me, Message::Offer { leg: self.leg(), is_able: self.is_able(now) });
+        addressees.into_iter().filter(|&to| to != me).for_each(|to| shared.tell(to, offer.clone()));
+        self.election.unanswered_offers += 1;
+        self.election.set(Timer::Offer, Some(now + TURN));
+    }
+
+    pub(super) fn is_able(&self, now: Instant) -> bool {
+        self.is_heard(now) && !self.election.is_leaving && !self.election.is_refused()
+    }
+
+    /// Adopts a lead that is at least as late as any known before.
+    pub(super) fn follow(&mut self, now: Instant, shared: &mut Shared, lead: Lead) {
+        let (edge, is_listed) = (lead.edge, lead.successors.contains(&shared.me));
+        let is_refused = lead.admission == Admission::Refused;
+        let has_moved = self.election.lead.replace(lead).is_some_and(|before| before.edge != edge);
+        if is_refused {
+            return self.note_refusal(now, shared);
+        }
+        let was_edge = std::mem::take(&mut self.election.is_edge);
+        if edge == shared.me {
+            // This relay was the edge before it restarted, and nobody has taken over.
+            return self.bid(now, shared);
+        }
+        if was_edge {
+            self.election.set(Timer::Ticket, None);
+            self.election
+                .set(Timer::Linger, Some(now + self.paths.round_trip(now).unwrap_or_default() + LINGER));
+        }
+        let was_answered = std::mem::take(&mut self.election.unanswered_offers) > 0;
+        if has_moved || was_answered {
+            self.election.set(Timer::Bid, None);
+        }
+        if was_edge || (has_moved && is_listed != self.is_able(now)) {
+            self.offer(now, shared);
+        } else if was_answered {
+            let jitter = Span(shared.random.random_range(0..OFFER_INTERVAL.0 / 4));
+            self.election.set(Timer::Offer, Some(now + OFFER_INTERVAL - jitter));
+        }
+        match self.watch(shared) {
+            // A later successor can wait for the trunk's own slow probes.
+            Some((Watched::Sibling(_), 1..)) | None => {}
+            Some((watched, _)) => shared.liveness.watch(now, watched),
+        }
+    }
+
+    /// What must fail for this candidate to take over, and how many others have their turn before it.
+    pub(super) fn watch(&self, shared: &Shared) -> Option<(Watched, u64)> {
+        let Lead { edge, successors, .. } = self.election.lead.as_ref()?;
+        let is_sibling = |relay: &RelayId| relay.site == edge.site;
+        let mut alike = successors.iter().filter(|other| is_sibling(other) == is_sibling(&shared.me));
+        let turn = alike.position(|&other| other == shared.me)?;
+        let watched = match (is_sibling(&shared.me), successors.iter().any(is_sibling)) {
+            (true, _) => Watched::Sibling(*edge),
+            (false, true) => Watched::Site(edge.site),
+            (false, false) => Watched::Relay(*edge),
+        };
+        Some((watched, turn as u64))
+    }
+
+    pub(super) fn has_edge_failed(&self, shared: &Shared) -> bool {
+        self.watch(shared).is_some_and(|(watched, _)| shared.liveness.has_failed(watched))
+    }
+
+    /// Starts to draw the party here. A relay that is itself cut off gets no answer, and so changes nothing.
+    pub(super) fn bid(&mut self, now: Instant, shared: &mut Shared) {
+        if self.election.is_edge || self.is_able(now) {
+            self.election.bids_until = now + BID_LIFE;
+            self.repeat_bid(now, shared);
+        }
+    }
+
+    pub(super) fn repeat_bid(&mut self, now: Instant, shared: &mut Shared) {
+        let Some(path) = self.paths.best(now).filter(|_| now < self.election.bids_until) else { return };
+        // Without a ticket it could not carry the media that would come.
+        if self.election.ticket().is_some() {
+            shared.outbox.push(path.address, &NUDGE);
+        }
+        if !self.election.is_edge {
+            shared.challenge(now, self.slot, path);
+        }
+        self.election.set(Timer::Bid, Some(now + BID_INTERVAL));
+    }
+
+    pub(super) fn detach(&mut self, shared: &mut Shared) {
+        if let Some(Lead { epoch, .. }) = self.election.lead {
+            shared.actions.push_back(Action::Signal(self.leg(), Up::StandBy { epoch }));
+        }
+    }
+}

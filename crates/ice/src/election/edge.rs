@@ -1,0 +1,191 @@
+//! What the edge does: attaching for the party, keeping its successors ready, and handing over.
+
+use rand::Rng;
+use wire::access::{Epoch, Extensions, State, Up};
+use wire::{Instant, RelayId, Span};
+
+use super::{NUDGE, OFFER_LIFE, Offer, RANKS, Timer};
+use crate::path::CHECK_INTERVAL;
+use crate::session::{Session, Shared};
+use crate::{Action, Admission, Lead, Watched};
+
+/// The edge asks for a fresh ticket this often, well before the last goes stale.
+const TICKET_INTERVAL: Span = Span::from_secs(30);
+
+/// A relay that has returned takes only new calls and failovers for this long.
+const STEADY: Span = Span::from_secs(5);
+
+/// A party that sends here does so within this time, unless it only listens.
+const SENDING: Span = Span::from_secs(1);
+
+/// Bounds a [`Lead`], for a party that comes to more edges than its credential lists.
+const MOST_OFFERS: usize = 12;
+
+impl Session {
+    pub(super) fn take_over(&mut self, now: Instant, shared: &mut Shared) {
+        if self.election.is_refused() {
+            return;
+        }
+        let before = self.election.lead.take().unwrap_or_else(|| Lead {
+            edge: shared.me,
+            epoch: Epoch { life: shared.random.random(), moves: 0 },
+            revision: 0,
+            successors: Vec::new(),
+            admission: Admission::Waiting,
+        });
+        // Of two that take over at once, the better ranked gets the higher epoch.
+        let moves = (before.epoch.moves | (RANKS - 1)).saturating_add(RANKS - self.rank(shared));
+        if !std::mem::replace(&mut self.election.is_edge, true) && before.edge != shared.me {
+            shared.counters.takeovers += 1;
+            let inherited = before.successors.iter().filter(|&&relay| relay != shared.me);
+            self.election.offers = inherited.map(|&from| Offer { from, first: now, latest: now }).collect();
+        }
+        if let Admission::Admitted(_, video) = before.admission {
+            self.follower.resume(now, video);
+        }
+        let (epoch, successors) = (Epoch { moves, ..before.epoch }, self.successors(now, shared));
+        let mut addressees = successors.clone();
+        addressees.extend((before.edge != shared.me).then_some(before.edge));
+        self.election.lead = Some(Lead { edge: shared.me, epoch, revision: 0, successors, ..before });
+        [Timer::Offer, Timer::Turn, Timer::Linger].into_iter().for_each(|it| self.election.set(it, None));
+        (self.election.unanswered_offers, self.last_delivery) = (0, now);
+        self.attach(now, shared);
+        addressees.into_iter().for_each(|to| self.send_lead(shared, to, false));
+    }
+
+    pub(super) fn own_lead(&mut self) -> Option<&mut Lead> {
+        self.election.lead.as_mut().filter(|_| self.election.is_edge)
+    }
+
+    /// Says to the relay what a library party would say to its edge.
+    pub fn attach(&mut self, now: Instant, shared: &mut Shared) {
+        let video = self.follower.request();
+        let Some(lead) = self.own_lead() else { return };
+        let attach = Up::Attach {
+            video,
+            epoch: lead.epoch,
+            standby: lead.successors.first().copied(),
+            ticket: lead.ticket().cloned(),
+            hung_up: false,
+            understands: Extensions::default(),
+            last_mile: Span::ZERO,
+        };
+        shared.actions.push_back(Action::Signal(self.leg(), attach));
+        self.election.set(Timer::Ticket, Some(now + TICKET_INTERVAL));
+    }
+
+    pub(super) fn on_status(&mut self, now: Instant, shared: &mut Shared, state: &State) {
+        let admission = match state {
+            State::Admitted { ticket, video, .. } => {
+                self.follower.on_status(now, *video);
+                self.shaper.set_rate(video.allowed.video);
+                Admission::Admitted(ticket.clone(), video.reserved)
+            }
+            State::Refused(_) => Admission::Refused,
+            State::Waiting => return,
+        };
+        let Some(lead) = self.own_lead().filter(|lead| lead.admission != admission) else { return };
+        let is_decision = std::mem::replace(&mut lead.admission, admission) == Admission::Waiting;
+        lead.revision += 1;
+        let (successors, is_refused) = (lead.successors.clone(), lead.admission == Admission::Refused);
+        // Only the first at this site and the first elsewhere need every new ticket at once.
+        let firsts =
+            [true, false].map(|is_here| successors.iter().find(|it| (it.site == shared.me.site) == is_here));
+        for to in successors.iter().filter(|&to| is_decision || is_refused || firsts.contains(&Some(to))) {
+            self.send_lead(shared, *to, false);
+        }
+        if is_refused {
+            self.note_refusal(now, shared);
+        } else if is_decision && now >= self.paths.last_media() + SENDING {
+            self.bid(now, shared);
+        }
+    }
+
+    pub fn on_offer(&mut self, now: Instant, shared: &mut Shared, from: RelayId, is_able: bool) {
+        let offers = &mut self.election.offers;
+        let known = offers.iter().position(|offer| offer.from == from).map(|index| offers.remove(index));
+        if is_able && offers.len() < MOST_OFFERS {
+            offers.push(Offer { from, first: known.map_or(now, |known| known.first), latest: now });
+        }
+        if self.election.is_edge {
+            self.choose_successors(now, shared);
+            // It may be the former edge, whose last packets have drawn the party back.
+            let was_sending = now < self.paths.last_media() + SENDING;
+            if let Some(path) = self.paths.best(now).filter(|_| known.is_none() && was_sending) {
+                shared.outbox.push(path.address, &NUDGE);
+            }
+        }
+        // An edge that offers itself has restarted, and needs its ticket back.
+        let is_former_self = self.election.lead.as_ref().is_some_and(|lead| lead.edge == from);
+        if self.election.is_edge || self.election.is_refused() || is_former_self {
+            self.send_lead(shared, from, false);
+        }
+    }
+
+    /// The candidates that have offered and still answer: siblings first, and otherwise in the credential's order.
+    fn successors(&mut self, now: Instant, shared: &Shared) -> Vec<RelayId> {
+        self.election.offers.retain(|offer| now < offer.latest + OFFER_LIFE);
+        let offered = self.election.offers.iter().map(|offer| offer.from);
+        let mut successors: Vec<_> =
+            offered.filter(|&it| !shared.liveness.has_failed(Watched::Sibling(it))).collect();
+        let candidates = self.candidates(shared);
+        let rank = |relay: RelayId| candidates.iter().position(|&it| it == relay).unwrap_or(usize::MAX);
+        successors.sort_by_key(|&relay| (relay.site != shared.me.site, rank(relay), relay));
+        successors
+    }
+
+    pub(super) fn choose_successors(&mut self, now: Instant, shared: &mut Shared) {
+        let successors = self.successors(now, shared);
+        let Some(lead) = self.own_lead().filter(|lead| lead.successors != successors) else { return };
+        let before = std::mem::replace(&mut lead.successors, successors.clone());
+        lead.revision += 1;
+        if before.first() != successors.first() {
+            self.attach(now, shared);
+        }
+        // Those whose place is unchanged have no need to know.
+        for (place, &to) in successors.iter().enumerate() {
+            if before.contains(&to) && before.get(..=place) != successors.get(..=place) {
+                self.send_lead(shared, to, false);
+            }
+        }
+    }
+
+    pub(super) fn review_as_edge(&mut self, now: Instant, shared: &mut Shared) {
+        self.choose_successors(now, shared);
+        let is_sending = now < self.paths.last_media() + SENDING;
+        let is_admitted = self.election.ticket().is_some();
+        if is_admitted && !is_sending {
+            // This relay may have been replaced while it was cut off. If so, its standby will say so.
+            let standby = self.election.lead.as_ref().and_then(|lead| lead.successors.first().copied());
+            standby.into_iter().for_each(|to| self.send_lead(shared, to, false));
+        } else if is_admitted && now >= self.last_delivery + CHECK_INTERVAL {
+            // The other party's edge may know of a higher epoch, from a candidate that died before it told the rest.
+            self.take_over(now, shared);
+        }
+        let home = self.claims.homes[0];
+        if shared.me.site != home && self.follows_media {
+            let is_steady = |offer: &&Offer| offer.from.site == home && now >= offer.first + STEADY;
+            let steady: Vec<_> = self.election.offers.iter().filter(is_steady).map(|it| it.from).collect();
+            self.hand_over(shared, |to| steady.contains(&to));
+        }
+    }
+
+    /// The relay is draining, or can't take the call.
+    pub(super) fn leave(&mut self, now: Instant, shared: &mut Shared) {
+        let is_news = !std::mem::replace(&mut self.election.is_leaving, true);
+        if self.election.is_edge {
+            self.hand_over(shared, |_| true);
+        } else if is_news {
+            self.offer(now, shared);
+        }
+    }
+
+    /// Asks the first successor that `suits` to take over. This relay stays the edge until it has.
+    pub(super) fn hand_over(&mut self, shared: &mut Shared, suits: impl Fn(RelayId) -> bool) {
+        if let Some(to) =
+            self.own_lead().and_then(|lead| lead.successors.iter().copied().find(|&to| suits(to)))
+        {
+            self.send_lead(shared, to, true);
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! Which of a party's candidates is its edge.
+//!
+//! A library party chooses for itself. A WebRTC party can't, so its candidates do it on its behalf. Each one
+//! offers itself to the edge, which answers with its [`Lead`]: the ticket, and the order of succession. When
+//! the edge fails or asks to be relieved, a successor *bids*: it sends the party something that is not STUN,
+//! which makes the party send there. If the party answers, the bidder takes over under a higher epoch.
+//!
+//! No agreement is needed, because the party has the last word: a candidate that it keeps sending to takes over.
+//! Two edges for a moment cost nothing, as both carry its media, and the higher epoch stands.
+
+mod candidate;
+mod edge;
+
+use wire::access::{Down, Ticket, Up};
+use wire::{Instant, RelayId, Span};
+
+use crate::liveness::Watched;
+use crate::message::Lead;
+use crate::session::{Session, Shared};
+use crate::{Action, Delivery, Message};
+
+/// A candidate repeats its offer this often, and the edge believes it for more than twice as long.
+const OFFER_INTERVAL: Span = Span::from_secs(8);
+pub const OFFER_LIFE: Span = Span::from_secs(20);
+
+/// An unanswered offer is repeated after this long, and each successor waits this much longer than the one before
+/// it. It is time for a candidate at the next site to answer, or for a sibling to take over and say so.
+const TURN: Span = Span::from_millis(150);
+
+/// What a bidder sends. RFC 7983 gives this first byte to no protocol, so the party discards it after noting its source.
+const NUDGE: [u8; 4] = [15; 4];
+
+/// A refusal stands for as long as a caller is told to wait before it tries again.
+const REFUSAL_LIFE: Span = Span::from_secs(5);
+
+/// Places in the credential's list of candidates. Those that it does not list share the last.
+const RANKS: u32 = 8;
+
+#[derive(Default)]
+pub struct Election {
+    /// The latest that is known, which at the edge is its own.
+    lead: Option<Lead>,
+    is_edge: bool,
+    /// The relay wants the party to go elsewhere.
+    is_leaving: bool,
+    offers: Vec<Offer>,
+    unanswered_offers: u8,
+    timers: [Option<Instant>; Timer::ALL.len()],
+    /// Until when it tries to draw the party here.
+    bids_until: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct Offer {
+    from: RelayId,
+    first: Instant,
+    latest: Instant,
+}
+
+#[derive(Clone, Copy)]
+enum Timer {
+    /// Send the next offer.
+    Offer,
+    /// This candidate's turn in the succession has come.
+    Turn,
+    /// Repeat the bid.
+    Bid,
+    /// Stop carrying the media of a party that has another edge.
+    Linger,
+    /// Ask for a fresh ticket.
+    Ticket,
+    /// Forget a party that was refused.
+    Refusal,
+}
+
+impl Timer {
+    const ALL: [Self; 6] = [Self::Offer, Self::Turn, Self::Bid, Self::Linger, Self::Ticket, Self::Refusal];
+}
+
+impl Election {
+    pub fn is_edge(&self) -> bool {
+        self.is_edge
+    }
+
+    pub fn ticket(&self) -> Option<&Ticket> {
+        self.lead.as_ref()?.ticket()
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.is_set(Timer::Refusal)
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.timers.into_iter().flatten().min().unwrap_or(Instant::NEVER)
+    }
+
+    fn set(&mut self, timer: Timer, at: Option<Instant>) {
+        self.timers[timer as usize] = at;
+    }
+
+    fn is_set(&self, timer: Timer) -> bool {
+        self.timers[timer as usize].is_some()
+    }
+}
+
+/// What any candidate does.
+impl Session {
+    /// Runs the timers that are due. Returns nothing if the session is over.
+    pub fn run_timers(&mut self, now: Instant, shared: &mut Shared) -> Option<()> {
+        for timer in Timer::ALL {
+            if self.election.timers[timer as usize].take_if(|at| now >= *at).is_none() {
+                continue;
+            }
+            match timer {
+                Timer::Offer => self.offer(now, shared),
+                Timer::Turn if self.has_edge_failed(shared) => self.bid(now, shared),
+                Timer::Turn => {}
+                Timer::Bid => self.repeat_bid(now, shared),
+                Timer::Linger => self.detach(shared),
+                Timer::Ticket => self.attach(now, shared),
+                Timer::Refusal => return None,
+            }
+        }
+        Some(())
+    }
+
+    pub fn on_lead(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        from: RelayId,
+        lead: Lead,
+        hands_over: bool,
+    ) {
+        if self.election.is_refused() {
+            return;
+        }
+        match &self.election.lead {
+            // The other party's edge can't compare epochs of different lives, so it must hear this one's last.
+            Some(own)
+                if self.election.is_edge
+                    && lead.order() < own.order()
+                    && lead.epoch.life != own.epoch.life =>
+            {
+                self.take_over(now, shared);
+                self.send_lead(shared, from, false);
+            }
+            Some(own) if lead.order() < own.order() && lead.epoch != own.epoch => {
+                self.send_lead(shared, from, false)
+            }
+            Some(own)
+                if lead.order() < own.order() || (self.election.is_edge && lead.order() == own.order()) => {}
+            _ => self.follow(now, shared, lead),
+        }
+        if hands_over && self.election.lead.as_ref().is_some_and(|lead| lead.edge == from) {
+            self.bid(now, shared);
+        }
+    }
+
+    /// Takes in what the relay would tell a library party.
+    pub fn on_signal(&mut self, now: Instant, shared: &mut Shared, signal: &Down) {
+        match signal {
+            Down::Status { epoch, state, .. } if self.own_lead().is_some_and(|lead| lead.epoch == *epoch) => {
+                self.on_status(now, shared, state);
+            }
+            Down::Elsewhere => self.leave(now, shared),
+            Down::Prefer(sibling) if self.follows_media => self.hand_over(shared, |to| to == *sibling),
+            _ => {}
+        }
+    }
+
+    /// The party's media has come, so it takes this relay for its edge.
+    pub fn on_party_sends(&mut self, now: Instant, shared: &mut Shared) {
+        let election = &self.election;
+        if !election.is_edge && (election.is_set(Timer::Bid) || !election.is_set(Timer::Linger)) {
+            self.take_over(now, shared);
+        }
+        self.election.set(Timer::Bid, None);
+    }
+
+    /// The party has echoed a challenge.
+    pub fn on_party_answers(&mut self, now: Instant, shared: &mut Shared) {
+        if !self.election.is_edge && self.election.is_set(Timer::Bid) {
+            self.take_over(now, shared);
+        }
+    }
+
+    /// The verdict on `target` has changed.
+    pub fn on_verdict(&mut self, now: Instant, shared: &mut Shared, target: Watched) {
+        if self.election.is_edge {
+            self.choose_successors(now, shared);
+        } else if let Some((watched, turn)) = self.watch(shared).filter(|&(watched, _)| watched == target) {
+            self.election.set(Timer::Turn, shared.liveness.has_failed(watched).then_some(now + TURN * turn));
+        }
+    }
+
+    /// Where a packet for the party must go instead, unless this relay may send it. Any packet would draw the party here.
+    pub fn redirect(&mut self, now: Instant, shared: &mut Shared) -> Option<Delivery> {
+        if self.election.is_edge || self.election.is_set(Timer::Bid) {
+            return None;
+        }
+        if self.has_edge_failed(shared) && self.is_able(now) {
+            self.bid(now, shared);
+            return None;
+        }
+        Some(self.election.lead.as_ref().map_or(Delivery::Unreachable, |lead| Delivery::Through(lead.edge)))
+    }
+
+    /// Does what can wait for the party's next check.
+    pub fn review(&mut self, now: Instant, shared: &mut Shared) {
+        if self.election.is_edge {
+            self.review_as_edge(now, shared);
+        } else if (self.is_announced || self.is_expired) && !self.election.is_set(Timer::Offer) {
+            self.offer(now, shared);
+        }
+    }
+
+    fn candidates(&self, shared: &Shared) -> Vec<RelayId> {
+        shared.directory.edges_for(self.claims.homes[0], self.leg().call).collect()
+    }
+
+    fn rank(&self, shared: &Shared) -> u32 {
+        self.candidates(shared).iter().position(|&relay| relay == shared.me).map_or(RANKS - 1, |it| it as u32)
+    }
+
+    fn send_lead(&self, shared: &mut Shared, to: RelayId, hands_over: bool) {
+        if let Some(lead) = self.election.lead.clone() {
+            shared.tell(to, Message::Lead { leg: self.leg(), lead, hands_over });
+        }
+    }
+
+    fn note_refusal(&mut self, now: Instant, shared: &mut Shared) {
+        (self.election.is_edge, self.election.timers) = (false, Default::default());
+        self.election.set(Timer::Refusal, Some(now + REFUSAL_LIFE));
+        if std::mem::take(&mut self.is_announced) {
+            shared.actions.push_back(Action::Signal(self.leg(), Up::Leave));
+        }
+    }
+}

@@ -1,0 +1,333 @@
+//! The edge as the far end of ICE (RFC 8445), for stock WebRTC clients. `docs/webrtc.md` tells how it works.
+//!
+//! An [`Agent`] answers a party's checks, and passes its DTLS and SRTP on unopened. Towards the relay it stands in
+//! for the caller library: it says and hears what [`wire::access`] defines, so the party is a call leg like any other.
+//!
+//! - `stun`: checks, their answers, and challenges
+//! - `path`: a party's addresses, and the proof that it is there
+//! - `media`: telling audio from video, and repeats from new packets
+//! - `rate`, `shaper`: reserving what a party sends, and holding it to that
+//! - `session`: one party at one candidate
+//! - `election`, `message`: which candidate is the edge, and how another takes over
+//! - `liveness`: noticing that an edge has failed
+
+mod election;
+mod liveness;
+mod media;
+mod message;
+mod path;
+mod rate;
+mod session;
+mod shaper;
+mod stun;
+mod table;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use serde::{Deserialize, Serialize};
+use stun_types::message::{IntegrityKey, TransactionId};
+use wire::access::{Down, LONGEST_CALL_S, Up};
+use wire::{
+    Address, Directory, IceClaims, IceKey, Instant, Kind, Leg, Outbox, RelayId, Secret, SiteId, Span,
+    WallClock,
+};
+
+use self::liveness::Liveness;
+pub use self::liveness::Watched;
+pub use self::message::{Admission, Lead, Message};
+use self::session::{Session, Shared};
+use self::stun::{Check, Incoming};
+use self::table::Table;
+
+/// So many sessions are attended to in one go, so that taking over 40,000 parties does not hold up their media.
+const BATCH: usize = 64;
+
+/// What the relay must do for the agent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// A party has proved its credential and its address. Treat it as a caller that has a session.
+    Arrived(IceClaims),
+    /// Act as if the party had said this.
+    Signal(Leg, Up),
+    /// Send on a packet that the shaper had held back.
+    Release(Media, Vec<u8>),
+    /// The party has gone.
+    Vanished(Leg),
+    /// Send a message to another relay's agent.
+    Send {
+        /// That relay's site.
+        site: SiteId,
+        /// Who takes it there.
+        to: Address,
+        /// The message.
+        message: Message,
+    },
+    /// Probe a trunk, and give any change in its health to [`Agent::handle_sibling`].
+    Probe {
+        /// The relay at its far end.
+        sibling: RelayId,
+        /// There is no need if something that was sent since then has been acknowledged.
+        unless_since: Instant,
+    },
+}
+
+/// A packet from a party, to be carried to the other as it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Media {
+    /// The party.
+    pub leg: Leg,
+    /// What it seems to be.
+    pub kind: Kind,
+    /// When the party sent it, by half the round trip.
+    pub sent: Instant,
+}
+
+/// What to do with a packet for a party.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// Send it to this address, as it is.
+    To(SocketAddr),
+    /// Pass it to this relay, which is the party's edge.
+    Through(RelayId),
+    /// Drop it: it would arrive too late, and the party has no way to tell.
+    Late,
+    /// Drop it: the party has been sent it already.
+    Repeat,
+    /// This relay knows no way to the party.
+    Unreachable,
+}
+
+/// Totals since the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Checks with a good credential.
+    pub checks: u64,
+    /// Checks whose password does not go with their ufrag.
+    pub forged_checks: u64,
+    /// Checks with an expired credential, of no admitted call.
+    pub expired_checks: u64,
+    /// Datagrams that are no check, echo, DTLS or SRTP.
+    pub malformed: u64,
+    /// Packets from an address that has stopped answering its challenges.
+    pub without_consent: u64,
+    /// Packets for a party that it had been sent already.
+    pub repeats: u64,
+    /// Packets that waited, to hold their party to its reservation.
+    pub shaped: u64,
+    /// Packets of video that would have waited too long.
+    pub over_rate: u64,
+    /// Parties taken over from another edge.
+    pub takeovers: u64,
+}
+
+/// The ICE agent of one lane of one relay.
+pub struct Agent {
+    sessions: Table,
+    shared: Shared,
+    keys: Vec<IceKey>,
+    wall_clock: WallClock,
+}
+
+impl Agent {
+    /// The agent of relay `me`. The `seed` must be secret, and new at each start.
+    pub fn new(
+        me: RelayId,
+        directory: Arc<Directory>,
+        fleet_secrets: &[Secret],
+        wall_clock: WallClock,
+        seed: Secret,
+    ) -> Self {
+        let shared = Shared {
+            me,
+            directory,
+            liveness: Liveness::default(),
+            actions: VecDeque::new(),
+            outbox: Outbox::default(),
+            counters: Counters::default(),
+            random: ChaCha20Rng::from_seed(seed.0),
+        };
+        let keys = fleet_secrets.iter().map(IceKey::of_fleet).collect();
+        Self { sessions: Table::default(), shared, keys, wall_clock }
+    }
+
+    /// Whether a datagram is for the agent, and not for the trunks that share its port.
+    pub fn accepts(&self, from: SocketAddr, datagram: &[u8]) -> bool {
+        stun::is_stun(datagram) || self.sessions.at(from).is_some()
+    }
+
+    /// Takes a datagram that it [accepts](Self::accepts), and that `arrived` then at the earliest.
+    /// The actions that this causes must be carried out before the media is sent on.
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        arrived: Instant,
+        from: SocketAddr,
+        datagram: &[u8],
+    ) -> Option<Media> {
+        if !stun::is_stun(datagram) {
+            let slot = self.sessions.at(from);
+            return self.with(slot, |it, shared| it.on_media((now, arrived), shared, from, datagram))?;
+        }
+        match Incoming::parse(datagram) {
+            Some(Incoming::Check(check)) => self.handle_check(now, from, &check, datagram.len()),
+            // One that waited here would give a false round trip, and says nothing of the present.
+            Some(Incoming::Echo(_)) if now - arrived > wire::STALL => {}
+            Some(Incoming::Echo(id)) => self.handle_echo(now, from, id),
+            None => self.shared.counters.malformed += 1,
+        }
+        None
+    }
+
+    fn handle_check(&mut self, now: Instant, from: SocketAddr, check: &Check, bytes: usize) {
+        let Some(key) = self.verify(check) else { return self.shared.counters.forged_checks += 1 };
+        let (claims, unix_time) = (check.claims, self.wall_clock.unix_time(now));
+        if unix_time > claims.expires.saturating_add(LONGEST_CALL_S) {
+            return self.shared.counters.expired_checks += 1;
+        }
+        let is_expired = unix_time > claims.expires;
+        let slot = self.sessions.of(claims.leg).unwrap_or_else(|| {
+            self.sessions.insert(now, |slot| Session::new(now, slot, claims, key.clone()))
+        });
+        let evicted = self.with(Some(slot), |session, shared| {
+            // The backend may have minted the party a new credential.
+            (session.claims, session.key, session.is_expired) = (claims, key, is_expired);
+            session.on_check(now, shared, from, check, bytes)
+        });
+        evicted.flatten().into_iter().for_each(|address| self.sessions.unbind(slot, address));
+    }
+
+    /// Only now is the address bound. Else a forged check could divert another party's media, or a relay's trunk.
+    fn handle_echo(&mut self, now: Instant, from: SocketAddr, id: TransactionId) {
+        let slot = session::slot_of_challenge(id);
+        if self.with(Some(slot), |session, shared| session.on_echo(now, shared, from, id)) == Some(true) {
+            self.sessions.bind(slot, from);
+        }
+    }
+
+    /// The key with which `check` is signed, if that is the password for its claims.
+    fn verify(&self, check: &Check) -> Option<IntegrityKey> {
+        let session = self.sessions.of(check.claims.leg).map(|slot| &self.sessions[slot]);
+        // A session keeps its key, so that it outlives the fleet secret that it began under.
+        let known = session.filter(|it| it.claims == check.claims).map(|it| it.key.clone());
+        let derived = self.keys.iter().map(|key| stun::key(key.password(&check.claims)));
+        known.into_iter().chain(derived).find(|key| check.is_signed_with(key))
+    }
+
+    /// Takes a message from another relay's agent.
+    pub fn handle_message(&mut self, now: Instant, from: RelayId, message: Message) {
+        match message {
+            Message::Offer { leg, is_able } => {
+                self.with(self.sessions.of(leg), |it, shared| it.on_offer(now, shared, from, is_able));
+            }
+            Message::Lead { leg, lead, hands_over } => {
+                self.with(self.sessions.of(leg), |it, shared| {
+                    it.on_lead(now, shared, from, lead, hands_over)
+                });
+            }
+            Message::Ping(target) => self.shared.tell(from, Message::Pong(target)),
+            Message::Pong(target) => self.shared.liveness.on_pong(target),
+        }
+    }
+
+    /// Takes what the relay would tell the party, if that used the library.
+    pub fn handle_signal(&mut self, now: Instant, leg: Leg, signal: &Down) {
+        self.with(self.sessions.of(leg), |session, shared| session.on_signal(now, shared, signal));
+    }
+
+    /// Takes the verdict of the trunk to another relay of this site.
+    pub fn handle_sibling(&mut self, now: Instant, sibling: RelayId, has_failed: bool) {
+        if self.shared.liveness.set_failed(Watched::Sibling(sibling), has_failed) {
+            self.handle_verdict(now, Watched::Sibling(sibling));
+        }
+    }
+
+    fn handle_verdict(&mut self, now: Instant, target: Watched) {
+        for slot in self.sessions.slots() {
+            self.with(Some(slot), |session, shared| session.on_verdict(now, shared, target));
+        }
+    }
+
+    /// Decides on a packet for the party of `leg`, which the other party `sent` then.
+    pub fn deliver(&mut self, now: Instant, leg: Leg, kind: Kind, sent: Instant, packet: &[u8]) -> Delivery {
+        let slot = self.sessions.of(leg);
+        self.with(slot, |it, shared| it.deliver(now, shared, kind, sent, packet))
+            .unwrap_or(Delivery::Unreachable)
+    }
+
+    /// Forgets a party that the relay no longer serves this way.
+    pub fn close(&mut self, leg: Leg) {
+        if let Some(slot) = self.sessions.of(leg).filter(|&slot| self.sessions[slot].is_announced) {
+            self.sessions.remove(slot);
+        }
+    }
+
+    /// Does what is due.
+    pub fn advance(&mut self, now: Instant) {
+        for target in self.shared.liveness.advance(now, self.shared.me, &mut self.shared.actions) {
+            self.handle_verdict(now, target);
+        }
+        for _ in 0..BATCH {
+            let Some(slot) = self.sessions.pop_due(now) else { break };
+            match self.sessions[slot].attend(now, &mut self.shared) {
+                Some(next) => self.sessions.wake_by(slot, next),
+                None => {
+                    let session = self.sessions.remove(slot);
+                    self.shared.actions.extend(session.is_announced.then(|| Action::Vanished(session.leg())));
+                }
+            }
+        }
+    }
+
+    /// When [`Self::advance`] is next needed.
+    pub fn deadline(&self) -> Instant {
+        self.sessions.deadline().min(self.shared.liveness.deadline())
+    }
+
+    /// The next thing for the relay to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.shared.actions.pop_front()
+    }
+
+    /// The datagrams that wait to be sent to parties.
+    pub fn outbox(&mut self) -> &mut Outbox {
+        &mut self.shared.outbox
+    }
+
+    /// The round trip to the party of `leg`, if it has been heard lately.
+    pub fn round_trip(&self, now: Instant, leg: Leg) -> Option<Span> {
+        let session = &self.sessions[self.sessions.of(leg)?];
+        session.paths.round_trip(now).filter(|_| session.is_heard(now))
+    }
+
+    /// Totals since the start.
+    pub fn counters(&self) -> &Counters {
+        &self.shared.counters
+    }
+
+    /// Follows a new directory.
+    pub fn set_directory(&mut self, directory: Arc<Directory>) {
+        self.shared.directory = directory;
+    }
+
+    /// Changes the secrets whose credentials are honoured.
+    pub fn set_fleet_secrets(&mut self, secrets: &[Secret]) {
+        self.keys = secrets.iter().map(IceKey::of_fleet).collect();
+    }
+
+    /// Lets `act` at one session, and then sets the alarm for its timers.
+    fn with<T>(
+        &mut self,
+        slot: Option<usize>,
+        act: impl FnOnce(&mut Session, &mut Shared) -> T,
+    ) -> Option<T> {
+        let session = self.sessions.get_mut(slot?)?;
+        let outcome = act(session, &mut self.shared);
+        let next = session.deadline();
+        self.sessions.wake_by(slot?, next);
+        Some(outcome)
+    }
+}

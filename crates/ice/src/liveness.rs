@@ -1,0 +1,107 @@
+//! How a candidate learns that a party's edge has failed. The party itself would take seconds to notice.
+//!
+//! All parties of one edge share one watch, so its cost does not grow with their number.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use wire::{Address, Instant, RelayId, SiteId, Span};
+
+use crate::election::OFFER_LIFE;
+use crate::{Action, Message};
+
+/// Between probes of the trunk to a sibling. The trunk's own liveness detection gives the verdict.
+const PROBE_INTERVAL: Span = Span::from_millis(20);
+
+/// Another site is pinged over the overlay, and has failed when this many pings in a row go unanswered. That
+/// outlasts the repair of a cut link, and leaves half of the promised second for the move.
+const PING_INTERVAL: Span = Span::from_millis(75);
+const MISSED_PINGS: i8 = 5;
+
+/// The first answer may take a round trip of the longest link.
+const FIRST_ANSWER_PINGS: i8 = 5;
+
+/// What must fail for a candidate to take over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Watched {
+    /// The edge, which is at this relay's own site.
+    Sibling(RelayId),
+    /// The edge, which is at another site and has no standby there.
+    Relay(RelayId),
+    /// The edge's whole site. While any of it is up, a sibling of the edge is the better successor.
+    Site(SiteId),
+}
+
+struct Watch {
+    until: Instant,
+    next: Instant,
+    missed: i8,
+}
+
+#[derive(Default)]
+pub struct Liveness {
+    watches: BTreeMap<Watched, Watch>,
+    failed: BTreeSet<Watched>,
+    deadline: Option<Instant>,
+}
+
+impl Liveness {
+    /// Watches `target` closely, until it is next asked to or should have been.
+    pub fn watch(&mut self, now: Instant, target: Watched) {
+        let watch = Watch { until: now, next: now, missed: -FIRST_ANSWER_PINGS };
+        let watch = self.watches.entry(target).or_insert(watch);
+        watch.until = now + OFFER_LIFE;
+        self.deadline = Some(watch.next.min(self.deadline.unwrap_or(Instant::NEVER)));
+    }
+
+    pub fn has_failed(&self, target: Watched) -> bool {
+        self.failed.contains(&target)
+    }
+
+    /// Notes a verdict, and says whether it is news.
+    pub fn set_failed(&mut self, target: Watched, has_failed: bool) -> bool {
+        if has_failed { self.failed.insert(target) } else { self.failed.remove(&target) }
+    }
+
+    pub fn on_pong(&mut self, target: Watched) {
+        if let Some(watch) = self.watches.get_mut(&target) {
+            watch.missed = 0;
+            self.failed.remove(&target);
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.deadline.unwrap_or(Instant::NEVER)
+    }
+
+    /// Sends the probes and pings that are due, and returns what has just failed.
+    pub fn advance(&mut self, now: Instant, me: RelayId, actions: &mut VecDeque<Action>) -> Vec<Watched> {
+        let mut newly_failed = Vec::new();
+        if now < self.deadline() {
+            return newly_failed;
+        }
+        self.watches.retain(|_, watch| now < watch.until);
+        self.failed.retain(|it| matches!(it, Watched::Sibling(_)) || self.watches.contains_key(it));
+        for (&target, watch) in self.watches.iter_mut().filter(|(_, watch)| now >= watch.next) {
+            let (site, to) = match target {
+                Watched::Sibling(relay) => {
+                    // On a grid, so that all of a lane's probes share one wake-up.
+                    watch.next = Instant((now.0 / PROBE_INTERVAL.0 + 1) * PROBE_INTERVAL.0);
+                    actions
+                        .push_back(Action::Probe { sibling: relay, unless_since: now - PROBE_INTERVAL / 2 });
+                    continue;
+                }
+                Watched::Relay(relay) => (relay.site, Address::Relay(relay.index)),
+                Watched::Site(site) => (site, Address::Role(me.weight(0))),
+            };
+            // Pings are counted, not time, so that this relay's own pause is not blamed on the other.
+            if watch.missed >= MISSED_PINGS && self.failed.insert(target) {
+                newly_failed.push(target);
+            }
+            (watch.next, watch.missed) = (now + PING_INTERVAL, watch.missed.saturating_add(1));
+            actions.push_back(Action::Send { site, to, message: Message::Ping(target) });
+        }
+        self.deadline = self.watches.values().map(|watch| watch.next).min();
+        newly_failed
+    }
+}

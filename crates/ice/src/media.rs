@@ -1,0 +1,77 @@
+//! What an edge can tell of packets that it can't decrypt.
+
+use wire::{Kind, mix};
+
+/// A frame that needs several packets is cut into equal parts of at least this size. Speech is far smaller.
+const FRAME_PART: usize = 600;
+
+/// Audio, three layers of video and their resends, with some to spare.
+const MOST_STREAMS: usize = 10;
+
+/// A stream is video from this score on, so that the marker which starts a talk spurt does not make it so.
+const VIDEO_SCORE: u8 = 2;
+const TOP_SCORE: u8 = 8;
+
+pub fn is_rtcp(packet: &[u8]) -> bool {
+    matches!(packet, [128..=191, 192..=223, ..])
+}
+
+/// Tells audio from video. A payload type means nothing without the description, which relays never see.
+///
+/// But nearly every packet of video is large, or has the marker that ends a frame, or is padding; and hardly any
+/// of audio. So each stream keeps a score. Rates are no guide, since a stall bunches audio up.
+#[derive(Default)]
+pub struct Classifier {
+    /// Each SSRC and its score, latest first.
+    streams: Vec<(u32, u8)>,
+}
+
+impl Classifier {
+    /// By RFC 7983 and RFC 5761. RTCP goes as audio, since the sender needs it most when video is being dropped.
+    pub fn classify(&mut self, packet: &[u8]) -> Option<Kind> {
+        match *packet {
+            [20..=63, ..] => Some(Kind::Control),
+            _ if is_rtcp(packet) => Some(Kind::Audio),
+            [first @ 128..=191, second, _, _, _, _, _, _, a, b, c, d, ..] => {
+                let (is_large, is_padded, is_marked) =
+                    (packet.len() >= FRAME_PART, first & 0x20 != 0, second & 0x80 != 0);
+                let score = self.score(u32::from_be_bytes([a, b, c, d]));
+                let looks_like_video = is_large || is_padded || is_marked;
+                *score = if looks_like_video { TOP_SCORE.min(*score + 1) } else { score.saturating_sub(1) };
+                let is_video = is_large || is_padded || *score >= VIDEO_SCORE;
+                Some(if is_video { Kind::Video } else { Kind::Audio })
+            }
+            _ => None,
+        }
+    }
+
+    fn score(&mut self, ssrc: u32) -> &mut u8 {
+        let index = self.streams.iter().position(|&(known, _)| known == ssrc).unwrap_or_else(|| {
+            self.streams.truncate(MOST_STREAMS - 1);
+            self.streams.push((ssrc, 0));
+            self.streams.len() - 1
+        });
+        self.streams[..=index].rotate_right(1);
+        &mut self.streams[0].1
+    }
+}
+
+/// Digests of the packets that a party was lately sent. It would drop repeats itself, but only after they had
+/// taken up its last mile.
+pub struct RecentPackets([u32; 256]);
+
+impl Default for RecentPackets {
+    fn default() -> Self {
+        Self([0; _])
+    }
+}
+
+impl RecentPackets {
+    /// Remembers `packet`, and says whether it is new. Its header numbers it, and its tag is as good as random.
+    pub fn insert(&mut self, packet: &[u8]) -> bool {
+        let word = |bytes: Option<&[u8; 8]>| bytes.copied().map_or(0, u64::from_le_bytes);
+        let digest = mix(word(packet.first_chunk()), word(packet.last_chunk()));
+        let (place, mark) = (usize::from(digest as u8), (digest >> 32) as u32);
+        std::mem::replace(&mut self.0[place], mark) != mark
+    }
+}

@@ -1,0 +1,72 @@
+//! What a party's candidates say to each other. Any message may be lost, repeated or overtaken.
+
+use serde::{Deserialize, Serialize};
+use wire::access::{Epoch, Ticket};
+use wire::{Leg, RelayId, VideoRate};
+
+use crate::liveness::Watched;
+
+/// From one relay to another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// To the edge, or to all who may be: "I hear this party's checks." It is answered with a [`Lead`].
+    Offer {
+        /// The party.
+        leg: Leg,
+        /// The author could take it over.
+        is_able: bool,
+    },
+    /// Who the party's edge is.
+    Lead {
+        /// The party.
+        leg: Leg,
+        /// The latest that the author knows.
+        lead: Lead,
+        /// The edge asks the reader to take over now.
+        hands_over: bool,
+    },
+    /// "Are you there?"
+    Ping(Watched),
+    /// The answer.
+    Pong(Watched),
+}
+
+/// An edge's announcement that it carries a party, with all that a successor needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lead {
+    /// The edge.
+    pub edge: RelayId,
+    /// Grows with each change of edge.
+    pub epoch: Epoch,
+    /// Grows with each change to the rest.
+    pub revision: u32,
+    /// The candidates that could take over, in the order in which they should. The first is the standby.
+    pub successors: Vec<RelayId>,
+    /// Where the call stands.
+    pub admission: Admission,
+}
+
+impl Lead {
+    /// Orders all announcements for one party, so that its candidates agree on the latest.
+    pub(crate) fn order(&self) -> impl Ord + use<> {
+        (self.epoch.moves, self.epoch.life, self.edge, self.revision)
+    }
+
+    pub(crate) fn ticket(&self) -> Option<&Ticket> {
+        match &self.admission {
+            Admission::Admitted(ticket, _) => Some(ticket),
+            Admission::Waiting | Admission::Refused => None,
+        }
+    }
+}
+
+/// Where a call stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admission {
+    /// It is not decided yet.
+    Waiting,
+    /// Any edge can resume it from this ticket, which reserves so much video.
+    Admitted(Ticket, VideoRate),
+    /// No candidate should answer the party any more.
+    Refused,
+}

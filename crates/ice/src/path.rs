@@ -1,0 +1,172 @@
+//! The addresses from which one party checks, and which of them to send to.
+//!
+//! A signed check can have a forged source. So an address is validated by a challenge, and until then it is sent
+//! no more than came from it, much as in QUIC (RFC 9000, section 8).
+
+use std::net::SocketAddr;
+
+use stun_types::message::TransactionId;
+use wire::{IP_UDP_OVERHEAD, Instant, Span};
+
+use crate::stun::Check;
+
+/// Two interfaces with two address families, and as many again during an ICE restart.
+const MOST_PATHS: usize = 8;
+
+/// An address that has answered no challenge for this long gets no more media (RFC 7675).
+const CONSENT: Span = Span::from_secs(30);
+
+/// libwebrtc checks each of seven candidates in 3.4 s, or in twice that from two interfaces.
+pub const CHECK_INTERVAL: Span = Span::from_secs(8);
+
+/// The round trip is the least of this many samples, so that one stall does not make packets seem old.
+const SAMPLES: usize = 3;
+
+/// One address of the party.
+pub struct Path {
+    pub address: SocketAddr,
+    generation: u64,
+    priority: u32,
+    /// When a check or an echo last came.
+    heard: Instant,
+    /// Bytes that it may still be sent before it is validated.
+    credit: usize,
+    /// The open challenge: its identifier, and when it was sent unless that was more than once.
+    challenge: Option<(TransactionId, Option<Instant>)>,
+    echoed: Option<Instant>,
+    round_trips: [Option<Span>; SAMPLES],
+}
+
+impl Path {
+    pub fn has_consent(&self, now: Instant) -> bool {
+        self.echoed.is_some_and(|echoed| now < echoed + CONSENT)
+    }
+
+    /// Whether a challenge is due, even where the round trip is of no interest.
+    pub fn needs_challenge(&self, now: Instant) -> bool {
+        self.round_trips.contains(&None) || self.echoed.is_none_or(|echoed| now >= echoed + CONSENT / 3)
+    }
+
+    /// Whether `datagram` may be sent without amplifying a forged check. If so it is counted.
+    pub fn permits(&mut self, now: Instant, datagram: &[u8]) -> bool {
+        let left = self.credit.checked_sub(datagram.len() + IP_UDP_OVERHEAD);
+        self.credit = left.unwrap_or(self.credit);
+        left.is_some() || self.has_consent(now)
+    }
+
+    /// The identifier for a challenge that is sent now. A repeat keeps the open one's, so that a slow echo counts.
+    pub fn open_challenge(&mut self, now: Instant, fresh: TransactionId) -> TransactionId {
+        self.challenge.insert(self.challenge.map_or((fresh, Some(now)), |(id, _)| (id, None))).0
+    }
+
+    pub fn round_trip(&self) -> Span {
+        self.round_trips.into_iter().flatten().min().unwrap_or_default()
+    }
+}
+
+#[derive(Default)]
+pub struct Paths {
+    all: Vec<Path>,
+    /// Where the party's media last came from, and when.
+    source: Option<(SocketAddr, Instant)>,
+}
+
+impl Paths {
+    /// Notes a verified check of so many `bytes`. Also gives the address that it has pushed out, if any.
+    pub fn on_check(
+        &mut self,
+        now: Instant,
+        address: SocketAddr,
+        check: &Check,
+        bytes: usize,
+    ) -> (&mut Path, Option<SocketAddr>) {
+        let known = self.all.iter().position(|path| path.address == address);
+        let evicted = (known.is_none() && self.all.len() == MOST_PATHS).then(|| self.evict(now));
+        let Check { generation, priority, .. } = *check;
+        let path = match known {
+            Some(index) => &mut self.all[index],
+            None => self.all.push_mut(Path {
+                address,
+                generation,
+                priority,
+                heard: now,
+                credit: 0,
+                challenge: None,
+                echoed: None,
+                round_trips: [None; SAMPLES],
+            }),
+        };
+        (path.generation, path.priority, path.heard) = (generation, priority, now);
+        path.credit = path.credit.saturating_add(bytes + IP_UDP_OVERHEAD);
+        (path, evicted)
+    }
+
+    /// Forged checks push out only each other.
+    fn evict(&mut self, now: Instant) -> SocketAddr {
+        let worth = |&index: &usize| (self.all[index].has_consent(now), self.all[index].heard);
+        let least = (0..self.all.len()).min_by_key(worth).expect("the list is full");
+        self.all.remove(least).address
+    }
+
+    /// Says whether `id` was that of the open challenge to `address`.
+    pub fn on_echo(&mut self, now: Instant, address: SocketAddr, id: TransactionId) -> bool {
+        let Some(path) = self.all.iter_mut().find(|path| path.address == address) else { return false };
+        let Some((_, sent)) = path.challenge.take_if(|(open, _)| *open == id) else { return false };
+        (path.echoed, path.heard) = (Some(now), now);
+        if let Some(sent) = sent {
+            path.round_trips.rotate_right(1);
+            path.round_trips[0] = Some(now - sent);
+        }
+        true
+    }
+
+    /// Notes media from `address`, and gives its path, unless that is not validated.
+    pub fn on_media(&mut self, now: Instant, address: SocketAddr) -> Option<&Path> {
+        let path = self.all.iter().find(|path| path.address == address && path.has_consent(now))?;
+        self.source = Some((address, now));
+        Some(path)
+    }
+
+    /// When the party's media last came, or else zero.
+    pub fn last_media(&self) -> Instant {
+        self.source.map_or(Instant(0), |(_, at)| at)
+    }
+
+    /// When the party was last heard at a validated address, or else zero.
+    pub fn last_heard(&self) -> Instant {
+        let validated = self.all.iter().filter(|path| path.echoed.is_some());
+        validated.map(|path| path.heard).fold(self.last_media(), Ord::max)
+    }
+
+    /// The path to send on: of the party's newest generation, the one that it sends from or else likes best.
+    pub fn best(&mut self, now: Instant) -> Option<&mut Path> {
+        let index = self.best_index(now)?;
+        Some(&mut self.all[index])
+    }
+
+    pub fn round_trip(&self, now: Instant) -> Option<Span> {
+        Some(self.all[self.best_index(now)?].round_trip())
+    }
+
+    fn best_index(&self, now: Instant) -> Option<usize> {
+        let usable = || self.all.iter().enumerate().filter(|(_, path)| path.has_consent(now));
+        let newest = usable().next_back()?.1.generation;
+        let merit = |(_, path): &(usize, &Path)| {
+            let sent = self.source.filter(|&(source, _)| source == path.address).map(|(_, at)| at);
+            let is_recent = |at: Instant| now < at + CHECK_INTERVAL;
+            let is_source = sent.is_some_and(is_recent);
+            (
+                is_source || is_recent(path.heard),
+                path.generation == newest,
+                is_source,
+                path.priority,
+                path.heard,
+            )
+        };
+        usable().max_by_key(merit).map(|(index, _)| index)
+    }
+
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.all.iter().map(|path| path.address)
+    }
+}

@@ -1,0 +1,102 @@
+//! Following a party's video rate. It can't ask for a reservation, so the edge asks for what it sees it send.
+
+use wire::access::{VideoRequest, VideoStatus};
+use wire::{Instant, Rate, Span, VideoRate};
+
+/// The rate is measured over this long, which evens out a key frame.
+const WINDOW: Span = Span::from_secs(1);
+
+/// The reservation is kept this far above the rate, so that the party's estimator can grow and probe unhindered.
+const HEADROOM: f64 = 1.5;
+
+/// More is asked for when the party uses this share of what it has.
+const NEARLY_FULL: f64 = 0.85;
+
+/// What has gone unused for this long is given back. It outlasts an estimator's recovery from a setback.
+const HOLD: Span = Span::from_secs(15);
+
+/// The wait after a refusal, as for a refused call.
+const RETRY: Span = Span::from_secs(5);
+
+pub struct Follower {
+    request: VideoRequest,
+    /// What is reserved, or nothing while a request is open.
+    reserved: Option<VideoRate>,
+    /// Until when no increase is asked for. The next is then a small one.
+    refused_until: Option<Instant>,
+    window_began: Instant,
+    window_bytes: u64,
+    hold_began: Instant,
+    peak: Rate,
+}
+
+impl Follower {
+    /// Begins by asking for `video`.
+    pub fn new(now: Instant, video: VideoRate) -> Self {
+        Self {
+            request: VideoRequest { number: 0, video, is_joint: false },
+            reserved: None,
+            refused_until: None,
+            window_began: now,
+            window_bytes: 0,
+            hold_began: now,
+            peak: Rate::ZERO,
+        }
+    }
+
+    /// Carries on with the `video` that was reserved at another edge.
+    pub fn resume(&mut self, now: Instant, video: VideoRate) {
+        let number = self.request.number.wrapping_add(1);
+        *self = Self::new(now, video);
+        self.request.number = number;
+    }
+
+    pub fn request(&self) -> VideoRequest {
+        self.request
+    }
+
+    pub fn on_status(&mut self, now: Instant, status: VideoStatus) {
+        if status.answered == Some(self.request.number) && self.reserved.replace(status.reserved).is_none() {
+            self.refused_until = (status.reserved < self.request.video).then_some(now + RETRY);
+            (self.hold_began, self.peak) = (now, Rate::ZERO);
+        }
+    }
+
+    /// Counts a packet with so many bytes of video, and says whether there is a new request.
+    pub fn on_packet(&mut self, now: Instant, video_bytes: usize, limit: VideoRate) -> bool {
+        if now >= self.window_began + WINDOW {
+            (self.window_began, self.window_bytes) = (now, 0);
+        }
+        self.window_bytes += video_bytes as u64;
+        // The window is not over, so the rate is at least this.
+        let rate = Rate::of(self.window_bytes, WINDOW);
+        self.peak = self.peak.max(rate);
+        let Some(reserved) = self.reserved else { return false };
+        let wanted = self.wanted(now, reserved, rate).min(limit);
+        if wanted != reserved {
+            self.request =
+                VideoRequest { number: self.request.number.wrapping_add(1), video: wanted, ..self.request };
+            self.reserved = None;
+        }
+        wanted != reserved
+    }
+
+    fn wanted(&mut self, now: Instant, reserved: VideoRate, rate: Rate) -> VideoRate {
+        let with_headroom = |rate: Rate| VideoRate((rate.scaled(HEADROOM).0 / 1_000) as u32);
+        let more = with_headroom(reserved.payload());
+        if rate > reserved.payload().scaled(NEARLY_FULL) {
+            return match self.refused_until {
+                // Most likely a camera has come on, or a still screen has begun to move.
+                None => more.max(VideoRate::USUAL),
+                Some(until) if now >= until => more.max(VideoRate(VideoRate::USUAL.0 / 5)),
+                Some(_) => reserved,
+            };
+        }
+        if now < self.hold_began + HOLD {
+            return reserved;
+        }
+        self.hold_began = now;
+        let enough = with_headroom(std::mem::take(&mut self.peak));
+        if enough.payload() < reserved.payload().scaled(NEARLY_FULL) { enough } else { reserved }
+    }
+}

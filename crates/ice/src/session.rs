@@ -1,0 +1,236 @@
+//! One party, as one of its candidates knows it: its checks and its media. `election` has the rest.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use rand::Rng;
+use rand_chacha::ChaCha20Rng;
+use stun_types::message::{IntegrityKey, TransactionId};
+use wire::{Address, Directory, IceClaims, Instant, Kind, LIFETIME, Leg, Outbox, RelayId, Span, VideoRate};
+
+use crate::election::Election;
+use crate::liveness::Liveness;
+use crate::media::{Classifier, RecentPackets};
+use crate::path::{CHECK_INTERVAL, Path, Paths};
+use crate::rate::Follower;
+use crate::shaper::{Shaper, Verdict};
+use crate::stun::{self, Check};
+use crate::{Action, Counters, Delivery, Media, Message};
+
+/// A party that has not been heard for this long has gone. By then it has forgotten this candidate too.
+const FORGOTTEN: Span = Span::from_secs(20);
+
+/// Allows for the error in a packet's age, and in the delay of the last mile.
+const AGE_MARGIN: Span = Span::from_millis(10);
+
+/// What all sessions share.
+pub struct Shared {
+    pub me: RelayId,
+    pub directory: Arc<Directory>,
+    pub liveness: Liveness,
+    pub actions: VecDeque<Action>,
+    pub outbox: Outbox,
+    pub counters: Counters,
+    pub random: ChaCha20Rng,
+}
+
+impl Shared {
+    pub fn tell(&mut self, relay: RelayId, message: Message) {
+        self.actions.push_back(Action::Send { site: relay.site, to: Address::Relay(relay.index), message });
+    }
+
+    /// Sends a challenge on a `path` of the session in `slot`, if that amplifies nothing.
+    pub fn challenge(&mut self, now: Instant, slot: usize, path: &mut Path) {
+        let fresh = TransactionId::from((slot as u128) << 64 | u128::from(self.random.random::<u64>()));
+        if path.permits(now, &stun::challenge(fresh)) {
+            self.outbox.push(path.address, &stun::challenge(path.open_challenge(now, fresh)));
+        }
+    }
+}
+
+/// An echo names no party, so a challenge's identifier is its session's slot and then 64 random bits.
+pub fn slot_of_challenge(id: TransactionId) -> usize {
+    (u128::from(id) >> 64) as usize
+}
+
+pub struct Session {
+    pub slot: usize,
+    pub claims: IceClaims,
+    pub key: IntegrityKey,
+    pub paths: Paths,
+    pub election: Election,
+    /// When it is next to be attended to.
+    pub alarm: Instant,
+    /// See [`Check::follows_media`].
+    pub follows_media: bool,
+    /// Its credential has expired, so it gets no answer unless its edge says that the call was admitted.
+    pub is_expired: bool,
+    /// The relay has been told of it.
+    pub is_announced: bool,
+    pub last_delivery: Instant,
+    pub follower: Follower,
+    pub shaper: Shaper,
+    began: Instant,
+    classifier: Classifier,
+    delivered: Option<Box<RecentPackets>>,
+}
+
+impl Session {
+    pub fn new(now: Instant, slot: usize, claims: IceClaims, key: IntegrityKey) -> Self {
+        Self {
+            slot,
+            claims,
+            key,
+            paths: Paths::default(),
+            election: Election::default(),
+            alarm: Instant::NEVER,
+            follows_media: false,
+            is_expired: false,
+            is_announced: false,
+            last_delivery: now,
+            follower: Follower::new(now, claims.video_limit.min(VideoRate::MOST)),
+            shaper: Shaper::default(),
+            began: now,
+            classifier: Classifier::default(),
+            delivered: None,
+        }
+    }
+
+    pub fn leg(&self) -> Leg {
+        self.claims.leg
+    }
+
+    /// Answers a verified check. Gives the address that was forgotten to make room for this one, if any.
+    pub fn on_check(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        from: SocketAddr,
+        check: &Check,
+        bytes: usize,
+    ) -> Option<SocketAddr> {
+        self.follows_media = check.follows_media();
+        let (path, evicted) = self.paths.on_check(now, from, check, bytes);
+        if self.is_expired && self.election.ticket().is_none() {
+            shared.counters.expired_checks += 1;
+        } else {
+            shared.counters.checks += 1;
+            let is_refused = self.election.is_refused();
+            let answer = if is_refused { check.refuse(&self.key) } else { check.answer(from, &self.key) };
+            let may_answer = path.permits(now, &answer);
+            // The challenge goes first, so that its echo is here before the media that the answer sets off.
+            if !is_refused && (self.election.is_edge() || path.needs_challenge(now)) {
+                shared.challenge(now, self.slot, path);
+            }
+            if may_answer {
+                shared.outbox.push(from, &answer);
+            }
+        }
+        self.review(now, shared);
+        evicted
+    }
+
+    /// Says whether the echo validates the address.
+    pub fn on_echo(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        from: SocketAddr,
+        id: TransactionId,
+    ) -> bool {
+        if self.election.is_refused() || !self.paths.on_echo(now, from, id) {
+            return false;
+        }
+        if !std::mem::replace(&mut self.is_announced, true) {
+            shared.actions.push_back(Action::Arrived(self.claims));
+            self.offer(now, shared);
+        }
+        self.on_party_answers(now, shared);
+        true
+    }
+
+    /// Takes a packet that is not STUN, and that `arrived` then at the earliest.
+    pub fn on_media(
+        &mut self,
+        (now, arrived): (Instant, Instant),
+        shared: &mut Shared,
+        from: SocketAddr,
+        packet: &[u8],
+    ) -> Option<Media> {
+        let Some(round_trip) = self.paths.on_media(arrived, from).map(Path::round_trip) else {
+            shared.counters.without_consent += 1;
+            return None;
+        };
+        let Some(kind) = self.classifier.classify(packet) else {
+            shared.counters.malformed += 1;
+            return None;
+        };
+        // What waited here through a pause says nothing of where the party sends now.
+        if now - arrived <= wire::STALL {
+            self.on_party_sends(now, shared);
+        }
+        // A handshake that got through would make a call that is not admitted look connected.
+        self.election.ticket()?;
+        let video_bytes = if kind == Kind::Video { packet.len() } else { 0 };
+        if self.follower.on_packet(now, video_bytes, self.claims.video_limit.min(VideoRate::MOST)) {
+            self.attach(now, shared);
+        }
+        let media = Media { leg: self.leg(), kind, sent: arrived - round_trip / 2 };
+        match self.shaper.offer(now, media, packet) {
+            Verdict::Pass => return Some(media),
+            Verdict::Held => shared.counters.shaped += 1,
+            Verdict::Dropped => shared.counters.over_rate += 1,
+        }
+        None
+    }
+
+    /// Decides on a packet for the party, which the other party `sent` then.
+    pub fn deliver(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        kind: Kind,
+        sent: Instant,
+        packet: &[u8],
+    ) -> Delivery {
+        if let Some(elsewhere) = self.redirect(now, shared) {
+            return elsewhere;
+        }
+        let Some(path) = self.paths.best(now) else { return Delivery::Unreachable };
+        self.last_delivery = now;
+        if kind.is_media() && now + path.round_trip() / 2 + AGE_MARGIN > sent + LIFETIME {
+            Delivery::Late
+        } else if self.delivered.get_or_insert_default().insert(packet) {
+            Delivery::To(path.address)
+        } else {
+            shared.counters.repeats += 1;
+            Delivery::Repeat
+        }
+    }
+
+    /// Whether the party is there, as far as its slow checks can tell.
+    pub fn is_heard(&self, now: Instant) -> bool {
+        self.is_announced && now < self.paths.last_heard() + CHECK_INTERVAL
+    }
+
+    /// Does what is due. Returns when to come again, or nothing if the session is over.
+    pub fn attend(&mut self, now: Instant, shared: &mut Shared) -> Option<Instant> {
+        let end = self.began.max(self.paths.last_heard()) + FORGOTTEN;
+        if now >= end {
+            return None;
+        }
+        if !self.election.is_edge() {
+            self.delivered = None;
+        }
+        while let Some((media, packet)) = self.shaper.release(now) {
+            shared.actions.push_back(Action::Release(media, packet));
+        }
+        self.run_timers(now, shared)?;
+        Some(self.deadline().min(end))
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.election.deadline().min(self.shaper.deadline())
+    }
+}

@@ -1,0 +1,120 @@
+//! The STUN messages of ICE (RFC 8445, section 7) that an edge reads and writes.
+
+use std::net::SocketAddr;
+
+use stun_types::attribute::{AttributeType, AttributeWrite, ErrorCode, Username, XorMappedAddress};
+use stun_types::message::{
+    BINDING, IntegrityAlgorithm, IntegrityKey, Message, MessageClass, MessageType, MessageWrite,
+    MessageWriteExt, MessageWriteVec, ShortTermCredentials, TransactionId,
+};
+use wire::IceClaims;
+
+const PRIORITY: AttributeType = AttributeType::new(0x0024);
+const ICE_CONTROLLED: AttributeType = AttributeType::new(0x8029);
+const ICE_CONTROLLING: AttributeType = AttributeType::new(0x802a);
+
+/// Only libwebrtc sends this, and it does so in every check.
+const GOOG_NETWORK_INFO: AttributeType = AttributeType::new(0xc057);
+
+const MAGIC_COOKIE: [u8; 4] = [0x21, 0x12, 0xa4, 0x42];
+
+/// Whether `datagram` is STUN and not media (RFC 7983) or a trunk's.
+pub fn is_stun(datagram: &[u8]) -> bool {
+    datagram.get(4..8) == Some(&MAGIC_COOKIE) && datagram[0] < 4
+}
+
+/// What a party may send.
+pub enum Incoming<'a> {
+    Check(Check<'a>),
+    /// Its answer to the [`challenge`] with this identifier.
+    Echo(TransactionId),
+}
+
+impl<'a> Incoming<'a> {
+    pub fn parse(datagram: &'a [u8]) -> Option<Self> {
+        let message = Message::from_bytes(datagram).ok().filter(|message| message.has_method(BINDING))?;
+        match message.class() {
+            MessageClass::Request => Check::parse(message).map(Self::Check),
+            // An ICE agent must reject an unsigned request. A public STUN server would answer with success,
+            // and must not be taken for a party by someone who forges its address.
+            MessageClass::Error => Some(Self::Echo(message.transaction_id())),
+            MessageClass::Success | MessageClass::Indication => None,
+        }
+    }
+}
+
+/// A connectivity check, whose signature has not been verified.
+pub struct Check<'a> {
+    message: Message<'a>,
+    pub claims: IceClaims,
+    /// A digest of the party's own ufrag, which changes when its page reloads or restarts ICE.
+    pub generation: u64,
+    /// How much the party likes the interface that this came from.
+    pub priority: u32,
+}
+
+impl<'a> Check<'a> {
+    fn parse(message: Message<'a>) -> Option<Self> {
+        let username: Username = message.attribute().ok()?;
+        let (ours, theirs) = username.username().split_once(':')?;
+        let generation = theirs.bytes().fold(0, |digest, byte| wire::mix(digest, byte.into()));
+        let priority = u32::from_be_bytes(*message.raw_attribute(PRIORITY)?.value.first_chunk()?);
+        Some(Self { claims: IceClaims::parse(ours)?, message, generation, priority })
+    }
+
+    pub fn is_signed_with(&self, key: &IntegrityKey) -> bool {
+        self.message.validate_integrity_with_key(key).is_ok()
+    }
+
+    /// Whether the party sends to whichever edge last sent it media, as long as it is controlled and no pair is
+    /// nominated. libwebrtc does. Other agents wait for a nomination, and then stay.
+    pub fn follows_media(&self) -> bool {
+        self.message.has_attribute(GOOG_NETWORK_INFO)
+    }
+
+    /// The answer to a check that came `from` there.
+    ///
+    /// A role conflict makes the party change role. One that follows media must be controlled. Any other must
+    /// control and nominate, since an edge does not know the party's password and so can send no checks.
+    pub fn answer(&self, from: SocketAddr, key: &IntegrityKey) -> Vec<u8> {
+        let wrong_role = if self.follows_media() { ICE_CONTROLLING } else { ICE_CONTROLLED };
+        if self.message.has_attribute(wrong_role) {
+            return self.reject(ErrorCode::ROLE_CONFLICT, key);
+        }
+        self.respond(MessageClass::Success, &XorMappedAddress::new(from, self.message.transaction_id()), key)
+    }
+
+    /// The answer that makes the party give this candidate up at once.
+    pub fn refuse(&self, key: &IntegrityKey) -> Vec<u8> {
+        self.reject(ErrorCode::FORBIDDEN, key)
+    }
+
+    fn reject(&self, code: u16, key: &IntegrityKey) -> Vec<u8> {
+        self.respond(MessageClass::Error, &ErrorCode::new(code, "").expect("the code is in range"), key)
+    }
+
+    fn respond(&self, class: MessageClass, attribute: &dyn AttributeWrite, key: &IntegrityKey) -> Vec<u8> {
+        let mut response = begin(class, self.message.transaction_id());
+        response.push_attribute_unchecked(attribute);
+        response.add_message_integrity_with_key(key, IntegrityAlgorithm::Sha1).expect("it is signed once");
+        finish(response)
+    }
+}
+
+/// An unsigned request. Whoever echoes its random identifier has shown that they receive at that address.
+pub fn challenge(id: TransactionId) -> Vec<u8> {
+    finish(begin(MessageClass::Request, id))
+}
+
+pub fn key(password: String) -> IntegrityKey {
+    ShortTermCredentials::new(password).make_key()
+}
+
+fn begin(class: MessageClass, id: TransactionId) -> MessageWriteVec {
+    Message::builder(MessageType::from_class_method(class, BINDING), id, MessageWriteVec::new())
+}
+
+fn finish(mut message: MessageWriteVec) -> Vec<u8> {
+    message.add_fingerprint().expect("it is finished once");
+    message.finish()
+}

@@ -1,0 +1,105 @@
+//! Every session: by slot, by leg, by address, and by when it is due.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::net::SocketAddr;
+use std::ops::{Index, IndexMut, Range};
+
+use rustc_hash::FxHashMap;
+use wire::{Instant, Leg};
+
+use crate::session::Session;
+
+#[derive(Default)]
+pub struct Table {
+    slots: Vec<Option<Box<Session>>>,
+    free: Vec<usize>,
+    by_leg: FxHashMap<Leg, usize>,
+    by_address: FxHashMap<SocketAddr, usize>,
+    alarms: BinaryHeap<Reverse<(Instant, usize)>>,
+}
+
+impl Table {
+    pub fn of(&self, leg: Leg) -> Option<usize> {
+        self.by_leg.get(&leg).copied()
+    }
+
+    pub fn at(&self, address: SocketAddr) -> Option<usize> {
+        self.by_address.get(&address).copied()
+    }
+
+    pub fn get_mut(&mut self, slot: usize) -> Option<&mut Session> {
+        self.slots.get_mut(slot)?.as_deref_mut()
+    }
+
+    /// Every slot that may be in use.
+    pub fn slots(&self) -> Range<usize> {
+        0..self.slots.len()
+    }
+
+    pub fn insert(&mut self, now: Instant, session: impl FnOnce(usize) -> Session) -> usize {
+        let slot = self.free.pop().unwrap_or(self.slots.len());
+        let session = session(slot);
+        self.slots.resize_with(self.slots.len().max(slot + 1), || None);
+        self.by_leg.insert(session.leg(), slot);
+        self.slots[slot] = Some(Box::new(session));
+        self.wake_by(slot, now);
+        slot
+    }
+
+    pub fn remove(&mut self, slot: usize) -> Box<Session> {
+        let session = self.slots[slot].take().expect("the slot is in use");
+        self.by_leg.remove(&session.leg());
+        session.paths.addresses().for_each(|address| self.unbind(slot, address));
+        self.free.push(slot);
+        session
+    }
+
+    /// Gives the session in `slot` the media from an address that it has validated.
+    pub fn bind(&mut self, slot: usize, address: SocketAddr) {
+        self.by_address.insert(address, slot);
+    }
+
+    pub fn unbind(&mut self, slot: usize, address: SocketAddr) {
+        if self.at(address) == Some(slot) {
+            self.by_address.remove(&address);
+        }
+    }
+
+    /// Makes the session due at `time`, unless it is due sooner.
+    pub fn wake_by(&mut self, slot: usize, time: Instant) {
+        if time < self[slot].alarm {
+            self[slot].alarm = time;
+            self.alarms.push(Reverse((time, slot)));
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.alarms.peek().map_or(Instant::NEVER, |Reverse((time, _))| *time)
+    }
+
+    /// The next session that is due. Its alarm is cleared.
+    pub fn pop_due(&mut self, now: Instant) -> Option<usize> {
+        while self.deadline() <= now {
+            let Reverse((time, slot)) = self.alarms.pop()?;
+            if let Some(session) = self.get_mut(slot).filter(|session| session.alarm == time) {
+                session.alarm = Instant::NEVER;
+                return Some(slot);
+            }
+        }
+        None
+    }
+}
+
+impl Index<usize> for Table {
+    type Output = Session;
+    fn index(&self, slot: usize) -> &Session {
+        self.slots[slot].as_deref().expect("the slot is in use")
+    }
+}
+
+impl IndexMut<usize> for Table {
+    fn index_mut(&mut self, slot: usize) -> &mut Session {
+        self.get_mut(slot).expect("the slot is in use")
+    }
+}

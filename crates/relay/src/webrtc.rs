@@ -1,0 +1,101 @@
+//! Stock WebRTC parties. The [`ice::Agent`] speaks for each as the caller library would, and this connects it
+//! to the edge, to the trunks' liveness detection, and to the agents of other relays.
+
+use std::net::SocketAddr;
+
+use ice::Action;
+use rustc_hash::FxHashMap;
+use trunk::{AccessId, Health};
+use wire::{Instant, Leg, RelayId, Span};
+
+use crate::signal::Signal;
+use crate::{Ending, Relay};
+
+/// A shell that is this late for its deadline has stalled. Timers are never so late on a machine that keeps up.
+const STALLED: Span = Span::from_millis(8);
+
+/// What a stall left at the socket has been read within this time. A backlog that stays longer is of later input.
+const CATCHING_UP: Span = Span::from_millis(100);
+
+/// The agent, and the sessions that stand for its parties at the edge.
+pub(crate) struct WebRtc {
+    pub agent: ice::Agent,
+    pub legs: FxHashMap<AccessId, Leg>,
+}
+
+/// Bounds how long a datagram has waited at the socket. A trunk's carry the time of sending, but SRTP does not,
+/// and what waited through a pause must not pass for fresh.
+#[derive(Default)]
+pub(crate) struct SocketWait {
+    /// When the socket was last seen empty, and when the shell was due back.
+    emptied: Instant,
+    due: Instant,
+    /// When it came back from a stall that it has not caught up with.
+    woke: Option<Instant>,
+    has_backlog: bool,
+}
+
+impl SocketWait {
+    pub fn note_backlog(&mut self) {
+        self.has_backlog = true;
+    }
+
+    pub fn note_advance(&mut self, now: Instant, deadline: Instant) {
+        // A stall may have begun after the socket was read, and then nothing has been read since.
+        let is_unread = self.woke.is_none() && now >= self.due + STALLED;
+        self.earliest_arrival(now);
+        let is_behind = std::mem::take(&mut self.has_backlog) || is_unread;
+        self.woke = self.woke.filter(|&woke| is_behind && now < woke + CATCHING_UP);
+        if self.woke.is_none() {
+            self.emptied = now;
+        }
+        self.due = deadline.max(now);
+    }
+
+    fn earliest_arrival(&mut self, now: Instant) -> Instant {
+        if now >= self.due + STALLED {
+            self.woke = Some(now);
+        }
+        if self.woke.is_some() { self.emptied } else { now }
+    }
+}
+
+impl Relay {
+    pub(super) fn handle_webrtc_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
+        let arrived = self.socket_wait.earliest_arrival(now);
+        let media = self.switch.webrtc.agent.handle_datagram(now, arrived, from, datagram);
+        self.handle_signals(now);
+        if let Some(media) = media {
+            self.edge.on_webrtc_media(now, &mut self.switch, media, datagram);
+            self.handle_signals(now);
+        }
+    }
+
+    /// Passes the verdict of the trunk to a sibling on to the agent.
+    pub(super) fn witness(&mut self, now: Instant, relay: RelayId, health: Health) {
+        if relay.site == self.switch.me.site {
+            self.switch.webrtc.agent.handle_sibling(now, relay, health >= Health::Silent);
+        }
+    }
+
+    /// Carries out the agent's next action, and says whether there was one.
+    pub(super) fn act_for_agent(&mut self, now: Instant) -> bool {
+        let Self { edge, switch, .. } = self;
+        match switch.webrtc.agent.poll_action() {
+            None => return false,
+            Some(Action::Arrived(claims)) => edge.on_webrtc_arrival(now, switch, claims),
+            Some(Action::Signal(leg, signal)) => edge.on_webrtc_signal(now, switch, leg, signal),
+            Some(Action::Release(media, packet)) => edge.on_webrtc_media(now, switch, media, &packet),
+            Some(Action::Vanished(leg)) => edge.on_webrtc_departure(now, switch, leg, Ending::Vanished),
+            Some(Action::Send { site, to, message }) => switch.signal(now, site, to, Signal::Ice(message)),
+            Some(Action::Probe { sibling, unless_since }) => {
+                let is_unproven =
+                    |trunk: trunk::Quality| trunk.health < Health::Silent && trunk.confirmed < unless_since;
+                if switch.neighbours.quality(sibling).is_some_and(is_unproven) {
+                    switch.endpoint().probe(now, trunk::Peer::Relay(sibling));
+                }
+            }
+        }
+        true
+    }
+}

@@ -1,0 +1,129 @@
+//! The part of a credential that a stock WebRTC client uses. `docs/webrtc.md` gives its exact form.
+//!
+//! A token does not fit in an ICE ufrag, so the ufrag holds the claims unsigned, and the password is their
+//! HMAC. An edge works the password out from the ufrag of each check, and the check's signature proves both.
+
+use std::net::SocketAddr;
+
+use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
+use serde::{Deserialize, Serialize};
+
+use crate::{CallId, Claims, Leg, Party, Secret, SiteId, VideoRate};
+
+/// What a party puts in the other's description, in place of the other's own ICE parameters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IceCredential {
+    /// For `a=ice-ufrag`: the encoded [`IceClaims`].
+    pub ufrag: String,
+    /// For `a=ice-pwd`.
+    pub pwd: String,
+    /// For `a=candidate` lines, best first.
+    pub candidates: Vec<String>,
+}
+
+/// What a ufrag says. The fields mean what they do in [`Claims`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IceClaims {
+    /// The call and the party.
+    pub leg: Leg,
+    /// The party's home site, and the other's.
+    pub homes: [SiteId; 2],
+    /// The most video that the party may send.
+    pub video_limit: VideoRate,
+    /// Until when it may join, in seconds since 1970.
+    pub expires: u64,
+}
+
+impl IceClaims {
+    /// The characters of a ufrag that hold the claims. Any more are ignored, so that a page can restart ICE alone.
+    pub const LENGTH: usize = 32;
+
+    const VERSION: u8 = 1;
+
+    /// The ufrag for these claims.
+    pub fn ufrag(&self) -> String {
+        let Self { leg, homes, video_limit, expires } = *self;
+        let fields: [&[u8]; 4] = [
+            &[Self::VERSION, leg.party as u8, homes[0].0, homes[1].0],
+            &video_limit.0.to_be_bytes(),
+            &leg.call.0.to_be_bytes(),
+            &expires.to_be_bytes(),
+        ];
+        BASE64_STANDARD_NO_PAD.encode(fields.concat())
+    }
+
+    /// What `ufrag` claims. Nothing is verified.
+    pub fn parse(ufrag: &str) -> Option<Self> {
+        let bytes = BASE64_STANDARD_NO_PAD.decode(ufrag.get(..Self::LENGTH)?).ok()?;
+        let (&[Self::VERSION, party, home, peer_home], rest) = bytes.split_first_chunk()? else {
+            return None;
+        };
+        let (&video, rest) = rest.split_first_chunk()?;
+        let (&call, rest) = rest.split_first_chunk()?;
+        let party = *[Party::A, Party::B].get(usize::from(party))?;
+        Some(Self {
+            leg: Leg { call: CallId(u64::from_be_bytes(call)), party },
+            homes: [SiteId(home), SiteId(peer_home)],
+            video_limit: VideoRate(u32::from_be_bytes(video)),
+            expires: u64::from_be_bytes(*rest.first_chunk()?),
+        })
+    }
+}
+
+impl From<&Claims> for IceClaims {
+    fn from(claims: &Claims) -> Self {
+        let homes = [claims.home, claims.peer_home];
+        Self { leg: claims.leg(), homes, video_limit: claims.video_kbps, expires: claims.exp }
+    }
+}
+
+/// The secret that the app's backend shares with the relays, from which passwords are derived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IceKey(pub Secret);
+
+impl IceKey {
+    /// The key that goes with a fleet secret. A backend that holds it learns nothing of that secret.
+    pub fn of_fleet(fleet_secret: &Secret) -> Self {
+        Self(fleet_secret.derive(b"meshline ice"))
+    }
+
+    /// The password for `claims`: 144 bits, where RFC 8445 asks for 128.
+    pub fn password(&self, claims: &IceClaims) -> String {
+        BASE64_STANDARD_NO_PAD.encode(&self.0.derive(claims.ufrag().as_bytes()).0[..18])
+    }
+
+    /// The credential for `claims`, with a candidate for each of the `edges`, best first.
+    pub fn mint(&self, claims: &IceClaims, edges: impl Iterator<Item = SocketAddr>) -> IceCredential {
+        /// That of a host candidate with the highest local preference (RFC 8445, section 5.1.2.1).
+        const BEST_PRIORITY: usize = 2_130_706_431;
+        let candidate = |(rank, edge): (usize, SocketAddr)| {
+            let priority = BEST_PRIORITY - (rank << 8);
+            format!("candidate:{} 1 udp {priority} {} {} typ host", rank + 1, edge.ip(), edge.port())
+        };
+        let candidates = edges.enumerate().map(candidate).collect();
+        IceCredential { ufrag: claims.ufrag(), pwd: self.password(claims), candidates }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn claims_survive_the_ufrag_which_has_only_ice_characters() {
+        let leg = Leg { call: CallId(u64::MAX - 5), party: Party::B };
+        let claims = IceClaims {
+            leg,
+            homes: [SiteId(255), SiteId(3)],
+            video_limit: VideoRate::USUAL,
+            expires: 1 << 33,
+        };
+        let IceCredential { ufrag, pwd, .. } = IceKey(Secret([7; 32])).mint(&claims, std::iter::empty());
+
+        assert_eq!((ufrag.len(), pwd.len()), (IceClaims::LENGTH, 24));
+        assert!(ufrag.chars().chain(pwd.chars()).all(|it| it.is_ascii_alphanumeric() || "+/".contains(it)));
+        assert_eq!(IceClaims::parse(&ufrag), Some(claims));
+        assert_eq!(IceClaims::parse(&format!("{ufrag}restart2")), Some(claims));
+        assert_eq!(IceClaims::parse(&ufrag[1..]), None);
+    }
+}
