@@ -86,7 +86,8 @@ impl Follower {
         let more = with_headroom(reserved.payload());
         if rate > reserved.payload().scaled(NEARLY_FULL) {
             return match self.refused_until {
-                // Most likely a camera has come on, or a still screen has begun to move.
+                // A camera has come on, and nothing says yet at what rate.
+                None if reserved < VideoRate::LEAST => VideoRate::MOST,
                 None => more.max(VideoRate::USUAL),
                 Some(until) if now >= until => more.max(VideoRate(VideoRate::USUAL.0 / 5)),
                 Some(_) => reserved,

@@ -1,0 +1,38 @@
+// Both parties of a call, on any stock WebRTC stack. It runs in a page and in Node alike.
+
+/** All that an app must do to the other party's description. See docs/webrtc.md. */
+export function throughMeshline({ type, sdp }, { ufrag, pwd, candidates }) {
+  const lines = sdp.split("\r\n").flatMap((line) => {
+    if (/^a=(candidate|end-of-candidates|ice-lite)/.test(line)) return [];
+    if (line.startsWith("a=ice-ufrag:")) return [`a=ice-ufrag:${ufrag}`];
+    if (line.startsWith("a=ice-pwd:")) return [`a=ice-pwd:${pwd}`, ...candidates.map((it) => `a=${it}`)];
+    return [line];
+  });
+  return { type, sdp: lines.join("\r\n") };
+}
+
+/** Connects two parties, each with its credential's `ice` part. Returns a function that reads their statistics. */
+export async function connect({ RTCPeerConnection, tracks, play }, { ice, offerer, video }) {
+  const parties = ice.map(() => new RTCPeerConnection({ bundlePolicy: "max-bundle" }));
+  for (const party of parties) {
+    for (const track of await tracks(video)) party.addTrack(track);
+    party.ontrack = ({ track }) => play(track);
+  }
+  const answerer = 1 - offerer;
+  const offer = await parties[offerer].createOffer();
+  await parties[offerer].setLocalDescription(offer);
+  await parties[answerer].setRemoteDescription(throughMeshline(offer, ice[answerer]));
+  const answer = await parties[answerer].createAnswer();
+  await parties[answerer].setLocalDescription(answer);
+  await parties[offerer].setRemoteDescription(throughMeshline(answer, ice[offerer]));
+  return () => Promise.all(parties.map(statistics));
+}
+
+async function statistics(party) {
+  const found = { state: party.connectionState };
+  (await party.getStats()).forEach((stats) => {
+    if (stats.type === "inbound-rtp") found[stats.kind] = stats;
+    if (stats.type === "outbound-rtp" && stats.kind === "video") found.sending = stats;
+  });
+  return found;
+}

@@ -1,0 +1,60 @@
+// A NAT in front of one party, which changes nothing and notes when its packets pass.
+
+import { createSocket } from "node:dgram";
+
+/** libwebrtc's payload type for Opus. */
+const OPUS = 111;
+
+export class Tap {
+  /** When each new packet of audio reached the party, by `performance.now()`. */
+  audio = [];
+  /** When the party checked, with the index of the candidate. */
+  checks = [];
+  /** The index of the candidate to which the party last sent SRTP, and how often that has changed. */
+  edge;
+  moves = -1;
+  #seen = new Map();
+
+  /** Returns the credential's `ice` part, with candidates that lead through here. */
+  async front(ice) {
+    const candidates = ice.candidates.map(async (line, index) => {
+      const fields = line.split(" ");
+      const inner = await this.#open(index, fields[4], Number(fields[5]));
+      return fields.with(4, "127.0.0.1").with(5, inner.address().port).join(" ");
+    });
+    return { ...ice, candidates: await Promise.all(candidates) };
+  }
+
+  /** The longest time without audio between two moments. */
+  gap(from, to) {
+    const times = [this.audio.findLast((at) => at < from) ?? from, ...this.audio.filter((at) => at >= from && at < to), to];
+    return Math.max(...times.slice(1).map((at, index) => at - times[index]));
+  }
+
+  async #open(index, host, port) {
+    const [inner, outers] = [createSocket("udp4"), new Map()];
+    inner.on("message", (packet, party) => {
+      const key = `${party.address}:${party.port}`;
+      if (!outers.has(key)) {
+        const answer = (packet) => (this.#noteDown(packet), inner.send(packet, party.port, party.address));
+        outers.set(key, createSocket("udp4", answer));
+      }
+      this.#noteUp(packet, index, key);
+      outers.get(key).send(packet, port, host);
+    });
+    await new Promise((resolve) => inner.bind(0, "127.0.0.1", resolve));
+    return inner;
+  }
+
+  #noteUp(packet, index, source) {
+    if (packet.readUInt16BE() === 1) this.checks.push({ at: performance.now(), index, source });
+    if (packet[0] >> 6 === 2 && this.edge !== index) [this.edge, this.moves] = [index, this.moves + 1];
+  }
+
+  #noteDown(packet) {
+    if (packet[0] >> 6 !== 2 || (packet[1] & 127) !== OPUS) return;
+    const [sequence, timestamp] = [packet.readUInt16BE(2), packet.readUInt32BE(4)];
+    if (this.#seen.get(sequence) !== timestamp) this.audio.push(performance.now());
+    this.#seen.set(sequence, timestamp);
+  }
+}

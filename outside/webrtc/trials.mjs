@@ -1,0 +1,144 @@
+#!/usr/bin/env node
+// Holds real WebRTC calls in a lab, makes their edges fail, and reports what the calls felt. See README.md.
+
+import { execFile, spawn } from "node:child_process";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { availableParallelism, loadavg, tmpdir } from "node:os";
+import { setTimeout as sleep } from "node:timers/promises";
+import { parseArgs, promisify } from "node:util";
+import { STACKS } from "./stacks.mjs";
+import { Tap } from "./tap.mjs";
+
+const DEFAULTS = {
+  meshline: "target/release/meshline",
+  stack: "chromium",
+  from: "london",
+  to: "new-york",
+  world: "", // a folder, as for `meshline lab up`
+  calls: "4",
+  video: "180", // the picture's height, or 0
+  "age-s": "60",
+  trials: "20",
+  "down-s": "3",
+  "steady-s": "60",
+};
+const options = Object.fromEntries(Object.entries(DEFAULTS).map(([name, value]) => [name, { type: "string", default: value }]));
+const { values: given, positionals: wanted } = parseArgs({ options, allowPositionals: true });
+const downS = Number(given["down-s"]);
+
+const folder = mkdtempSync(`${tmpdir()}/meshline-trials-`);
+const lab = (verb, ...rest) => promisify(execFile)(given.meshline, ["lab", verb, "--dir", `${folder}/lab`, ...rest]);
+const cluster = () => JSON.parse(readFileSync(`${folder}/lab/cluster.json`));
+const fault = (kind, target) => lab("fault", `kind = "${kind}", target = "${target}", for_s = ${downS}`);
+const report = (line) => console.log(JSON.stringify(line));
+
+async function until(what, isSo) {
+  for (const began = performance.now(); !(await isSo()); await sleep(100)) {
+    if (performance.now() - began > 60_000) throw new Error(`gave up waiting for ${what}`);
+  }
+}
+
+async function startLab() {
+  const sites = JSON.stringify([...new Set([given.from, given.to, "paris", "toronto"])]);
+  const world = `sites = ${sites}\nrelays_per_site = 3\nrelay_mbps = 1000\nlink_mbps = 1000\n`;
+  writeFileSync(`${folder}/world.toml`, `seed = 1\nduration_s = 1\n[world]\n${world}`);
+  const flags = ["--dir", `${folder}/lab`, "--redb", ...(given.world ? ["--world", given.world] : [])];
+  return spawn(given.meshline, ["lab", "up", `${folder}/world.toml`, ...flags], { stdio: ["ignore", "ignore", "inherit"] });
+}
+
+/** Party A, whose edge is the one that fails, offers in even calls and answers in odd ones. */
+async function place(stack, number) {
+  const [files, video] = [["a", "b"].map((party) => `${folder}/${number}${party}.json`), Number(given.video)];
+  await lab("call", "--from", given.from, "--to", given.to, ...(video ? ["--video"] : []), ...files);
+  const credentials = files.map((file) => JSON.parse(readFileSync(file)));
+  const taps = [new Tap(), new Tap()];
+  const ice = await Promise.all(taps.map((tap, party) => tap.front(credentials[party].ice)));
+  const read = await stack.connect({ ice, offerer: number % 2, video });
+  return { taps, read, role: number % 2 ? "answerer" : "offerer", edge: () => credentials[0].edges[taps[0].edge]?.name };
+}
+
+/** What the parties of some calls felt while `act` ran: the worst of each figure, for A and for B. */
+async function observe(calls, act) {
+  const read = () => Promise.all(calls.map((call) => call.read()));
+  const [before, began] = [await read(), performance.now()];
+  await act();
+  const [ended, after] = [performance.now(), await read()];
+  const worst = (figure) => [0, 1].map((party) => Math.max(...calls.map((_, call) => figure(call, party))));
+  const grew = (stream, key) => (call, party) => (after[call][party][stream]?.[key] ?? 0) - (before[call][party][stream]?.[key] ?? 0);
+  const ratio = (above, below, scale) => (call, party) => Number(((scale * above(call, party)) / (below(call, party) || 1)).toFixed(2));
+  return {
+    gap_ms: worst((call, party) => Math.round(calls[call].taps[party].gap(began, ended))),
+    audio_lost: worst(grew("audio", "packetsLost")),
+    jitter_buffer_ms: worst(ratio(grew("audio", "jitterBufferDelay"), grew("audio", "jitterBufferEmittedCount"), 1000)),
+    video_kbps: worst(ratio(grew("video", "bytesReceived"), () => ended - began, 8)),
+    video_lost: worst(grew("video", "packetsLost")),
+    // Resends make up for losses, so what the receiver asked for is counted too.
+    video_resent_percent: worst(ratio(grew("sending", "retransmittedPacketsSent"), grew("sending", "packetsSent"), 100)),
+    freezes: worst(grew("video", "freezeCount")),
+    is_connected: after.flat().every((party) => party.state === "connected"),
+  };
+}
+
+/** Every relay is up, and every party A is at home and has checked each candidate since. */
+async function recovery(calls) {
+  await until("the relays", () => cluster().relays.every((relay) => relay.running));
+  const since = performance.now() + 500;
+  const hasChecked = ({ checks }) => new Set(checks.filter(({ at }) => at > since).map(({ index }) => index)).size;
+  const isReady = ({ taps: [tap], edge }) => edge().startsWith(given.from) && hasChecked(tap) === new Set(tap.checks.map(({ index }) => index)).size;
+  await until("the parties to be at home", () => calls.every(isReady));
+  await sleep(500);
+}
+
+async function strike(calls, kind) {
+  const gaps = [];
+  for (let trial = 0; trial < Number(given.trials); trial++) {
+    const { edge, role } = calls[trial % calls.length];
+    const target = kind === "outage" ? given.from : edge();
+    const hit = calls.filter((call) => call.edge().startsWith(target));
+    const felt = await observe(hit, () => fault(kind, target).then(() => sleep(downS * 1000 + 1500)));
+    report({ kind, target, role, calls_hit: hit.length, ...felt });
+    gaps.push(Math.max(...felt.gap_ms));
+    await recovery(calls);
+  }
+  report({ summary: kind, gaps_ms: gaps.sort((a, b) => a - b), load: `${loadavg()[0].toFixed(1)} on ${availableParallelism()} cores` });
+}
+
+const TRIALS = {
+  ...Object.fromEntries(["crash", "pause", "isolate", "drain", "outage"].map((kind) => [kind, (calls) => strike(calls, kind)])),
+  async steady(calls) {
+    report({ kind: "steady", ...(await observe(calls, () => sleep(given["steady-s"] * 1000))) });
+  },
+  async restarts(calls) {
+    for (const { name } of cluster().relays) {
+      const felt = await observe(calls, () => fault("drain", name).then(() => sleep(downS * 1000 + 1000)).then(() => recovery(calls)));
+      report({ kind: "restart", target: name, ...felt });
+    }
+  },
+  /** How often the stack checks, for comparison with the simulator's model of it. */
+  async checks(calls) {
+    const steps = (checks) => checks.slice(1).map(({ at }, index) => at - checks[index].at).sort((a, b) => a - b);
+    const all = calls[0].taps[0].checks.filter(({ at }) => at > performance.now() - 8000);
+    const pairs = new Set(all.map(({ index, source }) => `${index} ${source}`)).size;
+    report({ kind: "checks", pairs, between_ms: Math.round(steps(all)[all.length >> 1]) });
+  },
+};
+
+if (wanted.length === 0 || !wanted.every((name) => name in TRIALS)) {
+  console.error(`usage: trials.mjs [--${Object.keys(DEFAULTS).join("|")} VALUE]... ${Object.keys(TRIALS).join("|")}...`);
+  process.exit(2);
+}
+const [world, stack] = [await startLab(), await STACKS[given.stack]()];
+process.on("SIGINT", () => process.exit(1)).on("SIGTERM", () => process.exit(1));
+process.on("exit", () => {
+  stack.stop();
+  world.kill("SIGKILL");
+  if (process.env.KEEP_LOGS) console.error(`the logs are in ${folder}/lab/logs`);
+  else rmSync(folder, { recursive: true, force: true, maxRetries: 5 });
+});
+await until("the lab", () => existsSync(`${folder}/lab/cluster.json`));
+const calls = [];
+while (calls.length < Number(given.calls)) calls.push(await place(stack, calls.length));
+await until("audio in every call", () => calls.every(({ taps }) => taps.every((tap) => tap.audio.length > 50)));
+await sleep(given["age-s"] * 1000);
+for (const name of wanted) await TRIALS[name](calls);
+process.exit(0);
