@@ -190,7 +190,8 @@ mod tests {
         let key = Issuer::new(&Secret([1; 32])).public_key();
         let edges = vec![EdgeHint { name, id, address: ([127, 0, 0, 1], 7000).into(), key }];
         let secret = Secret([2; 32]);
-        let credential = Credential { call: "c".into(), party: Party::A, token: "t".into(), secret, edges };
+        let credential =
+            Credential { call: "c".into(), party: Party::A, token: "t".into(), secret, edges, ice: None };
         let mut json = serde_json::to_value(&credential).unwrap();
         json["added_later"] = 1.into();
         json["edges"][0]["added_later"] = 2.into();
