@@ -3,6 +3,7 @@
 //! ```text
 //! m <call> <party>            the sender's ledger
 //! m <call> <party> <number>   a letter
+//! q                           empty; in etcd, written with every batch
 //! ```
 //!
 //! A sender's keys are neighbours, with the ledger first, so one short scan finds it and counts them.
@@ -11,6 +12,9 @@ use wire::Leg;
 
 /// Sets mail apart from anything else in the cell.
 const MAIL: u8 = b'm';
+
+/// The key whose put makes etcd check its quota.
+pub const QUOTA_CHECK: &[u8] = b"q";
 
 pub fn ledger(sender: Leg) -> Vec<u8> {
     [&[MAIL][..], &sender.call.0.to_be_bytes(), &[sender.party as u8]].concat()

@@ -176,11 +176,14 @@ impl Office {
         )?;
         let steps =
             drafts.iter().map(|(&sender, draft)| Operation::Txn(draft.txn(sender, short.id, long.id)));
-        let answer = client.transact(Txn::new(None, steps)).await?;
+        // etcd checks its quota only for a transaction with a put at its top level, and ours are all nested.
+        let quota_check = Put { key: keys::QUOTA_CHECK.into(), value: Vec::new(), lease: short.id };
+        let answer = client.transact(Txn::new(None, steps.chain([Operation::Put(quota_check)]))).await?;
         let fresh = short.is_fresh() && long.is_fresh();
         Ok(answer
             .outcomes
             .into_iter()
+            .take(drafts.len())
             .map(|step| fresh && step.txn.is_some_and(|txn| txn.succeeded))
             .collect())
     }
