@@ -7,6 +7,7 @@ import json
 import os
 import shutil
 import signal
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -14,7 +15,7 @@ import urllib.request
 from timetable import END_AT, timetable
 
 LINGER_S = 90  # After the end, for the last letters to be collected.
-ETCD_STATUS = "http://127.0.0.1:2379/v3/maintenance/status"
+ETCD_STATUS = "https://127.0.0.1:2379/v3/maintenance/status"
 TABLE, FIRST_RULE = 77, 1000
 SINK = "outside-sink"
 
@@ -110,19 +111,20 @@ class Server:
             await asyncio.to_thread(shutil.rmtree, self.disk)
 
     async def watch_seat(self):
-        last = None
+        last, tls = None, ssl.create_default_context(cafile=self.provided / "cell-0-ca.pem")
+        tls.load_cert_chain(self.provided / "cell-0.pem", self.provided / "cell-0.key")
         while True:
-            seat = await asyncio.to_thread(ask_seat)
+            seat = await asyncio.to_thread(ask_seat, tls)
             if seat != last:
                 self.diary.note("seat", seat=seat)
             last = seat
             await asyncio.sleep(0.5)
 
 
-def ask_seat():
+def ask_seat(tls):
     """What this machine's etcd says that it is."""
     try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(ETCD_STATUS, b"{}", timeout=1) as page:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)).open(ETCD_STATUS, b"{}", timeout=1) as page:
             status = json.load(page)
     except (OSError, ValueError, http.client.HTTPException):
         return "away"

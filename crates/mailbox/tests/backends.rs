@@ -300,3 +300,34 @@ async fn a_store_that_is_down_answers_nothing_and_queues_only_so_much() {
         sleep(Duration::from_millis(100)).await;
     }
 }
+
+#[tokio::test]
+async fn a_cell_stops_at_its_quota_even_while_it_grants_no_lease() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_cell, config) =
+        start(&store::Config::local(dir.path()).map(|store| store::Config { quota_mib: 1, ..store }));
+    let office = Mailbox::open(&config).unwrap();
+    // 2.2 MB, in fewer keys than one lease takes.
+    let mut stored = 0;
+    for number in 1..=38 {
+        let puts = (0..50).map(|call| (office.clone(), sender(call), Request::put(largest(number))));
+        stored += insist_on_all(puts).await.iter().filter(|it| it[..] == [largest(number).stored()]).count();
+        // etcd measures its file, which it writes every 100 ms.
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!((200 << 10..1 << 20).contains(&(stored * MAX_LETTER)), "{stored} letters were stored");
+}
+
+#[tokio::test]
+async fn a_store_without_tls_does_not_listen_beyond_loopback_unless_asked() {
+    let dir = tempfile::tempdir().unwrap();
+    for port in 0..3 {
+        let [mut store, ..] = store::Config::local(dir.path());
+        let store::Listen { peer, client, gate } = &mut store.listen;
+        [peer, client, gate][port].set_ip([192, 0, 2, 1].into());
+        let serve = async |store| tokio::time::timeout(Duration::from_secs(1), store::serve(store)).await;
+        let is_refused = |outcome| format!("{outcome:?}").contains("allow_plaintext");
+        assert!(is_refused(serve(store.clone()).await));
+        assert!(!is_refused(serve(store::Config { allow_plaintext: true, ..store }).await));
+    }
+}

@@ -6,8 +6,10 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use mailbox::store::{self, Listen, Node};
+use mailbox::{Backend, Limits};
 use wire::{Cell, CellId, Directory, RelayId};
 
+use super::certificates::Authority;
 use super::furnish::local_ip;
 use super::hosts::{Host, RELAY_PORT};
 use super::{Placed, make_folder};
@@ -24,6 +26,8 @@ const OFFICES_PER_SITE: usize = 2;
 pub(super) struct NewCell<'a> {
     pub id: CellId,
     nodes: [&'a Host; 3],
+    /// None for a cell that is all on loopback, which no other machine can reach.
+    authority: Option<Authority>,
 }
 
 /// Adds to `directory` the cells of `stores` that it lacks. Their offices are among the `new_relays`, since
@@ -43,9 +47,10 @@ pub(super) fn found<'a>(
     for (id, hosts) in listed {
         let problem =
             |what, remedy| list.problem_at(hosts[0].line.clone(), format!("cell {} {what}", id.0), remedy);
-        let nodes =
+        let nodes: [&Host; 3] =
             hosts.as_slice().try_into().map_err(|_| problem("needs three hosts", "list exactly three"))?;
-        let cell = NewCell { id, nodes };
+        let is_reachable = nodes.iter().any(|host| !host.address.ip().is_loopback());
+        let cell = NewCell { id, nodes, authority: is_reachable.then(|| Authority::new(id)).transpose()? };
         if directory.cells.contains_key(&id) {
             if (0..3).any(|node| cell.folder(out, node).exists()) {
                 continue;
@@ -63,14 +68,16 @@ pub(super) fn found<'a>(
 }
 
 impl NewCell<'_> {
-    /// The settings of an office at `site`.
-    pub fn seen_from(&self, site: &str) -> mailbox::Config {
+    /// The settings of the office `name` at `site`. Its certificate is written into its `folder`.
+    pub fn admit(&self, name: &str, site: &str, folder: &Path) -> Result<mailbox::Config, Problem> {
         let mut nodes = self.nodes;
         nodes.sort_by_key(|host| host.site != site);
-        mailbox::Config::etcd(nodes.map(|host| addresses(host).client.to_string()).into())
+        let endpoints = nodes.map(|host| addresses(host).client.to_string()).into();
+        let tls = self.authority.as_ref().map(|it| it.certify_client(name, folder)).transpose()?;
+        Ok(mailbox::Config { backend: Backend::Etcd { endpoints, tls }, limits: Limits::default() })
     }
 
-    /// Writes each node's configuration.
+    /// Writes each node's configuration and certificate.
     pub fn furnish(&self, out: &Path) -> Result<Vec<Placed>, Problem> {
         let nodes = std::array::from_fn(|node| {
             let Listen { peer, client, gate } = addresses(self.nodes[node]);
@@ -84,12 +91,15 @@ impl NewCell<'_> {
             let (cell, listen) = (format!("cell-{}", self.id.0), Listen { peer, client, gate });
             let mut config = store::Config::new(cell, &name, "data", listen, nodes.clone());
             config.witness = Some("served".into());
+            make_folder(&folder)?;
+            let certify = |authority: &Authority| authority.certify_node(&name, host.address.ip(), &folder);
+            config.tls = self.authority.as_ref().map(certify).transpose()?;
             let (path, text) =
                 (folder.join("store.toml"), toml::to_string(&config).expect("it is plain data"));
-            make_folder(&folder)?;
             fs::write(&path, text).map_err(|error| Problem::io("write", &path, &error))?;
             Ok(Placed { name, address, folder, is_new: true })
         };
+        self.authority.iter().try_for_each(|authority| authority.save(out))?;
         (0..3).map(furnish).collect()
     }
 

@@ -40,10 +40,11 @@ pub(super) fn furnish(
     }
     let cells = directory.cells.iter().filter(|(_, cell)| cell.offices.contains(&id));
     let store = |cell| match new_cells.iter().find(|new| new.id == cell) {
-        Some(new) => new.seen_from(&host.site),
-        None => mailbox::Config::redb("mail.redb"),
+        Some(new) => new.admit(&config.name, &host.site, &folder),
+        None => Ok(mailbox::Config::redb("mail.redb")),
     };
-    config.mailbox = cells.map(|(&cell, _)| Office { cell, store: store(cell) }).collect();
+    config.mailbox =
+        cells.map(|(&cell, _)| store(cell).map(|store| Office { cell, store })).collect::<Result<_, _>>()?;
     config.write(&folder.join("relay.toml"))
 }
 

@@ -1,6 +1,7 @@
 //! From a list of hosts to a fleet: the directory, and a folder to copy to each host.
 
 mod cells;
+mod certificates;
 mod furnish;
 mod hosts;
 mod numbering;

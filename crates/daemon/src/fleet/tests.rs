@@ -1,6 +1,11 @@
 //! Fleets written into a temporary folder, and written again as their hosts change.
 
+use std::time::Instant;
+
+use mailbox::{Backend, Mailbox, store};
 use tempfile::TempDir;
+use wire::mail::Request;
+use wire::{CallId, Leg, Party};
 
 use super::*;
 use crate::{Config, Settings};
@@ -77,8 +82,43 @@ fn three_store_hosts_make_a_cell_whose_offices_ask_their_own_site_first() {
     assert_eq!(offices, ["london/0", "tokyo/0", "london/1"]);
     let endpoints = ["192.0.2.6:3000", "192.0.2.1:2379", "192.0.2.5:2379"].map(String::from);
     let office = Config::read(&folder.path().join("out/tokyo-0/relay.toml")).unwrap();
-    assert_eq!(office.mailbox[0].store, mailbox::Config::etcd(endpoints.into()));
-    let node = mailbox::store::Config::read(&folder.path().join("out/store-0-2/store.toml")).unwrap();
+    let Backend::Etcd { endpoints: listed, .. } = &office.mailbox[0].store.backend else { panic!() };
+    assert_eq!(listed[..], endpoints);
+    let node = store::Config::read(&folder.path().join("out/store-0-2/store.toml")).unwrap();
     assert_eq!((node.listen.gate.port(), node.nodes[2].gate.as_str()), (3002, "192.0.2.6:3002"));
     assert_eq!(run(&folder, &hosts).unwrap(), listing);
+}
+
+#[tokio::test]
+async fn a_cell_beyond_loopback_serves_its_offices_and_no_stranger() {
+    let folder = TempDir::new().unwrap();
+    let stores = "192.0.2.1 london store=0\n192.0.2.5 london store=0\n192.0.2.6 london store=0\n";
+    run(&folder, &format!("{THREE}{stores}")).unwrap();
+
+    // The cell runs with the certificates that were written, but on loopback, for which they are good too.
+    let (mut cell, mut endpoints) = (tokio::task::JoinSet::new(), Vec::new());
+    let sockets = [(); 9].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let addresses = sockets.map(|socket| socket.local_addr().unwrap());
+    for (place, &[peer, client, gate]) in addresses.as_chunks().0.iter().enumerate() {
+        let mut store =
+            store::Config::read(&folder.path().join(format!("out/store-0-{place}/store.toml"))).unwrap();
+        store.listen = store::Listen { peer, client, gate };
+        for (node, addresses) in store.nodes.iter_mut().zip(addresses.as_chunks().0) {
+            [node.peer, node.client, node.gate] = addresses.map(|address| address.to_string());
+        }
+        endpoints.push(client.to_string());
+        cell.spawn(store::serve(store));
+    }
+    let relay = Settings::load(&folder.path().join("out/london-0/relay.toml")).unwrap().config;
+    let Backend::Etcd { tls, .. } = relay.mailbox[0].store.backend.clone() else { panic!("not a cell") };
+    let [office, stranger] = [tls, None].map(|tls| {
+        let backend = Backend::Etcd { endpoints: endpoints.clone(), tls };
+        Mailbox::open(&mailbox::Config { backend, ..relay.mailbox[0].store }).unwrap()
+    });
+
+    let (leg, began) = (Leg { call: CallId(1), party: Party::A }, Instant::now());
+    while office.answer(leg, Request::fetch(1)).await.is_empty() {
+        assert!(began.elapsed().as_secs() < 60, "the cell never served its office");
+    }
+    assert_eq!(stranger.answer(leg, Request::fetch(1)).await, []);
 }

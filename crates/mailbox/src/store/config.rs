@@ -36,6 +36,9 @@ pub struct Config {
     /// Mutual TLS, on all three of its ports.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<Tls>,
+    /// Lets it listen beyond loopback without `tls`. Anyone who reaches its ports can then take the cell over.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_plaintext: bool,
     /// The cell, in the same order in all three files.
     pub nodes: [Node; 3],
 }
@@ -99,6 +102,7 @@ impl Config {
             witness: None,
             listen,
             tls: None,
+            allow_plaintext: false,
             nodes,
         }
     }
@@ -128,6 +132,13 @@ impl Config {
         }
         if !(100..=50_000).contains(&self.election_ms) || !(1..=1 << 20).contains(&self.quota_mib) {
             return refuse("set election_ms between 100 and 50000, and quota_mib between 1 and 1048576");
+        }
+        let Listen { peer, client, gate } = self.listen;
+        let is_reachable = [peer, client, gate].iter().any(|address| !address.ip().is_loopback());
+        if is_reachable && self.tls.is_none() && !self.allow_plaintext {
+            return refuse(
+                "anyone who reaches this store could delete its mail: set `tls`, or `allow_plaintext = true` behind a firewall",
+            );
         }
         let place = self.nodes.iter().position(|node| node.name == self.name);
         place.map_or_else(|| refuse("set `name` to that of one of [[nodes]]"), Ok)

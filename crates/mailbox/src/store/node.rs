@@ -21,7 +21,7 @@ use crate::Error;
 const LAST_WORDS: Duration = Duration::from_secs(3);
 
 /// These go in the environment, where a version that doesn't know them passes over them.
-const SETTINGS_OF_SOME_VERSIONS: [(&str, &str); 4] = [
+const SETTINGS_OF_SOME_VERSIONS: [(&str, &str); 5] = [
     // Entries are whole batches and stay in memory until a snapshot: the default of 100,000 is gigabytes.
     ("ETCD_SNAPSHOT_COUNT", "5000"),
     // Without this, versions before 3.6 start every lease afresh at each election.
@@ -30,6 +30,8 @@ const SETTINGS_OF_SOME_VERSIONS: [(&str, &str); 4] = [
     ("ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT", "5000"),
     // Mail frees pages as fast as it fills them, and the default list of free pages is searched end to end.
     ("ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE", "map"),
+    // The cell's authority decides who is a peer. Behind a NAT, a peer's source address is not in its certificate.
+    ("ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION", "true"),
 ];
 
 /// With what etcd starts.

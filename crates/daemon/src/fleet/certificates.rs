@@ -1,0 +1,79 @@
+//! The certificates for a cell's mutual TLS. Each cell has its own authority, so holding a certificate is permission.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::path::Path;
+
+use mailbox::Tls;
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose, SanType,
+};
+use wire::CellId;
+
+use crate::{Problem, secrets};
+
+/// A cell's certificate authority. Neither it nor what it issues expires, so a cell never stops for a missed renewal.
+pub(super) struct Authority {
+    cell: CellId,
+    issuer: CertifiedIssuer<'static, KeyPair>,
+}
+
+impl Authority {
+    pub fn new(cell: CellId) -> Result<Self, Problem> {
+        let mut params = named(&format!("cell-{} authority", cell.0));
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let issuer = KeyPair::generate().and_then(|key| CertifiedIssuer::self_signed(params, key));
+        Ok(Self { cell, issuer: issuer.map_err(failed)? })
+    }
+
+    /// Keeps its key in `out`, for the operator to certify further hosts with. No host needs it.
+    pub fn save(&self, out: &Path) -> Result<(), Problem> {
+        let path = out.join(self.files().ca);
+        secrets::write_private(&path.with_extension("key"), &self.issuer.key().serialize_pem())?;
+        secrets::write_private(&path, &self.issuer.pem())
+    }
+
+    /// Certifies the store node at `ip`. Loopback is named too, since etcd and local tools connect there.
+    pub fn certify_node(&self, name: &str, ip: IpAddr, folder: &Path) -> Result<Tls, Problem> {
+        let mut params = named(name);
+        let addresses = [ip, Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
+        params.subject_alt_names = addresses.map(SanType::IpAddress).into();
+        params.extended_key_usages = vec![ServerAuth, ClientAuth];
+        self.issue(&params, folder)
+    }
+
+    /// Certifies a relay as a client. It can't pose as a node to other clients.
+    pub fn certify_client(&self, name: &str, folder: &Path) -> Result<Tls, Problem> {
+        let mut params = named(name);
+        params.extended_key_usages = vec![ClientAuth];
+        self.issue(&params, folder)
+    }
+
+    /// Writes a host's three files into its `folder`, and returns their names there.
+    fn issue(&self, params: &CertificateParams, folder: &Path) -> Result<Tls, Problem> {
+        let (key, files) = (KeyPair::generate().map_err(failed)?, self.files());
+        let certificate = params.signed_by(&key, &self.issuer).map_err(failed)?;
+        secrets::write_private(&folder.join(&files.ca), &self.issuer.pem())?;
+        secrets::write_private(&folder.join(&files.cert), &certificate.pem())?;
+        secrets::write_private(&folder.join(&files.key), &key.serialize_pem())?;
+        Ok(files)
+    }
+
+    fn files(&self) -> Tls {
+        let [ca, cert, key] =
+            ["-ca.pem", ".pem", ".key"].map(|end| format!("cell-{}{end}", self.cell.0).into());
+        Tls { ca, cert, key }
+    }
+}
+
+fn named(name: &str) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.use_authority_key_identifier_extension = true;
+    params
+}
+
+fn failed(error: rcgen::Error) -> Problem {
+    Problem::new(format!("cannot make a certificate: {error}"), "report this")
+}
