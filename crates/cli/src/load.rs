@@ -43,7 +43,10 @@ impl Args {
     pub fn run(self) -> Outcome {
         let scenario = self.scenario.load()?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let has_webrtc = scenario.groups.iter().any(|group| group.client == scenario::Client::Webrtc);
+        let ice_key = has_webrtc.then(|| secrets::read(&self.directory.with_file_name("ice.key")));
         let load = Load {
+            ice_key: ice_key.transpose()?.map(wire::IceKey),
             shard: Shard::new(&scenario.world, &self.sites, &self.shard)?,
             scenario,
             console: Console::open(&self.directory, None)?,

@@ -81,8 +81,12 @@ impl World {
 
     /// The credentials of parties A and B. They name the addresses that relays advertise.
     pub fn mint(&self, call: &str, video: VideoRate, homes: [SiteId; 2]) -> [Credential; 2] {
-        let expires = Duration::from(time::wall() + CREDENTIAL_LIFE).as_secs();
-        self.fleet.mint(call, video, homes, expires)
+        self.fleet.mint(call, video, homes, Self::expiry())
+    }
+
+    /// That of a credential which is minted now, in seconds since 1970.
+    pub fn expiry() -> u64 {
+        Duration::from(time::wall() + CREDENTIAL_LIFE).as_secs()
     }
 
     pub fn admin(&self, relay: RelayId) -> Client {

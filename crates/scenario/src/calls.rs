@@ -117,7 +117,6 @@ impl Group {
 /// Refuses the keys that the runners can't honour yet, so that none is silently ignored.
 fn refuse_unsupported(file: &file::Calls, key: &Key) -> Result<(), Mistake> {
     let keys = [
-        ("client", file.client == Some(Client::Webrtc)),
         // Rates.
         ("video_mbps", file.video_mbps.is_some()),
         ("video_from_s", file.video_from_s.is_some()),

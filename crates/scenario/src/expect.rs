@@ -15,7 +15,7 @@ const GROUP_KEYS: &[&str] = &[
     "audio_gap_ms: p50 p99 max",
     "delay_ms: p50 p99 max",
     "stretch_ms: p50 p99 max",
-    "media: sent delivered lost loss_percent late_dropped duplicates foreign corrupt late_delivered",
+    "media: sent delivered lost loss_percent late_dropped duplicates foreign corrupt late_delivered webrtc_repeats",
     "reroutes: max_per_call total",
 ];
 

@@ -101,7 +101,7 @@ impl Crowd {
 
     fn join(&mut self, now: Tick, call: Call, party: Party, script: &Arc<Script>) {
         let expires = unix_time(now.time()) + TOKEN_SECONDS;
-        let credentials = self.fleet.mint(&call.name(), call.video, call.homes, expires);
+        let credentials = self.fleet.mint_for(&call, expires);
         let actor = Actor::new(now.time(), call, party, &credentials[party as usize], script);
         self.seat(now, (call.number, party), Box::new(actor));
     }

@@ -10,8 +10,9 @@ use scenario::{Scenario, World};
 use wire::prefetch::Pass;
 use wire::{Credential, Instant, LIFETIME, Outbox, Party, Span};
 
+use crate::client::Client;
 use crate::pattern::Pattern;
-use crate::{Call, Clock, Dice, Glimpse, News, Sight, Use};
+use crate::{Call, Clock, Dice, Glimpse, News, Sight, Use, WebRtcClient};
 
 /// How long parties have to collect their control messages once sending stops, from the scenario format.
 pub const COLLECTION: Span = Span::from_secs(10);
@@ -78,7 +79,7 @@ pub struct Actor {
     call: Call,
     party: Party,
     script: Arc<Script>,
-    caller: Caller,
+    caller: Client,
     clock: Clock,
     diary: Diary,
     dice: Dice,
@@ -103,7 +104,22 @@ impl Actor {
     ) -> Self {
         let mut dice = Dice::new(call.seed, Use::Party, party as u64);
         let clock = Clock::new(now, &mut dice);
-        let caller = Caller::new(clock.read(now), credential, script.options.clone(), dice.seed());
+        let caller = match call.client {
+            scenario::Client::Library => {
+                Client::Library(Caller::new(clock.read(now), credential, script.options.clone(), dice.seed()))
+            }
+            scenario::Client::Webrtc => {
+                let far_site = script.world.name(call.homes[party.other() as usize]);
+                let is_offerer = call.seed % 2 == party as u64;
+                Client::WebRtc(Box::new(WebRtcClient::new(
+                    clock.read(now),
+                    credential,
+                    far_site,
+                    is_offerer,
+                    dice.bits(),
+                )))
+            }
+        };
         let Call { number, group, video, homes, .. } = call;
         let mut diary = Diary::new(now, check::Call { number, group, video, homes }, party);
         diary.measured(now, 1.0);
@@ -163,7 +179,7 @@ impl Actor {
     /// Asks for the memory that its next packet will need.
     pub fn prefetch(&self, pass: Pass) {
         if let Some(pass) = pass.follow(self) {
-            self.caller.prefetch(pass);
+            self.caller.library().into_iter().for_each(|caller| caller.prefetch(pass));
             self.diary.prefetch(pass);
         }
     }
@@ -186,6 +202,9 @@ impl Actor {
         if !self.is_done() {
             self.phase = Phase::Done;
             self.diary.late_dropped(now, self.caller.summary().late_dropped);
+            if let Client::WebRtc(client) = &self.caller {
+                self.diary.webrtc_repeats(now, client.summary().duplicates_dropped);
+            }
             self.diary.close(&mut log.recorder);
         }
     }
@@ -197,11 +216,12 @@ impl Actor {
             self.diary.send(now, stream, bytes, &mut log.payload);
             let stream =
                 if stream == check::Stream::Audio { caller::Stream::Audio } else { caller::Stream::Video };
-            // A packet that the caller will not take is lost like any other, and the diaries will show it.
-            self.caller.send_media(reading, stream, &log.payload).ok();
+            self.caller.send_media(reading, stream, &log.payload);
         }
         while *next_control <= now {
-            self.diary.offer_control(now, |body: &[u8]| self.caller.send_control(reading, body).ok());
+            self.diary.offer_control(now, |body: &[u8]| {
+                self.caller.library_mut()?.send_control(reading, body).ok()
+            });
             *next_control = control_after(*next_control, &self.call, &self.script, &mut self.dice);
         }
     }

@@ -3,11 +3,13 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use scenario::{Scenario, World};
+use scenario::{Client, Scenario, World};
 use wire::{
     Cell, CellId, Credential, Directory, IceKey, Identity, Invitation, Issuer, Member, RelayId, Secret, Site,
     SiteId, VideoRate,
 };
+
+use crate::Call;
 
 /// With two offices at each of its sites, a cell is still reached there after one relay dies.
 const OFFICES_PER_SITE: usize = 2;
@@ -96,6 +98,12 @@ impl Fleet {
             &self.directory,
             &Invitation { call: call.into(), video: [video; 2], homes, expires, secret },
         )
+    }
+
+    /// Those of a `call` of the workload. Only a WebRTC party's has the `ice` part, which takes time to mint.
+    pub fn mint_for(&self, call: &Call, expires: u64) -> [Credential; 2] {
+        let credentials = self.mint(&call.name(), call.video, call.homes, expires);
+        credentials.map(|it| if call.client == Client::Webrtc { it.with_ice(&self.ice_key()) } else { it })
     }
 }
 

@@ -4,6 +4,7 @@
 //! observer, which is real in the lab and virtual in the simulator.
 
 mod actor;
+mod client;
 mod clock;
 mod dice;
 mod faults;
@@ -12,6 +13,7 @@ mod glimpse;
 mod network;
 mod pattern;
 mod timetable;
+mod webrtc;
 mod workload;
 
 pub use actor::{Actor, COLLECTION, Log, Script};
@@ -22,6 +24,7 @@ pub use fleet::Fleet;
 pub use glimpse::{Glimpse, Sight};
 pub use network::{Arrivals, Change, Flow, Harm, Host, Link, LossyRelays, Port, Queue, SiteNet};
 pub use timetable::Timetable;
+pub use webrtc::{CHECK_SPACING, Signer, WebRtcClient};
 pub use workload::{Call, News, Workload};
 
 /// The relays' settings in a scenario's `[policy]`.

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-use scenario::{Group, Scenario, World};
+use scenario::{Client, Group, Scenario, World};
 use wire::{CallId, Instant, SiteId, Span, VideoRate};
 
 use crate::{Dice, Use};
@@ -22,6 +22,8 @@ pub struct Call {
     pub group: usize,
     /// What it sends.
     pub video: VideoRate,
+    /// What both parties talk through.
+    pub client: Client,
     /// Where parties A and B are.
     pub homes: [SiteId; 2],
     /// When both parties join.
@@ -116,10 +118,11 @@ impl Workload {
             named_after: self.next_number,
             group: index,
             video: if dice.chance(group.video_share) { VideoRate::USUAL } else { VideoRate::NONE },
+            client: group.client,
             homes: group.draw_sites(&self.world, [dice.fraction(), dice.fraction()]),
             join,
             length: group.mean_length.map(|mean| dice.wait(mean)),
-            control_per_s: group.control_per_s,
+            control_per_s: if group.client == Client::Library { group.control_per_s } else { 0.0 },
             seed: dice.bits(),
         };
         Some(self.enrol(call))

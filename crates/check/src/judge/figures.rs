@@ -77,6 +77,7 @@ fn media(outcomes: &[&Outcome]) -> Media {
         foreign: seen(|counts| counts.foreign),
         corrupt: seen(|counts| counts.corrupt),
         late_delivered: seen(|counts| counts.late),
+        webrtc_repeats: weighted(outcomes, |outcome| outcome.counts.webrtc_repeats),
     }
 }
 

@@ -62,6 +62,7 @@ pub struct Counts {
     pub delivered: u64,
     pub left_out: u64,
     pub late_dropped: u64,
+    pub webrtc_repeats: u64,
     pub duplicates: u64,
     pub foreign: u64,
     pub corrupt: u64,
@@ -151,6 +152,7 @@ fn count(call: &Examination, weight: Weight, tally: &mut Tally) -> (Counts, Opti
     let (mut counts, mut delays) = (Counts::default(), Vec::new());
     for side in &call.story.sides {
         counts.late_dropped += side.late_dropped;
+        counts.webrtc_repeats += side.webrtc_repeats;
         counts.foreign += side.foreign;
         counts.corrupt += side.corrupt;
     }

@@ -28,6 +28,7 @@ pub struct Side {
     hung_up: Option<Time>,
     dropped: Option<Time>,
     pub late_dropped: u64,
+    pub webrtc_repeats: u64,
     pub foreign: u64,
     pub corrupt: u64,
     pub routes: Vec<Route>,
@@ -139,6 +140,7 @@ impl Side {
                     absences.extend(away_since.take().map(|start| Period { start, end: now }))
                 }
                 Entry::LateDropped(count) => side.late_dropped = count,
+                Entry::WebRtcRepeats(count) => side.webrtc_repeats = count,
                 Entry::Foreign => side.foreign += 1,
                 Entry::Corrupt => side.corrupt += 1,
                 Entry::ControlOffered { .. }

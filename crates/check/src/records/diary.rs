@@ -45,6 +45,7 @@ pub(crate) enum Entry {
     ControlAcked { seq: u64 },
     ControlReceived { seq: u64 },
     ControlGarbled,
+    WebRtcRepeats(u64),
 }
 
 /// The record that one party keeps. It makes the payloads that the party sends, and examines those it gets.
@@ -120,6 +121,11 @@ impl Diary {
     /// The system's own count, so far, of the packets for this party that it dropped as late.
     pub fn late_dropped(&mut self, now: Instant, count: u64) {
         self.note(now, &Entry::LateDropped(count));
+    }
+
+    /// How many packets a WebRTC party has dropped so far because it had them already.
+    pub fn webrtc_repeats(&mut self, now: Instant, count: u64) {
+        self.note(now, &Entry::WebRtcRepeats(count));
     }
 
     /// Replaces `payload` with the stream's next packet, which counts as sent now.

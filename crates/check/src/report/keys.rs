@@ -87,6 +87,7 @@ pub struct Media {
     pub foreign: u64,
     pub corrupt: u64,
     pub late_delivered: u64,
+    pub webrtc_repeats: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]

@@ -108,7 +108,7 @@ impl Crowds {
         let Sizing { crowds, lanes, shared_addresses, .. } = world.sizing;
         let crowds = if world.scenario.groups.is_empty() { 0 } else { crowds };
         let minter = world.clone();
-        let casting = Arc::new(move |call: &Call| minter.mint(&call.name(), call.video, call.homes).into());
+        let casting = Arc::new(move |call: &Call| minter.fleet.mint_for(call, World::expiry()).into());
         let muster = Muster { crowds, lanes, shared_addresses, casting };
         Self::gather(&muster, script, audience, || Access::bind(world.network.clone(), shared_addresses))
     }

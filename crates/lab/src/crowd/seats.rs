@@ -34,6 +34,8 @@ pub struct Seats {
     vacant: Vec<usize>,
     by_leg: FxHashMap<(u32, Party), usize>,
     by_session: FxHashMap<Session, usize>,
+    /// WebRTC parties have no sessions, so each has an address of its own.
+    by_address: FxHashMap<Ipv4Addr, usize>,
     /// When each is next due. Entries in the wheel that disagree with it have been overtaken.
     alarms: Vec<Instant>,
     wheel: Wheel<Vec<usize>>,
@@ -54,6 +56,7 @@ impl Seats {
             vacant: Vec::new(),
             by_leg: FxHashMap::default(),
             by_session: FxHashMap::default(),
+            by_address: FxHashMap::default(),
             alarms: Vec::new(),
             wheel: Wheel::new(time::now(), tick(shared_addresses)),
             stirred: Vec::new(),
@@ -78,7 +81,9 @@ impl Seats {
             self.seats.len() - 1
         });
         let (leg, home) = ((call.number, party), call.homes[party as usize]);
-        let ip = if self.shared_addresses { caller_ip(home, 0) } else { self.fresh_ip(home) };
+        let is_webrtc = call.client == scenario::Client::Webrtc;
+        let ip = if self.shared_addresses && !is_webrtc { caller_ip(home, 0) } else { self.fresh_ip(home) };
+        self.by_address.extend(is_webrtc.then_some((ip, index)));
         self.seats[index] = Some(Box::new(Seat { actor, leg, home, ip, sessions: Vec::new() }));
         self.by_leg.insert(leg, index);
         self.stir(index);
@@ -94,7 +99,10 @@ impl Seats {
     pub fn roam(&mut self, leg: (u32, Party)) {
         let Some(&index) = self.by_leg.get(&leg) else { return };
         if let Some(mut seat) = self.seats[index].take() {
-            seat.ip = self.fresh_ip(seat.home);
+            let old = std::mem::replace(&mut seat.ip, self.fresh_ip(seat.home));
+            if self.by_address.remove(&old).is_some() {
+                self.by_address.insert(seat.ip, index);
+            }
             self.seats[index] = Some(seat);
         }
     }
@@ -117,7 +125,8 @@ impl Seats {
     }
 
     fn owner(&self, (delivery, datagram): (Delivery, &[u8])) -> Option<usize> {
-        self.by_session.get(&(delivery.ends.remote, trunk::session_of(datagram)?)).copied()
+        let by_session = || self.by_session.get(&(delivery.ends.remote, trunk::session_of(datagram)?));
+        self.by_address.get(&delivery.ends.local).or_else(by_session).copied()
     }
 
     fn hand_over(&mut self, now: Instant, index: usize, by: Delivery, datagram: &mut [u8], log: &mut Log) {
@@ -171,6 +180,7 @@ impl Seats {
         for (to, datagram) in self.outbox.iter() {
             if let Some(ends) = access.send(now, seat.ip, to, datagram)
                 && Purpose::of(datagram) == Purpose::Handshake
+                && !self.by_address.contains_key(&seat.ip)
                 && let Some(session) = trunk::session_of(datagram).map(|session| (ends.remote, session))
                 && !self.by_session.contains_key(&session)
             {
@@ -199,6 +209,7 @@ impl Seats {
         for session in &seat.sessions {
             self.by_session.remove(session);
         }
+        self.by_address.remove(&seat.ip);
         self.by_leg.remove(&seat.leg);
         self.alarms[index] = Instant::NEVER;
         self.vacant.push(index);

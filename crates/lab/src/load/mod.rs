@@ -19,7 +19,9 @@ use daemon::admin::Console;
 use daemon::udp::open_more_files;
 use scenario::{Scenario, World};
 use stage::{Action, COLLECTION, Call, Script, Timetable};
-use wire::{Directory, Instant, Invitation, Issuer, Party, RelayId, Secret, SiteId, Span};
+use wire::{
+    Credential, Directory, IceKey, Instant, Invitation, Issuer, Party, RelayId, Secret, SiteId, Span,
+};
 
 pub use shard::Shard;
 
@@ -50,6 +52,8 @@ pub struct Load {
     pub console: Console,
     /// The key that signs callers' tokens.
     pub issuer: Secret,
+    /// The key for WebRTC parties' credentials, if the scenario has any.
+    pub ice_key: Option<IceKey>,
     /// Time 0, since 1970. The same on every host, and never the same for two runs.
     pub start: Span,
     /// How far this host's wall clock may be from the true time, if that is known.
@@ -113,14 +117,16 @@ impl Load {
     /// Both parties' hosts mint the call, so its secret comes from the key that they share.
     fn casting(&self, sites: Vec<SiteId>) -> Casting {
         let (key, issuer, shard) = (self.issuer, Issuer::new(&self.issuer), self.shard.clone());
-        let directory = self.console.listing.directory.clone();
+        let (directory, ice_key) = (self.console.listing.directory.clone(), self.ice_key);
         let expires = Duration::from(self.start + self.scenario.duration + TOKEN_MARGIN).as_secs();
         Arc::new(move |call| {
             let (homes, secret) =
                 (call.homes.map(|home| sites[home.index()]), key.derive(call.name().as_bytes()));
             let invitation = Invitation { call: call.name(), video: [call.video; 2], homes, expires, secret };
             let is_here = |party: Party| shard.has(call.homes[party as usize], call.number);
-            issuer.mint(&directory, &invitation).into_iter().filter(|minted| is_here(minted.party)).collect()
+            let here =
+                issuer.mint(&directory, &invitation).into_iter().filter(|minted| is_here(minted.party));
+            here.map(|minted| ice_key.iter().fold(minted, Credential::with_ice)).collect()
         })
     }
 }
