@@ -364,6 +364,11 @@ impl Caller {
         }
     }
 
+    /// The name of the edge that it uses when all is well: its credential's first, or one that it was advised to take.
+    pub fn preferred_edge(&self) -> Option<&str> {
+        self.attachment.preferred_edge()
+    }
+
     /// The figures so far.
     pub fn summary(&self) -> Summary {
         self.summary

@@ -94,6 +94,7 @@ impl Director {
             Action::Store(node, act) => self.act_on_store(node, act),
             Action::Offline(legs, offline) => self.crowds.set_offline(&legs, offline),
             Action::Roam(legs) => self.crowds.roam(&legs),
+            Action::Access(legs) => self.crowds.set_profiles(&legs),
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Rate, SiteId, Span};
 
 use crate::error::{Key, Mistake};
-use crate::{World, file};
+use crate::{ProfileId, World, file};
 
 /// Calls that are alike.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub struct Group {
     pub mean_length: Option<Span>,
     /// Control messages a second from each party.
     pub control_per_s: f64,
+    /// The last miles of parties A and B.
+    pub access: [ProfileId; 2],
     /// What both parties run.
     pub client: Client,
     /// What each party's video sends at its full rate.
@@ -107,6 +109,10 @@ impl Group {
             ramp: key.at("ramp_s").seconds(file.ramp_s.unwrap_or(5.0))?,
             mean_length: file.mean_length_s.map(|n| key.at("mean_length_s").period(n)).transpose()?,
             control_per_s: key.at("control_per_s").within(file.control_per_s.unwrap_or(0.1), 0.0, 1e4)?,
+            access: [
+                world.profile_named(file.access.as_deref(), &key.at("access"))?,
+                world.profile_named(file.far_access.as_deref(), &key.at("far_access"))?,
+            ],
             client: file.client.unwrap_or_default(),
             video_rate: key.at("video_mbps").mbps(file.video_mbps.unwrap_or(1.5))?,
             video_from: file.video_from_s.map(|n| key.at("video_from_s").seconds(n)).transpose()?,
@@ -120,9 +126,6 @@ fn refuse_unsupported(file: &file::Calls, key: &Key) -> Result<(), Mistake> {
         // Rates.
         ("video_mbps", file.video_mbps.is_some()),
         ("video_from_s", file.video_from_s.is_some()),
-        // Last miles.
-        ("access", file.access.is_some()),
-        ("far_access", file.far_access.is_some()),
     ];
     match keys.into_iter().find(|&(_, is_used)| is_used) {
         Some((name, _)) => Err(key.at(name).mistake(format!("`{name}` can't be run yet"), "remove it")),

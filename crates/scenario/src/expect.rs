@@ -23,6 +23,7 @@ const RUN_KEYS: &[&str] = &[
     "control: offered acked acked_share ack_ms.p50 ack_ms.p99 acked_while_away lost duplicates out_of_order",
     "overhead: probe_pps link_state_pps link_state_peak_pps wire_ratio bytes_per_payload_byte",
     "overhead: site_bytes_per_payload_byte cost_per_payload_byte",
+    "access: needless_edge_changes",
     "links: queue_drops peak_utilisation",
     "relays: queue_drops",
     "left_out: calls offline_ms no_path_ms",

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wire::{Rate, RelayId, SiteId, Span};
 
-use crate::{BufferKeys, Risk};
+use crate::{BufferKeys, ProfileId, Risk};
 
 /// One start of a fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,6 +68,7 @@ impl Action {
             Self::Store(_, StoreHarm::Pause) => "store-pause",
             Self::Callers { harm: CallerHarm::Offline, .. } => "caller-offline",
             Self::Callers { harm: CallerHarm::Roam, .. } => "caller-roam",
+            Self::Callers { harm: CallerHarm::Access(_), .. } => "access",
         }
     }
 }
@@ -208,4 +209,6 @@ pub enum CallerHarm {
     Offline,
     /// Its address changes.
     Roam,
+    /// It has another last mile. The party is always A.
+    Access(ProfileId),
 }

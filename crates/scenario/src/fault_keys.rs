@@ -41,6 +41,7 @@ const KINDS: &[(&str, &[&str], Read)] = &[
     ("store-pause", &["target", "disk"], |keys| keys.disk().and(keys.on_store(StoreHarm::Pause))),
     ("caller-offline", &["target", "share"], |keys| keys.on_callers(CallerHarm::Offline)),
     ("caller-roam", &["target", "share"], |keys| keys.on_callers(CallerHarm::Roam)),
+    ("access", &["target", "profile", "share"], |keys| keys.on_callers(keys.access()?)),
 ];
 
 /// Every start of every fault before `end`, in order of time, and then in the order written.
@@ -230,6 +231,11 @@ impl Keys<'_> {
             Some("old") => Ok(Disk::Old),
             Some(other) => Err(self.key.at("disk").unknown("disk", other, ["kept", "empty", "old"])),
         }
+    }
+
+    fn access(&self) -> Result<CallerHarm, Mistake> {
+        let name = self.needed("profile", &self.file.profile)?;
+        self.world.profile_named(Some(name), &self.key.at("profile")).map(CallerHarm::Access)
     }
 
     fn lossy(&self) -> Result<RelayHarm, Mistake> {

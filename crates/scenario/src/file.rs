@@ -18,6 +18,8 @@ pub struct File {
     pub world: World,
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
     pub policy: toml::Table,
+    #[serde(default, rename = "access", skip_serializing_if = "Vec::is_empty")]
+    pub profiles: Vec<Access>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub calls: Vec<Calls>,
     #[serde(default, rename = "fault", skip_serializing_if = "Vec::is_empty")]
@@ -80,6 +82,25 @@ pub struct Site {
     pub relay_mbps: Option<f64>,
 }
 
+/// `[[access]]`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Access {
+    pub name: String,
+    pub delay_ms: Option<f64>,
+    pub jitter_ms: Option<f64>,
+    pub loss_percent: Option<f64>,
+    pub burst_ms: Option<f64>,
+    pub stall_ms: Option<f64>,
+    pub stall_every_s: Option<f64>,
+    pub up_mbps: Option<f64>,
+    pub down_mbps: Option<f64>,
+    pub queue: Option<Discipline>,
+    pub queue_ms: Option<f64>,
+    pub mtu: Option<u16>,
+    pub trace: Option<String>,
+}
+
 /// `[[calls]]`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -129,6 +150,7 @@ pub struct Fault {
     pub queue_ms: Option<f64>,
     pub sides: Option<Vec<Names>>,
     pub share: Option<f64>,
+    pub profile: Option<String>,
 }
 
 /// `[[stall]]`.

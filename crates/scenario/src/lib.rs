@@ -3,6 +3,7 @@
 //! [`file::File`] is what was written. [`Scenario`] is what it means: names are numbers, defaults are
 //! filled in and repeats are spelled out. A moment is always a [`Span`] since time 0.
 
+mod access;
 mod atlas;
 mod buffer;
 mod calls;
@@ -13,6 +14,7 @@ mod fault_keys;
 pub mod file;
 mod modelled;
 mod stall;
+mod trace;
 mod world;
 
 use std::path::Path;
@@ -20,6 +22,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use wire::Span;
 
+pub use access::{Bandwidth, Profile};
 pub use atlas::{Atlas, City};
 pub use buffer::{Buffer, BufferKeys, Discipline, QUEUE};
 pub use calls::{Client, Destination, Group};
@@ -30,7 +33,8 @@ pub use fault::{
     SiteTarget, StoreHarm, StoreTarget,
 };
 pub use stall::{Stall, Stalled};
-pub use world::{CELL_NODES, INSIDE_SITE, Link, Risk, Site, World};
+pub use trace::Trace;
+pub use world::{CELL_NODES, INSIDE_SITE, Link, ProfileId, Risk, Site, World};
 
 use error::{Key, Mistake};
 use file::File;
@@ -66,11 +70,12 @@ impl Scenario {
         Self::parse(&text, path, &Atlas::open(world)?)
     }
 
-    /// Makes sense of `text`, which errors will say came from `path`.
+    /// Makes sense of `text`, which errors will say came from `path`. Traces are read from beside that.
     pub fn parse(text: &str, path: &Path, atlas: &Atlas) -> Result<Self, Error> {
         let file: File = toml::from_str(text).map_err(|error| Error::of_toml(path, text, &error))?;
         let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-        Self::resolve(name, &file, atlas).map_err(|mistake| mistake.locate(path, text))
+        Self::resolve(name, &file, atlas, path.parent().unwrap_or(path))
+            .map_err(|mistake| mistake.locate(path, text))
     }
 
     /// Makes sense of one fault, to start now: `kind = "cut", target = ["a", "b"], for_s = 2`.
@@ -103,9 +108,10 @@ impl Scenario {
             .map_err(|mistake| mistake.locate(path, &text))
     }
 
-    fn resolve(name: String, file: &File, atlas: &Atlas) -> Result<Self, Mistake> {
+    fn resolve(name: String, file: &File, atlas: &Atlas, folder: &Path) -> Result<Self, Mistake> {
         let duration = Key::top("duration_s").period(file.duration_s)?;
-        let world = World::resolve(&file.world, atlas)?;
+        let mut world = World::resolve(&file.world, atlas)?;
+        world.profiles = Profile::resolve_all(&file.profiles, world.access, folder)?;
         let groups = Group::resolve_all(&file.calls, &world)?;
         let faults = fault_keys::timeline(&file.faults, &world, &groups, duration)?;
         let stalls = Stall::resolve_all(&file.stalls)?;

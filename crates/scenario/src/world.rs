@@ -7,7 +7,7 @@ use wire::{Rate, RelayId, SiteId, Span};
 
 use crate::error::{Key, Mistake};
 use crate::file::{self, Names};
-use crate::{Atlas, Buffer, BufferKeys, City};
+use crate::{Atlas, Buffer, BufferKeys, City, Profile};
 
 /// The one-way delay between two machines of one site.
 pub const INSIDE_SITE: Span = Span::from_micros(200);
@@ -24,6 +24,8 @@ pub struct World {
     pub sites: Vec<Site>,
     /// One way between a caller and its own site.
     pub access: Span,
+    /// The kinds of last mile, by [`ProfileId`]. The last is the plain one, which has only the delay `access`.
+    pub profiles: Vec<Profile>,
     /// The sites of each store cell's nodes.
     pub stores: Vec<Vec<SiteId>>,
     /// How many cores each relay uses, if the scenario says.
@@ -34,6 +36,10 @@ pub struct World {
     pub risks: Vec<Risk>,
     links: Vec<Link>,
 }
+
+/// The index of a kind of last mile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProfileId(pub usize);
 
 /// A city with relays in it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -135,6 +141,27 @@ impl World {
         &self.links[from.index() * self.sites.len() + to.index()]
     }
 
+    /// One kind of last mile.
+    pub fn profile(&self, id: ProfileId) -> &Profile {
+        &self.profiles[id.0]
+    }
+
+    /// The delay that every last mile has. Runners impose it, and each party's own last mile adds the rest.
+    pub fn shortest_access(&self) -> Span {
+        self.profiles.iter().map(|profile| profile.delay).fold(self.access, Span::min).max(INSIDE_SITE)
+    }
+
+    /// The last mile of that name, or else the plain one.
+    pub(crate) fn profile_named(&self, name: Option<&str>, key: &Key) -> Result<ProfileId, Mistake> {
+        let named = &self.profiles[..self.profiles.len() - 1];
+        let Some(name) = name else { return Ok(ProfileId(named.len())) };
+        let names = || named.iter().map(|profile| profile.name.as_str());
+        names()
+            .position(|it| it == name)
+            .map(ProfileId)
+            .ok_or_else(|| key.unknown("[[access]]", name, names()))
+    }
+
     pub(crate) fn resolve(file: &file::World, atlas: &Atlas) -> Result<Self, Mistake> {
         let key = Key::top("world");
         let cities = pick_cities(&file.sites, &key.at("sites"), atlas)?;
@@ -145,6 +172,7 @@ impl World {
             origin: atlas.origin.clone(),
             sites: cities.iter().map(site).collect(),
             access: key.at("access_ms").millis(file.access_ms.unwrap_or(10.0))?,
+            profiles: Vec::new(),
             stores: Vec::new(),
             lanes: file.lanes.map(|lanes| at_least_one(&key.at("lanes"), lanes)).transpose()?,
             core_share: file.core_share.map(|it| key.at("core_share").within(it, 0.001, 1.0)).transpose()?,

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use scenario::{INSIDE_SITE, Scenario, Stalled};
-use stage::{Actor, Call, Fleet, Log, Script};
+use scenario::{ProfileId, Scenario, Stalled};
+use stage::{Call, Fleet, Handset, Log, Script};
 use wire::{Instant, Outbox, Party, SiteId, Span};
 
 use crate::engine::{Alarms, Envelope, Island, Post, Sack, Tick};
@@ -23,7 +23,7 @@ pub type Who = (u32, Party);
 
 struct Place {
     seat: Seat,
-    taken_by: Option<(Who, Box<Actor>)>,
+    taken_by: Option<(Who, Box<Handset>)>,
 }
 
 /// An island of callers.
@@ -50,7 +50,7 @@ impl Crowd {
         Self {
             log: Log::default(),
             first_seat: Seat { site, crowd, number: 0, port: FIRST_PORT },
-            access: scenario.world.access.max(INSIDE_SITE),
+            access: scenario.world.shortest_access(),
             fleet,
             expected: VecDeque::new(),
             places: Vec::new(),
@@ -75,18 +75,27 @@ impl Crowd {
 
     /// Cuts a party off or lets it back, if it is here.
     pub fn set_offline(&mut self, now: Instant, who: Who, offline: bool) {
-        if let Some((_, actor)) =
+        if let Some((_, handset)) =
             self.seated.get(&who).and_then(|&place| self.places[place].taken_by.as_mut())
         {
-            actor.set_offline(now, offline);
+            handset.set_offline(now, offline);
+        }
+    }
+
+    /// Gives a party another last mile, if it is here.
+    pub fn set_profile(&mut self, now: Instant, who: Who, profile: ProfileId) {
+        let Some(&place) = self.seated.get(&who) else { return };
+        if let Some((_, handset)) = &mut self.places[place].taken_by {
+            handset.set_profile(now, profile);
+            self.alarms.stir(place);
         }
     }
 
     /// Moves a party to another address without telling it, if it is here.
     pub fn roam(&mut self, now: Instant, who: Who) {
         let Some(old) = self.seated.get(&who).copied() else { return };
-        if let Some((who, actor)) = self.places[old].taken_by.take() {
-            self.seat(Tick::not_before(now), who, actor);
+        if let Some((who, handset)) = self.places[old].taken_by.take() {
+            self.seat(Tick::not_before(now), who, handset);
             self.free.push(old);
         }
     }
@@ -94,19 +103,19 @@ impl Crowd {
     /// Closes the diaries of those who are still here, and sends them away.
     pub fn finish(&mut self, now: Instant) {
         self.seated.clear();
-        for (_, mut actor) in self.places.iter_mut().filter_map(|place| place.taken_by.take()) {
-            actor.finish(now, &mut self.log);
+        for (_, mut handset) in self.places.iter_mut().filter_map(|place| place.taken_by.take()) {
+            handset.finish(now, &mut self.log);
         }
     }
 
     fn join(&mut self, now: Tick, call: Call, party: Party, script: &Arc<Script>) {
         let expires = unix_time(now.time()) + TOKEN_SECONDS;
         let credentials = self.fleet.mint_for(&call, expires);
-        let actor = Actor::new(now.time(), call, party, &credentials[party as usize], script);
-        self.seat(now, (call.number, party), Box::new(actor));
+        let handset = Handset::new(now.time(), call, party, &credentials[party as usize], script);
+        self.seat(now, (call.number, party), Box::new(handset));
     }
 
-    fn seat(&mut self, now: Tick, who: Who, actor: Box<Actor>) {
+    fn seat(&mut self, now: Tick, who: Who, handset: Box<Handset>) {
         let index = self.free.pop().unwrap_or_else(|| {
             let number = self.places.len().try_into().expect("a crowd has at most 65,536 callers at once");
             self.places.push(Place { seat: Seat { number, ..self.first_seat }, taken_by: None });
@@ -114,26 +123,26 @@ impl Crowd {
         });
         let place = &mut self.places[index];
         place.seat.port = place.seat.port.checked_add(1).unwrap_or(FIRST_PORT);
-        place.taken_by = Some((who, actor));
+        place.taken_by = Some((who, handset));
         self.seated.insert(who, index);
         self.alarms.set(index, now);
     }
 
     fn advance(&mut self, now: Tick, index: usize, post: &mut Post) {
         let place = &mut self.places[index];
-        let Some((who, actor)) = &mut place.taken_by else { return };
-        actor.advance(now.time(), &mut self.outbox, &mut self.log);
+        let Some((who, handset)) = &mut place.taken_by else { return };
+        handset.advance(now.time(), &mut self.outbox, &mut self.log);
         let (from, at) = (Address::Caller(place.seat).into(), Tick::nearest(now.time() + self.access));
         for (to, datagram) in self.outbox.iter() {
             post.send(Layout::site(place.seat.site), Envelope { at, from, to: v4(to) }, datagram);
         }
         self.outbox.clear();
-        if actor.is_done() {
+        if handset.is_done() {
             self.seated.remove(who);
             place.taken_by = None;
             self.free.push(index);
         } else {
-            self.alarms.set(index, Tick::not_before(actor.deadline()).max(now.next()));
+            self.alarms.set(index, Tick::not_before(handset.deadline()).max(now.next()));
         }
     }
 }
@@ -153,8 +162,8 @@ impl Island for Crowd {
         arrivals.drain(|envelope, datagram| {
             let Address::Caller(seat) = envelope.to.into() else { return };
             let place = &mut self.places[usize::from(seat.number)];
-            if let Some((_, actor)) = place.taken_by.as_mut().filter(|_| place.seat == seat) {
-                actor.handle_datagram(now.time(), envelope.from.into(), datagram);
+            if let Some((_, handset)) = place.taken_by.as_mut().filter(|_| place.seat == seat) {
+                handset.handle_datagram(now.time(), envelope.from.into(), datagram);
                 self.alarms.stir(seat.number.into());
             }
         });

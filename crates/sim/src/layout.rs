@@ -7,7 +7,7 @@
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::ops::Range;
 
-use scenario::{INSIDE_SITE, Scenario};
+use scenario::Scenario;
 use stage::{Dice, Use};
 use wire::{RelayId, SiteId};
 
@@ -156,7 +156,7 @@ impl Layout {
                 join(Self::site(site), Self::site(other), world.link(site, other).delay);
             }
             for crowd in self.crowds(site) {
-                join(Self::site(site), crowd, world.access.max(INSIDE_SITE));
+                join(Self::site(site), crowd, world.shortest_access());
             }
             for (cell, _) in world.stores.iter().enumerate().filter(|(_, sites)| sites.contains(&site)) {
                 join(Self::site(site), self.cell(cell), cell::HALF_SERVICE);

@@ -32,7 +32,7 @@ const EVERY_PACKET: &str =
 const SAMPLED: [&str; 5] = [
     "Relays are the shipped state machines, and they admit and reroute every call. The measured calls are \
      the shipped callers, and send every packet.",
-    "The other callers are modelled: they have no handshake, token or control messages, and move to their \
+    "The other callers are modelled: they have no handshake, token, last mile or control messages, and move to their \
      standby or the next site after a drawn delay.",
     "Their media is a rate, at its class's full size, which follows the edges' routes and the gateways' \
      detours and fills the same queues. It is not repaired or replayed, and it does not keep trunks busy.",

@@ -161,6 +161,9 @@ impl World {
                 self.crowds()
                     .for_each(|crowd| parties.iter().for_each(|&who| crowd.set_offline(now, who, offline)));
             }
+            Action::Access(ref parties) => self.crowds().for_each(|crowd| {
+                parties.iter().for_each(|&(who, profile)| crowd.set_profile(now, who, profile));
+            }),
             Action::Roam(ref parties) => {
                 self.crowds().for_each(|crowd| parties.iter().for_each(|&who| crowd.roam(now, who)));
             }

@@ -32,3 +32,14 @@ fn the_second_sweeps_worlds_are_valid_and_have_every_feature() {
     assert_eq!(shapes.len(), 6);
     assert!(depths[0] == 10 && (1_900..=2_000).contains(depths.last().unwrap()));
 }
+
+#[test]
+fn last_miles_are_added_to_the_second_sweeps_worlds_and_change_nothing_else() {
+    for seed in 0..300 {
+        let [with, without] =
+            [Worlds::LastMiles, Worlds::Realistic].map(|it| it.invent(seed, Atlas::built_in()).0);
+        Scenario::parse(&with.to_string(), Path::new("sweep"), Atlas::built_in()).unwrap();
+        assert_eq!((with.profiles.len(), &with.world), (3, &without.world));
+        assert!(with.faults.starts_with(&without.faults));
+    }
+}

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use caller::{Caller, EndReason, Event, Options, Placement};
 use check::{Diary, Recorder};
 use relay::Policy;
-use scenario::{Scenario, World};
+use scenario::{Group, Scenario, World};
 use wire::prefetch::Pass;
-use wire::{Credential, Instant, LIFETIME, Outbox, Party, Span};
+use wire::{Credential, Instant, LIFETIME, Outbox, Party, RelayId, Span};
 
 use crate::client::Client;
 use crate::pattern::Pattern;
@@ -23,7 +23,8 @@ pub struct Script {
     pub end: Instant,
     /// How their callers are set up.
     pub options: Options,
-    world: World,
+    pub(crate) world: World,
+    pub(crate) groups: Vec<Group>,
 }
 
 impl Script {
@@ -34,7 +35,12 @@ impl Script {
             always_store: policy.always_store,
             ..Options::default()
         };
-        Arc::new(Self { end: zero + scenario.duration, options, world: scenario.world.clone() })
+        Arc::new(Self {
+            end: zero + scenario.duration,
+            options,
+            world: scenario.world.clone(),
+            groups: scenario.groups.clone(),
+        })
     }
 }
 
@@ -207,6 +213,16 @@ impl Actor {
             }
             self.diary.close(&mut log.recorder);
         }
+    }
+
+    /// Its diary, until that is closed.
+    pub(crate) fn diary(&mut self) -> Option<&mut Diary> {
+        (!self.is_done()).then_some(&mut self.diary)
+    }
+
+    /// The edge that it would rather use, if it has a view on that.
+    pub(crate) fn first_choice(&self) -> Option<RelayId> {
+        self.script.world.find_relay(self.caller.library()?.preferred_edge()?)
     }
 
     fn talk(&mut self, now: Instant, log: &mut Log) {

@@ -27,6 +27,8 @@ pub enum Use {
     Stalls,
     /// Which flows one fault stops.
     Flows,
+    /// One party's last mile.
+    LastMile,
 }
 
 /// A stream of draws. It is a counter put through [`mix`]: 16 bytes, so every link and party has its own.

@@ -7,9 +7,11 @@ mod actor;
 mod client;
 mod clock;
 mod dice;
+mod edge_watch;
 mod faults;
 mod fleet;
 mod glimpse;
+mod handset;
 mod network;
 mod pattern;
 mod timetable;
@@ -22,7 +24,10 @@ pub use dice::{Dice, Use};
 pub use faults::{Act, Action, CENSUS, Faults, StoreNode, Trail, Unresolved, Witness};
 pub use fleet::Fleet;
 pub use glimpse::{Glimpse, Sight};
-pub use network::{Arrivals, Change, Flow, Harm, Host, Link, LossyRelays, Port, Queue, SiteNet};
+pub use handset::Handset;
+pub use network::{
+    Arrivals, Change, Crossing, Flow, Harm, Host, LastMile, Link, LossyRelays, Port, Queue, SiteNet,
+};
 pub use timetable::Timetable;
 pub use webrtc::{CHECK_SPACING, Signer, WebRtcClient};
 pub use workload::{Call, News, Workload};

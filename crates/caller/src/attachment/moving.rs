@@ -52,6 +52,11 @@ const WORTH_A_DETOUR: Span = Span::from_millis(50);
 const STANDBY_GRACE: Span = Span::from_millis(500);
 
 impl Attachment {
+    /// The name of the relay that ranks first.
+    pub fn preferred_edge(&self) -> Option<&str> {
+        self.edges.iter().min_by_key(|edge| edge.rank).map(|edge| edge.hint.name.as_str())
+    }
+
     /// The best relay that answers, other than the edge. Nearness comes before loss, since a short hop repairs
     /// its losses in less time than it takes to reach another site.
     pub(super) fn runner_up(&self, now: Instant) -> Option<usize> {

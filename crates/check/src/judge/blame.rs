@@ -3,15 +3,15 @@
 //! What a relay drops or delays inside itself can't be seen on the network. But the judge knows all that the
 //! emulated world does to a call. If the call fared worse than that can explain, the relays did the rest.
 
-use scenario::{Action, LinkHarm, RelayHarm};
-use wire::SiteId;
+use scenario::{Action, Bandwidth, LinkHarm, Profile, RelayHarm};
+use wire::{SiteId, Span, VideoRate};
 
 use super::Setting;
 use super::call::Examination;
 use super::faults::{AFTERMATH, Strike};
 use super::outcome::RECOVERY;
 use super::stream::{AUDIBLE_GAP, Findings, SLOW, Terms};
-use super::time::{Period, Time, time};
+use super::time::{Period, SECOND, Time, time};
 use crate::Target;
 
 /// Links on a plausible path, each of which may add its loss and its jitter.
@@ -20,6 +20,12 @@ const HOPS: u8 = 3;
 /// Above this share of random loss, unrepaired, six video frames in a row may be incomplete by chance.
 const LOSS_THAT_MAKES_GAPS: f64 = 0.05;
 
+/// A burst of loss is longer than so many times its mean once in 20,000.
+const LONGEST_BURST: u64 = 10;
+
+/// A call sees few bursts, so its own loss may be this many times their mean share.
+const BURST_LUCK: f64 = 2.0;
+
 /// The most that the world's own conditions could do to a call if relays repaired nothing.
 struct Allowance {
     /// A share of packets.
@@ -27,14 +33,15 @@ struct Allowance {
     delay: Time,
 }
 
-/// Whether the call is unusable by more than its links, its hosts and the faults on its way can explain.
+/// Whether the call is unusable by more than its links, its last miles, its hosts and the faults on its way can explain.
 pub fn spoiled_by_relays(call: &Examination, setting: &Setting) -> bool {
     if call.is_usable(None) {
         return false;
     }
     let faults = setting.faults.strikes.iter().filter_map(|strike| explained_by(strike, call));
-    let long_path = setting.paths.long(call.story.call.homes).iter();
-    let left_out = faults.chain(long_path).chain(call.offline.iter()).collect();
+    let long_path = setting.paths.long(call.story.call.homes, &call.last_miles);
+    let tight = call.last_miles.spells().filter_map(|spell| spell.too_tight_for(call.story.call.video));
+    let left_out = faults.chain(long_path.iter()).chain(tight).chain(call.offline.iter()).collect();
     let terms = Terms::new(call.terms.life, call.terms.best, &left_out);
     let allowance = Allowance::of(call, setting);
     let findings = call.flows.iter().map(|flow| flow.trace.judge_with(&terms, SLOW + allowance.delay));
@@ -69,7 +76,18 @@ impl Allowance {
         let (loss, jitter) =
             links.fold((0.0, 0), |(loss, jitter), link| (link.loss.max(loss), time(link.jitter).max(jitter)));
         let stalls: Time = setting.scenario.stalls.iter().map(|stall| time(stall.longest)).sum();
-        Self { loss: loss * f64::from(HOPS), delay: (jitter + stalls) * Time::from(HOPS) }
+        let of_links = Self { loss: loss * f64::from(HOPS), delay: (jitter + stalls) * Time::from(HOPS) };
+        let video = call.story.call.video;
+        call.last_miles.profiles_in(call.terms.life).fold(of_links, |sum, profile| sum.and(profile, video))
+    }
+
+    /// This, and what one last mile can do.
+    fn and(self, profile: &Profile, video: VideoRate) -> Self {
+        let narrowest = [&profile.up, &profile.down].into_iter().filter_map(Bandwidth::mean).min();
+        let key_frame = narrowest.map_or(0, |rate| video.key_frame_bits() * SECOND as u64 / rate.0.max(1));
+        let delay = time(profile.jitter + profile.stall + profile.burst * LONGEST_BURST) + key_frame as Time;
+        let loss = profile.loss * if profile.burst == Span::ZERO { 1.0 } else { BURST_LUCK };
+        Self { loss: self.loss + loss, delay: self.delay + delay }
     }
 
     fn is_exceeded_by(&self, findings: &Findings) -> bool {

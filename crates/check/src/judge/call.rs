@@ -3,6 +3,7 @@
 use wire::{Party, SiteId};
 
 use super::census::Head;
+use super::last_miles::LastMiles;
 use super::queues::Place;
 use super::story::{PARTIES, Story};
 use super::stream::{AUDIBLE_GAP, Findings, Gap, SLOW, Terms, Trace};
@@ -26,7 +27,8 @@ pub struct Examination<'a> {
     setting: &'a Setting<'a>,
     pub story: Story,
     pub offline: Periods,
-    pub no_path: &'a Periods,
+    pub last_miles: LastMiles<'a>,
+    pub no_path: Periods,
     pub terms: Terms,
     pub flows: Vec<Flow>,
 }
@@ -35,12 +37,14 @@ impl<'a> Examination<'a> {
     pub fn new(head: &Head, setting: &'a Setting) -> Self {
         let story = Story::read(head.dossier, setting.scenario).expect("the census read it");
         let offline: Periods = story.sides.iter().flat_map(|side| side.offline.iter()).collect();
-        let no_path = setting.paths.none(story.call.homes);
+        let last_miles = LastMiles::of(&story, setting.scenario);
+        let no_path = setting.paths.none(story.call.homes, &last_miles);
         let followed = story.measured().map_or(0, |(since, _)| since);
         let life =
             head.life.map_or(Period::default(), |life| Period { start: life.start.max(followed), ..life });
         let left_out = offline.iter().chain(no_path.iter()).collect();
-        let terms = Terms::new(life, setting.paths.best(story.call.homes), &left_out);
+        let terms =
+            Terms::new(life, setting.paths.best(story.call.homes) + last_miles.extra_delay, &left_out);
         let packets = PARTIES.map(|party| head.dossier.packets(party));
         let flow = |(sender, stream): (Party, Stream)| {
             let of = |party: Party| &packets[party as usize][stream as usize];
@@ -50,7 +54,7 @@ impl<'a> Examination<'a> {
             Flow { sender, stream, findings: trace.judge(&terms), trace }
         };
         let flows = PARTIES.into_iter().flat_map(|party| Stream::ALL.map(|stream| (party, stream))).map(flow);
-        Self { setting, flows: flows.collect(), story, offline, no_path, terms }
+        Self { setting, flows: flows.collect(), story, offline, last_miles, no_path, terms }
     }
 
     /// Over the whole call, or judging only the gaps in a fault's window.

@@ -1,6 +1,6 @@
 //! The faults as the judge sees them: when each was in force, its window, and what it excuses.
 
-use scenario::{Action, Buffer, LinkHarm, Scenario, StoreTarget, World};
+use scenario::{Action, Buffer, CallerHarm, LinkHarm, Scenario, StoreTarget, World};
 use serde_json::{Value, json};
 use wire::{Rate, SiteId};
 
@@ -84,6 +84,11 @@ impl Strike<'_> {
     /// Whether it is a failure after which recovery is promised.
     pub fn is_single_failure(&self) -> bool {
         self.is_failure() && !self.several
+    }
+
+    /// Whether it is an `access` fault, which excuses nothing that a link or a relay does to the calls that it hits.
+    pub fn changes_last_miles(&self) -> bool {
+        matches!(self.struck.action, Action::Callers { harm: CallerHarm::Access(_), .. })
     }
 
     pub fn removes_capacity(&self) -> bool {

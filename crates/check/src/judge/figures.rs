@@ -107,6 +107,10 @@ pub fn control(outcomes: &[&Outcome]) -> Control {
     }
 }
 
+pub fn access(outcomes: &[&Outcome]) -> Access {
+    Access { needless_edge_changes: weighted(outcomes, |outcome| outcome.needless_edge_changes) }
+}
+
 pub fn left_out(outcomes: &[&Outcome]) -> LeftOut {
     LeftOut {
         calls: weighted(outcomes, |outcome| u64::from(outcome.offline + outcome.no_path > 0)),
@@ -138,7 +142,10 @@ pub fn overhead(network: &Network, world: &World, windows: usize, outcomes: &[&O
         link_state_pps: Some(per_second(datagrams(Purpose::LinkState).sum(windows), windows)),
         link_state_peak_pps: Some(per_second(busiest.unwrap_or(0), 1)),
         wire_ratio: ratio(site_bytes, weighted(outcomes, |outcome| outcome.counts.byte_links)),
-        bytes_per_payload_byte: ratio(all_bytes, delivered),
+        bytes_per_payload_byte: ratio(
+            all_bytes + weighted(outcomes, |it| it.counts.lost_on_uplinks),
+            delivered,
+        ),
         site_bytes_per_payload_byte: ratio(site_bytes, delivered),
         cost_per_payload_byte: ratio(cost.sum::<f64>().round() as u64, delivered),
     }

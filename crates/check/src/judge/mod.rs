@@ -7,8 +7,10 @@ mod census;
 mod clocks;
 mod close_up;
 mod control;
+mod edges;
 mod faults;
 mod figures;
+mod last_miles;
 mod outcome;
 mod paths;
 mod promises;
@@ -104,6 +106,7 @@ pub fn report(machines: &[Machine], rules: Rules) -> Report {
         all: figures::of_calls(&heads.iter().collect::<Vec<_>>(), &outcomes, &delays, &up),
         control: figures::control(&outcomes),
         overhead: figures::overhead(&network, world, windows, &outcomes),
+        access: figures::access(&outcomes),
         links,
         relays,
         cpu: figures::cpu(machines, &shelf.zeros, &up),

@@ -8,7 +8,7 @@ use super::stats::{Histogram, Weight};
 use super::stream::{Gap, completed};
 use super::time::{MS, Period, SECOND, Time};
 use super::timeline::Course;
-use super::{Rules, Setting, blame};
+use super::{Rules, Setting, blame, edges};
 use crate::Stream;
 
 /// After a single failure, media must flow again within this.
@@ -26,6 +26,7 @@ pub struct Outcome<'a> {
     pub stretch: Option<Time>,
     pub counts: Counts,
     pub messages: Messages,
+    pub needless_edge_changes: u64,
     pub offline: Time,
     pub no_path: Time,
     /// A gap that breaks the promise of recovery.
@@ -68,6 +69,7 @@ pub struct Counts {
     pub corrupt: u64,
     pub late: u64,
     pub bytes_delivered: u64,
+    pub lost_on_uplinks: u64,
     /// What its video would have been at the senders' full rate.
     pub video_bytes: u64,
     /// The bytes of its complete frames.
@@ -103,6 +105,7 @@ impl<'a> Outcome<'a> {
         let life = call.terms.life;
         let hitting = setting.faults.hitting(head.call.number);
         let was_hit = hitting.clone().next().is_some();
+        let is_excused = hitting.clone().any(|fault| !setting.faults.strikes[fault].changes_last_miles());
         let windows = setting.faults.strikes.iter().enumerate().map(|(index, strike)| {
             let hit = hitting.clone().any(|fault| fault == index);
             let counts = call.terms.judges(if hit { life } else { strike.window });
@@ -116,10 +119,11 @@ impl<'a> Outcome<'a> {
             stretch: median.map(|median| median - call.terms.best),
             counts,
             messages: Messages::of(&call.story.sides),
+            needless_edge_changes: edges::needless_changes(&call, &setting.faults),
             offline: call.offline.overlap(life),
             no_path: call.no_path.overlap(life),
             unrecovered: call.unexcused_gap(RECOVERY),
-            crowded_out: if was_hit { None } else { culprit(&call, setting) },
+            crowded_out: if is_excused { None } else { culprit(&call, setting) },
             audio_usable: call.is_audio_usable(),
         }
     }
@@ -154,6 +158,7 @@ fn count(call: &Examination, weight: Weight, tally: &mut Tally) -> (Counts, Opti
         counts.late_dropped += side.late_dropped;
         counts.webrtc_repeats += side.webrtc_repeats;
         counts.foreign += side.foreign;
+        counts.lost_on_uplinks += side.lost_on_uplink;
         counts.corrupt += side.corrupt;
     }
     for flow in &call.flows {

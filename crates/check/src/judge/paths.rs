@@ -7,6 +7,7 @@ use wire::{Rate, SiteId, Span};
 
 use super::call::PLAUSIBLE_STRETCH;
 use super::faults::{Faults, Strike};
+use super::last_miles::LastMiles;
 use super::stream::SLOW;
 use super::time::{LIFETIME, Period, Periods, Time, time};
 use crate::Target;
@@ -20,48 +21,45 @@ const LEAST_DATAGRAM: u64 = 128;
 pub struct Paths {
     /// Between callers at each two sites, in the unharmed world, both access legs included.
     best: Vec<Vec<Time>>,
-    /// When one direction or the other had no path under 400 ms.
-    none: Vec<Vec<Periods>>,
-    /// When the best path was so long that a plausible one could be too slow for a usable call.
-    long: Vec<Vec<Periods>>,
+    /// The same in each period between two changes of the faults in force.
+    epochs: Vec<(Period, Vec<Vec<Time>>)>,
 }
 
 impl Paths {
     pub fn new(world: &World, faults: &Faults, curtain: Time) -> Self {
-        let best = delays(world, &[]);
         let failures = || faults.strikes.iter().filter(|strike| strike.is_failure());
         let changes = failures().flat_map(|strike| [strike.in_force.start, strike.in_force.end]);
         let changes: Vec<_> = changes.chain([0, curtain]).collect::<BTreeSet<_>>().into_iter().collect();
-        let mut none = vec![vec![Vec::new(); best.len()]; best.len()];
-        let mut long = none.clone();
-        for pair in changes.windows(2) {
-            let epoch = Period { start: pair[0], end: pair[1] };
-            let in_force: Vec<_> =
-                failures().filter(|strike| strike.in_force.contains(epoch.start)).collect();
-            let delays = delays(world, &in_force);
-            for (table, limit) in [(&mut none, LIFETIME), (&mut long, SLOW - PLAUSIBLE_STRETCH)] {
-                for (a, row) in table.iter_mut().enumerate() {
-                    let is_over = |(b, _): &(usize, _)| delays[a][*b].max(delays[*b][a]) >= limit;
-                    row.iter_mut().enumerate().filter(is_over).for_each(|(_, periods)| periods.push(epoch));
-                }
-            }
-        }
-        let [none, long] = [none, long].map(|table| {
-            table.into_iter().map(|row| row.into_iter().map(Periods::from_iter).collect()).collect()
-        });
-        Self { best, none, long }
+        let epoch = |&[start, end]: &[Time; 2]| {
+            let in_force: Vec<_> = failures().filter(|strike| strike.in_force.contains(start)).collect();
+            (Period { start, end }, delays(world, &in_force))
+        };
+        Self { best: delays(world, &[]), epochs: changes.array_windows().map(epoch).collect() }
     }
 
+    /// With the plain last mile at both ends.
     pub fn best(&self, [a, b]: [SiteId; 2]) -> Time {
         self.best[a.index()][b.index()]
     }
 
-    pub fn long(&self, [a, b]: [SiteId; 2]) -> &Periods {
-        &self.long[a.index()][b.index()]
+    /// When the best path was so long that a plausible one could be too slow for a usable call.
+    pub fn long(&self, homes: [SiteId; 2], last_miles: &LastMiles) -> Periods {
+        self.at_least(SLOW - PLAUSIBLE_STRETCH, homes, last_miles)
     }
 
-    pub fn none(&self, [a, b]: [SiteId; 2]) -> &Periods {
-        &self.none[a.index()][b.index()]
+    /// When one direction or the other had no path under 400 ms.
+    pub fn none(&self, homes: [SiteId; 2], last_miles: &LastMiles) -> Periods {
+        self.at_least(LIFETIME, homes, last_miles)
+    }
+
+    fn at_least(&self, limit: Time, homes: [SiteId; 2], last_miles: &LastMiles) -> Periods {
+        let [a, b] = homes.map(SiteId::index);
+        let over = |(period, extra): (Period, Time)| {
+            let epochs =
+                self.epochs.iter().filter(move |(_, delays)| delays[a][b].max(delays[b][a]) + extra >= limit);
+            epochs.map(move |(epoch, _)| epoch.within(period))
+        };
+        last_miles.extra_delays().flat_map(over).collect()
     }
 }
 

@@ -2,8 +2,10 @@
 
 use super::census::Head;
 use super::faults::Strike;
+use super::last_miles::LastMiles;
 use super::outcome::{Counts, Culprit, Outcome};
-use super::time::seconds;
+use super::story::Story;
+use super::time::{Time, seconds};
 use super::{Rules, Setting};
 use crate::{Promises, Verdict};
 
@@ -69,11 +71,20 @@ pub fn judge(setting: &Setting, heads: &[Head], outcomes: &[Outcome]) -> (Promis
 fn unexcused_drop(setting: &Setting, head: &Head) -> Option<String> {
     let (when, faults) = (head.dropped?, &setting.faults);
     // A caller may wait a long time before it gives up, so the drop can lie beyond the fault's window.
-    let last_hit = faults.hitting(head.call.number).last().map(|fault| &faults.strikes[fault]);
+    let last_hit = faults
+        .hitting(head.call.number)
+        .map(|fault| &faults.strikes[fault])
+        .filter(|it| !it.changes_last_miles())
+        .last();
     let excused = faults.excuse(when)
         || last_hit.is_some_and(|strike| strike.several)
-        || setting.paths.none(head.call.homes).contains(when);
+        || had_no_path(setting, head, when);
     (!excused).then(|| format!("dropped at {}", seconds(when)))
+}
+
+fn had_no_path(setting: &Setting, head: &Head, when: Time) -> bool {
+    let story = Story::read(head.dossier, setting.scenario).expect("the census read it");
+    setting.paths.none(head.call.homes, &LastMiles::of(&story, setting.scenario)).contains(when)
 }
 
 fn wrong_deliveries(counts: &Counts) -> Option<String> {

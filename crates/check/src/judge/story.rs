@@ -3,6 +3,8 @@
 use scenario::Scenario;
 use wire::{Party, RelayId, SiteId};
 
+use super::edges::EdgeChange;
+use super::last_miles::ProfileChange;
 use super::shelf::Dossier;
 use super::time::{Period, Periods, Time, time};
 use crate::Call;
@@ -32,6 +34,10 @@ pub struct Side {
     pub foreign: u64,
     pub corrupt: u64,
     pub routes: Vec<Route>,
+    pub edges: Vec<EdgeChange>,
+    pub profiles: Vec<ProfileChange>,
+    /// Bytes that it sent, and that its own last mile lost.
+    pub lost_on_uplink: u64,
     pub offline: Periods,
     pub control: Vec<(Time, Entry)>,
 }
@@ -58,6 +64,8 @@ impl Story {
         let story = Self { call: call?, sides, curtain: time(scenario.duration) };
         let edges = story.routes().filter_map(|route| route.edge).map(|edge| edge.site);
         let known = story.sites().chain(edges).all(|site| site.index() < scenario.world.sites.len());
+        let mut profiles = story.sides.iter().flat_map(|side| &side.profiles);
+        let known = known && profiles.all(|change| change.profile.0 < scenario.world.profiles.len());
         let whole = story.sides.len() == PARTIES.len() || story.sides[0].measured.is_none();
         (known && whole && story.call.group < scenario.groups.len()).then_some(story)
     }
@@ -135,6 +143,11 @@ impl Side {
                 Entry::Dropped => side.dropped = side.dropped.or(Some(now)),
                 Entry::Route { path, .. } if path.is_empty() => {}
                 Entry::Route { edge, path } => side.routes.push(Route { since: now, edge, path }),
+                Entry::Edge { relay, is_first_choice } => {
+                    side.edges.push(EdgeChange { since: now, relay, is_first_choice })
+                }
+                Entry::LastMile { profile, .. } => side.profiles.push(ProfileChange { since: now, profile }),
+                Entry::LostOnUplink { bytes } => side.lost_on_uplink += bytes,
                 Entry::Offline(true) => away_since = away_since.or(Some(now)),
                 Entry::Offline(false) => {
                     absences.extend(away_since.take().map(|start| Period { start, end: now }))

@@ -43,7 +43,12 @@ impl Period {
 
     /// How long both last together.
     pub fn overlap(self, other: Self) -> Time {
-        Self { start: self.start.max(other.start), end: self.end.min(other.end) }.len()
+        self.within(other).len()
+    }
+
+    /// The part of it that lies in `other`. It may be empty.
+    pub fn within(self, other: Self) -> Self {
+        Self { start: self.start.max(other.start), end: self.end.min(other.end) }
     }
 
     pub fn widened(self, before: Time, after: Time) -> Self {

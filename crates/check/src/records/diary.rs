@@ -1,8 +1,9 @@
 //! What one party of one call did and saw.
 
+use scenario::ProfileId;
 use serde::{Deserialize, Serialize};
 use wire::prefetch::Pass;
-use wire::{Instant, Party, RelayId, SiteId, VideoRate};
+use wire::{Instant, Party, RelayId, SiteId, Span, VideoRate};
 
 use super::packets::{Cursor, Stream};
 use super::payload::{CONTROL, Label};
@@ -36,6 +37,9 @@ pub(crate) enum Entry {
     Refused,
     Route { edge: Option<RelayId>, path: Vec<SiteId> },
     Offline(bool),
+    LastMile { profile: ProfileId, position: Span },
+    LostOnUplink { bytes: u64 },
+    Edge { relay: RelayId, is_first_choice: bool },
     HungUp,
     Dropped,
     LateDropped(u64),
@@ -106,6 +110,22 @@ impl Diary {
     /// A `caller-offline` fault cut the party off, or let it back.
     pub fn offline(&mut self, now: Instant, offline: bool) {
         self.note(now, &Entry::Offline(offline));
+    }
+
+    /// From now on the party has this kind of last mile, and is at this `position` in its traces.
+    pub fn last_mile(&mut self, now: Instant, profile: ProfileId, position: Span) {
+        self.note(now, &Entry::LastMile { profile, position });
+    }
+
+    /// The party's last mile lost so many of the `bytes` that it sent, which no other counter saw.
+    pub fn lost_on_uplink(&mut self, now: Instant, bytes: u64) {
+        self.note(now, &Entry::LostOnUplink { bytes });
+    }
+
+    /// The party was seen to send its media to `relay` from now on. Its first choice is the first in its
+    /// credential, or the one to which it was sent to even out the relays' load.
+    pub fn edge(&mut self, now: Instant, relay: RelayId, is_first_choice: bool) {
+        self.note(now, &Entry::Edge { relay, is_first_choice });
     }
 
     /// This party chose to hang up.

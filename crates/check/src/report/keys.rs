@@ -32,6 +32,7 @@ pub struct Report {
     pub all: Figures,
     pub control: Control,
     pub overhead: Overhead,
+    pub access: Access,
     pub links: Links,
     pub relays: Relays,
     pub cpu: Cpu,
@@ -123,6 +124,11 @@ pub struct Overhead {
     pub bytes_per_payload_byte: Option<f64>,
     pub site_bytes_per_payload_byte: Option<f64>,
     pub cost_per_payload_byte: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Access {
+    pub needless_edge_changes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -4,6 +4,7 @@ mod admission;
 mod control;
 mod faults;
 mod folders;
+mod last_miles;
 mod media;
 mod play;
 mod sampling;

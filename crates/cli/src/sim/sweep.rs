@@ -20,6 +20,9 @@ pub struct Args {
     /// Draw the second sweep's worlds: real queues, stalls, shared risks, hubs and more
     #[arg(long)]
     realistic: bool,
+    /// Also give the second sweep's callers last miles: Wi-Fi, mobile networks and narrow uplinks
+    #[arg(long, requires = "realistic")]
+    last_miles: bool,
     /// Where to write seeds.tsv, with a line for each seed, and the scenarios that fail
     #[arg(long, value_name = "DIR", default_value = "target/sweep")]
     out: PathBuf,
@@ -59,7 +62,11 @@ impl Args {
 
     /// The worlds that were asked for, and the option that asks for them.
     fn worlds(&self) -> (Worlds, &'static str) {
-        if self.realistic { (Worlds::Realistic, " --realistic") } else { (Worlds::Basic, "") }
+        match (self.realistic, self.last_miles) {
+            (false, _) => (Worlds::Basic, ""),
+            (true, false) => (Worlds::Realistic, " --realistic"),
+            (true, true) => (Worlds::LastMiles, " --realistic --last-miles"),
+        }
     }
 
     fn write(&self, name: &str, text: &str) -> Result<PathBuf, String> {

@@ -12,7 +12,8 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use check::{Recorder, Tape};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stage::{Actor, Call, Log, News, Script};
+use scenario::ProfileId;
+use stage::{Call, Handset, Log, News, Script};
 use wire::{Credential, Instant, Party, Span};
 
 use crate::net::{Batch, Ends, Pace, Slot};
@@ -75,6 +76,7 @@ enum Order {
     Place(Call),
     Offline((u32, Party), bool),
     Roam((u32, Party)),
+    Access((u32, Party), ProfileId),
 }
 
 /// What becomes of what the parties experience.
@@ -160,6 +162,10 @@ impl Crowds {
         legs.iter().for_each(|&leg| self.order(leg.0, Order::Roam(leg)));
     }
 
+    pub fn set_profiles(&self, legs: &[((u32, Party), ProfileId)]) {
+        legs.iter().for_each(|&(leg, profile)| self.order(leg.0, Order::Access(leg, profile)));
+    }
+
     pub fn take_news(&self) -> Vec<News> {
         self.crowds.iter().flat_map(|(_, bulletin)| std::mem::take(&mut bulletin.lock().news)).collect()
     }
@@ -231,6 +237,7 @@ impl<L: Legs> Crowd<L> {
                 Order::Place(call) => self.arriving.push_back(call),
                 Order::Offline(leg, offline) => self.seats.set_offline(leg, offline),
                 Order::Roam(leg) => self.seats.roam(leg),
+                Order::Access(leg, profile) => self.seats.set_profile(leg, profile),
             }
         }
     }
@@ -241,8 +248,8 @@ impl<L: Legs> Crowd<L> {
         let Some(call) = self.arriving.pop_front_if(|call| call.join <= now) else { return };
         pace.note(1, now - (call.join + JOINING_GRACE));
         for credential in &(self.casting)(&call) {
-            let actor = Actor::new(time::now(), call, credential.party, credential, &self.script);
-            self.seats.seat(&call, credential.party, actor);
+            let handset = Handset::new(time::now(), call, credential.party, credential, &self.script);
+            self.seats.seat(&call, credential.party, handset);
         }
     }
 

@@ -3,7 +3,8 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use rustc_hash::FxHashMap;
-use stage::{Actor, Call, Log};
+use scenario::ProfileId;
+use stage::{Call, Handset, Log};
 use wire::prefetch::{BATCH, Pass, Way, in_batches};
 use wire::{Instant, Outbox, Party, Purpose, SiteId, Span};
 
@@ -22,7 +23,7 @@ const NEXT_PACKET: Span = Span::from_millis(21);
 type Session = (SocketAddrV4, u32);
 
 struct Seat {
-    actor: Actor,
+    handset: Handset,
     leg: (u32, Party),
     home: SiteId,
     ip: Ipv4Addr,
@@ -74,7 +75,7 @@ impl Seats {
         self.wheel.next_tick()
     }
 
-    pub fn seat(&mut self, call: &Call, party: Party, actor: Actor) {
+    pub fn seat(&mut self, call: &Call, party: Party, handset: Handset) {
         let index = self.vacant.pop().unwrap_or_else(|| {
             self.seats.push(None);
             self.alarms.push(Instant::NEVER);
@@ -84,14 +85,22 @@ impl Seats {
         let is_webrtc = call.client == scenario::Client::Webrtc;
         let ip = if self.shared_addresses && !is_webrtc { caller_ip(home, 0) } else { self.fresh_ip(home) };
         self.by_address.extend(is_webrtc.then_some((ip, index)));
-        self.seats[index] = Some(Box::new(Seat { actor, leg, home, ip, sessions: Vec::new() }));
+        self.seats[index] = Some(Box::new(Seat { handset, leg, home, ip, sessions: Vec::new() }));
         self.by_leg.insert(leg, index);
         self.stir(index);
     }
 
     pub fn set_offline(&mut self, leg: (u32, Party), offline: bool) {
         if let Some(seat) = self.by_leg.get(&leg).and_then(|&index| self.seats[index].as_mut()) {
-            seat.actor.set_offline(time::now(), offline);
+            seat.handset.set_offline(time::now(), offline);
+        }
+    }
+
+    pub fn set_profile(&mut self, leg: (u32, Party), profile: ProfileId) {
+        let Some(&index) = self.by_leg.get(&leg) else { return };
+        if let Some(seat) = &mut self.seats[index] {
+            seat.handset.set_profile(time::now(), profile);
+            self.stir(index);
         }
     }
 
@@ -131,9 +140,9 @@ impl Seats {
 
     fn hand_over(&mut self, now: Instant, index: usize, by: Delivery, datagram: &mut [u8], log: &mut Log) {
         let Some(seat) = self.seats[index].as_mut().filter(|seat| seat.ip == by.ends.local) else { return };
-        seat.actor.handle_datagram(now, by.from, datagram);
-        seat.actor.listen(now, log);
-        if seat.actor.deadline() < self.alarms[index] || self.alarms[index] > now + NEXT_PACKET {
+        seat.handset.handle_datagram(now, by.from, datagram);
+        seat.handset.listen(now, log);
+        if seat.handset.deadline() < self.alarms[index] || self.alarms[index] > now + NEXT_PACKET {
             self.stir(index);
         }
     }
@@ -164,19 +173,19 @@ impl Seats {
     }
 
     fn prefetch<'a>(&self, way: Way, batch: impl Iterator<Item = &'a usize> + Clone) {
-        for pass in Pass::all(way, Actor::DEPTH) {
-            batch.clone().flat_map(|&index| &self.seats[index]).for_each(|seat| seat.actor.prefetch(pass));
+        for pass in Pass::all(way, Handset::DEPTH) {
+            batch.clone().flat_map(|&index| &self.seats[index]).for_each(|seat| seat.handset.prefetch(pass));
         }
     }
 
     pub fn finish(self, log: &mut Log) {
-        self.seats.into_iter().flatten().for_each(|mut seat| seat.actor.finish(time::now(), log));
+        self.seats.into_iter().flatten().for_each(|mut seat| seat.handset.finish(time::now(), log));
     }
 
     fn run(&mut self, index: usize, access: &mut impl Legs, log: &mut Log) {
         let Some(seat) = &mut self.seats[index] else { return };
         let now = time::now();
-        seat.actor.advance(now, &mut self.outbox, log);
+        seat.handset.advance(now, &mut self.outbox, log);
         for (to, datagram) in self.outbox.iter() {
             if let Some(ends) = access.send(now, seat.ip, to, datagram)
                 && Purpose::of(datagram) == Purpose::Handshake
@@ -190,10 +199,10 @@ impl Seats {
         }
         self.outbox.clear();
 
-        if seat.actor.is_done() {
+        if seat.handset.is_done() {
             self.vacate(index);
         } else {
-            self.alarms[index] = seat.actor.deadline().clamp(now + Span(1), now + LONGEST_SLEEP);
+            self.alarms[index] = seat.handset.deadline().clamp(now + Span(1), now + LONGEST_SLEEP);
             self.wheel.at(self.alarms[index]).push(index);
         }
     }

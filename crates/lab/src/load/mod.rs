@@ -153,6 +153,7 @@ fn give(crowds: &Crowds, cue: Action) {
     match cue {
         Action::Offline(legs, offline) => crowds.set_offline(&legs, offline),
         Action::Roam(legs) => crowds.roam(&legs),
+        Action::Access(legs) => crowds.set_profiles(&legs),
         _ => unreachable!("a timetable's cues are for callers"),
     }
 }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod invent;
+mod last_miles;
 mod realistic;
 mod summary;
 mod trial;
@@ -31,6 +32,8 @@ pub enum Worlds {
     Basic,
     /// The second: also other queues, stalls, shared risks, gigabit links, dead flows, small MTUs and uneven shapes.
     Realistic,
+    /// The second sweep's scenarios again, with callers on Wi-Fi, mobile networks and narrow uplinks.
+    LastMiles,
 }
 
 impl Worlds {
@@ -38,8 +41,11 @@ impl Worlds {
     pub fn invent(self, seed: u64, atlas: &Atlas) -> (File, &'static str) {
         match self {
             Self::Basic => (invent::basic(seed, atlas), "mesh"),
-            Self::Realistic => {
-                let (file, shape) = realistic::realistic(seed, atlas);
+            Self::Realistic | Self::LastMiles => {
+                let (mut file, shape) = realistic::realistic(seed, atlas);
+                if self == Self::LastMiles {
+                    last_miles::add(&mut file);
+                }
                 (file, shape.name())
             }
         }

@@ -167,6 +167,10 @@ fn traits(scenario: &Scenario) -> Vec<&'static str> {
     let others = [
         ("two-sites", world.sites.len() == 2),
         ("lone-relays", world.sites.iter().any(|site| site.relays == 1)),
+        (
+            "last-mile-mtu",
+            scenario.groups.iter().flat_map(|group| group.access).any(|id| world.profile(id).mtu.is_some()),
+        ),
         ("stalls", !scenario.stalls.is_empty()),
     ];
     queue.into_iter().chain(others.into_iter().filter_map(|(name, has)| has.then_some(name))).collect()

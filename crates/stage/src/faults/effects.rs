@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use scenario::{CallerHarm, Disk, RelayHarm, StoreHarm, World};
+use scenario::{CallerHarm, Disk, Group, ProfileId, RelayHarm, StoreHarm, World};
 use wire::{Instant, Party, RelayId};
 
 use super::target::Target;
@@ -32,6 +32,8 @@ pub enum Action {
     Offline(Vec<(u32, Party)>, bool),
     /// These parties change address.
     Roam(Vec<(u32, Party)>),
+    /// Each of these parties has that last mile from now on.
+    Access(Vec<((u32, Party), ProfileId)>),
 }
 
 impl Action {
@@ -59,6 +61,7 @@ impl Action {
             Self::Offline(parties, true) => format!("{} parties go offline", parties.len()),
             Self::Offline(parties, false) => format!("{} parties come back", parties.len()),
             Self::Roam(parties) => format!("{} parties change address", parties.len()),
+            Self::Access(parties) => format!("{} parties get another last mile", parties.len()),
         }
     }
 }
@@ -135,6 +138,8 @@ pub(super) struct Effects {
     stores: BTreeMap<StoreNode, Holds>,
     clocks: BTreeMap<RelayId, i64>,
     offline: BTreeMap<(u32, Party), u32>,
+    /// The faults on each party's last mile. The latest is in force.
+    access: BTreeMap<(u32, Party), Vec<(usize, ProfileId)>>,
 }
 
 impl Effects {
@@ -146,7 +151,7 @@ impl Effects {
     /// Begins or undoes the fault numbered `fault`, which lasts `until` then.
     pub fn turn(
         &mut self,
-        world: &World,
+        (world, groups): (&World, &[Group]),
         (fault, until): (usize, Instant),
         (action, target): (&scenario::Action, &Target),
         begins: bool,
@@ -183,10 +188,13 @@ impl Effects {
                 let hold = if let StoreHarm::Crash(disk) = harm { Hold::Crash(disk) } else { Hold::Pause };
                 nodes.iter().flat_map(|&node| self.hold_store(node, hold, begins)).collect()
             }
-            (&Callers { harm, .. }, Target::Callers(parties)) => match harm {
+            (&Callers { harm, group, .. }, Target::Callers(parties)) => match harm {
                 CallerHarm::Offline => vec![self.cut_off(parties, begins)],
                 CallerHarm::Roam if begins => vec![Action::Roam(parties.clone())],
                 CallerHarm::Roam => vec![],
+                CallerHarm::Access(profile) => {
+                    vec![self.change_access(parties, (fault, begins.then_some(profile)), &groups[group])]
+                }
             },
             _ => unreachable!("a target is resolved from its own action, or from a repeat of it"),
         }
@@ -200,6 +208,22 @@ impl Effects {
     fn hold_store(&mut self, node: StoreNode, hold: Hold, begins: bool) -> Vec<Action> {
         let acts = self.stores.entry(node).or_default().turn(hold, begins);
         acts.into_iter().map(|act| Action::Store(node, act)).collect()
+    }
+
+    /// Begins a fault that brings a `profile`, or undoes it.
+    fn change_access(
+        &mut self,
+        parties: &[(u32, Party)],
+        (fault, profile): (usize, Option<ProfileId>),
+        group: &Group,
+    ) -> Action {
+        let change = |&party: &(u32, Party)| {
+            let faults = self.access.entry(party).or_default();
+            faults.retain(|&(other, _)| other != fault);
+            faults.extend(profile.map(|profile| (fault, profile)));
+            (party, faults.last().map_or(group.access[party.1 as usize], |&(_, profile)| profile))
+        };
+        Action::Access(parties.iter().map(change).collect())
     }
 
     fn cut_off(&mut self, parties: &[(u32, Party)], begins: bool) -> Action {

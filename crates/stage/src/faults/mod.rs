@@ -12,7 +12,7 @@ use check::Struck;
 use effects::Effects;
 pub use effects::{Act, Action, StoreNode};
 use relay::Sighting;
-use scenario::{Fault, Scenario, World};
+use scenario::{Fault, Group, Scenario, World};
 use target::{Aim, Target};
 pub use trail::Trail;
 use wire::{Instant, Rate, RelayId, Span};
@@ -67,6 +67,7 @@ struct Begun {
 #[derive(Debug)]
 pub struct Faults {
     world: World,
+    groups: Vec<Group>,
     seed: u64,
     zero: Instant,
     end: Instant,
@@ -87,6 +88,7 @@ impl Faults {
     pub fn new(scenario: &Scenario, zero: Instant) -> Self {
         let mut faults = Self {
             world: scenario.world.clone(),
+            groups: scenario.groups.clone(),
             seed: scenario.seed,
             zero,
             end: zero + scenario.duration,
@@ -233,7 +235,7 @@ impl Faults {
 
     fn turn(&mut self, fault: usize, begins: bool) -> Vec<Action> {
         let aimed = (&self.planned[fault].action, &self.begun[&fault].target);
-        self.effects.turn(&self.world, (fault, self.begun[&fault].until), aimed, begins)
+        self.effects.turn((&self.world, &self.groups), (fault, self.begun[&fault].until), aimed, begins)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use scenario::{LinkHarm, LinkTarget, RelayTarget, Risk, SiteTarget, StoreTarget, World};
+use scenario::{CallerHarm, LinkHarm, LinkTarget, RelayTarget, Risk, SiteTarget, StoreTarget, World};
 use wire::{Party, RelayId, SiteId};
 
 use super::census::{Calls, Census, busiest};
@@ -53,7 +53,7 @@ impl<W: Witness> Aim<'_, W> {
             CutRisk(ref risk) => Some(Target::Risk(risk.clone())),
             Partition(ref sides) => Some(Target::Sides(sides.clone())),
             Store(target, _) => self.stores(target).map(Target::Stores),
-            Callers { group, share, .. } => self.callers(group, share).map(Target::Callers),
+            Callers { group, share, harm } => self.callers(group, share, harm).map(Target::Callers),
         }
     }
 
@@ -114,12 +114,14 @@ impl<W: Witness> Aim<'_, W> {
     }
 
     /// Exactly the share asked for, rounded up, in order of number.
-    fn callers(&mut self, group: usize, share: f64) -> Option<Vec<(u32, Party)>> {
+    fn callers(&mut self, group: usize, share: f64, harm: CallerHarm) -> Option<Vec<(u32, Party)>> {
         let calls = self.workload.live().filter(|call| call.group == group);
         let mut lots: Vec<_> = calls.map(|call| (self.dice.bits(), call.number)).collect();
         lots.sort_unstable();
         lots.truncate((lots.len() as f64 * share).ceil() as usize);
-        let party = |lot: u64| if lot & 1 == 0 { Party::A } else { Party::B };
+        let party = |lot: u64| {
+            if lot & 1 == 0 || matches!(harm, CallerHarm::Access(_)) { Party::A } else { Party::B }
+        };
         let mut chosen: Vec<_> = lots.into_iter().map(|(lot, number)| (number, party(lot))).collect();
         chosen.sort_unstable();
         (!chosen.is_empty()).then_some(chosen)

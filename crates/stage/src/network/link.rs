@@ -5,6 +5,7 @@ use scenario::{Buffer, Capacity, Degradation, LinkHarm, Scenario};
 use wire::{IP_UDP_OVERHEAD, Instant, Rate, SiteId, Span, mix};
 
 use super::gauge::{Gauge, Load};
+use super::noise::{Jitter, Loss};
 use super::{Change, Flow, Queue};
 use crate::{Dice, Use};
 
@@ -49,8 +50,7 @@ struct Trouble {
     harm: LinkHarm,
     /// When it is due to be undone.
     until: Instant,
-    /// Whether a burst of loss is going on, and when that next changes.
-    burst: (bool, Instant),
+    loss: Loss,
 }
 
 /// A queue, then a wire that delays, loses and damages what it carries.
@@ -118,7 +118,7 @@ impl Link {
                     *capacity = Capacity::Rate(rate);
                     self.fell_to.push((fault, rate));
                 }
-                self.troubles.push(Trouble { fault, harm, until, burst: (true, now) });
+                self.troubles.push(Trouble { fault, harm, until, loss: Loss::new(now) });
             }
             Change::Undo(fault) => self.troubles.retain(|trouble| trouble.fault != fault),
         }
@@ -163,7 +163,7 @@ impl Link {
         let (mut delay, mut jitter, mut copies) = (self.unharmed.delay, self.unharmed.jitter, 1);
         for trouble in &mut self.troubles {
             let LinkHarm::Degrade(worse) = &trouble.harm else { continue };
-            lost |= loses(worse, &mut trouble.burst, leaves, &mut self.dice);
+            lost |= trouble.loss.loses(leaves, worse.loss, worse.burst, &mut self.dice);
             jitter = jitter.max(worse.jitter);
             delay += worse.add_delay + HELD_BACK * self.dice.chance(worse.reorder).into();
             copies = copies.max(1 + u8::from(self.dice.chance(worse.duplicate)));
@@ -211,47 +211,5 @@ impl Link {
 
     fn is_cut(&self) -> bool {
         self.troubles.iter().any(|trouble| matches!(trouble.harm, LinkHarm::Cut { .. }))
-    }
-}
-
-/// Bursts are spells of time, not runs of datagrams, so sending more does not shorten them.
-fn loses(
-    worse: &Degradation,
-    (bursting, until): &mut (bool, Instant),
-    now: Instant,
-    dice: &mut Dice,
-) -> bool {
-    if worse.burst == Span::ZERO || worse.loss <= 0.0 || worse.loss >= 1.0 {
-        return dice.chance(worse.loss);
-    }
-    while *until <= now {
-        *bursting = !*bursting;
-        let mean = if *bursting { worse.burst } else { worse.burst.scaled((1.0 - worse.loss) / worse.loss) };
-        *until += dice.wait(mean).max(Span(1));
-    }
-    *bursting
-}
-
-/// A delay that wanders, as cross traffic makes it do, without changing the order of datagrams.
-///
-/// It is drawn afresh as time passes rather than for each datagram: on a busy link, independent draws
-/// that keep their order would all end up at the maximum, which is no jitter at all.
-#[derive(Debug, Default)]
-struct Jitter {
-    extra: Span,
-    redraw_at: Instant,
-    latest: Instant,
-}
-
-impl Jitter {
-    fn shake(&mut self, leaves: Instant, most: Span, dice: &mut Dice) -> Instant {
-        if most == Span::ZERO {
-            return leaves;
-        }
-        if leaves >= self.redraw_at {
-            (self.extra, self.redraw_at) = (dice.within(most), leaves + most);
-        }
-        self.latest = self.latest.max(leaves + self.extra);
-        self.latest
     }
 }

@@ -3,7 +3,9 @@
 mod change;
 mod codel;
 mod gauge;
+mod last_mile;
 mod link;
+mod noise;
 mod port;
 mod queue;
 mod stream;
@@ -13,6 +15,7 @@ use std::net::SocketAddrV4;
 pub use change::{Change, Harm};
 use check::Totals;
 use gauge::Zero;
+pub use last_mile::{Crossing, LastMile};
 pub use link::{Arrivals, Link};
 pub use port::{LossyRelays, Port};
 pub use queue::Queue;
@@ -64,7 +67,7 @@ impl SiteNet {
         let world = &scenario.world;
         Self {
             site,
-            access: world.access.max(INSIDE_SITE),
+            access: world.shortest_access(),
             ports: (0..world.site(site).relays)
                 .map(|index| Port::new(scenario, RelayId { site, index }))
                 .collect(),
@@ -83,7 +86,7 @@ impl SiteNet {
         self.links.iter_mut().for_each(|link| link.begin(zero));
     }
 
-    /// One way between a caller and its own site.
+    /// The delay that every caller has to its own site. A [`LastMile`] adds the rest.
     pub fn access(&self) -> Span {
         self.access
     }

@@ -1,0 +1,97 @@
+//! The two last miles of one call, over time, and what they could carry.
+
+use scenario::{Bandwidth, Profile, ProfileId, Scenario};
+use wire::{IP_UDP_OVERHEAD, MAX_DATAGRAM, VideoRate};
+
+use super::story::{PARTIES, Story};
+use super::time::{Period, SECOND, Time, time};
+
+/// Video may be withheld above this share of the narrowest last mile, from the scenario format...
+const USABLE_SHARE: f64 = 0.7;
+
+/// ...and for this long after that has widened.
+const RAMP_UP: Time = 5 * SECOND;
+
+/// Before any run, and after: with room to add to them.
+const ALWAYS: Period = Period { start: Time::MIN / 4, end: Time::MAX / 4 };
+
+/// A party's record that it has this kind of last mile from some moment on.
+#[derive(Clone, Copy)]
+pub struct ProfileChange {
+    pub since: Time,
+    pub profile: ProfileId,
+}
+
+/// A time in which one party had one profile.
+#[derive(Clone, Copy)]
+pub struct Spell<'a> {
+    pub period: Period,
+    pub profile: &'a Profile,
+}
+
+/// Party A's spells, then B's. Each party's cover all time.
+pub struct LastMiles<'a> {
+    spells: [Vec<Spell<'a>>; 2],
+    /// How much longer than `access_ms` both are together, before any fault.
+    pub extra_delay: Time,
+    plain_delay: Time,
+}
+
+impl<'a> LastMiles<'a> {
+    pub fn of(story: &Story, scenario: &'a Scenario) -> Self {
+        let (world, usual) = (&scenario.world, scenario.groups[story.call.group].access);
+        let spells = PARTIES.map(|party| {
+            let mut spells = vec![Spell { period: ALWAYS, profile: world.profile(usual[party as usize]) }];
+            for change in story.sides.get(party as usize).into_iter().flat_map(|side| &side.profiles) {
+                spells.last_mut().expect("there is a first").period.end = change.since;
+                let period = Period { start: change.since, ..ALWAYS };
+                spells.push(Spell { period, profile: world.profile(change.profile) });
+            }
+            spells
+        });
+        let plain_delay = 2 * time(world.access);
+        let extra_delay = usual.map(|id| time(world.profile(id).delay)).iter().sum::<Time>() - plain_delay;
+        Self { spells, extra_delay, plain_delay }
+    }
+
+    pub fn spells(&self) -> impl Iterator<Item = Spell<'a>> + '_ {
+        self.spells.iter().flatten().copied()
+    }
+
+    /// The profiles that either party had at some time in `period`, each once for a party.
+    pub fn profiles_in(&self, period: Period) -> impl Iterator<Item = &'a Profile> + '_ {
+        self.spells.iter().flat_map(move |spells| {
+            let mut had: Vec<_> =
+                spells.iter().filter(|it| it.period.overlap(period) > 0).map(|it| it.profile).collect();
+            had.sort_by_key(|profile| &profile.name);
+            had.dedup_by_key(|profile| &profile.name);
+            had
+        })
+    }
+
+    /// Periods that cover all time, each with how much longer than `access_ms` both were together.
+    pub fn extra_delays(&self) -> impl Iterator<Item = (Period, Time)> + '_ {
+        let pairs = self.spells[0].iter().flat_map(|a| self.spells[1].iter().map(move |b| (a, b)));
+        pairs.map(|(a, b)| {
+            (a.period.within(b.period), time(a.profile.delay + b.profile.delay) - self.plain_delay)
+        })
+    }
+}
+
+impl Spell<'_> {
+    /// When the last mile alone may have spoiled a call with this `video`, by its rate, its buffer or its MTU.
+    pub fn too_tight_for(&self, video: VideoRate) -> Option<Period> {
+        let Profile { up, down, buffer, stall, mtu, .. } = self.profile;
+        let burst = video.key_frame_bits() / 8 + video.wire_rate().bytes_in(*stall);
+        let is_tight = |bandwidth: &Bandwidth| match *bandwidth {
+            Bandwidth::Unlimited => false,
+            Bandwidth::Fixed(rate) => {
+                rate.scaled(USABLE_SHARE) < video.wire_rate() || buffer.bytes(rate) < burst
+            }
+            Bandwidth::Trace(_) => true,
+        };
+        let is_small = mtu.is_some_and(|mtu| usize::from(mtu) < MAX_DATAGRAM + IP_UDP_OVERHEAD);
+        (is_small || is_tight(up) || is_tight(down))
+            .then(|| self.period.widened(0, time(buffer.depth) + RAMP_UP))
+    }
+}

@@ -1,0 +1,89 @@
+//! What a last mile excuses, and changes of edge.
+
+use meshline_check::Verdict;
+use scenario::ProfileId;
+use wire::{RelayId, SiteId, Span};
+
+use crate::play::*;
+
+const PROFILES: &str = "
+[[access]]
+name = 'satellite'
+delay_ms = 355
+[[access]]
+name = 'roomy'
+up_mbps = 20
+[[access]]
+name = 'narrow'
+up_mbps = 0.05
+";
+
+const SATELLITE: ProfileId = ProfileId(0);
+const ROOMY: ProfileId = ProfileId(1);
+const NARROW: ProfileId = ProfileId(2);
+const PLAIN: ProfileId = ProfileId(3);
+
+/// A call that loses 300 ms at 5.5 s, while an `access` fault gives its party A this profile from 5 s to 7 s.
+fn spoiled_behind(profile: ProfileId) -> meshline_check::Report {
+    let mut play = Play::with(PROFILES);
+    let [a, _] = play.call(lost_in(5_500..5_800));
+    a.last_mile(at(5_000), profile, Span::ZERO);
+    a.last_mile(at(7_000), PLAIN, Span::ZERO);
+    play.strike(5_000, "kind = 'access', target = 'atlantic', profile = 'roomy', for_s = 2", &[0]);
+    play.report()
+}
+
+#[test]
+fn an_access_fault_hits_calls_but_exercises_no_promise_and_excuses_no_relay() {
+    let report = spoiled_behind(ROOMY);
+    assert_eq!((report.faults[0].calls_hit, report.faults[0].usable_share), (1, Some(0.0)));
+    assert_eq!(
+        [report.promises.recovery, report.promises.admission],
+        [Verdict::NotExercised, Verdict::Broken]
+    );
+}
+
+#[test]
+fn relays_are_not_blamed_for_a_last_mile_that_is_too_narrow_but_the_call_is_still_unusable() {
+    let report = spoiled_behind(NARROW);
+    assert_eq!(
+        (report.promises.admission, report.all.calls.usable_share),
+        (Verdict::NotExercised, Some(0.0))
+    );
+}
+
+#[test]
+fn a_last_miles_delay_is_part_of_every_path() {
+    assert_eq!([SATELLITE, ROOMY].map(|profile| spoiled_behind(profile).left_out.no_path_ms), [2_000.0, 0.0]);
+
+    let mut play = Play::with("[[access]]\nname = 'lte'\ndelay_ms = 4");
+    play.run.scenario.groups[0].access[1] = ProfileId(0);
+    play.call(prompt);
+    assert_eq!(play.report().all.stretch_ms.p50, Some(6.0));
+}
+
+#[test]
+fn a_change_of_edge_is_needless_unless_a_fault_was_on_that_edge_or_the_party_went_home() {
+    let needless = |fault: &str, edges: &[(SiteId, u8)]| {
+        let mut play = Play::with(PROFILES);
+        let [a, _] = play.call(prompt);
+        for (turn, &(site, index)) in (0..).zip(edges) {
+            a.edge(at(200 + turn * 5_000), RelayId { site, index }, (site, index) == (LONDON, 0));
+        }
+        play.strike(5_000, &format!("{fault}, for_s = 1"), &[0]);
+        play.report().access.needless_edge_changes
+    };
+    let (first, second, away) = ((LONDON, 0), (LONDON, 1), (TORONTO, 0));
+    let crash = |relay| format!("kind = 'crash', target = '{relay}'");
+    let cut = "kind = 'cut', target = ['london', 'toronto']";
+    assert_eq!(needless(&crash("london/0"), &[first, second, first]), 0);
+    assert_eq!(needless(&crash("london/0"), &[first, second, first, second]), 1, "the fault was over");
+    assert_eq!(
+        needless(&crash("london/1"), &[first, away, second]),
+        1,
+        "it left a healthy edge, and came home"
+    );
+    assert_eq!(needless(cut, &[first, second]), 1);
+    assert_eq!(needless(cut, &[away, (NEW_YORK, 0)]), 0);
+    assert_eq!(needless("kind = 'access', target = 'atlantic', profile = 'narrow'", &[first, second]), 1);
+}

@@ -1,0 +1,46 @@
+//! Whole runs in which parties have last miles.
+
+use std::path::Path;
+
+use check::Report;
+use relay::Policy;
+use scenario::{Atlas, Scenario};
+
+const SCENARIO: &str = r#"
+duration_s = 8
+access = [
+  { name = "fibre", delay_ms = 2 },
+  { name = "far", delay_ms = 40 },
+  { name = "dead", loss_percent = 100 },
+]
+calls = [
+  { name = "plain", count = 4, from = "london", to = "london", ramp_s = 1 },
+  { name = "uneven", count = 4, from = "london", to = "london", ramp_s = 1, access = "fibre", far_access = "far" },
+  { name = "struck", count = 8, from = "london", to = "london", ramp_s = 1 },
+]
+fault = [{ at_s = 4, kind = "access", target = "struck", profile = "dead", share = 0.5, for_s = 0.6 }]
+[world]
+sites = ["london", "paris"]
+relays_per_site = 2
+relay_mbps = 100
+link_mbps = 100
+"#;
+
+fn run(threads: usize) -> Report {
+    let scenario = Scenario::parse(SCENARIO, Path::new("test"), Atlas::built_in()).unwrap();
+    let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), threads, &mut ());
+    check::judge(&run, &tapes)
+}
+
+#[test]
+fn each_party_has_its_own_last_mile_and_an_access_fault_changes_it_for_a_while() {
+    let report = run(1);
+    let [plain, uneven] = ["plain", "uneven"].map(|group| report.groups[group].delay_ms.p50.unwrap());
+    assert!((20.0..24.0).contains(&plain) && (42.0..46.0).contains(&uneven), "{plain}, {uneven}");
+
+    let fault = &report.faults[0];
+    assert_eq!((fault.kind, fault.calls_hit), ("access", 4));
+    assert_eq!([fault.usable_share, fault.bystanders_usable_share], [Some(0.0), Some(1.0)]);
+    assert!((600.0..2_000.0).contains(&fault.gap_ms.max.unwrap()), "{:?}", fault.gap_ms);
+    assert_eq!(report, run(3));
+}
