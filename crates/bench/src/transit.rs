@@ -7,7 +7,7 @@ use daemon::udp::{Inbox, Sender, Socket};
 use trunk::{Endpoint, Health, Parcel, Parcels, Peer, Settings};
 use wire::{
     Address, CallId, Header, Kind, LIFETIME, Leg, Location, MAX_HEADER, Outbox, Party, Path, RelayId, SiteId,
-    Span,
+    Span, TrafficClass,
 };
 
 use crate::fleet::Fleet;
@@ -75,8 +75,14 @@ impl Neighbours {
                 trunks.handle_datagram(now, from, datagram, &mut self.parcels);
                 for (_, frame) in self.parcels.iter() {
                     // What the relay replays or sends to a sibling, once it takes us for silent, counts as lost.
-                    if let Ok((Header { to: Address::Caller(leg, at), spare: false, .. }, body)) =
-                        Header::decode(frame)
+                    if let Ok((
+                        Header {
+                            to: Address::Caller(leg, at),
+                            class: TrafficClass::Audio | TrafficClass::Video,
+                            ..
+                        },
+                        body,
+                    )) = Header::decode(frame)
                         && at.edge == *id
                     {
                         // The side says which party it reached, whatever the header claims.
@@ -118,6 +124,8 @@ impl Crew for Neighbours {
             let header = Header::new(kind, Address::Caller(leg, Location { edge, standby: None }), path);
             let len = header.encode(head.first_chunk_mut().expect("there is room")).len();
             let parcel = Parcel {
+                class: header.class,
+                flow: 0,
                 born,
                 due: born + LIFETIME,
                 link_state: false,

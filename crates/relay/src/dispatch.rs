@@ -7,12 +7,9 @@ use wire::{Instant, RelayId};
 use crate::signal::{Envelope, Local, Signal};
 use crate::{Ending, Event, MailJob, Notice, Relay, ReplyTo};
 
-/// A link that must shed this many more percent of its calls at once has been dropping packets.
-const OVERFLOW: u8 = 25;
-
 impl Relay {
     pub(super) fn handle_trunk_events(&mut self, now: Instant) {
-        use trunk::Event::{Closed, Congested, Greeted, Health as Changed, Restarted};
+        use trunk::Event::{Closed, Feedback, Greeted, Health as Changed, Restarted};
         while let Some(event) = self.switch.endpoint().poll_event() {
             let switch = &mut self.switch;
             match event {
@@ -28,15 +25,16 @@ impl Relay {
                     self.witness(now, relay, health);
                 }
                 Restarted(Peer::Relay(relay)) => switch.on_restart(now, relay),
-                Congested { peer: Peer::Relay(far), delivered } => {
-                    self.gateway.on_congestion(now, switch, far, delivered)
-                }
-                Changed(Peer::Access(_), _) | Restarted(Peer::Access(_)) | Congested { .. } => {}
+                Feedback(Peer::Relay(far), feedback) => switch.on_feedback(now, far.site, &feedback),
+                Changed(Peer::Access(_), _) | Restarted(Peer::Access(_)) | Feedback(..) => {}
             }
         }
     }
 
     pub(super) fn handle_signals(&mut self, now: Instant) {
+        while let Some(far) = self.switch.poll_changed_link() {
+            self.gateway.report(now, &mut self.switch, Some(far));
+        }
         loop {
             while let Some(envelope) = self.switch.inbox.pop_front() {
                 self.handle_signal(now, envelope);
@@ -55,20 +53,15 @@ impl Relay {
 
     /// Acts on a change to one of this site's own links.
     fn handle_change(&mut self, now: Instant, Change { link: (from, to), was, is }: Change) {
-        let Some(link) = self.switch.links.get_mut(to.index()).filter(|_| from == self.switch.me.site) else {
+        if from != self.switch.me.site {
             return;
-        };
-        let is_served = link.is_served;
-        link.relief.follow(now, is.shed);
-        if is_served && is.shed.percent >= was.shed.percent + OVERFLOW {
-            self.switch.on_overflow(now, to);
         }
         if was.standing != Standing::Unknown && was.works() != is.works() {
             self.steward.on_upheaval(now, from, to);
         }
         if self.steward.is_in_office() && (was.standing, was.shed) != (is.standing, is.shed) {
             let to = self.switch.directory.site_name(to).to_owned();
-            self.switch.notice(Notice::Link { to, standing: is.standing, shed: is.shed.percent });
+            self.switch.notice(Notice::Link { to, standing: is.standing, shed: is.shed });
         }
     }
 
@@ -130,7 +123,7 @@ impl Relay {
             Local::Strained => switch.strain.note(now, from),
             Local::Row(row) if self.steward.overrules(now, switch, &row) => {}
             Local::Row(row) => self.sharing.on_row(now, switch, &row),
-            Local::Need { far, need, is_short } => switch.on_need(now, from, far, need, is_short),
+            Local::Bandwidth(far, report) => switch.on_link_report(now, from, far, report),
         }
     }
 }

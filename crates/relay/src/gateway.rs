@@ -8,16 +8,13 @@ use wire::{Instant, Rate, RelayId, SiteId, Span};
 
 use crate::Steering;
 use crate::signal::{Local, Signal};
-use crate::switch::Switch;
+use crate::switch::{Bandwidth, Switch};
 
 /// News is reported at once, and everything this often.
 const REPORT_EVERY: Span = Span::from_secs(1);
 
 /// A relay that has just started gives its handshakes this long before it calls a link down.
 const GRACE: Span = Span::from_secs(2);
-
-/// More than a link loses by chance, as a rule.
-const LOSING: f32 = 0.015;
 
 /// More than jitter takes off a link's delay.
 const QUICKER: Span = Span::from_millis(10);
@@ -35,30 +32,6 @@ pub(crate) struct Gateway {
 impl Gateway {
     pub fn new(now: Instant) -> Self {
         Self { started: now, reported: BTreeMap::new(), reported_to: None, next_report: now }
-    }
-
-    /// A queue is building on the trunk to `far`.
-    pub fn on_congestion(&mut self, now: Instant, switch: &mut Switch, far: RelayId, delivered: f32) {
-        // A queue at this relay's own way out shows on every trunk, and moving calls between links won't drain it.
-        if switch.policy.steering == Steering::Reserved
-            && !switch.egress.is_overfull(now)
-            && let Some(trunk) = switch.neighbours.quality(far)
-            // A link that is truly short ends by losing packets, and its trunks report it again.
-            && (trunk.loss >= LOSING || !switch.neighbours.is_slow_elsewhere(now, far.site))
-            && let Some(link) = switch.links.get_mut(far.site.index()).filter(|link| link.is_served)
-        {
-            link.on_congestion(now, delivered, trunk.rtt);
-            switch.review_congestion(now, far.site);
-        }
-        self.report(now, switch, Some(far.site));
-    }
-
-    /// Looks at its links again, and reports.
-    pub fn tick(&mut self, now: Instant, switch: &mut Switch) {
-        if switch.policy.steering == Steering::Reserved {
-            (0..=u8::MAX).take(switch.links.len()).for_each(|far| switch.review_congestion(now, SiteId(far)));
-        }
-        self.report(now, switch, None);
     }
 
     /// Reports what is news of the link to `only`, or of every link; and all, if the steward is new.
@@ -97,10 +70,12 @@ impl Gateway {
             return (now >= self.started + GRACE).then_some(down);
         };
         // The delay and loss of a congested link are its queue's. If they were reported, all calls would leave.
-        let uncongested =
-            self.reported.get(&far).filter(|before| before.works() && link.relief.is_cautious(now));
+        let is_congested = link.is_limited() || switch.table.said(far, switch.me.site).shed > 0;
+        let uncongested = self.reported.get(&far).filter(|before| before.works() && is_congested);
+        let bandwidth = link.bandwidth.as_deref();
         let read = |trunk: Quality| {
-            let queue = if switch.policy.steering == Steering::Naive { trunk.queue } else { Span::ZERO };
+            let queue =
+                if switch.policy.steering == Steering::Naive { trunk.swelling / 2 } else { Span::ZERO };
             let delay = trunk.rtt / 2 + queue;
             // No queue makes a link quicker, so that much is news even then.
             let mut condition = match uncongested {
@@ -108,10 +83,16 @@ impl Gateway {
                 Some(&before) => before,
                 None => Condition::up(delay, trunk.loss, 0.0),
             };
-            condition.shed = link.relief.own(now);
+            condition.shed = bandwidth.map_or(0, Bandwidth::shed_percent);
             Reading { far, condition, sent: trunk.sent }
         };
         let mut readings: Vec<_> = trunks().filter(|trunk| trunk.health == best).map(read).collect();
-        Reading::median(&mut readings).map(|own| Reading { sent: own.sent + link.offloaded.0, ..own })
+        let own = Reading::median(&mut readings)?;
+        // A link's load is read against its configured capacity, and decides whether it takes new calls.
+        let sent = match bandwidth.and_then(|bandwidth| bandwidth.utilisation(now)) {
+            Some(utilisation) => link.capacity.scaled(utilisation),
+            None => own.sent + bandwidth.map_or(Rate::ZERO, Bandwidth::offloaded),
+        };
+        Some(Reading { sent, ..own })
     }
 }

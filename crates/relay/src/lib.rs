@@ -33,7 +33,7 @@ use self::fetch_limit::FetchLimit;
 use self::gateway::Gateway;
 use self::meeting::Meeting;
 pub use self::observe::*;
-pub use self::offload::{Dispatch, Offloaded, Orders, Passage};
+pub use self::offload::{Dispatch, Offload, Offloaded, Orders, Passage};
 pub use self::policy::{Policy, Protection, Steering};
 use self::signal::Signal;
 use self::steward::{Sharing, Steward};
@@ -203,8 +203,8 @@ impl Relay {
         self.edge.advance(now, &mut self.switch);
         self.switch.webrtc.agent.advance(now);
         self.switch.review_overwork(now);
-        self.switch.pace(now);
         self.switch.replay(now);
+        self.switch.review_busy_links(now);
         self.handle_signals(now);
 
         self.switch.transmit(now, out);
@@ -274,8 +274,8 @@ impl Relay {
     fn paced_deadline(&self) -> Instant {
         self.switch
             .replay_deadline()
-            .min(self.switch.pace_deadline())
-            .min(self.switch.egress.deadline(self.now))
+            .min(self.switch.link_review_deadline())
+            .min(self.switch.neighbours.endpoint.scheduler_deadline())
     }
 
     fn tick(&mut self, now: Instant) {
@@ -288,7 +288,8 @@ impl Relay {
         }
         switch.see_off(now);
         self.steward.tick(now, switch);
-        self.gateway.tick(now, switch);
+        switch.review_all_links(now);
+        self.gateway.report(now, switch, None);
         self.sharing.tick(now, switch);
         self.edge.tick(now, switch);
         self.meeting.tick(now);

@@ -189,8 +189,16 @@ pub struct Counters {
     pub late: u64,
     /// Frames dropped for want of any way on.
     pub stranded: u64,
-    /// Spare frames, and video on a congested link, dropped for want of room.
-    pub shed: u64,
+    /// Packets of video dropped for lack of processor time.
+    pub overloaded: u64,
+    /// Packets of video dropped because the link to a caller away from home has no capacity for them.
+    pub withheld: u64,
+    /// Packets of admitted audio that expired in the scheduler's queues.
+    pub expired_audio: u64,
+    /// Packets of admitted video that did.
+    pub expired_video: u64,
+    /// Copies, messages and best-effort packets that did.
+    pub expired_other: u64,
     /// Frames that callers sent beyond their reservations.
     pub policed: u64,
     /// Authentic datagrams with contents that made no sense.

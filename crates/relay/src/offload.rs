@@ -65,13 +65,24 @@ pub struct Passage {
     pub round: bool,
     /// Calls whose lot is below this go round in any case, if they can.
     pub shed: u8,
-    /// Spare frames may use what room is left.
-    pub takes_spare: bool,
+    /// While the link is limited: the rate at which the gateway sends, and whether it pads up to that.
+    pub limit: Option<(Rate, bool)>,
+}
+
+/// The offloaded media on one link, in one gateway's name. It counts in the link's load like any other.
+#[derive(Clone, Copy, Debug)]
+pub struct Offload {
+    /// What wants to cross, including what is then sent round.
+    pub offered: routing::Offered,
+    /// What is sent.
+    pub sent: Rate,
+    /// The share of the gateway's rate that is left to its scheduler.
+    pub share_left: f64,
 }
 
 impl Passage {
     /// That of a link with nothing wrong.
-    pub const CLEAR: Self = Self { across: true, round: false, shed: 0, takes_spare: true };
+    pub const CLEAR: Self = Self { across: true, round: false, shed: 0, limit: None };
 }
 
 impl Relay {
@@ -102,11 +113,10 @@ impl Relay {
         self.switch.way_round(to, far, variant)
     }
 
-    /// Offloaded media is `sent` over the link to `far` in this gateway's name. It counts in the link's
-    /// load. The relay's own spare frames may fill what it leaves of the gateway's room, up to the share `kept`.
-    pub fn note_offloaded(&mut self, far: SiteId, sent: Rate, kept: f64) {
-        if let Some(link) = self.switch.links.get_mut(far.index()) {
-            link.offloaded = (sent, kept);
+    /// Tells of the offloaded media on the link to `far`, if there is any.
+    pub fn note_offloaded(&mut self, far: SiteId, offload: Option<Offload>) {
+        if let Some(bandwidth) = self.switch.links.get_mut(far.index()).and_then(|link| link.bandwidth()) {
+            bandwidth.offload = offload.map(Box::new);
         }
     }
 

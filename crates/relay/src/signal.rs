@@ -8,10 +8,10 @@ use std::sync::LazyLock;
 
 use routing::{Ask, Claims, Delta, Reading, Resource, Row, Shortage};
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Leg, Rate, RelayId, SiteId, mail};
+use wire::{CellId, Leg, RelayId, SiteId, TrafficClass, mail};
 
 use crate::edge::Hello;
-use crate::switch::Burden;
+use crate::switch::{Burden, Report};
 
 /// A signal and its author.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,8 +75,8 @@ pub(crate) enum Local {
     Row(Row),
     /// Steward to all: the ledgers that are over half full.
     Tight(BTreeSet<Resource>),
-    /// Gateway to the other gateways of the link to `far`. One that `is_short` wants to hear their needs too.
-    Need { far: SiteId, need: Rate, is_short: bool },
+    /// Gateway to the other gateways of the link to this site.
+    Bandwidth(SiteId, Report),
     /// Any relay to steward: "I have no processor time for more calls."
     Strained,
     /// Gateway to steward: "there may be a queue on the link to this site; I will soon know."
@@ -106,6 +106,15 @@ impl Signal {
     /// The number that stands for its kind on the wire.
     fn variant(&self) -> u32 {
         wire::decode(&wire::encode(self)).expect("a signal begins with that number")
+    }
+
+    /// Callers' stored messages have no reservation, and must not take the priority of the relays' own.
+    pub fn class(&self) -> TrafficClass {
+        if matches!(self, Self::Mail { .. } | Self::MailReply { .. }) {
+            TrafficClass::BestEffort
+        } else {
+            TrafficClass::Control
+        }
     }
 
     pub fn is_link_state(&self) -> bool {

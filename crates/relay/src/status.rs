@@ -1,11 +1,11 @@
 //! A relay's answers to its operators' questions.
 
 use routing::Trip;
-use wire::{CallId, Instant, Route, SiteId, Span};
+use wire::{CallId, Instant, Route, SiteId, Span, TrafficClass};
 
 use crate::observe::health_name;
 use crate::switch::Switch;
-use crate::{CallStatus, Census, Hop, Relay, Status, TrunkStatus};
+use crate::{CallStatus, Census, Counters, Hop, Relay, Status, TrunkStatus};
 
 /// A relay is not ready until its site's steward can have heard the claims that were made before it.
 const WARM_UP: Span = Span::from_millis(2_800);
@@ -40,6 +40,10 @@ impl Relay {
                 mbps: quality.map_or(0.0, |trunk| trunk.sent.as_mbps()),
             }
         };
+        let expired = |class| neighbours.endpoint.expired(class);
+        let (expired_audio, expired_video) = (expired(TrafficClass::Audio), expired(TrafficClass::Video));
+        let expired_other =
+            TrafficClass::ALL.into_iter().filter(|class| !class.is_admitted()).map(expired).sum();
         let (callers, standbys) = self.edge.population();
         Status {
             name: directory.relay_name(*me),
@@ -49,7 +53,7 @@ impl Relay {
             steward: self.steward.is_in_office(),
             callers,
             standbys,
-            counters: counters.clone(),
+            counters: Counters { expired_audio, expired_video, expired_other, ..counters.clone() },
             trunk_counters: neighbours.endpoint.counters().clone(),
             ice_counters: self.switch.webrtc.agent.counters().clone(),
             trunks: neighbours.mates.iter().chain(&neighbours.across).map(trunk).collect(),
@@ -119,6 +123,6 @@ pub(crate) fn hop(switch: &Switch, from: SiteId, to: SiteId) -> Hop {
         delay_ms: link.delay().as_millis_f64(),
         loss: link.loss(),
         load: link.load(),
-        shed: link.shed.percent,
+        shed: link.shed,
     }
 }

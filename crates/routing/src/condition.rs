@@ -3,8 +3,6 @@
 use serde::{Deserialize, Serialize};
 use wire::Span;
 
-use crate::Shed;
-
 /// Whether a link may be used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -26,8 +24,8 @@ pub enum Standing {
 pub struct Condition {
     /// Whether it may be used.
     pub standing: Standing,
-    /// Which calls must leave, because it is congested.
-    pub shed: Shed,
+    /// If it is congested, calls whose hash bucket is below this must leave it or cut their video.
+    pub shed: u8,
     quarter_millis: u16,
     half_percents: u8,
     twenty_fifths: u8,
@@ -41,19 +39,14 @@ const LOSS_PERCENT_COSTS: Span = Span::from_millis(5);
 
 impl Condition {
     /// A link on which nothing passes.
-    pub const DOWN: Self = Self {
-        standing: Standing::Down,
-        shed: Shed { percent: 0, is_dire: false },
-        quarter_millis: 0,
-        half_percents: 0,
-        twenty_fifths: 0,
-    };
+    pub const DOWN: Self =
+        Self { standing: Standing::Down, shed: 0, quarter_millis: 0, half_percents: 0, twenty_fifths: 0 };
 
     /// A working link with this one-way delay, and these shares of its packets lost and capacity used.
     pub fn up(delay: Span, loss: f32, load: f32) -> Self {
         Self {
             standing: Standing::Up,
-            shed: Shed::default(),
+            shed: 0,
             quarter_millis: ((delay.0 + 125) / 250).min(2_047) as u16,
             half_percents: (loss * 200.0).round().min(63.0) as u8,
             twenty_fifths: (load * 25.0).round().min(31.0) as u8,
@@ -105,8 +98,7 @@ impl Condition {
 impl From<Condition> for [u8; 4] {
     fn from(link: Condition) -> Self {
         let word = (link.standing as u32) << 30
-            | u32::from(link.shed.percent.min(100)) << 23
-            | u32::from(link.shed.is_dire) << 22
+            | u32::from(link.shed.min(100)) << 23
             | u32::from(link.quarter_millis) << 11
             | u32::from(link.half_percents) << 5
             | u32::from(link.twenty_fifths);
@@ -120,7 +112,7 @@ impl From<[u8; 4]> for Condition {
         let word = u32::from_be_bytes(bytes);
         Self {
             standing: [Unknown, Down, Unsettled, Up][(word >> 30) as usize],
-            shed: Shed { percent: ((word >> 23 & 127) as u8).min(100), is_dire: word >> 22 & 1 == 1 },
+            shed: ((word >> 23 & 127) as u8).min(100),
             quarter_millis: (word >> 11 & 2_047) as u16,
             half_percents: (word >> 5 & 63) as u8,
             twenty_fifths: (word & 31) as u8,
@@ -134,10 +126,7 @@ mod tests {
 
     #[test]
     fn four_bytes_hold_even_the_worst_link() {
-        let worst = Condition {
-            shed: Shed { percent: 100, is_dire: true },
-            ..Condition::up(Span::from_secs(9), 1.0, 9.0)
-        };
+        let worst = Condition { shed: 100, ..Condition::up(Span::from_secs(9), 1.0, 9.0) };
         let usual = Condition::up(Span::from_micros(36_300), 0.011, 0.4);
         for link in [worst, usual, Condition::DOWN, Condition::default()] {
             assert_eq!(Condition::from(<[u8; 4]>::from(link)), link);

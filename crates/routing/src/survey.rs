@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Rate, RelayId, STALL, SiteId, Span};
 
-use crate::{Condition, Row, Shed, Standing};
+use crate::{Condition, Row, Standing};
 
 /// Gateways report each second, so a reading this old comes from one that has gone.
 const READING_LIFE: Span = Span::from_millis(3_500);
@@ -43,7 +43,7 @@ impl Reading {
         let weight = |reading: &Self| reading.sent.0.min(1 << 50) + 1;
         let mut half = readings.iter().map(weight).sum::<u64>().div_ceil(2);
         let sent = readings.iter().map(|reading| reading.sent).sum();
-        let shed = readings.iter().map(|reading| reading.condition.shed).reduce(Shed::or)?;
+        let shed = readings.iter().map(|reading| reading.condition.shed).max()?;
         let mut middle = *readings.iter().find(|reading| {
             half = half.saturating_sub(weight(reading));
             half == 0

@@ -151,7 +151,7 @@ impl Table {
                 != (is.standing, is.shed, is.delay(), is.badness())
             {
                 self.version += 1;
-                if was.standing != Standing::Unknown || !is.works() || is.shed.percent > 0 {
+                if was.standing != Standing::Unknown || !is.works() || is.shed > 0 {
                     self.changes.push(Change { link: (delta.site, far), was, is });
                 }
             }
@@ -169,7 +169,7 @@ impl Change {
     /// Whether calls on the link may have to leave it now. Lesser changes wait for their next review.
     pub fn is_for_the_worse(&self) -> bool {
         !self.is.works()
-            || self.is.shed.or(self.was.shed) != self.was.shed
+            || self.is.shed != self.was.shed
             || (self.is.badness() > self.was.badness() && Reading::is_news(self.is, self.was))
     }
 }

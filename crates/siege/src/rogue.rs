@@ -46,7 +46,15 @@ impl Rogue {
 
     /// Sends any parcel.
     pub fn send(&mut self, to: Peer, head: &[u8], body: &[u8]) {
-        let parcel = Parcel { born: self.now, due: self.now + LIFETIME, link_state: false, head, body };
+        let parcel = Parcel {
+            born: self.now,
+            due: self.now + LIFETIME,
+            class: wire::TrafficClass::Audio,
+            flow: 0,
+            link_state: false,
+            head,
+            body,
+        };
         self.endpoint.send(self.now, to, parcel);
     }
 

@@ -37,8 +37,15 @@ fn transit(name: &str, size: usize, batch: usize, lose_one_in: u64) {
         now += Span(125);
         // With repair by parity alone, as on a hop too long for a resend.
         let due = now + if lose_one_in > 0 { ms(11) } else { LIFETIME };
-        let parcel =
-            Parcel { born: now, due, link_state: false, head: &[1; 24], body: &[2; 1_300][..size - 24] };
+        let parcel = Parcel {
+            born: now,
+            due,
+            class: wire::TrafficClass::Audio,
+            flow: 0,
+            link_state: false,
+            head: &[1; 24],
+            body: &[2; 1_300][..size - 24],
+        };
         for _ in 0..batch {
             ends[from].send(now, Peer::Relay(relay_id(to)), parcel);
         }
@@ -117,7 +124,15 @@ impl Crowd {
     fn exchange(&mut self, callers: std::ops::Range<usize>, speak: bool) {
         let (now, mut up, mut down, mut parcels) =
             (self.now, Outbox::default(), Outbox::default(), Parcels::default());
-        let audio = Parcel { born: now, due: now + LIFETIME, link_state: false, head: &[], body: &[0; 125] };
+        let audio = Parcel {
+            born: now,
+            due: now + LIFETIME,
+            class: wire::TrafficClass::Audio,
+            flow: 0,
+            link_state: false,
+            head: &[],
+            body: &[0; 125],
+        };
         for (caller, peer) in &mut self.callers[callers.clone()] {
             if speak {
                 caller.send(now, *peer, audio);

@@ -113,23 +113,26 @@ fn detection(seed: u64) {
 
 fn congestion(seed: u64) {
     println!(
-        "Median / worst ms beyond a round trip until the report, of 20 runs; least and most `delivered`.\n"
+        "Median / worst ms beyond a round trip until the cut, of 20 runs; least and most estimate, over the load.\n"
     );
-    println!("| calls | capacity over load | ms | delivered | unreported after 5 s |\n|---|---|---|---|---|");
+    println!("| calls | capacity over load | ms | estimate | not found after 5 s |\n|---|---|---|---|---|");
     let shares = [0.1, 0.5, 0.8, 0.95, 0.98];
     let cases: Vec<_> =
         [400, 40, 4].into_iter().flat_map(|calls| shares.map(|share| (calls, share))).collect();
     print_rows(&cases, |&(calls, share)| {
         let report = |trial| {
             let mut rig = Rig::relays(Conditions { loss: 0.001, ..path(72) }, seed + trial);
+            rig.estimate(Rate::from_mbps(1_000.0));
             rig.start_calls(calls, calls / 4);
             rig.run(ms(2_000));
             let before = rig.ends[NEAR].wire.bytes;
             rig.run(ms(2_000));
             let (load, began) = (Rate::of(rig.ends[NEAR].wire.bytes - before, ms(2_000)), rig.now);
             rig.ends[NEAR].wire.conditions.rate = Some(load.scaled(share));
-            rig.run_until(|rig| !rig.congestion().is_empty() || rig.now - began > ms(5_000));
-            rig.congestion().first().map(|&(at, delivered)| (at - began - ms(72), delivered))
+            let is_out_of_time = |rig: &Rig| rig.now - began > ms(5_000);
+            let took = rig.run_until(|rig| rig.is_limited() || is_out_of_time(rig));
+            rig.run_until(|rig| rig.limit().is_some() || is_out_of_time(rig));
+            rig.limit().map(|limit| (took - ms(72), limit.0 as f32 / load.0 as f32))
         };
         let (times, mut delivered): (Vec<_>, Vec<_>) = (0..20).filter_map(report).unzip();
         delivered.sort_by(f32::total_cmp);

@@ -1,26 +1,29 @@
 //! One hop of the overlay, between two relays or between a caller and its edge.
 //!
 //! An [`Endpoint`] holds all the trunks of one machine. It shakes hands, encrypts, bundles parcels,
-//! repairs loss, translates times between clocks, and says when a peer has gone silent or the way to
-//! it is congested. It has no socket or clock of its own. `docs/trunk.md` gives the formats and rules.
+//! repairs loss, translates times between clocks, schedules what it sends, and says when a peer has gone
+//! silent. Its feedback drives an [`Estimator`] of each link's rate. It has no socket or clock of its own. `docs/trunk.md` gives the formats and rules.
 
 mod cipher;
 mod endpoint;
+mod estimator;
 mod format;
 mod measure;
 mod noise;
 mod parcels;
 mod repair;
+mod scheduler;
 mod session;
-mod thrift;
 
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Rate, RelayId, Span};
 
 pub use endpoint::Endpoint;
+pub use estimator::{Estimator, Feedback, SharedEstimate};
 pub use format::session_of;
+pub use measure::Meter;
 pub use parcels::{Parcel, Parcels};
-pub use thrift::Thrift;
+pub use scheduler::{LinkId, LinkLoad};
 
 /// The far end of a trunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -105,54 +108,12 @@ pub struct Quality {
     pub loss: f32,
     /// What was sent lately, with every header.
     pub sent: Rate,
-    /// What its session has sent in all.
-    pub totals: Totals,
     /// When the last authentic datagram came.
     pub heard: Instant,
     /// When the newest acknowledged datagram was sent.
     pub confirmed: Instant,
-    /// The queue on the way out, while the trunk is congested.
-    pub queue: Span,
     /// How much longer a round trip takes than it lately did. A queue either way does that, and so does a longer path.
     pub swelling: Span,
-}
-
-/// The low bits of running totals, so only their differences mean anything. A new session starts them afresh.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Totals {
-    /// With every header.
-    pub bytes_sent: u32,
-    /// Those of them whose fate is known.
-    pub bytes_answered: u32,
-    /// Those that came.
-    pub bytes_delivered: u32,
-    /// Datagrams whose fate is known.
-    pub answered: u16,
-    /// Those of them that came.
-    pub arrived: u16,
-}
-
-impl Totals {
-    /// What has been added since they were `earlier`.
-    pub fn since(self, earlier: Self) -> Self {
-        self.join(earlier, u32::wrapping_sub)
-    }
-
-    fn join(self, other: Self, by: fn(u32, u32) -> u32) -> Self {
-        Self {
-            bytes_sent: by(self.bytes_sent, other.bytes_sent),
-            bytes_answered: by(self.bytes_answered, other.bytes_answered),
-            bytes_delivered: by(self.bytes_delivered, other.bytes_delivered),
-            answered: by(self.answered.into(), other.answered.into()) as u16,
-            arrived: by(self.arrived.into(), other.arrived.into()) as u16,
-        }
-    }
-}
-
-impl std::iter::Sum for Totals {
-    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
-        all.fold(Self::default(), |sum, one| sum.join(one, u32::wrapping_add))
-    }
 }
 
 /// What an [`Endpoint`] tells its owner.
@@ -171,13 +132,8 @@ pub enum Event {
     Restarted(Peer),
     /// The handshake never finished, nothing was heard for 30 s, or the edge has forgotten the session.
     Closed(AccessId),
-    /// A queue is building on the way out, or is still full a round trip after the last such event.
-    Congested {
-        /// On the way to whom.
-        peer: Peer,
-        /// The rate that gets through, over the rate that is sent.
-        delivered: f32,
-    },
+    /// An acknowledgement has told how a link carried what was sent over it. Trunks on [`LinkId::LOCAL`] tell nothing.
+    Feedback(Peer, Feedback),
 }
 
 /// Totals over all of an endpoint's trunks.
@@ -220,8 +176,6 @@ pub struct Counters {
     pub redundant: u64,
     /// Times that a trunk fell silent.
     pub silences: u64,
-    /// Times that congestion was reported.
-    pub congestions: u64,
     /// Times that a caller changed its address.
     pub roams: u64,
     /// Times that this machine was itself late for its deadline.

@@ -1,6 +1,6 @@
 //! What a trunk carries for its owner.
 
-use wire::{Batch, Instant};
+use wire::{Batch, Instant, TrafficClass};
 
 /// Something to send. `head` and `body` arrive joined, and together are at most [`wire::MAX_PARCEL`].
 #[derive(Clone, Copy, Debug)]
@@ -9,6 +9,10 @@ pub struct Parcel<'a> {
     pub born: Instant,
     /// The last moment at which it is of use at the far end of this hop.
     pub due: Instant,
+    /// Its priority at a bottleneck.
+    pub class: TrafficClass,
+    /// A hash of its stream. Streams of one class share a bottleneck equally.
+    pub flow: u32,
     /// Whether it is link state, which matters only to [`wire::Purpose`].
     pub link_state: bool,
     /// Its first part.

@@ -5,7 +5,7 @@
 //! address = call(8) edge(2) standby(2)  |  relay index(1)  |  role key(8)
 //! ```
 
-use crate::{CallId, Leg, Location, Malformed, Party, Path, RelayId, SiteId};
+use crate::{CallId, Leg, Location, Malformed, Party, Path, RelayId, SiteId, TrafficClass};
 
 /// The longest encoded [`Header`].
 pub const MAX_HEADER: usize = 2 + 2 * Path::MAX_SITES + 12;
@@ -32,6 +32,16 @@ impl Kind {
     /// The kind with this number, if there is one.
     pub fn from_byte(byte: u8) -> Option<Self> {
         [Self::Audio, Self::Video, Self::Control, Self::Signal, Self::Audio].get(usize::from(byte)).copied()
+    }
+
+    /// The class in which it travels, unless there is reason for a lower one.
+    pub fn class(self) -> TrafficClass {
+        match self {
+            Self::Audio => TrafficClass::Audio,
+            Self::Video => TrafficClass::Video,
+            Self::Control => TrafficClass::AudioProtection,
+            Self::Signal => TrafficClass::Control,
+        }
     }
 
     /// Whether it is worthless once late.
@@ -62,30 +72,18 @@ pub struct Header {
     pub path: Path,
     /// The call's backup, while the frame is still at the site where the two part.
     pub backup: Option<Path>,
-    /// No room was reserved for it, so it yields to everything that was admitted.
-    pub spare: bool,
-    /// It may be using room that is only lent: a failure drove its call here, or it is part of a backlog.
-    /// A full relay serves other video first.
-    pub borrowed: bool,
-    /// It is of the trickle of video that is kept when the rest is shed.
-    pub vital: bool,
+    /// Its priority at a bottleneck.
+    pub class: TrafficClass,
     /// It is audio, and every hop so far has vouched for its age. A call's video is dated by its audio.
     pub vouched: bool,
     /// How often it was sent round a failure. The limit of three is what rules out loops.
     pub detours: u8,
     /// It is the link state that relays share, and is counted as such.
     pub link_state: bool,
-    /// It is media that had room when it was first sent, and may have been lost. Newer frames may have passed it.
-    pub replayed: bool,
 }
 
-const SPARE: u8 = 1 << 6;
-/// On media it marks a replay.
-const LINK_STATE: u8 = 1 << 7;
-
-/// In the byte of the lengths. On audio the first marks a frame as vouched for.
-const VITAL: u8 = 1 << 3;
-const BORROWED: u8 = 1 << 7;
+/// In the byte of the lengths: link state if it is a signal, and vouched for if it is audio.
+const MARK: u8 = 1 << 3;
 
 impl Header {
     /// The most that `detours` can be.
@@ -98,24 +96,11 @@ impl Header {
             to,
             path,
             backup: None,
-            spare: false,
-            borrowed: false,
-            vital: false,
+            class: kind.class(),
             vouched: false,
             detours: 0,
             link_state: false,
-            replayed: false,
         }
-    }
-
-    /// Whether it is video that a call can be made to go without.
-    pub fn is_dispensable(&self) -> bool {
-        self.kind == Kind::Video && !self.vital
-    }
-
-    /// Whether a failure has put it where or when it would not have been.
-    pub fn is_displaced(&self) -> bool {
-        self.detours > 0 || self.replayed
     }
 
     /// Writes the header at the start of `buffer`, and returns that part of it.
@@ -144,12 +129,9 @@ impl Header {
                 3
             }
         };
-        let marks = if self.spare { SPARE } else { 0 }
-            | if self.link_state || self.replayed { LINK_STATE } else { 0 };
-        buffer[0] = self.kind as u8 | form << 2 | self.detours.min(Self::MAX_DETOURS) << 4 | marks;
-        let marks =
-            if self.vital || self.vouched { VITAL } else { 0 } | if self.borrowed { BORROWED } else { 0 };
-        buffer[1] = path.len() as u8 | (backup.len() as u8) << 4 | marks;
+        let (class, mark) = (self.class as u8, if self.link_state || self.vouched { MARK } else { 0 });
+        buffer[0] = self.kind as u8 | form << 2 | self.detours.min(Self::MAX_DETOURS) << 4 | (class & 3) << 6;
+        buffer[1] = path.len() as u8 | mark | (backup.len() as u8) << 4 | (class >> 2) << 7;
         &buffer[..len]
     }
 
@@ -180,23 +162,10 @@ impl Header {
             }
         };
         let kind = Kind::from_byte(flags & 3).ok_or(Malformed)?;
-        let (spare, is_marked) = (flags & SPARE != 0, flags & LINK_STATE != 0);
-        Ok((
-            Self {
-                kind,
-                to,
-                path,
-                backup,
-                spare,
-                borrowed: lengths & BORROWED != 0,
-                vital: lengths & VITAL != 0 && kind != Kind::Audio,
-                vouched: lengths & VITAL != 0 && kind == Kind::Audio,
-                detours: flags >> 4 & 3,
-                link_state: is_marked && !kind.is_media(),
-                replayed: is_marked && kind.is_media(),
-            },
-            rest,
-        ))
+        let class = *TrafficClass::ALL.get(usize::from(flags >> 6 | (lengths >> 7) << 2)).ok_or(Malformed)?;
+        let (is_marked, detours) = (lengths & MARK != 0, flags >> 4 & 3);
+        let (vouched, link_state) = (is_marked && kind == Kind::Audio, is_marked && kind != Kind::Audio);
+        Ok((Self { kind, to, path, backup, class, vouched, detours, link_state }, rest))
     }
 }
 

@@ -13,6 +13,7 @@ mod keys;
 pub mod mail;
 mod path;
 pub mod prefetch;
+mod traffic;
 mod units;
 mod video;
 
@@ -26,6 +27,7 @@ pub use ice::{IceClaims, IceCredential, IceKey};
 pub use ids::{CallId, CellId, Leg, Location, Party, RelayId, SiteId, mix};
 pub use keys::{Identity, PublicKey, Secret};
 pub use path::{Path, Route};
+pub use traffic::TrafficClass;
 pub use units::{Instant, Rate, Span, WallClock};
 pub use video::VideoRate;
 

@@ -256,7 +256,15 @@ impl Attachment {
     }
 
     fn send_to(&mut self, now: Instant, at: usize, born: Instant, kind: Kind, body: &[u8]) {
-        let parcel = Parcel { born, due: born + USEFUL_FOR, link_state: false, head: &[kind as u8], body };
+        let parcel = Parcel {
+            born,
+            due: born + USEFUL_FOR,
+            class: kind.class(),
+            flow: 0,
+            link_state: false,
+            head: &[kind as u8],
+            body,
+        };
         self.trunks.send(now, Peer::Access(self.session(at).id), parcel);
     }
 

@@ -239,7 +239,15 @@ impl Edge {
 
     fn send(&mut self, now: Instant, id: AccessId, born: Instant, body: &[u8]) -> bool {
         // Unlike a relay it passes on what is late, to see what the caller does.
-        let parcel = Parcel { born, due: now + LIFETIME / 2, link_state: false, head: &[], body };
+        let parcel = Parcel {
+            born,
+            due: now + LIFETIME / 2,
+            class: wire::TrafficClass::Audio,
+            flow: 0,
+            link_state: false,
+            head: &[],
+            body,
+        };
         self.trunks.send(now, Peer::Access(id), parcel)
     }
 }

@@ -34,8 +34,8 @@ impl Escort {
             return Self::default();
         }
         let links = backup.links().map(|(from, to)| switch.directory.capacity(from, to));
-        let has_video = video.is_some()
-            && links.chain([switch.egress.rate()]).all(|rate| rate >= video.wire_rate() * ROOMY);
+        let has_video =
+            video.is_some() && links.chain([switch.rate]).all(|rate| rate >= video.wire_rate() * ROOMY);
         desk.next_escort = desk.next_escort.max(*now) + if has_video { BETWEEN_VIDEO } else { BETWEEN_AUDIO };
         Self { until: *now + LASTS, has_video }
     }

@@ -14,7 +14,7 @@ use super::allowance::Allowance;
 use super::host::Stage;
 use super::{Context, Hello, Host};
 use crate::signal::Signal;
-use crate::switch::{Away, Lag, Port, Switch};
+use crate::switch::{Away, Port, Switch};
 use crate::{Ending, Offloaded};
 
 /// How often a caller that sends through the wrong relay is told so.
@@ -125,15 +125,17 @@ impl Guest {
         if let Some(round_trip) = self.note_if_away(cx, Span::ZERO) {
             cx.switch.tell_caller(cx.now, self.id, &Down::Away { round_trip });
         }
+        if self.pass.is_away(cx) {
+            cx.switch.reach_over_link(self.id, self.pass.homes[0]);
+        }
         let port = Port {
             id: self.id,
             is_webrtc: cx.switch.webrtc.legs.contains_key(&self.id),
             last_frame: cx.now,
             frames: 0,
             understands: Extensions::default(),
-            away: self.pass.is_away(cx).then(|| Away::new(self.pass.homes[0])),
+            away: self.pass.is_away(cx).then(Away::new),
             is_surplus: false,
-            lag: Lag::default(),
         };
         cx.switch.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
     }

@@ -4,7 +4,9 @@ use routing::Reservation;
 use serde::{Deserialize, Serialize};
 use trunk::{AccessId, Peer};
 use wire::access::{Epoch, Refusal, SHORT_ACCESS, State, Ticket, VideoRequest, VideoStatus};
-use wire::{Address, Header, Instant, Kind, Location, Path, RelayId, Route, SiteId, Span, VideoRate};
+use wire::{
+    Address, Header, Instant, Kind, Location, Path, RelayId, Route, SiteId, Span, TrafficClass, VideoRate,
+};
 
 use super::Context;
 use super::admission::Asking;
@@ -255,11 +257,13 @@ impl Host {
     ) {
         let Some(peer) = self.contact.peer else { return };
         let (to, via) = (Address::Caller(self.pass.leg.other(), peer.location), cx.switch.me);
-        let spare = self.pass.is_stray || (kind == Kind::Control && !allowance.assures(cx.now, body.len()));
+        let is_assured =
+            !self.pass.is_stray && (kind != Kind::Control || allowance.assures(cx.now, body.len()));
+        let class = if is_assured { kind.class() } else { TrafficClass::BestEffort };
         let Some(course) = self.course.filter(|course| course.leads_to(peer.location.edge.site)) else {
             if kind == Kind::Control {
                 let header =
-                    Header { spare, ..Header::new(kind, to, cx.switch.path_to(peer.location.edge.site)) };
+                    Header { class, ..Header::new(kind, to, cx.switch.path_to(peer.location.edge.site)) };
                 cx.switch.forward(cx.now, Frame { header, born, body, via });
             }
             return;
@@ -268,58 +272,57 @@ impl Host {
         let (born, vouched) = (surely_born.unwrap_or(born), surely_born.is_some());
         let mut header = Header {
             backup: course.route.backup,
-            spare,
+            class,
             vouched,
             ..Header::new(kind, to, course.route.primary)
         };
         if kind.is_media() {
-            let Some(is_excess) = self.police(cx, allowance, kind, body.len()) else { return };
-            header.borrowed = kind == Kind::Video
-                && (allowance.lag.is_behind(cx.now, born) || self.seat.is_surplus || course.is_displaced());
-            // It is always marked, so that any relay can shed the rest without a word to this one.
-            header.vital = kind == Kind::Video && course.video.is_some() && allowance.is_vital(cx.now, body);
-            header.spare |= is_excess && !header.vital;
-            if header.is_dispensable() && course.is_video_shed {
-                return cx.switch.counters.shed += 1;
+            let Some(class) = self.police(cx, allowance, kind, body.len()) else { return };
+            if is_assured {
+                header.class = if class == TrafficClass::Video && !course.is_reserved {
+                    class.protection()
+                } else {
+                    class
+                };
             }
-            header.spare |= header.is_dispensable() && !course.is_reserved;
             cx.switch.census.saw(&header, true, None);
         }
         cx.switch.forward(cx.now, Frame { header, born, body, via });
 
         let is_doubled = self.escort.covers(cx.now, kind) || (kind == Kind::Audio && course.is_audio_doubled);
         if let Some(path) = course.route.backup.filter(|_| is_doubled) {
-            let header = Header { spare: true, vouched, vital: header.vital, ..Header::new(kind, to, path) };
+            let header = Header { class: TrafficClass::BestEffort, vouched, ..Header::new(kind, to, path) };
             cx.switch.forward(cx.now, Frame { header, born, body, via });
         }
-        if let Some(path) = course.hedge(cx.switch.planner()).filter(|_| !header.is_dispensable()) {
+        if let Some(path) = course.hedge(cx.switch.planner()).filter(|_| header.class == TrafficClass::Audio)
+        {
             // Gateways must try the broken link itself. They could only send it round the late way again.
-            let header = Header { path, backup: None, spare: true, detours: Header::MAX_DETOURS, ..header };
+            let header = Header {
+                path,
+                backup: None,
+                class: TrafficClass::BestEffort,
+                detours: Header::MAX_DETOURS,
+                ..header
+            };
             cx.switch.forward(cx.now, Frame { header, born, body, via });
         }
     }
 
-    /// Whether a media frame must go as a spare one, or nothing if it is too far beyond the leg's reservation to carry.
+    /// The class of a media packet, or nothing if it is too far beyond the leg's reservation to carry.
     fn police(
         &mut self,
         cx: &mut Context,
         allowance: &mut Allowance,
         kind: Kind,
         bytes: usize,
-    ) -> Option<bool> {
+    ) -> Option<TrafficClass> {
         self.frames += 1;
-        if allowance.covers(cx.now, self.video(), kind, bytes) {
-            let links = self.course.iter().flat_map(|course| course.route.primary.links());
-            let thinnest = || links.map(|(from, to)| cx.switch.directory.capacity(from, to)).min();
-            // Speech must not pay for the video beside it, and nothing else may pass for speech.
-            return Some(match kind {
-                Kind::Audio => !allowance.is_speech(cx.now, bytes),
-                _ => allowance.swamps(cx.now, self.video(), thinnest),
-            });
-        }
-        self.policed += 1;
-        cx.switch.counters.policed += 1;
-        allowance.tolerates(cx.now, kind, bytes).then_some(true)
+        let is_minimal = self.course.is_some_and(|course| course.is_video_shed);
+        allowance.classify(cx.now, self.video(), is_minimal, kind, bytes).or_else(|| {
+            self.policed += 1;
+            cx.switch.counters.policed += 1;
+            allowance.tolerates(cx.now, kind, bytes).then_some(TrafficClass::BestEffort)
+        })
     }
 
     pub fn crosses(&self, is_meant: impl Fn((SiteId, SiteId)) -> bool) -> bool {

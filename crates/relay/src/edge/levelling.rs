@@ -87,7 +87,7 @@ pub(super) fn is_crowded(cx: &Context, video: VideoRate) -> bool {
     let can_level = || cx.switch.neighbours.mates.iter().all(|&mate| is_ready(cx, mate));
     let is_full = taken >= tariff.each
         || (taken + tariff.site.price(Load::of(video)) * 2 > tariff.each && !can_level());
-    let is_brimming = cx.switch.neighbours.burdens.sending() > cx.switch.egress.rate().scaled(BRIMMING);
+    let is_brimming = cx.switch.neighbours.burdens.sending() > cx.switch.rate.scaled(BRIMMING);
     let is_strained = cx.switch.strain.is_on(cx.now, cx.switch.me);
     cx.switch.policy.steering == Steering::Reserved && (is_brimming || is_strained || is_full)
 }

@@ -154,10 +154,6 @@ impl Host {
         let before = std::mem::replace(&mut lodging.tenure, tenure);
         before.held(wanted).inspect(|&held| cx.desk.holdings.release(held));
         tenure.held(wanted).inspect(|&held| cx.desk.holdings.hold(leg, held));
-        if let Some(link) = cx.switch.links.get_mut(self.pass.homes[0].index()) {
-            link.lodgers =
-                link.lodgers + u32::from(before == Tenure::Awaited) - u32::from(tenure == Tenure::Awaited);
-        }
         if let Some(away) = cx.switch.ports.get_mut(&leg).and_then(|port| port.away.as_mut()) {
             away.is_thinned = tenure == Tenure::Denied;
         }

@@ -76,11 +76,6 @@ impl Course {
         self.route.primary.sites().last() == Some(&site)
     }
 
-    /// Whether it is where a failure drove it. The sites there may have only lent it their spare relays.
-    pub fn is_displaced(&self) -> bool {
-        self.home.is_some()
-    }
-
     /// The broken path that is still worth a copy, since this one is late. It may only have grown slow, or be cut
     /// the other way; and if it mends, it is heard a round trip before the news of that.
     pub fn hedge(&self, planner: Planner) -> Option<Path> {

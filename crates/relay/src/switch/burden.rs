@@ -92,14 +92,14 @@ impl Switch {
 
     /// Reads how fast this relay has been sending.
     pub fn weigh_burden(&mut self, now: Instant) {
-        let burdens = &mut self.neighbours.burdens;
-        let (sent, since) = std::mem::replace(&mut burdens.looked, (self.egress.sent, now));
-        burdens.sending = (burdens.sending * 3 + Rate::of(self.egress.sent - sent, now - since)) / 4;
+        let (bytes_sent, burdens) = (self.neighbours.endpoint.bytes_sent(), &mut self.neighbours.burdens);
+        let (sent, since) = std::mem::replace(&mut burdens.looked, (bytes_sent, now));
+        burdens.sending = (burdens.sending * 3 + Rate::of(bytes_sent - sent, now - since)) / 4;
     }
 
     /// Tells the neighbours how busy this relay is, if they need to know.
     pub fn tell_burden(&mut self, now: Instant, callers: Rate) {
-        let (rate, burdens) = (self.egress.rate(), &mut self.neighbours.burdens);
+        let (rate, burdens) = (self.rate, &mut self.neighbours.burdens);
         if burdens.sending > rate.scaled(BUSY) || callers > self.tariff.even_share().scaled(NEARLY) {
             burdens.busy_until = now + HOLD;
         }

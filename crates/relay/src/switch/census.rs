@@ -16,12 +16,12 @@ impl Census {
         self.0 = Some(FxHashSet::default());
     }
 
-    /// Spare frames are copies and strays, which a call does not depend on.
+    /// Other classes are copies and strays, which a call does not depend on.
     pub(crate) fn saw(&mut self, header: &Header, own_caller: bool, link: Option<SiteId>) {
         if let Some(seen) = &mut self.0
             && let Address::Caller(leg, _) = header.to
             && header.kind.is_media()
-            && !header.spare
+            && header.class.is_admitted()
         {
             seen.insert((leg.call, own_caller, link));
         }

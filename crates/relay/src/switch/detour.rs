@@ -2,7 +2,8 @@
 //!
 //! They cover the time until the ingress edge hears of the failure, and need no word from anyone.
 
-use wire::{Address, Header, Instant, LIFETIME, Path, SiteId, Span};
+use trunk::LinkId;
+use wire::{Address, Header, Instant, Kind, LIFETIME, Path, SiteId, Span, TrafficClass};
 
 use super::fate::Fate;
 use super::link::DETOURS;
@@ -15,9 +16,12 @@ const USABLE_AGE: Span = Span::from_millis(285);
 /// far site: the receiver's margin and a long access leg would make them late.
 const TIMELY_AGE: Span = Span::from_millis(350);
 
+/// More than the key frames of admitted calls make a link's queue, as a rule.
+const LONG_QUEUE: Span = Span::from_millis(30);
+
 impl Switch {
     /// Sends a frame round the link to `next`: on its own backup, where room is held for it, or else
-    /// as a spare frame on one of the quickest other paths.
+    /// in a protection class on one of the quickest other paths.
     pub(super) fn detour(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
         self.detour_by(now, frame, next, frame.born + LIFETIME)
     }
@@ -39,13 +43,15 @@ impl Switch {
     }
 
     /// Sends a frame round a link that is only congested, if that is sure to be better than crossing it.
-    pub(super) fn relieve(&mut self, now: Instant, frame: Frame, next: SiteId, is_doomed: bool) -> Fate {
-        let backup = frame.header.backup.filter(|backup| self.is_open(now, &frame.header, backup));
+    pub(super) fn relieve(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
+        // Video that stays gets only what others leave. Audio keeps its priority, which is no help if no call should stay.
+        let is_doomed = frame.header.class == TrafficClass::Video || self.links[next.index()].diverts(99);
+        let backup = frame.header.backup.filter(|backup| self.is_open(&frame.header, backup));
         let backup = backup.filter(|backup| is_doomed || self.planner().may_step(&frame.header.path, backup));
         let by = frame.born + USABLE_AGE;
         match (backup, frame.diverted().filter(|_| self.policy.makes_detours())) {
             (Some(backup), Some(frame)) => self.send_round(now, frame, backup, by),
-            // A spare frame may be dropped further on, which is a gain only for one that would be dropped here.
+            // Without a reservation it may be dropped further on, which is a gain only for one that would be dropped here.
             (None, Some(_)) if is_doomed => self.go_round(now, frame, next, by),
             _ => Fate::Stranded,
         }
@@ -53,18 +59,35 @@ impl Switch {
 
     /// Media goes only if it would reach the far site `by` then.
     fn go_round(&mut self, now: Instant, frame: Frame, next: SiteId, by: Instant) -> Fate {
-        let Some(mut frame) = frame.diverted() else { return Fate::Stranded };
-        let own = frame.header.backup.filter(|backup| self.is_open(now, &frame.header, backup));
-        let on_own = own.map_or(Fate::Stranded, |backup| self.send_round(now, frame, backup, by));
-        frame.header.spare = frame.header.kind.is_media();
+        let Some(frame) = frame.diverted() else { return Fate::Stranded };
+        let own = frame.header.backup.filter(|backup| self.is_open(&frame.header, backup));
+        // Video with no priority would only expire in a long queue, so it looks for a way that has none.
+        let needs_no_queue = frame.header.kind == Kind::Video && !frame.header.class.is_admitted();
+        let (reserved, last_resort) = if needs_no_queue && own.is_some_and(|own| self.is_backlogged(&own)) {
+            (None, own)
+        } else {
+            (own, None)
+        };
+        let mut fate = reserved.map_or(Fate::Stranded, |backup| self.send_round(now, frame, backup, by));
+        let (frame, mut last_resort) = (frame.demoted(), last_resort);
         let to = frame.header.path.sites().last().copied().unwrap_or(next);
         let first = frame.flow() as usize / 7 % 2;
-        [first, 1 - first].into_iter().chain(2..DETOURS).fold(on_own, |fate, variant| {
-            fate.or_else(|| match self.way_round(to, next, variant) {
+        for variant in [first, 1 - first].into_iter().chain(2..DETOURS) {
+            fate = fate.or_else(|| match self.way_round(to, next, variant) {
+                Some(path) if frame.header.kind == Kind::Video && self.is_backlogged(&path) => {
+                    last_resort.get_or_insert(path);
+                    Fate::Stranded
+                }
                 Some(path) => self.send_round(now, frame, path, by),
                 None => Fate::Stranded,
-            })
-        })
+            });
+        }
+        fate.or_else(|| last_resort.map_or(Fate::Stranded, |path| self.send_round(now, frame, path, by)))
+    }
+
+    fn is_backlogged(&self, path: &Path) -> bool {
+        let delay = |&site| self.neighbours.endpoint.queueing_delay(LinkId::to_site(site));
+        path.sites().get(1).is_some_and(|site| delay(site) > LONG_QUEUE)
     }
 
     fn send_round(&mut self, now: Instant, mut frame: Frame, path: Path, by: Instant) -> Fate {
@@ -97,13 +120,15 @@ impl Switch {
         self.way_round(far, far, 0).is_some_and(|path| self.table.delay(&path) < USABLE_AGE / 2)
     }
 
-    fn is_open(&self, now: Instant, header: &Header, backup: &Path) -> bool {
-        let is_dropped_further_on = header.is_dispensable()
-            && matches!(header.to, Address::Caller(leg, _) if self.planner().sheds_video(backup, leg.call));
-        !is_dropped_further_on
+    /// Whether `backup` starts here, and would carry this packet as it is.
+    fn is_open(&self, header: &Header, backup: &Path) -> bool {
+        let Address::Caller(leg, _) = header.to else { return false };
+        let is_shed_further_on =
+            header.class == TrafficClass::Video && self.planner().sheds_video(backup, leg.call);
+        let is_usable = |link: &Link| !link.is_cut() && !link.diverts(leg.call.lot());
+        !is_shed_further_on
             && backup.links().next().is_some_and(|(from, to)| {
-                let is_cut = self.links.get(to.index()).is_none_or(Link::is_cut);
-                from == self.me.site && !is_cut && !self.is_shed(now, header, to)
+                from == self.me.site && self.links.get(to.index()).is_some_and(is_usable)
             })
     }
 

@@ -10,8 +10,8 @@ pub(super) enum Fate {
     Stranded,
     /// It could no longer arrive in time.
     Late,
-    /// There was no room for it, though there may be in a moment.
-    Shed,
+    /// This relay has no processor time for it.
+    Overloaded,
     /// It has gone, or waits for its turn to.
     Sent,
 }
@@ -37,7 +37,7 @@ impl Switch {
         match fate {
             Fate::Stranded => self.counters.stranded += 1,
             Fate::Late => self.counters.late += 1,
-            Fate::Shed => self.counters.shed += 1,
+            Fate::Overloaded => self.counters.overloaded += 1,
             Fate::Sent => {}
         }
     }

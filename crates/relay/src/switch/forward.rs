@@ -3,9 +3,10 @@
 use routing::Table;
 use trunk::{Health, Parcel, Peer};
 use wire::access::Extensions;
-use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span};
+use wire::{
+    Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span, TrafficClass,
+};
 
-use super::away::Withheld;
 use super::fate::Fate;
 use super::link::Trust;
 use super::{SIGNAL_PATIENCE, Switch};
@@ -40,6 +41,22 @@ impl Frame<'_> {
             Address::Relay(_) | Address::Role(_) => self.born.0,
         };
         routing::flow(key, self.header.path.sites()[0])
+    }
+
+    /// The same for all packets of one stream, which the scheduler serves in turn with others.
+    fn stream(&self) -> u32 {
+        let sender = match self.header.to {
+            Address::Caller(leg, _) => leg.call.0 ^ leg.party as u64,
+            Address::Relay(index) => index.into(),
+            Address::Role(key) => key,
+        };
+        wire::mix(sender, self.header.kind as u64) as u32
+    }
+
+    /// This packet as a second copy, or on a path where nothing is reserved for it.
+    pub(super) fn demoted(mut self) -> Self {
+        self.header.class = self.header.class.protection();
+        self
     }
 
     /// Whether another relay of the same site handed it to `me`.
@@ -99,7 +116,7 @@ impl Switch {
                 return Fate::Late;
             }
             if self.overwork.drops(&frame.header) {
-                return Fate::Shed;
+                return Fate::Overloaded;
             }
         }
         match (frame.header.path.sites().get(1), frame.header.to) {
@@ -125,48 +142,47 @@ impl Switch {
         if (is_cut_off || link.defers(&frame, self.me)) && self.pass_to_gateway(now, frame, next).is_sent() {
             return Fate::Sent;
         }
-        if self.is_shed(now, &frame.header, next) {
-            let is_doomed =
-                frame.header.is_dispensable() && self.links[next.index()].relief.shed(now).is_dire;
-            if self.relieve(now, frame, next, is_doomed).is_sent() {
-                return Fate::Sent;
-            }
-            self.links[next.index()].last_stuck = now;
-            if is_doomed {
-                return Fate::Shed;
-            }
+        let (Header { to, class, .. }, bytes) = (frame.header, frame.body.len());
+        let Address::Caller(leg, _) = to else { return self.across_or_round(now, frame, next) };
+        let link = &mut self.links[next.index()];
+        let is_new = link.bandwidth.is_none();
+        let is_shed = class.is_admitted()
+            && link.bandwidth().is_some_and(|it| it.offer(now, leg.call.lot(), class, bytes));
+        if is_new {
+            self.review_link(now, next);
         }
-        self.across_or_round(now, frame, next)
+        if !is_shed {
+            self.across_or_round(now, frame, next)
+        } else if self.relieve(now, frame, next).is_sent() {
+            Fate::Sent
+        } else if class == TrafficClass::Video {
+            self.across_or_round(now, frame.demoted(), next)
+        } else {
+            self.links[next.index()].bandwidth.iter_mut().for_each(|it| it.note_stuck(now, bytes));
+            self.across_or_round(now, frame, next)
+        }
     }
 
     /// A gateway's choice between its link and a detour, or both.
     fn across_or_round(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        let header = &frame.header;
         match self.links[next.index()].trust(now, &self.neighbours) {
-            // A replay that finds its link full may find its backup empty.
-            Trust::Clear if header.spare && header.backup.is_some() => {
-                self.send_across(now, frame, next, true).or_else(|| self.detour(now, frame, next))
-            }
-            Trust::Clear => self.send_across(now, frame, next, true),
+            Trust::Clear => self.send_across(now, frame, next),
             // Either the sibling or the detour will do, and waiting to learn which costs a round trip.
-            Trust::Doubted => {
-                let round = self.detour(now, frame, next);
-                // But a second copy must not crowd out admitted calls.
-                if round.is_sent() && !self.egress.fits(&Header { spare: true, ..*header }) {
-                    return round;
-                }
-                round.max(self.send_across(now, frame, next, !round.is_sent()))
-            }
-            Trust::Resting if !header.kind.is_media() => self.send_across(now, frame, next, true),
+            Trust::Doubted => self.detour(now, frame.demoted(), next).max(self.send_across(now, frame, next)),
+            Trust::Resting if !frame.header.kind.is_media() => self.send_across(now, frame, next),
             Trust::Resting => {
-                self.detour_in_time(now, frame, next).or_else(|| self.send_across(now, frame, next, true))
+                self.detour_in_time(now, frame, next).or_else(|| self.send_across(now, frame, next))
             }
             // If it is the far site that has died, its callers need the link to reach this one.
-            Trust::Cut if header.is_dispensable() && self.links[next.index()].lodgers > 0 => {
-                self.detour(now, frame, next)
+            Trust::Cut => {
+                self.detour(now, frame, next).or_else(|| self.send_across(now, frame.demoted(), next))
             }
-            Trust::Cut => self.detour(now, frame, next).or_else(|| self.send_across(now, frame, next, true)),
         }
+    }
+
+    fn send_across(&mut self, now: Instant, mut frame: Frame, next: SiteId) -> Fate {
+        let far = self.links[next.index()].far_gateway(&mut frame, self.policy.braid);
+        self.pass(now, far, frame, frame.due(now, &self.table, 1))
     }
 
     /// What [`Self::cross`] would now do with media, at a gateway.
@@ -175,19 +191,13 @@ impl Switch {
         let Some(link) = link else { return Passage::CLEAR };
         link.refresh(now, self.me, &self.neighbours);
         let (trust, detours) = (link.trust(now, &self.neighbours), self.policy.makes_detours());
+        let bandwidth = link.bandwidth.as_ref();
         Passage {
             across: matches!(trust, Trust::Clear | Trust::Doubted) || !detours,
             round: trust != Trust::Clear && detours,
-            shed: if detours { link.relief.shed(now).percent } else { 0 },
-            takes_spare: !link.relief.is_cautious(now),
+            shed: bandwidth.filter(|_| detours).map_or(0, |it| it.diverted_percent()),
+            limit: bandwidth.and_then(|it| it.pace()),
         }
-    }
-
-    /// Whether congestion on the link to `next` turns this frame away.
-    pub(super) fn is_shed(&self, now: Instant, header: &Header, next: SiteId) -> bool {
-        let Address::Caller(leg, _) = header.to else { return false };
-        let shed = self.links.get(next.index()).map_or(0, |link| link.relief.shed(now).percent);
-        leg.call.lot() < shed && header.kind.is_media() && header.detours < Header::MAX_DETOURS
     }
 
     fn pass_to_gateway(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
@@ -203,13 +213,17 @@ impl Switch {
     /// Puts a frame on the trunk to a neighbour.
     pub(super) fn pass(&mut self, now: Instant, to: RelayId, frame: Frame, due: Instant) -> Fate {
         let Frame { header, born, body, .. } = frame;
-        if !self.egress.fits(&header) {
-            return Fate::Shed;
-        }
-        let mut buffer = [0; MAX_HEADER];
-        let parcel =
-            Parcel { born, due, link_state: header.link_state, head: header.encode(&mut buffer), body };
-        if !self.egress.send(now, &mut self.neighbours.endpoint, Peer::Relay(to), &header, parcel) {
+        let (mut buffer, Header { class, link_state, .. }) = ([0; MAX_HEADER], header);
+        let parcel = Parcel {
+            born,
+            due,
+            class,
+            flow: frame.stream(),
+            link_state,
+            head: header.encode(&mut buffer),
+            body,
+        };
+        if !self.endpoint().send(now, Peer::Relay(to), parcel) {
             return Fate::Stranded;
         }
         self.counters.forwarded += 1;
@@ -234,29 +248,32 @@ impl Switch {
     }
 
     fn deliver(&mut self, now: Instant, frame: Frame, leg: Leg) -> Fate {
-        let Frame { mut header, born, body, .. } = frame;
+        let Frame { header, born, body, .. } = frame;
         let Some(port) = self.ports.get_mut(&leg).filter(|_| header.kind != Kind::Signal) else {
             return Fate::Stranded;
         };
         (port.last_frame, port.frames) = (now, port.frames + 1);
-        if let Some(away) = port.away.as_mut().filter(|_| header.kind.is_media())
-            && let Err(why) = away.take(now, &frame, &mut self.links)
-        {
-            // It has come as far as it can, and is not to be tried again or turned to the standby.
-            self.counters.shed += u64::from(matches!(why, Withheld::NoRoom));
-            return Fate::Sent;
+        if let Some(away) = port.away.as_mut().filter(|_| header.kind.is_media()) {
+            let is_withheld = away.is_thinned && header.class >= TrafficClass::Video;
+            // It has come as far as it can, and is not to be turned to the standby.
+            if is_withheld || away.is_repeat(body) {
+                self.counters.withheld += u64::from(is_withheld);
+                return Fate::Sent;
+            }
         }
         if port.is_webrtc {
             return self.deliver_to_webrtc(now, frame, leg);
         }
-        header.borrowed |= port.is_surplus | (header.kind == Kind::Video && port.lag.is_behind(now, born));
+        let is_demoted = port.is_surplus && header.class == TrafficClass::Video;
+        let (to, class) =
+            (Peer::Access(port.id), if is_demoted { header.class.protection() } else { header.class });
         let due = if header.kind.is_media() { born + LIFETIME } else { now + SIGNAL_PATIENCE };
         let is_marked = header.vouched && port.understands.include(Extensions::VOUCHING);
         let head = &[if is_marked { Kind::VOUCHED_AUDIO } else { header.kind as u8 }];
-        let parcel = Parcel { born, due, link_state: false, head, body };
+        let parcel = Parcel { born, due, class, flow: frame.stream(), link_state: false, head, body };
         self.counters.delivered += 1;
         self.census.saw(&header, true, None);
-        Fate::of(self.egress.send(now, &mut self.neighbours.endpoint, Peer::Access(port.id), &header, parcel))
+        Fate::of(self.endpoint().send(now, to, parcel))
     }
 
     fn reach_relay(&mut self, now: Instant, frame: Frame, relay: RelayId) -> Fate {

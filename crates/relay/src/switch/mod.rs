@@ -3,34 +3,27 @@
 //!
 //! - `forward`, `fate`: the next step for one frame, and what became of it
 //! - `link`: the gateways of one link, and whether it can be trusted
-//! - `pacing`, `gate`, `shares`: the way onto a link, which no burst can overfill
+//! - `congestion`: following each link's available rate
 //! - `detour`: the way round a link that can't be trusted
 //! - `away`: the way to a caller that is attached at another site than its own
 //! - `silence`: what happens when a neighbour goes silent
 //! - `strain`: running short of processor time
 //! - `overwork`: who goes without when it has run out
 //! - `parting`: seeing off relays that have left the directory
-//! - `egress`: who goes first when this relay's own way out is full
 //! - `burden`: spreading frames over a busy site's relays
-//! - `lag`: telling a backlog from a stream that is on time
 //! - `neighbours`: the relays at the far ends of this one's trunks, and how far each is trusted
 
 mod away;
 mod burden;
 mod census;
+mod congestion;
 mod detour;
-mod egress;
 mod fate;
 mod forward;
-mod gate;
-mod lag;
-mod line;
 mod link;
 mod neighbours;
 mod overwork;
-mod pacing;
 mod parting;
-mod shares;
 mod silence;
 mod strain;
 mod webrtc;
@@ -43,15 +36,17 @@ use rustc_hash::FxHashMap;
 use trunk::{AccessId, Endpoint, Parcel, Peer};
 use wire::access::Down;
 use wire::access::Extensions;
-use wire::{Address, Directory, Header, Instant, Kind, Leg, Outbox, Path, Rate, RelayId, SiteId, Span};
+use wire::{
+    Address, Directory, Header, IP_UDP_OVERHEAD, Instant, Kind, Leg, Outbox, Path, Rate, RelayId, SiteId,
+    Span, TrafficClass,
+};
 
 pub(crate) use self::away::Away;
 pub(crate) use self::burden::Burden;
 pub use self::census::Census;
-use self::egress::Egress;
+use self::congestion::Watchlist;
 pub(crate) use self::forward::Frame;
-pub(crate) use self::lag::Lag;
-pub(crate) use self::link::Link;
+pub(crate) use self::link::{Bandwidth, Link, Report};
 pub(crate) use self::neighbours::{Neighbours, Tier};
 use self::overwork::Overwork;
 use self::parting::Parting;
@@ -80,9 +75,8 @@ pub(crate) struct Port {
     pub understands: Extensions,
     /// If the way to it crosses a link.
     pub away: Option<Box<Away>>,
-    /// This relay has no room for it, so its video counts as borrowed.
+    /// This relay has no room for it, so its video has no priority.
     pub is_surplus: bool,
-    pub lag: Lag,
 }
 
 /// Trunks, link state and forwarding: what every role of a relay stands on.
@@ -101,14 +95,14 @@ pub(crate) struct Switch {
     pub inbox: VecDeque<Envelope>,
     pub events: VecDeque<Event>,
     pub last_media: Instant,
-    pub egress: Egress,
+    /// What this relay may send in all.
+    pub rate: Rate,
     /// That of this site.
     pub tariff: SiteTariff,
     pub strain: Strain,
     overwork: Overwork,
     backlog: Backlog,
-    /// The links at whose gates frames wait.
-    paced: Vec<SiteId>,
+    watchlist: Watchlist,
     parting: Parting,
     signal_paths: Cached,
 }
@@ -147,12 +141,12 @@ impl Switch {
             inbox: VecDeque::new(),
             events: VecDeque::new(),
             last_media: now,
-            egress: Egress::default(),
+            rate: Rate::ZERO,
             tariff: SiteTariff::default(),
             strain: Strain::default(),
             overwork: Overwork::default(),
             backlog: Backlog::default(),
-            paced: Vec::new(),
+            watchlist: Watchlist::default(),
             parting: Parting::default(),
             signal_paths: Cached::default(),
         };
@@ -168,7 +162,8 @@ impl Switch {
         for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut self.links) {
             link.follow(&directory, self.me, far);
         }
-        self.egress.resize(directory.member(self.me).map_or(Rate(u64::MAX), |me| me.rate));
+        self.rate = directory.member(self.me).map_or(self.rate, |me| me.rate);
+        self.neighbours.endpoint.set_rate(now, self.rate);
         self.tariff = SiteTariff::of(&directory, self.me.site);
         self.neighbours.follow(now, &directory, &self.links);
         self.directory = directory;
@@ -178,15 +173,15 @@ impl Switch {
         &mut self.neighbours.endpoint
     }
 
-    /// Sends what was waiting for its turn, and has the trunks write out all that is due.
+    /// Writes out all that is due, from the trunks and for WebRTC parties.
     pub fn transmit(&mut self, now: Instant, out: &mut Outbox) {
-        let (endpoint, before) = (&mut self.neighbours.endpoint, out.len());
-        self.counters.shed += self.egress.release(now, endpoint);
-        endpoint.limit_repair(self.egress.room_for_repair(now));
-        endpoint.advance(now, out);
-        self.webrtc.agent.outbox().iter().for_each(|(to, datagram)| out.push(to, datagram));
+        let endpoint = &mut self.neighbours.endpoint;
+        for (to, datagram) in self.webrtc.agent.outbox().iter() {
+            endpoint.charge(now, datagram.len() + IP_UDP_OVERHEAD);
+            out.push(to, datagram);
+        }
         self.webrtc.agent.outbox().clear();
-        self.egress.note_sent(now, out.since(before).map(|(_, datagram)| datagram));
+        endpoint.advance(now, out);
     }
 
     pub fn planner(&self) -> Planner<'_> {
@@ -227,8 +222,7 @@ impl Switch {
     /// few links, so it takes its own unless that is in trouble.
     pub fn tell_steward_directly(&mut self, now: Instant, site: SiteId, signal: Signal) {
         let link = self.table.link(self.me.site, site);
-        let is_sound =
-            link.standing == Standing::Up && link.shed.percent == 0 && link.badness() == link.delay();
+        let is_sound = link.standing == Standing::Up && link.shed == 0 && link.badness() == link.delay();
         match Path::new([self.me.site, site]).filter(|_| is_sound) {
             Some(path) => self.signal_by(now, path, Address::Role(STEWARD), signal),
             None => self.tell_steward(now, site, signal),
@@ -236,7 +230,11 @@ impl Switch {
     }
 
     fn signal_by(&mut self, now: Instant, path: Path, to: Address, signal: Signal) {
-        let header = Header { link_state: signal.is_link_state(), ..Header::new(Kind::Signal, to, path) };
+        let header = Header {
+            link_state: signal.is_link_state(),
+            class: signal.class(),
+            ..Header::new(Kind::Signal, to, path)
+        };
         let body = wire::encode(&Envelope { from: self.me, signal });
         self.forward(now, Frame { header, born: now, body: &body, via: self.me });
     }
@@ -255,8 +253,18 @@ impl Switch {
         if let Some(&leg) = self.webrtc.legs.get(&id) {
             return self.webrtc.agent.handle_signal(now, leg, message);
         }
+        let class =
+            if matches!(message, Down::Mail(_)) { TrafficClass::BestEffort } else { TrafficClass::Control };
         let (head, body) = (&[Kind::Signal as u8], &wire::encode(message));
-        let parcel = Parcel { born: now, due: now + SIGNAL_PATIENCE, link_state: false, head, body };
+        let parcel = Parcel {
+            born: now,
+            due: now + SIGNAL_PATIENCE,
+            class,
+            flow: id.slot() as u32,
+            link_state: false,
+            head,
+            body,
+        };
         self.endpoint().send(now, Peer::Access(id), parcel);
     }
 

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use trunk::{Endpoint, Health, Peer, Quality};
-use wire::{Directory, Instant, Rate, RelayId, STALL, SiteId, Span};
+use trunk::{Endpoint, Health, LinkId, Peer, Quality};
+use wire::{Directory, Instant, Rate, RelayId, STALL, Span};
 
 use super::Link;
 use super::burden::Burdens;
@@ -31,11 +31,6 @@ const FASTEST_PROBE: Span = Span::from_millis(200);
 /// A probe and the answer to the far end's, with their headers. They may take 0.4% of a link.
 const PROBE_BYTES: u64 = 2 * 80;
 const PROBE_SHARE: u64 = 250;
-
-/// A round trip is slow if it has grown by more than a gate lets into a link's queue. A trunk with even one
-/// call has measured it within the second span.
-const SLOW: Span = Span::from_millis(12);
-const FRESH: Span = Span::from_millis(50);
 
 /// How good a choice a relay is; the first is best.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,6 +102,7 @@ impl Neighbours {
             let affordable = Span(Rate::of(bytes * PROBE_SHARE, Span(link.capacity.0)).0);
             for &far in &link.far.ranked {
                 self.endpoint.link(now, far, every(self.across.len(), PROBES_ACROSS_LINKS).max(affordable));
+                self.endpoint.set_link(Peer::Relay(far), LinkId::to_site(far.site));
             }
         }
     }
@@ -139,19 +135,6 @@ impl Neighbours {
             }
             Health::Good => Tier::Settled,
         }
-    }
-
-    /// Whether the round trips to most sites but `far`, this one included, have just grown. Then the delay is in
-    /// something that the links share, such as a slow host, and moving calls between them won't cure it.
-    pub fn is_slow_elsewhere(&self, now: Instant, far: SiteId) -> bool {
-        let others = self.mates.iter().chain(&self.across).filter(|relay| relay.site != far);
-        let mut sites = BTreeMap::new();
-        for (site, trunk) in others.filter_map(|&relay| Some((relay.site, self.quality(relay)?))) {
-            if now < trunk.confirmed + trunk.rtt + trunk.swelling + FRESH {
-                *sites.entry(site).or_insert(false) |= trunk.swelling >= SLOW;
-            }
-        }
-        2 * sites.values().filter(|&&is_slow| is_slow).count() > sites.len()
     }
 
     /// The relay of this site that holds the role named by `key`.

@@ -4,7 +4,7 @@
 //! each neighbour finds this relay silent, and sends it all again. So a relay that is falling further behind does
 //! less, as a link that has lost capacity does: replayed video goes first, then whole video streams, by lot.
 
-use wire::{Address, Header, Instant, Span};
+use wire::{Address, Header, Instant, Kind, Span, TrafficClass};
 
 use super::Switch;
 use crate::Notice;
@@ -43,8 +43,9 @@ impl Overwork {
     pub fn drops(&self, header: &Header) -> bool {
         let Address::Caller(leg, _) = header.to else { return false };
         self.is_on()
-            && header.is_dispensable()
-            && (header.replayed || f64::from(leg.call.lot()) < self.percent)
+            && header.kind == Kind::Video
+            && header.class >= TrafficClass::Video
+            && (header.class > TrafficClass::Video || f64::from(leg.call.lot()) < self.percent)
     }
 
     fn is_on(&self) -> bool {

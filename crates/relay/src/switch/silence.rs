@@ -1,18 +1,29 @@
-//! What happens when a neighbour goes silent: new frames avoid it at once, and those that it never
-//! acknowledged are forwarded again, as if they had only now arrived.
+//! What happens when a neighbour goes silent: fast reroute, on the word of liveness detection (as with BFD).
+//!
+//! A false alarm must be cheap, since late hosts raise many. So new packets avoid the neighbour at once, which costs
+//! nothing, and only the last moment's packets are replayed, which ends each stream's gap. The rest of what it has not
+//! acknowledged is replayed if the silence lasts.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use trunk::{Health, Parcels, Peer, Repair};
-use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span};
+use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span, TrafficClass};
 
-use super::fate::Fate;
-use super::pacing::COMFORT;
 use super::{Frame, Switch};
 use crate::Notice;
 use crate::observe::health_name;
 use crate::signal::{Local, Signal};
+
+/// What was sent in this long before a silence is replayed at once. It holds a frame of every video stream.
+const LAST_MOMENT: Span = Span::from_millis(35);
+
+/// The rest waits this long, which outlasts most stalls, less the trunk's round trip beyond the second span.
+const HOLD: Span = Span::from_millis(45);
+const SHORT_ROUND_TRIP: Span = Span::from_millis(110);
+
+/// A packet should be replayed this long before it is due: then it arrives 20 ms short of the 300 that make a call unusable.
+const COMFORT: Span = Span::from_millis(120);
 
 /// A replay is spread over this many turns, a millisecond apart: quick enough to be heard in time,
 /// and slow enough not to flood the sibling that has just taken on the live traffic too.
@@ -31,8 +42,8 @@ const LEAST_PER_TURN: usize = 64;
 #[derive(Default)]
 pub(super) struct Backlog {
     frames: VecDeque<Unanswered>,
-    /// Those that have been tried, and found no room.
-    refused: VecDeque<Unanswered>,
+    /// Silent neighbours, and when the rest of what each was sent is to be replayed.
+    held: Vec<(Instant, RelayId)>,
     per_turn: usize,
     next_turn: Instant,
 }
@@ -42,6 +53,8 @@ struct Unanswered {
     bytes: Vec<u8>,
     /// The congested link that it must not be put on again.
     avoids: Option<SiteId>,
+    /// Newer packets have gone ahead of it, and ended its stream's gap.
+    is_overtaken: bool,
 }
 
 impl Switch {
@@ -62,12 +75,19 @@ impl Switch {
         if health == Health::Silent {
             self.hurry_verdict(now, relay.site);
         }
-        if health >= Health::Silent {
+        self.backlog.held.retain(|&(_, other)| other != relay);
+        if health == Health::Silent {
+            let rtt = self.neighbours.quality(relay).map_or(Span::ZERO, |trunk| trunk.rtt);
+            self.backlog.held.push((now + (HOLD - (rtt - SHORT_ROUND_TRIP)), relay));
+            self.reclaim_since(now, relay, now - LAST_MOMENT, None);
+        } else if health == Health::Down {
             self.reclaim(now, relay, None);
         } else if let Some(link) = self.links.get(relay.site.index()) {
             // While no far gateway answered, frames went to those that still don't, too.
             for sibling in link.far.ranked.clone() {
-                if self.neighbours.health(sibling) >= Health::Silent {
+                if self.neighbours.health(sibling) >= Health::Silent
+                    && !self.backlog.held.iter().any(|it| it.1 == sibling)
+                {
                     self.reclaim(now, sibling, None);
                 }
             }
@@ -88,13 +108,11 @@ impl Switch {
         self.reconsider(now, relay);
     }
 
-    /// The link to `far` has begun to shed calls. Its queue has been overflowing for a round trip
-    /// already, and has no room for resends, so what it has not acknowledged is sent round it.
-    pub fn on_overflow(&mut self, now: Instant, far: SiteId) {
-        if self.policy.makes_detours() && self.has_way_round(far) {
-            for relay in self.links[far.index()].far.ranked.clone() {
-                self.reclaim(now, relay, Some(far));
-            }
+    /// The link to `far` has been overflowing for a round trip, and has no room for resends. So what it has not
+    /// acknowledged is sent round it.
+    pub(super) fn replay_round(&mut self, now: Instant, far: SiteId) {
+        for relay in self.links[far.index()].far.ranked.clone() {
+            self.reclaim(now, relay, Some(far));
         }
     }
 
@@ -124,11 +142,12 @@ impl Switch {
     }
 
     fn reclaim(&mut self, now: Instant, relay: RelayId, avoids: Option<SiteId>) {
+        self.reclaim_since(now, relay, Instant(0), avoids);
+    }
+
+    fn reclaim_since(&mut self, now: Instant, relay: RelayId, since: Instant, avoids: Option<SiteId>) {
         let mut unanswered = Parcels::default();
-        self.endpoint().reclaim(now, Peer::Relay(relay), &mut unanswered);
-        for held in self.egress.recall(Peer::Relay(relay)) {
-            unanswered.push(held.born, &held.bytes);
-        }
+        self.endpoint().reclaim_since(now, Peer::Relay(relay), since, &mut unanswered);
         if self.policy.repair != Repair::Off {
             let Self { backlog: Backlog { frames, per_turn, next_turn, .. }, table, me, .. } = self;
             *next_turn = now.max(*next_turn);
@@ -136,6 +155,7 @@ impl Switch {
                 born,
                 bytes: bytes.to_vec(),
                 avoids,
+                is_overtaken: since == Instant(0),
             }));
             // The newest end every call's gap, and are the surest to be lost: of the oldest, often only the answer is.
             frames.make_contiguous().sort_by_key(|frame| Reverse(frame.born));
@@ -151,56 +171,48 @@ impl Switch {
 
     /// Takes the replay's next turn, if it is due.
     pub fn replay(&mut self, now: Instant) {
-        if now < self.replay_deadline() {
+        while let Some(at) = self.backlog.held.iter().position(|&(until, _)| now >= until) {
+            let (_, relay) = self.backlog.held.swap_remove(at);
+            self.reclaim(now, relay, None);
+        }
+        if self.backlog.frames.is_empty() || now < self.backlog.next_turn {
             return;
         }
         let turns = 1 + MOST_MADE_UP.min((now - self.backlog.next_turn).0 / TURN.0) as usize;
         self.backlog.next_turn = now + TURN;
-        // What room there is goes to the frames that were first to want it.
-        let Backlog { frames, refused, per_turn, .. } = &mut self.backlog;
-        let turn =
-            |line: &mut VecDeque<_>| line.drain(..line.len().min(*per_turn * turns)).collect::<Vec<_>>();
-        let (mut again, mut fresh) = (turn(refused), turn(frames));
-        again.retain(|frame| self.lacks_room(now, frame));
-        fresh.retain(|frame| self.lacks_room(now, frame));
-        again.into_iter().rev().for_each(|frame| self.backlog.refused.push_front(frame));
-        self.backlog.refused.extend(fresh);
+        for _ in 0..self.backlog.per_turn * turns {
+            let Some(frame) = self.backlog.frames.pop_front() else { break };
+            self.forward_again(now, &frame);
+        }
         if self.replay_deadline() == Instant::NEVER {
             self.backlog = Backlog::default();
         }
     }
 
-    /// Forwards a frame again. Says whether it found no room, which there may yet be before it is too late.
-    fn lacks_room(&mut self, now: Instant, &Unanswered { born, ref bytes, avoids }: &Unanswered) -> bool {
-        let Ok((mut header, body)) = Header::decode(bytes) else { return false };
-        if header.kind.is_media() {
-            header.replayed |= !header.spare || header.detours > 0;
-            header.spare = true;
-        }
+    fn forward_again(
+        &mut self,
+        now: Instant,
+        &Unanswered { born, ref bytes, avoids, is_overtaken }: &Unanswered,
+    ) {
+        let Ok((header, body)) = Header::decode(bytes) else { return };
         if now - born >= if header.kind.is_media() { LIFETIME } else { super::SIGNAL_PATIENCE * 2 } {
-            self.counters.late += u64::from(header.kind.is_media());
-            return false;
+            return self.counters.late += u64::from(header.kind.is_media());
         }
-        // Trying again and again would be more work than sending it.
-        if self.overwork.drops(&header) {
-            self.counters.shed += 1;
-            return false;
+        let mut frame = Frame { header, born, body, via: self.me }.demoted();
+        if is_overtaken && frame.header.class == TrafficClass::VideoProtection {
+            frame.header.class = TrafficClass::BestEffort;
         }
-        let frame = Frame { header, born, body, via: self.me };
         let fate = match avoids {
             Some(far) => self.detour(now, frame, far),
             None => self.step(now, frame),
         };
-        match fate {
-            Fate::Sent => self.counters.replayed += 1,
-            Fate::Shed => return true,
-            Fate::Late | Fate::Stranded => self.count(fate),
-        }
-        false
+        self.counters.replayed += u64::from(fate.is_sent());
+        self.count(fate);
     }
 
     pub fn replay_deadline(&self) -> Instant {
-        let Backlog { frames, refused, next_turn, .. } = &self.backlog;
-        if frames.is_empty() && refused.is_empty() { Instant::NEVER } else { *next_turn }
+        let Backlog { frames, held, next_turn, .. } = &self.backlog;
+        let turn = if frames.is_empty() { Instant::NEVER } else { *next_turn };
+        held.iter().map(|&(until, _)| until).fold(turn, Ord::min)
     }
 }

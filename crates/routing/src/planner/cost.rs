@@ -27,9 +27,7 @@ impl Planner<'_> {
     pub fn cost_of_staying(&self, path: &Path, call: CallId) -> Option<Span> {
         let links = path.links().map(|(from, to)| self.table.link(from, to));
         links
-            .map(|link| {
-                (link.standing != Standing::Down && link.shed.percent <= call.lot()).then(|| self.cost(link))
-            })
+            .map(|link| (link.standing != Standing::Down && link.shed <= call.lot()).then(|| self.cost(link)))
             .sum()
     }
 

@@ -12,17 +12,16 @@ const TIMELY: Span = Span::from_millis(350);
 const BEYOND_REPAIR: f32 = 0.3;
 
 impl Planner<'_> {
-    /// Whether `call` must give up its video if it stays on `path`.
+    /// Whether `call` must cut its video to the minimum if it stays on `path`.
     pub fn sheds_video(&self, path: &Path, call: CallId) -> bool {
-        let mut demands = path.links().map(|(from, to)| self.table.said(from, to).shed);
-        demands.any(|shed| shed.is_dire && call.lot() < shed.percent)
+        path.links().any(|(from, to)| call.lot() < self.table.said(from, to).shed)
     }
 
     /// Whether a call should leave a path that works for another. A step up in delay is heard as a gap, so a
-    /// long one is taken only from a link that is known to be losing packets.
+    /// long one is taken only from a link that has room for no call.
     pub fn may_step(&self, from: &Path, to: &Path) -> bool {
         self.table.delay(to) <= self.table.delay(from) + LONGEST_STEP
-            || from.links().any(|(near, far)| self.table.said(near, far).shed.is_dire)
+            || from.links().any(|(near, far)| self.table.said(near, far).shed == 100)
     }
 
     /// Whether `path` is quick enough for a usable call.
@@ -71,6 +70,6 @@ impl Planner<'_> {
 
     /// Whether a link sheds calls, either way.
     pub fn is_congested(&self, from: SiteId, to: SiteId) -> bool {
-        self.table.said(from, to).shed.percent > 0 || self.table.said(to, from).shed.percent > 0
+        self.table.said(from, to).shed > 0 || self.table.said(to, from).shed > 0
     }
 }

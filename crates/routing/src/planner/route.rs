@@ -79,12 +79,12 @@ impl Planner<'_> {
 
     fn is_out_of_order(&self, from: SiteId, to: SiteId) -> bool {
         let ways = [self.table.said(from, to), self.table.said(to, from)];
-        ways.iter().any(|way| way.shed.percent > 0 && way.load() < OUT_OF_ORDER)
+        ways.iter().any(|way| way.shed > 0 && way.load() < OUT_OF_ORDER)
     }
 
     fn has_room(&self, trip: Trip, from: SiteId, to: SiteId, full: impl Fn(Resource) -> bool) -> bool {
         let uncongested = if trip.admitted {
-            self.table.said(from, to).shed.percent <= trip.call.lot()
+            self.table.said(from, to).shed <= trip.call.lot()
         } else {
             !self.is_congested(from, to)
         };
@@ -169,7 +169,7 @@ mod tests {
         let plan_at = |load| {
             let mut table = Table::of(3, &[(0, 1, 30), (0, 2, 20), (2, 1, 20)]);
             let mut link = Condition::up(Span::from_millis(20), 0.0, load);
-            link.shed.percent = 50;
+            link.shed = 50;
             table.set(2, 1, link);
             plan(&table, 1, &[])
         };

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use relay::Passage;
-use routing::Gateways;
+use relay::{Offload, Passage};
+use routing::{Gateways, Offered};
 use scenario::Scenario;
 use serde::{Deserialize, Serialize};
 use wire::{Directory, Header, Instant, Path, Rate, SiteId, Span};
@@ -19,6 +19,9 @@ const BACKLOG: Span = Span::from_millis(1);
 
 /// Spare frames may fill a link this far, as gateways allow.
 const SPARE_FILL: f64 = 0.97;
+
+/// The least share of a gateway's rate that is left for measured calls, so that their key frames meet no queue.
+const LEAST_LEFT: f64 = 0.05;
 
 /// What frames have in common that are always treated alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,6 +40,8 @@ pub(super) struct Strand {
     passage: Passage,
     /// What has room reserved, and what is spare.
     offered: [i64; 2],
+    /// What has room reserved and is meant for it, whether or not that is then sent round, by band of hash buckets.
+    meant: [i64; routing::BANDS],
     sent: Rate,
 }
 
@@ -157,7 +162,13 @@ impl Currents {
 
     /// Moves each link's rate to the first of its gateways that are `serving`.
     pub(super) fn choose_gateways(&mut self, ground: &mut Ground, serving: &[bool]) {
-        let strand = |gateway| Strand { gateway, passage: Passage::CLEAR, offered: [0; 2], sent: Rate::ZERO };
+        let strand = |gateway| Strand {
+            gateway,
+            passage: Passage::CLEAR,
+            offered: [0; 2],
+            meant: Default::default(),
+            sent: Rate::ZERO,
+        };
         let mut changes = Vec::new();
         for (far, Channel { gateways, strands, .. }) in self.sites().zip(&self.channels) {
             let ranked = gateways.ranked.iter().map(|relay| relay.index);
@@ -185,7 +196,12 @@ impl Currents {
                 passages.push(relay.map_or(strand.passage, |(relay, now)| relay.passage(now, far)));
             }
             if !channel.strands.iter().map(|strand| &strand.passage).eq(&passages) {
-                let strand = |(old, passage): (&Strand, _)| Strand { passage, offered: [0; 2], ..*old };
+                let strand = |(old, passage): (&Strand, _)| Strand {
+                    passage,
+                    offered: [0; 2],
+                    meant: Default::default(),
+                    ..*old
+                };
                 changes.push((far, channel.strands.iter().zip(passages).map(strand).collect()));
                 channel.watched_until = ground.now + WATCH;
             }
@@ -260,7 +276,7 @@ impl Currents {
             let channel = &mut self.channels[far.index()];
             for old in std::mem::replace(&mut channel.strands, strands) {
                 if let Some((relay, _)) = ground.machines[usize::from(old.gateway)].running(ground.now) {
-                    relay.note_offloaded(far, Rate::ZERO, 1.0);
+                    relay.note_offloaded(far, None);
                 }
             }
             channel.ways.clear();
@@ -275,6 +291,10 @@ impl Currents {
         let strands = &self.channels[next.index()].strands;
         let Some(place) = usize::from(current.lot).checked_rem(strands.len()) else { return };
         let Strand { gateway, passage, .. } = strands[place];
+        if !current.spare {
+            self.channels[next.index()].strands[place].meant[Offered::band(current.lot)] += kbps;
+            self.mark(next);
+        }
         let is_shed = current.lot < passage.shed;
         let may_go_round = (is_shed || passage.round) && current.detours < Header::MAX_DETOURS;
         let detour = may_go_round.then(|| self.detour(ground, gateway, next, current)).flatten();
@@ -312,15 +332,25 @@ impl Currents {
     fn fill_link(&mut self, ground: &mut Ground, far: SiteId) {
         let channel = &mut self.channels[far.index()];
         channel.has_changed = false;
-        let share = channel.capacity.scaled(SPARE_FILL) / channel.strands.len().max(1) as u64;
+        let even = channel.capacity / channel.strands.len().max(1) as u64;
         for strand in &mut channel.strands {
             let [reserved, spare] = strand.offered.map(rate);
-            let room = if strand.passage.takes_spare { share - reserved } else { Rate::ZERO };
-            strand.sent = reserved + spare.min(room.scaled(1.0 - self.sample_share));
+            let (share, pads) = strand.passage.limit.unwrap_or((even.scaled(SPARE_FILL), false));
+            let left = (share - reserved).scaled(1.0 - self.sample_share);
+            strand.sent = reserved + if pads { left } else { spare.min(left) };
             // Where room is scarce, the sample's replays must not have what all calls would compete for.
-            let kept = if (reserved + spare) * 2 > share { self.share_of_hit } else { 1.0 };
+            let is_scarce = (reserved + spare) * 2 > share;
+            let share_left = if is_scarce { (2.0 * self.share_of_hit).clamp(LEAST_LEFT, 1.0) } else { 0.5 };
+            // Audio and video are not told apart, which is right for a link that has a way round.
+            let offered =
+                Offered { video: strand.meant.map(|kbps| kbps.max(0) as u32), ..Offered::default() };
+            let offload = (strand.sent + offered.total() > Rate::ZERO).then_some(Offload {
+                offered,
+                sent: strand.sent,
+                share_left,
+            });
             if let Some((relay, _)) = ground.machines[usize::from(strand.gateway)].running(ground.now) {
-                relay.note_offloaded(far, strand.sent, kept);
+                relay.note_offloaded(far, offload);
             }
         }
         let sent = channel.strands.iter().map(|strand| strand.sent).sum::<Rate>() + rate(channel.direct);

@@ -93,10 +93,7 @@ impl Endpoint {
                 Some(self.least_held_up.map_or(arrival.held_up, |it| it.min(arrival.held_up)));
         }
         trunk.report_health(now, &mut self.events);
-        if let Some(delivered) = arrival.congested {
-            self.shared.counters.congestions += 1;
-            self.events.push_back(Event::Congested { peer, delivered });
-        }
+        self.events.extend(arrival.feedback.map(|feedback| Event::Feedback(peer, feedback)));
         let has_roamed = arrival.is_challenge && trunk.side == Side::Caller;
         self.schedule(now, slot);
         // Its standby would go on sending to the old address until its next idle probe.
@@ -131,6 +128,7 @@ impl Endpoint {
         self.sessions.insert(session.id, slot);
         let trunk = &mut self.trunks[slot];
         session.set_idle_probe(trunk.idle_probe);
+        session.link = trunk.link;
         (trunk.began, trunk.since, trunk.offer) = (now, now, None);
         if let Some(mut old) = trunk.session.take() {
             session.inherit(&old);

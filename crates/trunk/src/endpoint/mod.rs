@@ -8,6 +8,7 @@ mod door;
 mod lobby;
 mod membership;
 mod memory;
+mod sending;
 mod table;
 mod timers;
 mod trunk;
@@ -25,10 +26,10 @@ use table::Table;
 use timers::Timers;
 use trunk::Trunk;
 use wire::prefetch::{Pass, Way};
-use wire::{Directory, Identity, Instant, MAX_PARCEL, RelayId, Secret, Span};
+use wire::{Directory, Identity, Instant, RelayId, Secret, Span};
 
 use crate::session::{Session, Shared};
-use crate::{Counters, Event, Health, Parcel, Parcels, Peer, Quality, Settings};
+use crate::{Counters, Event, Health, LinkId, Parcels, Peer, Quality, Settings};
 
 /// Peers choose the keys of such a map, so its hash has a secret seed.
 type BySession<T> = HashMap<u32, T, FxSeededState>;
@@ -57,6 +58,9 @@ pub struct Endpoint {
     timers: Timers,
     /// Trunks to run at the next advance, which spares the timers most of the packet path.
     ready: Vec<u32>,
+    /// The links that are being padded, and the trunk on which each is.
+    padded: Vec<(LinkId, Peer)>,
+    next_padding: Instant,
     events: VecDeque<Event>,
     shared: Shared,
     dice: Dice,
@@ -90,6 +94,8 @@ impl Endpoint {
             door: Door::new(HashMap::with_hasher(hasher), Secret(seed).derive(b"cookies")),
             timers: Timers::default(),
             ready: Vec::new(),
+            padded: Vec::new(),
+            next_padding: now,
             events: VecDeque::new(),
             shared: Shared::new(settings),
             dice,
@@ -108,49 +114,23 @@ impl Endpoint {
         }
     }
 
-    /// The way to `peer` is known to be full. Parity stops for up to a second, and resends are rationed.
-    pub fn economise(&mut self, now: Instant, peer: Peer) {
-        if let Some(session) = self.trunks.find(peer).and_then(|slot| self.trunks[slot].session.as_mut()) {
-            session.economise(now);
-        }
-    }
-
-    /// The way to `peer` is overflowing, or may be.
-    pub fn be_thrifty(&mut self, peer: Peer, thrift: crate::Thrift) {
-        if let Some(session) = self.trunks.find(peer).and_then(|slot| self.trunks[slot].session.as_mut()) {
-            session.be_thrifty(thrift);
-        }
-    }
-
-    /// Takes a parcel, unless it is too long or there is no session. A silent trunk still sends.
-    pub fn send(&mut self, now: Instant, to: Peer, parcel: Parcel) -> bool {
-        let fits = parcel.head.len() + parcel.body.len() <= MAX_PARCEL;
-        let Some(slot) = self.trunks.find(to).filter(|_| fits) else { return false };
-        let Some(session) = self.trunks[slot].open_session(now) else { return false };
-        if session.send(now, &parcel) {
-            self.now = now;
-            self.make_ready(slot);
-        }
-        true
-    }
-
     /// Hands back, oldest first and only once, what `peer` has not acknowledged. Parcels are kept by
     /// the datagram, so one that is past its time comes back too if another beside it is not.
     pub fn reclaim(&mut self, now: Instant, peer: Peer, into: &mut Parcels) {
+        self.reclaim_since(now, peer, Instant(0), into);
+    }
+
+    /// The same, of what was sent `since` then or has yet to be.
+    pub fn reclaim_since(&mut self, now: Instant, peer: Peer, since: Instant, into: &mut Parcels) {
         let Some(slot) = self.trunks.find(peer) else { return };
         let trunk = &mut self.trunks[slot];
         if let Some(mut stranded) = trunk.stranded.take() {
-            stranded.reclaim(now, into);
+            stranded.reclaim(now, Instant(0), into);
         }
         if let Some(store) = trunk.session.as_mut().and_then(Session::store) {
-            store.reclaim(now, into);
+            store.reclaim(now, since, into);
         }
-    }
-
-    /// Lets all trunks together send only so many `bytes` of resends and parity until this is called again.
-    /// Each has a budget of its own, but many that spend theirs at once can flood the machine's way out.
-    pub fn limit_repair(&mut self, bytes: u64) {
-        self.shared.repair_room = Some(bytes);
+        self.shared.scheduler.reclaim(peer, into);
     }
 
     /// The next thing that the owner should know.

@@ -7,7 +7,7 @@ use wire::{Instant, PublicKey, STALL, Span};
 
 use super::dial::Dial;
 use crate::session::{DOWN_AFTER, Session, Side, Store};
-use crate::{Event, Health, Peer};
+use crate::{Event, Health, LinkId, Peer};
 
 /// A trunk that nobody linked is dropped after this long without a word: longer than a caller may be offline.
 const ABANDON_AFTER: Span = Span::from_secs(30);
@@ -19,6 +19,8 @@ const OFFLINE_AFTER: Span = Span::from_secs(2);
 pub struct Trunk {
     pub peer: Peer,
     pub side: Side,
+    /// The bottleneck that it crosses.
+    pub link: LinkId,
     /// Where to dial, and whom. An edge never dials.
     pub target: Option<(SocketAddr, PublicKey)>,
     pub idle_probe: Span,
@@ -48,6 +50,7 @@ impl Trunk {
         Self {
             peer,
             side,
+            link: LinkId::LOCAL,
             target,
             idle_probe,
             linked: false,

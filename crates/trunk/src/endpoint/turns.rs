@@ -10,6 +10,7 @@ impl Endpoint {
     pub fn advance(&mut self, now: Instant, out: &mut Outbox) {
         self.answer_hellos(now);
         self.door.send_replies(out);
+        self.serve_queues(now);
         let mut ready = std::mem::take(&mut self.ready);
         for slot in ready.drain(..) {
             if self.trunks.get(slot).is_some_and(|trunk| trunk.ready) {
@@ -20,12 +21,13 @@ impl Endpoint {
         while let Some((_, slot)) = self.timers.first().filter(|&(at, _)| at <= now) {
             self.run_trunk(now, slot, out);
         }
+        self.pad(now, out);
     }
 
     /// When [`Self::advance`] is next needed.
     pub fn deadline(&self) -> Instant {
         if self.ready.is_empty() {
-            self.timers.deadline().min(self.door.deadline(self.now))
+            self.timers.deadline().min(self.door.deadline(self.now)).min(self.scheduler_deadline())
         } else {
             self.now
         }
@@ -62,7 +64,11 @@ impl Endpoint {
             return;
         }
         self.run_dial(now, slot, out);
-        // Never `now` again, so that an advance always ends.
+        self.set_timer(now, slot);
+    }
+
+    /// Never for `now` again, so that an advance always ends.
+    pub(super) fn set_timer(&mut self, now: Instant, slot: u32) {
         self.timers.set(slot, self.trunks[slot].deadline(now).max(now + Span(1)));
     }
 

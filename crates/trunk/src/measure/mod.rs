@@ -3,16 +3,13 @@
 mod bursts;
 mod calm;
 mod clock;
-mod congestion;
 mod inflow;
 mod loss;
-mod overflow;
 mod round_trip;
 mod shortest;
 
 pub use bursts::Bursts;
 pub use clock::Clock;
-pub use congestion::{Congestion, Passage, Setting};
 pub use loss::Loss;
 pub use round_trip::RoundTrip;
 use wire::{Instant, Rate, Span};
@@ -28,12 +25,14 @@ pub struct Meter<const MILLIS: u64> {
 impl<const MILLIS: u64> Meter<MILLIS> {
     const WINDOW: Span = Span::from_millis(MILLIS);
 
+    /// Counts bytes.
     pub fn add(&mut self, now: Instant, bytes: usize) {
         (self.previous, self.current) = self.windows(now);
         self.window = now.0 / Self::WINDOW.0;
         self.current = self.current.saturating_add(bytes as u32);
     }
 
+    /// The mean over the window that ends now.
     pub fn rate(&self, now: Instant) -> Rate {
         let (previous, current) = self.windows(now);
         let overlap = Self::WINDOW.0 - now.0 % Self::WINDOW.0;

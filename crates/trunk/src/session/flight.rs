@@ -6,7 +6,7 @@ use std::ops::Range;
 use wire::prefetch::Pass;
 use wire::{Instant, Span};
 
-use crate::Totals;
+use crate::estimator::Acknowledged;
 use crate::measure::Bursts;
 
 /// An answer later than this is not even timed.
@@ -39,7 +39,9 @@ pub struct Sent {
 pub struct Flight {
     sent: VecDeque<Sent>,
     first: u64,
-    pub totals: Totals,
+    /// The low bits of the total of bytes sent.
+    bytes_sent: u32,
+    pub acknowledged: Acknowledged,
     /// One more than the highest number acknowledged.
     answered: u64,
     /// When that datagram was sent.
@@ -69,8 +71,8 @@ impl Flight {
     }
 
     pub fn record(&mut self, now: Instant, bytes: usize, bundle: Option<u32>, answer: Answer) {
-        self.totals.bytes_sent = self.totals.bytes_sent.wrapping_add(bytes as u32);
-        let sent = Sent { at: now, bytes: self.totals.bytes_sent, len: bytes as u16, bundle, answer };
+        self.bytes_sent = self.bytes_sent.wrapping_add(bytes as u32);
+        let sent = Sent { at: now, bytes: self.bytes_sent, len: bytes as u16, bundle, answer };
         // The last one stays, since an idle peer acknowledges it only with its next probe.
         while self.sent.len() > 1 && self.sent.pop_front_if(|oldest| now - oldest.at > MEMORY).is_some() {
             self.first += 1;
@@ -85,7 +87,7 @@ impl Flight {
     pub fn acknowledge(&mut self, range: Range<u64>, mut settle: impl FnMut(u32)) {
         let positions = self.position(range.start)..self.position(range.end);
         for sent in self.sent.range_mut(positions) {
-            let total = &mut self.totals.bytes_delivered;
+            let total = &mut self.acknowledged.bytes_delivered;
             *total = total.wrapping_add(std::mem::take(&mut sent.len).into());
             sent.bundle.take().into_iter().for_each(&mut settle);
         }
@@ -96,7 +98,7 @@ impl Flight {
         let sent =
             *self.sent.get(newest.checked_sub(self.first)? as usize).filter(|_| newest >= self.answered)?;
         (self.answered, self.confirmed, self.blind_resends) = (newest + 1, sent.at, 0);
-        self.totals.bytes_answered = sent.bytes;
+        (self.acknowledged.datagrams, self.acknowledged.bytes_sent) = (newest as u32, sent.bytes);
         let awaited = self.asking_since(Instant(0)).next();
         self.awaited = awaited;
         Some(sent)
@@ -121,15 +123,15 @@ impl Flight {
         if now < self.loss_deadline(patience) {
             return None;
         }
+        let lost = &mut self.sent[(self.judged - self.first) as usize];
         if self.judged >= self.answered {
             self.blind_resends += 1;
         } else {
             self.bursts.note(now, self.judged, loss);
+            // A resend will have it acknowledged after all, which says nothing of what the path delivers.
+            lost.len = 0;
         }
         self.judged += 1;
-        // A resend will have it acknowledged after all, which says nothing of what the path delivers.
-        let lost = &mut self.sent[(self.judged - 1 - self.first) as usize];
-        lost.len = 0;
         lost.bundle
     }
 

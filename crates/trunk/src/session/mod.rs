@@ -20,10 +20,12 @@ use wire::prefetch::{Pass, Way};
 use wire::{Instant, Purpose, Span};
 
 use crate::cipher::Cipher;
-use crate::measure::{Clock, Congestion, Loss, Meter, RoundTrip};
+use crate::estimator::Sampler;
+use crate::measure::{Clock, Loss, Meter, RoundTrip};
 use crate::noise::Keys;
 use crate::repair::{Budget, Decoder, Encoder};
-use crate::{Counters, Health, Parcel, Quality, Settings, Thrift};
+use crate::scheduler::Scheduler;
+use crate::{Counters, Health, LinkId, Parcel, Quality, Settings};
 
 /// With no parcel either way for this long, a session gives up its buffers.
 const REST_AFTER: Span = Span::from_secs(3);
@@ -67,8 +69,7 @@ pub struct Shared {
     pub settings: Settings,
     pub counters: Counters,
     pub stall: Stall,
-    /// The bytes of repair that the machine's own way out has room for just now, if its owner has said.
-    pub repair_room: Option<u64>,
+    pub scheduler: Scheduler,
     /// That of the clock of the latest datagram's session.
     pub leeway: Option<Span>,
     ack: Vec<u8>,
@@ -76,14 +77,6 @@ pub struct Shared {
 }
 
 impl Shared {
-    fn has_room_for_repair(&self) -> bool {
-        self.repair_room != Some(0)
-    }
-
-    fn note_repair(&mut self, bytes: usize) {
-        self.repair_room = self.repair_room.map(|room| room.saturating_sub(bytes as u64));
-    }
-
     pub fn new(settings: Settings) -> Self {
         Self { settings, ..Self::default() }
     }
@@ -107,7 +100,7 @@ struct Outflow {
     /// Parity that is due waits until then, for room on the way out.
     parity_from: Instant,
     encoder: Option<Box<Encoder>>,
-    congestion: Option<Box<Congestion>>,
+    sampler: Sampler,
 }
 
 /// An edge's doubt that its caller is really at the address it last wrote from.
@@ -121,6 +114,7 @@ pub struct Session {
     pub id: u32,
     pub address: SocketAddr,
     pub heard: Instant,
+    pub link: LinkId,
     side: Side,
     sealer: Cipher,
     opener: Cipher,
@@ -138,7 +132,6 @@ pub struct Session {
     meter: Meter<200>,
     /// For the owner, who wants the load without the ripple of key frames that happen to meet.
     steady_meter: Meter<500>,
-    thrift: Thrift,
     /// When a parcel last passed, either way.
     worked: Option<Instant>,
     outflow: Option<Box<Outflow>>,
@@ -170,6 +163,7 @@ impl Session {
             id,
             address,
             heard: now,
+            link: LinkId::LOCAL,
             side,
             sealer: Cipher::new(keys.sending),
             opener: Cipher::new(keys.receiving),
@@ -183,7 +177,6 @@ impl Session {
             loss: Loss::default(),
             meter: Meter::default(),
             steady_meter: Meter::default(),
-            thrift: Thrift::default(),
             worked: None,
             outflow: None,
             decoder: None,
@@ -195,8 +188,14 @@ impl Session {
 
     /// Takes a parcel. Says whether that may have brought the deadline forward.
     pub fn send(&mut self, now: Instant, parcel: &Parcel) -> bool {
+        let outflow = self.open_outflow(now);
+        let apart = outflow.encoder.as_ref().is_some_and(|encoder| encoder.favours_speech(now));
+        outflow.store.push(now, parcel, apart) | self.hurry(now, parcel.due)
+    }
+
+    fn open_outflow(&mut self, now: Instant) -> &mut Outflow {
         self.worked = Some(now);
-        let outflow = self.outflow.get_or_insert_with(|| {
+        self.outflow.get_or_insert_with(|| {
             Box::new(Outflow {
                 store: Store::default(),
                 flushed: Instant(0),
@@ -204,11 +203,9 @@ impl Session {
                 budget: Budget::new(now),
                 parity_from: now,
                 encoder: None,
-                congestion: None,
+                sampler: Sampler::default(),
             })
-        });
-        let apart = outflow.encoder.as_ref().is_some_and(|encoder| encoder.favours_speech(now));
-        outflow.store.push(now, parcel, apart) | self.hurry(now, parcel.due)
+        })
     }
 
     pub fn prefetch(&self, pass: Pass) {
@@ -236,14 +233,6 @@ impl Session {
     pub fn probe(&mut self, now: Instant) {
         let outlook = outlook(self.side, &self.flight, &self.rtt, &self.loss);
         self.watch.start_run(now, &outlook);
-    }
-
-    pub fn economise(&mut self, now: Instant) {
-        self.outflow.iter_mut().for_each(|outflow| outflow.budget.note_congestion(now));
-    }
-
-    pub fn be_thrifty(&mut self, thrift: Thrift) {
-        self.thrift = thrift;
     }
 
     /// The share of loss to send parity against. The callers of a dark site all come over one link at once,
@@ -326,11 +315,9 @@ impl Session {
             rtt: self.rtt.path,
             loss: self.loss.proven(),
             sent: self.steady_meter.rate(now),
-            totals: self.flight.totals,
             swelling: self.rtt.swelling(),
             heard: self.heard,
             confirmed: self.flight.confirmed,
-            queue: self.congestion().map_or(Span::ZERO, Congestion::queue),
         }
     }
 
@@ -339,10 +326,6 @@ impl Session {
         let mut datagram = [&[first], &self.id.to_le_bytes()[..], &number.to_le_bytes()[..4], plain].concat();
         self.sealer.seal(number, &mut datagram, 0);
         datagram
-    }
-
-    fn congestion(&self) -> Option<&Congestion> {
-        self.outflow.as_ref()?.congestion.as_deref()
     }
 
     /// An unproven address may be a victim's, so it is sent no more than came from it.

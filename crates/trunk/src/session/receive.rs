@@ -1,19 +1,11 @@
 //! A datagram's way in.
 
-use wire::{Instant, Malformed, Rate, Span};
+use wire::{Instant, Malformed, Span};
 
-use super::flight::Sent;
 use super::{Session, Shared, Side, outlook};
-use crate::Parcels;
 use crate::format::{Ack, Cargo, HEADER, Label, Reader, unbundle, widen};
-use crate::measure::{Passage, Setting};
 use crate::repair::Decoder;
-
-/// An access trunk that sends less than this carries no video, and so has nothing to shed.
-const SHEDDABLE: Rate = Rate::from_kbps(300);
-
-/// A trunk between relays that sends less than this carries not even one call. Most trunks are such.
-const BUSY: Rate = Rate::from_kbps(24);
+use crate::{Feedback, LinkId, Parcels};
 
 /// A path that loses less than this share is not one that loses in bursts.
 const CLEAN: f32 = 0.005;
@@ -39,8 +31,8 @@ pub struct Arrival {
     pub is_newest: bool,
     /// How much longer it took than the quickest of its session.
     pub held_up: Span,
-    /// Delivered rate over sent rate, if congestion is to be reported.
-    pub congested: Option<f32>,
+    /// What its acknowledgement told of the link.
+    pub feedback: Option<Feedback>,
 }
 
 impl Session {
@@ -69,7 +61,7 @@ impl Session {
         // The acknowledgement goes first, since it may be what sets the clock for these very parcels.
         let (ack, answered) = (Ack::read(&mut Reader(label.ack)).ok(), self.flight.unanswered().start);
         self.has_missed |= number != newest + 1;
-        let congested = ack.and_then(|ack| self.take_ack(now, &ack, stamp, shared));
+        let feedback = ack.and_then(|ack| self.take_ack(now, &ack, stamp, shared));
         if self.flight.unanswered().start > answered && (label.urgent || label.cargo != Cargo::Nothing) {
             self.watch.defer(now, self.side);
         }
@@ -83,7 +75,7 @@ impl Session {
         };
         self.unload(number, label.cargo, cargo, deliver, shared)?;
         self.rest_if_idle(now);
-        Ok(Arrival { is_challenge: self.echo.is_some(), is_newest: number >= newest, held_up, congested })
+        Ok(Arrival { is_challenge: self.echo.is_some(), is_newest: number >= newest, held_up, feedback })
     }
 
     fn note_requests(&mut self, now: Instant, label: &Label) {
@@ -145,7 +137,7 @@ impl Session {
     }
 
     /// Learns all that an acknowledgement tells.
-    fn take_ack(&mut self, now: Instant, ack: &Ack, stamp: i64, shared: &Shared) -> Option<f32> {
+    fn take_ack(&mut self, now: Instant, ack: &Ack, stamp: i64, shared: &Shared) -> Option<Feedback> {
         let unanswered = self.flight.unanswered();
         let newest = Some(widen(ack.newest, unanswered.end)).filter(|&newest| newest < unanswered.end)?;
         if let Some(outflow) = &mut self.outflow {
@@ -158,7 +150,6 @@ impl Session {
         let sent = self.flight.answer(newest)?;
         let in_turn = !std::mem::take(&mut self.has_missed);
         self.flight.reordering = ack.reordering;
-        (self.flight.totals.answered, self.flight.totals.arrived) = (newest as u16, ack.count);
         self.disowned.take_if(|number| *number <= newest);
 
         let (rtt, arrived) = (now - sent.at - ack.held, stamp - ack.held.0 as i64);
@@ -183,57 +174,34 @@ impl Session {
         // A machine that falls behind makes the delay climb just as a queue does, on every path to it.
         let is_machines = ack.is_behind || shared.stall.is_recent(now);
         self.watch.note_backlog(now, if is_machines { rtt - self.rtt.path } else { Span::ZERO });
-        let queued = is_machines || self.congestion().is_some_and(|congestion| congestion.is_standing());
         // An answer that was kept all through an outage does not show that the way out is open again.
         let kept = sent.at < self.silent_since() && ack.held > self.side.ack_delay() * 2;
         let timely =
-            self.rtt.sample(now, sent.at, rtt, queued) && !(kept && self.watch.silent_since.is_some());
-        if self.watch.silent_since.is_some() || !timely || sent.at < shared.stall.woke {
+            self.rtt.sample(now, sent.at, rtt, is_machines) && !(kept && self.watch.silent_since.is_some());
+        let was_silent = self.watch.silent_since.is_some();
+        if was_silent || !timely || sent.at < shared.stall.woke {
             self.loss.skip(now, newest + 1, ack.count);
         } else {
             self.loss.sample(now, newest + 1, ack.count);
         }
         if timely {
             // Full queues drop answers in runs, so the time spent in queues is allowed once more.
-            let scatter = (self.rtt.spread * 4).max(self.rtt.usual - self.rtt.path);
+            let scatter = self.rtt.usual - self.rtt.path;
             self.watch.note_answer(now, &sent, scatter);
         } else {
             self.flight.awaited = awaited;
         }
-        if is_machines {
-            self.outflow.as_mut()?.congestion.as_mut()?.note_stall(now);
-            return None;
-        }
-        self.watch_queue(now, &sent, arrived, ack)
-    }
-
-    fn watch_queue(&mut self, now: Instant, sent: &Sent, arrived: i64, ack: &Ack) -> Option<f32> {
-        let (outflow, rate) = (self.outflow.as_mut()?, self.meter.rate(now));
+        let outflow = self.outflow.as_mut()?;
         // One call is too thin to show a queue's ramp, and the parity of many such would keep the queue full.
-        if !self.side.is_relay() && self.rtt.is_swollen() {
+        if !self.side.is_relay() && self.rtt.is_swollen() && !is_machines {
             outflow.budget.note_congestion(now);
         }
-        if outflow.congestion.is_none() && rate < if self.side.is_relay() { BUSY } else { SHEDDABLE } {
-            return None;
+        if was_silent && timely {
+            outflow.sampler.skip();
         }
-        let congestion = outflow.congestion.get_or_insert_default();
-        let passage = Passage {
-            sent: sent.at,
-            arrived,
-            number: ack.newest,
-            bytes: sent.bytes,
-            count: ack.count,
-            reordering: ack.reordering,
-        };
-        let delivered = congestion.sample(
-            now,
-            passage,
-            Setting { rtt: self.rtt.path, excess: self.clock.excess(), loss: self.loss.share(), rate },
-        );
-        if congestion.queue() > Span::ZERO {
-            outflow.budget.note_congestion(now);
-        }
-        delivered.map(|delivered| delivered.clamp(0.0, 1.0))
+        let arrived = Some(arrived).filter(|_| !ack.is_behind);
+        (self.link != LinkId::LOCAL)
+            .then(|| outflow.sampler.sample(sent.at, arrived, self.flight.acknowledged))?
     }
 }
 
@@ -266,7 +234,7 @@ mod tests {
             let mut session = Session::new(now, 0, Side::Relay { leads: true }, ([0; 4], 0).into(), keys, Span(0));
             for (first, number, plain, wait) in datagrams {
                 now += Span(wait);
-                session.send(now, &Parcel { born: now, due: now + LIFETIME, link_state: false, head: &[], body: &plain });
+                session.send(now, &Parcel { born: now, due: now + LIFETIME, class: wire::TrafficClass::Audio, flow: 0, link_state: false, head: &[], body: &plain });
                 session.advance(now, false, &mut Outbox::default(), &mut shared);
                 let mut datagram = [&[first, 0, 0, 0, 0], &number.to_le_bytes()[..], &plain].concat();
                 Cipher::new(key).seal(widen(number, session.receipts.newest()), &mut datagram, 0);

@@ -12,7 +12,7 @@ use crate::measure::Peak;
 /// Silent for this long is down.
 pub const DOWN_AFTER: Span = Span::from_secs(2);
 /// The margin grows to so many times the worst lateness of late. The lengths of bursts have a long tail.
-const AFTER_DELAY: f64 = 1.5;
+const AFTER_DELAY: f64 = 1.25;
 const AFTER_LOSS: f64 = 3.0;
 /// With any more, the gap is heard anyway.
 pub const WIDEST_MARGIN: Span = Span::from_millis(130);
@@ -115,8 +115,6 @@ pub struct Watch {
     margin: Span,
     /// Long enough to remember the worst of some thirty bursts of loss.
     for_bursts: Peak<4>,
-    /// A peer that is short of time is late again and again. One stall says nothing of the next second.
-    for_stalls: Peak<1>,
     /// Since when, and for how many answers in a row, the backlog has been deep.
     backlog: Option<(Instant, u8)>,
     for_backlog: Peak<1>,
@@ -141,7 +139,6 @@ impl Watch {
             least_margin: margin,
             margin,
             for_bursts: Peak::default(),
-            for_stalls: Peak::default(),
             backlog: None,
             for_backlog: Peak::default(),
             answered_at: now,
@@ -192,14 +189,10 @@ impl Watch {
         if late > LONGEST_HICCUP {
             return;
         }
-        // A caller that leaves a slow edge makes work for the next, which is slow for the same reason.
+        // A caller that leaves a slow edge makes work for the next. Between relays a false alarm is cheap.
         if is_only_late && outlook.side == Side::Caller {
-            self.for_bursts.note(now, late.scaled(AFTER_LOSS).min(self.margin * 2));
-        } else if is_only_late {
-            // One step for each stall: a false alarm is cheap, and a real failure found late is heard.
-            let most = self.for_stalls.get(now).max(self.least_margin) * 2;
-            self.for_stalls.note(now, late.scaled(AFTER_DELAY).min(most));
-        } else if !self.followed_up {
+            self.for_bursts.note(now, late.scaled(AFTER_DELAY));
+        } else if !is_only_late && !self.followed_up {
             self.for_bursts.note(now, late.scaled(AFTER_LOSS));
         }
     }
@@ -217,7 +210,7 @@ impl Watch {
     pub fn note_answer(&mut self, now: Instant, sent: &Sent, scatter: Span) {
         (self.silent_since, self.suspicion, self.followed_up, self.answered_at) = (None, None, false, now);
 
-        let allowance = self.for_bursts.get(now).max(self.for_stalls.get(now));
+        let allowance = self.for_bursts.get(now);
         self.margin = allowance.max(scatter).min(WIDEST_MARGIN).max(self.least_margin);
         self.margin = self.margin.max(self.for_backlog.get(now));
         if sent.at >= self.run.0 {
@@ -252,7 +245,11 @@ impl Watch {
         let overdue_since = outlook.expected(&awaited).max(self.answered_at).max(stall.woke + outlook.rtt);
         let verdict = (overdue_since + self.margin).max(witnessed + self.grace(outlook.side));
         // A machine that is always a little late must still come to a verdict.
-        let verdict = verdict.max(stall.excuses_until.min(verdict + Stall::LONG));
+        let verdict = verdict.max(
+            stall
+                .excuses_until
+                .min(verdict + if outlook.side.is_relay() { Stall::SHORT } else { Stall::LONG }),
+        );
         if now >= verdict {
             (self.silent_since, self.suspicion, self.run.1) = (Some(now), None, 0);
             return true;

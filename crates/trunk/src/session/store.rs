@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use wire::prefetch::{Pass, USUAL_PACKET, Way};
-use wire::{Instant, Span};
+use wire::{Instant, Span, TrafficClass};
 
 use crate::format::{MAX_BUNDLE, PARCEL_HEADER, parcel_header, unbundle};
 use crate::{Parcel, Parcels};
@@ -27,6 +27,8 @@ pub struct Bundle {
     pub number: u64,
     /// Parity may read it until then.
     pub covered_until: Option<Instant>,
+    /// The highest class among its parcels.
+    pub class: TrafficClass,
     pub only_link_state: bool,
     pub only_speech: bool,
     /// It was acknowledged, or handed back.
@@ -66,6 +68,7 @@ impl Store {
                 last_due: due,
                 number: 0,
                 covered_until: None,
+                class: parcel.class,
                 only_link_state: true,
                 only_speech: true,
                 settled: false,
@@ -75,6 +78,7 @@ impl Store {
         open.len += (PARCEL_HEADER + len) as u16;
         (open.first_due, open.last_due) =
             (open.first_due.min(due), open.last_due.max(due).min(open.begun + HORIZON));
+        open.class = open.class.min(parcel.class);
         open.only_link_state &= parcel.link_state;
         open.only_speech &= is_speech;
         for part in [&parcel_header(len, parcel.born.clamp(now - HORIZON, now)), parcel.head, parcel.body] {
@@ -127,16 +131,20 @@ impl Store {
         [&front[start.min(split)..end.min(split)], &back[start.max(split) - split..end.max(split) - split]]
     }
 
-    /// Hands back the parcels of every bundle that is unsettled and not yet due. Those that are unsent still go: the
+    /// Hands back the parcels of every bundle that was begun `since` then, and is unsettled and not yet due. Those that are unsent still go: the
     /// peer may only have stalled, and the owner may have no room for a second try.
-    pub fn reclaim(&mut self, now: Instant, into: &mut Parcels) {
+    pub fn reclaim(&mut self, now: Instant, since: Instant, into: &mut Parcels) {
         let mut joined = Vec::new();
-        for bundle in self.bundles.iter().filter(|bundle| !bundle.settled && now <= bundle.last_due) {
+        for bundle in self
+            .bundles
+            .iter()
+            .filter(|bundle| bundle.begun >= since && !bundle.settled && now <= bundle.last_due)
+        {
             joined.clear();
             self.bytes(bundle).iter().for_each(|part| joined.extend_from_slice(part));
             unbundle(&joined, now.0 as u32).for_each(|(age, parcel)| into.push(now - age, parcel));
         }
-        self.bundles.iter_mut().for_each(|bundle| bundle.settled = true);
+        self.bundles.iter_mut().for_each(|bundle| bundle.settled |= bundle.begun >= since);
     }
 
     /// Gives back its memory, if it holds nothing.

@@ -1,12 +1,12 @@
 //! What a session sends, and when: resends, fresh bundles, parity, then acknowledgements and probes.
 
-use wire::{IP_UDP_OVERHEAD, Instant, MAX_DATAGRAM, Outbox, Purpose, Span};
+use wire::{IP_UDP_OVERHEAD, Instant, MAX_DATAGRAM, Outbox, Purpose, Rate, Span, TrafficClass};
 
 use super::flight::Answer;
 use super::{Challenge, Outflow, REST_AFTER, Session, Shared, Side, outlook};
+use crate::Repair;
 use crate::format::{Cargo, FRAME, Label, MAX_BUNDLE};
 use crate::repair::{Encoder, Need};
-use crate::{Repair, thrift};
 
 /// The least time between acknowledgements that merely ride along.
 const ACK_SPACING: Span = Span::from_millis(2);
@@ -24,8 +24,11 @@ const MOST_PADDING_IF_LONG: usize = 200;
 const MOST_SPACING: Span = Span::from_millis(50);
 /// When a parcel is due is known only this well: it rests on a guess at the far caller's access leg.
 const ROUGHLY: Span = Span::from_millis(20);
-/// How often resends that wait for the budget are looked at again.
+/// How often repair that waits for the budget, or for the scheduler, is looked at again.
 const BUDGET_RETRY: Span = Span::from_millis(5);
+
+/// A trunk between relays that sends less than this carries not even one call, and keeps no buffers. Most trunks are such.
+const BUSY: Rate = Rate::from_kbps(24);
 
 /// What goes in a datagram after its label.
 #[derive(Clone, Copy)]
@@ -38,6 +41,8 @@ enum Load {
     },
     /// It is in the shared scratch.
     Parity,
+    /// So many zeros, which the peer acknowledges and ignores.
+    Padding(usize),
 }
 
 impl Session {
@@ -51,7 +56,7 @@ impl Session {
         }
         if let Some(outflow) = &mut self.outflow {
             outflow.store.prune(now);
-            if self.side.is_relay() && outflow.congestion.is_none() {
+            if self.side.is_relay() && self.meter.rate(now) < BUSY {
                 outflow.store.shrink();
             }
             outflow.budget.top_up(now, self.meter.rate(now));
@@ -103,9 +108,7 @@ impl Session {
             Side::Caller => (self.rtt.swelling() / 2).min(MOST_SPACING),
             _ => Span::ZERO,
         };
-        wanted
-            .max(self.watch.probed_at + spacing)
-            .max(self.thrift.unhurried_until.min(self.watch.probed_at + thrift::PROBE_SPACING))
+        wanted.max(self.watch.probed_at + spacing)
     }
 
     /// How long an answer may take before its bundle is taken for lost.
@@ -126,14 +129,9 @@ impl Session {
         self.challenge.is_none()
     }
 
-    /// How long after the last a bundle that is not full may leave.
-    fn bundling(&self, flushed: Instant) -> Span {
-        if flushed < self.thrift.unhurried_until { thrift::BUNDLING } else { self.side.bundling() }
-    }
-
     /// Has the open bundle leave at once, if the wait for more could make a parcel that is `due` then late.
     pub(super) fn hurry(&mut self, now: Instant, due: Instant) -> bool {
-        let (arrival, wait) = (now + self.one_way(), self.bundling(now));
+        let (arrival, wait) = (now + self.one_way(), self.side.bundling());
         let is_pressing = wait > Span::ZERO && arrival < due + ROUGHLY && due < arrival + wait + ROUGHLY;
         let outflow = self.outflow.as_mut().filter(|_| is_pressing);
         outflow.map(|outflow| outflow.flushed = Instant(0)).is_some()
@@ -143,7 +141,7 @@ impl Session {
         match outflow.store.unsent() {
             0 => Instant::NEVER,
             _ if !self.may_send() => Instant::NEVER,
-            1 => outflow.flushed + self.bundling(outflow.flushed),
+            1 => outflow.flushed + self.side.bundling(),
             _ => outflow.flushed,
         }
     }
@@ -160,9 +158,8 @@ impl Session {
     }
 
     fn send_bundles(&mut self, now: Instant, closing: bool, out: &mut Outbox, shared: &mut Shared) {
-        let Some(wait) = self.outflow.as_ref().map(|outflow| self.bundling(outflow.flushed)) else { return };
         let Some(outflow) = &mut self.outflow else { return };
-        let flush = closing || now >= outflow.flushed + wait;
+        let flush = closing || now >= outflow.flushed + self.side.bundling();
         let count = outflow.store.unsent().saturating_sub(usize::from(!flush));
         let longest = if count > 1 && self.side.is_relay() { outflow.store.longest_unsent() } else { 0 };
         let pad_to = (longest, if count < LONG_BATCH { MOST_PADDING } else { MOST_PADDING_IF_LONG });
@@ -188,7 +185,6 @@ impl Session {
             && !bundle.only_link_state
             && self.watch.silent_since.is_none()
             && !outflow.budget.is_tight(now)
-            && now >= self.thrift.unrepaired_until
             && let Some(need) = Need::of(loss, bursts, bundle.first_due - arrival, round)
         {
             bundle.covered_until = Some(now + Encoder::REACH);
@@ -199,23 +195,34 @@ impl Session {
         Some(index)
     }
 
+    /// Sends so many bytes of padding, to find out whether the link has room for them.
+    pub fn pad(&mut self, now: Instant, bytes: usize, out: &mut Outbox, shared: &mut Shared) {
+        self.open_outflow(now);
+        self.emit(now, Load::Padding(bytes), false, out, shared);
+    }
+
     fn send_resends(&mut self, now: Instant, out: &mut Outbox, shared: &mut Shared) {
         let (arrival, is_silent) = (now + self.one_way(), self.watch.silent_since.is_some());
+        // Those before this one wait for the scheduler, which may still have room for audio behind them.
+        let mut next = 0;
         while let (may_send, Some(outflow)) = (self.may_send(), &mut self.outflow)
-            && let Some(&index) = outflow.lost.front()
+            && let Some(&index) = outflow.lost.get(next)
         {
             let wanted =
                 outflow.store.get(index).filter(|bundle| !bundle.settled && arrival <= bundle.last_due);
-            let Some(bundle) = wanted.filter(|_| now >= self.thrift.unrepaired_until) else {
-                outflow.lost.pop_front();
+            let Some(bundle) = wanted else {
+                outflow.lost.remove(next);
                 continue;
             };
-            if is_silent || !may_send || !outflow.budget.allows_resend() || !shared.has_room_for_repair() {
+            if is_silent || !may_send || !outflow.budget.allows_resend() {
                 break;
             }
+            if !shared.scheduler.allows_repair(now, self.link, bundle.class.protection()) {
+                next += 1;
+                continue;
+            }
             outflow.budget.spend(usize::from(bundle.len) + FRAME);
-            shared.note_repair(usize::from(bundle.len) + FRAME);
-            outflow.lost.pop_front();
+            outflow.lost.remove(next);
             shared.counters.resent += 1;
             self.emit(now, Load::Bundle { index, pad_to: (0, 0) }, true, out, shared);
         }
@@ -223,21 +230,20 @@ impl Session {
 
     fn send_parity(&mut self, now: Instant, out: &mut Outbox, shared: &mut Shared) {
         while let Some(outflow) = &mut self.outflow
-            && shared.has_room_for_repair()
-            && let Some(row) =
-                outflow.encoder.as_mut().and_then(|encoder| encoder.poll(now, self.loss.feared()))
+            && let Some(encoder) = outflow.encoder.as_mut().filter(|encoder| now >= encoder.deadline())
         {
+            if !shared.scheduler.allows_repair(now, self.link, TrafficClass::VideoProtection) {
+                outflow.parity_from = now + BUDGET_RETRY;
+                return;
+            }
+            let Some(row) = encoder.poll(now, self.loss.feared()) else { return };
             shared.scratch.clear();
             let may_send = self.challenge.is_none() && outflow.budget.allows_parity();
             if may_send && row.write(&outflow.store, &mut shared.scratch).is_some() {
                 outflow.budget.spend(shared.scratch.len() + FRAME);
-                shared.note_repair(shared.scratch.len() + FRAME);
                 shared.counters.parity += 1;
                 self.emit(now, Load::Parity, false, out, shared);
             }
-        }
-        if let Some(outflow) = self.outflow.as_mut().filter(|_| !shared.has_room_for_repair()) {
-            outflow.parity_from = now + BUDGET_RETRY;
         }
     }
 
@@ -285,6 +291,9 @@ impl Session {
         let (purpose, cargo, parts, padding, bundle) = match load {
             Load::Nothing => (bare, Cargo::Nothing, [&[][..]; 2], 0, None),
             Load::Parity => (Purpose::Traffic, Cargo::Parity, [&shared.scratch[..], &[]], 0, None),
+            Load::Padding(bytes) => {
+                (Purpose::Traffic, Cargo::Bundle { back: 0, covered: false }, [&[][..]; 2], bytes, None)
+            }
             Load::Bundle { index, pad_to: (pad_to, most) } => {
                 let store = &self.outflow.as_ref().expect("a bundle comes from the outflow").store;
                 let bundle = store.get(index).expect("a bundle is stored while it is sent");
@@ -312,6 +321,7 @@ impl Session {
             Cargo::Nothing => Answer::Never,
             _ => Answer::Soon,
         };
+        self.charge(now, load, number, size + IP_UDP_OVERHEAD, shared);
         self.flight.record(now, size + IP_UDP_OVERHEAD, bundle, answer);
         self.watch.note_sent(now, answer);
         self.meter.add(now, size + IP_UDP_OVERHEAD);
@@ -325,6 +335,22 @@ impl Session {
         if purpose == Purpose::Probe && self.side.is_relay() {
             shared.counters.relay_probes += 1;
             shared.counters.relay_probe_bytes += (size + IP_UDP_OVERHEAD) as u64;
+        }
+    }
+
+    /// Charges the scheduler for the datagram with this `number`, but for fresh parcels, which paid when they were let through.
+    fn charge(&self, now: Instant, load: Load, number: u64, size: usize, shared: &mut Shared) {
+        let (scheduler, link) = (&mut shared.scheduler, self.link);
+        match load {
+            Load::Nothing => scheduler.charge_overhead(now, link, size),
+            Load::Parity => scheduler.charge(now, link, TrafficClass::VideoProtection, size),
+            Load::Padding(_) => scheduler.charge_padding(now, link, size),
+            Load::Bundle { index, .. } => match self.outflow.as_ref().and_then(|it| it.store.get(index)) {
+                Some(bundle) if bundle.number != number => {
+                    scheduler.charge(now, link, bundle.class.protection(), size)
+                }
+                bundle => scheduler.charge_overhead(now, link, size - bundle.map_or(0, |it| it.len.into())),
+            },
         }
     }
 }

@@ -1,79 +1,100 @@
-//! A queue is reported, with the share that gets through; loss, jitter and longer paths are not.
+//! The estimator finds a link's rate behind any kind of queue. Loss, jitter and longer paths don't lower it.
 
 use wire::Rate;
 
 use crate::rig::*;
 use crate::seeds;
 
-/// A trunk whose way out has just been narrowed to `share` of what it carries.
-fn narrowed(conditions: Conditions, calls: u64, share: f64, seed: u64) -> Rig {
+const CAPACITY: Rate = Rate::from_kbps(400_000);
+
+const QUEUES: [Queue; 5] = [
+    Queue::TailDrop(ms(5)),
+    Queue::TailDrop(ms(100)),
+    Queue::TailDrop(ms(2_000)),
+    Queue::Policer(ms(10)),
+    Queue::Policer(ms(100)),
+];
+
+/// A trunk whose way out has just been narrowed to `share` of what it carries, and that rate.
+fn narrowed(conditions: Conditions, calls: u64, share: f64, seed: u64) -> (Rig, Rate) {
     let mut rig = Rig::relays(conditions, seed);
+    rig.estimate(CAPACITY);
     rig.start_calls(calls, calls / 4);
     rig.run(ms(2_000));
     let before = rig.ends[NEAR].wire.bytes;
     rig.run(ms(2_000));
-    let load = Rate::of(rig.ends[NEAR].wire.bytes - before, ms(2_000));
-    rig.ends[NEAR].wire.conditions.rate = Some(load.scaled(share));
-    rig
+    let rate = Rate::of(rig.ends[NEAR].wire.bytes - before, ms(2_000)).scaled(share);
+    rig.ends[NEAR].wire.conditions.rate = Some(rate);
+    (rig, rate)
+}
+
+/// Waits until the estimate is sure, and gives its error as a share of the `truth`.
+fn error(rig: &mut Rig, truth: Rate) -> f64 {
+    rig.run_until(|rig| rig.limit().is_some());
+    (rig.limit().unwrap().0 as f64 / truth.0 as f64 - 1.0).abs()
 }
 
 #[test]
-fn a_fall_in_capacity_is_reported_soon_and_truly() {
+fn a_fall_in_capacity_is_found_soon_and_truly() {
     let falls = [(0.1, 60), (0.5, 75), (0.8, 200), (0.95, 700), (0.98, 1_400)];
     for (seed, (share, within)) in seeds().flat_map(|seed| falls.map(|fall| (seed, fall))) {
-        let mut rig = narrowed(Conditions { loss: 0.001, ..path(72) }, 400, share, seed);
-        let took = rig.run_until(|rig| !rig.congestion().is_empty());
-        let delivered = f64::from(rig.congestion()[0].1);
-        println!("{share} {took:?} {delivered}");
-        assert!(
-            took <= ms(72 + within) && (delivered - share).abs() < 0.08,
-            "{share}: {took:?}, {delivered}"
-        );
+        let (mut rig, rate) = narrowed(Conditions { loss: 0.001, ..path(72) }, 400, share, seed);
+        let (took, error) = (rig.run_until(Rig::is_limited), error(&mut rig, rate));
+        assert!(took <= ms(72 + within) && error < 0.08, "{share}: {took:?}, {error}");
     }
 }
 
 #[test]
-fn it_is_reported_again_while_the_queue_is_full_and_no_more_once_it_drains() {
-    for seed in seeds() {
-        let mut rig = narrowed(path(72), 400, 0.7, seed);
-        rig.run(ms(2_000));
-        let reports = rig.congestion();
-        assert!((4..=10).contains(&reports.len()), "{reports:?}");
-        assert!(reports.iter().all(|(_, delivered)| (0.55..0.8).contains(delivered)), "{reports:?}");
+fn it_is_found_behind_every_kind_of_queue_and_behind_random_loss() {
+    for (seed, queue) in (1..).zip(QUEUES) {
+        for loss in [0.0, 0.05] {
+            let (mut rig, rate) =
+                narrowed(Conditions { queue, loss, jitter: ms(3), ..path(72) }, 200, 0.5, seed);
+            let filling = if let Queue::Policer(depth) = queue { depth } else { ms(0) };
+            let (took, error) = (rig.run_until(Rig::is_limited), error(&mut rig, rate));
+            assert!(took <= ms(72 + 80) + filling && error < 0.1, "{queue:?}, {loss}: {took:?}, {error}");
+        }
+    }
+}
 
-        rig.run_until(|rig| rig.congestion().len() > reports.len());
+#[test]
+fn while_the_link_is_short_audio_comes_in_time_and_little_more_than_fits_is_sent() {
+    for (seed, queue) in (1..).zip(QUEUES) {
+        let (mut rig, rate) = narrowed(Conditions { queue, ..path(72) }, 100, 0.5, seed);
+        rig.run(ms(1_000));
+        let (since, before) = (rig.packets.len(), rig.ends[NEAR].wire.bytes);
+        rig.run(ms(6_000));
+        let sent = Rate::of(rig.ends[NEAR].wire.bytes - before, ms(6_000));
+        assert!((rate.scaled(0.8)..rate.scaled(1.05)).contains(&sent), "{queue:?}: {sent:?} into {rate:?}");
+
+        let until = rig.packets.len();
+        rig.run(ms(400));
+        let audio = || rig.packets[since..until].iter().filter(|packet| packet.payload == 100);
+        let missed = audio().filter(|packet| packet.ages.is_none_or(|(age, _)| age > ms(280))).count();
+        assert!(missed * 200 < audio().count(), "{queue:?}: {missed} of {}", audio().count());
+    }
+}
+
+#[test]
+fn padding_finds_that_it_has_recovered_although_no_call_is_left() {
+    for (seed, queue) in (1..).zip(QUEUES) {
+        let (mut rig, rate) = narrowed(Conditions { queue, ..path(72) }, 40, 0.5, seed);
+        rig.run(ms(1_000));
         rig.stop_calls();
-        rig.start_calls(220, 55);
-        rig.run(ms(3_000));
-        assert_eq!(rig.congestion().len(), reports.len() + 1);
-        assert_eq!(rig.quality(NEAR).queue, ms(0));
-    }
-}
+        rig.run(ms(5_000));
+        assert!(rig.limit().is_some_and(|limit| limit < rate.scaled(1.2)), "{queue:?}: {:?}", rig.limit());
 
-#[test]
-fn it_is_found_behind_random_loss() {
-    for seed in seeds() {
-        let mut rig = narrowed(Conditions { loss: 0.05, jitter: ms(3), ..path(72) }, 400, 0.5, seed);
-        assert!(rig.run_until(|rig| !rig.congestion().is_empty()) <= ms(72 + 80));
-        assert!((0.4..0.6).contains(&rig.congestion()[0].1), "{:?}", rig.congestion());
+        rig.ends[NEAR].wire.conditions.rate = None;
+        let took = rig.run_until(|rig| rig.limit().is_none_or(|limit| limit > rate * 4));
+        assert!(took < ms(5_000), "{queue:?}: {took:?}");
     }
-}
-
-#[test]
-fn repair_gives_way_to_it() {
-    let mut rig = narrowed(path(72), 400, 0.7, 1);
-    let capacity = rig.ends[NEAR].wire.conditions.rate.unwrap();
-    rig.run(ms(500));
-    let before = rig.ends[NEAR].wire.bytes;
-    rig.run(ms(2_000));
-    let offered = Rate::of(rig.ends[NEAR].wire.bytes - before, ms(2_000));
-    assert!(offered < capacity.scaled(1.05 / 0.7), "{offered:?} into {capacity:?}");
 }
 
 #[test]
 fn loss_jitter_and_steps_in_delay_are_not_congestion_even_together() {
     for (seed, calls) in seeds().flat_map(|seed| [(seed, 1), (seed, 8), (seed, 60)]) {
         let mut rig = Rig::relays(path(72), seed);
+        rig.estimate(CAPACITY);
         rig.start_calls(calls, calls / 4);
         for turn in 0..16 {
             let pick = |salt, choices: [u64; 4]| choices[(wire::mix(seed * 100 + turn, salt) % 4) as usize];
@@ -87,9 +108,24 @@ fn loss_jitter_and_steps_in_delay_are_not_congestion_even_together() {
             };
             rig.flattery = ms(20);
             rig.set_path(conditions);
-            rig.run(ms(2_000));
+            let until = rig.now + ms(2_000);
+            rig.run_until(|rig| rig.now >= until || rig.limit().is_some());
+            assert_eq!(rig.limit(), None, "{calls} calls, seed {seed}, turn {turn}");
         }
-        assert_eq!(rig.congestion(), [], "{calls} calls");
+    }
+}
+
+#[test]
+fn heavy_random_loss_is_tested_and_found_not_to_be_congestion() {
+    for seed in seeds() {
+        let mut rig = Rig::relays(path(72), seed);
+        rig.estimate(CAPACITY);
+        rig.start_calls(60, 15);
+        rig.run(ms(1_000));
+        rig.ends[NEAR].wire.conditions.loss = 0.4;
+        rig.run_until(Rig::is_limited);
+        assert!(rig.run_until(|rig| !rig.is_limited()) < ms(72 + 120));
+        assert!(rig.run_until(Rig::is_limited) > ms(3_000));
     }
 }
 
@@ -97,12 +133,15 @@ fn loss_jitter_and_steps_in_delay_are_not_congestion_even_together() {
 fn a_peer_that_reads_too_slowly_is_neither_a_queue_nor_a_longer_path() {
     for seed in seeds() {
         let mut rig = Rig::relays(path(72), seed);
+        rig.estimate(CAPACITY);
         rig.start_calls(400, 100);
         rig.run(ms(2_000));
         let rtt = rig.quality(NEAR).rtt;
         // About four fifths of what comes.
         rig.ends[FAR].turns = Some((280, ms(20)));
-        rig.run(ms(700));
+        let until = rig.now + ms(700);
+        rig.run_until(|rig| rig.now >= until || rig.is_limited());
+        assert!(!rig.is_limited());
         assert!(
             rig.ends[NEAR].clock(rig.now) - rig.quality(NEAR).confirmed > rtt + ms(60),
             "it did not fall behind"
@@ -110,43 +149,46 @@ fn a_peer_that_reads_too_slowly_is_neither_a_queue_nor_a_longer_path() {
         assert!(rig.quality(NEAR).rtt < rtt + ms(5));
         rig.ends[FAR].turns = None;
         rig.run(ms(1_000));
-        assert_eq!(rig.congestion(), []);
+        assert!(!rig.is_limited());
     }
 }
 
 #[test]
-fn key_frames_through_a_narrow_access_link_are_not_congestion() {
+fn key_frames_through_a_narrow_access_link_leave_room_for_the_video() {
     for (seed, mbps) in seeds().flat_map(|seed| [(seed, 2.5), (seed, 4.0), (seed, 10.0)]) {
         let mut rig = Rig::access(Conditions { rate: Some(Rate::from_mbps(mbps)), ..path(20) }, seed);
+        rig.estimate(CAPACITY);
         rig.start_calls(1, 1);
-        rig.run(ms(20_000));
-        assert_eq!(rig.congestion(), [], "{mbps} Mbit/s");
+        let until = rig.now + ms(20_000);
+        rig.run_until(|rig| {
+            rig.now >= until || rig.limit().is_some_and(|limit| limit < Rate::from_mbps(1.9))
+        });
+        assert!(rig.now >= until, "{mbps} Mbit/s: {:?}", rig.limit());
     }
 }
 
 #[test]
-fn a_caller_whose_video_does_not_fit_is_told() {
+fn a_caller_whose_video_does_not_fit_finds_out() {
     for seed in seeds() {
         let mut rig = Rig::access(path(20), seed);
+        rig.estimate(CAPACITY);
         rig.start_calls(1, 1);
         rig.run(ms(3_000));
         rig.ends[NEAR].wire.conditions.rate = Some(Rate::from_mbps(1.2));
-        assert!(rig.run_until(|rig| !rig.congestion().is_empty()) < ms(1_000));
+        assert!(rig.run_until(|rig| rig.limit().is_some()) < ms(1_000));
     }
 }
 
 #[test]
-fn a_session_that_begins_behind_a_full_queue_reports_it() {
+fn a_session_that_begins_behind_a_full_queue_finds_the_rate() {
     for seed in seeds() {
-        let mut rig = Rig::relays(path(72), seed);
-        rig.start_calls(40, 10);
-        // Others keep the queue full, so that this trunk sees it neither fill nor drain.
-        rig.ends[NEAR].wire.conditions = Conditions { loss: 0.3, ..path(72 + 200) };
+        let (mut rig, rate) = narrowed(path(72), 40, 0.6, seed);
+        rig.ends[NEAR].estimator = None;
+        rig.run(ms(1_000));
         rig.restart(NEAR);
-        assert!(rig.run_until(|rig| !rig.congestion().is_empty()) < ms(3_000));
-        assert!((0.6..0.8).contains(&rig.congestion()[0].1), "{:?}", rig.congestion());
-        // It might be only a longer, lossy path, which no shedding would cure.
-        rig.run(ms(5_000));
-        assert!(rig.congestion().len() <= 2, "{:?}", rig.congestion());
+        rig.run_until(Rig::is_up);
+        rig.estimate(CAPACITY);
+        assert!(rig.run_until(Rig::is_limited) < ms(3_000));
+        assert!(error(&mut rig, rate) < 0.2);
     }
 }

@@ -1,6 +1,6 @@
 //! Loss is made up for, in time and at a bounded cost.
 
-use meshline_trunk::{Peer, Repair, Settings};
+use meshline_trunk::{Repair, Settings};
 use wire::Purpose;
 
 use crate::rig::*;
@@ -135,21 +135,4 @@ fn parity_outlasts_most_bursts_where_a_resend_would_be_too_late() {
     }
     // One long burst decides a seed, so they are taken together.
     assert!(of_audio < of_all * 0.8, "speech fares no better than video: {of_audio} against {of_all}");
-}
-
-#[test]
-fn a_passing_sign_of_congestion_stops_parity_for_a_moment_and_one_that_comes_back_for_a_second() {
-    let mut rig = Rig::relays(Conditions { loss: 0.05, ..path(290) }, 1);
-    rig.start_calls(40, 10);
-    let mut pause_after = |calm| {
-        rig.run(calm);
-        let (endpoint, now) = rig.at(NEAR);
-        endpoint.economise(now, Peer::Relay(relay_id(FAR)));
-        // Blocks that were already open are still finished.
-        rig.run(ms(60));
-        let before = rig.ends[NEAR].endpoint.counters().parity;
-        ms(60) + rig.run_until(|rig| rig.ends[NEAR].endpoint.counters().parity > before)
-    };
-    let [first, relapse, much_later] = [ms(2_000), ms(500), ms(3_000)].map(&mut pause_after);
-    assert!(first.max(much_later) < ms(160) && relapse > ms(1_000), "{first:?} {relapse:?} {much_later:?}");
 }

@@ -16,6 +16,7 @@ fn silences(rig: &Rig) -> u64 {
 
 fn busy(conditions: Conditions, calls: u64, seed: u64) -> Rig {
     let mut rig = Rig::relays(conditions, seed);
+    rig.estimate(Rate::from_mbps(400.0));
     rig.start_calls(calls, calls / 4);
     rig.run(ms(6_000 + seed * 7));
     rig
@@ -73,11 +74,7 @@ fn a_queue_that_fills_is_not_silence_nor_a_longer_path() {
         rig.ends[NEAR].wire.conditions.rate = Some(Rate::scaled(rig.quality(NEAR).sent, share));
         rig.run(ms(2_000));
         assert_eq!(rig.ends[NEAR].endpoint.counters().silences, 0, "{share}");
-        assert!(
-            rig.quality(NEAR).rtt < ms(80) && rig.quality(NEAR).queue > ms(80),
-            "{:?}",
-            rig.quality(NEAR)
-        );
+        assert!(rig.quality(NEAR).rtt < ms(80) && rig.is_limited(), "{:?}", rig.quality(NEAR));
     }
 }
 
@@ -88,19 +85,21 @@ fn queues_that_fill_in_both_directions_are_not_silence() {
         rig.set_path(Conditions { rate: Some(rig.quality(NEAR).sent.scaled(share)), ..path(72) });
         rig.run(ms(2_000));
         assert_eq!(silences(&rig), 0, "{share}");
-        assert!(rig.quality(NEAR).rtt < ms(80) && rig.congestion().len() >= 3, "{:?}", rig.quality(NEAR));
+        assert!(rig.quality(NEAR).rtt < ms(80) && rig.is_limited(), "{:?}", rig.quality(NEAR));
     }
 }
 
 #[test]
-fn a_peer_short_of_cpu_is_suspected_once_and_then_forgiven() {
+fn a_peer_that_is_often_late_is_suspected_as_quickly_as_any() {
     for seed in seeds() {
         let mut rig = busy(path(20), 40, seed);
         for turn in 0..200 {
             rig.pause(FAR, ms(10 + wire::mix(seed, turn) % 40));
             rig.run(ms(70));
         }
-        assert!(silences(&rig) <= 2, "{}", silences(&rig));
+        assert!(rig.is_up() && !rig.is_limited());
+        cut(&mut rig);
+        assert!(rig.run_until(|rig| rig.health(NEAR) == Health::Silent) < ms(10 + 45));
     }
 }
 
@@ -131,7 +130,7 @@ fn a_peer_that_wakes_from_a_pause_leaves_no_trace_in_the_measures() {
         }
         cut(&mut rig);
         assert!(rig.run_until(|rig| rig.health(NEAR) == Health::Silent) < ms(36 + 45));
-        assert_eq!(rig.congestion(), []);
+        assert!(!rig.is_limited());
     }
 }
 
@@ -158,7 +157,7 @@ fn a_path_that_gains_300_ms_and_loses_it_again_shows_within_a_second() {
         assert!(rig.is_up());
         rig.set_path(path(72));
         assert!(rig.run_until(|rig| rig.quality(NEAR).rtt < ms(80)) < ms(200));
-        assert_eq!(rig.congestion(), []);
+        assert!(!rig.is_limited());
     }
 }
 

@@ -77,7 +77,6 @@ impl Link {
         if let Some(cut_at) = was_cut.filter(|_| choice.far_tier.answers()) {
             self.rest(cut_at);
         }
-        self.divide(now, neighbours);
     }
 
     /// Whether `me`, though one of its gateways, leaves a frame to the first of them.
@@ -94,6 +93,11 @@ impl Link {
         (0..near.len().min(2))
             .map(|step| near[(flow as usize + step) % near.len()])
             .find(|&relay| relay != me)
+    }
+
+    /// The far gateway to which `me` sends its padding. Each near one takes another.
+    pub fn gateway_to_probe(&self, me: RelayId) -> Option<RelayId> {
+        self.choice.far.get(usize::from(me.index).checked_rem(self.choice.far.len())?).copied()
     }
 
     /// The far gateway for a frame. In a small site it is the very relay that the frame is for, which

@@ -2,33 +2,22 @@
 //!
 //! - `choice`: which gateways to use at each end
 //! - `trust`: whether it has failed, or only stalled
-//! - `sounding`: what its trunks show, taken together
-//! - `congestion`: what to make of a queue on it
-//! - `lots`: which calls make up its load
-//! - `triage`, `ration`: who goes without when it has lost capacity, and there is no way round
+//! - `bandwidth`: how much it can carry, and which calls must leave it
+//! - `shares`: how its gateways divide that
 
+mod bandwidth;
 mod choice;
-mod congestion;
-mod lots;
-mod ration;
-mod sounding;
-mod triage;
+mod shares;
 mod trust;
 
-use routing::{Gateways, Relief, SiteTariff};
-use trunk::{Quality, Totals};
+use routing::{Gateways, SiteTariff};
+use trunk::Quality;
 use wire::{Directory, Instant, Rate, RelayId, SiteId};
 
+pub(crate) use self::bandwidth::{Bandwidth, Report, Situation};
 use self::choice::Choice;
-use self::lots::Lots;
-use self::triage::Triage;
 pub(super) use self::trust::Trust;
-use super::gate::Gate;
-use super::shares::Shares;
 use super::{Cached, Neighbours};
-
-/// The gateways pace their frames to this share of the link, so that its queue drains if they are a little out.
-const FILL: f64 = 0.99;
 
 /// How many different detours a link's traffic is spread over.
 pub(super) const DETOURS: usize = 4;
@@ -42,25 +31,11 @@ pub(crate) struct Link {
     far_room: Rate,
     /// Whether this relay is one of its gateways.
     pub is_served: bool,
-    pub relief: Relief,
-    /// As given to [`crate::Relay::note_offloaded`].
-    pub offloaded: (Rate, f64),
-    /// How many of this relay's callers are from the far site, and so cross the link to reach it.
-    pub lodgers: u32,
+    /// From when it is first used. Most links of a large world never carry a call.
+    pub bandwidth: Option<Box<Bandwidth>>,
     choice: Choice,
     doubted_since: Option<Instant>,
     resting_until: Instant,
-    pub(super) gate: Gate,
-    pub(super) shares: Shares,
-    /// From the first frame that this relay puts on it.
-    lots: Option<Box<Lots>>,
-    /// From the first sign of congestion until it is over.
-    triage: Option<Box<Triage>>,
-    /// When it was last sent video that no room was ever held for, and one that it had turned away.
-    last_burst: Instant,
-    pub(super) last_stuck: Instant,
-    /// When frames last waited in numbers at its gate.
-    pub(super) last_short: Instant,
     pub(super) detours: Option<Box<[Cached; DETOURS]>>,
 }
 
@@ -75,54 +50,35 @@ impl Link {
                 self.far_room = SiteTariff::of(directory, far).each;
             }
             self.is_served = rank.is_some() && !self.far.ranked.is_empty();
+            self.bandwidth.take_if(|_| !self.is_served);
+            self.bandwidth.iter_mut().for_each(|bandwidth| bandwidth.set_capacity(self.capacity));
             self.reconsider();
         }
-    }
-
-    /// What the gateways together may put on it.
-    fn usable(&self) -> Rate {
-        self.capacity.scaled(FILL)
-    }
-
-    /// Works out this gateway's share again.
-    pub(super) fn divide(&mut self, now: Instant, neighbours: &Neighbours) {
-        let (usable, Choice { near, siblings, .. }) = (self.usable(), &self.choice);
-        self.gate.is_blind = self.offloaded.0 > Rate::ZERO;
-        match self.offloaded {
-            (Rate::ZERO, _) => {
-                let even = usable / self.near.width.min(siblings.len() + 1) as u64;
-                self.gate.resize(now, self.shares.divide(usable, siblings, neighbours), even);
-            }
-            (sent, kept) => {
-                let even = usable / near.len() as u64;
-                let left = (even - sent).min(even.scaled(kept));
-                self.gate.resize(now, left, left);
-            }
-        }
-    }
-
-    /// Charges the gate with what the trunks have really sent, if it is time to.
-    pub(super) fn audit(&mut self, now: Instant, neighbours: &Neighbours) {
-        if self.gate.is_audit_due(now) {
-            let trunks = trunks(&self.far, neighbours);
-            let unforeseen =
-                self.gate.audit(now, trunks.map(|trunk| trunk.totals).sum::<Totals>().bytes_sent);
-            self.note_taken(now, unforeseen);
-        }
-    }
-
-    fn note_taken(&mut self, now: Instant, bytes: u64) {
-        self.shares.note_taken(now, bytes);
-        self.triage.iter_mut().for_each(|triage| triage.charge(now, bytes));
     }
 
     pub(super) fn siblings(&self) -> &[RelayId] {
         &self.choice.siblings
     }
 
-    /// Whether it is time to tell the siblings of this gateway's need again.
-    pub(super) fn may_ask(&mut self, now: Instant) -> bool {
-        self.shares.may_ask(now, self.choice.siblings.len())
+    /// How many of the siblings are carrying a part of its traffic.
+    pub(super) fn active_siblings(&self) -> usize {
+        if self.near.in_single_file { 0 } else { self.choice.near.len().saturating_sub(1) }
+    }
+
+    /// Its bandwidth, if this relay is one of its gateways.
+    pub fn bandwidth(&mut self) -> Option<&mut Bandwidth> {
+        let new = || Box::new(Bandwidth::new(self.capacity));
+        self.is_served.then(|| &mut **self.bandwidth.get_or_insert_with(new))
+    }
+
+    /// Whether it is taken to carry less than its configured capacity.
+    pub fn is_limited(&self) -> bool {
+        self.bandwidth.as_ref().is_some_and(|bandwidth| bandwidth.is_limited())
+    }
+
+    /// Whether this gateway sends the calls in this hash `bucket` round it.
+    pub(super) fn diverts(&self, bucket: u8) -> bool {
+        self.bandwidth.as_ref().is_some_and(|bandwidth| bucket < bandwidth.diverted_percent())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use ::wire::{Instant, LIFETIME, Span, mix};
+use ::wire::{Instant, LIFETIME, Span, TrafficClass, mix};
 use meshline_trunk::Parcel;
 
 use super::{FAR, NEAR, Rig, ms};
@@ -62,8 +62,16 @@ impl Rig {
         self.packets.push(Packet { from, born: self.now - ACCESS, payload, ages: None });
         let (endpoint, now) = self.at(from);
         let (born, body) = (now - ACCESS, &[id as u8; 1_300][..payload + HEADERS - 8]);
-        let parcel =
-            Parcel { born, due: born + LIFETIME - ACCESS, link_state: false, head: &id.to_le_bytes(), body };
+        let class = if payload > 100 { TrafficClass::Video } else { TrafficClass::Audio };
+        let parcel = Parcel {
+            born,
+            due: born + LIFETIME - ACCESS,
+            class,
+            flow: 0,
+            link_state: false,
+            head: &id.to_le_bytes(),
+            body,
+        };
         peer.is_some_and(|peer| endpoint.send(now, peer, parcel))
     }
 

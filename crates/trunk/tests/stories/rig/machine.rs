@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 
-use ::wire::{Instant, Outbox, Span};
-use meshline_trunk::{Endpoint, Event, Health, Parcels, Peer};
+use ::wire::{Instant, Outbox, Rate, Span};
+use meshline_trunk::{Endpoint, Estimator, Event, Health, Parcels, Peer};
 
-use super::{GREETING, Rig, Wire};
+use super::{GREETING, LINK, Rig, Wire};
 
 pub struct Machine {
     pub endpoint: Endpoint,
@@ -20,6 +20,8 @@ pub struct Machine {
     pub lead: Span,
     pub drift: u64,
     pub events: Vec<(Instant, Event)>,
+    /// If it is there, it sets the rate of the way out.
+    pub estimator: Option<Estimator>,
     /// The way out of it.
     pub wire: Wire,
 }
@@ -56,12 +58,21 @@ impl Rig {
         parcels.iter().for_each(|(born, parcel)| self.check(now - born, parcel));
 
         let (machine, mut out) = (&mut self.ends[end], Outbox::default());
+        if let Some(estimator) = &mut machine.estimator {
+            estimator.lift_limit(now, Rate(u64::MAX));
+            let probed = machine.peer.filter(|_| estimator.is_probing(now));
+            machine.endpoint.set_link_rate(now, LINK, estimator.sending_rate(now), probed);
+        }
         if machine.endpoint.deadline() <= now {
             machine.endpoint.advance(now, &mut out);
             assert!(machine.endpoint.deadline() > now, "an advance must do all that is due");
         }
         out.iter().for_each(|(to, datagram)| machine.wire.carry(self.now, machine.address, to, datagram));
         while let Some(event) = machine.endpoint.poll_event() {
+            if let (Event::Feedback(_, feedback), Some(estimator)) = (&event, &mut machine.estimator) {
+                estimator.handle_feedback(now, feedback, || Rate::ZERO);
+                continue;
+            }
             if let Event::Greeted { id, greeting } = &event
                 && greeting == GREETING
             {

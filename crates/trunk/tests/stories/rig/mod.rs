@@ -9,17 +9,18 @@ mod wire;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 
-use ::wire::{Instant, Span, mix};
-use meshline_trunk::{Endpoint, Event, Health, Peer, Quality, Settings};
+use ::wire::{Instant, Rate, Span, mix};
+use meshline_trunk::{Endpoint, Health, LinkId, Peer, Quality, Settings};
 
 pub use self::calls::*;
 pub use self::fleet::*;
 pub use self::machine::Machine;
-pub use self::wire::{Conditions, Wire};
+pub use self::wire::*;
 
 /// The two ends. In a story of an access trunk, the caller is near and its edge is far.
 pub const NEAR: usize = 0;
 pub const FAR: usize = 1;
+pub const LINK: LinkId = LinkId(1);
 pub const GREETING: &[u8] = b"a token";
 
 pub const fn ms(millis: u64) -> Span {
@@ -66,6 +67,7 @@ impl Rig {
                 lead,
                 drift: 0,
                 events: Vec::new(),
+                estimator: None,
                 wire: Wire::new(conditions, mix(seed, 2 + end as u64)),
             }
         };
@@ -171,13 +173,23 @@ impl Rig {
             .expect("there is a session")
     }
 
-    /// When the near end reported congestion, and what share it said was delivered.
-    pub fn congestion(&self) -> Vec<(Instant, f32)> {
-        let report = |(at, event): &(Instant, Event)| match event {
-            Event::Congested { delivered, .. } => Some((*at, *delivered)),
-            _ => None,
-        };
-        self.ends[NEAR].events.iter().filter_map(report).collect()
+    /// Has each end estimate its way out, whose configured `capacity` is this, and keep to the estimate.
+    pub fn estimate(&mut self, capacity: Rate) {
+        for end in &mut self.ends {
+            end.endpoint.set_link(end.peer.expect("there is a trunk"), LINK);
+            end.estimator.get_or_insert_default().set_capacity(capacity);
+        }
+    }
+
+    /// Whether the near end has cut its estimate, even if only to test the cut.
+    pub fn is_limited(&self) -> bool {
+        self.ends[NEAR].estimator.as_ref().is_some_and(|estimator| estimator.is_limited())
+    }
+
+    /// What the near end takes its way out to carry, if it is sure that this is less than its capacity.
+    pub fn limit(&self) -> Option<Rate> {
+        let (estimator, now) = (self.ends[NEAR].estimator.as_ref()?, self.ends[NEAR].clock(self.now));
+        estimator.is_confirmed(now).then(|| estimator.available(now))
     }
 
     pub fn bytes(&self) -> u64 {

@@ -21,8 +21,22 @@ pub struct Conditions {
     pub reorder: f64,
     pub duplicate: f64,
     pub corrupt: f64,
-    /// The capacity, behind a tail-drop queue of 100 ms.
+    /// The capacity, and what happens beyond it.
     pub rate: Option<Rate>,
+    pub queue: Queue,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Queue {
+    TailDrop(Span),
+    /// A token bucket this deep, in which nothing waits.
+    Policer(Span),
+}
+
+impl Default for Queue {
+    fn default() -> Self {
+        Self::TailDrop(ms(100))
+    }
 }
 
 pub struct Wire {
@@ -63,11 +77,14 @@ impl Wire {
         self.tap.iter_mut().for_each(|tap| tap.push((to, datagram.to_vec())));
         let mut leaves = now;
         if let Some(rate) = conditions.rate {
-            if Instant(self.free_at_nanos / 1_000) - now > ms(100) {
+            let (Queue::TailDrop(depth) | Queue::Policer(depth)) = conditions.queue;
+            if Instant(self.free_at_nanos / 1_000) - now > depth {
                 return;
             }
             self.free_at_nanos = self.free_at_nanos.max(now.0 * 1_000) + size * 8_000_000_000 / rate.0;
-            leaves = Instant(self.free_at_nanos / 1_000);
+            if let Queue::TailDrop(_) = conditions.queue {
+                leaves = Instant(self.free_at_nanos / 1_000);
+            }
         }
         if self.loses(now) {
             return;

@@ -1,0 +1,267 @@
+//! One gateway's view of how much its link can carry, and of what follows from that.
+//!
+//! The [`Estimator`] gives one rate for the whole link. That sets this gateway's [share](super::shares) in the
+//! scheduler, the calls that must leave ([`Shedding`]), and what the site's leader may admit. A link's gateways
+//! exchange [`Report`]s so that all have the same estimate and see the same load, but only while it matters.
+
+use routing::{BANDS, Offered, Pressure, Shedding};
+use serde::{Deserialize, Serialize};
+use trunk::{Estimator, Feedback, LinkLoad, Meter, SharedEstimate};
+use wire::{Instant, Rate, RelayId, Span, TrafficClass};
+
+use super::shares::{self, Declared, Needs};
+use crate::Offload;
+
+/// The gateways together send at this share of the link's rate, so that its queue drains if they are a little out.
+const FILL: f64 = 0.99;
+
+/// A gateway asks for a larger share when its packets wait this long.
+const SHORT: Span = Span::from_millis(5);
+
+/// Reports are at least this far apart for each sibling, so that a wide link costs a gateway no more than a narrow one.
+const REPORT_SPACING: Span = Span::from_millis(5);
+
+/// While a link is limited and nothing changes, they are this far apart. One that is older than the second span is stale.
+const REPORT_INTERVAL: Span = Span::from_millis(100);
+const REPORT_LIFE: Span = Span::from_millis(500);
+
+/// A limit is forgotten once the link has carried so many times what its calls need, and room for a few more.
+const HEADROOM: u64 = 2;
+const LEAST_HEADROOM: Rate = Rate::from_kbps(2_000);
+
+/// A link whose rate falls below this share of its load has been dropping or delaying too much to repair by itself.
+const OVERFLOW: f64 = 0.75;
+
+/// What a packet costs on a trunk beyond its body: its own header and the parcel's.
+const PACKET_HEADERS: usize = 24;
+
+/// What a gateway tells the others of its link.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    needs: Needs,
+    sent: Rate,
+    estimate: SharedEstimate,
+    /// While congestion is suspected or known: the load by hash bucket, and the audio that could not leave.
+    load: Option<Box<(Offered, Rate)>>,
+    wants_answer: bool,
+}
+
+/// What the rest of the relay knows about a link at the time of a review.
+pub(crate) struct Situation<'a> {
+    pub load: LinkLoad,
+    pub queueing_delay: Span,
+    /// The link's other gateways, and the time up to which they have all acknowledged what they were sent.
+    pub siblings: &'a [RelayId],
+    pub acknowledged: Instant,
+    /// Whether there is a quick way round the link. It is needed only while the link is limited.
+    pub can_leave: bool,
+}
+
+/// What the relay must do after a review.
+pub(crate) struct Decision {
+    /// The scheduler's rate for the link.
+    pub rate: Rate,
+    /// Whether to pad up to it.
+    pub probes: bool,
+    /// For the siblings.
+    pub report: Option<Report>,
+    /// What the link has not acknowledged should be sent round it.
+    pub has_overflowed: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Bandwidth {
+    estimator: Estimator,
+    declared: Declared,
+    heard: Vec<(RelayId, Instant, Report)>,
+    reported: Instant,
+    /// The estimate has changed, and a sibling has asked, since then.
+    has_news: bool,
+    is_asked: bool,
+    /// Admitted audio and video, by band of hash buckets.
+    offered: [[Meter<250>; BANDS]; 2],
+    stuck: Meter<250>,
+    shedding: Shedding,
+    /// Calls under this threshold are sent round the link by this gateway, without waiting for their edges.
+    diverted: u8,
+    /// At the last review.
+    available: Rate,
+    pub offload: Option<Box<Offload>>,
+    /// At the last review, while the link is limited: this gateway's rate, and whether it pads up to that.
+    pace: Option<(Rate, bool)>,
+}
+
+impl Bandwidth {
+    pub fn new(capacity: Rate) -> Self {
+        let mut bandwidth = Self { available: capacity, ..Self::default() };
+        bandwidth.set_capacity(capacity);
+        bandwidth
+    }
+
+    pub fn set_capacity(&mut self, capacity: Rate) {
+        self.estimator.set_capacity(capacity);
+    }
+
+    /// Counts an admitted packet of a call in this hash `bucket`, and says whether it must go round the link if it can.
+    pub fn offer(&mut self, now: Instant, bucket: u8, class: TrafficClass, bytes: usize) -> bool {
+        self.offered[usize::from(class == TrafficClass::Video)][Offered::band(bucket)]
+            .add(now, bytes + PACKET_HEADERS);
+        bucket < self.diverted
+    }
+
+    /// Counts audio that had to go round the link, and could not.
+    pub fn note_stuck(&mut self, now: Instant, bytes: usize) {
+        self.stuck.add(now, bytes + PACKET_HEADERS);
+    }
+
+    /// Takes a trunk's feedback, and says whether a review is needed now. So many of the siblings are `active`.
+    pub fn handle_feedback(
+        &mut self,
+        now: Instant,
+        feedback: &Feedback,
+        active: usize,
+        sent: impl FnOnce() -> Rate,
+    ) -> bool {
+        let offloaded = self.offloaded();
+        let others = || {
+            let fresh = fresh(&self.heard, now);
+            let unheard = active.saturating_sub(fresh.clone().count()) as u64;
+            fresh.map(|report| report.sent).sum::<Rate>() + (sent() + offloaded) * unheard + offloaded
+        };
+        let was_suspicious = self.estimator.is_suspicious();
+        self.has_news |= self.estimator.handle_feedback(now, feedback, others);
+        self.has_news || (self.estimator.is_suspicious() && !was_suspicious)
+    }
+
+    pub fn handle_report(&mut self, now: Instant, sibling: RelayId, report: Report) {
+        self.estimator.adopt(now, report.estimate);
+        self.is_asked |= report.wants_answer;
+        self.heard.retain(|&(other, ..)| other != sibling);
+        self.heard.push((sibling, now, report));
+    }
+
+    pub fn review(&mut self, now: Instant, situation: &Situation) -> Decision {
+        self.heard.retain(|(sibling, ..)| situation.siblings.contains(sibling));
+        let has_overflowed = self.shed(now, situation);
+        let report = self.report(now, situation);
+        let rate = self.share(now, situation);
+        let probes = self.estimator.is_probing(now);
+        self.pace = self.is_limited().then_some((rate, probes));
+        match &self.offload {
+            Some(offload) => {
+                Decision { rate: rate.scaled(offload.share_left), probes: false, report, has_overflowed }
+            }
+            None => Decision { rate, probes, report, has_overflowed },
+        }
+    }
+
+    /// Whether the link is taken to carry less than its configured capacity.
+    pub fn is_limited(&self) -> bool {
+        self.estimator.is_limited()
+    }
+
+    /// While the link is limited: this gateway's rate, and whether it pads up to that.
+    pub fn pace(&self) -> Option<(Rate, bool)> {
+        self.pace
+    }
+
+    /// What offloaded media sends in this gateway's name.
+    pub fn offloaded(&self) -> Rate {
+        self.offload.as_ref().map_or(Rate::ZERO, |offload| offload.sent)
+    }
+
+    /// The threshold to publish.
+    pub fn shed_percent(&self) -> u8 {
+        self.shedding.percent()
+    }
+
+    /// The threshold that this gateway applies itself. It is the higher while the link's queue is being drained.
+    pub fn diverted_percent(&self) -> u8 {
+        self.diverted
+    }
+
+    /// While the link is limited, the share of its available rate that this gateway's admitted calls need.
+    pub fn utilisation(&self, now: Instant) -> Option<f64> {
+        self.is_limited().then(|| self.own_load(now, 0.0).0.total().0 as f64 / self.available.0.max(1) as f64)
+    }
+
+    /// Sets both thresholds, and says whether the link has just overflowed.
+    fn shed(&mut self, now: Instant, situation: &Situation) -> bool {
+        let before = std::mem::replace(&mut self.available, self.estimator.available(now));
+        if self.is_limited() {
+            let pressure = self.pressure(now, situation);
+            if self.estimator.is_confirmed(now) {
+                self.shedding.review(now, self.available, pressure);
+            }
+            let fits = pressure.offered.threshold(self.estimator.sending_rate(now), pressure.can_leave);
+            let must_empty = pressure.can_leave && self.estimator.is_draining_deep_queue(now);
+            self.diverted = if must_empty { 100 } else { fits.max(self.shedding.percent()) };
+            let demand = self.shedding.demand(now, pressure.offered).total();
+            self.has_news |= self.estimator.lift_limit(now, (demand * HEADROOM).max(demand + LEAST_HEADROOM));
+            if self.is_limited() {
+                return self.available < before.min(pressure.offered.total()).scaled(OVERFLOW);
+            }
+        }
+        (self.shedding, self.diverted) = Default::default();
+        false
+    }
+
+    /// The load of all the gateways. Siblings that have not reported yet are taken to have as much as this one.
+    fn pressure(&self, now: Instant, situation: &Situation) -> Pressure {
+        let own = self.own_load(now, situation.load.overhead);
+        let theirs = fresh(&self.heard, now).filter_map(|report| report.load.as_deref().copied());
+        let unheard = situation.siblings.len().saturating_sub(theirs.clone().count());
+        let all = theirs.chain(std::iter::repeat_n(own, unheard));
+        let (offered, stuck) = all.fold(own, |sum, one| (sum.0.plus(one.0), sum.1 + one.1));
+        Pressure { offered, stuck, can_leave: situation.can_leave }
+    }
+
+    fn own_load(&self, now: Instant, overhead: f32) -> (Offered, Rate) {
+        let on_the_wire = |meter: &Meter<250>| meter.rate(now).scaled(f64::from(1.0 + overhead));
+        let [audio, video] = self
+            .offered
+            .each_ref()
+            .map(|bands| bands.each_ref().map(|band| (on_the_wire(band).0 / 1_000) as u32));
+        let offloaded = self.offload.as_ref().map(|offload| offload.offered).unwrap_or_default();
+        (Offered { audio, video }.plus(offloaded), on_the_wire(&self.stuck))
+    }
+
+    fn share(&mut self, now: Instant, situation: &Situation) -> Rate {
+        let theirs =
+            std::array::from_fn(|class| self.heard.iter().map(|(.., report)| report.needs[class]).sum());
+        let (rate, mine) =
+            (self.estimator.sending_rate(now).scaled(FILL), self.declared.needs(situation.acknowledged));
+        shares::share(rate, mine, theirs, situation.siblings.len() + 1)
+    }
+
+    /// A report, if one is due.
+    fn report(&mut self, now: Instant, situation: &Situation) -> Option<Report> {
+        let &Situation { load, siblings, .. } = situation;
+        let is_short = situation.queueing_delay > SHORT;
+        let wants_answer = self.has_news || is_short || self.estimator.is_suspicious();
+        let is_wanted =
+            wants_answer || self.is_asked || (self.is_limited() && now >= self.reported + REPORT_INTERVAL);
+        let may_report =
+            self.declared.is_confirmed() && now >= self.reported + REPORT_SPACING * siblings.len() as u64;
+        if !(self.has_news || (is_wanted && may_report)) {
+            return None;
+        }
+        let is_alert = self.is_limited()
+            || self.estimator.is_suspicious()
+            || (self.is_asked
+                && fresh(&self.heard, now).any(|report| report.wants_answer && report.load.is_some()));
+        (self.reported, self.has_news, self.is_asked) = (now, false, false);
+        self.declared.declare(now, load.needs);
+        Some(Report {
+            needs: load.needs,
+            sent: load.sent + self.offloaded(),
+            estimate: self.estimator.share(now),
+            load: is_alert.then(|| Box::new(self.own_load(now, load.overhead))),
+            wants_answer,
+        })
+    }
+}
+
+fn fresh(heard: &[(RelayId, Instant, Report)], now: Instant) -> impl Iterator<Item = &Report> + Clone {
+    heard.iter().filter(move |(_, at, _)| now < *at + REPORT_LIFE).map(|(.., report)| report)
+}

@@ -1,0 +1,120 @@
+//! A parcel's way out, through the [scheduler](crate::scheduler) to its trunk, and the owner's controls over that.
+
+use wire::{Instant, MAX_PARCEL, Outbox, Rate, Span, TrafficClass};
+
+use super::Endpoint;
+use crate::{LinkId, LinkLoad, Parcel, Peer};
+
+/// How often a link that is being probed is topped up with padding.
+const PADDING_INTERVAL: Span = Span::from_millis(1);
+
+/// A datagram of padding takes about this long to send, within these sizes. It fits any MTU.
+const PADDING_TIME: Span = Span::from_millis(4);
+const PADDING_BYTES: (u64, u64) = (100, 1_100);
+
+/// The most datagrams of padding for one link in one advance, so that a late thread is not held up further.
+const MOST_PADDING: usize = 256;
+
+impl Endpoint {
+    /// Takes a parcel, unless it is too long or there is no session. A silent trunk still sends.
+    pub fn send(&mut self, now: Instant, to: Peer, parcel: Parcel) -> bool {
+        let fits = parcel.head.len() + parcel.body.len() <= MAX_PARCEL;
+        let Some(slot) = self.trunks.find(to).filter(|_| fits) else { return false };
+        let Some(session) = self.trunks[slot].open_session(now) else { return false };
+        if self.shared.scheduler.submit(now, session.link, to, &parcel) && session.send(now, &parcel) {
+            self.now = now;
+            self.make_ready(slot);
+        }
+        true
+    }
+
+    /// Limits all that this machine sends.
+    pub fn set_rate(&mut self, now: Instant, rate: Rate) {
+        self.shared.scheduler.set_rate(now, rate);
+    }
+
+    /// Says which bottleneck the trunk to `peer` crosses.
+    pub fn set_link(&mut self, peer: Peer, link: LinkId) {
+        if let Some(slot) = self.trunks.find(peer) {
+            let trunk = &mut self.trunks[slot];
+            trunk.link = link;
+            trunk.session.iter_mut().for_each(|session| session.link = link);
+        }
+    }
+
+    /// Limits what is sent over `link`. What nothing else uses of that rate is filled with padding to `probed`, if that is given.
+    pub fn set_link_rate(&mut self, now: Instant, link: LinkId, rate: Rate, probed: Option<Peer>) {
+        self.shared.scheduler.set_link_rate(now, link, rate);
+        self.padded.retain(|&(other, _)| other != link);
+        self.padded.extend(probed.map(|peer| (link, peer)));
+    }
+
+    /// What `link` has lately been asked to carry.
+    pub fn link_load(&self, now: Instant, link: LinkId) -> LinkLoad {
+        self.shared.scheduler.load(now, link)
+    }
+
+    /// How long the packets that wait for `link` will take to leave.
+    pub fn queueing_delay(&self, link: LinkId) -> Span {
+        self.shared.scheduler.queueing_delay(link)
+    }
+
+    /// The links that have packets waiting.
+    pub fn waiting_links(&self) -> &[LinkId] {
+        self.shared.scheduler.waiting_links()
+    }
+
+    /// Counts bytes that the owner has sent through the same interface by other means.
+    pub fn charge(&mut self, now: Instant, bytes: usize) {
+        self.shared.scheduler.charge_overhead(now, LinkId::LOCAL, bytes);
+    }
+
+    /// Every byte that has been sent within sessions, with its headers.
+    pub fn bytes_sent(&self) -> u64 {
+        self.shared.scheduler.bytes_sent
+    }
+
+    /// How many packets of this class have expired while they waited for their turn.
+    pub fn expired(&self, class: TrafficClass) -> u64 {
+        self.shared.scheduler.expired[class as usize]
+    }
+
+    /// When the scheduler next has work. Throughput is lost if this is missed by much.
+    pub fn scheduler_deadline(&self) -> Instant {
+        let padding = if self.padded.is_empty() { Instant::NEVER } else { self.next_padding };
+        self.shared.scheduler.deadline().min(padding)
+    }
+
+    /// Gives the trunks the packets whose turn has come.
+    pub(super) fn serve_queues(&mut self, now: Instant) {
+        let Self { shared, trunks, ready, .. } = self;
+        shared.scheduler.serve(now, |packet| {
+            let Some(slot) = trunks.find(packet.to) else { return };
+            let trunk = &mut trunks[slot];
+            let has_work = trunk.open_session(now).is_some_and(|session| session.send(now, &packet.parcel()));
+            if has_work && !std::mem::replace(&mut trunk.ready, true) {
+                ready.push(slot);
+            }
+        });
+    }
+
+    pub(super) fn pad(&mut self, now: Instant, out: &mut Outbox) {
+        if self.padded.is_empty() || now < self.next_padding {
+            return;
+        }
+        self.next_padding = now + PADDING_INTERVAL;
+        for (link, peer) in self.padded.clone() {
+            let Some(slot) = self.trunks.find(peer) else { continue };
+            let Some(session) = self.trunks[slot].open_session(now) else { continue };
+            let bytes = self.shared.scheduler.link_rate(link).bytes_in(PADDING_TIME);
+            let bytes = bytes.clamp(PADDING_BYTES.0, PADDING_BYTES.1) as usize;
+            for _ in 0..MOST_PADDING {
+                if !self.shared.scheduler.allows_padding(now, link) {
+                    break;
+                }
+                session.pad(now, bytes, out, &mut self.shared);
+            }
+            self.set_timer(now, slot);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! What one acknowledgement says about the path, in the form that the estimator takes.
+
+use wire::{Instant, Span};
+
+/// The least delay is let rise by one part in this many (100 ppm), as fast as two clocks drift apart.
+const DRIFT: u64 = 10_000;
+
+/// The fate of the datagrams that were sent since those of the last feedback.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Feedback {
+    /// When the newest of them was sent.
+    pub sent_at: Instant,
+    /// How much longer it took than the quickest ever did, unless the receiver was late in reading it.
+    pub extra_delay: Option<Span>,
+    /// How many there were.
+    pub datagrams: u32,
+    /// Their size, with every header.
+    pub bytes_sent: u32,
+    /// What has newly arrived. After reordering it can be more than was sent.
+    pub bytes_delivered: u32,
+}
+
+/// Running totals up to the newest datagram that has been acknowledged. They wrap.
+#[derive(Clone, Copy, Default)]
+pub struct Acknowledged {
+    pub datagrams: u32,
+    pub bytes_sent: u32,
+    pub bytes_delivered: u32,
+}
+
+/// Turns one session's acknowledgements into feedback.
+#[derive(Default)]
+pub struct Sampler {
+    last: Option<Acknowledged>,
+    /// The least one-way delay in µs, which includes the offset between the two clocks.
+    least_delay: Option<(i64, Instant)>,
+}
+
+impl Sampler {
+    /// The newest datagram left at `sent_at`, and `arrived` at this time by the peer's clock.
+    pub fn sample(
+        &mut self,
+        sent_at: Instant,
+        arrived: Option<i64>,
+        totals: Acknowledged,
+    ) -> Option<Feedback> {
+        let extra_delay = arrived.map(|arrived| {
+            let delay = arrived - sent_at.0 as i64;
+            let drifted = |(least, at): (i64, Instant)| least + ((sent_at - at).0 / DRIFT) as i64;
+            let least = self.least_delay.map_or(delay, drifted);
+            if delay <= least {
+                self.least_delay = Some((delay, sent_at));
+            }
+            Span((delay - least).max(0) as u64)
+        });
+        let before = self.last.replace(totals)?;
+        Some(Feedback {
+            sent_at,
+            extra_delay,
+            datagrams: totals.datagrams.wrapping_sub(before.datagrams),
+            bytes_sent: totals.bytes_sent.wrapping_sub(before.bytes_sent),
+            bytes_delivered: totals.bytes_delivered.wrapping_sub(before.bytes_delivered),
+        })
+    }
+
+    /// Leaves out what was sent since the last feedback, because an outage says nothing about the rate.
+    pub fn skip(&mut self) {
+        self.last = None;
+    }
+}

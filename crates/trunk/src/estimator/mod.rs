@@ -1,0 +1,294 @@
+//! The rate estimator: how much a link can carry just now.
+//!
+//! It starts at the configured capacity. When the [detector] finds overuse, the estimate falls to the rate that was
+//! being delivered, as in GCC and BBR. The sender then goes at half of that for a moment. This drains the queue, and
+//! is also a test: delay and loss that stay as they were are not congestion, and the cut is undone. Afterwards the
+//! rate grows along a cubic curve (RFC 9438), and the sender pads up to it, until there is overuse again or the
+//! owner has found all that it needs. Nothing is assumed about the depth or kind of the link's queue.
+
+mod detector;
+mod feedback;
+
+use serde::{Deserialize, Serialize};
+use wire::{Instant, Rate, Span};
+
+use self::detector::{Detector, Overuse, Point};
+pub use self::feedback::Feedback;
+pub(crate) use self::feedback::{Acknowledged, Sampler};
+
+/// Loss that is no evidence of congestion. Retransmissions soon drive a bottleneck's loss above the first figure.
+/// Once a link is known to be congested, the second is enough.
+const TOLERATED_LOSS: f32 = 0.3;
+const TOLERATED_LOSS_IF_LIMITED: f32 = 0.06;
+
+/// Loss that a test has shown to be random is tolerated too, for this long.
+const RANDOM_LOSS_MEMORY: Span = Span::from_secs(4);
+
+/// A link that delivers this share of its configured capacity is not congested. It was only sent a burst.
+const FULL_RATE: f64 = 0.97;
+
+/// No estimate is lower than one audio stream.
+const LEAST_RATE: Rate = Rate::from_kbps(80);
+
+/// After a cut the sender goes at this share of the estimate, for a time within these bounds.
+const DRAIN_GAIN: f64 = 0.5;
+const LEAST_DRAIN: Span = Span::from_millis(80);
+const LONGEST_DRAIN: Span = Span::from_millis(800);
+
+/// The test of a cut takes at least the shortest drain and this many datagrams.
+const TEST_DATAGRAMS: u64 = 16;
+
+/// The first figure rests on a few tens of milliseconds. It is corrected from all that was sent before the cut,
+/// which takes a round trip to come back, but after this long at the latest.
+const LONGEST_MEASUREMENT: Span = Span::from_millis(150);
+
+/// A queue that takes longer than this to drain would make packets late.
+const DEEP_DRAIN: Span = Span::from_millis(200);
+
+/// A queue drains by at least this much during the test. A bottleneck's loss falls below this share of what it was.
+const DRAINED: Span = Span::from_millis(8);
+const LOSS_LEFT: f32 = 0.4;
+
+/// A cut to less than this share counts as confirmed after this long, although its test has not come back yet.
+const SEVERE: f32 = 0.7;
+const LONGEST_TEST: Span = Span::from_millis(200);
+
+/// The probing curve starts at this share of the estimate, and has gained the whole estimate after `PROBE_TIME`.
+/// It crosses the estimate after 0.9 s, and gently, so that a link that has not recovered hardly notices.
+const PROBE_START: f64 = 0.95;
+const PROBE_TIME: Span = Span::from_millis(2_500);
+
+/// A rate is proven when it has been sent for a round trip and this long with no overuse.
+const PROOF_TIME: Span = Span::from_millis(400);
+
+/// A rate that a link was found to be limited to.
+#[derive(Clone, Copy, Debug)]
+struct Limit {
+    rate: Rate,
+    found: Instant,
+    drain: Span,
+    is_tested: bool,
+}
+
+/// The test of this sender's own last cut.
+#[derive(Clone, Copy)]
+struct Test {
+    /// What to go back to.
+    before: Option<Limit>,
+    overuse: Overuse,
+    /// The sign that set it off: loss, or else a delay that had risen to this.
+    risen_to: Option<Span>,
+    /// What the other senders were sending, until the rate has been corrected.
+    others: Option<Rate>,
+    first: Option<Point>,
+}
+
+/// An estimator's state, for the other senders on its link. Whichever changed it last is believed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharedEstimate {
+    version: u32,
+    /// The limit's rate, age and drain, and whether it has been tested.
+    limit: Option<(Rate, Span, Span, bool)>,
+}
+
+/// Estimates the available rate of one link from its trunks' [`Feedback`].
+#[derive(Default)]
+pub struct Estimator {
+    capacity: Rate,
+    detector: Detector,
+    limit: Option<Limit>,
+    version: u32,
+    /// Feedback on what was sent before this can't show the effect of the last change.
+    changed: Instant,
+    test: Option<Test>,
+    random_loss: (f32, Instant),
+    round_trip: Span,
+}
+
+impl Estimator {
+    /// Sets the configured capacity, which no estimate exceeds.
+    pub fn set_capacity(&mut self, capacity: Rate) {
+        self.capacity = capacity;
+    }
+
+    /// Takes feedback, and says whether the estimate has changed. `others` gives what the link's other senders send.
+    pub fn handle_feedback(
+        &mut self,
+        now: Instant,
+        feedback: &Feedback,
+        others: impl FnOnce() -> Rate,
+    ) -> bool {
+        let is_stale = feedback.sent_at < self.changed;
+        if self.test.is_some_and(|test| test.others.is_some()) {
+            if is_stale && now < self.changed + LONGEST_MEASUREMENT {
+                self.detector.add(now, feedback, 0.0);
+                return false;
+            }
+            self.correct(now);
+            return true;
+        }
+        if is_stale {
+            return false;
+        }
+        self.round_trip = now - feedback.sent_at;
+        let tolerated = if self.limit.is_some() { TOLERATED_LOSS_IF_LIMITED } else { TOLERATED_LOSS };
+        match self.detector.add(now, feedback, self.random_loss(now) + tolerated) {
+            Some((point, _)) if self.test.is_some() => self.judge_test(now, point),
+            Some((_, Some(overuse))) => self.cut(now, overuse, others()),
+            _ => false,
+        }
+    }
+
+    /// The rate at which the link's senders together should send now.
+    pub fn sending_rate(&self, now: Instant) -> Rate {
+        self.limit.map_or(self.capacity, |limit| limit.curve(now).min(self.capacity))
+    }
+
+    /// The rate that the link is known to carry.
+    pub fn available(&self, now: Instant) -> Rate {
+        let proven = |limit: Limit| limit.curve(now - self.round_trip - PROOF_TIME).max(limit.rate);
+        self.limit.map_or(self.capacity, |limit| proven(limit).min(self.capacity))
+    }
+
+    /// Whether the link is taken to carry less than its configured capacity.
+    pub fn is_limited(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    /// Whether that is sure enough for what is slow to undo, such as moving calls.
+    pub fn is_confirmed(&self, now: Instant) -> bool {
+        let is_severe = self.test.is_some_and(|test| test.overuse.share < SEVERE);
+        self.limit.is_some_and(|limit| limit.is_tested || (is_severe && now >= limit.found + LONGEST_TEST))
+    }
+
+    /// Whether senders should pad up to the [sending rate](Self::sending_rate): to test a cut, or to find more.
+    pub fn is_probing(&self, now: Instant) -> bool {
+        self.limit.is_some_and(|limit| now < limit.found + LEAST_DRAIN || now >= limit.found + limit.drain)
+    }
+
+    /// Whether the link's own queue is so long just now that whatever has another way should take it.
+    pub fn is_draining_deep_queue(&self, now: Instant) -> bool {
+        self.limit
+            .is_some_and(|limit| limit.drain > DEEP_DRAIN && now < limit.found + limit.drain - DEEP_DRAIN)
+    }
+
+    /// Whether a cut may be near.
+    pub fn is_suspicious(&self) -> bool {
+        self.detector.is_suspicious()
+    }
+
+    /// Goes back to the configured capacity if the link has been shown to carry `enough`. Says whether it did.
+    pub fn lift_limit(&mut self, now: Instant, enough: Rate) -> bool {
+        let is_proven = |limit: &Limit| {
+            limit.curve(now - self.round_trip - PROOF_TIME) >= enough.min(self.capacity).max(limit.rate)
+        };
+        let is_lifted = self.limit.as_ref().is_some_and(is_proven);
+        if is_lifted {
+            self.change(now, None);
+        }
+        is_lifted
+    }
+
+    /// What to tell the link's other senders.
+    pub fn share(&self, now: Instant) -> SharedEstimate {
+        let limit = self.limit.map(|limit| (limit.rate, now - limit.found, limit.drain, limit.is_tested));
+        SharedEstimate { version: self.version, limit }
+    }
+
+    /// Takes another sender's estimate if it is newer, or as new and lower. Says whether it did.
+    pub fn adopt(&mut self, now: Instant, theirs: SharedEstimate) -> bool {
+        let rank = |it: SharedEstimate| (it.version, it.limit.map(|(rate, ..)| std::cmp::Reverse(rate)));
+        let is_newer = rank(theirs) > rank(self.share(now));
+        if is_newer {
+            let limit = theirs.limit.map(|(rate, age, drain, is_tested)| Limit {
+                rate: rate.max(LEAST_RATE),
+                found: now - age,
+                drain: drain.min(LONGEST_DRAIN),
+                is_tested,
+            });
+            self.change(
+                limit
+                    .filter(|new| self.limit.is_none_or(|old| new.found + LEAST_DRAIN > old.found))
+                    .map_or(now, |new| new.found),
+                limit,
+            );
+            self.version = theirs.version;
+        }
+        is_newer
+    }
+
+    fn cut(&mut self, now: Instant, overuse: Overuse, others: Rate) -> bool {
+        let rate = self.delivered(now, overuse, others);
+        if rate >= self.capacity.scaled(FULL_RATE) {
+            self.detector.restart();
+            return false;
+        }
+        let risen_to = Some(overuse.delay).filter(|_| !self.detector.is_losing());
+        let drain = overuse.queue.scaled(1.0 / (1.0 - DRAIN_GAIN)).clamp(LEAST_DRAIN, LONGEST_DRAIN);
+        let before = self.limit.replace(Limit { rate, found: now, drain, is_tested: false });
+        (self.changed, self.version) = (now, self.version.wrapping_add(1));
+        self.test = Some(Test { before, overuse, risen_to, others: Some(others), first: None });
+        true
+    }
+
+    fn correct(&mut self, now: Instant) {
+        let Some(test) = &mut self.test else { return };
+        test.overuse = self.detector.overuse_since(now, test.overuse.onset);
+        let (overuse, others) = (test.overuse, test.others.take().unwrap_or_default());
+        let rate = self.delivered(now, overuse, others);
+        self.limit.iter_mut().for_each(|limit| limit.rate = rate);
+        self.version = self.version.wrapping_add(1);
+        self.detector.restart();
+    }
+
+    /// What the link carried for all its senders, which a queue treats alike.
+    fn delivered(&self, now: Instant, overuse: Overuse, others: Rate) -> Rate {
+        let delivered = overuse.delivered + others.scaled(overuse.share.into());
+        delivered.scaled(f64::from(1.0 / (1.0 - self.random_loss(now)))).max(LEAST_RATE)
+    }
+
+    fn random_loss(&self, now: Instant) -> f32 {
+        if now < self.random_loss.1 { self.random_loss.0 } else { 0.0 }
+    }
+
+    /// Keeps or undoes the last cut, once enough of what was sent after it has been answered.
+    fn judge_test(&mut self, now: Instant, point: Point) -> bool {
+        let Some(test) = &mut self.test else { return false };
+        let first = *test.first.get_or_insert(point);
+        if point.sent_at < self.changed + LEAST_DRAIN || point.datagrams < first.datagrams + TEST_DATAGRAMS {
+            return false;
+        }
+        let (loss, Test { before, overuse, risen_to, .. }) = (point.loss_since(&first), *test);
+        let is_congestion = match risen_to {
+            // A queue goes on growing until the sender slows down, and then responds.
+            Some(risen_to) => {
+                first.delay + DRAINED / 2 >= risen_to && first.delay.0.abs_diff(point.delay.0) >= DRAINED.0
+            }
+            None => loss < overuse.loss * LOSS_LEFT || point.delay + DRAINED * 2 <= first.delay,
+        };
+        if !is_congestion {
+            if risen_to.is_none() {
+                self.random_loss = (loss.min(0.5), now + RANDOM_LOSS_MEMORY);
+            }
+            self.change(now, before);
+        } else {
+            self.limit.iter_mut().for_each(|limit| limit.is_tested = true);
+            (self.test, self.version) = (None, self.version.wrapping_add(1));
+        }
+        true
+    }
+
+    fn change(&mut self, now: Instant, limit: Option<Limit>) {
+        (self.limit, self.changed, self.test, self.version) =
+            (limit, now, None, self.version.wrapping_add(1));
+        self.detector.restart();
+    }
+}
+
+impl Limit {
+    fn curve(&self, at: Instant) -> Rate {
+        let probing_since = self.found + self.drain;
+        let time = (at - probing_since).0 as f64 / PROBE_TIME.0 as f64;
+        self.rate.scaled(if at < probing_since { DRAIN_GAIN } else { PROBE_START + time.powi(3) })
+    }
+}

@@ -1,0 +1,82 @@
+//! The packets of one class that wait for one link, served by deficit round robin (Shreedhar and Varghese, 1995).
+//!
+//! As in fq_codel (RFC 8290), a flow has state only while it has packets waiting.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use wire::Instant;
+
+use super::Queued;
+
+/// The bytes that a flow earns in each round: about one audio packet, so that audio streams alternate packet by packet.
+const QUANTUM: i32 = 200;
+
+#[derive(Default)]
+struct Flow {
+    packets: VecDeque<Queued>,
+    deficit: i32,
+}
+
+#[derive(Default)]
+pub struct FairQueue {
+    flows: FxHashMap<u32, Flow>,
+    /// The keys of `flows`, in the order of their turns.
+    round: VecDeque<u32>,
+    bytes: usize,
+}
+
+impl FairQueue {
+    pub fn is_empty(&self) -> bool {
+        self.round.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn push(&mut self, packet: Queued) {
+        self.bytes += packet.payload.len();
+        let flow = self.flows.entry(packet.flow).or_default();
+        if flow.packets.is_empty() {
+            self.round.push_back(packet.flow);
+        }
+        flow.packets.push_back(packet);
+    }
+
+    /// Takes the next packet. One that has expired by `now` costs its flow nothing.
+    pub fn pop(&mut self, now: Instant) -> Option<Queued> {
+        loop {
+            let key = *self.round.front()?;
+            let flow = self.flows.get_mut(&key).expect("a flow in the round has packets");
+            let size = flow.packets[0].payload.len();
+            let cost = if now > flow.packets[0].expires { 0 } else { size as i32 };
+            if flow.deficit < cost {
+                flow.deficit += QUANTUM;
+                self.round.rotate_left(1);
+                continue;
+            }
+            flow.deficit -= cost;
+            self.bytes -= size;
+            let packet = flow.packets.pop_front();
+            if flow.packets.is_empty() {
+                self.flows.remove(&key);
+                self.round.pop_front();
+            }
+            return packet;
+        }
+    }
+
+    /// Shows each packet to `keep`, and removes those that it does not.
+    pub fn retain(&mut self, mut keep: impl FnMut(&Queued) -> bool) {
+        self.round.retain(|key| {
+            let flow = self.flows.get_mut(key).expect("a flow in the round has packets");
+            flow.packets.retain(|packet| {
+                let is_kept = keep(packet);
+                self.bytes -= if is_kept { 0 } else { packet.payload.len() };
+                is_kept
+            });
+            !flow.packets.is_empty() || self.flows.remove(key).is_none()
+        });
+    }
+}

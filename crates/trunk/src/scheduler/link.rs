@@ -1,0 +1,99 @@
+//! One link's part of the scheduler: its shaper, a queue for each class, and what it is being asked to carry.
+
+use wire::{Bucket, Instant, Rate, Span, TrafficClass};
+
+use super::fair_queue::FairQueue;
+use super::shaper::Shaper;
+use crate::measure::Meter;
+
+const CLASSES: usize = TrafficClass::ALL.len();
+
+/// Control messages have priority for this share of a link. Beyond it they take turns with audio.
+const CONTROL_SHARE: u64 = 4;
+const CONTROL_BURST: Span = Span::from_millis(500);
+
+/// A link needs the rate that would clear its queues in this time, on top of what is arriving.
+const CLEARING_TIME: Span = Span::from_millis(50);
+
+/// What a link has lately been asked to carry.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkLoad {
+    /// The rate that each class needs, highest class first.
+    pub needs: [Rate; CLASSES],
+    /// Everything that was sent, with headers, repair and padding.
+    pub sent: Rate,
+    /// The bytes of datagram headers and acknowledgements for each byte of payload.
+    pub overhead: f32,
+}
+
+#[derive(Default)]
+pub struct Link {
+    pub shaper: Shaper,
+    /// Most links never have to queue anything.
+    queues: Option<Box<[FairQueue; CLASSES]>>,
+    pub rate: Option<Rate>,
+    control: Bucket,
+    offered: [Meter<50>; CLASSES],
+    pub sent: Meter<100>,
+    pub payload: Meter<200>,
+    pub overhead: Meter<200>,
+}
+
+impl Link {
+    pub fn set_rate(&mut self, now: Instant, rate: Rate) {
+        self.rate = Some(rate);
+        self.shaper.set_rate(now, rate);
+    }
+
+    /// Counts bytes that want to cross, and gives the class in which they may.
+    pub fn offer(&mut self, now: Instant, class: TrafficClass, bytes: usize) -> TrafficClass {
+        let is_over_cap = class == TrafficClass::Control
+            && self
+                .rate
+                .is_some_and(|rate| !self.control.take(now, bytes, rate / CONTROL_SHARE, CONTROL_BURST));
+        let class = if is_over_cap { TrafficClass::Audio } else { class };
+        self.note_offered(now, class, bytes);
+        class
+    }
+
+    pub fn note_offered(&mut self, now: Instant, class: TrafficClass, bytes: usize) {
+        self.offered[class as usize].add(now, bytes);
+    }
+
+    pub fn queue(&mut self, class: TrafficClass) -> &mut FairQueue {
+        &mut self.queues.get_or_insert_default()[class as usize]
+    }
+
+    /// The highest class that has packets waiting.
+    pub fn first_waiting(&self) -> Option<TrafficClass> {
+        let queues = self.queues.as_deref()?;
+        TrafficClass::ALL.into_iter().find(|&class| !queues[class as usize].is_empty())
+    }
+
+    /// Frees the queues, if nothing waits in them.
+    pub fn release_if_idle(&mut self, now: Instant) -> bool {
+        let is_idle = self.first_waiting().is_none();
+        if is_idle {
+            self.queues = None;
+            self.shaper.set_backlogged(now, false);
+        }
+        is_idle
+    }
+
+    /// How long its queues would take to empty.
+    pub fn queueing_delay(&self) -> Span {
+        let bytes: usize = self.queues.iter().flat_map(|queues| queues.iter()).map(FairQueue::bytes).sum();
+        self.rate.map_or(Span::ZERO, |rate| Span(bytes as u64 * 8_000_000 / rate.0.max(1)))
+    }
+
+    pub fn load(&self, now: Instant) -> LinkLoad {
+        let waiting = |class: usize| self.queues.as_ref().map_or(0, |queues| queues[class].bytes());
+        let need =
+            |class: usize| self.offered[class].rate(now) + Rate::of(waiting(class) as u64, CLEARING_TIME);
+        LinkLoad {
+            needs: std::array::from_fn(need),
+            sent: self.sent.rate(now),
+            overhead: (self.overhead.rate(now).0 as f32 / self.payload.rate(now).0.max(1) as f32).min(1.0),
+        }
+    }
+}

@@ -1,0 +1,292 @@
+//! The packet scheduler: a tree of machine, link and traffic class, like Linux's HTB over fq_codel.
+//!
+//! Every byte that a trunk sends is charged here, to the machine's shaper and to its link's. Queues therefore build
+//! here and not in the network, and the order of service is ours: strict priority between classes, and fair queueing
+//! within one. A packet that meets no queue is not copied.
+
+mod fair_queue;
+mod link;
+mod shaper;
+#[cfg(test)]
+mod tests;
+
+use wire::{Instant, Rate, SiteId, Span, TrafficClass};
+
+use self::link::Link;
+pub use self::link::LinkLoad;
+use self::shaper::Shaper;
+use crate::format::PARCEL_HEADER;
+use crate::{Parcel, Parcels, Peer};
+
+/// How often waiting packets are served.
+const SERVICE_INTERVAL: Span = Span::from_millis(1);
+
+/// How often expired packets are removed from queues that are not being served.
+const SWEEP_INTERVAL: Span = Span::from_millis(50);
+
+/// A deadline rests on estimates, so a packet may wait this long even if it seems to be past it.
+const LEAST_WAIT: Span = Span::from_millis(30);
+
+/// Audio comes in no bursts, so a longer wait is overload. A queue that stood until the deadline would make all of it late.
+const LONGEST_AUDIO_WAIT: Span = Span::from_millis(80);
+
+/// How far ahead of the rate a shaper lets traffic run, in bursts. Small and urgent packets may run further than
+/// video, so that they never wait for it. Padding leaves room for everything else.
+const BULK: f32 = 1.0;
+const URGENT: f32 = 2.0;
+const PADDING: f32 = 0.5;
+
+/// A bottleneck that some of an endpoint's trunks share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkId(pub u32);
+
+impl LinkId {
+    /// For trunks that have no bottleneck but the machine's own interface.
+    pub const LOCAL: Self = Self(0);
+
+    /// The link to another site.
+    pub fn to_site(site: SiteId) -> Self {
+        Self(u32::from(site.0) + 1)
+    }
+
+    /// The site that it leads to, if it is such a link.
+    pub fn site(self) -> Option<SiteId> {
+        self.0.checked_sub(1)?.try_into().ok().map(SiteId)
+    }
+}
+
+/// A packet that waits for its turn.
+pub struct Queued {
+    pub to: Peer,
+    flow: u32,
+    class: TrafficClass,
+    link_state: bool,
+    born: Instant,
+    due: Instant,
+    expires: Instant,
+    payload: Box<[u8]>,
+}
+
+impl Queued {
+    pub fn parcel(&self) -> Parcel<'_> {
+        let Self { born, due, class, flow, link_state, .. } = *self;
+        Parcel { born, due, class, flow, link_state, head: &[], body: &self.payload }
+    }
+}
+
+#[derive(Default)]
+pub struct Scheduler {
+    machine: Shaper,
+    /// The highest class that is waiting for the machine's shaper. Lower ones must not overtake it.
+    blocked: Option<TrafficClass>,
+    links: Vec<Option<Box<Link>>>,
+    /// The links that have packets waiting, in the order of their turns.
+    waiting: Vec<LinkId>,
+    next_service: Instant,
+    next_sweep: Instant,
+    /// The packets that expired while they waited, by class.
+    pub expired: [u64; TrafficClass::ALL.len()],
+    /// Every byte so far.
+    pub bytes_sent: u64,
+}
+
+impl Scheduler {
+    pub fn set_rate(&mut self, now: Instant, rate: Rate) {
+        self.machine.set_rate(now, rate);
+    }
+
+    pub fn set_link_rate(&mut self, now: Instant, link: LinkId, rate: Rate) {
+        self.link(link).set_rate(now, rate);
+    }
+
+    /// Says whether `parcel` may go to its trunk at once. If not it is queued, and [`Self::serve`] will give it back.
+    pub fn submit(&mut self, now: Instant, id: LinkId, to: Peer, parcel: &Parcel) -> bool {
+        let size = PARCEL_HEADER + parcel.head.len() + parcel.body.len();
+        let class = self.existing(id).map_or(parcel.class, |link| link.offer(now, parcel.class, size));
+        let is_ahead = |waiting: TrafficClass| waiting <= class;
+        if self.has_room(now, id, allowance(class), is_ahead) {
+            self.charge_payload(now, id, size);
+            return true;
+        }
+        let longest = if class == TrafficClass::Audio { now + LONGEST_AUDIO_WAIT } else { Instant::NEVER };
+        let &Parcel { born, due, flow, link_state, head, body, .. } = parcel;
+        let (expires, payload) = (due.clamp(now + LEAST_WAIT, longest), [head, body].concat().into());
+        let link = self.link(id);
+        let was_idle = link.first_waiting().is_none();
+        link.queue(class).push(Queued { to, flow, class, link_state, born, due, expires, payload });
+        if was_idle && !self.waiting.contains(&id) {
+            self.waiting.push(id);
+        }
+        if !self.machine.is_within(now, allowance(class)) {
+            self.blocked = Some(self.blocked.map_or(class, |blocked| blocked.min(class)));
+        }
+        false
+    }
+
+    /// Passes to `send` the packets whose turn has come, and drops those that have expired.
+    pub fn serve(&mut self, now: Instant, mut send: impl FnMut(Queued)) {
+        if now < self.deadline() {
+            return;
+        }
+        self.next_service = now + SERVICE_INTERVAL;
+        self.blocked = TrafficClass::ALL.into_iter().find(|&class| !self.serve_class(now, class, &mut send));
+        self.machine.set_backlogged(now, self.blocked.is_some());
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_INTERVAL;
+            let mut expired = self.expired;
+            self.retain(|packet| {
+                expired[packet.class as usize] += u64::from(now > packet.expires);
+                now <= packet.expires
+            });
+            self.expired = expired;
+        }
+        let links = &mut self.links;
+        self.waiting
+            .retain(|id| links[id.0 as usize].as_mut().is_some_and(|link| !link.release_if_idle(now)));
+    }
+
+    /// Serves one class, link by link in turn. Says whether the machine's shaper had room for all that the links' had.
+    fn serve_class(&mut self, now: Instant, class: TrafficClass, send: &mut impl FnMut(Queued)) -> bool {
+        let mut idle_turns = 0;
+        while idle_turns < self.waiting.len() {
+            let id = self.waiting[0];
+            let link = self.links[id.0 as usize].as_mut().expect("a link with a queue exists");
+            let is_its_turn = link.first_waiting() == Some(class);
+            let has_room = is_its_turn && link.shaper.is_within(now, allowance(class));
+            if has_room && !self.machine.is_within(now, allowance(class)) {
+                return false;
+            }
+            if is_its_turn {
+                link.shaper.set_backlogged(now, !has_room);
+            }
+            match has_room.then(|| link.queue(class).pop(now)).flatten() {
+                Some(packet) if now > packet.expires => self.expired[class as usize] += 1,
+                Some(packet) => {
+                    self.charge_payload(now, id, PARCEL_HEADER + packet.payload.len());
+                    send(packet);
+                }
+                None => {}
+            }
+            idle_turns = if has_room { 0 } else { idle_turns + 1 };
+            self.waiting.rotate_left(1);
+        }
+        true
+    }
+
+    /// When [`Self::serve`] is next needed.
+    pub fn deadline(&self) -> Instant {
+        if self.waiting.is_empty() { Instant::NEVER } else { self.next_service }
+    }
+
+    /// Whether a trunk may now send a retransmission or parity of this `class`. It goes before copies that wait in the same class.
+    pub fn allows_repair(&mut self, now: Instant, id: LinkId, class: TrafficClass) -> bool {
+        self.has_room(now, id, URGENT, |waiting| waiting < class)
+    }
+
+    /// Whether a link has capacity that nothing else wants.
+    pub fn allows_padding(&mut self, now: Instant, id: LinkId) -> bool {
+        self.has_room(now, id, PADDING, |_| true)
+    }
+
+    /// Charges for a retransmission or parity.
+    pub fn charge(&mut self, now: Instant, id: LinkId, class: TrafficClass, bytes: usize) {
+        if let Some(link) = self.spend(now, id, bytes) {
+            link.note_offered(now, class, bytes);
+        }
+    }
+
+    /// Charges for a datagram's own headers and acknowledgement.
+    pub fn charge_overhead(&mut self, now: Instant, id: LinkId, bytes: usize) {
+        if let Some(link) = self.spend(now, id, bytes) {
+            link.note_offered(now, TrafficClass::Control, bytes);
+            link.overhead.add(now, bytes);
+        }
+    }
+
+    /// Charges for padding, which is no demand on the link.
+    pub fn charge_padding(&mut self, now: Instant, id: LinkId, bytes: usize) {
+        self.spend(now, id, bytes);
+    }
+
+    /// Takes back the packets that wait for `peer`.
+    pub fn reclaim(&mut self, peer: Peer, into: &mut Parcels) {
+        self.retain(|packet| {
+            if packet.to == peer {
+                into.push(packet.born, &packet.payload);
+            }
+            packet.to != peer
+        });
+    }
+
+    pub fn link_rate(&mut self, id: LinkId) -> Rate {
+        self.existing(id).and_then(|link| link.rate).unwrap_or_default()
+    }
+
+    pub fn waiting_links(&self) -> &[LinkId] {
+        &self.waiting
+    }
+
+    pub fn queueing_delay(&self, id: LinkId) -> Span {
+        self.links
+            .get(id.0 as usize)
+            .and_then(Option::as_ref)
+            .map_or(Span::ZERO, |link| link.queueing_delay())
+    }
+
+    pub fn load(&self, now: Instant, id: LinkId) -> LinkLoad {
+        self.links.get(id.0 as usize).and_then(Option::as_ref).map(|link| link.load(now)).unwrap_or_default()
+    }
+
+    /// Whether both shapers are within so many `bursts`, and no waiting class `is_ahead`.
+    fn has_room(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        bursts: f32,
+        is_ahead: impl Fn(TrafficClass) -> bool,
+    ) -> bool {
+        !self.blocked.is_some_and(&is_ahead)
+            && self.machine.is_within(now, bursts)
+            && self.existing(id).is_none_or(|link| {
+                !link.first_waiting().is_some_and(&is_ahead) && link.shaper.is_within(now, bursts)
+            })
+    }
+
+    fn charge_payload(&mut self, now: Instant, id: LinkId, bytes: usize) {
+        if let Some(link) = self.spend(now, id, bytes) {
+            link.payload.add(now, bytes);
+        }
+    }
+
+    fn spend(&mut self, now: Instant, id: LinkId, bytes: usize) -> Option<&mut Link> {
+        self.bytes_sent += bytes as u64;
+        self.machine.charge(now, bytes);
+        let link = self.existing(id)?;
+        link.shaper.charge(now, bytes);
+        link.sent.add(now, bytes);
+        Some(link)
+    }
+
+    fn retain(&mut self, mut keep: impl FnMut(&Queued) -> bool) {
+        for id in &self.waiting {
+            let link = self.links[id.0 as usize].as_mut().expect("a link with a queue exists");
+            TrafficClass::ALL.into_iter().for_each(|class| link.queue(class).retain(&mut keep));
+        }
+    }
+
+    fn existing(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.links.get_mut(id.0 as usize)?.as_deref_mut()
+    }
+
+    fn link(&mut self, id: LinkId) -> &mut Link {
+        let index = id.0 as usize;
+        if self.links.len() <= index {
+            self.links.resize_with(index + 1, || None);
+        }
+        self.links[index].get_or_insert_default()
+    }
+}
+
+fn allowance(class: TrafficClass) -> f32 {
+    if class < TrafficClass::Video { URGENT } else { BULK }
+}

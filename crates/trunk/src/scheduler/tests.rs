@@ -1,0 +1,91 @@
+use wire::RelayId;
+use wire::TrafficClass::{Audio, BestEffort, Control, Video, VideoProtection};
+
+use super::*;
+
+const LINK: LinkId = LinkId(1);
+const PEER: Peer = Peer::Relay(RelayId { site: SiteId(0), index: 0 });
+
+/// A stream of packets: its link, class, packet size, and the packets that it sends each millisecond.
+type Stream = (LinkId, TrafficClass, usize, u32);
+
+fn at(millis: u64) -> Instant {
+    Instant((1_000 + millis) * 1_000)
+}
+
+/// A scheduler with a link of 8 Mbit/s, which is 1,000 bytes in each millisecond.
+fn scheduler() -> Scheduler {
+    let mut scheduler = Scheduler::default();
+    scheduler.set_link_rate(at(0), LINK, Rate::from_kbps(8_000));
+    scheduler
+}
+
+/// Runs the streams for ten seconds. Gives the bytes of each that were sent in a millisecond, and its longest wait.
+fn run<const N: usize>(scheduler: &mut Scheduler, streams: [Stream; N]) -> [(usize, Span); N] {
+    let mut sent = [(0, Span::ZERO); N];
+    for now in (0..10_000).map(at) {
+        let mut count = |parcel: &Parcel| {
+            let (bytes, wait) = &mut sent[parcel.flow as usize];
+            (*bytes, *wait) = (*bytes + PARCEL_HEADER + parcel.body.len(), (now - parcel.born).max(*wait));
+        };
+        for (flow, (link, class, size, packets)) in (0..).zip(streams) {
+            let (due, body) = (now + Span::from_millis(300), &[0; 1_000][..size - PARCEL_HEADER]);
+            let parcel = Parcel { born: now, due, class, flow, link_state: false, head: &[], body };
+            (0..packets).filter(|_| scheduler.submit(now, link, PEER, &parcel)).for_each(|_| count(&parcel));
+        }
+        scheduler.serve(now, |packet| count(&packet.parcel()));
+    }
+    sent.map(|(bytes, wait)| ((bytes + 50_000) / 100_000 * 10, wait))
+}
+
+#[test]
+fn a_class_gets_only_what_the_higher_ones_leave() {
+    let streams = [
+        (LINK, BestEffort, 500, 1),
+        (LINK, VideoProtection, 500, 1),
+        (LINK, Video, 600, 1),
+        (LINK, Audio, 100, 1),
+    ];
+    let sent = run(&mut scheduler(), streams);
+    assert_eq!(sent.map(|(bytes, _)| bytes), [0, 300, 600, 100]);
+    assert!(sent[2].1 <= Span::from_millis(2) && sent[3].1 == Span::ZERO, "{sent:?}");
+}
+
+#[test]
+fn streams_of_one_class_share_equally_and_a_light_one_does_not_wait() {
+    let sent = run(&mut scheduler(), [(LINK, Video, 1_000, 3), (LINK, Video, 300, 2), (LINK, Video, 100, 1)]);
+    assert_eq!(sent.map(|(bytes, _)| bytes), [450, 450, 100]);
+    assert!(sent[2].1 <= Span::from_millis(10), "{sent:?}");
+}
+
+#[test]
+fn what_can_not_be_sent_in_time_is_dropped_and_counted() {
+    let mut scheduler = scheduler();
+    let sent = run(&mut scheduler, [(LINK, Audio, 200, 10), (LINK, Video, 1_000, 1)]);
+    assert_eq!((sent[0].0, sent[0].1, sent[1].0), (1_000, LONGEST_AUDIO_WAIT, 0));
+    let [audio, video] = [Audio, Video].map(|class| scheduler.expired[class as usize]);
+    assert!((49_000..50_000).contains(&audio) && (9_600..10_000).contains(&video), "{audio}, {video}");
+}
+
+#[test]
+fn a_flood_of_control_can_not_starve_audio() {
+    let sent = run(&mut scheduler(), [(LINK, Control, 1_000, 5), (LINK, Audio, 300, 1)]);
+    assert_eq!(sent[1].0, 300);
+}
+
+#[test]
+fn the_machines_rate_goes_by_class_across_links() {
+    let mut scheduler = scheduler();
+    scheduler.set_rate(at(0), Rate::from_kbps(12_000));
+    let sent = run(&mut scheduler, [(LinkId::LOCAL, VideoProtection, 1_000, 2), (LINK, Video, 1_000, 2)]);
+    assert_eq!(sent.map(|(bytes, _)| bytes), [500, 1_000]);
+}
+
+#[test]
+fn repair_waits_for_higher_classes_and_padding_for_all() {
+    let mut scheduler = scheduler();
+    assert!(scheduler.allows_padding(at(0), LINK));
+    run(&mut scheduler, [(LINK, Video, 1_000, 2)]);
+    let allows = [Audio, Video].map(|class| scheduler.allows_repair(at(10_000), LINK, class.protection()));
+    assert_eq!((allows, scheduler.allows_padding(at(10_000), LINK)), ([true, false], false));
+}
