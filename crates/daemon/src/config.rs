@@ -22,6 +22,8 @@ pub struct Config {
     pub name: String,
     /// Where the first lane listens. Others send to the directory's address, which may differ.
     pub listen: SocketAddr,
+    /// The further ports that it sends from, to get round a dead route. By default the kernel picks seven.
+    pub spare_ports: Option<Vec<u16>>,
     /// Its own secret.
     pub key_file: PathBuf,
     /// The secrets that the fleet shares. The first seals tickets, and all open them.
@@ -93,6 +95,7 @@ impl Config {
         Self {
             name: name.into(),
             listen,
+            spare_ports: None,
             key_file: "relay.key".into(),
             fleet_secret_files: vec!["fleet.key".into()],
             directory: "directory.toml".into(),

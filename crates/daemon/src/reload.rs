@@ -18,6 +18,7 @@ pub(crate) fn load(path: &Path, running: &Settings) -> Result<Settings, Problem>
         ("name", running.id != next.id),
         ("lanes", running.listing.directory.lanes != next.listing.directory.lanes),
         ("listen", old.listen != new.listen),
+        ("spare_ports", old.spare_ports != new.spare_ports),
         ("threads", old.threads != new.threads),
         ("log", old.log != new.log),
         ("admin.listen", old.admin.listen != new.admin.listen),

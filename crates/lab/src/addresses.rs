@@ -12,14 +12,15 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::ops::Range;
 use std::sync::Arc;
 
 use stage::StoreNode;
-use wire::{RelayId, SiteId};
+use wire::{RelayId, SiteId, SourcePort};
 
 /// Linux gives out ports below this for outgoing connections, so few programs meet a lab up here.
 const FIRST_PORT: u16 = 61_056;
-const BLOCK: u16 = 64;
+const BLOCK: u16 = 72;
 const BLOCKS: u16 = (u16::MAX - FIRST_PORT) / BLOCK;
 
 // Places in a block.
@@ -30,6 +31,7 @@ const STORES: u16 = 8;
 const TUNNELS: u16 = 12;
 const SWITCHES: u16 = 16;
 const RELAYS: u16 = 40;
+const SPARES: u16 = 64;
 
 // Second bytes.
 const HOSTS: u8 = 1;
@@ -109,6 +111,18 @@ impl Addresses {
         let lane = address.port().checked_sub(self.first + RELAYS).filter(|&lane| lane < MAX_LANES.into())?;
         let Name::Relay(relay, None) = Name::of(*address.ip())? else { return None };
         Some((relay, lane as u8))
+    }
+
+    /// The further ports that every relay sends from.
+    pub fn spare_ports(&self) -> Range<u16> {
+        self.first + SPARES..self.first + SPARES + u16::from(SourcePort::SPARES)
+    }
+
+    /// The relay that sends from `address`, if that is one of this lab's.
+    pub fn sender(&self, address: SocketAddrV4) -> Option<RelayId> {
+        let port =
+            if self.spare_ports().contains(&address.port()) { self.first + RELAYS } else { address.port() };
+        self.private_owner(SocketAddrV4::new(*address.ip(), port)).map(|(relay, _)| relay)
     }
 
     /// The emulator's port for one lane.

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use wire::{Claims, Credential};
+use wire::{Claims, Credential, MAX_TOKEN};
 
 /// Why a call could not be started. Each says what to do.
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +61,7 @@ fn parse(json: &str, name: String) -> Result<Credential, Error> {
         Ok(claims) if (&claims.call, claims.party) != (&credential.call, credential.party) => {
             ("\"token\"", "the token is for another call or party")
         }
+        Ok(_) if credential.token.len() > MAX_TOKEN => ("\"token\"", "the token is too long for a handshake"),
         Ok(_) if credential.edges.is_empty() => ("\"edges\"", "it names no edge"),
         Ok(_) => return Ok(credential),
     };

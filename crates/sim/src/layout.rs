@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use scenario::Scenario;
 use stage::{Dice, Use};
-use wire::{RelayId, SiteId};
+use wire::{RelayId, SiteId, SourcePort};
 
 use crate::engine::Ferry;
 use crate::{Sample, cell};
@@ -84,6 +84,11 @@ impl From<SocketAddrV4> for Address {
             _ => Self::Caller(Seat { site, crowd: first - CROWDS, number, port: address.port() }),
         }
     }
+}
+
+/// The address from which `relay` sends by `port`.
+pub fn source(relay: RelayId, port: SourcePort) -> SocketAddrV4 {
+    SocketAddrV4::new(*SocketAddrV4::from(Address::Relay(relay)).ip(), RELAY_PORT + u16::from(port.0))
 }
 
 /// The address that a state machine wrote, which it can only have learned from the simulator.

@@ -6,12 +6,12 @@ use rayon::prelude::*;
 use relay::{Notice, Policy};
 use scenario::{Scenario, Stalled};
 use stage::{Fleet, Host, SiteNet};
-use wire::{Instant, Outbox, RelayId, SiteId};
+use wire::{Instant, Outbox, RelayId, SiteId, SourcePort};
 
 use crate::Sample;
 use crate::cell::HALF_SERVICE;
 use crate::engine::{Alarms, Envelope, Island, Post, Sack, Tick};
-use crate::layout::{Address, Layout, Seat, v4};
+use crate::layout::{Address, Layout, Seat, source, v4};
 use crate::machine::{Costs, Machine};
 use crate::stalls::Stalls;
 use crate::throng::{Ground, Throng};
@@ -128,6 +128,8 @@ impl Site {
     fn land(&mut self, envelope: Envelope, datagram: &mut [u8], post: &mut Post) {
         let now = envelope.at.time();
         match envelope.to.into() {
+            // Nobody reads a spare port.
+            Address::Relay(relay) if envelope.to != source(relay, SourcePort::LISTENING) => {}
             Address::Relay(relay) => {
                 self.landed += 1;
                 self.touch(relay).deliver(envelope, datagram);
@@ -165,9 +167,9 @@ impl Site {
         let (mut turn, mut copy) = (std::mem::take(&mut self.turns[index]), std::mem::take(&mut self.copy));
         let relay = RelayId { site: self.id, index: index as u8 };
         self.alarms.set(index, Tick::not_before(turn.deadline).max(now.next()));
-        for (to, datagram) in turn.outbox.iter() {
+        for (port, to, datagram) in turn.outbox.with_ports() {
             datagram.clone_into(&mut copy);
-            let envelope = Envelope { at: now, from: Address::Relay(relay).into(), to: v4(to) };
+            let envelope = Envelope { at: now, from: source(relay, port), to: v4(to) };
             self.send(now, Host::Relay(relay), envelope, &mut copy, post);
         }
         self.with_throng(now, post, |throng, ground| {

@@ -2,6 +2,8 @@
 
 use wire::{Instant, Malformed, Purpose, RelayId, SiteId, Span};
 
+use crate::path::Half;
+
 /// What is in the clear: the first byte, the session and the datagram's number.
 pub const HEADER: usize = 9;
 /// AES-GCM's tag.
@@ -129,6 +131,40 @@ pub enum Cargo {
         covered: bool,
     },
     Parity,
+    /// Half of either, on a path that is too narrow for the whole.
+    Half(Half),
+}
+
+impl Cargo {
+    /// Three bits that tell its kind.
+    pub fn code(self) -> u8 {
+        match self {
+            Self::Nothing => 0,
+            Self::Parity => 1,
+            Self::Half(Half::First) => 2,
+            Self::Half(Half::Second) => 3,
+            Self::Bundle { back, covered } => 4 | u8::from(back > 0) << 1 | u8::from(covered),
+        }
+    }
+
+    /// Writes what its code leaves unsaid.
+    pub fn write_fields(self, out: &mut Vec<u8>) {
+        if let Self::Bundle { back: back @ 1.., .. } = self {
+            put_varint(out, back);
+        }
+    }
+
+    pub fn read(code: u8, fields: &mut Reader) -> Result<Self, Malformed> {
+        Ok(match code {
+            0 => Self::Nothing,
+            1 => Self::Parity,
+            2 => Self::Half(Half::First),
+            3 => Self::Half(Half::Second),
+            4..=5 => Self::Bundle { back: 0, covered: code == 5 },
+            6..=7 => Self::Bundle { back: fields.varint()?, covered: code == 7 },
+            _ => return Err(Malformed),
+        })
+    }
 }
 
 /// All of a session's datagram but its number and its cargo's bytes.
@@ -148,24 +184,26 @@ pub struct Label<'a> {
 
 impl<'a> Label<'a> {
     pub fn write(&self, session: u32, number: u64, out: &mut Vec<u8>) {
-        let cargo = match self.cargo {
-            Cargo::Nothing => 0,
-            Cargo::Parity => 1,
-            Cargo::Bundle { back, covered } => 4 | u8::from(back > 0) << 1 | u8::from(covered),
-        };
         let flag = |set: bool, bit: u8| if set { bit } else { 0 };
         let flags = flag(self.urgent, URGENT)
             | flag(!self.ack.is_empty(), HAS_ACK)
             | flag(self.token.is_some(), HAS_TOKEN);
-        out.push(self.purpose as u8 | flags | cargo << CARGO_SHIFT);
+        out.push(self.purpose as u8 | flags | self.cargo.code() << CARGO_SHIFT);
         for field in [session, number as u32, self.stamp] {
             out.extend_from_slice(&field.to_le_bytes());
         }
         out.extend(self.token.iter().flatten());
         out.extend_from_slice(self.ack);
-        if let Cargo::Bundle { back: back @ 1.., .. } = self.cargo {
-            put_varint(out, back);
-        }
+        self.cargo.write_fields(out);
+    }
+
+    /// The length of a datagram with this label and no cargo.
+    pub fn datagram_len(&self) -> usize {
+        let back = match self.cargo {
+            Cargo::Bundle { back: back @ 1.., .. } => back.ilog2() as usize / 7 + 1,
+            _ => 0,
+        };
+        FRAME + self.token.map_or(0, |token| token.len()) + self.ack.len() + back
     }
 
     /// Reads a decrypted datagram, and also gives its cargo's bytes.
@@ -178,13 +216,7 @@ impl<'a> Label<'a> {
             Ack::read(&mut reader)?;
         }
         let ack = &from_ack[..from_ack.len() - reader.0.len()];
-        let cargo = match first >> CARGO_SHIFT {
-            0 => Cargo::Nothing,
-            1 => Cargo::Parity,
-            bits @ 4..=5 => Cargo::Bundle { back: 0, covered: bits == 5 },
-            bits @ 6..=7 => Cargo::Bundle { back: reader.varint()?, covered: bits == 7 },
-            _ => return Err(Malformed),
-        };
+        let cargo = Cargo::read(first >> CARGO_SHIFT, &mut reader)?;
         let (purpose, urgent) = (Purpose::of(&[first]), first & URGENT != 0);
         Ok((Self { purpose, urgent, stamp, token, ack, cargo }, reader.0))
     }

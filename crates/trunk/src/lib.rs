@@ -11,6 +11,7 @@ mod format;
 mod measure;
 mod noise;
 mod parcels;
+mod path;
 mod repair;
 mod scheduler;
 mod session;
@@ -174,6 +175,12 @@ pub struct Counters {
     pub recovered: u64,
     /// Bundles that came when they had already been delivered.
     pub redundant: u64,
+    /// Bundles and parity sent in two halves, for the path's MTU.
+    pub split: u64,
+    /// Times that a path seemed to drop long datagrams only.
+    pub mtu_black_holes: u64,
+    /// Times that a trunk took another source port.
+    pub port_changes: u64,
     /// Times that a trunk fell silent.
     pub silences: u64,
     /// Times that a caller changed its address.

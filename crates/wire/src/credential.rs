@@ -16,6 +16,10 @@ pub(crate) const EDGES_BY_SITE: [usize; 3] = [EDGES_AT_HOME, 2, 1];
 /// How many relays of its home site a credential names: those that weigh most for the call.
 pub const EDGES_AT_HOME: usize = 4;
 
+/// The longest token, so that a caller's hello with its cookie fits [`crate::BASE_DATAGRAM`]. A handshake is never
+/// split: an edge would have to keep halves for anyone. This leaves about 600 bytes for a call's name.
+pub const MAX_TOKEN: usize = 1_100;
+
 /// The body of a token (a JWT, signed with EdDSA).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claims {

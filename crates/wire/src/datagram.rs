@@ -1,11 +1,12 @@
 //! Datagrams as a socket sees them.
 
-use std::net::SocketAddr;
-
-use crate::{Batch, MAX_HEADER};
+use crate::MAX_HEADER;
 
 /// The largest UDP payload that Meshline sends. With IPv6 headers it leaves room for a tunnel in 1,500.
 pub const MAX_DATAGRAM: usize = 1_400;
+
+/// The UDP payload that every path must carry: what an MTU of 1,200 leaves in IPv4. IPv6 guarantees more.
+pub const BASE_DATAGRAM: usize = 1_200 - IP_UDP_OVERHEAD;
 
 /// The largest parcel that a trunk carries: what is left of a datagram after its own and repair's headers.
 pub const MAX_PARCEL: usize = 1_290;
@@ -38,6 +39,3 @@ impl Purpose {
         all[datagram.first().map_or(1, |byte| usize::from(byte & 3))]
     }
 }
-
-/// Datagrams waiting for a socket, each with where it is to go.
-pub type Outbox = Batch<SocketAddr>;

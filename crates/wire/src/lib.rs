@@ -11,6 +11,7 @@ mod ice;
 mod ids;
 mod keys;
 pub mod mail;
+mod outbox;
 mod path;
 pub mod prefetch;
 mod traffic;
@@ -19,13 +20,16 @@ mod video;
 
 pub use batch::Batch;
 pub use bucket::Bucket;
-pub use credential::{Claims, Credential, EDGES_AT_HOME, EdgeHint, Invitation, Issuer, TokenError};
-pub use datagram::{IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PARCEL, MAX_SEALED, Outbox, Purpose};
+pub use credential::{
+    Claims, Credential, EDGES_AT_HOME, EdgeHint, Invitation, Issuer, MAX_TOKEN, TokenError,
+};
+pub use datagram::{BASE_DATAGRAM, IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PARCEL, MAX_SEALED, Purpose};
 pub use directory::{Cell, Directory, Member, Site};
 pub use frame::{Address, Header, Kind, MAX_HEADER};
 pub use ice::{IceClaims, IceCredential, IceKey};
 pub use ids::{CallId, CellId, Leg, Location, Party, RelayId, SiteId, mix};
 pub use keys::{Identity, PublicKey, Secret};
+pub use outbox::{Outbox, SourcePort};
 pub use path::{Path, Route};
 pub use traffic::TrafficClass;
 pub use units::{Instant, Rate, Span, WallClock};

@@ -6,7 +6,7 @@ use relay::{Event, MailJob, READING, Relay, Setup};
 use wire::{Instant, Outbox, Span};
 
 use super::busy::{Busy, thread_time};
-use super::{Door, Plan, Services, Traffic};
+use super::{Door, Plan, Services, Spares, Traffic};
 use crate::secrets;
 use crate::udp::{Inbox, Sender, Socket};
 
@@ -25,6 +25,7 @@ pub(super) struct Buffers {
 pub(crate) struct Lane {
     pub relay: Relay,
     pub(super) socket: Arc<Socket>,
+    spares: Arc<Spares>,
     traffic: Traffic,
     door: Door,
     services: Services,
@@ -40,9 +41,24 @@ enum Course {
 }
 
 impl Lane {
-    pub(super) fn new(socket: Arc<Socket>, door: Door, services: Services, plan: Plan) -> Self {
+    pub(super) fn new(
+        socket: Arc<Socket>,
+        spares: Arc<Spares>,
+        door: Door,
+        services: Services,
+        plan: Plan,
+    ) -> Self {
         let relay = start(&plan, &services);
-        Self { relay, socket, traffic: Traffic::default(), door, services, plan, course: Course::Serving }
+        Self {
+            relay,
+            socket,
+            spares,
+            traffic: Traffic::default(),
+            door,
+            services,
+            plan,
+            course: Course::Serving,
+        }
     }
 
     /// Takes input, runs timers and sends output. Says how many datagrams came in.
@@ -102,9 +118,8 @@ impl Lane {
     }
 
     fn send(&mut self, Buffers { outbox, sender, .. }: &mut Buffers) {
-        let datagrams =
-            outbox.iter().inspect(|(_, datagram)| self.traffic.sent_bytes += datagram.len() as u64);
-        let refused = sender.send(&self.socket, datagrams);
+        let refused = self.spares.send(&self.socket, outbox, sender);
+        self.traffic.sent_bytes += outbox.iter().map(|(_, datagram)| datagram.len() as u64).sum::<u64>();
         self.traffic.sent += outbox.len() as u64;
         self.traffic.refused += refused as u64;
         outbox.clear();

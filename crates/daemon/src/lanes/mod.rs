@@ -6,6 +6,7 @@
 mod beat;
 mod busy;
 mod lane;
+mod spares;
 mod stalls;
 mod worker;
 
@@ -19,6 +20,7 @@ use futures_util::future::{join_all, select_all};
 pub(crate) use lane::Lane;
 use mailbox::Mailbox;
 use serde::{Deserialize, Serialize};
+use spares::Spares;
 use tokio::sync::{mpsc, oneshot};
 use wire::{CellId, Directory, Instant, RelayId, Secret};
 use worker::Worker;
@@ -117,6 +119,7 @@ impl Lanes {
     /// Opens the sockets and starts the threads.
     pub fn start(settings: &Settings, services: &Services) -> Result<Self, Problem> {
         let sockets = bind(settings.config.listen, settings.listing.directory.lanes)?;
+        let spares = Arc::new(Spares::bind(&settings.config)?);
         let cores = settings.config.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
         let worker =
             |_| Ok(Worker { lanes: Vec::new(), bell: Arc::new(Bell::new()?), clock: services.clock });
@@ -125,8 +128,8 @@ impl Lanes {
         for ((socket, number), turn) in sockets.into_iter().zip(0..).zip((0..workers.len()).cycle()) {
             let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
             let door = Door { number, orders, bell: workers[turn].bell.clone() };
-            let lane =
-                Lane::new(Arc::new(socket), door.clone(), services.clone(), Plan::new(settings, number));
+            let plan = Plan::new(settings, number);
+            let lane = Lane::new(Arc::new(socket), spares.clone(), door.clone(), services.clone(), plan);
             workers[turn].lanes.push((lane, waiting));
             doors.push(door);
         }
@@ -174,7 +177,9 @@ impl Lanes {
 fn bind(first: SocketAddr, lanes: u8) -> Result<Vec<Socket>, Problem> {
     let open = |lane: u8| {
         let address = SocketAddr::new(first.ip(), first.port() + u16::from(lane));
-        Socket::bind(address).map_err(|error| Problem::listening("listen", address, &error))
+        Socket::bind(address)
+            .and_then(Socket::forbid_fragments)
+            .map_err(|error| Problem::listening("listen", address, &error))
     };
     let sockets = (0..lanes).map(open).collect::<Result<Vec<_>, _>>()?;
     let granted = sockets[0].receive_buffer();

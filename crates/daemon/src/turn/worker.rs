@@ -65,8 +65,9 @@ impl Worker {
         orders: mpsc::Receiver<Order>,
     ) -> Result<(), Problem> {
         let any_port = SocketAddr::new(lanes_ip, 0);
-        let to_relays =
-            Socket::bind(any_port).map_err(|error| Problem::listening("listen", any_port, &error))?;
+        let to_relays = Socket::bind(any_port)
+            .and_then(Socket::forbid_fragments)
+            .map_err(|error| Problem::listening("listen", any_port, &error))?;
         let (to_relays, newcomers, now) = (Arc::new(to_relays), VecDeque::new(), clock.now());
         let worker = Self {
             server,

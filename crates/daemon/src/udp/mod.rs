@@ -46,6 +46,30 @@ impl Socket {
         Ok(Self { socket: socket.into(), segments })
     }
 
+    /// Sets "don't fragment", for a sender that finds the path's MTU itself. The kernel then also ignores what
+    /// ICMP says of it, which anyone can forge.
+    pub fn forbid_fragments(self) -> io::Result<Self> {
+        // An IPv6 socket serves IPv4 too, and has an option for each.
+        if self.local_addr()?.is_ipv6() {
+            self.set_option(libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_PROBE)?;
+        }
+        self.set_option(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
+        Ok(self)
+    }
+
+    /// Keeps almost nothing of what comes, for a socket that is never read.
+    pub fn send_only(self) -> io::Result<Self> {
+        socket2::SockRef::from(&self).set_recv_buffer_size(0)?;
+        Ok(self)
+    }
+
+    fn set_option(&self, level: libc::c_int, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
+        let (fd, len) = (self.socket.as_raw_fd(), size_of_val(&value) as libc::socklen_t);
+        // SAFETY: the kernel reads `len` bytes, which is the size of `value`.
+        let result = unsafe { libc::setsockopt(fd, level, name, (&raw const value).cast(), len) };
+        if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    }
+
     /// Where it listens.
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()

@@ -157,7 +157,7 @@ fn salvage(socket: &Socket, run: &Run, batch: &[IoSlice], error: &io::Error) -> 
         _ if run.datagrams.len() == 1 => return 1,
         // The card can't do the checksums, and never will.
         Some(libc::EIO) => socket.segments.store(false, Relaxed),
-        // This peer's path has a small MTU, and only single datagrams are fragmented.
+        // They are too long for the way out, but the last may be shorter, or single ones may be fragmented.
         Some(libc::EINVAL | libc::EMSGSIZE) => {}
         _ => return run.datagrams.len(),
     }

@@ -75,6 +75,7 @@ impl Deployment<'_> {
     fn relay_config(&self, relay: RelayId, recipe: &Recipe) -> Result<Config> {
         let name = self.scenario.world.relay_name(relay);
         let mut config = Config::new(name, self.addresses.private(relay, 0).into());
+        config.spare_ports = Some(self.addresses.spare_ports().collect());
         config.directory = "../../directory.toml".into();
         config.fleet_secret_files = vec!["../fleet.key".into()];
         config.admin.listen = self.addresses.admin(relay);

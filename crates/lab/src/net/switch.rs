@@ -75,8 +75,7 @@ impl Switch {
 /// Who sent a datagram that came with these `ends`, whom it is for, and the ends with which it goes on.
 fn route(network: &Network, lane: u8, ends: Ends) -> Option<(Host, Host, Ends)> {
     let addresses = &network.addresses;
-    let sender =
-        addresses.private_owner(ends.remote).map(|(relay, _)| relay).filter(|&relay| network.has(relay));
+    let sender = addresses.sender(ends.remote).filter(|&relay| network.has(relay));
     match (sender, Name::of(ends.local)?) {
         (_, Name::Relay(to, home))
             if !network.has(to) || home.is_some_and(|home| !network.has_site(home)) =>

@@ -1,11 +1,12 @@
 //! The side of a handshake that says hello.
 
-use wire::{Instant, MAX_DATAGRAM, Outbox, Span};
+use wire::{BASE_DATAGRAM, Instant, Outbox, SourcePort, Span};
 
 use super::Endpoint;
 use crate::Peer;
 use crate::format::Opening;
 use crate::noise::{Initiator, Terms};
+use crate::path::nth_try;
 use crate::session::{Session, Side};
 
 /// The wait before a hello is repeated, which doubles. Most round trips are shorter.
@@ -19,6 +20,8 @@ pub struct Dial {
     pub next: Instant,
     last: Instant,
     wait: Span,
+    /// How many hellos have been sent.
+    tries: u64,
     greeting: Vec<u8>,
     pub attempt: Option<Attempt>,
 }
@@ -36,7 +39,7 @@ impl Attempt {
     /// The hello, behind its cookie if there is one and there is room for it.
     fn datagram(&self) -> Vec<u8> {
         let again = self.cookie.map(|it| [&Opening::Again(it).write(self.session)[..], &self.hello].concat());
-        again.filter(|again| again.len() <= MAX_DATAGRAM).unwrap_or_else(|| self.hello.clone())
+        again.filter(|again| again.len() <= BASE_DATAGRAM).unwrap_or_else(|| self.hello.clone())
     }
 }
 
@@ -96,7 +99,11 @@ impl Endpoint {
             }
         }
         if let Some(attempt) = &dial.attempt {
-            out.push(address, &attempt.datagram());
+            // A cookie holds for one port, and shows that it works.
+            let may_search = relay.is_some() && attempt.cookie.is_none();
+            let port = if may_search { nth_try(dial.tries) } else { SourcePort::LISTENING };
+            out.push_from(port, address, &attempt.datagram());
+            dial.tries += 1;
         }
         dial.wait = (dial.wait * 2).clamp(FIRST_WAIT, longest_wait);
         (dial.last, dial.next) = (now, now + dial.wait);

@@ -6,13 +6,14 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use wire::{Bucket, Instant, Outbox, Rate, RelayId, Secret, Span};
+use wire::{Bucket, Instant, Outbox, Rate, RelayId, Secret, SourcePort, Span};
 
 use super::cookies::Cookies;
 use super::lobby::{Knock, Lobby, Source};
 use super::{BySession, Endpoint, Trunk};
 use crate::format::Opening;
 use crate::noise::Terms;
+use crate::path::nth_try;
 use crate::session::{Session, Side};
 use crate::{Event, Peer};
 
@@ -29,14 +30,31 @@ pub struct Offer {
     welcome: Vec<u8>,
     /// The welcome has been sent. A caller's waits for the owner's word.
     accepted: bool,
+    /// How often it has been sent.
+    tries: u32,
 }
+
+impl Offer {
+    /// The welcome, to be sent once more. To a relay, whose hellos may each be of a new session, the session's
+    /// random number says which port to try first.
+    fn next_welcome(&mut self) -> Reply {
+        self.tries += 1;
+        let port = match self.peer {
+            Peer::Relay(_) => nth_try(u64::from(self.session.id) + u64::from(self.tries)),
+            Peer::Access(_) => SourcePort::LISTENING,
+        };
+        (port, self.session.address, self.welcome.clone())
+    }
+}
+
+type Reply = (SourcePort, SocketAddr, Vec<u8>);
 
 pub struct Door {
     pub lobby: Lobby,
     cookies: Cookies,
     pub offers: BySession<Box<Offer>>,
     expiries: VecDeque<(Instant, u32)>,
-    replies: Vec<(SocketAddr, Vec<u8>)>,
+    replies: Vec<Reply>,
     unknown: Bucket,
     last_unknown: (u32, Instant),
 }
@@ -68,12 +86,12 @@ impl Door {
         if let Some(offer) = self.offers.get_mut(&session).filter(|offer| !offer.accepted) {
             offer.accepted = true;
             offer.session.welcome(now);
-            self.replies.push((offer.session.address, offer.welcome.clone()));
+            self.replies.push(offer.next_welcome());
         }
     }
 
     pub fn send_replies(&mut self, out: &mut Outbox) {
-        self.replies.drain(..).for_each(|(to, reply)| out.push(to, &reply));
+        self.replies.drain(..).for_each(|(port, to, reply)| out.push_from(port, to, &reply));
     }
 
     /// Tells the sender of a datagram that its session is not known here, in fewer bytes than it sent.
@@ -81,7 +99,7 @@ impl Door {
         let just_told = self.last_unknown.0 == session && now - self.last_unknown.1 < UNKNOWN_BURST;
         if !just_told && self.unknown.take(now, 1, UNKNOWN_RATE, UNKNOWN_BURST) {
             self.last_unknown = (session, now);
-            self.replies.push((to, Opening::Unknown(number).write(session)));
+            self.replies.push((SourcePort::LISTENING, to, Opening::Unknown(number).write(session)));
         }
     }
 }
@@ -99,11 +117,11 @@ impl Endpoint {
             counters.malformed += 1;
         } else if self.relay.as_ref().is_none_or(|own| relay.is_some_and(|id| own.target(id).is_none())) {
             counters.strangers += 1;
-        } else if let Some(offer) = self.door.offers.get(&session) {
+        } else if let Some(offer) = self.door.offers.get_mut(&session) {
             // The welcome may have been lost. It goes again to the same place only, so that it proves that address.
             counters.replayed += 1;
             if offer.accepted && (relay.is_some() || from == offer.session.address) {
-                self.door.replies.push((offer.session.address, offer.welcome.clone()));
+                self.door.replies.push(offer.next_welcome());
             }
         } else {
             let (now, Door { lobby, cookies, replies, .. }) = (self.now, &mut self.door);
@@ -111,7 +129,8 @@ impl Endpoint {
             if !source.is_proven && lobby.is_overrun(now) && cookies.may_give(now, lobby.is_crowding(source))
             {
                 counters.cookies += 1;
-                replies.push((from, Opening::Cookie(cookies.of(now, from, session)).write(session)));
+                let cookie = Opening::Cookie(cookies.of(now, from, session));
+                replies.push((SourcePort::LISTENING, from, cookie.write(session)));
             }
             let knock = Knock { at: now, from, source, session, relay, message: message.to_vec() };
             lobby.enter(knock, &mut counters.turned_away);
@@ -168,7 +187,7 @@ impl Endpoint {
         let address = target.map_or(knock.from, |(address, _)| address);
         let mut session = Session::new(now, knock.session, side, address, keys, self.margin(peer));
         self.remind(&mut session, peer, &greeting);
-        let offer = Offer { peer, session, made: now, welcome, accepted: false };
+        let offer = Offer { peer, session, made: now, welcome, accepted: false, tries: 0 };
         self.door.offers.insert(knock.session, Box::new(offer));
         self.door.expiries.push_back((now + OFFER_LIFE, knock.session));
         self.shared.counters.handshakes += 1;

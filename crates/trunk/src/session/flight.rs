@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use wire::prefetch::Pass;
-use wire::{Instant, Span};
+use wire::{IP_UDP_OVERHEAD, Instant, Span};
 
 use crate::estimator::Acknowledged;
 use crate::measure::Bursts;
+use crate::path::Mtu;
 
 /// An answer later than this is not even timed.
 const MEMORY: Span = Span::from_millis(2_500);
@@ -28,8 +29,10 @@ pub struct Sent {
     pub at: Instant,
     /// The low bits of the total of bytes sent, up to and with this datagram.
     pub bytes: u32,
-    /// Its own length, while it is not known to have come.
+    /// Its own length, with the IP and UDP headers.
     len: u16,
+    /// Whether it has arrived, once that has been settled.
+    has_arrived: Option<bool>,
     /// Its bundle, while that is not known to have come.
     pub bundle: Option<u32>,
     pub answer: Answer,
@@ -40,7 +43,7 @@ pub struct Flight {
     sent: VecDeque<Sent>,
     first: u64,
     /// The low bits of the total of bytes sent.
-    bytes_sent: u32,
+    pub bytes_sent: u32,
     pub acknowledged: Acknowledged,
     /// One more than the highest number acknowledged.
     answered: u64,
@@ -72,7 +75,8 @@ impl Flight {
 
     pub fn record(&mut self, now: Instant, bytes: usize, bundle: Option<u32>, answer: Answer) {
         self.bytes_sent = self.bytes_sent.wrapping_add(bytes as u32);
-        let sent = Sent { at: now, bytes: self.bytes_sent, len: bytes as u16, bundle, answer };
+        let sent =
+            Sent { at: now, bytes: self.bytes_sent, len: bytes as u16, has_arrived: None, bundle, answer };
         // The last one stays, since an idle peer acknowledges it only with its next probe.
         while self.sent.len() > 1 && self.sent.pop_front_if(|oldest| now - oldest.at > MEMORY).is_some() {
             self.first += 1;
@@ -87,8 +91,11 @@ impl Flight {
     pub fn acknowledge(&mut self, range: Range<u64>, mut settle: impl FnMut(u32)) {
         let positions = self.position(range.start)..self.position(range.end);
         for sent in self.sent.range_mut(positions) {
-            let total = &mut self.acknowledged.bytes_delivered;
-            *total = total.wrapping_add(std::mem::take(&mut sent.len).into());
+            if sent.has_arrived.is_none() {
+                sent.has_arrived = Some(true);
+                let total = &mut self.acknowledged.bytes_delivered;
+                *total = total.wrapping_add(sent.len.into());
+            }
             sent.bundle.take().into_iter().for_each(&mut settle);
         }
     }
@@ -111,14 +118,16 @@ impl Flight {
     }
 
     /// The next bundle found lost: because one sent well after it has come, or because its answer has
-    /// taken longer than `patience`.
-    pub fn poll_lost(&mut self, now: Instant, patience: Span, loss: f32) -> Option<u32> {
+    /// taken longer than `patience`. The `mtu` is told the fate of each datagram as it is forgotten.
+    pub fn poll_lost(&mut self, now: Instant, patience: Span, loss: f32, mtu: &mut Mtu) -> Option<u32> {
         self.judged = self.judged.max(self.first);
         while self.sent.get(self.position(self.judged)).is_some_and(|sent| sent.bundle.is_none()) {
             self.judged += 1;
         }
         let done = self.position(self.judged.min(self.answered));
-        self.sent.drain(..done);
+        for sent in self.sent.drain(..done) {
+            mtu.note(usize::from(sent.len).saturating_sub(IP_UDP_OVERHEAD), sent.has_arrived == Some(true));
+        }
         self.first += done as u64;
         if now < self.loss_deadline(patience) {
             return None;
@@ -129,7 +138,7 @@ impl Flight {
         } else {
             self.bursts.note(now, self.judged, loss);
             // A resend will have it acknowledged after all, which says nothing of what the path delivers.
-            lost.len = 0;
+            lost.has_arrived = Some(false);
         }
         self.judged += 1;
         lost.bundle

@@ -1,5 +1,6 @@
 //! One set of keys, and all that passes under it.
 
+mod datagrams;
 mod flight;
 mod receipts;
 mod receive;
@@ -23,6 +24,7 @@ use crate::cipher::Cipher;
 use crate::estimator::Sampler;
 use crate::measure::{Clock, Loss, Meter, RoundTrip};
 use crate::noise::Keys;
+use crate::path::{Mtu, Ports, Reassembly};
 use crate::repair::{Budget, Decoder, Encoder};
 use crate::scheduler::Scheduler;
 use crate::{Counters, Health, LinkId, Parcel, Quality, Settings};
@@ -74,6 +76,7 @@ pub struct Shared {
     pub leeway: Option<Span>,
     ack: Vec<u8>,
     scratch: Vec<u8>,
+    halves: Vec<u8>,
 }
 
 impl Shared {
@@ -122,6 +125,11 @@ pub struct Session {
     /// A datagram has come out of turn since the last answer, so other answers may have been lost.
     has_missed: bool,
     flight: Flight,
+    mtu: Mtu,
+    /// A datagram has come that not every path would carry.
+    has_heard_long: bool,
+    ports: Ports,
+    reassembly: Reassembly,
     watch: Watch,
     clock: Clock,
     /// An older relay passes on what others have vouched for, whatever it thinks of its own hop.
@@ -170,6 +178,11 @@ impl Session {
             receipts: Receipts::new(side.capacity()),
             has_missed: false,
             flight: Flight::default(),
+            // Tunnels are common on a last mile, and rare between data centres.
+            mtu: if side.is_relay() { Mtu::assume_full() } else { Mtu::assume_base() },
+            has_heard_long: false,
+            ports: Ports::default(),
+            reassembly: Reassembly::default(),
             watch: Watch::new(now, margin, Span::from_secs(1)),
             clock: Clock::new(now),
             peer_vouches: true,
@@ -338,7 +351,7 @@ impl Session {
     /// Frees what only a working session needs.
     fn rest_if_idle(&mut self, now: Instant) {
         if self.worked.take_if(|worked| now - *worked >= REST_AFTER).is_some() {
-            (self.outflow, self.decoder) = (None, None);
+            (self.outflow, self.decoder, self.reassembly) = (None, None, Reassembly::default());
             self.flight.rest();
         }
         if self.worked.is_none() {

@@ -11,8 +11,8 @@ use crate::measure::Peak;
 
 /// An acknowledgement repeats this much of the past, so that a burst on the way back loses no news.
 const COVERAGE: Span = Span::from_millis(100);
-/// Its runs stop short of this many bytes, so that it fits in a datagram.
-const MAX_RUNS: usize = 1_200;
+/// Its runs stop this many bytes short of the path's MTU, which leaves room for the rest of the datagram.
+const BESIDE_RUNS: usize = 200;
 /// Whatever is overtaken by more than this is better resent than waited for.
 const MAX_REORDERING: Span = Span::from_millis(40);
 
@@ -122,10 +122,17 @@ impl Receipts {
         self.news && now - self.acked_at >= spacing
     }
 
-    /// Writes an acknowledgement, using `runs` as scratch.
-    pub fn write_ack(&mut self, now: Instant, is_behind: bool, runs: &mut Vec<u8>, out: &mut Vec<u8>) {
+    /// Writes an acknowledgement that fits a datagram of `mtu` bytes, using `runs` as scratch.
+    pub fn write_ack(
+        &mut self,
+        now: Instant,
+        is_behind: bool,
+        mtu: usize,
+        runs: &mut Vec<u8>,
+        out: &mut Vec<u8>,
+    ) {
         runs.clear();
-        self.write_runs(now, runs);
+        self.write_runs(now, mtu - BESIDE_RUNS, runs);
         let (held, reordering) = (now - self.newest_at, self.reordering.get(now));
         Ack { newest: self.newest as u32, held, count: self.count as u16, reordering, is_behind, runs }
             .write(out);
@@ -136,13 +143,13 @@ impl Receipts {
         self.last_ack_len
     }
 
-    fn write_runs(&self, now: Instant, out: &mut Vec<u8>) {
+    fn write_runs(&self, now: Instant, most: usize, out: &mut Vec<u8>) {
         let (mut filled, mut run) = (true, 0);
         let mut left = (self.newest % 64) as u32 + 1;
         // What came just before the last acknowledgement is told again even if that was long ago.
         let since = self.acked_at.min(now) - COVERAGE;
         for word in self.words.iter().rev() {
-            while left > 0 && out.len() < MAX_RUNS {
+            while left > 0 && out.len() < most {
                 let bits = word.filled << (64 - left);
                 let same = if filled { bits.leading_ones() } else { bits.leading_zeros() }.min(left);
                 (run, left) = (run + u64::from(same), left - same);

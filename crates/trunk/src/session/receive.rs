@@ -4,6 +4,7 @@ use wire::{Instant, Malformed, Span};
 
 use super::{Session, Shared, Side, outlook};
 use crate::format::{Ack, Cargo, HEADER, Label, Reader, unbundle, widen};
+use crate::path::Half;
 use crate::repair::Decoder;
 use crate::{Feedback, LinkId, Parcels};
 
@@ -52,6 +53,7 @@ impl Session {
             return Err(Rejected::Replayed);
         }
         self.heard = now;
+        self.has_heard_long |= size > wire::BASE_DATAGRAM;
         self.credit(size);
         let (stamp, overtaken) = self.clock.heard(now, label.stamp);
         self.clock.counted(now, stamp, self.receipts.newest() + 1, self.receipts.missing());
@@ -100,10 +102,16 @@ impl Session {
         mut deliver: impl FnMut(&[u8]),
         shared: &mut Shared,
     ) -> Result<(), Malformed> {
-        let (now, is_new) = (self.heard, self.receipts.fill(number));
+        // A first half counts as here only when its second is.
+        let (now, is_new) = (self.heard, cargo != Cargo::Half(Half::First) && self.receipts.fill(number));
         let new_decoder = || Box::new(Decoder::new(self.side.capacity() / 16));
         match cargo {
             Cargo::Nothing => return Ok(()),
+            Cargo::Half(half) => {
+                if let Some(whole) = self.reassembly.add(number, half, bytes)? {
+                    return self.unload(whole.number, whole.cargo, &whole.bytes, deliver, shared);
+                }
+            }
             Cargo::Bundle { back, covered } => {
                 let original = number.checked_sub(back).ok_or(Malformed)?;
                 if if back == 0 { is_new } else { self.receipts.fill(original) } {
@@ -137,7 +145,7 @@ impl Session {
     }
 
     /// Learns all that an acknowledgement tells.
-    fn take_ack(&mut self, now: Instant, ack: &Ack, stamp: i64, shared: &Shared) -> Option<Feedback> {
+    fn take_ack(&mut self, now: Instant, ack: &Ack, stamp: i64, shared: &mut Shared) -> Option<Feedback> {
         let unanswered = self.flight.unanswered();
         let newest = Some(widen(ack.newest, unanswered.end)).filter(|&newest| newest < unanswered.end)?;
         if let Some(outflow) = &mut self.outflow {
@@ -149,6 +157,7 @@ impl Session {
             self.watch.has_several_overdue(now, &outlook(self.side, &self.flight, &self.rtt, &self.loss));
         let sent = self.flight.answer(newest)?;
         let in_turn = !std::mem::take(&mut self.has_missed);
+        shared.counters.port_changes += u64::from(self.ports.confirm(newest));
         self.flight.reordering = ack.reordering;
         self.disowned.take_if(|number| *number <= newest);
 
@@ -179,7 +188,8 @@ impl Session {
         let timely =
             self.rtt.sample(now, sent.at, rtt, is_machines) && !(kept && self.watch.silent_since.is_some());
         let was_silent = self.watch.silent_since.is_some();
-        if was_silent || !timely || sent.at < shared.stall.woke {
+        let was_oversize = self.mtu.explains_loss(unanswered.start..newest + 1);
+        if was_silent || !timely || sent.at < shared.stall.woke || was_oversize {
             self.loss.skip(now, newest + 1, ack.count);
         } else {
             self.loss.sample(now, newest + 1, ack.count);
@@ -196,7 +206,7 @@ impl Session {
         if !self.side.is_relay() && self.rtt.is_swollen() && !is_machines {
             outflow.budget.note_congestion(now);
         }
-        if was_silent && timely {
+        if (was_silent && timely) || was_oversize {
             outflow.sampler.skip();
         }
         let arrived = Some(arrived).filter(|_| !ack.is_behind);

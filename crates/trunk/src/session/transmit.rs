@@ -1,12 +1,11 @@
 //! What a session sends, and when: resends, fresh bundles, parity, then acknowledgements and probes.
 
-use wire::{IP_UDP_OVERHEAD, Instant, MAX_DATAGRAM, Outbox, Purpose, Rate, Span, TrafficClass};
+use wire::{Instant, MAX_DATAGRAM, Outbox, Rate, Span, TrafficClass};
 
-use super::flight::Answer;
 use super::{Challenge, Outflow, REST_AFTER, Session, Shared, Side, outlook};
-use crate::Repair;
-use crate::format::{Cargo, FRAME, Label, MAX_BUNDLE};
+use crate::format::{FRAME, MAX_BUNDLE};
 use crate::repair::{Encoder, Need};
+use crate::{Counters, Repair};
 
 /// The least time between acknowledgements that merely ride along.
 const ACK_SPACING: Span = Span::from_millis(2);
@@ -32,7 +31,7 @@ const BUSY: Rate = Rate::from_kbps(24);
 
 /// What goes in a datagram after its label.
 #[derive(Clone, Copy)]
-enum Load {
+pub(super) enum Load {
     Nothing,
     Bundle {
         index: u32,
@@ -49,7 +48,7 @@ impl Session {
     /// Runs what is due. When `closing`, nothing waits for more parcels.
     pub fn advance(&mut self, now: Instant, closing: bool, out: &mut Outbox, shared: &mut Shared) {
         self.review(now, shared);
-        self.find_losses(now, shared.settings.repair);
+        self.find_losses(now, shared.settings.repair, &mut shared.counters);
         // Long acknowledgements mean heavy loss. They go first then, since a full queue drops the tail of a batch.
         if self.side.is_relay() && self.receipts.last_ack_len() > ACK_ROOM && self.wants_ack(now) {
             self.emit(now, Load::Nothing, true, out, shared);
@@ -67,6 +66,7 @@ impl Session {
         if now >= self.receipts.deadline().min(self.probe_at()) {
             self.emit(now, Load::Nothing, true, out, shared);
         }
+        self.probe_mtu_early(now, out, shared);
         // What was just sent may be the witness that a suspicion lacked.
         self.review(now, shared);
         self.rest_if_idle(now);
@@ -112,7 +112,7 @@ impl Session {
     }
 
     /// How long an answer may take before its bundle is taken for lost.
-    fn patience(&self) -> Span {
+    pub(super) fn patience(&self) -> Span {
         self.rtt.usual + self.side.ack_delay() + (self.rtt.spread * 4).max(Span::from_millis(4))
     }
 
@@ -146,15 +146,16 @@ impl Session {
         }
     }
 
-    fn find_losses(&mut self, now: Instant, repair: Repair) {
+    fn find_losses(&mut self, now: Instant, repair: Repair, counters: &mut Counters) {
         // On a silent trunk everything looks lost. It is for the owner to reclaim, or for later.
         while self.watch.silent_since.is_none()
-            && let Some(index) = self.flight.poll_lost(now, self.patience(), self.loss.share())
+            && let Some(index) = self.flight.poll_lost(now, self.patience(), self.loss.share(), &mut self.mtu)
         {
             if let (Some(outflow), Repair::Resend | Repair::Mixed) = (&mut self.outflow, repair) {
                 outflow.lost.push_back(index);
             }
         }
+        counters.mtu_black_holes += u64::from(self.mtu.detect_black_hole(self.flight.next_number()));
     }
 
     fn send_bundles(&mut self, now: Instant, closing: bool, out: &mut Outbox, shared: &mut Shared) {
@@ -256,7 +257,8 @@ impl Session {
 
         shared.ack.clear();
         if must_ack || (has_room && self.wants_ack(now)) {
-            self.receipts.write_ack(now, shared.stall.is_recent(now), &mut shared.scratch, &mut shared.ack);
+            let (is_behind, mtu) = (shared.stall.is_recent(now), self.mtu.size());
+            self.receipts.write_ack(now, is_behind, mtu, &mut shared.scratch, &mut shared.ack);
         }
         let urgent = has_room && now >= self.probe_at();
         if let Some(Challenge { credit, .. }) = self.challenge {
@@ -275,82 +277,5 @@ impl Session {
         self.seal(now, load, purpose, urgent, out, shared);
         shared.ack = ack;
         self.seal(now, Load::Nothing, purpose, false, out, shared);
-    }
-
-    /// Writes a datagram with the acknowledgement that is in `shared`, and notes that it was sent.
-    fn seal(
-        &mut self,
-        now: Instant,
-        load: Load,
-        bare: Purpose,
-        urgent: bool,
-        out: &mut Outbox,
-        shared: &mut Shared,
-    ) {
-        let number = self.flight.next_number();
-        let (purpose, cargo, parts, padding, bundle) = match load {
-            Load::Nothing => (bare, Cargo::Nothing, [&[][..]; 2], 0, None),
-            Load::Parity => (Purpose::Traffic, Cargo::Parity, [&shared.scratch[..], &[]], 0, None),
-            Load::Padding(bytes) => {
-                (Purpose::Traffic, Cargo::Bundle { back: 0, covered: false }, [&[][..]; 2], bytes, None)
-            }
-            Load::Bundle { index, pad_to: (pad_to, most) } => {
-                let store = &self.outflow.as_ref().expect("a bundle comes from the outflow").store;
-                let bundle = store.get(index).expect("a bundle is stored while it is sent");
-                let purpose = if bundle.only_link_state { Purpose::LinkState } else { Purpose::Traffic };
-                let cargo =
-                    Cargo::Bundle { back: number - bundle.number, covered: bundle.covered_until.is_some() };
-                let padding = pad_to.checked_sub(bundle.len.into()).filter(|&padding| padding <= most);
-                (purpose, cargo, store.bytes(bundle), padding.unwrap_or(0), Some(index))
-            }
-        };
-        let token = self.challenge.as_ref().map(|challenge| challenge.token).or(self.echo.take());
-        let label = Label { purpose, urgent, stamp: now.0 as u32, token, ack: &shared.ack, cargo };
-        let mut size = 0;
-        out.write(self.address, |bytes| {
-            let start = bytes.len();
-            label.write(self.id, number, bytes);
-            parts.iter().for_each(|part| bytes.extend_from_slice(part));
-            bytes.resize(bytes.len() + padding, 0);
-            self.sealer.seal(number, bytes, start);
-            size = bytes.len() - start;
-        });
-
-        let answer = match cargo {
-            _ if urgent => Answer::AtOnce,
-            Cargo::Nothing => Answer::Never,
-            _ => Answer::Soon,
-        };
-        self.charge(now, load, number, size + IP_UDP_OVERHEAD, shared);
-        self.flight.record(now, size + IP_UDP_OVERHEAD, bundle, answer);
-        self.watch.note_sent(now, answer);
-        self.meter.add(now, size + IP_UDP_OVERHEAD);
-        self.steady_meter.add(now, size + IP_UDP_OVERHEAD);
-        if let Some(challenge) = &mut self.challenge {
-            challenge.credit = challenge.credit.saturating_sub(size);
-        }
-        shared.counters.sent += 1;
-        shared.counters.probes += u64::from(purpose == Purpose::Probe);
-        shared.counters.link_state += u64::from(purpose == Purpose::LinkState);
-        if purpose == Purpose::Probe && self.side.is_relay() {
-            shared.counters.relay_probes += 1;
-            shared.counters.relay_probe_bytes += (size + IP_UDP_OVERHEAD) as u64;
-        }
-    }
-
-    /// Charges the scheduler for the datagram with this `number`, but for fresh parcels, which paid when they were let through.
-    fn charge(&self, now: Instant, load: Load, number: u64, size: usize, shared: &mut Shared) {
-        let (scheduler, link) = (&mut shared.scheduler, self.link);
-        match load {
-            Load::Nothing => scheduler.charge_overhead(now, link, size),
-            Load::Parity => scheduler.charge(now, link, TrafficClass::VideoProtection, size),
-            Load::Padding(_) => scheduler.charge_padding(now, link, size),
-            Load::Bundle { index, .. } => match self.outflow.as_ref().and_then(|it| it.store.get(index)) {
-                Some(bundle) if bundle.number != number => {
-                    scheduler.charge(now, link, bundle.class.protection(), size)
-                }
-                bundle => scheduler.charge_overhead(now, link, size - bundle.map_or(0, |it| it.len.into())),
-            },
-        }
     }
 }

@@ -5,6 +5,7 @@ mod clocks;
 mod congestion;
 mod floods;
 mod handshakes;
+mod paths;
 mod repair;
 mod rig;
 mod silence;

@@ -67,7 +67,12 @@ impl Rig {
             machine.endpoint.advance(now, &mut out);
             assert!(machine.endpoint.deadline() > now, "an advance must do all that is due");
         }
-        out.iter().for_each(|(to, datagram)| machine.wire.carry(self.now, machine.address, to, datagram));
+        for (port, to, datagram) in out.with_ports() {
+            let from = SocketAddr::new(machine.address.ip(), machine.address.port() + u16::from(port.0));
+            if machine.wire.conditions.dead_ports & 1 << port.0 == 0 {
+                machine.wire.carry(self.now, from, to, datagram);
+            }
+        }
         while let Some(event) = machine.endpoint.poll_event() {
             if let (Event::Feedback(_, feedback), Some(estimator)) = (&event, &mut machine.estimator) {
                 estimator.handle_feedback(now, feedback, || Rate::ZERO);

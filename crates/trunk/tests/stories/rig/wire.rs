@@ -23,6 +23,10 @@ pub struct Conditions {
     pub corrupt: f64,
     /// The capacity, and what happens beyond it.
     pub rate: Option<Rate>,
+    /// Longer IP packets vanish.
+    pub mtu: Option<u64>,
+    /// A bit for each source port whose route is dead.
+    pub dead_ports: u8,
     pub queue: Queue,
 }
 
@@ -75,6 +79,9 @@ impl Wire {
         self.datagrams += 1;
         self.by_purpose[Purpose::of(datagram) as usize] += 1;
         self.tap.iter_mut().for_each(|tap| tap.push((to, datagram.to_vec())));
+        if conditions.mtu.is_some_and(|mtu| size > mtu) {
+            return;
+        }
         let mut leaves = now;
         if let Some(rate) = conditions.rate {
             let (Queue::TailDrop(depth) | Queue::Policer(depth)) = conditions.queue;

@@ -1,0 +1,66 @@
+//! Getting round one dead route among parallel ones, by changing the source port.
+//!
+//! This is Protective ReRoute (Wetherall et al., SIGCOMM 2023), with the UDP port in place of IPv6's flow label.
+//! Each end repairs its own direction, and always writes to the other's directory address.
+
+use wire::SourcePort;
+
+/// The port for the `n`th try at reaching a peer that does not answer.
+///
+/// Every other try is from the listening port. Only that one hears a peer that has lost the session, and a
+/// firewall may pass no other.
+pub fn nth_try(n: u64) -> SourcePort {
+    let spare = 1 + (n / 2 % u64::from(SourcePort::SPARES)) as u8;
+    if n.is_multiple_of(2) { SourcePort::LISTENING } else { SourcePort(spare) }
+}
+
+/// The source port of one session. While the peer is silent, the datagrams that would be sent anyway take the
+/// ports in turn, so the search costs nothing. The session moves only to a port that was acknowledged.
+#[derive(Default)]
+pub struct Ports {
+    current: SourcePort,
+    /// The number of the first datagram of the search, while there is one.
+    search: Option<u64>,
+}
+
+impl Ports {
+    /// The port for the datagram with this `number`.
+    pub fn choose(&mut self, number: u64, is_silent: bool) -> SourcePort {
+        if is_silent {
+            self.search.get_or_insert(number);
+        }
+        if self.search.is_some() { nth_try(number) } else { self.current }
+    }
+
+    /// Notes that the datagram with this `number` has arrived, which ends a search. Says whether the port changed.
+    pub fn confirm(&mut self, number: u64) -> bool {
+        let Some(first) = self.search.take() else { return false };
+        number >= first && std::mem::replace(&mut self.current, nth_try(number)) != self.current
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_search_tries_every_port_and_keeps_the_one_that_was_acknowledged() {
+        let mut ports = Ports::default();
+        assert_eq!(ports.choose(9, false), SourcePort::LISTENING);
+        let tried: Vec<_> = (10..24).map(|number| ports.choose(number, true)).collect();
+        assert_eq!(tried.iter().collect::<BTreeSet<_>>().len(), 1 + usize::from(SourcePort::SPARES));
+        assert!(ports.confirm(13));
+        assert!(!ports.confirm(15));
+        assert_eq!([ports.choose(24, false), ports.choose(25, false)], [tried[3]; 2]);
+    }
+
+    #[test]
+    fn a_false_alarm_changes_nothing() {
+        let mut ports = Ports::default();
+        assert_ne!(ports.choose(11, true), SourcePort::LISTENING);
+        assert!(!ports.confirm(9));
+        assert_eq!(ports.choose(13, false), SourcePort::LISTENING);
+    }
+}

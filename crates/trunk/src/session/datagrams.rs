@@ -1,0 +1,182 @@
+//! Turns what is to be sent into sealed datagrams that fit the path, and records them.
+
+use wire::{IP_UDP_OVERHEAD, Instant, Outbox, Purpose, TrafficClass};
+
+use super::flight::Answer;
+use super::transmit::Load;
+use super::{Outflow, Session, Shared, Side};
+use crate::Counters;
+use crate::format::{Cargo, Label};
+use crate::path::split;
+
+/// A datagram that has yet to be given its number.
+#[derive(Clone, Copy)]
+struct Draft<'a> {
+    label: Label<'a>,
+    /// The stored bundle that it stands for, which is resent unless it is acknowledged.
+    bundle: Option<u32>,
+    /// Its cargo's bytes, unless they are that bundle's.
+    bytes: Option<&'a [u8]>,
+    padding: usize,
+}
+
+impl<'a> Draft<'a> {
+    /// Its cargo's bytes, which may lie across the end of the store's ring.
+    fn cargo(&self, outflow: Option<&'a Outflow>) -> [&'a [u8]; 2] {
+        let stored = || Some(outflow?.store.bytes(outflow?.store.get(self.bundle?)?));
+        self.bytes.map(|bytes| [bytes, &[]]).or_else(stored).unwrap_or_default()
+    }
+}
+
+impl Session {
+    /// Sends `load`, with the acknowledgement that is in `shared`. If it is nothing, the purpose is `bare`.
+    pub(super) fn seal(
+        &mut self,
+        now: Instant,
+        load: Load,
+        bare: Purpose,
+        urgent: bool,
+        out: &mut Outbox,
+        shared: &mut Shared,
+    ) {
+        let (number, before) = (self.flight.next_number(), self.flight.bytes_sent);
+        let is_split = self.write_to_fit(now, load, bare, urgent, out, shared);
+        self.charge(now, load, number, self.flight.bytes_sent.wrapping_sub(before) as usize, shared);
+        if is_split {
+            shared.counters.split += 1;
+            self.probe_mtu(now, out, shared);
+        }
+    }
+
+    /// Writes `load` whole or in halves, and says whether it was split.
+    fn write_to_fit(
+        &mut self,
+        now: Instant,
+        load: Load,
+        bare: Purpose,
+        urgent: bool,
+        out: &mut Outbox,
+        shared: &mut Shared,
+    ) -> bool {
+        let Shared { ack, scratch, halves, counters, .. } = shared;
+        let token = self.challenge.as_ref().map(|challenge| challenge.token).or(self.echo.take());
+        let label = Label { purpose: bare, urgent, stamp: now.0 as u32, token, ack, cargo: Cargo::Nothing };
+        let mut draft = self.draft(load, label, scratch);
+
+        let parts = draft.cargo(self.outflow.as_deref());
+        let len = draft.label.datagram_len() + parts[0].len() + parts[1].len();
+        let is_resend = matches!(draft.label.cargo, Cargo::Bundle { back: 1.., .. });
+        let most = if is_resend { self.mtu.size_for_resend() } else { self.mtu.size() };
+        if len <= most {
+            draft.padding = draft.padding.min(most - len);
+            self.write(now, draft, out, counters);
+            return false;
+        }
+        let [(first, head), (second, tail)] = split(draft.label.cargo, parts, halves);
+        let label = Label { cargo: Cargo::Half(first), urgent: false, ..draft.label };
+        self.write(now, Draft { label, bytes: Some(head), padding: 0, ..draft }, out, counters);
+        let label = Label { cargo: Cargo::Half(second), token: None, ack: &[], ..draft.label };
+        self.write(now, Draft { label, bundle: None, bytes: Some(tail), padding: 0 }, out, counters);
+        true
+    }
+
+    /// Charges the scheduler for the datagram with this `number`, but for fresh parcels, which paid when they were let through.
+    fn charge(&self, now: Instant, load: Load, number: u64, size: usize, shared: &mut Shared) {
+        let (scheduler, link) = (&mut shared.scheduler, self.link);
+        match load {
+            Load::Nothing => scheduler.charge_overhead(now, link, size),
+            Load::Parity => scheduler.charge(now, link, TrafficClass::VideoProtection, size),
+            Load::Padding(_) => scheduler.charge_padding(now, link, size),
+            Load::Bundle { index, .. } => match self.outflow.as_ref().and_then(|it| it.store.get(index)) {
+                Some(bundle) if bundle.number != number => {
+                    scheduler.charge(now, link, bundle.class.protection(), size)
+                }
+                bundle => scheduler.charge_overhead(now, link, size - bundle.map_or(0, |it| it.len.into())),
+            },
+        }
+    }
+
+    fn draft<'a>(&self, load: Load, label: Label<'a>, parity: &'a [u8]) -> Draft<'a> {
+        let bare = Draft { label, bundle: None, bytes: None, padding: 0 };
+        match load {
+            Load::Nothing => bare,
+            Load::Parity => {
+                let label = Label { purpose: Purpose::Traffic, cargo: Cargo::Parity, ..label };
+                Draft { label, bytes: Some(parity), ..bare }
+            }
+            Load::Padding(padding) => {
+                let cargo = Cargo::Bundle { back: 0, covered: false };
+                Draft { label: Label { purpose: Purpose::Traffic, cargo, ..label }, padding, ..bare }
+            }
+            Load::Bundle { index, pad_to: (pad_to, most) } => {
+                let bundle = self.outflow.as_ref().and_then(|outflow| outflow.store.get(index));
+                let bundle = bundle.expect("a bundle is stored while it is sent");
+                let purpose = if bundle.only_link_state { Purpose::LinkState } else { Purpose::Traffic };
+                let back = self.flight.next_number() - bundle.number;
+                let cargo = Cargo::Bundle { back, covered: bundle.covered_until.is_some() };
+                let padding = pad_to.checked_sub(bundle.len.into()).filter(|&padding| padding <= most);
+                let label = Label { purpose, cargo, ..label };
+                Draft { label, bundle: Some(index), bytes: None, padding: padding.unwrap_or(0) }
+            }
+        }
+    }
+
+    /// Has a standby find its MTU before it is needed: halves would double the datagrams just when a whole edge's
+    /// callers arrive at once. A caller probes if it has sent video to any edge, and the edge answers in kind.
+    pub(super) fn probe_mtu_early(&mut self, now: Instant, out: &mut Outbox, shared: &mut Shared) {
+        let expects_video = self.has_heard_long || (self.side == Side::Caller && shared.counters.split > 0);
+        if expects_video && self.mtu.is_untried() && self.challenge.is_none() {
+            self.probe_mtu(now, out, shared);
+        }
+    }
+
+    /// Sends a datagram of padding that is longer than the path is known to carry, if one is due. A call of audio
+    /// alone has no use for one, and never comes here.
+    fn probe_mtu(&mut self, now: Instant, out: &mut Outbox, shared: &mut Shared) {
+        let Some(size) = self.mtu.poll_probe(now, self.flight.next_number(), self.patience()) else { return };
+        let (purpose, stamp, cargo) = (Purpose::Probe, now.0 as u32, Cargo::Nothing);
+        let label = Label { purpose, urgent: false, stamp, token: None, ack: &[], cargo };
+        let padding = size - label.datagram_len();
+        self.write(now, Draft { label, bundle: None, bytes: None, padding }, out, &mut shared.counters);
+        shared.scheduler.charge_overhead(now, self.link, size + IP_UDP_OVERHEAD);
+    }
+
+    fn write(&mut self, now: Instant, draft: Draft, out: &mut Outbox, counters: &mut Counters) {
+        let number = self.flight.next_number();
+        // An edge's port is the one that a caller's NAT lets in, and a caller has other edges to try.
+        let port = self.ports.choose(number, self.side.is_relay() && self.watch.silent_since.is_some());
+        let mut size = 0;
+        out.write_from(port, self.address, |bytes| {
+            let start = bytes.len();
+            draft.label.write(self.id, number, bytes);
+            draft.cargo(self.outflow.as_deref()).iter().for_each(|part| bytes.extend_from_slice(part));
+            bytes.resize(bytes.len() + draft.padding, 0);
+            self.sealer.seal(number, bytes, start);
+            size = bytes.len() - start;
+        });
+        self.record(now, &draft, size, counters);
+    }
+
+    fn record(&mut self, now: Instant, draft: &Draft, size: usize, counters: &mut Counters) {
+        let Label { purpose, urgent, cargo, .. } = draft.label;
+        let answer = match cargo {
+            _ if urgent => Answer::AtOnce,
+            Cargo::Nothing => Answer::Never,
+            _ => Answer::Soon,
+        };
+        self.flight.record(now, size + IP_UDP_OVERHEAD, draft.bundle, answer);
+        self.watch.note_sent(now, answer);
+        self.meter.add(now, size + IP_UDP_OVERHEAD);
+        self.steady_meter.add(now, size + IP_UDP_OVERHEAD);
+        if let Some(challenge) = &mut self.challenge {
+            challenge.credit = challenge.credit.saturating_sub(size);
+        }
+        counters.sent += 1;
+        counters.probes += u64::from(purpose == Purpose::Probe);
+        counters.link_state += u64::from(purpose == Purpose::LinkState);
+        if purpose == Purpose::Probe && self.side.is_relay() {
+            counters.relay_probes += 1;
+            counters.relay_probe_bytes += (size + IP_UDP_OVERHEAD) as u64;
+        }
+    }
+}

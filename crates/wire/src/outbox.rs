@@ -1,0 +1,82 @@
+//! Datagrams that a state machine wants sent.
+
+use std::net::SocketAddr;
+
+use crate::Batch;
+use crate::prefetch::Pass;
+
+/// Which of a relay's ports a datagram leaves from: the one that it listens on, or a spare.
+///
+/// Routers choose among parallel routes by a hash of addresses and ports (ECMP), so another port is another
+/// chance of a route that works. Spare ports only send. A shell that has none uses its listening port for all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SourcePort(pub u8);
+
+impl SourcePort {
+    /// The port in the directory.
+    pub const LISTENING: Self = Self(0);
+
+    /// The spares are numbered from 1 to this. With half of all routes dead, one trunk in 256 finds no port.
+    pub const SPARES: u8 = 7;
+}
+
+/// Datagrams waiting for a socket, each with where it is to go.
+#[derive(Clone, Debug, Default)]
+pub struct Outbox(Batch<(SourcePort, SocketAddr)>);
+
+impl Outbox {
+    /// Adds one, to leave from the listening port.
+    pub fn push(&mut self, to: SocketAddr, datagram: &[u8]) {
+        self.push_from(SourcePort::LISTENING, to, datagram);
+    }
+
+    /// Adds one, to leave from `port`.
+    pub fn push_from(&mut self, port: SourcePort, to: SocketAddr, datagram: &[u8]) {
+        self.0.push((port, to), datagram);
+    }
+
+    /// Adds whatever `append` puts at the end of the buffer, to leave from the listening port.
+    pub fn write(&mut self, to: SocketAddr, append: impl FnOnce(&mut Vec<u8>)) {
+        self.write_from(SourcePort::LISTENING, to, append);
+    }
+
+    /// The same, to leave from `port`.
+    pub fn write_from(&mut self, port: SourcePort, to: SocketAddr, append: impl FnOnce(&mut Vec<u8>)) {
+        self.0.write((port, to), append);
+    }
+
+    /// All of them, in the order added.
+    pub fn iter(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
+        self.since(0)
+    }
+
+    /// The same, each with the port that it leaves from.
+    pub fn with_ports(&self) -> impl Iterator<Item = (SourcePort, SocketAddr, &[u8])> {
+        self.0.iter().map(|((port, to), datagram)| (port, to, datagram))
+    }
+
+    /// Those added since there were `count`.
+    pub fn since(&self, count: usize) -> impl Iterator<Item = (SocketAddr, &[u8])> {
+        self.0.since(count).map(|((_, to), datagram)| (to, datagram))
+    }
+
+    /// How many there are.
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Asks for the memory that the next one will take.
+    pub fn prefetch(&self, pass: Pass) {
+        self.0.prefetch(pass);
+    }
+
+    /// Forgets them, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+}
