@@ -26,15 +26,15 @@ relay_mbps = 100
 link_mbps = 100
 "#;
 
-fn run(threads: usize) -> Report {
-    let scenario = Scenario::parse(SCENARIO, Path::new("test"), Atlas::built_in()).unwrap();
+fn run(text: &str, threads: usize) -> Report {
+    let scenario = Scenario::parse(text, Path::new("test"), Atlas::built_in()).unwrap();
     let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), threads, &mut ());
     check::judge(&run, &tapes)
 }
 
 #[test]
 fn each_party_has_its_own_last_mile_and_an_access_fault_changes_it_for_a_while() {
-    let report = run(1);
+    let report = run(SCENARIO, 1);
     let [plain, uneven] = ["plain", "uneven"].map(|group| report.groups[group].delay_ms.p50.unwrap());
     assert!((20.0..24.0).contains(&plain) && (42.0..46.0).contains(&uneven), "{plain}, {uneven}");
 
@@ -42,5 +42,13 @@ fn each_party_has_its_own_last_mile_and_an_access_fault_changes_it_for_a_while()
     assert_eq!((fault.kind, fault.calls_hit), ("access", 4));
     assert_eq!([fault.usable_share, fault.bystanders_usable_share], [Some(0.0), Some(1.0)]);
     assert!((600.0..2_000.0).contains(&fault.gap_ms.max.unwrap()), "{:?}", fault.gap_ms);
-    assert_eq!(report, run(3));
+    assert_eq!(report, run(SCENARIO, 3));
+}
+
+#[test]
+fn what_a_last_mile_makes_late_for_a_webrtc_party_is_lost_and_breaks_no_promise() {
+    let text = SCENARIO.replace("loss_percent = 100", "stall_ms = 590, stall_every_s = 0.6");
+    let report = run(&text.replace("ramp_s = 1", "ramp_s = 1, client = 'webrtc'"), 1);
+    assert_eq!(report.promises.at_most_once, check::Verdict::Held);
+    assert!(report.groups["struck"].media.lost > 0 && report.groups["plain"].media.lost == 0);
 }

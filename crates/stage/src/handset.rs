@@ -3,18 +3,20 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use scenario::{Profile, ProfileId};
+use scenario::{Client, Profile, ProfileId};
 use wire::prefetch::Pass;
-use wire::{Credential, Instant, Outbox, Party, RelayId};
+use wire::{Credential, Instant, Outbox, Party, RelayId, Span};
 
 use crate::edge_watch::EdgeWatch;
-use crate::{Actor, Call, Dice, LastMile, Log, Script, Use};
+use crate::webrtc::srtp;
+use crate::{Actor, Call, Crossing, Dice, LastMile, Log, Script, Use};
 
 /// What a runner drives. The runner itself imposes only [`scenario::World::shortest_access`].
 pub struct Handset {
     actor: Actor,
     /// None for as long as the runner's delay is all there is.
     last_mile: Option<Box<LastMile>>,
+    client: Client,
     watch: EdgeWatch,
     /// The relays that its credential names.
     edges: Box<[(SocketAddr, RelayId)]>,
@@ -40,7 +42,8 @@ impl Handset {
         let mut handset = Self {
             actor: Actor::new(now, call, party, credential, script),
             last_mile: None,
-            watch: EdgeWatch::new(group.client),
+            client: call.client,
+            watch: EdgeWatch::new(call.client),
             edges: edges.collect(),
             script: script.clone(),
             dice: Dice::new(call.seed, Use::LastMile, party as u64),
@@ -75,13 +78,14 @@ impl Handset {
     pub fn advance(&mut self, now: Instant, out: &mut Outbox, log: &mut Log) {
         let Some(mut last_mile) = self.last_mile.take() else { return self.run_actor(now, out, log) };
         while let Some(mut crossing) = last_mile.poll_down(now, &self.script.world) {
+            self.note_held(now, &crossing);
             self.actor.handle_datagram(now, crossing.remote, &mut crossing.datagram);
         }
         let mut sent = Outbox::default();
         self.run_actor(now, &mut sent, log);
-        let world = &self.script.world;
-        sent.iter().for_each(|(to, datagram)| last_mile.send_up(now, to, datagram, world));
-        while let Some(crossing) = last_mile.poll_up(now, world) {
+        sent.iter().for_each(|(to, datagram)| last_mile.send_up(now, to, datagram, &self.script.world));
+        while let Some(crossing) = last_mile.poll_up(now, &self.script.world) {
+            self.note_held(now, &crossing);
             out.push(crossing.remote, &crossing.datagram);
         }
         if let (bytes @ 1.., Some(diary)) = (last_mile.take_lost_bytes(), self.actor.diary()) {
@@ -132,6 +136,16 @@ impl Handset {
                     self.actor.first_choice().or(self.edges.first().map(|it| it.1)) == Some(edge);
                 self.actor.diary().into_iter().for_each(|diary| diary.edge(since, edge, is_first_choice));
             }
+        }
+    }
+
+    /// A WebRTC client can't tell a packet's age, so the judge needs to know what the last mile added to it.
+    fn note_held(&mut self, now: Instant, crossing: &Crossing) {
+        if self.client == Client::Webrtc
+            && crossing.held > Span::ZERO
+            && let Some((payload, diary)) = srtp::payload(&crossing.datagram).zip(self.actor.diary())
+        {
+            diary.held(now, payload, crossing.held);
         }
     }
 

@@ -48,7 +48,8 @@ impl<'a> Examination<'a> {
         let packets = PARTIES.map(|party| head.dossier.packets(party));
         let flow = |(sender, stream): (Party, Stream)| {
             let of = |party: Party| &packets[party as usize][stream as usize];
-            let trace = Trace::new(of(sender), of(sender.other()));
+            let mut trace = Trace::new(of(sender), of(sender.other()));
+            trace.excuse_late(|number| story.held(sender, stream, number));
             let by_frames = stream == Stream::Video && setting.rules == Rules::Current;
             let trace = if by_frames { trace.by_frames() } else { trace };
             Flow { sender, stream, findings: trace.judge(&terms), trace }

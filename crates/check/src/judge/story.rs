@@ -1,5 +1,7 @@
 //! The life of one call, from its parties' entries.
 
+use std::collections::BTreeMap;
+
 use scenario::Scenario;
 use wire::{Party, RelayId, SiteId};
 
@@ -7,7 +9,7 @@ use super::edges::EdgeChange;
 use super::last_miles::ProfileChange;
 use super::shelf::Dossier;
 use super::time::{Period, Periods, Time, time};
-use crate::Call;
+use crate::{Call, Stream};
 use crate::records::diary::Entry;
 
 pub const PARTIES: [Party; 2] = [Party::A, Party::B];
@@ -36,6 +38,8 @@ pub struct Side {
     pub routes: Vec<Route>,
     pub edges: Vec<EdgeChange>,
     pub profiles: Vec<ProfileChange>,
+    /// For a WebRTC party: how long its last mile held each packet, by its sender, stream and number.
+    held: BTreeMap<(Party, u8, u32), Time>,
     /// Bytes that it sent, and that its own last mile lost.
     pub lost_on_uplink: u64,
     pub offline: Periods,
@@ -104,6 +108,11 @@ impl Story {
         self.sides.iter().filter(|side| !side.routes.is_empty()).map(|side| changes(side) as u64).max()
     }
 
+    /// How long the last miles' jitter, queues and stalls held one packet. It is 0 unless the parties use WebRTC.
+    pub fn held(&self, sender: Party, stream: Stream, number: u32) -> Time {
+        self.sides.iter().filter_map(|side| side.held.get(&(sender, stream as u8, number))).sum()
+    }
+
     /// The parties' sites and those of every path reported, with repeats.
     pub fn sites(&self) -> impl Iterator<Item = SiteId> {
         self.call.homes.into_iter().chain(self.routes().flat_map(|route| route.path.iter().copied()))
@@ -147,6 +156,8 @@ impl Side {
                     side.edges.push(EdgeChange { since: now, relay, is_first_choice })
                 }
                 Entry::LastMile { profile, .. } => side.profiles.push(ProfileChange { since: now, profile }),
+                Entry::Held { sender, channel, number, by } => {
+ side.held.entry((sender, channel, number)).or_insert(time(by)); }
                 Entry::LostOnUplink { bytes } => side.lost_on_uplink += bytes,
                 Entry::Offline(true) => away_since = away_since.or(Some(now)),
                 Entry::Offline(false) => {

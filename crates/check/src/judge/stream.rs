@@ -112,6 +112,15 @@ impl Trace {
         trace
     }
 
+    /// Counts as merely lost each late packet that would have been in time but for how long it was `held`.
+    pub fn excuse_late(&mut self, held: impl Fn(u32) -> Time) {
+        for (number, fate) in (0..).zip(&mut self.fates) {
+            if fate.delay.take_if(|delay| *delay > LIFETIME && *delay - held(number) <= LIFETIME).is_some() {
+                self.late -= 1;
+            }
+        }
+    }
+
     /// The same, for video: only a complete frame is a delivery.
     pub fn by_frames(mut self) -> Self {
         let mut deliveries: Vec<_> = self.frames().filter_map(completed).collect();

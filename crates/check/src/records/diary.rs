@@ -38,6 +38,7 @@ pub(crate) enum Entry {
     Route { edge: Option<RelayId>, path: Vec<SiteId> },
     Offline(bool),
     LastMile { profile: ProfileId, position: Span },
+    Held { sender: Party, channel: u8, number: u32, by: Span },
     LostOnUplink { bytes: u64 },
     Edge { relay: RelayId, is_first_choice: bool },
     HungUp,
@@ -115,6 +116,13 @@ impl Diary {
     /// From now on the party has this kind of last mile, and is at this `position` in its traces.
     pub fn last_mile(&mut self, now: Instant, profile: ProfileId, position: Span) {
         self.note(now, &Entry::LastMile { profile, position });
+    }
+
+    /// The jitter, queues and stalls of a WebRTC party's last mile held this `payload`, in either direction, `by` so long.
+    pub fn held(&mut self, now: Instant, payload: &[u8], by: Span) {
+        if let Some(Label { party, channel, number, .. }) = Label::read(payload).filter(|it| it.call == self.call) {
+            self.note(now, &Entry::Held { sender: party, channel, number, by });
+        }
     }
 
     /// The party's last mile lost so many of the `bytes` that it sent, which no other counter saw.

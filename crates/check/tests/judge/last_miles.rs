@@ -1,6 +1,6 @@
 //! What a last mile excuses, and changes of edge.
 
-use meshline_check::Verdict;
+use meshline_check::{Stream, Verdict};
 use scenario::ProfileId;
 use wire::{RelayId, SiteId, Span};
 
@@ -86,4 +86,20 @@ fn a_change_of_edge_is_needless_unless_a_fault_was_on_that_edge_or_the_party_wen
     assert_eq!(needless(cut, &[first, second]), 1);
     assert_eq!(needless(cut, &[away, (NEW_YORK, 0)]), 0);
     assert_eq!(needless("kind = 'access', target = 'atlantic', profile = 'narrow'", &[first, second]), 1);
+}
+
+#[test]
+fn a_late_packet_is_only_lost_if_the_last_miles_of_webrtc_parties_made_it_late() {
+    let held_for = |[up, down]: [u64; 2]| {
+        let mut play = Play::new();
+        let [a, b] = play.call(prompt);
+        let payload = packet(a, 29_000, Stream::Audio);
+        a.held(at(29_100), &payload, Span::from_millis(up));
+        b.held(at(29_500), &payload, Span::from_millis(down));
+        b.receive(at(29_500), Stream::Audio, &payload);
+        let report = play.report();
+        (report.promises.at_most_once, report.all.media.late_delivered, report.all.media.lost)
+    };
+    assert_eq!(held_for([60, 40]), (Verdict::Held, 0, 1));
+    assert_eq!(held_for([60, 39]).0, Verdict::Broken);
 }

@@ -7,7 +7,7 @@
 
 mod checks;
 mod handshake;
-mod srtp;
+pub(crate) mod srtp;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

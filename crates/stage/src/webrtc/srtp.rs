@@ -61,6 +61,11 @@ impl Srtp {
     }
 }
 
+/// What `packet` carries, if it is SRTP.
+pub fn payload(packet: &[u8]) -> Option<&[u8]> {
+    packet.get(HEADER..packet.len().checked_sub(TAG)?)
+}
+
 fn tag(signed: &[u8]) -> [u8; TAG] {
     let mut hasher = FxHasher::default();
     hasher.write(signed);
