@@ -9,8 +9,8 @@ use super::edges::EdgeChange;
 use super::last_miles::ProfileChange;
 use super::shelf::Dossier;
 use super::time::{Period, Periods, Time, time};
-use crate::{Call, Stream};
 use crate::records::diary::Entry;
+use crate::{Call, Stream};
 
 pub const PARTIES: [Party; 2] = [Party::A, Party::B];
 
@@ -157,7 +157,8 @@ impl Side {
                 }
                 Entry::LastMile { profile, .. } => side.profiles.push(ProfileChange { since: now, profile }),
                 Entry::Held { sender, channel, number, by } => {
- side.held.entry((sender, channel, number)).or_insert(time(by)); }
+                    side.held.entry((sender, channel, number)).or_insert(time(by));
+                }
                 Entry::LostOnUplink { bytes } => side.lost_on_uplink += bytes,
                 Entry::Offline(true) => away_since = away_since.or(Some(now)),
                 Entry::Offline(false) => {

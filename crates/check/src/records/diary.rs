@@ -120,7 +120,9 @@ impl Diary {
 
     /// The jitter, queues and stalls of a WebRTC party's last mile held this `payload`, in either direction, `by` so long.
     pub fn held(&mut self, now: Instant, payload: &[u8], by: Span) {
-        if let Some(Label { party, channel, number, .. }) = Label::read(payload).filter(|it| it.call == self.call) {
+        if let Some(Label { party, channel, number, .. }) =
+            Label::read(payload).filter(|it| it.call == self.call)
+        {
             self.note(now, &Entry::Held { sender: party, channel, number, by });
         }
     }

@@ -104,6 +104,27 @@ fn every_other_kind_of_fault_strikes_and_is_undone() {
     assert!(number(&report, "/media/loss_percent") < 50.0, "{report:#}");
 }
 
+#[test]
+fn last_miles_and_dead_flows_are_emulated() {
+    let _turn = take_turn();
+    let dir = tempfile::tempdir().unwrap();
+    let top = r#"duration_s = 9
+        access = [{ name = "far", delay_ms = 110 }, { name = "tunnel", mtu = 100 }]
+        fault = [
+            { at_s = 3, kind = "degrade", target = ["london", "new-york"], flows_percent = 100 },
+            { at_s = 6, kind = "access", target = "atlantic", profile = "tunnel", share = 0.25, for_s = 0.7 },
+        ]"#;
+    let scenario = dir.path().join("scenario.toml");
+    std::fs::write(&scenario, format!("{top}\n{WORLD}{CALLS}far_access = 'far'")).unwrap();
+    meshline().args(["lab", "run", "--redb"]).arg(scenario).arg("--out").arg(dir.path()).output().unwrap();
+    let report = read_json(&dir.path().join("report.json")).expect("there is a report");
+
+    // With the far last mile, the direct path takes 160 ms and the one through Paris 210.
+    assert!(number(&report, "/delay_ms/p50") >= 209.0, "{report:#}");
+    assert_eq!(number(&report, "/faults/1/calls_hit"), 5.0);
+    assert!(number(&report, "/faults/1/audio_gap_ms/p50") >= 500.0, "{report:#}");
+}
+
 /// The lab starts its callers' threads at time 0.
 fn await_time_zero(lab: &Running) {
     let threads = || std::fs::read_dir(format!("/proc/{}/task", lab.0.id())).unwrap().flatten();
