@@ -119,8 +119,8 @@ fn last_miles_and_dead_flows_are_emulated() {
     meshline().args(["lab", "run", "--redb"]).arg(scenario).arg("--out").arg(dir.path()).output().unwrap();
     let report = read_json(&dir.path().join("report.json")).expect("there is a report");
 
-    // With the far last mile, the direct path takes 160 ms and the one through Paris 210.
-    assert!(number(&report, "/delay_ms/p50") >= 209.0, "{report:#}");
+    // With the far last mile, the direct path takes 15 + 30 + 110 ms and the one through Paris 15 + 80 + 110.
+    assert!(number(&report, "/delay_ms/p50") >= 204.0, "{report:#}");
     assert_eq!(number(&report, "/faults/1/calls_hit"), 5.0);
     assert!(number(&report, "/faults/1/audio_gap_ms/p50") >= 500.0, "{report:#}");
 }
