@@ -11,12 +11,14 @@ use crate::error::{Key, Mistake};
 /// The keys that the whole run and each group have, as `table: key key ...`.
 const GROUP_KEYS: &[&str] = &[
     "calls: offered admitted refused dropped peak_concurrent measured usable_share setup_ms.p50 setup_ms.p99",
+    "calls: audio_usable_share",
     "gap_ms: p50 p99 max",
     "audio_gap_ms: p50 p99 max",
     "delay_ms: p50 p99 max",
     "stretch_ms: p50 p99 max",
     "media: sent delivered lost loss_percent late_dropped duplicates foreign corrupt late_delivered webrtc_repeats",
     "reroutes: max_per_call total",
+    "video: delivered_share",
 ];
 
 const RUN_KEYS: &[&str] = &[
