@@ -158,7 +158,8 @@ impl Switch {
     fn follow(&mut self, now: Instant, directory: Arc<Directory>) {
         let sites = directory.sites.last_key_value().map_or(0, |(last, _)| last.index() + 1);
         self.table.grow(sites);
-        self.links.resize_with(sites, Link::default);
+        // It never shrinks: frames may still be waiting for the link to a site that has been removed.
+        self.links.resize_with(sites.max(self.links.len()), Link::default);
         for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut self.links) {
             link.follow(&directory, self.me, far);
         }

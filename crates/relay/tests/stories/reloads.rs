@@ -83,3 +83,24 @@ fn a_relay_whose_neighbours_all_restart_at_once_keeps_its_callers() {
         assert_eq!((world.total(|status| status.counters.resumed), world.lost([a, b])), (0, 0));
     }
 }
+
+#[test]
+fn the_last_site_can_be_removed_while_video_waits_for_the_link_to_it() {
+    // Frames wait for only part of the time, so the reload comes at every phase of them.
+    for wait in (0..20).step_by(2) {
+        let mut world = World::new(directory(&[1, 1, 1], 40.0));
+        let staying = world.call(VideoRate::NONE, [0, 1]);
+        for _ in 0..20 {
+            for credential in world.mint(VideoRate::USUAL, [1, 2]) {
+                world.join(&credential, VideoRate::USUAL);
+            }
+        }
+        world.run(Span::from_millis(500 + wait));
+        let mut smaller = directory(&[1, 1, 1], 40.0);
+        smaller.sites.remove(&SiteId(2));
+        smaller.sites.values_mut().for_each(|site| site.neighbours.clear());
+        world.reload(smaller);
+        world.run(Span::from_secs(1));
+        assert_eq!(world.lost(staying), 0);
+    }
+}
