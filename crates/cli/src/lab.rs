@@ -28,6 +28,9 @@ pub enum Args {
         /// Whether callers share addresses, which is far cheaper [default: only above 600,000 packets/s]
         #[arg(long, value_name = "BOOL")]
         shared_addresses: Option<bool>,
+        /// Run the same calls with no overlay: each packet once, by one relay at each site and the direct link
+        #[arg(long)]
+        plain: bool,
     },
     /// Start a scenario's world, without its calls or faults, and keep it up until Ctrl-C
     Up {
@@ -77,9 +80,9 @@ impl Setting {
 impl Args {
     pub fn run(self) -> Outcome {
         match self {
-            Self::Run { setting, out, seed, shared_addresses } => {
+            Self::Run { setting, out, seed, shared_addresses, plain } => {
                 let (scenario, options) = setting.load(out)?;
-                let scenario = Scenario { seed: seed.unwrap_or(scenario.seed), ..scenario };
+                let scenario = Scenario { seed: seed.unwrap_or(scenario.seed), plain, ..scenario };
                 return run(&scenario, &Options { shared_addresses, ..options });
             }
             Self::Up { setting, dir } => {

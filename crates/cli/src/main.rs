@@ -8,6 +8,7 @@ mod connect;
 mod dashboard;
 mod demo;
 mod fleet;
+mod forward;
 mod keygen;
 mod lab;
 mod load;
@@ -43,6 +44,9 @@ enum Command {
     Check(check::Args),
     /// Run one relay
     Relay(relay::Args),
+    /// Stand in for a relay in `lab run --plain`
+    #[command(hide = true)]
+    Forward(forward::Args),
     /// Turn a list of hosts into a directory, and a folder of keys and configuration for each host
     Fleet(fleet::Args),
     /// Write the two parties' credentials for a new call
@@ -87,6 +91,7 @@ fn main() -> ExitCode {
         Command::Demo(args) => args.run(),
         Command::Check(args) => args.run(),
         Command::Relay(args) => args.run(),
+        Command::Forward(args) => args.run(),
         Command::Fleet(args) => args.run(),
         Command::Mint(args) => args.run(),
         Command::Connect(args) => args.run(),

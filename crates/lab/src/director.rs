@@ -91,6 +91,7 @@ impl Director {
             Action::Network(change) => self.world.network.apply(now, &change),
             Action::Relay(relay, act) => hosts.relay(relay).act(now - self.zero, act),
             Action::Clock(relay, seconds) => hosts.relay(relay).clock.set(seconds)?,
+            Action::Store(..) if self.world.scenario.plain => {}
             Action::Store(node, act) => self.act_on_store(node, act),
             Action::Offline(legs, offline) => self.crowds.set_offline(&legs, offline),
             Action::Roam(legs) => self.crowds.roam(&legs),

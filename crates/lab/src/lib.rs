@@ -29,7 +29,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 pub use demo::Demo;
-pub use hosts::tether;
+pub use hosts::{forward, tether};
 pub use load::{Load, Shard, netem};
 pub use run::{Progress, run};
 pub use threads::Stop;

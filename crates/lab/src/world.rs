@@ -98,7 +98,11 @@ impl World {
         mailbox::store::inquire(&self.network.addresses.store(node, Service::Gate).to_string()).ok()
     }
 
-    fn plan(scenario: &Scenario, options: Options) -> Result<Self> {
+    fn plan(scenario: &Scenario, mut options: Options) -> Result<Self> {
+        if scenario.plain {
+            // No store nodes are started, since nothing sends control messages.
+            options.store = Store::Redb;
+        }
         let mut scenario = scenario.clone();
         let mut sizing = Sizing::of(&scenario, std::thread::available_parallelism().map_or(1, usize::from));
         sizing.shared_addresses = options.shared_addresses.unwrap_or(sizing.shared_addresses);
@@ -125,12 +129,19 @@ impl World {
         Ok(Self { scenario, options, sizing, fleet, turn_secret: root.derive(b"turn"), network })
     }
 
+    fn is_ready(&self, relay: RelayId, hosts: &Hosts) -> bool {
+        // A forwarder has no admin port, and prints one line once it listens.
+        let has_printed =
+            || fs::read_to_string(hosts.relays[&relay].log()).is_ok_and(|log| log.contains("forwarding"));
+        if self.scenario.plain { has_printed() } else { self.admin(relay).is_ready() }
+    }
+
     fn await_readiness(&self, hosts: &mut Hosts, stop: &Stop) -> Result<()> {
         let limit = time::now() + START_LIMIT;
         let mut relays: Vec<_> = hosts.relays.keys().copied().collect();
         let mut stores: Vec<_> = hosts.stores.keys().copied().collect();
         loop {
-            while relays.pop_if(|relay| self.admin(*relay).is_ready()).is_some() {}
+            while relays.pop_if(|relay| self.is_ready(*relay, hosts)).is_some() {}
             while stores.pop_if(|node| self.standing(*node).is_some_and(|is| is.serving)).is_some() {}
             let laggard = relays.last().map(|relay| &hosts.relays[relay]);
             let Some(laggard) = laggard.or(stores.last().map(|node| &hosts.stores[node])) else {

@@ -61,6 +61,8 @@ pub struct Scenario {
     pub expect: Vec<Expectation>,
     /// The relays' settings, which mean nothing at this layer.
     pub policy: toml::Table,
+    /// Whether its calls run with no overlay. This comes from `--plain`, not from the file.
+    pub plain: bool,
 }
 
 impl Scenario {
@@ -117,6 +119,17 @@ impl Scenario {
         let stalls = Stall::resolve_all(&file.stalls)?;
         let expect = Expectation::resolve_all(&file.expect, &groups, faults.len())?;
         let policy = file.policy.clone();
-        Ok(Self { name, seed: file.seed, duration, world, groups, faults, stalls, expect, policy })
+        Ok(Self {
+            name,
+            seed: file.seed,
+            duration,
+            world,
+            groups,
+            faults,
+            stalls,
+            expect,
+            policy,
+            plain: false,
+        })
     }
 }

@@ -27,6 +27,7 @@ const RECRUITING: Span = Span::from_secs(1);
 const WHOLE: [&str; 2] = [EVERY_PACKET, "Computing takes no time."];
 const STARVED: [&str; 2] =
     [EVERY_PACKET, "Datagrams, signals and handshakes take a relay's time, on its share of a core."];
+const PLAIN: [&str; 2] = ["There is no overlay: relays only forward datagrams.", "Computing takes no time."];
 const EVERY_PACKET: &str =
     "Relays and callers are the shipped state machines, and every packet of every call is sent.";
 const SAMPLED: [&str; 5] = [
@@ -100,6 +101,7 @@ impl<'a> Simulation<'a> {
         let mut run = Run::new(scenario.clone(), Mode::Sim, zero);
         world.throngs().for_each(|throng| throng.extras.end = zero + scenario.duration);
         let whole = if scenario.world.core_share.is_some() { &STARVED } else { &WHOLE };
+        let whole = if scenario.plain { &PLAIN } else { whole };
         let calls = if sample.is_all() { &whole[..] } else { &SAMPLED };
         run.modelled.extend(calls.iter().chain(&MODELLED).map(|&text| text.to_owned()));
         run.invalid

@@ -12,6 +12,7 @@ use wire::{Credential, Instant, LIFETIME, Outbox, Party, RelayId, Span};
 
 use crate::client::Client;
 use crate::pattern::Pattern;
+use crate::plain::PlainCaller;
 use crate::{Call, Clock, Dice, Glimpse, News, Sight, Use, WebRtcClient};
 
 /// How long parties have to collect their control messages once sending stops, from the scenario format.
@@ -25,6 +26,8 @@ pub struct Script {
     pub options: Options,
     pub(crate) world: World,
     pub(crate) groups: Vec<Group>,
+    /// Whether there is no overlay.
+    pub plain: bool,
 }
 
 impl Script {
@@ -40,6 +43,7 @@ impl Script {
             options,
             world: scenario.world.clone(),
             groups: scenario.groups.clone(),
+            plain: scenario.plain,
         })
     }
 }
@@ -111,6 +115,7 @@ impl Actor {
         let mut dice = Dice::new(call.seed, Use::Party, party as u64);
         let clock = Clock::new(now, &mut dice);
         let caller = match call.client {
+            _ if script.plain => Client::Plain(PlainCaller::new(&call, party, credential, &script.world)),
             scenario::Client::Library => {
                 Client::Library(Caller::new(clock.read(now), credential, script.options.clone(), dice.seed()))
             }

@@ -1,4 +1,4 @@
-//! What a synthetic party talks through: Meshline's library, or a stock WebRTC client.
+//! What a synthetic party talks through: Meshline's library, a stock WebRTC client, or plain datagrams.
 
 use std::net::SocketAddr;
 
@@ -6,8 +6,9 @@ use caller::{Caller, Event, Stream, Summary};
 use wire::{Instant, Outbox};
 
 use crate::WebRtcClient;
+use crate::plain::PlainCaller;
 
-/// The methods are those of [`Caller`] that both kinds have.
+/// The methods are those of [`Caller`] that all kinds have.
 #[expect(
     clippy::large_enum_variant,
     reason = "the library is the usual kind, and an actor is boxed as a whole"
@@ -15,6 +16,7 @@ use crate::WebRtcClient;
 pub enum Client {
     Library(Caller),
     WebRtc(Box<WebRtcClient>),
+    Plain(PlainCaller),
 }
 
 macro_rules! either {
@@ -22,6 +24,7 @@ macro_rules! either {
         match $client {
             Client::Library($it) => $call,
             Client::WebRtc($it) => $call,
+            Client::Plain($it) => $call,
         }
     };
 }
@@ -44,6 +47,7 @@ impl Client {
         match self {
             Self::Library(caller) => _ = caller.send_media(now, stream, payload),
             Self::WebRtc(client) => client.send_media(stream, payload),
+            Self::Plain(caller) => caller.send_media(stream, payload),
         }
     }
 
@@ -51,6 +55,7 @@ impl Client {
         match self {
             Self::Library(caller) => caller.hang_up(now),
             Self::WebRtc(client) => client.hang_up(),
+            Self::Plain(caller) => caller.hang_up(now),
         }
     }
 

@@ -14,6 +14,7 @@ mod glimpse;
 mod handset;
 mod network;
 mod pattern;
+mod plain;
 mod timetable;
 mod webrtc;
 mod workload;
@@ -28,6 +29,7 @@ pub use handset::Handset;
 pub use network::{
     Arrivals, Change, Crossing, Flow, Harm, Host, LastMile, Link, LossyRelays, Port, Queue, SiteNet,
 };
+pub use plain::Forwarder;
 pub use timetable::Timetable;
 pub use webrtc::{CHECK_SPACING, Signer, WebRtcClient};
 pub use workload::{Call, News, Workload};

@@ -53,8 +53,8 @@ pub enum Rules {
 /// What every call is judged against.
 struct Setting<'a> {
     rules: Rules,
-    /// Whether the network was emulated, so that all it did is known.
-    emulated: bool,
+    /// Whether relays can be blamed by elimination: there is an overlay, and all that the network did is known.
+    can_blame_relays: bool,
     scenario: &'a Scenario,
     /// When sending stops.
     curtain: Time,
@@ -77,8 +77,9 @@ pub fn report(machines: &[Machine], rules: Rules) -> Report {
     let queues = queues::all(&network, world, &faults, windows);
     let overfilled = queues.par_iter().map(|queue| (queue.place, queue.overfilled()));
     let overfilled = overfilled.filter(|(_, periods)| !periods.is_empty()).collect();
-    let (paths, emulated) = (Paths::new(world, &faults, curtain), run.mode != Mode::Machines);
-    let setting = Setting { rules, emulated, scenario, curtain, paths, faults, overfilled };
+    let (paths, can_blame_relays) =
+        (Paths::new(world, &faults, curtain), run.mode != Mode::Machines && !scenario.plain);
+    let setting = Setting { rules, can_blame_relays, scenario, curtain, paths, faults, overfilled };
 
     let heads = census::take(&shelf.dossiers(), scenario, &setting.faults, &mut invalid);
     let (outcomes, tally) = examine(&heads, &setting);
@@ -90,7 +91,7 @@ pub fn report(machines: &[Machine], rules: Rules) -> Report {
     let (links, relays) = queues::figures(&queues, world);
 
     let report = Report {
-        scenario: scenario.name.clone(),
+        scenario: scenario.name.clone() + if scenario.plain { ", with no overlay" } else { "" },
         mode: run.mode,
         seed: scenario.seed,
         duration_ms: millis(curtain),

@@ -135,7 +135,7 @@ impl<'a> Outcome<'a> {
 }
 
 fn culprit(call: &Examination, setting: &Setting) -> Option<Culprit> {
-    let can_tell = setting.emulated && setting.rules == Rules::Current;
+    let can_tell = setting.can_blame_relays && setting.rules == Rules::Current;
     let relays = || (can_tell && blame::spoiled_by_relays(call, setting)).then_some(Culprit::Relays);
     call.spoiled_by_overfilling().map(Culprit::Queue).or_else(relays)
 }

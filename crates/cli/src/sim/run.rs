@@ -26,6 +26,9 @@ pub struct Args {
     /// Print faults and what relays notice to standard error: all, or the lines that contain TEXT
     #[arg(long, value_name = "TEXT", num_args = 0..=1, default_missing_value = "")]
     notices: Option<String>,
+    /// Run the same calls with no overlay: each packet once, by one relay at each site and the direct link
+    #[arg(long)]
+    plain: bool,
     #[command(flatten)]
     common: Common,
 }
@@ -34,12 +37,17 @@ impl Args {
     pub fn run(self) -> Outcome {
         let mut scenario = Scenario::load(&self.scenario, self.common.world.as_deref())?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
+        scenario.plain = self.plain;
         let policy = self.common.policy(&mut scenario.policy)?;
         check::clear(&self.out).map_err(|error| format!("can't write to {}: {error}", self.out.display()))?;
 
         let bar = progress_bar(scenario.duration.0).with_message("starting the relays");
         let mut screen = Screen { world: &scenario.world, bar, notices: self.notices };
         let sample = sim::Sample::of(&scenario, self.sample);
+        if scenario.plain && !sample.is_all() {
+            Err("--plain sends every packet of every call, and can't take a sample: use fewer calls"
+                .to_owned())?;
+        }
         let (run, tapes) = sim::run_sampled(&scenario, sample, policy, self.common.threads(), &mut screen);
         screen.bar.set_message("judging the records");
         let report = check::conclude(&self.out, &run, &tapes);

@@ -53,6 +53,17 @@ fn number(report: &Value, pointer: &str) -> f64 {
 }
 
 #[test]
+fn with_no_overlay_calls_are_silent_until_their_relay_is_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let crash = "{ at_s = 2, kind = 'crash', target = 'busiest-edge', for_s = 1 }";
+    lab_run(dir.path(), 6, crash).arg("--plain").status().unwrap();
+    let report = read_json(&dir.path().join("report.json")).expect("there is a report");
+    assert_eq!(number(&report, "/calls/admitted"), 20.0, "{report:#}");
+    assert!((1_000.0..3_500.0).contains(&number(&report, "/faults/0/gap_ms/p50")), "{report:#}");
+    assert_eq!(number(&report, "/overhead/probe_pps"), 0.0, "{report:#}");
+}
+
+#[test]
 fn calls_go_on_through_a_crash_and_a_cut() {
     crash_and_cut(&[]);
 }

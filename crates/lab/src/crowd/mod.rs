@@ -249,7 +249,7 @@ impl<L: Legs> Crowd<L> {
         pace.note(1, now - (call.join + JOINING_GRACE));
         for credential in &(self.casting)(&call) {
             let handset = Handset::new(time::now(), call, credential.party, credential, &self.script);
-            self.seats.seat(&call, credential.party, handset);
+            self.seats.seat(&call, credential.party, handset, self.script.plain);
         }
     }
 

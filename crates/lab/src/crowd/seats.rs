@@ -35,7 +35,7 @@ pub struct Seats {
     vacant: Vec<usize>,
     by_leg: FxHashMap<(u32, Party), usize>,
     by_session: FxHashMap<Session, usize>,
-    /// WebRTC parties have no sessions, so each has an address of its own.
+    /// WebRTC and plain parties have no sessions, so each has an address of its own.
     by_address: FxHashMap<Ipv4Addr, usize>,
     /// When each is next due. Entries in the wheel that disagree with it have been overtaken.
     alarms: Vec<Instant>,
@@ -75,16 +75,17 @@ impl Seats {
         self.wheel.next_tick()
     }
 
-    pub fn seat(&mut self, call: &Call, party: Party, handset: Handset) {
+    pub fn seat(&mut self, call: &Call, party: Party, handset: Handset, is_plain: bool) {
         let index = self.vacant.pop().unwrap_or_else(|| {
             self.seats.push(None);
             self.alarms.push(Instant::NEVER);
             self.seats.len() - 1
         });
         let (leg, home) = ((call.number, party), call.homes[party as usize]);
-        let is_webrtc = call.client == scenario::Client::Webrtc;
-        let ip = if self.shared_addresses && !is_webrtc { caller_ip(home, 0) } else { self.fresh_ip(home) };
-        self.by_address.extend(is_webrtc.then_some((ip, index)));
+        let has_no_session = is_plain || call.client == scenario::Client::Webrtc;
+        let ip =
+            if self.shared_addresses && !has_no_session { caller_ip(home, 0) } else { self.fresh_ip(home) };
+        self.by_address.extend(has_no_session.then_some((ip, index)));
         self.seats[index] = Some(Box::new(Seat { handset, leg, home, ip, sessions: Vec::new() }));
         self.by_leg.insert(leg, index);
         self.stir(index);

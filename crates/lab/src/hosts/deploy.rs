@@ -37,9 +37,10 @@ impl Deployment<'_> {
         turn::write_files(&dir.join("hosts"), self.turn_secret)?;
 
         let shim = Arc::new(Shim::new()?);
+        let command = if self.scenario.plain { "forward" } else { "relay" };
         let start = |relay| {
             let name = world.relay_name(relay);
-            let recipe = Recipe { shim: Some(shim.clone()), ..self.recipe("relay", &name)? };
+            let recipe = Recipe { shim: Some(shim.clone()), ..self.recipe(command, &name)? };
             let config = self.relay_config(relay, &recipe)?;
             secrets::write(&recipe.folder.join(&config.key_file), &self.fleet.secret(relay))?;
             config.write(&recipe.config())?;

@@ -18,7 +18,7 @@ use super::process::Process;
 pub struct Recipe {
     /// The `meshline` program.
     pub program: PathBuf,
-    /// Its command: `relay` or `store`.
+    /// Its command: `relay`, `forward` or `store`.
     pub command: &'static str,
     /// The folder that has the host's configuration and disk.
     pub folder: PathBuf,

@@ -4,6 +4,7 @@ mod clock;
 mod deploy;
 mod disk;
 mod host;
+mod plain;
 mod process;
 mod turn;
 
@@ -15,6 +16,7 @@ use wire::{RelayId, Span};
 
 pub use deploy::Deployment;
 pub use host::Host;
+pub use plain::forward;
 pub use process::tether;
 
 /// Dropping them kills every process.

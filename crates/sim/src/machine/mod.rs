@@ -1,6 +1,7 @@
 //! One relay's host: it does for the shipped [`Relay`] what the daemon and the operating system do.
 
 mod costs;
+mod plain;
 mod process;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use stage::{Act, Clock, Dice, Fleet, Use};
 use wire::{Identity, Instant, Leg, Outbox, Purpose, Rate, RelayId, Span};
 
 pub use self::costs::Costs;
+use self::plain::PlainHost;
 use self::process::Process;
 use crate::cell::Question;
 use crate::engine::{Envelope, Sack, TICK};
@@ -48,6 +50,8 @@ pub struct Machine {
     dice: Dice,
     stalls: Stalls,
     process: Option<Process>,
+    /// What runs in the relay's place, if there is no overlay.
+    plain: Option<PlainHost>,
     /// Start the relay as soon as none is running, and whether to pause it at once.
     start: Option<bool>,
     questions: u64,
@@ -60,6 +64,7 @@ impl Machine {
         Self {
             id,
             wall_clock_offset: 0,
+            plain: scenario.plain.then(|| PlainHost::new(id.site, fleet.directory.clone())),
             fleet,
             policy,
             costs,
@@ -99,6 +104,9 @@ impl Machine {
 
     /// Signals or starts the relay. [`Self::advance`] must follow.
     pub fn act(&mut self, act: Act) {
+        if let Some(plain) = &mut self.plain {
+            return plain.act(act);
+        }
         match (act, &mut self.process) {
             (Act::Kill, _) => (self.process, self.start) = (None, None),
             (Act::Start(_), _) => self.start = Some(false),
@@ -113,6 +121,9 @@ impl Machine {
 
     /// A datagram reaches the host. [`Self::advance`] must follow.
     pub fn deliver(&mut self, envelope: Envelope, datagram: &[u8]) {
+        if let Some(plain) = &mut self.plain {
+            return plain.deliver(envelope, datagram);
+        }
         if let Some(process) = self.process.as_mut().filter(|process| process.socket.bytes() < SOCKET_BUFFER)
         {
             process.socket.push(0, envelope, datagram);
@@ -121,6 +132,14 @@ impl Machine {
 
     /// Lets the relay do what is due, and says when it next needs to.
     pub fn advance(&mut self, now: Instant, out: &mut Outbox, mut notice: impl FnMut(Notice)) -> Instant {
+        if let Some(plain) = &mut self.plain {
+            let free = self.stalls.delay(now);
+            if free >= now + TICK {
+                return free;
+            }
+            plain.advance(out);
+            return Instant::NEVER;
+        }
         if self.process.is_none() {
             self.process = self.start.take().map(|paused| self.boot(now, paused));
         }

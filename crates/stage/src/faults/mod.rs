@@ -68,6 +68,8 @@ struct Begun {
 pub struct Faults {
     world: World,
     groups: Vec<Group>,
+    /// There is no overlay, so relays take no census.
+    plain: bool,
     seed: u64,
     zero: Instant,
     end: Instant,
@@ -89,6 +91,7 @@ impl Faults {
         let mut faults = Self {
             world: scenario.world.clone(),
             groups: scenario.groups.clone(),
+            plain: scenario.plain,
             seed: scenario.seed,
             zero,
             end: zero + scenario.duration,
@@ -213,7 +216,11 @@ impl Faults {
     ) -> Result<(), Unresolved> {
         if self.census.is_none() || self.watching_since.is_some_and(|since| now - since >= LEAST_CENSUS) {
             self.watching_since = None;
-            self.census = Some(Census::new(witness.take_census(), witness.trails(), workload));
+            let relays = match self.plain {
+                true => crate::plain::census(&self.world, workload, &self.effects.out().collect()),
+                false => witness.take_census(),
+            };
+            self.census = Some(Census::new(relays, witness.trails(), workload));
         }
         let census = self.census.as_ref().expect("one was just taken");
         let (out, dice) = (self.effects.out().collect(), Dice::new(self.seed, Use::Victims, number as u64));

@@ -1,0 +1,53 @@
+//! A host's process in a run with no overlay.
+
+use std::sync::Arc;
+
+use stage::{Act, Forwarder};
+use wire::{Directory, Outbox, SiteId};
+
+use super::SOCKET_BUFFER;
+use crate::engine::{Envelope, Sack};
+
+/// A [`Forwarder`] that can be killed, paused and started.
+pub struct PlainHost {
+    site: SiteId,
+    directory: Arc<Directory>,
+    /// With its socket, while it runs.
+    process: Option<(Forwarder, Sack)>,
+    paused: bool,
+}
+
+impl PlainHost {
+    /// A host whose forwarder is running.
+    pub fn new(site: SiteId, directory: Arc<Directory>) -> Self {
+        let mut host = Self { site, directory, process: None, paused: false };
+        host.start();
+        host
+    }
+
+    pub fn act(&mut self, act: Act) {
+        match act {
+            Act::Kill | Act::Terminate => self.process = None,
+            Act::Start(_) => self.start(),
+            Act::Stop | Act::Continue => self.paused = act == Act::Stop,
+        }
+    }
+
+    pub fn deliver(&mut self, envelope: Envelope, datagram: &[u8]) {
+        if let Some((_, socket)) = self.process.as_mut().filter(|(_, socket)| socket.bytes() < SOCKET_BUFFER)
+        {
+            socket.push(0, envelope, datagram);
+        }
+    }
+
+    pub fn advance(&mut self, out: &mut Outbox) {
+        if let Some((forwarder, socket)) = self.process.as_mut().filter(|_| !self.paused) {
+            socket.drain(|envelope, datagram| forwarder.handle_datagram(envelope.from.into(), datagram, out));
+        }
+    }
+
+    fn start(&mut self) {
+        self.process
+            .get_or_insert_with(|| (Forwarder::new(self.site, self.directory.clone()), Sack::default()));
+    }
+}
