@@ -45,7 +45,7 @@ no relay remembers the link without. No measurement can tell that from a longer 
 
 `connect` looked at the clock and then sent; stopped in between, it delivered up to 727 ms late. A handler for `SIGCONT` would catch only that kind of
 stop. A timer set for the packet's deadline catches them all, frozen groups and pre-emption too: its signal spoils the address before the thread
-runs again (`sdk/src/outlet.rs`).
+runs again (`connect/src/outlet.rs`).
 
 With the timer alone, 16 runs of `outside/check.py stopped_while_writing` on an overloaded virtual machine delivered one packet late, at 481 ms. In the nine that
 were watched, the stop fell between the look at the clock and the send's return 381 times, and did no harm. The cause of the one is not known. It may have been a timer on a processor that
@@ -58,7 +58,7 @@ Reading the way in with the same eye found three more ways to lose time. None ha
 | where | now |
 |---|---|
 | `connect` worked out how long a datagram had lain in its socket, and then read the clock again to date it. A stop between the two was not counted. | It passes on the moment, not the age. |
-| The kernel's stamp is by the wall clock. Had that been set back meanwhile, the datagram counted as new. | It is read by the clocks as they stood before, too (`sdk/src/arrival.rs`). |
+| The kernel's stamp is by the wall clock. Had that been set back meanwhile, the datagram counted as new. | It is read by the clocks as they stood before, too (`connect/src/arrival.rs`). |
 | The standard monotonic clock stands still while a machine is suspended, so what lay in its socket woke up young. | Callers and relays count from boot. We had no machine to suspend, so this is untested. |
 
 One is left: a time service that slews a clock by more than 100 ppm makes ages err, either way, by up to what it has slewed.

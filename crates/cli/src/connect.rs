@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use sdk::{Bridge, Call, Config, EndReason, Event, Placement, Ports, Printer, Stream};
+use connect::{Bridge, Ports, Printer};
+use sdk::{Call, Config, EndReason, Event, Placement, Stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use signal_hook::consts::{SIGINT, SIGTERM};

@@ -9,7 +9,7 @@ const FLOORS: [&[&str]; 8] = [
     &["wire"],
     &["trunk", "routing"],
     &["ice", "relay", "caller", "turn"],
-    &["mailbox", "sdk", "ffi", "daemon", "dashboard"],
+    &["mailbox", "sdk", "ffi", "connect", "daemon", "dashboard"],
     &["scenario", "check"],
     &["stage", "siege"],
     &["sim", "lab", "bench"],

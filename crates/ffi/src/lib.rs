@@ -3,8 +3,8 @@
 mod types;
 
 use std::cell::RefCell;
-use std::ffi::{CStr, CString, OsStr, c_char};
-use std::os::unix::ffi::OsStrExt;
+use std::ffi::{CStr, CString, c_char};
+use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -41,7 +41,7 @@ pub unsafe extern "C" fn meshline_join(
 ) -> Option<Box<Call>> {
     // SAFETY: each is NULL or a C string, as the caller promised.
     let text = |text: *const c_char| (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) });
-    let state_file = text(state_file).map(|path| OsStr::from_bytes(path.to_bytes()).into());
+    let state_file = text(state_file).map(path_of);
     let config = sdk::Config { state_file, ..sdk::Config::default() };
     let credential = sdk::parse_credential(&text(credential).unwrap_or_default().to_string_lossy());
     let joined = credential.and_then(|credential| sdk::Call::join(&credential, config));
@@ -160,4 +160,12 @@ fn nothing(was_over: bool, timeout_ms: i32) -> Status {
 unsafe fn bytes<'a>(data: *const u8, len: usize) -> &'a [u8] {
     // SAFETY: as promised. C allows NULL for nothing, and Rust does not.
     if len == 0 { &[] } else { unsafe { std::slice::from_raw_parts(data, len) } }
+}
+
+/// A path is any bytes on Unix, and UTF-8 elsewhere.
+fn path_of(text: &CStr) -> PathBuf {
+    #[cfg(unix)]
+    return <std::ffi::OsStr as std::os::unix::ffi::OsStrExt>::from_bytes(text.to_bytes()).into();
+    #[cfg(not(unix))]
+    return text.to_string_lossy().into_owned().into();
 }

@@ -114,12 +114,12 @@ impl Call {
     }
 
     /// Waits for admission, until the `timeout` has passed or the call is over, and says whether it came.
-    pub(crate) fn is_admitted_within(&self, timeout: Option<Duration>) -> bool {
+    pub fn is_admitted_within(&self, timeout: Option<Duration>) -> bool {
         self.shared.wait_for(&self.shared.news_came, timeout, |inner| inner.admitted.then_some(())).is_some()
     }
 
-    /// A packet that was taken could not be passed on in time.
-    pub(crate) fn count_as_late(&self) {
+    /// Counts a packet that was taken, but could not be passed on in time, as dropped for being late.
+    pub fn count_as_late(&self) {
         self.shared.lock().expired += 1;
     }
 
@@ -153,7 +153,7 @@ impl Call {
     }
 
     /// The line of the message that was taken last, if there is a state file.
-    pub(crate) fn line_in_hand(&self) -> Option<LineId> {
+    pub fn line_in_hand(&self) -> Option<LineId> {
         self.shared.lock().caller.line_in_hand()
     }
 

@@ -24,14 +24,6 @@ pub enum Error {
         /// What is wrong.
         what: String,
     },
-    /// A local port is taken.
-    #[error("cannot listen on 127.0.0.1:{port} ({why}); choose a port that is free")]
-    Port {
-        /// The port.
-        port: u16,
-        /// What the system said.
-        why: io::Error,
-    },
     /// The system would not give a socket or a thread.
     #[error("cannot start the call ({0}); check the limits on open files and threads")]
     System(io::Error),

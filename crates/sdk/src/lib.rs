@@ -18,25 +18,22 @@
 //! A [`Call`] can be shared between threads. Most apps give one to [`Call::next_media`] and one to
 //! [`Call::next_event`], so that neither waits for the other.
 
-mod arrival;
-mod bridge;
 mod call;
+mod clock;
 mod error;
 mod event;
 mod network;
-mod outlet;
-mod printer;
 mod saver;
 mod shared;
+mod socket;
 mod state_file;
 
-pub use bridge::{Bridge, Ports};
 pub use call::{Call, Config};
 pub use caller::{
-    Checkpoint, ControlError, EndReason, MAX_MESSAGE, MAX_PAYLOAD, Placement, SendError, Stream, Summary,
+    Checkpoint, ControlError, EndReason, LineId, MAX_MESSAGE, MAX_PAYLOAD, Placement, SendError, Stream,
+    Summary,
 };
 pub use error::{Error, parse_credential, read_credential};
 pub use event::{Event, Packet};
-pub use printer::Printer;
 pub use wire::Credential;
 pub use wire::access::{Reason, Refusal};

@@ -3,15 +3,11 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use mio::net::UdpSocket;
-use mio::{Events, Interest, Poll, Token, Waker};
-use nix::sys::socket::{setsockopt, sockopt};
-use wire::{Credential, MAX_DATAGRAM, Outbox};
+use mio::{Events, Poll, Token, Waker};
+use wire::{Credential, Outbox};
 
 use crate::shared::Shared;
-
-/// Holds a packet's whole lifetime of video several times over, even as the kernel counts it.
-const BUFFER_BYTES: usize = 2 << 20;
+use crate::socket::{LONGEST_READ, Socket};
 
 /// Datagrams read before the timers get a turn: more than the buffer holds of real traffic, so that a process
 /// that was paused has read what its edge said before judging it, but a bound on what a flood can delay.
@@ -22,7 +18,7 @@ const READS_IN_A_ROW: usize = 4_096;
 /// They are bound to no address and connected to nothing, so they follow the device from network to network.
 pub struct Network {
     poll: Poll,
-    sockets: Vec<(bool, UdpSocket)>,
+    sockets: Vec<Socket>,
 }
 
 impl Network {
@@ -31,8 +27,8 @@ impl Network {
         let (mut sockets, mut failure) = (Vec::new(), None);
         for any in [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
             if credential.edges.iter().any(|edge| edge.address.is_ipv6() == any.is_ipv6()) {
-                match listen(&poll, SocketAddr::new(any, 0)) {
-                    Ok(socket) => sockets.push((any.is_ipv6(), socket)),
+                match Socket::bind(SocketAddr::new(any, 0), poll.registry()) {
+                    Ok(socket) => sockets.push(socket),
                     Err(error) => failure = Some(error),
                 }
             }
@@ -47,8 +43,9 @@ impl Network {
     /// Returns when the call is over.
     pub fn run(mut self, shared: &Shared) {
         let (mut ready, mut out) = (Events::with_capacity(4), Outbox::default());
+        let mut buffer = vec![0; LONGEST_READ];
         loop {
-            let drained = self.receive(shared);
+            let drained = self.receive(shared, &mut buffer);
             let mut inner = shared.lock();
             inner.caller.advance(shared.now(), &mut out);
             // Before the events, since an app that sees the last of them may exit at once.
@@ -67,37 +64,26 @@ impl Network {
     }
 
     /// Says whether it read everything.
-    fn receive(&self, shared: &Shared) -> bool {
-        let mut buffer = [0; MAX_DATAGRAM];
-        let mut drain = |socket: &UdpSocket| {
-            (0..READS_IN_A_ROW).any(|_| match socket.recv_from(&mut buffer) {
-                Ok((len, from)) => {
+    fn receive(&self, shared: &Shared, buffer: &mut [u8]) -> bool {
+        let mut drain = |socket: &Socket| {
+            (0..READS_IN_A_ROW).any(|_| match socket.receive(buffer) {
+                Ok((from, datagrams)) => {
                     let mut inner = shared.lock();
-                    inner.caller.handle_datagram(shared.now(), from, &mut buffer[..len]);
+                    datagrams.for_each(|datagram| inner.caller.handle_datagram(shared.now(), from, datagram));
                     false
                 }
                 Err(error) => error.kind() == io::ErrorKind::WouldBlock,
             })
         };
-        self.sockets.iter().filter(|(_, socket)| !drain(socket)).count() == 0
+        self.sockets.iter().filter(|socket| !drain(socket)).count() == 0
     }
 
     fn send(&self, out: &mut Outbox) {
         for (to, datagram) in out.iter() {
-            if let Some((_, socket)) = self.sockets.iter().find(|(ipv6, _)| *ipv6 == to.is_ipv6()) {
-                // No route, or no room: either is a lost datagram, which the trunk deals with.
-                socket.send_to(datagram, to).ok();
+            if let Some(socket) = self.sockets.iter().find(|socket| socket.is_ipv6 == to.is_ipv6()) {
+                socket.send(to, datagram);
             }
         }
         out.clear();
     }
-}
-
-/// A socket at `address` that wakes `poll`.
-pub fn listen(poll: &Poll, address: SocketAddr) -> io::Result<UdpSocket> {
-    let mut socket = UdpSocket::bind(address)?;
-    // A system that refuses this size keeps its default, which only holds less.
-    setsockopt(&socket, sockopt::RcvBuf, &BUFFER_BYTES).ok();
-    poll.registry().register(&mut socket, Token(0), Interest::READABLE)?;
-    Ok(socket)
 }

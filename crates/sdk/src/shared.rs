@@ -5,8 +5,8 @@ use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use caller::Caller;
-use nix::time::ClockId;
 
+use crate::clock::uptime;
 use crate::event::HANDED_OVER_WITHIN;
 use crate::{Event, Packet, Stream, Summary};
 
@@ -150,11 +150,6 @@ impl Shared {
             self.news_came.notify_all();
         }
     }
-}
-
-/// [`Instant`] stands still while a device sleeps, and packets that lay in its socket would wake up young.
-fn uptime() -> Duration {
-    ClockId::CLOCK_BOOTTIME.now().expect("Linux has had this clock since 2011").into()
 }
 
 fn for_the_app(event: caller::Event) -> Option<Event> {

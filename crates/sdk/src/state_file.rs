@@ -5,7 +5,6 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::sleep;
@@ -77,15 +76,24 @@ impl StateFile {
         file.sync_all()?;
         fs::rename(&draft, &self.path)?;
         self.file = file.into();
+        // Windows can't open a folder to sync it. Its journal keeps the new name once the file is synced again.
         let folder = self.path.parent().filter(|folder| !folder.as_os_str().is_empty());
-        File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
+        if cfg!(unix) {
+            File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
+        } else {
+            self.file.sync_all()
+        }
     }
 }
 
 fn open_locked(path: &Path) -> io::Result<File> {
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).create(true);
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
     for _ in 0..LOCK_TRIES.0 {
         // Opened anew each time, since the holder may have put another file in its place.
-        let file = OpenOptions::new().read(true).append(true).create(true).mode(0o600).open(path)?;
+        let file = options.open(path)?;
         if file.try_lock().is_ok() {
             return Ok(file);
         }

@@ -2,12 +2,11 @@
 
 mod fleet;
 
-use std::net::UdpSocket;
 use std::thread::sleep;
 use std::time::Duration;
 
 use fleet::Fleet;
-use meshline_sdk::{Bridge, Call, Config, EndReason, Event, MAX_MESSAGE, Ports, Printer, SendError, Stream};
+use meshline_sdk::{Call, Config, EndReason, Event, MAX_MESSAGE, SendError, Stream};
 
 /// Far longer than anything takes, even on a busy machine.
 const PATIENCE: Option<Duration> = Some(Duration::from_secs(30));
@@ -56,26 +55,6 @@ fn media_that_the_app_leaves_waiting_is_dropped_as_late() {
     assert_eq!((b.summary().received, b.summary().late_dropped), (1, 1));
 }
 
-/// Its admission may stand in line behind messages that it has nowhere to print.
-#[test]
-fn a_bridge_carries_media_for_an_app_that_takes_no_events() {
-    let fleet = Fleet::start();
-    let input = UdpSocket::bind("127.0.0.1:0").and_then(|free| free.local_addr()).unwrap();
-    let bridge = Bridge::bind([Ports { stream: Stream::Audio, input: input.port(), output: 9 }]).unwrap();
-    let [a, b] = fleet.call("call").map(|credential| Call::join(&credential, Config::default()).unwrap());
-    let microphone = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let speak = |_| {
-        microphone.send_to(b"hello", input).ok().and_then(|_| b.next_media(Some(Duration::from_millis(100))))
-    };
-    let heard = std::thread::scope(|scope| {
-        scope.spawn(|| bridge.carry_input(&a));
-        let heard = (0..300).find_map(speak);
-        bridge.close();
-        heard
-    });
-    assert_eq!(heard.unwrap().payload, b"hello");
-}
-
 #[test]
 fn after_a_restart_only_the_message_in_hand_comes_again() {
     let (fleet, folder) = (Fleet::start(), tempfile::tempdir().unwrap());
@@ -106,32 +85,4 @@ fn a_party_has_state_to_resume_from_before_it_hears_anything() {
     let _first = Call::join(&for_a, config("a")).unwrap();
     std::fs::copy(folder.path().join("a"), folder.path().join("as-if-killed")).unwrap();
     assert!(Call::join(&for_a, config("as-if-killed")).unwrap().resumed_from().is_some());
-}
-
-/// The receiver is killed each time between printing a message and telling its state file.
-#[test]
-fn the_first_message_of_each_life_of_its_sender_is_printed_once() {
-    let (fleet, folder) = (Fleet::start(), tempfile::tempdir().unwrap());
-    let ([for_a, for_b], state) = (fleet.call("call"), folder.path().join("b"));
-    let (reader, mut writer) = std::io::pipe().unwrap();
-    let receiver = || {
-        let call =
-            Call::join(&for_b, Config { state_file: Some(state.clone()), ..Config::default() }).unwrap();
-        (Printer::open(&state, &call).unwrap(), call)
-    };
-    let (mut printer, mut b) = receiver();
-    for _ in 0..2 {
-        let a = Call::join(&for_a, Config::default()).unwrap();
-        a.send_message(b"ring\n").unwrap();
-        let (seq, body) = next_message(&b);
-        printer.print(&mut writer, &b, seq, &body).unwrap();
-        drop(b);
-
-        (printer, b) = receiver();
-        let (seq, body) = next_message(&b);
-        printer.print(&mut writer, &b, seq, &body).unwrap();
-        b.next_event(Some(Duration::ZERO));
-    }
-    drop(writer);
-    assert_eq!(std::io::read_to_string(reader).unwrap(), "ring\nring\n");
 }

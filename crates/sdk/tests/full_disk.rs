@@ -1,5 +1,7 @@
 //! A state file on a disk that fills. It is a program of its own, since the limit binds the whole process.
 
+#![cfg(unix)]
+
 mod fleet;
 
 use std::time::Duration;

@@ -11,15 +11,13 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use aws_lc_rs::digest::{SHA256, digest};
-use caller::LineId;
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::mman::{MapFlags, ProtFlags, mmap};
-
-use crate::{Call, Error};
+use sdk::{Call, Error, LineId};
 
 /// What a pipe holds of lines that are written in the usual way.
 const USUAL_BACKLOG: libc::c_int = 64 << 10;

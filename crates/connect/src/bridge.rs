@@ -5,12 +5,16 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use mio::{Events, Poll, Token, Waker};
+use mio::{Events, Interest, Poll, Token, Waker};
 use nix::sys::socket::{setsockopt, sockopt};
+use sdk::{Call, MAX_PAYLOAD, Stream};
 
+use crate::Error;
 use crate::arrival::{self, Readings};
 use crate::outlet::Outlet;
-use crate::{Call, Error, MAX_PAYLOAD, Stream, network};
+
+/// Holds a packet's whole lifetime of video several times over, even as the kernel counts it.
+const BUFFER_BYTES: usize = 2 << 20;
 
 /// One stream's ports, at 127.0.0.1.
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +52,10 @@ impl Bridge {
         let poll = Poll::new().map_err(Error::System)?;
         let intake = Intake { buffer: vec![0; MAX_PAYLOAD], readings: Readings::now() };
         let listen = |ports: Ports| {
-            let stamped = network::listen(&poll, local(ports.input)).and_then(|socket| {
+            let stamped = mio::net::UdpSocket::bind(local(ports.input)).and_then(|mut socket| {
+                // A system that refuses this size keeps its default, which only holds less.
+                setsockopt(&socket, sockopt::RcvBuf, &BUFFER_BYTES).ok();
+                poll.registry().register(&mut socket, Token(0), Interest::READABLE)?;
                 setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
                 Ok((ports, socket))
             });

@@ -1,0 +1,50 @@
+//! A UDP socket with "don't fragment" set, on every system that `quinn-udp` knows.
+
+use std::io::{self, IoSliceMut};
+use std::net::SocketAddr;
+
+use mio::net::UdpSocket;
+use mio::{Interest, Registry, Token};
+use quinn_udp::{RecvMeta, Transmit, UdpSockRef, UdpSocketState};
+
+/// Holds a packet's whole lifetime of video several times over, even as the kernel counts it.
+const BUFFER_BYTES: usize = 2 << 20;
+
+/// The most that one read gives. The kernel may join a run of datagrams from one sender (GRO).
+pub const LONGEST_READ: usize = 64 << 10;
+
+pub struct Socket {
+    socket: UdpSocket,
+    state: UdpSocketState,
+    pub is_ipv6: bool,
+}
+
+impl Socket {
+    /// A socket at `address` that wakes the poll of this `registry`.
+    pub fn bind(address: SocketAddr, registry: &Registry) -> io::Result<Self> {
+        let mut socket = UdpSocket::bind(address)?;
+        let state = UdpSocketState::new(UdpSockRef::from(&socket))?;
+        // A system that refuses this size keeps its default, which only holds less.
+        state.set_recv_buffer_size((&socket).into(), BUFFER_BYTES).ok();
+        registry.register(&mut socket, Token(0), Interest::READABLE)?;
+        Ok(Self { socket, state, is_ipv6: address.is_ipv6() })
+    }
+
+    /// Reads once, and gives the sender and its datagrams.
+    pub fn receive<'a>(
+        &self,
+        buffer: &'a mut [u8],
+    ) -> io::Result<(SocketAddr, impl Iterator<Item = &'a mut [u8]>)> {
+        let mut meta = [RecvMeta::default()];
+        self.socket
+            .try_io(|| self.state.recv((&self.socket).into(), &mut [IoSliceMut::new(buffer)], &mut meta))?;
+        let [RecvMeta { addr, len, stride, .. }] = meta;
+        Ok((addr, buffer[..len].chunks_mut(stride.max(1))))
+    }
+
+    /// With no route, no room or too small an MTU, the datagram is lost, which the trunk deals with.
+    pub fn send(&self, destination: SocketAddr, contents: &[u8]) {
+        let transmit = Transmit { destination, contents, ecn: None, segment_size: None, src_ip: None };
+        self.state.try_send((&self.socket).into(), &transmit).ok();
+    }
+}
