@@ -27,9 +27,11 @@ impl EdgeWatch {
 
     /// Notes a datagram. If it shows that `to` is the party's new edge, this gives the time of the move.
     pub fn note(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) -> Option<Instant> {
-        if datagram.len() < LEAST_MEDIA
-            || self.client == Client::Library && Purpose::of(datagram) != Purpose::Traffic
-        {
+        let may_be_media = match self.client {
+            Client::Library => Purpose::of(datagram) == Purpose::Traffic,
+            Client::Webrtc => matches!(datagram, [128..=191, ..]),
+        };
+        if datagram.len() < LEAST_MEDIA || !may_be_media {
             return None;
         }
         let rival = self.rival.take().filter(|rival| rival.0 == to);

@@ -23,6 +23,9 @@ pub struct Args {
     /// Also give the second sweep's callers last miles: Wi-Fi, mobile networks and narrow uplinks
     #[arg(long, requires = "realistic")]
     last_miles: bool,
+    /// Make the second sweep's callers stock WebRTC clients, with last miles for odd seeds
+    #[arg(long, requires = "realistic", conflicts_with = "last_miles")]
+    webrtc: bool,
     /// Where to write seeds.tsv, with a line for each seed, and the scenarios that fail
     #[arg(long, value_name = "DIR", default_value = "target/sweep")]
     out: PathBuf,
@@ -64,6 +67,7 @@ impl Args {
     fn worlds(&self) -> (Worlds, &'static str) {
         match (self.realistic, self.last_miles) {
             (false, _) => (Worlds::Basic, ""),
+            _ if self.webrtc => (Worlds::WebRtc, " --realistic --webrtc"),
             (true, false) => (Worlds::Realistic, " --realistic"),
             (true, true) => (Worlds::LastMiles, " --realistic --last-miles"),
         }

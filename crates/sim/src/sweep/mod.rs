@@ -16,7 +16,7 @@ use audit::Audit;
 use check::{Report, Run, Tape};
 use relay::Policy;
 use scenario::file::File;
-use scenario::{Atlas, Scenario};
+use scenario::{Atlas, Client, Scenario};
 pub use summary::Summary;
 pub use trial::{Hit, Trial, Usable};
 
@@ -34,6 +34,8 @@ pub enum Worlds {
     Realistic,
     /// The second sweep's scenarios again, with callers on Wi-Fi, mobile networks and narrow uplinks.
     LastMiles,
+    /// The same again, with a stock WebRTC client for every party, and last miles in every other world.
+    WebRtc,
 }
 
 impl Worlds {
@@ -41,10 +43,13 @@ impl Worlds {
     pub fn invent(self, seed: u64, atlas: &Atlas) -> (File, &'static str) {
         match self {
             Self::Basic => (invent::basic(seed, atlas), "mesh"),
-            Self::Realistic | Self::LastMiles => {
+            Self::Realistic | Self::LastMiles | Self::WebRtc => {
                 let (mut file, shape) = realistic::realistic(seed, atlas);
-                if self == Self::LastMiles {
+                if self == Self::LastMiles || (self == Self::WebRtc && seed % 2 == 1) {
                     last_miles::add(&mut file);
+                }
+                if self == Self::WebRtc {
+                    file.calls.iter_mut().for_each(|group| group.client = Some(Client::Webrtc));
                 }
                 (file, shape.name())
             }
