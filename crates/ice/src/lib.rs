@@ -40,6 +40,7 @@ use self::liveness::Liveness;
 pub use self::liveness::Watched;
 pub use self::message::{Admission, Lead, Message};
 use self::session::{Session, Shared};
+pub use self::stun::is_stun;
 use self::stun::{Check, Incoming};
 use self::table::Table;
 
@@ -89,12 +90,13 @@ pub struct Media {
 /// What to do with a packet for a party.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delivery {
-    /// Send it to this address, as it is.
-    To(SocketAddr),
+    /// Give it to [`Agent::send`], in its turn.
+    Here {
+        /// The party's site. If that is not this one, the packet will cross the link to it.
+        home: SiteId,
+    },
     /// Pass it to this relay, which is the party's edge.
     Through(RelayId),
-    /// Drop it: it would arrive too late, and the party has no way to tell.
-    Late,
     /// Drop it: the party has been sent it already.
     Repeat,
     /// This relay knows no way to the party.
@@ -106,7 +108,7 @@ pub enum Delivery {
 pub struct Counters {
     /// Checks with a good credential.
     pub checks: u64,
-    /// Checks whose password does not go with their ufrag.
+    /// Checks whose password does not go with their ufrag, or that have another party's address as their source.
     pub forged_checks: u64,
     /// Checks with an expired credential, of no admitted call.
     pub expired_checks: u64,
@@ -188,6 +190,11 @@ impl Agent {
         if unix_time > claims.expires.saturating_add(LONGEST_CALL_S) {
             return self.shared.counters.expired_checks += 1;
         }
+        // A party echoes any challenge, so one that is in a call here would validate its address for a forger.
+        let owner = self.sessions.at(from).map(|slot| &self.sessions[slot]);
+        if owner.is_some_and(|owner| owner.leg() != claims.leg && owner.paths.is_using(now, from)) {
+            return self.shared.counters.forged_checks += 1;
+        }
         let is_expired = unix_time > claims.expires;
         let slot = self.sessions.of(claims.leg).unwrap_or_else(|| {
             self.sessions.insert(now, |slot| Session::new(now, slot, claims, key.clone()))
@@ -251,11 +258,17 @@ impl Agent {
         }
     }
 
-    /// Decides on a packet for the party of `leg`, which the other party `sent` then.
-    pub fn deliver(&mut self, now: Instant, leg: Leg, kind: Kind, sent: Instant, packet: &[u8]) -> Delivery {
+    /// Where a packet for the party of `leg` must go.
+    pub fn route(&mut self, now: Instant, leg: Leg, packet: &[u8]) -> Delivery {
         let slot = self.sessions.of(leg);
-        self.with(slot, |it, shared| it.deliver(now, shared, kind, sent, packet))
-            .unwrap_or(Delivery::Unreachable)
+        self.with(slot, |session, shared| session.route(now, shared, packet)).unwrap_or(Delivery::Unreachable)
+    }
+
+    /// Sends the party of `leg` a packet that the other party `sent` then, at the earliest. It is dropped if it
+    /// would arrive late, since the party has no way to tell. Says whether it is in time.
+    pub fn send(&mut self, now: Instant, leg: Leg, sent: Instant, packet: &[u8]) -> bool {
+        self.with(self.sessions.of(leg), |session, shared| session.send(now, shared, sent, packet))
+            == Some(true)
     }
 
     /// Forgets a party that the relay no longer serves this way.

@@ -12,6 +12,10 @@ const MOST_STREAMS: usize = 10;
 const VIDEO_SCORE: u8 = 2;
 const TOP_SCORE: u8 = 8;
 
+pub fn is_dtls(packet: &[u8]) -> bool {
+    matches!(packet, [20..=63, ..])
+}
+
 pub fn is_rtcp(packet: &[u8]) -> bool {
     matches!(packet, [128..=191, 192..=223, ..])
 }
@@ -30,7 +34,7 @@ impl Classifier {
     /// By RFC 7983 and RFC 5761. RTCP goes as audio, since the sender needs it most when video is being dropped.
     pub fn classify(&mut self, packet: &[u8]) -> Option<Kind> {
         match *packet {
-            [20..=63, ..] => Some(Kind::Control),
+            _ if is_dtls(packet) => Some(Kind::Control),
             _ if is_rtcp(packet) => Some(Kind::Audio),
             [first @ 128..=191, second, _, _, _, _, _, _, a, b, c, d, ..] => {
                 let (is_large, is_padded, is_marked) =
@@ -67,11 +71,52 @@ impl Default for RecentPackets {
 }
 
 impl RecentPackets {
-    /// Remembers `packet`, and says whether it is new. Its header numbers it, and its tag is as good as random.
+    pub fn contains(&self, packet: &[u8]) -> bool {
+        let (place, mark) = digest(packet);
+        self.0[place] == mark
+    }
+
+    /// Remembers `packet`, and says whether it is new.
     pub fn insert(&mut self, packet: &[u8]) -> bool {
-        let word = |bytes: Option<&[u8; 8]>| bytes.copied().map_or(0, u64::from_le_bytes);
-        let digest = mix(word(packet.first_chunk()), word(packet.last_chunk()));
-        let (place, mark) = (usize::from(digest as u8), (digest >> 32) as u32);
+        let (place, mark) = digest(packet);
         std::mem::replace(&mut self.0[place], mark) != mark
+    }
+}
+
+/// A packet's header numbers it, and its tag is as good as random.
+fn digest(packet: &[u8]) -> (usize, u32) {
+    let word = |bytes: Option<&[u8; 8]>| bytes.copied().map_or(0, u64::from_le_bytes);
+    let digest = mix(word(packet.first_chunk()), word(packet.last_chunk()));
+    (usize::from(digest as u8), (digest >> 32) as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Classifies a stream of packets, each given by its size and whether it is marked.
+    fn kinds(packets: &[(usize, bool)]) -> String {
+        let mut classifier = Classifier::default();
+        let mut classify = |&(size, is_marked): &(usize, bool)| {
+            let mut packet = vec![0; size];
+            packet[..2].copy_from_slice(&[0x80, u8::from(is_marked) << 7 | 96]);
+            if classifier.classify(&packet) == Some(Kind::Video) { 'v' } else { 'a' }
+        };
+        packets.iter().map(&mut classify).collect()
+    }
+
+    #[test]
+    fn speech_stays_audio_through_the_markers_that_begin_its_spurts() {
+        assert_eq!(kinds(&[(120, true), (120, false), (30, true), (160, false), (120, true)]), "aaaaa");
+    }
+
+    #[test]
+    fn a_still_picture_is_video_from_its_second_small_frame_on() {
+        assert_eq!(kinds(&[(90, true), (90, true), (90, true), (400, false), (90, true)]), "avvvv");
+    }
+
+    #[test]
+    fn the_short_end_of_a_frame_is_video_even_without_a_marker() {
+        assert_eq!(kinds(&[(1_200, false), (1_200, false), (1_200, false), (200, false)]), "vvvv");
     }
 }

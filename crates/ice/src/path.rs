@@ -132,10 +132,10 @@ impl Paths {
         self.source.map_or(Instant(0), |(_, at)| at)
     }
 
-    /// When the party was last heard at a validated address, or else zero.
-    pub fn last_heard(&self) -> Instant {
+    /// When the party was last heard at a validated address.
+    pub fn last_heard(&self) -> Option<Instant> {
         let validated = self.all.iter().filter(|path| path.echoed.is_some());
-        validated.map(|path| path.heard).fold(self.last_media(), Ord::max)
+        validated.map(|path| path.heard.max(self.last_media())).max()
     }
 
     /// The path to send on: of the party's newest generation, the one that it sends from or else likes best.
@@ -164,6 +164,11 @@ impl Paths {
             )
         };
         usable().max_by_key(merit).map(|(index, _)| index)
+    }
+
+    /// Whether the party has lately been heard from `address`.
+    pub fn is_using(&self, now: Instant, address: SocketAddr) -> bool {
+        self.all.iter().any(|path| path.address == address && now < path.heard + CHECK_INTERVAL)
     }
 
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {

@@ -11,7 +11,7 @@ use wire::{Address, Directory, IceClaims, Instant, Kind, LIFETIME, Leg, Outbox, 
 
 use crate::election::Election;
 use crate::liveness::Liveness;
-use crate::media::{Classifier, RecentPackets};
+use crate::media::{Classifier, RecentPackets, is_dtls};
 use crate::path::{CHECK_INTERVAL, Path, Paths};
 use crate::rate::Follower;
 use crate::shaper::{Shaper, Verdict};
@@ -185,38 +185,37 @@ impl Session {
         None
     }
 
-    /// Decides on a packet for the party, which the other party `sent` then.
-    pub fn deliver(
-        &mut self,
-        now: Instant,
-        shared: &mut Shared,
-        kind: Kind,
-        sent: Instant,
-        packet: &[u8],
-    ) -> Delivery {
+    /// Where a packet for the party must go.
+    pub fn route(&mut self, now: Instant, shared: &mut Shared, packet: &[u8]) -> Delivery {
         if let Some(elsewhere) = self.redirect(now, shared) {
             return elsewhere;
         }
-        let Some(path) = self.paths.best(now) else { return Delivery::Unreachable };
         self.last_delivery = now;
-        if kind.is_media() && now + path.round_trip() / 2 + AGE_MARGIN > sent + LIFETIME {
-            Delivery::Late
-        } else if self.delivered.get_or_insert_default().insert(packet) {
-            Delivery::To(path.address)
-        } else {
+        if self.delivered.as_ref().is_some_and(|delivered| delivered.contains(packet)) {
             shared.counters.repeats += 1;
-            Delivery::Repeat
+            return Delivery::Repeat;
         }
+        Delivery::Here { home: self.claims.homes[0] }
+    }
+
+    /// Sends the party a packet that the other party `sent` then, unless it would be late. Says whether it is in time.
+    pub fn send(&mut self, now: Instant, shared: &mut Shared, sent: Instant, packet: &[u8]) -> bool {
+        let Some(path) = self.paths.best(now) else { return false };
+        let is_in_time = is_dtls(packet) || now + path.round_trip() / 2 + AGE_MARGIN <= sent + LIFETIME;
+        if is_in_time && self.delivered.get_or_insert_default().insert(packet) {
+            shared.outbox.push(path.address, packet);
+        }
+        is_in_time
     }
 
     /// Whether the party is there, as far as its slow checks can tell.
     pub fn is_heard(&self, now: Instant) -> bool {
-        self.is_announced && now < self.paths.last_heard() + CHECK_INTERVAL
+        self.paths.last_heard().is_some_and(|heard| now < heard + CHECK_INTERVAL)
     }
 
     /// Does what is due. Returns when to come again, or nothing if the session is over.
     pub fn attend(&mut self, now: Instant, shared: &mut Shared) -> Option<Instant> {
-        let end = self.began.max(self.paths.last_heard()) + FORGOTTEN;
+        let end = self.paths.last_heard().unwrap_or(self.began) + FORGOTTEN;
         if now >= end {
             return None;
         }

@@ -4,6 +4,7 @@
 //! trunk protocol properly and say whatever they like inside it. The relay's stories are told there.
 //! So are the [`TARGETS`], which `fuzz/` drives with libFuzzer and this crate's tests replay.
 
+mod browser;
 mod fleet;
 mod network;
 mod phone;
@@ -11,6 +12,7 @@ mod rogue;
 mod targets;
 mod world;
 
+pub use browser::Browser;
 pub use fleet::*;
 pub use phone::Phone;
 pub use rogue::Rogue;

@@ -6,11 +6,11 @@ use caller::{Caller, Event, Placement, Stream};
 use wire::{CallId, Instant, LIFETIME, Leg, Outbox, Span};
 
 /// A scenario's audio: 100 bytes, 50 times a second.
-const FRAME: Span = Span::from_millis(20);
-const AUDIO_BYTES: usize = 100;
+pub(crate) const FRAME: Span = Span::from_millis(20);
+pub(crate) const AUDIO_BYTES: usize = 100;
 
 /// Three of these with each frame of audio are 1.44 Mbit/s.
-const VIDEO_BYTES: usize = 1_200;
+pub(crate) const VIDEO_BYTES: usize = 1_200;
 
 /// A real caller, and its memory.
 pub struct Phone {

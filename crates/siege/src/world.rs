@@ -8,12 +8,12 @@ use caller::{Caller, Checkpoint, Options};
 use relay::{MailJob, Policy, Relay, Setup, Status};
 use trunk::{Endpoint, Peer};
 use wire::{
-    CallId, Credential, Directory, Identity, Instant, Invitation, Issuer, LIFETIME, Leg, Outbox, RelayId,
-    Secret, SiteId, Span, VideoRate,
+    CallId, Credential, Directory, IceKey, Identity, Instant, Invitation, Issuer, LIFETIME, Leg, Outbox,
+    RelayId, Secret, SiteId, Span, VideoRate,
 };
 
 use crate::network::{Datagram, Network};
-use crate::{APP_KEY, FLEET_SECRET, Phone, Rogue, START, UNIX_START, address, identity};
+use crate::{APP_KEY, Browser, FLEET_SECRET, Phone, Rogue, START, UNIX_START, address, identity};
 
 /// A host is known by its address.
 pub type Handle = SocketAddr;
@@ -27,6 +27,7 @@ const MOST_TURNS: usize = 10_000;
 enum Host {
     Relay(Box<Relay>),
     Phone(Box<Phone>),
+    Browser(Box<Browser>),
     Rogue(Box<Rogue>),
 }
 
@@ -156,6 +157,26 @@ impl World {
         parties
     }
 
+    /// The same credentials as [`Self::mint`] gives, with their `ice` parts.
+    pub fn mint_ice(&mut self, video: VideoRate, homes: [u8; 2]) -> [Credential; 2] {
+        self.mint(video, homes).map(|credential| credential.with_ice(&IceKey::of_fleet(&FLEET_SECRET)))
+    }
+
+    /// A stock WebRTC client starts to connect.
+    pub fn browse(&mut self, credential: &Credential) -> Handle {
+        let seed = u64::from_le_bytes(*self.seed().first_chunk().expect("32 bytes"));
+        self.settle(
+            credential.edges[0].id.site,
+            Host::Browser(Browser::new(self.now, credential, seed).into()),
+        )
+    }
+
+    /// A stock WebRTC client.
+    pub fn browser(&mut self, handle: Handle) -> &mut Browser {
+        let Some(Host::Browser(it)) = self.hosts.get_mut(&handle) else { panic!("{handle} is no browser") };
+        it
+    }
+
     /// A hand-made caller, which has had time to shake hands with `edge`.
     pub fn intrude(&mut self, edge: RelayId, token: &str) -> Handle {
         let mut endpoint = Endpoint::for_caller(self.now, trunk::Settings::default(), self.seed());
@@ -255,6 +276,7 @@ impl World {
             match self.hosts.get_mut(&to).filter(|_| !self.paused.contains(&to) && !self.deaf.contains(&to)) {
                 Some(Host::Relay(relay)) => relay.handle_datagram(now, from, &mut datagram),
                 Some(Host::Phone(phone)) => phone.caller.handle_datagram(now, from, &mut datagram),
+                Some(Host::Browser(browser)) => browser.client.handle_datagram(now, from, &datagram),
                 Some(Host::Rogue(rogue)) => rogue.handle_datagram(now, from, &mut datagram),
                 None => {}
             }
@@ -298,6 +320,7 @@ impl Host {
         match self {
             Self::Relay(relay) => relay.deadline(),
             Self::Phone(phone) => phone.deadline(),
+            Self::Browser(browser) => browser.deadline(),
             Self::Rogue(rogue) => rogue.endpoint.deadline(),
         }
     }
@@ -305,6 +328,7 @@ impl Host {
     fn advance(&mut self, now: Instant, out: &mut Outbox, mut post: impl FnMut(MailJob)) {
         match self {
             Self::Phone(phone) => phone.advance(now, out),
+            Self::Browser(browser) => browser.advance(now, out),
             Self::Rogue(rogue) => rogue.advance(now, out),
             Self::Relay(relay) => {
                 relay.advance(now, out);

@@ -24,7 +24,7 @@ pub use estimator::{Estimator, Feedback, SharedEstimate};
 pub use format::session_of;
 pub use measure::Meter;
 pub use parcels::{Parcel, Parcels};
-pub use scheduler::{LinkId, LinkLoad};
+pub use scheduler::{LinkId, LinkLoad, Queued};
 
 /// The far end of a trunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

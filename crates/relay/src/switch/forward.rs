@@ -261,9 +261,6 @@ impl Switch {
                 return Fate::Sent;
             }
         }
-        if port.is_webrtc {
-            return self.deliver_to_webrtc(now, frame, leg);
-        }
         let is_demoted = port.is_surplus && header.class == TrafficClass::Video;
         let (to, class) =
             (Peer::Access(port.id), if is_demoted { header.class.protection() } else { header.class });
@@ -271,6 +268,9 @@ impl Switch {
         let is_marked = header.vouched && port.understands.include(Extensions::VOUCHING);
         let head = &[if is_marked { Kind::VOUCHED_AUDIO } else { header.kind as u8 }];
         let parcel = Parcel { born, due, class, flow: frame.stream(), link_state: false, head, body };
+        if port.is_webrtc {
+            return self.deliver_to_webrtc(now, frame, leg, parcel);
+        }
         self.counters.delivered += 1;
         self.census.saw(&header, true, None);
         Fate::of(self.endpoint().send(now, to, parcel))

@@ -37,8 +37,7 @@ use trunk::{AccessId, Endpoint, Parcel, Peer};
 use wire::access::Down;
 use wire::access::Extensions;
 use wire::{
-    Address, Directory, Header, IP_UDP_OVERHEAD, Instant, Kind, Leg, Outbox, Path, Rate, RelayId, SiteId,
-    Span, TrafficClass,
+    Address, Directory, Header, Instant, Kind, Leg, Outbox, Path, Rate, RelayId, SiteId, Span, TrafficClass,
 };
 
 pub(crate) use self::away::Away;
@@ -176,13 +175,8 @@ impl Switch {
 
     /// Writes out all that is due, from the trunks and for WebRTC parties.
     pub fn transmit(&mut self, now: Instant, out: &mut Outbox) {
-        let endpoint = &mut self.neighbours.endpoint;
-        for (to, datagram) in self.webrtc.agent.outbox().iter() {
-            endpoint.charge(now, datagram.len() + IP_UDP_OVERHEAD);
-            out.push(to, datagram);
-        }
-        self.webrtc.agent.outbox().clear();
-        endpoint.advance(now, out);
+        self.endpoint().advance(now, out);
+        self.transmit_to_webrtc(now, out);
     }
 
     pub fn planner(&self) -> Planner<'_> {

@@ -10,6 +10,7 @@ mod room;
 mod strain;
 mod tokens;
 mod versions;
+mod webrtc;
 
 use siege::{Handle, World, directory};
 use wire::access::Ticket;

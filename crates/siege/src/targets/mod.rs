@@ -2,6 +2,7 @@
 
 mod files;
 mod hop;
+mod ice;
 mod overlay;
 mod party;
 mod script;
@@ -11,13 +12,14 @@ mod turn;
 pub type Target = fn(&[u8]);
 
 /// Each under the name of its folder in `fuzz/corpus`.
-pub const TARGETS: [(&str, Target); 10] = [
+pub const TARGETS: [(&str, Target); 11] = [
     ("datagram", hop::datagram),
     ("trunk", hop::trunk),
     ("edge", overlay::edge),
     ("signals", overlay::signals),
     ("caller", party::caller),
     ("turn", turn::turn),
+    ("ice", ice::ice),
     ("token", files::token),
     ("config", files::config),
     ("directory", files::directory),

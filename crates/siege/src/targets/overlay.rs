@@ -18,7 +18,7 @@ const LONGEST_STORY: Span = Span::from_secs(12);
 
 /// The place of `Edition` among the relay's signals, and more than their number. A test beside them keeps both true.
 const EDITION: u8 = 2;
-const SIGNALS: u8 = 16;
+const SIGNALS: u8 = 17;
 
 fn world() -> World {
     let mut directory = directory(&[2, 1, 1], 8.0);

@@ -60,6 +60,8 @@ pub struct Endpoint {
     ready: Vec<u32>,
     /// The links that are being padded, and the trunk on which each is.
     padded: Vec<(LinkId, Peer)>,
+    /// Packets whose turn has come, and that have no trunk to go on.
+    plain: VecDeque<crate::Queued>,
     next_padding: Instant,
     events: VecDeque<Event>,
     shared: Shared,
@@ -95,6 +97,7 @@ impl Endpoint {
             timers: Timers::default(),
             ready: Vec::new(),
             padded: Vec::new(),
+            plain: VecDeque::new(),
             next_padding: now,
             events: VecDeque::new(),
             shared: Shared::new(settings),

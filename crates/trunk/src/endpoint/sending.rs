@@ -3,7 +3,7 @@
 use wire::{Instant, MAX_PARCEL, Outbox, Rate, Span, TrafficClass};
 
 use super::Endpoint;
-use crate::{LinkId, LinkLoad, Parcel, Peer};
+use crate::{AccessId, LinkId, LinkLoad, Parcel, Peer, Queued};
 
 /// How often a link that is being probed is topped up with padding.
 const PADDING_INTERVAL: Span = Span::from_millis(1);
@@ -26,6 +26,17 @@ impl Endpoint {
             self.make_ready(slot);
         }
         true
+    }
+
+    /// Schedules a parcel that the owner sends itself, to a caller whose `id` was [reserved](Self::reserve).
+    /// Says whether it may go now. If not, [`Self::poll_plain`] gives it back in its turn.
+    pub fn schedule_plain(&mut self, now: Instant, id: AccessId, link: LinkId, parcel: &Parcel) -> bool {
+        self.shared.scheduler.submit(now, link, Peer::Access(id), parcel)
+    }
+
+    /// The next such parcel whose turn has come.
+    pub fn poll_plain(&mut self) -> Option<Queued> {
+        self.plain.pop_front()
     }
 
     /// Limits all that this machine sends.
@@ -87,9 +98,10 @@ impl Endpoint {
 
     /// Gives the trunks the packets whose turn has come.
     pub(super) fn serve_queues(&mut self, now: Instant) {
-        let Self { shared, trunks, ready, .. } = self;
+        self.plain.clear();
+        let Self { shared, trunks, ready, plain, .. } = self;
         shared.scheduler.serve(now, |packet| {
-            let Some(slot) = trunks.find(packet.to) else { return };
+            let Some(slot) = trunks.find(packet.to) else { return plain.push_back(packet) };
             let trunk = &mut trunks[slot];
             let has_work = trunk.open_session(now).is_some_and(|session| session.send(now, &packet.parcel()));
             if has_work && !std::mem::replace(&mut trunk.ready, true) {

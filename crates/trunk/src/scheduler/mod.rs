@@ -57,6 +57,7 @@ impl LinkId {
 
 /// A packet that waits for its turn.
 pub struct Queued {
+    /// Whom it is for.
     pub to: Peer,
     flow: u32,
     class: TrafficClass,
@@ -68,6 +69,7 @@ pub struct Queued {
 }
 
 impl Queued {
+    /// The packet, with its head and its body as one.
     pub fn parcel(&self) -> Parcel<'_> {
         let Self { born, due, class, flow, link_state, .. } = *self;
         Parcel { born, due, class, flow, link_state, head: &[], body: &self.payload }

@@ -1,0 +1,248 @@
+//! Stock WebRTC parties: their credentials, their addresses, their rates, and their edges' restarts.
+
+use std::net::SocketAddr;
+
+use siege::{FLEET_SECRET, Handle, World, address, directory};
+use stage::Signer;
+use wire::{
+    CallId, Credential, IP_UDP_OVERHEAD, IceClaims, IceCredential, IceKey, Party, RelayId, Secret, Span,
+    VideoRate,
+};
+
+use crate::{ms, streams_held, three_sites};
+
+const STRANGER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::new(10, 200, 0, 1)), 9);
+
+/// A call from Paris to London, whose candidates have all been checked.
+fn call(world: &mut World, video: VideoRate) -> ([Credential; 2], [Handle; 2]) {
+    let credentials = world.mint_ice(video, [1, 0]);
+    let parties = credentials.each_ref().map(|it| world.browse(it));
+    world.run(Span::from_secs(3));
+    (credentials, parties)
+}
+
+fn ice(credential: &Credential) -> IceCredential {
+    credential.ice.clone().unwrap()
+}
+
+/// What `to` is sent while `act` runs and for half a second more.
+fn sent_to(world: &mut World, to: SocketAddr, act: impl FnOnce(&mut World)) -> Vec<Vec<u8>> {
+    world.tap = Some(Vec::new());
+    act(world);
+    world.run(ms(500));
+    let tap = world.tap.take().unwrap();
+    tap.into_iter().filter(|(_, addressee, _)| *addressee == to).map(|(.., datagram)| datagram).collect()
+}
+
+fn answers(world: &mut World, edge: RelayId, ice: &IceCredential) -> usize {
+    let check = Signer::new(ice, 1).check(1, false);
+    sent_to(world, STRANGER, |world| world.inject(STRANGER, address(edge), &check)).len()
+}
+
+/// How many packets of audio, and of video, that were sent so far never arrive.
+fn lost(world: &mut World, [a, b]: [Handle; 2]) -> [u64; 2] {
+    let said = [a, b].map(|party| world.browser(party).said);
+    assert!(said.iter().all(|said| said[0] > 0), "the call did not connect");
+    [a, b].into_iter().for_each(|party| world.browser(party).is_muted = true);
+    world.run(ms(400));
+    [a, b].into_iter().for_each(|party| world.browser(party).is_muted = false);
+    [0, 1].map(|kind| {
+        said[0][kind] + said[1][kind] - world.browser(a).heard[kind] - world.browser(b).heard[kind]
+    })
+}
+
+fn edge_of(world: &mut World, party: Handle) -> RelayId {
+    let edge = world.browser(party).client.edge().unwrap();
+    world.directory.relays().find(|&relay| address(relay) == edge).unwrap()
+}
+
+fn reserved(world: &mut World, credential: &Credential, party: Handle) -> u32 {
+    let (edge, now) = (edge_of(world, party), world.now);
+    let legs = world.relay(edge).call(now, CallId::named(&credential.call));
+    legs.iter().find(|leg| leg.party == credential.party).unwrap().video_kbps.0
+}
+
+#[test]
+fn a_forged_credential_or_a_mix_of_two_gets_nothing_and_is_counted() {
+    let mut world = three_sites(100.0);
+    let ([ours, partners], [others, _]) = [(); 2].map(|()| world.mint_ice(VideoRate::NONE, [0, 1])).into();
+    let claims = IceClaims::parse(&ice(&ours).ufrag).unwrap();
+    let forgeries = [
+        IceKey(Secret([1; 32])).mint(&claims, std::iter::empty()),
+        IceCredential { ufrag: IceClaims { video_limit: VideoRate::MOST, ..claims }.ufrag(), ..ice(&ours) },
+        IceCredential { ufrag: IceClaims { expires: u64::MAX, ..claims }.ufrag(), ..ice(&ours) },
+        IceCredential { pwd: ice(&partners).pwd, ..ice(&ours) },
+        IceCredential { pwd: ice(&others).pwd, ..ice(&ours) },
+    ];
+    // The first time there is no session, and the second time there is.
+    for round in 1..=2 {
+        assert!(forgeries.iter().all(|forgery| answers(&mut world, ours.edges[0].id, forgery) == 0));
+        assert_eq!(world.total(|status| status.ice_counters.forged_checks), 5 * round);
+        assert!(answers(&mut world, ours.edges[0].id, &ice(&ours)) > 0);
+    }
+}
+
+#[test]
+fn an_expired_credential_gets_nothing_and_is_counted() {
+    let mut world = three_sites(100.0);
+    let credentials = world.mint_ice(VideoRate::NONE, [0, 1]);
+    world.run(Span::from_secs(62));
+    let parties = credentials.each_ref().map(|it| world.browse(it));
+    assert!(sent_to(&mut world, parties[0], |world| world.run(Span::from_secs(3))).is_empty());
+    assert!(world.total(|status| status.ice_counters.expired_checks) > 10);
+    assert_eq!(world.total(|status| status.callers + status.standbys), 0);
+}
+
+#[test]
+fn a_call_older_than_its_credentials_loses_nothing_to_a_restart_of_every_relay_in_turn() {
+    let mut world = three_sites(100.0);
+    let (_, parties) = call(&mut world, VideoRate::NONE);
+    world.run(Span::from_secs(60));
+    for relay in world.directory.clone().relays().chain(world.directory.clone().relays()) {
+        let now = world.now;
+        world.relay(relay).drain(now);
+        while !world.relay(relay).is_drained() {
+            world.run(ms(50));
+        }
+        world.kill(address(relay));
+        world.run(Span::from_secs(9));
+        world.start(relay);
+        world.run(Span::from_secs(8));
+    }
+    assert_eq!(lost(&mut world, parties), [0, 0]);
+    assert!(world.total(|status| status.ice_counters.takeovers) > 0);
+}
+
+#[test]
+fn a_forged_source_is_sent_no_more_than_came_from_it_and_no_media() {
+    let mut world = three_sites(100.0);
+    let (credentials, parties) = call(&mut world, VideoRate::NONE);
+    let (edge, signer) = (address(edge_of(&mut world, parties[0])), Signer::new(&ice(&credentials[0]), 7));
+    let size = |datagram: &Vec<u8>| datagram.len() + IP_UDP_OVERHEAD;
+    let mut balance = 0;
+    for id in 0..20 {
+        let check = signer.check(id, id % 2 == 0);
+        let answers = sent_to(&mut world, STRANGER, |world| world.inject(STRANGER, edge, &check));
+        balance += size(&check) as i64 - answers.iter().map(size).sum::<usize>() as i64;
+        assert!(balance >= 0 && !answers.is_empty() && answers.iter().all(|answer| answer[0] < 2));
+
+        // A guess at the challenge, and what a public STUN server would answer to the real one.
+        let challenge = answers.iter().find(|answer| answer[..2] == [0, 1]).unwrap();
+        let guess = [&[1, 0x11, 0, 0], &challenge[4..19], &[!challenge[19]]].concat();
+        let success = [&[1, 1, 0, 0], &challenge[4..20]].concat();
+        let media = [0x80; 40].to_vec();
+        let all = |world: &mut World| {
+            [guess, success, media].iter().for_each(|it| world.inject(STRANGER, edge, it))
+        };
+        assert!(sent_to(&mut world, STRANGER, all).iter().all(|answer| answer.len() <= 40));
+    }
+    assert_eq!(lost(&mut world, parties), [0, 0]);
+}
+
+#[test]
+fn a_check_in_the_name_of_another_party_or_of_a_relay_diverts_nothing() {
+    let mut world = three_sites(100.0);
+    let (credentials, parties) = call(&mut world, VideoRate::NONE);
+    let [villain, _] = world.mint_ice(VideoRate::NONE, [1, 0]);
+    let check = Signer::new(&ice(&villain), 1).check(1, false);
+    let relays: Vec<_> = world.directory.relays().map(address).collect();
+    for from in relays.into_iter().chain(parties) {
+        credentials[0].edges.iter().for_each(|edge| world.inject(from, edge.address, &check));
+    }
+    world.run(Span::from_secs(3));
+    assert_eq!(lost(&mut world, parties), [0, 0]);
+}
+
+#[test]
+fn a_page_that_reloads_gets_its_call_back_from_a_new_address() {
+    let mut world = three_sites(100.0);
+    let (credentials, parties) = call(&mut world, VideoRate::NONE);
+    parties.into_iter().for_each(|party| world.kill(party));
+    world.run(ms(200));
+    let parties = credentials.each_ref().map(|it| world.browse(it));
+    world.run(ms(500));
+    assert_eq!(lost(&mut world, parties), [0, 0]);
+}
+
+#[test]
+fn a_call_for_which_there_is_no_capacity_fails_its_checks() {
+    let mut world = World::new(directory(&[2, 2], 1.0));
+    let (_, parties) = call(&mut world, VideoRate::USUAL);
+    assert!(parties.iter().all(|&party| world.browser(party).is_refused));
+}
+
+#[test]
+fn the_reservation_follows_what_is_sent_and_ends_with_the_call() {
+    let mut world = three_sites(100.0);
+    let (credentials, parties) = call(&mut world, VideoRate(4_000));
+    let mut send = |packets, seconds| {
+        world.browser(parties[0]).video_packets = packets;
+        world.run(Span::from_secs(seconds));
+        reserved(&mut world, &credentials[0], parties[0])
+    };
+    assert_eq!(send(2, 1), 4_000);
+    assert!((1_400..1_600).contains(&send(2, 20)));
+    assert!((2_000..2_400).contains(&send(3, 3)));
+    assert_eq!(send(0, 35), 0);
+    assert_eq!(send(7, 1), 4_000);
+    let [audio, video] = lost(&mut world, parties);
+    assert!(audio == 0 && video <= 14, "a camera that comes on loses at most two frames: {audio}, {video}");
+
+    parties.into_iter().for_each(|party| world.kill(party));
+    world.run(Span::from_secs(25));
+    assert_eq!((streams_held(&world), world.total(|status| status.callers + status.standbys)), (0.0, 0));
+}
+
+#[test]
+fn a_party_over_its_limit_is_delayed_before_it_loses_video_and_never_loses_audio() {
+    let mut world = three_sites(100.0);
+    let (credentials, parties) = call(&mut world, VideoRate(1_700));
+    let usual_delay = world.browser(parties[1]).longest_delay;
+    world.browser(parties[0]).video_packets = 4;
+    while world.total(|status| status.ice_counters.over_rate) == 0 {
+        world.run(ms(20));
+    }
+    assert!(world.browser(parties[1]).longest_delay > usual_delay + ms(100));
+
+    world.browser(parties[0]).video_packets = 20;
+    world.run(Span::from_secs(5));
+    assert_eq!(reserved(&mut world, &credentials[0], parties[0]), 1_700);
+    let [audio, video] = lost(&mut world, parties);
+    assert!(audio == 0 && video > 4_000, "{audio}, {video}");
+}
+
+#[test]
+fn one_credential_in_many_hands_reserves_one_stream() {
+    let mut world = three_sites(100.0);
+    let (credentials, _) = call(&mut world, VideoRate::USUAL);
+    let held = streams_held(&world);
+    let key = IceKey::of_fleet(&FLEET_SECRET);
+    for edge in credentials[1].edges.clone() {
+        let clone =
+            Credential { edges: vec![edge], party: Party::B, ..credentials[1].clone() }.with_ice(&key);
+        world.browse(&clone);
+    }
+    world.run(Span::from_secs(8));
+    assert!(held > 0.0 && streams_held(&world) <= held, "{held} became {}", streams_held(&world));
+}
+
+#[test]
+fn a_standby_that_is_itself_cut_off_takes_nothing_over() {
+    let mut world = three_sites(100.0);
+    let (credentials, parties) = call(&mut world, VideoRate::NONE);
+    world.deafen(credentials[0].edges[1].address);
+    world.run(Span::from_secs(4));
+    world.wake(credentials[0].edges[1].address);
+    world.run(Span::from_secs(4));
+    assert_eq!(lost(&mut world, parties), [0, 0]);
+}
+
+#[test]
+fn a_party_moves_although_the_other_is_silent() {
+    let mut world = three_sites(100.0);
+    let (credentials, parties) = call(&mut world, VideoRate::NONE);
+    world.browser(parties[1]).is_muted = true;
+    world.kill(credentials[0].edges[0].address);
+    world.run(Span::from_secs(1));
+    assert!(world.browser(parties[1]).longest_gap < ms(120), "{:?}", world.browser(parties[1]).longest_gap);
+}
