@@ -1,7 +1,8 @@
 // The WebRTC stacks that hold the calls. Each has `connect(call)`, which gives a function that reads statistics, and `stop()`.
 
 import { spawn } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { randomBytes } from "node:crypto";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { connect } from "./party.mjs";
@@ -56,7 +57,23 @@ async function browser(command) {
   };
 }
 
-const chromium = () =>
+/** Writes a film that would take any bitrate. Chromium's own test picture needs under 1 Mbit/s. */
+function noise(file) {
+  const [width, height] = [1280, 720];
+  const texture = randomBytes(width * height);
+  const frame = (number) => {
+    const luma = Uint8Array.from({ length: width * height }, (_, at) => {
+      const block = Math.floor(at / width / 8) * width + Math.floor((at % width) / 8);
+      return 64 + (texture[block] >> 1) + (texture[(block + number * 7919) % texture.length] >> 5);
+    });
+    return [Buffer.from("FRAME\n"), luma, Buffer.alloc((width * height) / 2, 128)];
+  };
+  const frames = Array.from({ length: 15 }, (_, number) => frame(number)).flat();
+  writeFileSync(file, Buffer.concat([Buffer.from(`YUV4MPEG2 W${width} H${height} F30:1 Ip A1:1 C420jpeg\n`), ...frames]));
+  return file;
+}
+
+const chromium = ({ video }) =>
   browser((profile) => [
     "chromium",
     ...["--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server", "--disable-sync", "--disable-quic"],
@@ -65,6 +82,7 @@ const chromium = () =>
     ...["--use-fake-device-for-media-stream=fps=30", "--use-fake-ui-for-media-stream"],
     ...["--autoplay-policy=no-user-gesture-required", "--allow-loopback-in-peer-connection"],
     ...(process.getuid() === 0 ? ["--no-sandbox"] : []),
+    ...(video >= 720 ? [`--use-file-for-fake-video-capture=${noise(`${profile}/noise.y4m`)}`] : []),
     `--user-data-dir=${profile}`,
   ]);
 

@@ -16,7 +16,7 @@ const DEFAULTS = {
   to: "new-york",
   world: "", // a folder, as for `meshline lab up`
   calls: "4",
-  video: "180", // the picture's height, or 0
+  video: "180", // the picture's height, or 0; from 720 on, Chromium sends as much as it may
   "age-s": "60",
   trials: "20",
   "down-s": "3",
@@ -127,7 +127,7 @@ if (wanted.length === 0 || !wanted.every((name) => name in TRIALS)) {
   console.error(`usage: trials.mjs [--${Object.keys(DEFAULTS).join("|")} VALUE]... ${Object.keys(TRIALS).join("|")}...`);
   process.exit(2);
 }
-const [world, stack] = [await startLab(), await STACKS[given.stack]()];
+const [world, stack] = [await startLab(), await STACKS[given.stack](given)];
 process.on("SIGINT", () => process.exit(1)).on("SIGTERM", () => process.exit(1));
 process.on("exit", () => {
   stack.stop();
