@@ -21,8 +21,15 @@ function mix(a, b) {
 
 const ranked = (items, callId, key) => [...items].sort((a, b) => Number(mix(callId, key(b)) - mix(callId, key(a))));
 
+// The first `spread` neighbours share a site's calls. Relays work out the same order.
+function fallbackSites({ id, neighbours = [], spread = 1 }, callId) {
+  const equals = neighbours.slice(0, spread);
+  const first = Number(mix(callId, id) % BigInt(Math.max(equals.length, 1)));
+  return [...equals.slice(first), ...equals.slice(0, first), ...neighbours.slice(spread)];
+}
+
 function edgesNear(sites, home, callId, lane) {
-  const names = [home, ...(sites.get(home).neighbours ?? [])].slice(0, EDGES_BY_SITE.length);
+  const names = [home, ...fallbackSites(sites.get(home), callId)].slice(0, EDGES_BY_SITE.length);
   return names.flatMap((name, place) => {
     const site = sites.get(name);
     const relays = ranked(site.relay ?? [], callId, (relay) => (site.id << 8) | relay.number);

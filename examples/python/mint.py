@@ -27,8 +27,16 @@ def mix(a, b):
     return x ^ x >> 31
 
 
+def fallback_sites(home, call_id):
+    """The first `spread` neighbours share a site's calls. Relays work out the same order."""
+    neighbours = home.get("neighbours", [])
+    equals = neighbours[: home.get("spread", 1)]
+    first = mix(call_id, home["id"]) % max(len(equals), 1)
+    return equals[first:] + equals[:first] + neighbours[len(equals) :]
+
+
 def edges_near(sites, home, call_id, lane):
-    for name, count in zip([home, *sites[home].get("neighbours", [])], EDGES_BY_SITE):
+    for name, count in zip([home, *fallback_sites(sites[home], call_id)], EDGES_BY_SITE):
         site = sites[name]
         ranked = sorted(site.get("relay", []), key=lambda relay: -mix(call_id, site["id"] << 8 | relay["number"]))
         for relay in ranked[:count]:

@@ -85,7 +85,7 @@ impl Relay {
             Signal::Ask(ask) => self.steward.on_ask(now, switch, from, ask),
             Signal::Answer { ask, short } => self.edge.on_answer(now, switch, from.site, &ask, &short),
             Signal::Withdraw(ask) => self.steward.on_withdraw(&ask),
-            Signal::Claims(claims) => self.steward.on_claims(now, switch.me.site, from, claims),
+            Signal::Claims(claims) => self.steward.on_claims(now, switch, from, claims),
 
             Signal::Hello(hello) => self.edge.on_hello(now, switch, hello, true),
             Signal::Seek(hello) => self.meeting.on_seek(now, switch, hello),

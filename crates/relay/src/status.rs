@@ -1,7 +1,7 @@
 //! A relay's answers to its operators' questions.
 
 use routing::Trip;
-use wire::{CallId, Instant, Route, SiteId, Span, TrafficClass};
+use wire::{CallId, Instant, Rate, Route, SiteId, Span, TrafficClass};
 
 use crate::observe::health_name;
 use crate::switch::Switch;
@@ -17,10 +17,11 @@ impl Relay {
     /// Whether calls can be placed through this relay.
     pub fn is_ready(&self) -> bool {
         let (uptime, switch) = (self.now - self.started, &self.switch);
-        let sites =
-            || switch.directory.sites.iter().filter(|(_, site)| !site.relays.is_empty()).map(|(&id, _)| id);
-        let is_known =
-            |from, to| from == to || switch.table.said(from, to).standing != routing::Standing::Unknown;
+        let sites = || switch.directory.sites.keys().copied();
+        let is_known = |from, to| {
+            switch.table.said(from, to).standing != routing::Standing::Unknown
+                || !switch.directory.has_link(from, to)
+        };
         self.draining_since.is_none()
             && uptime >= WARM_UP
             && !self.steward.is_rehearing(self.now)
@@ -65,6 +66,7 @@ impl Relay {
     pub fn links(&self) -> Vec<Hop> {
         let sites = || self.switch.directory.sites.keys().copied();
         let pairs = sites().flat_map(|from| sites().filter(move |&to| to != from).map(move |to| (from, to)));
+        let pairs = pairs.filter(|&(from, to)| self.switch.directory.capacity(from, to) > Rate::ZERO);
         pairs.map(|(from, to)| hop(&self.switch, from, to)).collect()
     }
 
@@ -98,7 +100,8 @@ impl Relay {
             to,
             admitted: false,
             access: Span::ZERO,
-            burst: Span::ZERO,
+            burst_bits: 0,
+            denials: 0,
         };
         self.switch.planner().route(trip, |_, _| false).ok()
     }

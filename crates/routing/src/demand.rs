@@ -1,7 +1,7 @@
 //! What a route needs, of what, and in the event of which failure.
 
 use serde::{Deserialize, Serialize};
-use wire::{Route, SiteId, VideoRate};
+use wire::{Directory, Route, SiteId, VideoRate};
 
 /// Something that can run out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub enum Risk {
     Site(SiteId),
     /// A link, in both directions; the lower site is named first.
     Link(SiteId, SiteId),
+    /// A shared-risk link group, by its place in the directory.
+    Group(u16),
 }
 
 /// Which path of a route uses a resource.
@@ -125,6 +127,25 @@ impl Demand {
                 self.backups.remove(place);
             }
         }
+    }
+
+    /// Adds what the loss of each shared-risk group would put on `resource`: the backups of all its links at once.
+    /// Edges name only links and sites, and the ledger's keeper adds the groups, so claims stay small.
+    pub(crate) fn with_shared_risks(mut self, resource: Resource, directory: &Directory) -> Self {
+        for (group, links) in (0..).zip(directory.risks.values()) {
+            let is_lost_too =
+                matches!(resource, Resource::Link(a, b) if links.contains(&(a.min(b), a.max(b))));
+            let mut sum = Load::default();
+            for &(risk, load) in &self.backups {
+                if matches!(risk, Risk::Link(a, b) if links.contains(&(a, b))) {
+                    sum.adjust(load, 1);
+                }
+            }
+            if sum != Load::default() && !is_lost_too {
+                self.backups.push((Risk::Group(group), sum));
+            }
+        }
+        self
     }
 
     /// What each failure adds.

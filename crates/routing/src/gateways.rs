@@ -13,7 +13,7 @@ const EACH_WAY: f64 = 0.4;
 
 /// Between sites this large, whose relays each serve many links, no link may take more than this of a
 /// gateway in each direction. Then a few busy links that share one by chance still fit in it.
-const LARGE_SITE: usize = 32;
+const LARGE_SITE: usize = 8;
 const EACH_WAY_IF_SHARED: f64 = 0.1;
 
 /// So many gateways at one end of such a link keep trunks to as many at the other. The number of trunks
@@ -36,7 +36,7 @@ pub struct Gateways {
     pub ranked: Vec<RelayId>,
     /// How many of them share its traffic. The rest stand by: fewer, fuller trunks bundle better.
     pub width: usize,
-    /// Whether they are all of their site's relays.
+    /// Whether they are all of their site's relays, and each has a trunk from every gateway at the other end.
     pub whole_site: bool,
     /// Whether they work in [crews](Self::facing).
     pub in_crews: bool,
@@ -48,14 +48,20 @@ pub struct Gateways {
 impl Gateways {
     /// The gateways at `site` for its link with `other`.
     ///
-    /// A ledger counts a site's relays together, so one that serves several busy links can be overfilled
-    /// with room to spare on the books. Where there are relays enough, each therefore serves one link.
+    /// A relay that serves several busy links is full before its site is, and those links then take no more
+    /// calls. Where there are relays enough, each therefore serves one link.
     pub fn of(directory: &Directory, site: SiteId, other: SiteId) -> Self {
+        if directory.capacity(site, other) == Rate::ZERO {
+            return Self::default();
+        }
         let relays = directory.sites.get(&site).map_or(0, |site| site.relays.len());
         let mut taken = Vec::new();
         if relays >= relays_enough(directory) {
             for &earlier in directory.sites.keys().filter(|&&earlier| earlier < other && earlier != site) {
-                taken.extend(Self::avoiding(directory, site, earlier, &taken).in_use());
+                if directory.has_link(site, earlier) {
+                    let gateways = Self::avoiding(directory, site, earlier, &taken);
+                    taken.extend(gateways.in_use());
+                }
             }
         }
         Self::avoiding(directory, site, other, &taken)
@@ -71,7 +77,7 @@ impl Gateways {
         let (needed, crews) = (needed(directory, site, other, EACH_WAY), crews(directory, site, other));
         ranked.truncate(crews.map_or(needed.saturating_add(1).max(SMALL_SITE), |crews| crews * CREW));
         ranked.shrink_to_fit();
-        let whole_site = ranked.len() == relays;
+        let whole_site = ranked.len() == relays && crews.is_none();
         let width = if whole_site || crews.is_some() { ranked.len() } else { needed.max(2) };
         // No ledger counts that hop, so one relay must have room for it on every link.
         let in_single_file = [(site, other), (other, site)].into_iter().all(|(site, other)| {
@@ -91,13 +97,14 @@ impl Gateways {
 
     /// Whether every relay at `site` is a gateway for each of its links.
     pub fn are_whole_site(directory: &Directory, site: SiteId) -> bool {
-        let mut others = directory.sites.keys().filter(|&&other| other != site);
+        let mut others = directory.sites.keys().filter(|&&other| directory.has_link(site, other));
         directory.relays_at(site).count() <= SMALL_SITE
             || others.all(|&other| Self::of(directory, site, other).whole_site)
     }
 
-    fn in_use(self) -> impl Iterator<Item = RelayId> {
-        self.ranked.into_iter().take(self.width)
+    /// Those that carry its traffic while all are well.
+    pub(crate) fn in_use(&self) -> impl Iterator<Item = RelayId> + '_ {
+        self.ranked.iter().copied().take(self.width)
     }
 }
 
@@ -113,14 +120,14 @@ fn needed(directory: &Directory, site: SiteId, other: SiteId, share: f64) -> usi
     directory.capacity(site, other).0.div_ceil(each.0.max(1)) as usize
 }
 
-/// How many crews a link has at each end, if it has crews. They are at most half of a site.
+/// How many crews a link has at each end, if it has crews.
 fn crews(directory: &Directory, a: SiteId, b: SiteId) -> Option<usize> {
     let relays = directory.sites.get(&a)?.relays.len().min(directory.sites.get(&b)?.relays.len());
     if !(LARGE_SITE..relays_enough(directory)).contains(&relays) {
         return None;
     }
     let at_either_end = |share| needed(directory, a, b, share).max(needed(directory, b, a, share));
-    let width = at_either_end(EACH_WAY_IF_SHARED).min(relays / 2);
+    let width = at_either_end(EACH_WAY_IF_SHARED).min(relays / CREW * CREW);
     (width > SMALL_SITE.max(at_either_end(EACH_WAY))).then_some(width.div_ceil(CREW))
 }
 
@@ -156,7 +163,8 @@ mod tests {
     #[test]
     fn no_relay_carries_two_links_where_there_are_relays_enough() {
         let directory = world(8);
-        let in_use = (1..8).flat_map(|far| Gateways::of(&directory, SiteId(0), SiteId(far)).in_use());
+        let links: Vec<_> = (1..8).map(|far| Gateways::of(&directory, SiteId(0), SiteId(far))).collect();
+        let in_use = links.iter().flat_map(Gateways::in_use);
         assert_eq!(in_use.collect::<BTreeSet<_>>().len(), 20 + 6 * 4);
     }
 }

@@ -18,6 +18,7 @@ mod shedding;
 mod survey;
 mod table;
 mod tariff;
+mod topology;
 
 pub use ask::{Ask, Claimant, Shortage, Stream};
 pub use books::{Balance, Books};
@@ -31,3 +32,4 @@ pub use shedding::{BANDS, Offered, Pressure, Shedding};
 pub use survey::{Reading, Survey};
 pub use table::{Change, Delta, Row, Table};
 pub use tariff::{SiteTariff, Tariff};
+pub use topology::Topology;

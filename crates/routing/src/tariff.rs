@@ -5,7 +5,7 @@ use wire::{Directory, Rate, SiteId, Span, VideoRate};
 use crate::{Demand, Gateways, Load, Resource, Table};
 
 /// The share of a link or a relay that is given out. The rest is for key frames, repair, replays and signals.
-const FILL: f64 = 0.88;
+pub(crate) const FILL: f64 = 0.88;
 
 /// Less where only some relays are gateways, since links are spread over those only roughly.
 const ROUGH_FILL: f64 = 0.8;

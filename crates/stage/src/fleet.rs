@@ -14,9 +14,6 @@ use crate::Call;
 /// With two offices at each of its sites, a cell is still reached there after one relay dies.
 const OFFICES_PER_SITE: usize = 2;
 
-/// A credential names edges at two other sites; one more is listed for those who mint their own.
-const NEIGHBOURS: usize = 3;
-
 /// The relays of one run.
 pub struct Fleet {
     /// What every relay is told.
@@ -45,13 +42,13 @@ impl Fleet {
             let scenario::Site { city, relays, .. } = world.site(site);
             let relays = (0..*relays).map(|index| (index, member(RelayId { site, index }))).collect();
             let (name, position) = (city.name.clone(), (city.lat, city.lon));
-            (site, Site { name, position, neighbours: neighbours(world, site), relays })
+            (site, Site { position, ..Site::new(name, relays) })
         };
         let pairs = || world.ids().flat_map(|a| world.ids().filter(move |&b| a < b).map(move |b| (a, b)));
         let rates = || pairs().map(|(a, b)| ((a, b), world.link(a, b).rate));
         let link_rate = median(rates().map(|(_, rate)| rate).collect()).unwrap_or(world.sites[0].relay_rate);
         let prices = pairs().map(|(a, b)| ((a, b), world.link(a, b).price));
-        let directory = Directory {
+        let mut directory = Directory {
             sites: world.ids().map(site).collect(),
             link_rate,
             links: rates().filter(|&(_, rate)| rate != link_rate).collect(),
@@ -62,6 +59,7 @@ impl Fleet {
             lanes,
             view_of: None,
         };
+        directory.choose_neighbours(|a, b| world.link(a, b).delay);
         Self { directory: Arc::new(directory), cells: world.stores.clone(), root, issuer }
     }
 
@@ -109,13 +107,6 @@ impl Fleet {
 
 fn relay_secret(root: &Secret, relay: RelayId) -> Secret {
     root.derive(&[b'r', relay.site.0, relay.index])
-}
-
-fn neighbours(world: &World, site: SiteId) -> Vec<SiteId> {
-    let mut others: Vec<_> = world.ids().filter(|&other| other != site).collect();
-    others.sort_by_key(|&other| world.link(site, other).delay);
-    others.truncate(NEIGHBOURS);
-    others
 }
 
 /// One relay from each site comes before any site's second, so that a retry goes to another site.

@@ -38,8 +38,10 @@ pub struct Site {
     pub name: String,
     /// Degrees north and east, for the map.
     pub position: (f64, f64),
-    /// Where its callers turn when it is dark, nearest first.
+    /// Where its callers turn when it is dark, best first.
     pub neighbours: Vec<SiteId>,
+    /// How many of the first neighbours share its callers evenly.
+    pub spread: u8,
     /// Its relays, by number.
     pub relays: BTreeMap<u8, Member>,
 }
@@ -69,7 +71,7 @@ pub struct Cell {
 impl Site {
     /// A site with no position and no neighbours.
     pub fn new(name: impl Into<String>, relays: BTreeMap<u8, Member>) -> Self {
-        Self { name: name.into(), position: (0.0, 0.0), neighbours: Vec::new(), relays }
+        Self { name: name.into(), position: (0.0, 0.0), neighbours: Vec::new(), spread: 1, relays }
     }
 }
 
@@ -116,7 +118,7 @@ impl Directory {
     /// The relays that a credential for `call` from `home` names, best first. They are ranked by the call
     /// alone, so that two parties at one site share an edge and save a hop.
     pub fn edges_for(&self, home: SiteId, call: CallId) -> impl Iterator<Item = RelayId> {
-        self.edge_sites(home).zip(EDGES_BY_SITE).flat_map(move |(site, count)| {
+        self.edge_sites(home, call).zip(EDGES_BY_SITE).flat_map(move |(site, count)| {
             let mut relays: Vec<_> = self.relays_at(site).collect();
             relays.sort_by_key(|relay| Reverse(relay.weight(call.0)));
             relays.into_iter().take(count)
@@ -124,9 +126,8 @@ impl Directory {
     }
 
     /// Their sites, starting with `home`.
-    pub fn edge_sites(&self, home: SiteId) -> impl Iterator<Item = SiteId> {
-        let neighbours = self.sites.get(&home).into_iter().flat_map(|site| &site.neighbours).copied();
-        [home].into_iter().chain(neighbours).take(EDGES_BY_SITE.len())
+    pub fn edge_sites(&self, home: SiteId, call: CallId) -> impl Iterator<Item = SiteId> {
+        [home].into_iter().chain(self.fallback_sites(home, call)).take(EDGES_BY_SITE.len())
     }
 
     /// Whether `relay` is one that a credential for `call` from `home` would name, or nearly: there is room
@@ -139,7 +140,13 @@ impl Directory {
         (relay.site == home || is_neighbour) && heavier.count() < NEAREST
     }
 
-    /// What each direction between two sites can carry.
+    /// Whether there is a link between two sites, and relays at both of its ends.
+    pub fn has_link(&self, a: SiteId, b: SiteId) -> bool {
+        let has_relays = |site| self.relays_at(site).next().is_some();
+        a != b && self.capacity(a, b) > Rate::ZERO && has_relays(a) && has_relays(b)
+    }
+
+    /// What each direction between two sites can carry: nothing, if they have no link.
     pub fn capacity(&self, a: SiteId, b: SiteId) -> Rate {
         self.links.get(&(a.min(b), a.max(b))).copied().unwrap_or(self.link_rate)
     }

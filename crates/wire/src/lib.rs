@@ -6,6 +6,7 @@ mod bucket;
 mod credential;
 mod datagram;
 mod directory;
+mod fallback;
 mod frame;
 mod ice;
 mod ids;

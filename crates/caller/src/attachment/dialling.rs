@@ -1,4 +1,4 @@
-//! Which relays to keep a trunk to: an edge and a standby, and more only while one of those is in doubt.
+//! Which relays to keep a trunk to: an edge, a standby and a fallback, and more only while one is in doubt.
 
 use trunk::Peer;
 use wire::access::Up;
@@ -79,6 +79,7 @@ impl Attachment {
         if need > Need::Nothing && self.rounds.is_due(now) {
             self.dial_more(now, reach);
         }
+        self.tend_fallback(now);
     }
 
     /// Only a relay that comes before `reach` would be better than the best that could take over now.
@@ -135,7 +136,7 @@ impl Attachment {
     }
 
     fn drop_if_useless(&mut self, now: Instant, at: usize, reach: Merit) {
-        let has_role = [self.edge, self.standby].contains(&Some(at));
+        let has_role = [self.edge, self.standby].contains(&Some(at)) || self.is_kept_as_fallback(now, at);
         let unsettled = self.need == Need::Anything || !self.admission.is_attached();
         let edge = &mut self.edges[at];
         let (standing, merit) = (edge.standing(now), edge.merit());
@@ -155,7 +156,7 @@ impl Attachment {
             }
         } else if now - session.since >= RINGING {
             self.drop_session(now, at, true);
-        } else if merit >= reach && !unsettled {
+        } else if merit >= reach && !unsettled && !has_role {
             self.drop_session(now, at, false);
         }
     }

@@ -6,6 +6,7 @@
 mod admission;
 mod dialling;
 mod edges;
+mod fallback;
 mod moving;
 mod rate;
 
@@ -191,7 +192,8 @@ impl Attachment {
             };
             let Some(at) = self.index_of(id) else { continue };
             // The roles were as they are until now, however long ago they were last looked at.
-            for role in [self.edge, self.standby].into_iter().flatten() {
+            let fallback = self.fallback().filter(|&at| self.edges[at].session.is_some());
+            for role in [self.edge, self.standby, fallback].into_iter().flatten() {
                 self.session_mut(role).needed = now;
             }
             match health {
@@ -240,7 +242,7 @@ impl Attachment {
             let choosing = !self.admission.has_asked() && self.need < Need::Anything;
             return if choosing { REVIEW_ON_JOINING } else { REVIEW };
         }
-        let roles = 1 + usize::from(self.standby.is_some());
+        let roles = [self.edge, self.standby, self.fallback()].iter().flatten().count();
         let mut connected = self.edges.iter().filter(|edge| edge.session.is_some());
         let calm = self.need == Need::Nothing
             && self.edge.is_some_and(|at| self.edges[at].merit() == (0, 0))

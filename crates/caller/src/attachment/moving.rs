@@ -149,7 +149,7 @@ impl Attachment {
         let as_near = candidate.distance <= edge.distance;
         let waited = now - session.dismissed.unwrap_or(session.since) >= WAIT_BEFORE_FARTHER;
         match (edge.standing(now), candidate.standing(now)) {
-            (Standing::Dead, _) => true,
+            (Standing::Dead, _) => as_near || self.admission.is_attached() || self.has_witnessed_outage(next),
             _ if edge.is_dismissed() => !candidate.is_dismissed() && (as_near || waited),
             // There is nothing to lose, so a nearer relay is taken however badly it has behaved.
             _ if self.admission.is_late
@@ -190,6 +190,9 @@ impl Attachment {
 
     /// Attaches to `next`, and replays there whatever the old edge has not acknowledged.
     fn move_to(&mut self, now: Instant, next: usize) {
+        if self.edge.is_some_and(|old| self.edges[old].standing(now) == Standing::Dead) {
+            self.probe_fallback(now);
+        }
         let old = self.edge.replace(next);
         self.recommended = None;
         if self.admission.is_attached() {

@@ -16,7 +16,11 @@ fn the_first_two_edges_become_edge_and_standby_and_no_first_packet_is_lost() {
     assert_eq!(world.apps[A].seat(), (world.name(world.ranked(0)), world.name(world.ranked(1))));
     assert_eq!(world.apps[A].placements().len(), 1);
     assert_eq!([world.apps[A].missed(), world.apps[B].missed()], [0, 0]);
-    assert_eq!(world.edges.values().map(|edge| edge.guests()).sum::<usize>(), 4);
+    assert_eq!(
+        world.edges.values().map(|edge| edge.guests()).sum::<usize>(),
+        6,
+        "two at home and a fallback, each"
+    );
 }
 
 #[test]

@@ -73,6 +73,7 @@ pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, 
     let mut listing =
         Listing { directory: numbering::sites(&list, &hosts, &old.directory, options)?, ..old.clone() };
     let newcomers = seat(&list, &hosts, &old.directory, &mut listing, out, options)?;
+    numbering::choose_neighbours(&mut listing.directory);
     let new_relays: Vec<_> = newcomers.iter().map(|newcomer| newcomer.id).collect();
     let cells = cells::found(&list, &stores, &new_relays, &mut listing.directory, out)?;
     if is_first && cells.is_empty() {

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use wire::{Directory, Site, SiteId};
+use wire::{Directory, Site, SiteId, Span};
 
 use super::Options;
 use super::hosts::Host;
 use crate::Problem;
 use crate::document::Document;
 
-/// A credential names edges at two neighbours. The third is for when one of those is removed by hand.
-const NEIGHBOURS: usize = 3;
+/// Light in fibre takes this long to cross one radian of the Earth, on a cable half as long again as the great circle.
+const RADIAN: Span = Span::from_millis(47);
 
 /// The directory that follows `old`, with the sites of `hosts` and as yet no relays.
 pub(super) fn sites(
@@ -36,30 +36,25 @@ pub(super) fn sites(
             id.ok_or_else(|| list.problem_at(host.line.clone(), "there are over 256 sites", "merge some"))?;
         let known = old.sites.get(&id).map(|site| site.position).or(options.atlas.get(&host.site).copied());
         let site = directory.sites.entry(id).or_insert_with(|| Site {
-            name: host.site.clone(),
             position: known.unwrap_or_default(),
-            neighbours: Vec::new(),
-            relays: BTreeMap::new(),
+            ..Site::new(&host.site, BTreeMap::new())
         });
         site.position = host.position.unwrap_or(site.position);
     }
-    let positions: BTreeMap<_, _> = directory.sites.iter().map(|(&id, site)| (id, site.position)).collect();
-    let remains = |(a, b): &(SiteId, SiteId)| positions.contains_key(a) && positions.contains_key(b);
+    let remains =
+        |(a, b): &(SiteId, SiteId)| directory.sites.contains_key(a) && directory.sites.contains_key(b);
     directory.links.retain(|link, _| remains(link));
     directory.prices.retain(|link, _| remains(link));
     directory.risks.values_mut().for_each(|links| links.retain(remains));
     directory.risks.retain(|_, links| !links.is_empty());
-    for (&id, site) in &mut directory.sites {
-        site.neighbours = nearest(id, &positions);
-    }
     Ok(directory)
 }
 
-/// Among sites whose positions nobody gave, each turns to those after it, so that none takes them all.
-fn nearest(to: SiteId, positions: &BTreeMap<SiteId, (f64, f64)>) -> Vec<SiteId> {
-    let mut others: Vec<_> = positions.range(to..).skip(1).chain(positions.range(..to)).collect();
-    others.sort_by(|a, b| haversine(positions[&to], *a.1).total_cmp(&haversine(positions[&to], *b.1)));
-    others.into_iter().map(|(&id, _)| id).take(NEIGHBOURS).collect()
+/// Gives each site its neighbours, taking the delays between sites from their positions.
+pub(super) fn choose_neighbours(directory: &mut Directory) {
+    let positions: BTreeMap<_, _> = directory.sites.iter().map(|(&id, site)| (id, site.position)).collect();
+    let angle = |a, b| 2.0 * haversine(positions[&a], positions[&b]).min(1.0).sqrt().asin();
+    directory.choose_neighbours(|a, b| RADIAN.scaled(angle(a, b)));
 }
 
 /// Grows with the distance between two points on a sphere.

@@ -28,7 +28,7 @@ pub fn listing(document: &Document) -> Result<Listing, Problem> {
     let directory = Directory {
         issuers: file.issuers.clone(),
         lanes: file.lanes.unwrap_or(1),
-        ..Directory::new(BTreeMap::new(), rate(document, "link_mbps", file.link_mbps)?)
+        ..Directory::new(BTreeMap::new(), link_rate(document, "link_mbps", file.link_mbps)?)
     };
     let (admin, ports, keys, links) = Default::default();
     let mut reader = Reader { document, directory, admin, ports, keys, links };
@@ -46,6 +46,11 @@ fn each<T, U>(
     mut read: impl FnMut(&str, &T) -> Result<U, Problem>,
 ) -> Result<Vec<U>, Problem> {
     items.iter().enumerate().map(|(n, item)| read(&format!("{key}.{n}"), item)).collect()
+}
+
+/// As [`rate`], but 0 says that there is no link.
+fn link_rate(document: &Document, key: &str, mbps: f64) -> Result<Rate, Problem> {
+    if mbps == 0.0 { Ok(Rate::ZERO) } else { rate(document, key, mbps) }
 }
 
 fn rate(document: &Document, key: &str, mbps: f64) -> Result<Rate, Problem> {
@@ -101,7 +106,7 @@ impl Reader<'_> {
                 "give [degrees north, degrees east]",
             );
         }
-        let entry = Site { name: name.clone(), position, neighbours: Vec::new(), relays: BTreeMap::new() };
+        let entry = Site { position, spread: site.spread.unwrap_or(1), ..Site::new(name, BTreeMap::new()) };
         self.directory.sites.insert(id, entry);
         each(&format!("{key}.relay"), &site.relay, |key, relay| self.add_relay(key, id, relay)).map(drop)
     }
@@ -180,7 +185,7 @@ impl Reader<'_> {
             return self.refuse(key, "between", "this is not a new link", remedy);
         }
         if let Some(mbps) = link.mbps {
-            self.directory.links.insert((low, high), rate(self.document, &format!("{key}.mbps"), mbps)?);
+            self.directory.links.insert((low, high), link_rate(self.document, &format!("{key}.mbps"), mbps)?);
         }
         if let Some(price) = link.price {
             if !(0.0..=1e6).contains(&price) {

@@ -30,6 +30,7 @@ pub struct Site {
     pub position: (f64, f64),
     #[serde(default)]
     pub neighbours: Vec<String>,
+    pub spread: Option<u8>,
     #[serde(default)]
     pub relay: Vec<Relay>,
 }
@@ -80,6 +81,7 @@ impl From<&Listing> for File {
             name: site.name.clone(),
             position: site.position,
             neighbours: site.neighbours.iter().copied().map(name).collect(),
+            spread: Some(site.spread).filter(|&spread| spread > 1),
             relay: site
                 .relays
                 .iter()

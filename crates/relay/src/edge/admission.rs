@@ -221,8 +221,6 @@ impl Host {
 
     pub fn trip_at(&self, cx: &Context, to: SiteId, video: VideoRate) -> Trip {
         let access = self.access_delay(cx) + self.contact.peer.map_or(Span::ZERO, |peer| peer.access);
-        // Links differ, but the direct one is a fair sample of those that the call may take.
-        let capacity = cx.switch.directory.capacity(cx.switch.me.site, to);
         Trip {
             call: self.pass.leg.call,
             from: cx.switch.me.site,
@@ -230,7 +228,8 @@ impl Host {
             admitted: self.course.is_some(),
             access,
             // A key frame, and half of another that happens to be ahead of it.
-            burst: Span(video.key_frame_bits() * 3 / 2 * 1_000_000 / capacity.0.max(1)),
+            burst_bits: video.key_frame_bits() * 3 / 2,
+            denials: self.asking.denials,
         }
     }
 
@@ -265,8 +264,8 @@ impl Host {
         if unanswered.is_empty() {
             return self.on_grant(cx, &ask);
         }
-        let paths = cx.switch.signal_paths();
-        let farthest = unanswered.iter().filter_map(|&site| paths.cost_to(site)).max().unwrap_or_default();
+        let paths: Vec<_> = unanswered.iter().map(|&site| cx.switch.path_to(site)).collect();
+        let farthest = paths.iter().map(|path| cx.switch.table.delay(path)).max().unwrap_or_default();
         let wait = LONGEST_WAIT.min(farthest * 2 + ANSWER_SLACK * (u64::from(asking.silences) + 1));
         unanswered.iter().for_each(|&site| cx.switch.tell_steward(cx.now, site, Signal::Ask(ask)));
         asking.open = Some(Box::new(Open { ask, unanswered, until: cx.now + wait }));

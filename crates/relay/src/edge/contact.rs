@@ -184,8 +184,8 @@ impl Host {
         let is_reachable = |site: &SiteId| paths.cost_to(*site).is_some();
         let mut places: Vec<_> = self.pass.homes.into_iter().filter(is_reachable).collect();
         if is_away {
-            let homes = self.pass.homes.iter().filter_map(|home| directory.sites.get(home));
-            places.extend(homes.filter_map(|home| home.neighbours.iter().copied().find(is_reachable)));
+            let fallback = |home| directory.fallback_sites(home, self.pass.leg.call).find(is_reachable);
+            places.extend(self.pass.homes.into_iter().filter_map(fallback));
         }
         places.sort_unstable();
         places.dedup();

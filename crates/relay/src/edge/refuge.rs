@@ -40,7 +40,7 @@ impl Host {
             site => (site, last_mile + peer.access),
         };
         let trip = Trip { from: home, access, ..self.trip(cx, to) };
-        let mut others: Vec<_> = cx.switch.directory.edge_sites(home).skip(1).collect();
+        let mut others: Vec<_> = cx.switch.directory.edge_sites(home, self.pass.leg.call).skip(1).collect();
         others.retain(|&site| site == to || cx.switch.signal_paths().cost_to(site).is_some());
         for site in chosen {
             let Some(refuge) = cx.switch.planner().refuge(trip, site, others.iter().copied()) else {
@@ -60,7 +60,10 @@ impl Host {
         match self.location.standby {
             Some(standby) => Some(standby.site).filter(|&site| site != home),
             None if me.site != home || !neighbours.mates.is_empty() => None,
-            None => directory.edge_sites(home).skip(1).find(|&site| table.said(home, site).works()),
+            None => directory
+                .edge_sites(home, self.pass.leg.call)
+                .skip(1)
+                .find(|&site| table.said(home, site).works()),
         }
     }
 }

@@ -322,9 +322,8 @@ impl Host {
             return None;
         };
         // The path being left makes a good backup, since its room is held already.
-        let is_disjoint = !route.primary.links().any(|link| primary.links().any(|old| old == link))
-            && !route.primary.transit().iter().any(|site| primary.transit().contains(site));
-        if is_disjoint && staying.is_some_and(|cost| cost <= course.costs.0 + WORSENED) {
+        let is_sound = staying.is_some_and(|cost| cost <= course.costs.0 + WORSENED);
+        if is_sound && planner.are_disjoint(&route.primary, &primary) {
             route.backup = Some(primary);
         }
         Some(route)

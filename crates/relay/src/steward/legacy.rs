@@ -12,7 +12,7 @@ use crate::signal::{Local, Signal};
 use crate::switch::Switch;
 
 /// A steward's word holds for a successor that takes office within this long: the next word, and finding out.
-const LIFE: Span = Span(REFRESH.0 * 3 / 2);
+const LIFE: Span = Span(REFRESH.0 * 5 / 2);
 
 #[derive(Default)]
 pub(super) struct Legacy {

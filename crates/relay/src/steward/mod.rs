@@ -188,9 +188,9 @@ impl Steward {
         }
     }
 
-    pub fn on_claims(&mut self, now: Instant, site: SiteId, edge: RelayId, claims: Claims) {
+    pub fn on_claims(&mut self, now: Instant, switch: &Switch, edge: RelayId, claims: Claims) {
         if let Some(office) = &mut self.office {
-            office.books.claim(now, site, edge, claims);
+            office.books.claim(now, switch.me.site, edge, claims, &switch.directory);
         }
     }
 
@@ -207,8 +207,10 @@ impl Steward {
         office.survey(now, switch);
         if now >= office.next_sweep {
             office.next_sweep = now + REFRESH / 2;
-            office.books.expire(now, switch.me.site);
+            office.books.expire(now, switch.me.site, &switch.directory);
         }
+        let gateways = |far: SiteId| switch.links.get(far.index()).map(|link| &link.near);
+        office.books.limit_by_gateways(switch.me.site, gateways, &switch.directory, &switch.table);
     }
 
     pub fn deadline(&self) -> Instant {
@@ -237,10 +239,8 @@ impl Steward {
         let mut row = Row { site, edition, links: office.survey.conditions() };
         for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut row.links) {
             match link.standing {
-                // Nobody measures the way to a site that has left the directory.
-                _ if link.works() && switch.directory.relays_at(far).next().is_none() => {
-                    *link = Condition::DOWN
-                }
+                // Nobody measures a link or a site that has left the directory.
+                _ if link.works() && !switch.directory.has_link(site, far) => *link = Condition::DOWN,
                 Standing::Unknown => *link = switch.table.said(site, far),
                 Standing::Unsettled if switch.policy.steering == Steering::Naive => {
                     link.standing = Standing::Up

@@ -3,7 +3,7 @@
 //! They cover the time until the ingress edge hears of the failure, and need no word from anyone.
 
 use trunk::LinkId;
-use wire::{Address, Header, Instant, Kind, LIFETIME, Path, SiteId, Span, TrafficClass};
+use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, Path, SiteId, Span, TrafficClass};
 
 use super::fate::Fate;
 use super::link::DETOURS;
@@ -35,11 +35,29 @@ impl Switch {
         if frame.header.kind.is_media() && !self.policy.makes_detours() {
             return Fate::Stranded;
         }
-        // A site with one relay can't be told from the link to it, so the standby elsewhere gets a copy.
-        let may_turn = matches!(frame.header.to, Address::Caller(_, location)
-            if location.edge.site == next && location.standby.is_some_and(|standby| standby.site != next));
-        let turned = if may_turn { self.turn(now, frame) } else { Fate::Stranded };
+        let turned = match frame.header.to {
+            Address::Caller(leg, at) if at.edge.site == next => self.copy_elsewhere(now, frame, leg, at),
+            _ => Fate::Stranded,
+        };
         turned.max(self.go_round(now, frame, next, by))
+    }
+
+    /// The link to a caller's site is silent, which may mean that the site is dark. The caller can then be
+    /// reached at its standby, if that is at another site, or else at its fallback relay. The fallback gets a
+    /// copy only of a frame that has been turned away before, since one silent link is most likely a cut.
+    fn copy_elsewhere(&mut self, now: Instant, frame: Frame, leg: Leg, at: Location) -> Fate {
+        let site = at.edge.site;
+        let fallback =
+            || Some(Location { edge: self.directory.fallback_relay(site, leg.call)?, standby: None });
+        let elsewhere = match at.turned().filter(|turned| turned.edge.site != site) {
+            None if frame.header.detours > 0 => fallback(),
+            turned => turned,
+        };
+        let (Some(elsewhere), Some(mut frame)) = (elsewhere, frame.diverted()) else { return Fate::Stranded };
+        let Some(path) = self.way_round(elsewhere.edge.site, site, 0) else { return Fate::Stranded };
+        let to = Address::Caller(leg, elsewhere);
+        (frame.header, frame.via) = (Header { to, path, backup: None, ..frame.header }, self.me);
+        self.step(now, frame)
     }
 
     /// Sends a frame round a link that is only congested, if that is sure to be better than crossing it.
@@ -135,7 +153,14 @@ impl Switch {
     pub fn way_round(&mut self, to: SiteId, next: SiteId, variant: usize) -> Option<Path> {
         let mut detours = self.links.get_mut(next.index())?.detours.take().unwrap_or_default();
         let closed = |site: SiteId| self.links.get(site.index()).is_none_or(Link::is_cut);
-        let grow = || planner(&self.table, &self.policy).detours(self.me.site, next, variant as u64, closed);
+        let grow = || {
+            planner(&self.table, &self.topology, &self.policy).detours(
+                self.me.site,
+                next,
+                variant as u64,
+                closed,
+            )
+        };
         let path = detours[variant % DETOURS].get(&self.table, grow).path_to(to);
         self.links[next.index()].detours = Some(detours);
         path

@@ -124,7 +124,7 @@ impl Switch {
             (None, Address::Caller(leg, location)) => self.reach_caller(now, frame, leg, location),
             (None, Address::Relay(index)) => self.reach_relay(now, frame, RelayId { index, ..self.me }),
             (None, Address::Role(key)) => match frame.diverted() {
-                Some(frame) => self.reach_relay(now, frame, self.neighbours.heaviest(now, key)),
+                Some(frame) => self.reach_relay(now, frame, self.neighbours.holder(now, key)),
                 None => self.reach_relay(now, frame, self.me),
             },
         }

@@ -31,7 +31,7 @@ mod webrtc;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use routing::{Planner, SiteTariff, Standing, Table, Tree};
+use routing::{Planner, SiteTariff, Standing, Table, Topology, Tree};
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Endpoint, Parcel, Peer};
 use wire::access::Down;
@@ -85,6 +85,7 @@ pub(crate) struct Switch {
     pub policy: Policy,
     pub neighbours: Neighbours,
     pub table: Table,
+    topology: Topology,
     /// By far site.
     pub links: Vec<Link>,
     pub ports: FxHashMap<Leg, Port>,
@@ -132,6 +133,7 @@ impl Switch {
             policy,
             neighbours: Neighbours::new(me, endpoint),
             table: Table::default(),
+            topology: Topology::new(directory.clone()),
             links: Vec::new(),
             ports: FxHashMap::default(),
             webrtc,
@@ -166,6 +168,9 @@ impl Switch {
         self.neighbours.endpoint.set_rate(now, self.rate);
         self.tariff = SiteTariff::of(&directory, self.me.site);
         self.neighbours.follow(now, &directory, &self.links);
+        if !Arc::ptr_eq(&self.directory, &directory) {
+            self.topology = Topology::new(directory.clone());
+        }
         self.directory = directory;
     }
 
@@ -180,21 +185,21 @@ impl Switch {
     }
 
     pub fn planner(&self) -> Planner<'_> {
-        planner(&self.table, &self.policy)
+        planner(&self.table, &self.topology, &self.policy)
     }
 
     /// This site's steward, as far as this relay can tell.
     pub fn steward(&self, now: Instant) -> RelayId {
-        self.neighbours.heaviest(now, STEWARD)
+        self.neighbours.holder(now, STEWARD)
     }
 
     /// The paths that signals take from here.
     pub fn signal_paths(&mut self) -> &Tree {
-        let planner = planner(&self.table, &self.policy);
+        let planner = planner(&self.table, &self.topology, &self.policy);
         self.signal_paths.get(&self.table, || planner.for_signals(self.me.site))
     }
 
-    /// The best path to `site`. Before any is known it is the direct link, which is how link state starts.
+    /// The best path to `site`, or the direct link if none is known to work.
     pub fn path_to(&mut self, site: SiteId) -> Path {
         let direct = Path::new([self.me.site, site]).expect("two sites fit");
         self.signal_paths().path_to(site).unwrap_or(direct)
@@ -268,6 +273,6 @@ impl Switch {
     }
 }
 
-fn planner<'a>(table: &'a Table, policy: &Policy) -> Planner<'a> {
-    Planner { table, long_hop_cost: Span::from_millis_f64(policy.long_hop_cost_ms) }
+fn planner<'a>(table: &'a Table, topology: &'a Topology, policy: &Policy) -> Planner<'a> {
+    Planner { table, topology, long_hop_cost: Span::from_millis_f64(policy.long_hop_cost_ms) }
 }

@@ -14,6 +14,10 @@ use super::burden::Burdens;
 /// For this long, a relay that has returned is used only if nothing better is left.
 const PROBATION: Span = Span::from_secs(5);
 
+/// A site's leader is replaced only after this much silence, like OSPF's dead interval. A trunk suspects its peer
+/// much sooner, and often wrongly on a busy host. No media waits for a leader, but each change delays new calls.
+const LEADER_DEAD_AFTER: Span = Span::from_millis(400);
+
 /// A relay that has said that it is draining has gone by then.
 const FAREWELL: Span = Span::from_secs(6);
 
@@ -137,12 +141,17 @@ impl Neighbours {
         }
     }
 
-    /// The relay of this site that holds the role named by `key`.
-    pub fn heaviest(&self, now: Instant, key: u64) -> RelayId {
+    /// The relay of this site that holds the role named by `key`: the heaviest that answers.
+    pub fn holder(&self, now: Instant, key: u64) -> RelayId {
+        let patience = if key == super::STEWARD { LEADER_DEAD_AFTER } else { Span::ZERO };
+        let is_alive = |mate| match self.health(mate) {
+            Health::Silent => self.quality(mate).is_some_and(|trunk| now < trunk.silent_since + patience),
+            health => health < Health::Silent,
+        };
         let mut best = (!self.is_leaving(now, self.me), self.me.weight(key), self.me);
         for &mate in &self.mates {
             let bid = (true, mate.weight(key), mate);
-            if bid > best && self.health(mate) < Health::Silent && !self.is_leaving(now, mate) {
+            if bid > best && is_alive(mate) && !self.is_leaving(now, mate) {
                 best = bid;
             }
         }

@@ -7,6 +7,7 @@ mod reflection;
 mod reloads;
 mod restarts;
 mod room;
+mod routing;
 mod strain;
 mod tokens;
 mod versions;

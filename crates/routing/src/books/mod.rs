@@ -4,6 +4,7 @@
 //! with all its others. A leg that changes edge has a grant again meanwhile. Both lapse unless repeated, so
 //! whatever vanishes gives its room back.
 
+mod gateways;
 #[cfg(test)]
 mod tests;
 mod unheard;
@@ -56,6 +57,8 @@ pub struct Books {
     tight: BTreeSet<Resource>,
     /// All that was granted before the claims had been heard.
     early: BTreeMap<Resource, Demand>,
+    /// The most that each link may hold for its gateways' sake, where that has been worked out.
+    gateway_limits: BTreeMap<Resource, Rate>,
     /// Oldest first. A leg may ask for a change before its edge has claimed what it was first granted.
     grants: BTreeMap<Leg, Vec<Grant>>,
 }
@@ -86,10 +89,16 @@ impl Books {
                 stream.needs(route).filter(|(resource, ..)| resource.owner() == site)
             {
                 let total = self.totals.entry(resource).or_default();
+                let demand = demand.with_shared_risks(resource, directory);
                 let mut net = demand.clone();
-                stream.gives_back(resource).inspect(|back| net.adjust(back, -1));
+                if let Some(back) = stream.gives_back(resource) {
+                    net.adjust(&back.with_shared_risks(resource, directory), -1);
+                }
                 total.adjust(&net, 1);
-                let tariff = Tariff::of(resource, directory, table);
+                let mut tariff = Tariff::of(resource, directory, table);
+                if let Some(&limit) = self.gateway_limits.get(&resource) {
+                    tariff.capacity = tariff.capacity.min(limit);
+                }
                 if !self.tight.contains(&resource) && tariff.is_tight(total) {
                     self.tight.insert(resource);
                 }
@@ -120,14 +129,22 @@ impl Books {
     }
 
     /// Records what `edge` holds at `site`. These calls are already admitted, so it is never refused.
-    pub fn claim(&mut self, now: Instant, site: SiteId, edge: RelayId, claims: Claims) {
+    pub fn claim(
+        &mut self,
+        now: Instant,
+        site: SiteId,
+        edge: RelayId,
+        claims: Claims,
+        directory: &Directory,
+    ) {
         for claims in self.sequence.take(now, edge, claims) {
-            self.record(now, site, edge, claims);
+            self.record(now, site, edge, claims, directory);
         }
     }
 
-    fn record(&mut self, now: Instant, site: SiteId, edge: RelayId, claims: Claims) {
+    fn record(&mut self, now: Instant, site: SiteId, edge: RelayId, claims: Claims, directory: &Directory) {
         for (resource, demand) in claims.demands {
+            let demand = demand.with_shared_risks(resource, directory);
             self.totals.entry(resource).or_default().adjust(&demand, 1);
             if let Some((old, _)) = self.claims.insert((edge, resource), (demand, now + CLAIM_LIFE)) {
                 take_from(&mut self.totals, resource, &old);
@@ -138,7 +155,8 @@ impl Books {
         for (leg, held) in claims.parted {
             self.revoke(leg, |_, _| true);
             let here = Demand::of(held).filter(|(resource, ..)| resource.owner() == site);
-            let demands: Vec<_> = here.map(|(resource, _, demand)| (resource, demand)).collect();
+            let demands: Vec<_> =
+                here.map(|(it, _, demand)| (it, demand.with_shared_risks(it, directory))).collect();
             for (resource, demand) in &demands {
                 self.totals.entry(*resource).or_default().adjust(demand, 1);
             }
@@ -147,9 +165,9 @@ impl Books {
     }
 
     /// Returns the room of whatever was not repeated in time.
-    pub fn expire(&mut self, now: Instant, site: SiteId) {
+    pub fn expire(&mut self, now: Instant, site: SiteId, directory: &Directory) {
         for (edge, claims) in self.sequence.overdue(now) {
-            self.record(now, site, edge, claims);
+            self.record(now, site, edge, claims, directory);
         }
         for ((_, resource), (demand, _)) in self.claims.extract_if(.., |_, (_, until)| *until <= now) {
             take_from(&mut self.totals, resource, &demand);

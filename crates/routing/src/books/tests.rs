@@ -3,7 +3,7 @@
 use wire::{CallId, Identity, Member, Party, Path, Route, Secret, Site, VideoRate};
 
 use super::*;
-use crate::{Claimant, Holdings, Reservation, Stream};
+use crate::{Claimant, Gateways, Holdings, Reservation, Stream};
 
 const HERE: SiteId = SiteId(0);
 const NEW: Stream = Stream { video: VideoRate::USUAL, held: None };
@@ -75,7 +75,9 @@ fn backups_share_room_only_if_no_one_failure_needs_both() {
 fn a_call_is_counted_once_from_its_grant_until_its_edge_lets_go_or_vanishes() {
     let (mut steward, mut edge, route) = (Steward::new(), Holdings::default(), route(&[0, 1], &[0, 2, 1]));
     let refresh = |steward: &mut Steward, edge: &mut Holdings| {
-        edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims));
+        edge.claims(HERE)
+            .into_iter()
+            .for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims, &steward.1));
         steward.held(1)
     };
     steward.admits(0..3, route);
@@ -86,7 +88,7 @@ fn a_call_is_counted_once_from_its_grant_until_its_edge_lets_go_or_vanishes() {
     edge.release(usual(route));
     assert_eq!(refresh(&mut steward, &mut edge), 2);
 
-    steward.0.expire(Instant(0) + CLAIM_LIFE, HERE);
+    steward.0.expire(Instant(0) + CLAIM_LIFE, HERE, &steward.1);
     assert_eq!(steward.0.balances(&steward.1, &Table::new(4)), []);
 }
 
@@ -96,7 +98,7 @@ fn a_call_that_changes_edge_is_counted_once_throughout() {
     let (leg, [mut old, mut new]) = (ask(0, route).leg, <[Holdings; 2]>::default());
     let mut refresh = |edge: &mut Holdings, index| {
         for claims in edge.claims(HERE) {
-            steward.0.claim(Instant(0), HERE, RelayId { index, ..EDGE }, claims);
+            steward.0.claim(Instant(0), HERE, RelayId { index, ..EDGE }, claims, &steward.1);
         }
         steward.held(1)
     };
@@ -114,7 +116,9 @@ fn calls_may_return_to_a_link_that_is_full_of_their_own_backups() {
     let (mut steward, mut edge) = (Steward::new(), Holdings::default());
     let (away, home) = (route(&[0, 2, 1], &[0, 1]), route(&[0, 1], &[0, 2, 1]));
     (0..10).for_each(|call| edge.hold(ask(call, away).leg, usual(away)));
-    edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims));
+    edge.claims(HERE)
+        .into_iter()
+        .for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims, &steward.1));
     assert_eq!(steward.admits(10..11, home), 0);
 
     for call in 0..10 {
@@ -134,7 +138,9 @@ fn asking_for_a_new_backup_before_the_first_claim_keeps_the_primarys_room() {
 
     let mut edge = Holdings::default();
     edge.hold(change.leg, usual(first));
-    edge.claims(HERE).into_iter().for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims));
+    edge.claims(HERE)
+        .into_iter()
+        .for_each(|claims| steward.0.claim(Instant(0), HERE, EDGE, claims, &steward.1));
     assert_eq!([steward.held(1), steward.held(3)], [1, 1]);
 }
 
@@ -154,4 +160,33 @@ fn a_late_withdrawal_leaves_the_next_attempt_alone() {
     assert_eq!(steward.held(1), 1);
     steward.0.withdraw(&ask(0, route));
     assert_eq!(steward.held(1), 0);
+}
+
+#[test]
+fn backups_do_not_share_room_if_their_primaries_share_a_cable() {
+    let mut steward = Steward::new();
+    steward.1.risks = [("cable".to_owned(), [(HERE, SiteId(1)), (HERE, SiteId(2))].into())].into();
+    assert_eq!(steward.admits(0..6, route(&[0, 1], &[0, 3, 1])), 6);
+    assert_eq!(steward.admits(100..199, route(&[0, 2], &[0, 3, 2])), 4);
+}
+
+#[test]
+fn links_that_share_a_gateway_hold_no_more_together_than_it_can_send() {
+    let mut steward = Steward::new();
+    let member = Member { rate: Rate::from_mbps(50.0), ..steward.1.member(EDGE).unwrap().clone() };
+    let site = Site::new("", (0..6).map(|index| (index, member.clone())).collect());
+    steward.1.sites = (0..4).map(|id| (SiteId(id), site.clone())).collect();
+    let only = |index| Gateways { ranked: vec![RelayId { index, ..EDGE }], width: 1, ..Gateways::default() };
+    let (shared, other) = (only(0), only(1));
+    let mut admits = |to: u8| {
+        let route = Route { primary: Path::new([HERE, SiteId(to)]).unwrap(), backup: None };
+        let mut admit = |call| {
+            let gateways = |far: SiteId| Some(if far.0 < 3 { &shared } else { &other });
+            steward.0.limit_by_gateways(HERE, gateways, &steward.1, &Table::new(4));
+            steward.admits(call..call + 1, route)
+        };
+        (0..7).map(|call| admit(call + 100 * u64::from(to))).sum::<usize>()
+    };
+    // A call takes 3.5 Mbit/s of its gateway, and as much of the six edges together: 10 fill 44 Mbit/s.
+    assert_eq!([admits(1), admits(2), admits(3)], [7, 3, 7]);
 }

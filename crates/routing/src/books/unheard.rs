@@ -23,7 +23,10 @@ impl Books {
             for (resource, _, demand) in stream.needs(route).filter(|(resource, ..)| resource.owner() == site)
             {
                 let so_far = || self.early.get(&resource).cloned().unwrap_or_default();
-                with_it.entry(resource).or_insert_with(so_far).adjust(&demand, 1);
+                with_it
+                    .entry(resource)
+                    .or_insert_with(so_far)
+                    .adjust(&demand.with_shared_risks(resource, directory), 1);
             }
         }
         let is_safe = with_it.iter().all(|(&resource, early)| {

@@ -22,29 +22,44 @@ const UNSETTLED: Span = Span::from_millis(120);
 /// Backups within this much of the best count as equal, so that one cut scatters its calls.
 const SPREAD: Span = Span::from_millis(12);
 
+/// The square of a link's narrowness costs this much. So a link that is a fifth as wide as those around it costs
+/// 0.25 ms, one of a twentieth 6 ms, and one of a hundredth 150 ms: it is used only for want of another.
+const NARROW_LINK: Span = Span::from_micros(16);
+
+/// After so many denials a call counts narrowness eight times over, and no more.
+pub(super) const MOST_CAUTION: u8 = 3;
+
 impl Planner<'_> {
     /// What staying on `path` costs `call`, or `None` if the call must leave.
     pub fn cost_of_staying(&self, path: &Path, call: CallId) -> Option<Span> {
-        let links = path.links().map(|(from, to)| self.table.link(from, to));
-        links
-            .map(|link| (link.standing != Standing::Down && link.shed <= call.lot()).then(|| self.cost(link)))
-            .sum()
+        let cost = |(from, to)| {
+            let link = self.table.link(from, to);
+            (link.standing != Standing::Down && link.shed <= call.lot()).then(|| self.cost(from, to))
+        };
+        path.links().map(cost).sum()
     }
 
     /// What moving to `path` costs, if it works.
     pub fn cost_of_moving(&self, path: &Path) -> Option<Span> {
-        path.links().map(|(from, to)| self.price(from, to)).sum()
+        path.links().map(|(from, to)| self.cost_of_joining(from, to)).sum()
     }
 
-    pub(super) fn price(&self, from: SiteId, to: SiteId) -> Option<Span> {
+    pub(super) fn cost_of_joining(&self, from: SiteId, to: SiteId) -> Option<Span> {
         let link = self.table.link(from, to);
-        link.works().then(|| self.cost(link) + wariness(link))
+        link.works().then(|| self.cost(from, to) + wariness(link))
     }
 
-    pub(super) fn cost(&self, link: Condition) -> Span {
+    pub(super) fn cost(&self, from: SiteId, to: SiteId) -> Span {
+        let link = self.table.said(from, to);
         let fading =
             |[from, to]: [Span; 2]| self.long_hop_cost * (link.delay().min(to) - from).0 / (to - from).0;
-        link.badness() + TRANSIT + fading(LONG_HOP) + fading(VERY_LONG_HOP) * 3 / 2
+        let length = fading(LONG_HOP) + fading(VERY_LONG_HOP) * 3 / 2;
+        link.badness() + TRANSIT + length + self.narrow_cost(from, to, 0) + self.topology.price(from, to)
+    }
+
+    /// What a link's narrowness costs. Each step of `caution` makes it seem twice as narrow.
+    pub(super) fn narrow_cost(&self, from: SiteId, to: SiteId, caution: u8) -> Span {
+        NARROW_LINK * (self.topology.narrowness(from, to) << caution.min(MOST_CAUTION)).pow(2)
     }
 }
 

@@ -10,7 +10,7 @@ use wire::{CallId, MAX_AGE, Path, SiteId, Span};
 
 use self::cost::{TRANSIT, taste, wariness};
 pub use self::refuge::Refuge;
-use crate::{Condition, Table, Tree};
+use crate::{Table, Topology, Tree};
 
 /// From caller to caller: 300 ms, less some jitter. A slower path is no use to a new call.
 const USABLE: Span = Span::from_millis(290);
@@ -34,8 +34,10 @@ pub struct Trip {
     pub admitted: bool,
     /// The delay of both access legs, which is not the overlay's to spend.
     pub access: Span,
-    /// How long its own bursts hold it up on each link. On a thin one a key frame is worth a thousand miles.
-    pub burst: Span,
+    /// The size of its bursts. On a thin link a key frame is worth a thousand miles.
+    pub burst_bits: u64,
+    /// How many of its requests were denied in a row. Each makes it keener on wide links.
+    pub denials: u8,
 }
 
 /// A table, and a taste in paths.
@@ -43,6 +45,8 @@ pub struct Trip {
 pub struct Planner<'a> {
     /// The link state.
     pub table: &'a Table,
+    /// The links' widths, prices and risks.
+    pub topology: &'a Topology,
     /// How much extra delay is worth taking to avoid a hop that is too long to repair unheard.
     pub long_hop_cost: Span,
 }
@@ -59,7 +63,12 @@ impl Planner<'_> {
 
     /// How long the last packet of a burst takes from caller to caller.
     fn journey(&self, trip: Trip, path: &Path) -> Span {
-        self.table.delay(path) + trip.access + trip.burst * path.links().count() as u64
+        self.table.delay(path) + trip.access + self.bursts(trip, path).sum::<Span>()
+    }
+
+    /// How long each link of `path` takes to send a burst.
+    fn bursts(&self, trip: Trip, path: &Path) -> impl Iterator<Item = Span> {
+        path.links().map(move |(from, to)| self.topology.time_to_send(trip.burst_bits, from, to))
     }
 
     /// The cheapest `open` path, or the quickest if the cheapest takes longer than `limit`.
@@ -72,25 +81,32 @@ impl Planner<'_> {
     ) -> Option<Path> {
         let taste = |to| salt.filter(|_| to != trip.to).map_or(Span::ZERO, |salt| taste(salt, to));
         let in_time = |path: &Path| self.journey(trip, path) <= limit;
-        let cheapest = self.find(trip, &open, |link, to| self.cost(link) + wariness(link) + taste(to))?;
-        let soonest = || self.find(trip, &open, |link, _| link.delay() + TRANSIT + trip.burst);
+        // A denial shows that the narrow links on the way are full, and there are too many of them to try each.
+        let caution = |from, to| self.narrow_cost(from, to, trip.denials) - self.narrow_cost(from, to, 0);
+        let cost = |from, to| {
+            let link = self.table.link(from, to);
+            self.cost(from, to) + wariness(link) + caution(from, to) + taste(to)
+        };
+        let delay = |from, to| {
+            let burst = self.topology.time_to_send(trip.burst_bits, from, to);
+            self.table.said(from, to).delay() + TRANSIT + burst + caution(from, to)
+        };
+        let cheapest = self.find(trip, &open, cost)?;
+        let soonest = || self.find(trip, &open, delay);
         if in_time(&cheapest) { Some(cheapest) } else { soonest().filter(in_time) }
     }
 
     fn quickest(&self, trip: Trip, open: impl Fn(SiteId, SiteId) -> bool) -> Option<Path> {
-        self.find(trip, open, |link, _| link.delay() + TRANSIT)
+        self.find(trip, open, |from, to| self.table.said(from, to).delay() + TRANSIT)
     }
 
     fn find(
         &self,
         trip: Trip,
         open: impl Fn(SiteId, SiteId) -> bool,
-        price: impl Fn(Condition, SiteId) -> Span,
+        cost: impl Fn(SiteId, SiteId) -> Span,
     ) -> Option<Path> {
-        let weigh = |from, to| {
-            let link = self.table.link(from, to);
-            (link.works() && open(from, to)).then(|| price(link, to))
-        };
+        let weigh = |from, to| (self.table.link(from, to).works() && open(from, to)).then(|| cost(from, to));
         Tree::grow(self.table, trip.from, Some(trip.to), weigh).path_to(trip.to)
     }
 }

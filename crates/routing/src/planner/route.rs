@@ -30,7 +30,7 @@ impl Planner<'_> {
         let least = self.journey(trip, &best);
         // The way is short enough, but its links are too thin for this call's key frames to be in time.
         if !trip.admitted
-            && trip.burst >= THIN
+            && self.bursts(trip, &best).any(|burst| burst >= THIN)
             && least > USABLE
             && self.table.delay(&best) + trip.access <= USABLE
         {
@@ -52,6 +52,7 @@ impl Planner<'_> {
     }
 
     /// A backup for `primary`: `Ok(None)` if the world has none, and an error if it has no room for one.
+    /// It shares no risk with the primary, unless every other path does.
     pub fn backup(
         &self,
         trip: Trip,
@@ -62,6 +63,29 @@ impl Planner<'_> {
             return Ok(None);
         }
         let other_link = |from, to| !primary.links().any(|link| link == (from, to) || link == (to, from));
+        let shares_risk = self.topology.shares_risk_with(primary);
+        match self.backup_over(trip, primary, &full, |a, b| other_link(a, b) && !shares_risk(a, b)) {
+            Ok(None) if primary.links().any(|(a, b)| shares_risk(a, b)) => {
+                self.backup_over(trip, primary, &full, other_link)
+            }
+            found => found,
+        }
+    }
+
+    /// Whether no single failure of a link, a transit site or a shared risk can break both paths.
+    pub fn are_disjoint(&self, one: &Path, other: &Path) -> bool {
+        let shares_risk = self.topology.shares_risk_with(one);
+        !other.links().any(|(from, to)| shares_risk(from, to) || one.links().any(|link| link == (from, to)))
+            && !other.transit().iter().any(|site| one.transit().contains(site))
+    }
+
+    fn backup_over(
+        &self,
+        trip: Trip,
+        primary: &Path,
+        full: impl Fn(Resource, Option<&Path>) -> bool,
+        other_link: impl Fn(SiteId, SiteId) -> bool,
+    ) -> Result<Option<Path>, Reason> {
         let other_site = |to| !primary.transit().contains(&to);
         let roomy =
             |from, to| other_link(from, to) && self.has_room(trip, from, to, |r| full(r, Some(primary)));
@@ -96,10 +120,10 @@ impl Planner<'_> {
 mod tests {
     use std::collections::BTreeSet;
 
-    use wire::{CallId, mix};
+    use wire::{CallId, Directory, Rate, mix};
 
     use super::*;
-    use crate::{Condition, Table};
+    use crate::{Condition, Table, Topology};
 
     fn path(sites: &[u8]) -> Path {
         Path::new(sites.iter().copied().map(SiteId)).unwrap()
@@ -112,7 +136,8 @@ mod tests {
             to: SiteId(1),
             admitted: false,
             access: Span::from_millis(20),
-            burst: Span::ZERO,
+            burst_bits: 0,
+            denials: 0,
         }
     }
 
@@ -120,7 +145,55 @@ mod tests {
         let full = |resource, _: Option<&Path>| {
             full.iter().any(|&(a, b)| resource == Resource::Link(SiteId(a), SiteId(b)))
         };
-        Planner { table, long_hop_cost: Span::from_millis(20) }.route(trip(call), full)
+        let topology = &Topology::of(8, |_| {});
+        Planner { table, topology, long_hop_cost: Span::from_millis(20) }.route(trip(call), full)
+    }
+
+    /// What `ask` gets from a planner of the ocean, once `change` has been made to its directory.
+    fn on_ocean<T>(change: impl FnOnce(&mut Directory), ask: impl FnOnce(Planner) -> T) -> T {
+        ask(Planner { table: &ocean(), topology: &Topology::of(5, change), long_hop_cost: Span::ZERO })
+    }
+
+    fn link(a: u8, b: u8) -> (SiteId, SiteId) {
+        (SiteId(a), SiteId(b))
+    }
+
+    #[test]
+    fn a_narrow_link_is_avoided_the_more_after_a_denial_and_by_a_detour() {
+        let primary = |mbps, denials| {
+            let narrow = |it: &mut Directory| it.links = [(link(0, 1), Rate::from_mbps(mbps))].into();
+            on_ocean(narrow, |it| it.route(Trip { denials, ..trip(1) }, |_, _| false).unwrap().primary)
+        };
+        let (direct, round) = (path(&[0, 1]), path(&[0, 2, 1]));
+        assert_eq!([primary(10.0, 0), primary(10.0, 2), primary(1.0, 0)], [direct, round, round]);
+
+        let narrow = |it: &mut Directory| it.links = [(link(1, 2), Rate::from_mbps(20.0))].into();
+        let detours = on_ocean(narrow, |it| it.detours(SiteId(0), SiteId(1), 0, |_| false));
+        assert_eq!(detours.path_to(SiteId(1)), Some(path(&[0, 3, 1])));
+    }
+
+    #[test]
+    fn a_dear_link_is_left_for_a_cheaper_way_that_is_little_longer() {
+        let primary = |price| {
+            let dear = |it: &mut Directory| it.prices = [(link(0, 1), price)].into();
+            on_ocean(dear, |it| it.route(trip(1), |_, _| false).unwrap().primary)
+        };
+        assert_eq!([primary(2.0), primary(4.0)], [path(&[0, 1]), path(&[0, 2, 1])]);
+    }
+
+    #[test]
+    fn backups_and_detours_avoid_a_shared_cable_wherever_the_world_allows() {
+        let cable = |far: &'static [u8]| {
+            let links = far.iter().map(|&site| link(site.min(1), site.max(1))).collect();
+            |it: &mut Directory| it.risks = [("cable".to_owned(), links)].into()
+        };
+        let backup = |it: Planner| it.backup(trip(1), &path(&[0, 1]), |_, _| false);
+        let detour = |it: Planner| it.detours(SiteId(0), SiteId(1), 0, |_| false).path_to(SiteId(1));
+        let full = |it: Planner| it.backup(trip(1), &path(&[0, 1]), |it, _| it == Resource::Site(SiteId(4)));
+        assert_eq!(on_ocean(cable(&[0, 2, 3]), backup), Ok(Some(path(&[0, 4, 1]))));
+        assert_eq!(on_ocean(cable(&[0, 2, 3]), detour), Some(path(&[0, 4, 1])));
+        assert_eq!(on_ocean(cable(&[0, 2, 3]), full), Err(Reason::Capacity));
+        assert!(on_ocean(cable(&[0, 2, 3, 4]), backup).is_ok_and(|backup| backup.is_some()));
     }
 
     fn ocean() -> Table {
@@ -152,8 +225,10 @@ mod tests {
     #[test]
     fn video_is_refused_where_a_thin_link_would_make_its_key_frames_slow() {
         let table = Table::of(2, &[(0, 1, 200)]);
-        let planner = Planner { table: &table, long_hop_cost: Span::ZERO };
-        let route = |burst| planner.route(Trip { burst: Span::from_millis(burst), ..trip(1) }, |_, _| false);
+        let planner =
+            Planner { table: &table, topology: &Topology::of(2, |_| {}), long_hop_cost: Span::ZERO };
+        let route =
+            |millis: u64| planner.route(Trip { burst_bits: millis * 100_000, ..trip(1) }, |_, _| false);
         assert_eq!([60, 80].map(|burst| route(burst).err()), [None, Some(Reason::Capacity)]);
     }
 

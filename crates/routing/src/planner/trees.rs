@@ -1,18 +1,24 @@
 //! Paths from one site to all the others, for what reserves no room: signals and detours.
 
-use wire::{SiteId, Span};
+use wire::{Path, SiteId, Span};
 
 use super::Planner;
-use super::cost::{TRANSIT, taste, wariness};
-use crate::Tree;
+use super::cost::{MOST_CAUTION, TRANSIT, taste, wariness};
+use crate::{Standing, Tree};
 
 /// A detour avoids the whole site beyond the silent link if that costs less than this.
 const SUSPECT_SITE: Span = Span::from_millis(40);
 
+/// A detour takes a link that may have failed with the silent one only if any other would be too late.
+const SHARED_RISK: Span = Span::from_millis(400);
+
+/// Signals try a link that nobody has reported on only if no known path will do. That is how link state starts.
+const UNKNOWN_LINK: Span = Span::from_secs(10);
+
 impl Planner<'_> {
     /// The best paths from `root`, whatever room they have.
     pub fn best(&self, root: SiteId) -> Tree {
-        Tree::grow(self.table, root, None, |from, to| self.price(from, to))
+        Tree::grow(self.table, root, None, |from, to| self.cost_of_joining(from, to))
     }
 
     /// The paths for signals. They trust only each link's near end, since after a partition the far
@@ -20,12 +26,19 @@ impl Planner<'_> {
     pub fn for_signals(&self, root: SiteId) -> Tree {
         Tree::grow(self.table, root, None, |from, to| {
             let link = self.table.said(from, to);
-            link.works().then(|| link.badness() + TRANSIT + wariness(link) / 4)
+            let cost = match link.standing {
+                Standing::Down => None,
+                Standing::Unknown => self.topology.has_link(from, to).then_some(UNKNOWN_LINK),
+                _ => Some(link.badness() + TRANSIT + wariness(link) / 4),
+            };
+            cost.map(|cost| cost + self.narrow_cost(from, to, 0))
         })
     }
 
     /// The quickest ways from `root` round its link to `beyond`, and round the others that it knows
     /// to be `closed`. Variant 0 is the quickest, and each later one is more willing to go out of its way.
+    ///
+    /// A detour takes a whole link's traffic with nothing reserved, so it keeps to wide links.
     pub fn detours(
         &self,
         root: SiteId,
@@ -33,12 +46,15 @@ impl Planner<'_> {
         variant: u64,
         closed: impl Fn(SiteId) -> bool,
     ) -> Tree {
+        let shares_risk = self.topology.shares_risk_with(&Path::new([root, beyond]).expect("two sites fit"));
         Tree::grow(self.table, root, None, |from, to| {
             let link = self.table.link(from, to);
             let open = link.works() && !(from == root && (to == beyond || closed(to)));
-            let suspicion = if to == beyond { SUSPECT_SITE } else { Span::ZERO };
             open.then(|| {
-                link.badness() + TRANSIT + suspicion + wariness(link) / 4 + taste(variant, from) * variant
+                let site = if to == beyond { SUSPECT_SITE } else { Span::ZERO };
+                let risk = if shares_risk(from, to) { SHARED_RISK } else { Span::ZERO };
+                let doubts = site + risk + wariness(link) / 4 + self.narrow_cost(from, to, MOST_CAUTION);
+                link.badness() + TRANSIT + doubts + taste(variant, from) * variant
             })
         })
     }

@@ -286,16 +286,18 @@ impl Extras {
         ground.stir(edge).attach(now, caller);
     }
 
-    /// A handshake and an attachment take three trips to the next site that its credential names.
+    /// An admitted party has a session at its first fallback site. Any other needs two more trips, for a handshake.
     fn try_next_site(&mut self, ground: &mut Ground, seat: u32, currents: &mut Currents) {
         let mut extra = self.unseat(ground, seat, currents);
-        let home = &self.fleet.directory.sites[&extra.homes[extra.leg.party as usize]];
-        let Some(&next) = home.neighbours.get(usize::from(extra.sites_tried)) else {
+        let home = extra.homes[extra.leg.party as usize];
+        let next = self.fleet.directory.fallback_sites(home, extra.leg.call).nth(extra.sites_tried.into());
+        let Some(next) = next else {
             extra.write(&mut self.log, |diary| diary.dropped(ground.now));
             return self.log.news.push(News::Refused(extra.number, ground.now));
         };
+        let trips = if extra.sites_tried == 0 && extra.ticket.is_some() { 1 } else { 3 };
         (extra.sites_tried, extra.standby) = (extra.sites_tried + 1, None);
-        let after = self.after(NOTICING) + currents.delay_to(next) * 3;
+        let after = self.after(NOTICING) + currents.delay_to(next) * trips;
         ground.tell(next, after, &Word::Refugee(extra));
     }
 

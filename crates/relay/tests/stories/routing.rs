@@ -1,0 +1,61 @@
+//! Site leaders, missing links and dark sites.
+
+use siege::{World, address, directory, relay};
+use wire::{Rate, RelayId, SiteId, Span, VideoRate};
+
+use crate::ms;
+
+fn leaders(world: &mut World, site: u8) -> Vec<RelayId> {
+    let relays: Vec<_> = world.directory.relays_at(SiteId(site)).collect();
+    relays.into_iter().filter(|&id| world.status(id).steward).collect()
+}
+
+#[test]
+fn a_leader_keeps_its_place_through_stalls_and_loses_it_when_it_dies() {
+    let mut world = World::new(directory(&[3, 3], 100.0));
+    let [leader] = leaders(&mut world, 0)[..] else { panic!("a site has one leader") };
+    for _ in 0..10 {
+        world.pause(address(leader));
+        for _ in 0..30 {
+            world.run(ms(10));
+            assert_eq!(leaders(&mut world, 0), [leader]);
+        }
+        world.wake(address(leader));
+        world.run(ms(130));
+    }
+    world.pause(address(leader));
+    world.run(Span::from_secs(1));
+    assert_eq!(leaders(&mut world, 0).len(), 2, "a successor has taken over from the frozen one");
+}
+
+#[test]
+fn sites_with_no_link_exchange_nothing_and_their_calls_go_round() {
+    let mut chain = directory(&[2; 4], 100.0);
+    chain.links = [(0, 2), (0, 3), (1, 3)].map(|(a, b)| ((SiteId(a), SiteId(b)), Rate::ZERO)).into();
+    let mut world = World::new(chain);
+    world.tap = Some(Vec::new());
+    let call = world.call(VideoRate::USUAL, [0, 3]);
+    assert_eq!(world.phone(call[0]).placement.as_ref().unwrap().path.len(), 4);
+    assert_eq!(world.lost(call), 0);
+
+    let site = |at| world.directory.relays().find(|&id| address(id) == at).map(|id| id.site.0);
+    let mut between_relays = world.tap.iter().flatten().filter_map(|it| site(it.0).zip(site(it.1)));
+    assert!(between_relays.all(|(from, to)| from.abs_diff(to) <= 1));
+}
+
+#[test]
+fn nobody_hears_a_site_go_dark_or_come_back() {
+    let mut world = World::new(directory(&[2; 4], 100.0));
+    let calls = [[2, 3], [2, 2], [0, 2]].map(|homes| world.call(VideoRate::USUAL, homes));
+    let dark = [relay(2, 0), relay(2, 1)];
+    dark.iter().for_each(|&id| world.kill(address(id)));
+    world.run(Span::from_secs(2));
+    dark.iter().for_each(|&id| world.start(id));
+    world.run(Span::from_secs(12));
+
+    for call in calls {
+        let gap = call.map(|party| world.phone(party).longest_gap);
+        assert!(gap.iter().all(|&gap| gap < ms(200)), "{gap:?}");
+    }
+    assert!(world.phone(calls[0][0]).placement.as_ref().unwrap().edge.starts_with("madrid"));
+}

@@ -1,0 +1,96 @@
+//! What the directory says of each link, in the form that a path search needs: its width, price and shared risks.
+
+use std::sync::Arc;
+
+use wire::{Directory, Path, Rate, SiteId, Span};
+
+/// The delay that is worth taking to save one unit of a byte's price.
+const PRICE_UNIT: Span = Span::from_millis(8);
+
+/// The facts about links that do not change until the directory does.
+#[derive(Clone, Debug)]
+pub struct Topology {
+    directory: Arc<Directory>,
+    sites: usize,
+    /// [`Self::narrowness`] for each pair of sites. It is empty if all links are alike.
+    narrowness: Vec<u8>,
+}
+
+impl Topology {
+    /// The links of `directory`.
+    pub fn new(directory: Arc<Directory>) -> Self {
+        let sites = directory.sites.last_key_value().map_or(0, |(last, _)| last.index() + 1);
+        let narrowness = if directory.links.is_empty() { Vec::new() } else { narrowness(&directory, sites) };
+        Self { directory, sites, narrowness }
+    }
+
+    /// Whether there is a link between two sites that both have relays.
+    pub fn has_link(&self, a: SiteId, b: SiteId) -> bool {
+        self.directory.has_link(a, b)
+    }
+
+    /// How many times a link would fit in the wide links around it, less one: 0 for most links.
+    pub(crate) fn narrowness(&self, from: SiteId, to: SiteId) -> u64 {
+        self.narrowness.get(from.index() * self.sites + to.index()).copied().unwrap_or(0).into()
+    }
+
+    /// How long a link takes to send so many bits.
+    pub(crate) fn time_to_send(&self, bits: u64, from: SiteId, to: SiteId) -> Span {
+        if bits == 0 {
+            return Span::ZERO;
+        }
+        Span(bits * 1_000_000 / self.directory.capacity(from, to).0.max(1))
+    }
+
+    /// A link's price, as a delay. It is nothing in a directory that gives no prices.
+    pub(crate) fn price(&self, from: SiteId, to: SiteId) -> Span {
+        if self.directory.prices.is_empty() {
+            return Span::ZERO;
+        }
+        PRICE_UNIT.scaled(self.directory.price(from, to))
+    }
+
+    /// Tells whether a link is in a shared-risk link group (RFC 4202) with some link of `path`.
+    pub(crate) fn shares_risk_with(&self, path: &Path) -> impl Fn(SiteId, SiteId) -> bool + use<'_> {
+        let ordered = |a: SiteId, b: SiteId| (a.min(b), a.max(b));
+        let groups = self.directory.risks.values();
+        let groups: Vec<_> =
+            groups.filter(|links| path.links().any(|(a, b)| links.contains(&ordered(a, b)))).collect();
+        move |a, b| groups.iter().any(|links| links.contains(&ordered(a, b)))
+    }
+}
+
+/// As in OSPF, a link is measured against a reference bandwidth. That is the widest link that both of its ends
+/// have, so that one very wide link makes no other look narrow. It is at least what a typical site has, so
+/// that a site with only narrow links does not attract transit.
+fn narrowness(directory: &Directory, sites: usize) -> Vec<u8> {
+    let ids = || (0..=u8::MAX).take(sites).map(SiteId);
+    let mut capacity = vec![directory.link_rate; sites * sites];
+    for (&(a, b), &rate) in directory.links.iter().filter(|((_, high), _)| high.index() < sites) {
+        (capacity[a.index() * sites + b.index()], capacity[b.index() * sites + a.index()]) = (rate, rate);
+    }
+    let capacity = |a: SiteId, b: SiteId| capacity[a.index() * sites + b.index()];
+    let others = |site| directory.sites.keys().filter(move |&&other| other != site);
+    let widest: Vec<Rate> = ids()
+        .map(|site| others(site).map(|&other| capacity(site, other)).max().unwrap_or_default())
+        .collect();
+    let mut sorted: Vec<_> = directory.sites.keys().map(|site| widest[site.index()]).collect();
+    sorted.sort_unstable();
+    let typical = sorted.get(sorted.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    let of = |a: SiteId, b: SiteId| {
+        let reference = widest[a.index()].min(widest[b.index()]).max(typical);
+        (reference.0 / capacity(a, b).0.max(1)).saturating_sub(1).min(u8::MAX.into()) as u8
+    };
+    ids().flat_map(|a| ids().map(move |b| (a, b))).map(|(a, b)| of(a, b)).collect()
+}
+
+#[cfg(test)]
+impl Topology {
+    /// So many sites, with links of 100 Mbit/s, and then whatever `change` makes of them.
+    pub(crate) fn of(sites: u8, change: impl FnOnce(&mut Directory)) -> Self {
+        let sites = (0..sites).map(|id| (SiteId(id), wire::Site::new("", [].into()))).collect();
+        let mut directory = Directory::new(sites, Rate::from_mbps(100.0));
+        change(&mut directory);
+        Self::new(directory.into())
+    }
+}
