@@ -1,6 +1,6 @@
 // Mints the two credentials of a call, as an app's backend would. Run `npm ci` first.
 //
-//     node mint.mjs DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json
+//     node mint.mjs DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json [VIDEO_KBPS]
 
 import { createHash, createPrivateKey, randomBytes } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
@@ -59,12 +59,12 @@ async function mint(directory, issuer, [siteA, siteB], videoKbps = 0, validFor =
   return [await credential("a", siteA, siteB), await credential("b", siteB, siteA)];
 }
 
-const [directoryFile, keyFile, siteA, siteB, ...outputs] = process.argv.slice(2);
-if (outputs.length !== 2) {
-  console.error("usage: node mint.mjs DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json");
+const [directoryFile, keyFile, siteA, siteB, fileA, fileB, videoKbps = "0"] = process.argv.slice(2);
+if (!fileB) {
+  console.error("usage: node mint.mjs DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json [VIDEO_KBPS]");
   process.exit(2);
 }
 const seed = Buffer.from(readFileSync(keyFile, "utf8").trim(), "base64url");
 const issuer = createPrivateKey({ key: Buffer.concat([PKCS8_ED25519, seed]), format: "der", type: "pkcs8" });
-const credentials = await mint(parse(readFileSync(directoryFile, "utf8")), issuer, [siteA, siteB]);
-outputs.forEach((output, party) => writeFileSync(output, JSON.stringify(credentials[party], null, 2), { mode: 0o600 }));
+const credentials = await mint(parse(readFileSync(directoryFile, "utf8")), issuer, [siteA, siteB], Number(videoKbps));
+[fileA, fileB].forEach((output, party) => writeFileSync(output, JSON.stringify(credentials[party], null, 2), { mode: 0o600 }));

@@ -1,6 +1,6 @@
 """Mints the two credentials of a call, as an app's backend would. Needs PyJWT and cryptography.
 
-    python3 mint.py DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json
+    python3 mint.py DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json [VIDEO_KBPS]
 """
 
 import base64
@@ -75,11 +75,12 @@ def mint(directory, issuer, homes, video_kbps=0, valid_s=3600):
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 7:
+    if len(sys.argv) not in (7, 8):
         sys.exit(__doc__)
-    directory_file, key_file, site_a, site_b, *outputs = sys.argv[1:]
+    directory_file, key_file, site_a, site_b, *outputs = sys.argv[1:7]
+    video_kbps = int(sys.argv[7]) if len(sys.argv) == 8 else 0
     directory = tomllib.loads(Path(directory_file).read_text())
     issuer = Ed25519PrivateKey.from_private_bytes(base64.urlsafe_b64decode(Path(key_file).read_text().strip() + "="))
-    for output, credential in zip(outputs, mint(directory, issuer, (site_a, site_b))):
+    for output, credential in zip(outputs, mint(directory, issuer, (site_a, site_b), video_kbps)):
         Path(output).touch(mode=0o600)
         Path(output).write_text(json.dumps(credential, indent=2))

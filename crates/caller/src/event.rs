@@ -7,7 +7,7 @@ use wire::access::{AllowedVideo, Refusal};
 use wire::mail::Rejection;
 use wire::{Instant, Kind, VideoRate};
 
-use crate::{MAX_MESSAGE, MAX_PAYLOAD};
+use crate::{Interruption, MAX_MESSAGE, MAX_PAYLOAD};
 
 /// Events that the owner has yet to take.
 pub(crate) type Events = VecDeque<Event>;
@@ -54,6 +54,15 @@ pub enum Event {
     VideoGranted(VideoRate),
     /// There is no capacity for that rate. The call goes on as it was, and may ask again.
     VideoRefused(VideoRate),
+    /// This party has sent more than its rate. It is told so at most once a second.
+    OverRate {
+        /// How many more packets were dropped for it, or carried only as best effort.
+        packets: u32,
+    },
+    /// Nothing is getting through. The call goes on trying, until it is [`EndReason::Lost`].
+    Interrupted(Interruption),
+    /// The interruption is over.
+    Restored,
     /// This party's message is safe: it and all before it are with the other party or on a quorum of disks.
     Acked {
         /// Its number.

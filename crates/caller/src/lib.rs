@@ -6,6 +6,7 @@
 //! - `attachment` keeps an edge and a standby, and fails over between them.
 //! - `seal`, `media` and `dating` keep the promises about packets: never foreign, at most once, never late.
 //! - `control` keeps the promise about messages: exactly once and in order.
+//! - `quality` measures the call for the app.
 //! - `ending` decides when it is over.
 
 mod attachment;
@@ -15,6 +16,7 @@ mod dating;
 mod ending;
 mod event;
 mod media;
+mod quality;
 mod seal;
 mod window;
 
@@ -34,6 +36,8 @@ use crate::event::Events;
 pub use crate::event::{ControlError, EndReason, Event, Placement, SendError, Stream, Summary};
 use crate::media::Arrivals;
 pub use crate::media::MAX_PAYLOAD;
+use crate::quality::LossMeter;
+pub use crate::quality::{Interruption, Quality};
 use crate::seal::{Opened, Seal};
 use crate::window::Seen;
 
@@ -79,6 +83,8 @@ pub struct Caller {
     heard: Instant,
     offline_since: Option<Instant>,
     was_online: bool,
+    interruption: Option<Interruption>,
+    loss: LossMeter,
     summary: Summary,
     events: Events,
     parcels: Parcels,
@@ -127,6 +133,8 @@ impl Caller {
             heard: now,
             offline_since: Some(now),
             was_online: false,
+            interruption: None,
+            loss: LossMeter::default(),
             summary: Summary::default(),
             events: Events::new(),
             parcels: Parcels::default(),
@@ -170,6 +178,7 @@ impl Caller {
             }
         };
         let Some(packet) = self.open(now, kind, body) else { return };
+        self.loss.note(now, stream, &packet, self.summary.late_dropped);
         let surely_born =
             self.attachment.trunks.vouch(born, SHORT_ACCESS).filter(|_| parcel[0] == Kind::VOUCHED_AUDIO);
         let told = Told { born: surely_born.unwrap_or(born), is_vouched: surely_born.is_some() };
@@ -305,13 +314,14 @@ impl Caller {
 
     fn think(&mut self, now: Instant) {
         self.attachment.advance(now);
-        self.attachment.admission.announce_rate(&mut self.events);
+        self.attachment.admission.announce_rate(now, &mut self.events);
         if !self.attachment.is_online() {
             self.offline_since.get_or_insert(now);
         } else if self.offline_since.take().is_some() {
             self.was_online = true;
             self.control.online(now);
         }
+        self.watch_for_interruption(now);
         // First, so that our goodbye shares a note with the receipt for theirs.
         if self.phase == Phase::Live {
             self.advance_phase(now);

@@ -4,10 +4,10 @@ use std::io::{self, BufRead, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use connect::{Bridge, Ports, Printer};
-use sdk::{Call, Config, EndReason, Event, Placement, Stream};
+use sdk::{Call, Config, EndReason, Event, Placement, Quality, Stream, VideoRate};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -15,9 +15,14 @@ use signal_hook::iterator::Signals;
 
 use crate::{Exit, Outcome};
 
+/// How often the round trip and the loss are printed.
+const QUALITY_EVERY: Duration = Duration::from_secs(2);
+
 #[derive(clap::Args)]
-#[command(after_help = "Reads one JSON object a line: {\"send\": \"text\"} or {\"hangup\": true}. \
-    The end of input hangs up too. Prints one event a line; see docs/clients.md.")]
+#[command(
+    after_help = "Reads one JSON object a line: {\"send\": \"text\"}, {\"video_kbps\": 900} or {\"hangup\": true}. \
+    The end of input hangs up too. Prints one event a line; see docs/clients.md."
+)]
 pub struct Args {
     /// This party's credential, a JSON file
     credential: PathBuf,
@@ -33,6 +38,9 @@ pub struct Args {
     /// Likewise for video
     #[arg(long, value_name = "PORT", requires = "video_in")]
     video_out: Option<u16>,
+    /// The video rate to reserve at first; 0 begins as audio [default: the most that the token allows]
+    #[arg(long, value_name = "KBPS")]
+    video_kbps: Option<u32>,
     /// Keep state here, so that the same command resumes the call after a crash or a SIGTERM
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
@@ -45,6 +53,9 @@ pub struct Args {
 #[serde(deny_unknown_fields)]
 struct Command {
     send: Option<String>,
+    video_kbps: Option<VideoRate>,
+    #[serde(default)]
+    jointly: bool,
     #[serde(default)]
     hangup: bool,
 }
@@ -63,7 +74,11 @@ impl Args {
         let bridge = Bridge::bind([audio].into_iter().chain(video))?;
         // With state, SIGTERM is left to end the process and not the call, so that it can be restarted.
         let signals = Signals::new([SIGINT].into_iter().chain(self.state.is_none().then_some(SIGTERM)))?;
-        let config = Config { state_file: self.state.clone(), linger: Duration::from_secs(self.linger) };
+        let config = Config {
+            state_file: self.state.clone(),
+            linger: Duration::from_secs(self.linger),
+            video: self.video_kbps.map(VideoRate),
+        };
         let session = Arc::new(Session { call: Call::join(&credential, config)?, bridge });
         let resumed = session.call.resumed_from();
         let printer = self.state.map(|state| Printer::open(&state, &session.call)).transpose()?;
@@ -96,7 +111,11 @@ impl Session {
     fn obey_input(&self) {
         for line in io::stdin().lock().split(b'\n').map_while(Result::ok) {
             match serde_json::from_slice::<Command>(&line) {
-                Ok(Command { send, hangup }) => {
+                Ok(Command { send, video_kbps, jointly, hangup }) => {
+                    let request = if jointly { Call::request_video_jointly } else { Call::request_video };
+                    if let Some(Err(error)) = video_kbps.map(|video| request(&self.call, video)) {
+                        complain(&format!("the rate was not asked for: {error}"));
+                    }
                     if let Some(Err(error)) = send.map(|text| self.call.send_message(text.as_bytes())) {
                         complain(&format!("the message was not sent: {error}"));
                     }
@@ -105,9 +124,9 @@ impl Session {
                     }
                 }
                 Err(_) if line.trim_ascii().is_empty() => {}
-                Err(error) => {
-                    complain(&format!("{error}; write {{\"send\": \"text\"}} or {{\"hangup\": true}}"))
-                }
+                Err(error) => complain(&format!(
+                    "{error}; write {{\"send\": \"text\"}}, {{\"video_kbps\": 900}} or {{\"hangup\": true}}"
+                )),
             }
         }
         self.hang_up();
@@ -128,7 +147,8 @@ impl Session {
 
     /// Prints events until the call is over.
     fn report_events(&self, mut printer: Option<Printer>) {
-        while let Some(event) = self.call.next_event(None) {
+        let mut next_quality = Instant::now() + QUALITY_EVERY;
+        while let Some(event) = self.next_event(&mut next_quality) {
             let seq = if let Event::Message { seq, .. } = event { Some(seq) } else { None };
             let printed = describe(event).map(|event| match printer.as_mut().zip(seq) {
                 Some((printer, seq)) => {
@@ -143,6 +163,36 @@ impl Session {
         }
         self.bridge.close();
     }
+
+    /// Waits for the next event, and prints the call's quality whenever that is due.
+    fn next_event(&self, next_quality: &mut Instant) -> Option<Event> {
+        loop {
+            let (was_over, wait) =
+                (self.call.is_over(), next_quality.saturating_duration_since(Instant::now()));
+            let event = self.call.next_event(Some(wait));
+            if event.is_some() || was_over {
+                return event;
+            }
+            if Instant::now() >= *next_quality {
+                *next_quality = Instant::now() + QUALITY_EVERY;
+                // Standard output that is broken is noticed at the next event.
+                if let Some(quality) = self.call.quality() {
+                    print(&describe_quality(quality)).ok();
+                }
+            }
+        }
+    }
+}
+
+fn describe_quality(quality: Quality) -> Value {
+    let percent = |share: f32| (f64::from(share) * 1e4).round() / 1e2;
+    json!({
+        "event": "quality",
+        "rtt_ms": quality.round_trip.as_millis_f64(),
+        "loss_percent": percent(quality.loss),
+        "access_rtt_ms": quality.access_round_trip.as_millis_f64(),
+        "access_loss_percent": percent(quality.access_loss),
+    })
 }
 
 fn describe(event: Event) -> Option<Value> {
@@ -158,6 +208,9 @@ fn describe(event: Event) -> Option<Value> {
         }
         Event::VideoGranted(video) => json!({"event": "video_granted", "video_kbps": video}),
         Event::VideoRefused(video) => json!({"event": "video_refused", "video_kbps": video}),
+        Event::OverRate(packets) => json!({"event": "over_rate", "packets": packets}),
+        Event::Interrupted(why) => json!({"event": "interrupted", "reason": why}),
+        Event::Restored => json!({"event": "restored"}),
         Event::Acked(seq) => json!({"event": "acked", "seq": seq}),
         Event::Delivered(seq) => json!({"event": "delivered", "seq": seq}),
         Event::Message { seq, body } => {

@@ -21,6 +21,8 @@ static bool show(const MeshlineEvent *event) {
     switch (event->kind) {
     case MESHLINE_EVENT_KIND_ADMITTED: printf("admitted at %s\n", event->text); break;
     case MESHLINE_EVENT_KIND_REFUSED: printf("refused: %s\n", event->text); break;
+    case MESHLINE_EVENT_KIND_RATE: printf("send %d kbit/s of video (%s)\n", (int)event->number, event->text); break;
+    case MESHLINE_EVENT_KIND_INTERRUPTED: printf("interrupted: %s\n", event->text); break;
     case MESHLINE_EVENT_KIND_ERROR: fprintf(stderr, "%s\n", event->text); break;
     case MESHLINE_EVENT_KIND_ACKED: printf("acked %d\n", (int)event->number); break;
     case MESHLINE_EVENT_KIND_MESSAGE:
@@ -32,7 +34,7 @@ static bool show(const MeshlineEvent *event) {
 }
 
 int main(int argc, char **argv) {
-    MeshlineCall *call = meshline_join(argc > 1 ? argv[1] : "", NULL);
+    MeshlineCall *call = meshline_join_at_rate(argc > 1 ? argv[1] : "", NULL, 0);
     if (!call) {
         fprintf(stderr, "%s\n", meshline_last_error());
         return 2;
@@ -53,7 +55,13 @@ int main(int argc, char **argv) {
         MeshlinePacket packet;
         while (meshline_next_media(call, 0, &packet) == MESHLINE_STATUS_OK) {
             bool intact = packet.len == sizeof frame && memcmp(packet.data, frame, sizeof frame) == 0;
-            if (intact && ++heard == FRAMES_TO_HEAR) say(call, "goodbye");
+            if (!intact) continue;
+            // The camera goes on, if the token allows video.
+            if (++heard == 1) meshline_request_video(call, 800, false);
+            if (heard == FRAMES_TO_HEAR) {
+                printf("round trip: %d us\n", (int)meshline_quality(call).round_trip_us);
+                say(call, "goodbye");
+            }
         }
         if (they_are_done && heard >= FRAMES_TO_HEAR) meshline_hang_up(call);
     }

@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use types::Lent;
-pub use types::{EndReason, Event, EventKind, Packet, Status, Stream, Summary};
+pub use types::{EndReason, Event, EventKind, Packet, Quality, Status, Stream, Summary};
 
 /// One party's end of a call. Any thread may use it; media and events are each taken by one at a time.
 pub struct Call {
@@ -39,10 +39,25 @@ pub unsafe extern "C" fn meshline_join(
     credential: *const c_char,
     state_file: *const c_char,
 ) -> Option<Box<Call>> {
+    // SAFETY: as the caller promised.
+    unsafe { meshline_join_at_rate(credential, state_file, u32::MAX) }
+}
+
+/// As `meshline_join`, but reserves at most `video_kbps` of video at first. With 0 the call begins as audio.
+///
+/// # Safety
+/// As for `meshline_join`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meshline_join_at_rate(
+    credential: *const c_char,
+    state_file: *const c_char,
+    video_kbps: u32,
+) -> Option<Box<Call>> {
     // SAFETY: each is NULL or a C string, as the caller promised.
     let text = |text: *const c_char| (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) });
     let state_file = text(state_file).map(path_of);
-    let config = sdk::Config { state_file, ..sdk::Config::default() };
+    let config =
+        sdk::Config { state_file, video: Some(sdk::VideoRate(video_kbps)), ..sdk::Config::default() };
     let credential = sdk::parse_credential(&text(credential).unwrap_or_default().to_string_lossy());
     let joined = credential.and_then(|credential| sdk::Call::join(&credential, config));
     let call = joined.map_err(|error| LAST_ERROR.set(types::c_string(&error))).ok()?;
@@ -63,6 +78,20 @@ pub unsafe extern "C" fn meshline_send_media(
     // SAFETY: as the caller promised.
     let payload = unsafe { bytes(data, len) };
     call.call.send_media(stream.into(), payload).map_or_else(Status::from, |()| Status::Ok)
+}
+
+/// Asks to raise or lower the video rate that is reserved for this party. An event gives the answer.
+/// If `jointly`, an increase is granted only together with one that the other party asks for.
+#[unsafe(no_mangle)]
+pub extern "C" fn meshline_request_video(call: &Call, video_kbps: u32, jointly: bool) -> Status {
+    let request = if jointly { sdk::Call::request_video_jointly } else { sdk::Call::request_video };
+    request(&call.call, sdk::VideoRate(video_kbps)).map_or_else(Status::from, |()| Status::Ok)
+}
+
+/// The call's round trip and loss.
+#[unsafe(no_mangle)]
+pub extern "C" fn meshline_quality(call: &Call) -> Quality {
+    call.call.quality().unwrap_or_default().into()
 }
 
 /// Sends a control message of up to 16 KiB, and writes its number to `seq` unless that is NULL.

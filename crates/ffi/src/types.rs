@@ -87,6 +87,12 @@ pub enum EventKind {
     VideoGranted,
     /// There is no capacity for `number` kbit/s of video. The call goes on as it was, and may ask again.
     VideoRefused,
+    /// `number` more of our packets were over the rate, and were dropped or carried only as best effort.
+    OverRate,
+    /// Nothing is getting through. `text` says whose fault it seems: our `network`, or the `peer`.
+    Interrupted,
+    /// The interruption is over.
+    Restored,
     /// Our message `number` is safe: with the other party, or on a quorum of disks.
     Acked,
     /// The other party has our message `number`.
@@ -139,6 +145,9 @@ impl Lent {
             }
             sdk::Event::VideoGranted(video) => bare(EventKind::VideoGranted, video.0.into()),
             sdk::Event::VideoRefused(video) => bare(EventKind::VideoRefused, video.0.into()),
+            sdk::Event::OverRate(packets) => bare(EventKind::OverRate, packets.into()),
+            sdk::Event::Interrupted(why) => (EventKind::Interrupted, 0, format!("{why:?}").to_lowercase()),
+            sdk::Event::Restored => bare(EventKind::Restored, 0),
             sdk::Event::Acked(seq) => bare(EventKind::Acked, seq),
             sdk::Event::Delivered(seq) => bare(EventKind::Delivered, seq),
             sdk::Event::Message { seq, body } => {
@@ -157,6 +166,25 @@ impl Lent {
 
 pub(crate) fn c_string(text: &impl ToString) -> CString {
     CString::new(text.to_string().replace('\0', " ")).expect("every NUL was replaced")
+}
+
+/// A call's latest measurements. All are 0 before admission, and while it has no edge.
+#[repr(C)]
+pub struct Quality {
+    /// To the other party and back, without queues, in microseconds.
+    pub round_trip_us: u64,
+    /// The share of the other party's media packets that were lost or late, in the last second that brought any.
+    pub loss: f32,
+    /// To the edge and back, without queues, in microseconds.
+    pub access_round_trip_us: u64,
+    /// The share of datagrams to the edge that are lost, before repair.
+    pub access_loss: f32,
+}
+
+impl From<sdk::Quality> for Quality {
+    fn from(sdk::Quality { round_trip, loss, access_round_trip, access_loss }: sdk::Quality) -> Self {
+        Self { round_trip_us: round_trip.0, loss, access_round_trip_us: access_round_trip.0, access_loss }
+    }
 }
 
 /// Why a call ended.

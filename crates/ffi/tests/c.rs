@@ -45,8 +45,10 @@ fn two_copies_of_the_c_example_hold_a_call() {
     for output in parties.map(|party| party.wait_with_output().unwrap()) {
         let printed = String::from_utf8(output.stdout).unwrap();
         assert!(output.status.success(), "{printed}");
-        for line in ["admitted at here/0: here\n", "message 1: hello\n", "message 2: goodbye\n", "acked 2\n"]
-        {
+        let messages =
+            ["admitted at here/0: here\n", "message 1: hello\n", "message 2: goodbye\n", "acked 2\n"];
+        let rates = ["send 0 kbit/s of video (none)\n", "send 800 kbit/s of video (none)\n", "round trip: "];
+        for line in messages.into_iter().chain(rates) {
             assert!(printed.contains(line), "no {line:?} in {printed}");
         }
     }

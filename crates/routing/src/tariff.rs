@@ -10,8 +10,8 @@ pub(crate) const FILL: f64 = 0.88;
 /// Less where only some relays are gateways, since links are spread over those only roughly.
 const ROUGH_FILL: f64 = 0.8;
 
-/// The least that is left free however thin the link: it drains a key frame in a tenth of a second.
-const BURST_ROOM: Rate = Rate::from_kbps(2_400);
+/// However thin the link, enough is left free to drain a key frame in this long.
+const KEY_FRAME_DRAIN: Span = Span::from_millis(125);
 
 /// Over a longer link than this, video may have no time for a resend. Parity then takes two datagrams in
 /// every 42 ms, however little there is to cover, and the link may begin to lose packets at any time.
@@ -34,8 +34,8 @@ const BUNDLES: Rate = Rate::from_kbps(560);
 pub struct Tariff {
     /// What it can give out.
     pub capacity: Rate,
-    /// What must stay free of that, on top of what never is given out, while video streams share it.
-    burst_room: Rate,
+    /// For a link: its whole rate, and what parity would take of it.
+    link: Option<(Rate, Rate)>,
     /// What backups may have beyond it.
     loan: Rate,
     /// How many times it sends each stream.
@@ -90,12 +90,9 @@ impl Tariff {
         let whole = directory.capacity(from, to);
         let trunks = directory.relays_at(from).count() * directory.relays_at(to).count();
         let share = whole.scaled(FILL.min(0.96 / (1.0 + repair)));
-        // Video comes in whole streams. Their number is rounded to the nearest, if that leaves room for bursts.
-        let stream = VideoRate::USUAL.wire_rate();
-        let rounded = stream * ((share + stream / 2).0 / stream.0);
         Self {
-            capacity: if rounded + BURST_ROOM <= whole { share.max(rounded) } else { share },
-            burst_room: BURST_ROOM + parity - whole.scaled(1.0 - FILL),
+            capacity: share,
+            link: Some((whole, parity)),
             loan: Rate::ZERO,
             sends: 1,
             per_packet: Rate::ZERO,
@@ -141,15 +138,46 @@ impl Tariff {
         } else {
             self.peak(total.primary, added.backups.iter().filter_map(|&(risk, _)| total.triggered_by(risk)))
         };
-        let videos =
-            total.primary.video.saturating_add(total.triggered().map(|load| load.video).max().unwrap_or(0));
-        let bursts = match videos {
-            2.. => self.burst_room,
-            // A lone stream waits behind no other's key frames, but its own drain only as fast as the audio
-            // lets them. So audio counts four times, until as much is free as several streams would need.
-            1 => ((peak - self.price(Load::of(VideoRate::USUAL))) * 3).min(self.burst_room),
-            _ => Rate::ZERO,
+        let mut worst = total.primary;
+        total.triggered().max_by_key(|load| load.video_kbps).inspect(|&&backups| worst.adjust(backups, 1));
+        let Some((whole, parity)) = self.link.filter(|_| worst.video > 0) else {
+            return peak <= self.capacity;
         };
-        peak + bursts <= self.capacity
+
+        // Key frames are those of the link's average stream, or of the new one if that is larger.
+        let newest = added.triggered().next().unwrap_or(&added.primary).video_kbps;
+        let video = VideoRate((worst.video_kbps / worst.video).max(newest).max(1) as u32);
+        let (stream, drain) = (video.wire_rate(), Rate::of(video.key_frame_bits() / 8, KEY_FRAME_DRAIN));
+        let burst_room = drain + parity - whole.scaled(1.0 - FILL);
+        // A lone stream waits behind no other's key frames, but its own drain only as fast as the audio
+        // lets them. So audio counts four times, until as much is free as several streams would need.
+        let bursts = if worst.video > 1 { burst_room } else { ((peak - stream) * 3).min(burst_room) };
+        // Video comes in whole streams. Their number is rounded to the nearest, if that leaves room for bursts.
+        let rounded = stream * ((self.capacity + stream / 2).0 / stream.0);
+        peak + bursts <= if rounded + drain <= whole { self.capacity.max(rounded) } else { self.capacity }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many streams of `kbps` a link of `mbps` admits.
+    fn streams(mbps: f64, kbps: u32) -> usize {
+        let directory = Directory::new(Default::default(), Rate::from_mbps(mbps));
+        let tariff = Tariff::of(Resource::Link(SiteId(0), SiteId(1)), &directory, &Table::new(2));
+        let (one, mut total) =
+            (Demand { primary: Load::of(VideoRate(kbps)), backups: vec![] }, Demand::default());
+        let fits = |_: &usize| {
+            total.adjust(&one, 1);
+            tariff.allows(&total, &one)
+        };
+        (0..).take_while(fits).count()
+    }
+
+    #[test]
+    fn a_link_keeps_free_what_the_key_frames_of_its_own_streams_need() {
+        assert_eq!([300, 1_500, 6_000].map(|kbps| streams(20.0, kbps)), [40, 10, 1]);
+        assert_eq!([300, 1_500, 6_000].map(|kbps| streams(3.0, kbps)), [5, 1, 0]);
     }
 }

@@ -12,7 +12,8 @@ use crate::network::Network;
 use crate::saver::Saver;
 use crate::shared::{Inner, START, Shared};
 use crate::{
-    Checkpoint, ControlError, Credential, EndReason, Error, Event, Packet, SendError, Stream, Summary,
+    Checkpoint, ControlError, Credential, EndReason, Error, Event, Packet, Quality, SendError, Stream,
+    Summary, VideoRate,
 };
 
 /// How to join.
@@ -24,11 +25,13 @@ pub struct Config {
     /// After a hang-up, how long to go on trying to settle messages when neither the other party nor the
     /// mailbox can be reached. The default outlasts 20 s without a network.
     pub linger: Duration,
+    /// The video rate to reserve at first. By default it is the most that the token allows.
+    pub video: Option<VideoRate>,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { state_file: None, linger: Duration::from_secs(25) }
+        Self { state_file: None, linger: Duration::from_secs(25), video: None }
     }
 }
 
@@ -54,7 +57,13 @@ impl Call {
         let mut seed = [0; 32];
         aws_lc_rs::rand::fill(&mut seed).expect("the system has a source of randomness");
         let (durable, resume) = (saver.is_some(), resumed.clone());
-        let options = Options { linger: config.linger.into(), durable, resume, ..Options::default() };
+        let options = Options {
+            linger: config.linger.into(),
+            video: config.video,
+            durable,
+            resume,
+            ..Options::default()
+        };
         let shared = Arc::new(Shared::new(Caller::new(START, credential, options, seed), waker));
         if let Some(saver) = saver.as_ref().filter(|_| resumed.is_none()) {
             // So that the next life knows of this one, whatever the app does before a save.
@@ -91,6 +100,22 @@ impl Call {
         // In this order, a stop between the two readings can only make it seem older.
         let born = self.shared.now() - wire::Span::from(made.elapsed());
         self.shared.feed(|caller, now| caller.send_media_born(now, born, stream, payload))
+    }
+
+    /// Asks to raise or lower the video rate that is reserved for this party, up to its token's limit.
+    /// [`Event::VideoGranted`] or [`Event::VideoRefused`] follows, unless another request comes first.
+    pub fn request_video(&self, video: VideoRate) -> Result<(), SendError> {
+        self.shared.feed(|caller, now| caller.request_video(now, video))
+    }
+
+    /// The same, for an increase that the other party asks for within a few seconds too: both get it, or neither.
+    pub fn request_video_jointly(&self, video: VideoRate) -> Result<(), SendError> {
+        self.shared.feed(|caller, now| caller.request_video_jointly(now, video))
+    }
+
+    /// The round trip and the loss, once the call is admitted and while it has an edge.
+    pub fn quality(&self) -> Option<Quality> {
+        self.shared.lock().caller.quality()
     }
 
     /// Sends a control message and returns its number, waiting while too many are unacknowledged.

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use wire::Span;
 
-use crate::{ControlError, Placement, Refusal, Stream, Summary};
+use crate::{AllowedVideo, ControlError, Interruption, Placement, Refusal, Stream, Summary, VideoRate};
 
 /// The rest of a packet's lifetime is left for the app to be scheduled, and take it.
 pub const HANDED_OVER_WITHIN: Span = Span(wire::LIFETIME.0 - Span::from_millis(4).0);
@@ -37,11 +37,17 @@ pub enum Event {
     /// The call was not admitted. [`Event::Ended`] follows.
     Refused(Refusal),
     /// How much video to send now, and why. It follows [`Event::Admitted`], and each change.
-    Rate(wire::access::AllowedVideo),
+    Rate(AllowedVideo),
     /// The video rate that was asked for is reserved.
-    VideoGranted(wire::VideoRate),
+    VideoGranted(VideoRate),
     /// There is no capacity for that rate. The call goes on as it was, and may ask again.
-    VideoRefused(wire::VideoRate),
+    VideoRefused(VideoRate),
+    /// So many more of our packets were over the rate, and were dropped or carried only as best effort.
+    OverRate(u32),
+    /// Nothing is getting through. The call goes on trying for a minute.
+    Interrupted(Interruption),
+    /// The interruption is over.
+    Restored,
     /// Our message with this number is safe: with the other party, or on a quorum of disks.
     Acked(u64),
     /// The other party has our message with this number.

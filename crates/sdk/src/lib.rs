@@ -30,10 +30,10 @@ mod state_file;
 
 pub use call::{Call, Config};
 pub use caller::{
-    Checkpoint, ControlError, EndReason, LineId, MAX_MESSAGE, MAX_PAYLOAD, Placement, SendError, Stream,
-    Summary,
+    Checkpoint, ControlError, EndReason, Interruption, LineId, MAX_MESSAGE, MAX_PAYLOAD, Placement, Quality,
+    SendError, Stream, Summary,
 };
 pub use error::{Error, parse_credential, read_credential};
 pub use event::{Event, Packet};
-pub use wire::Credential;
-pub use wire::access::{Reason, Refusal};
+pub use wire::access::{AllowedVideo, Bottleneck, Reason, Refusal};
+pub use wire::{Credential, Span, VideoRate};

@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use fleet::Fleet;
-use meshline_sdk::{Call, Config, EndReason, Event, MAX_MESSAGE, SendError, Stream};
+use meshline_sdk::{AllowedVideo, Call, Config, EndReason, Event, MAX_MESSAGE, SendError, Stream, VideoRate};
 
 /// Far longer than anything takes, even on a busy machine.
 const PATIENCE: Option<Duration> = Some(Duration::from_secs(30));
@@ -42,6 +42,19 @@ fn a_call_carries_media_and_messages_and_ends_at_both_ends() {
     assert_eq!([ending(&a), ending(&b)], [EndReason::HungUp, EndReason::PeerHungUp]);
     assert_eq!((a.next_event(None), b.next_media(None)), (None, None));
     assert_eq!(b.send_message(b"late"), Err(SendError::Ended));
+}
+
+#[test]
+fn a_party_begins_as_audio_turns_its_camera_on_and_is_told_its_rate() {
+    let (fleet, config) = (Fleet::start(), Config { video: Some(VideoRate::NONE), ..Config::default() });
+    let [a, _b] = fleet.call("call").map(|credential| Call::join(&credential, config.clone()).unwrap());
+    let rate = || until(&a, |event| if let Event::Rate(allowed) = event { Some(allowed) } else { None });
+    assert_eq!(rate(), AllowedVideo::all_of(VideoRate::NONE));
+    assert_eq!(a.request_video(VideoRate(1_501)), Err(SendError::OverLimit(VideoRate::USUAL)));
+    a.request_video(VideoRate(900)).unwrap();
+    until(&a, |event| (event == Event::VideoGranted(VideoRate(900))).then_some(()));
+    assert_eq!(rate(), AllowedVideo::all_of(VideoRate(900)));
+    assert!(a.quality().is_some_and(|it| it.round_trip >= it.access_round_trip));
 }
 
 #[test]

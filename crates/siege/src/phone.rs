@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use caller::{Caller, Event, Placement, Stream};
-use wire::{CallId, Instant, LIFETIME, Leg, Outbox, Span};
+use wire::{CallId, Instant, LIFETIME, Leg, Outbox, Span, VideoRate};
 
 /// A scenario's audio: 100 bytes, 50 times a second.
 pub(crate) const FRAME: Span = Span::from_millis(20);
@@ -20,6 +20,12 @@ pub struct Phone {
     pub placement: Option<Placement>,
     /// Whether it was refused.
     pub is_refused: bool,
+    /// The video that it was last told it may send. It takes no notice.
+    pub allowed: VideoRate,
+    /// The answers to its requests for video.
+    pub answers: Vec<Event>,
+    /// How many of its packets it was told were over its rate.
+    pub over_rate: u64,
     /// The longest that it has heard nothing, since it first heard something.
     pub longest_gap: Span,
     last_heard: Option<Instant>,
@@ -41,6 +47,9 @@ impl Phone {
             caller,
             placement: None,
             is_refused: false,
+            allowed: VideoRate::NONE,
+            answers: Vec::new(),
+            over_rate: 0,
             longest_gap: Span::ZERO,
             last_heard: None,
             said,
@@ -84,6 +93,9 @@ impl Phone {
                 Event::Admitted(at) => (self.placement, self.next_frame) = (Some(at), now + FRAME),
                 Event::Route(at) => self.placement = Some(at),
                 Event::Refused(_) => self.is_refused = true,
+                Event::Rate(allowed) => self.allowed = allowed.video,
+                Event::VideoGranted(_) | Event::VideoRefused(_) => self.answers.push(event),
+                Event::OverRate { packets } => self.over_rate += u64::from(packets),
                 Event::Media { payload, .. } => self.hear(now, &payload),
                 _ => {}
             }

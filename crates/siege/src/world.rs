@@ -143,7 +143,8 @@ impl World {
         self.join_with(credential, video, Options { resume: Some(saved), ..Options::default() })
     }
 
-    fn join_with(&mut self, credential: &Credential, video: VideoRate, options: Options) -> Handle {
+    /// An honest party starts to join with these `options`.
+    pub fn join_with(&mut self, credential: &Credential, video: VideoRate, options: Options) -> Handle {
         let caller = Caller::new(self.now, credential, options, self.seed());
         let leg = Leg { call: CallId::named(&credential.call), party: credential.party };
         let phone = Phone::new(caller, leg, video.is_some());

@@ -115,6 +115,9 @@ pub enum State {
         /// The link to the standby's site has no room for all who would flee there, so video should wait for its word.
         #[serde(deserialize_with = "crate::added")]
         is_refuge_narrow: bool,
+        /// From the edge to the other party and back, without queues.
+        #[serde(deserialize_with = "crate::added")]
+        round_trip: Span,
     },
     /// The call was not admitted.
     Refused(Refusal),
@@ -140,6 +143,8 @@ pub struct VideoStatus {
     pub reserved: VideoRate,
     /// What it may send now.
     pub allowed: AllowedVideo,
+    /// How many of its media packets this edge has found to be over that, and has dropped or sent as best effort.
+    pub over_rate: u32,
 }
 
 /// The video that a party may send now, and why it is no more.
@@ -256,9 +261,10 @@ mod tests {
             video: VideoStatus::default(),
             is_late: false,
             is_refuge_narrow: false,
+            round_trip: Span::ZERO,
         };
         let status = Down::Status { epoch: Epoch { life: 5, moves: 6 }, revision: 7, state };
-        let first_form = [1, 0, 5, 6, 7, 1, 1, 9, 1, 1, b'a', 0, 0, 0, 0, 0];
+        let first_form = [1, 0, 5, 6, 7, 1, 1, 9, 1, 1, b'a', 0, 0, 0, 0, 0, 0];
         assert!(crate::encode(&status).starts_with(&first_form));
         assert_eq!(crate::decode(&first_form), Ok(status));
     }

@@ -42,6 +42,7 @@ pub struct Admission {
     pub video: Video,
     /// As the edge last said.
     pub is_refuge_narrow: bool,
+    pub round_trip_beyond_edge: Span,
     /// The way to the edge is so long or so narrow that video waits for its word.
     pub holds_video: bool,
     /// Little or nothing arrives in time through the edge, by its own word, or by presumption until it has spoken.
@@ -63,6 +64,7 @@ impl Admission {
             ask: Backoff::default(),
             video,
             is_refuge_narrow: false,
+            round_trip_beyond_edge: Span::ZERO,
             holds_video: false,
             is_late: false,
             trickle: Trickle::default(),
@@ -81,14 +83,16 @@ impl Admission {
     }
 
     /// Tells the owner of any change in [`Self::allowed_video`].
-    pub fn announce_rate(&mut self, events: &mut Events) {
-        self.allowed_video().inspect(|&allowed| self.video.announce(allowed, events));
+    pub fn announce_rate(&mut self, now: Instant, events: &mut Events) {
+        self.allowed_video().inspect(|&allowed| self.video.announce(now, allowed, events));
     }
 
     /// Video that the edge would only drop is dropped here, since it may be the way to the edge that is full.
     pub fn lets_video_through(&mut self, now: Instant, bytes: usize) -> bool {
         let is_shed = self.is_video_shed() || (self.holds_video && !self.is_attached());
-        !is_shed || self.trickle.lets_through(now, bytes)
+        let passes = !is_shed || self.trickle.lets_through(now, bytes);
+        self.video.note_over_rate((!passes).into());
+        passes
     }
 
     /// Whether any edge was asked yet.
@@ -107,6 +111,7 @@ impl Admission {
         (self.answer, self.ask) = (None, Backoff::starting(now));
         if new_edge {
             (self.edge_since, self.latest) = (self.epoch.moves, None);
+            self.video.on_new_edge();
         }
     }
 
@@ -179,10 +184,10 @@ impl Attachment {
             admission.answer = Some(is_final);
         }
         match state {
-            State::Admitted { ticket, path, backup, video, is_late, is_refuge_narrow }
+            State::Admitted { ticket, path, backup, video, is_late, is_refuge_narrow, round_trip }
                 if !admission.hung_up =>
             {
-                admission.ticket = Some(ticket);
+                (admission.ticket, admission.round_trip_beyond_edge) = (Some(ticket), round_trip);
                 (admission.is_late, admission.is_refuge_narrow) = (is_late, is_refuge_narrow);
                 let name = |at: usize| self.edges[at].hint.name.clone();
                 let placement = Placement { edge: name(at), standby: self.standby.map(name), path, backup };
@@ -192,7 +197,7 @@ impl Attachment {
                     Some(_) => {}
                 }
                 admission.video.handle_status(video, events);
-                admission.announce_rate(events);
+                admission.announce_rate(now, events);
             }
             State::Refused(refusal) if admission.is_open() && refusal.reason != Reason::Expired => {
                 admission.refusal = Some(refusal);

@@ -100,8 +100,12 @@ impl Attachment {
 
     /// Whether the edge has acknowledged a datagram sent at or after `time`.
     pub fn has_confirmed(&self, time: Instant) -> bool {
-        let quality = self.edge.and_then(|at| self.trunks.quality(Peer::Access(self.session(at).id)));
-        quality.is_some_and(|quality| quality.confirmed >= time)
+        self.edge_quality().is_some_and(|quality| quality.confirmed >= time)
+    }
+
+    /// That of the trunk to the edge.
+    pub fn edge_quality(&self) -> Option<trunk::Quality> {
+        self.trunks.quality(Peer::Access(self.session(self.edge?).id))
     }
 
     pub fn prefetch(&self, pass: Pass) {

@@ -1,9 +1,12 @@
 //! The party's video rate: what it asks its edge to reserve, and what it is told that it may send.
 
-use wire::VideoRate;
 use wire::access::{AllowedVideo, VideoRequest, VideoStatus};
+use wire::{Instant, Span, VideoRate};
 
 use crate::event::{Event, Events};
+
+/// The owner is told of packets over its rate at most this often.
+const OVER_RATE_EVERY: Span = Span::from_secs(1);
 
 /// The request that goes in each `Attach`, and what the owner was last told.
 pub struct Video {
@@ -16,6 +19,11 @@ pub struct Video {
     /// As the edge last said, and as the owner was last told.
     allowed: Option<AllowedVideo>,
     told: Option<AllowedVideo>,
+    /// The present edge's count of packets over the rate.
+    over_rate_at_edge: u32,
+    /// Those, and the ones dropped here, that the owner has yet to be told of, and when it next may be.
+    over_rate: u32,
+    next_report: Instant,
 }
 
 impl Video {
@@ -23,7 +31,16 @@ impl Video {
     pub fn new(limit: VideoRate, wanted: Option<VideoRate>) -> Self {
         let video = wanted.map_or(limit, |wanted| wanted.min(limit));
         let request = VideoRequest { number: 0, video, is_joint: false };
-        Self { limit, request, is_unanswered: false, allowed: None, told: None }
+        Self {
+            limit,
+            request,
+            is_unanswered: false,
+            allowed: None,
+            told: None,
+            over_rate_at_edge: 0,
+            over_rate: 0,
+            next_report: Instant(0),
+        }
     }
 
     /// Replaces the last request, which will get no answer if it has had none.
@@ -40,6 +57,8 @@ impl Video {
     /// Takes in the edge's word.
     pub fn handle_status(&mut self, status: VideoStatus, events: &mut Events) {
         self.allowed = Some(status.allowed);
+        let before = std::mem::replace(&mut self.over_rate_at_edge, status.over_rate);
+        self.note_over_rate(status.over_rate.saturating_sub(before));
         if !self.is_answered_by(&status) {
             return;
         }
@@ -55,15 +74,29 @@ impl Video {
         }
     }
 
+    /// A new edge counts from nothing.
+    pub fn on_new_edge(&mut self) {
+        self.over_rate_at_edge = 0;
+    }
+
+    /// So many more packets were over the rate. Whoever drops one for that reason must say so here.
+    pub fn note_over_rate(&mut self, packets: u32) {
+        self.over_rate = self.over_rate.saturating_add(packets);
+    }
+
     /// What the edge allows, once the call is admitted.
     pub fn allowed_by_edge(&self) -> Option<AllowedVideo> {
         self.allowed
     }
 
-    /// Tells the owner what it may send, if that has changed.
-    pub fn announce(&mut self, allowed: AllowedVideo, events: &mut Events) {
+    /// Tells the owner what it may send, if that has changed, and what it has sent beyond that.
+    pub fn announce(&mut self, now: Instant, allowed: AllowedVideo, events: &mut Events) {
         if self.told.replace(allowed) != Some(allowed) {
             events.push_back(Event::Rate(allowed));
+        }
+        if self.over_rate > 0 && now >= self.next_report {
+            self.next_report = now + OVER_RATE_EVERY;
+            events.push_back(Event::OverRate { packets: std::mem::take(&mut self.over_rate) });
         }
     }
 }

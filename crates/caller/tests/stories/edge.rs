@@ -218,6 +218,7 @@ impl Edge {
                     video: VideoStatus { answered: Some(0), ..VideoStatus::default() },
                     is_late: false,
                     is_refuge_narrow: false,
+                    round_trip: Span::from_millis(80),
                 }
             }
         };

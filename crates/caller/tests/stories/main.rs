@@ -8,4 +8,5 @@ mod failover;
 mod joining;
 mod lives;
 mod media;
+mod quality;
 mod world;

@@ -2,22 +2,23 @@
 
 use std::process::Command;
 
-use wire::{Claims, Invitation, Issuer};
+use wire::{Claims, Invitation, Issuer, VideoRate};
 
 use crate::conversation::Conversation;
 use crate::deployment::{Deployment, ipv4, repository, succeed};
 
 fn assert_mints_working_credentials(program: &str, script: &str) {
     let mut fleet = Deployment::plan(&["london", "london", "paris", "paris"], ipv4, "--lanes 3");
-    let arguments = ["fleet/directory.toml", "fleet/issuer.key", "paris", "london", "a.json", "b.json"];
+    let arguments =
+        ["fleet/directory.toml", "fleet/issuer.key", "paris", "london", "a.json", "b.json", "900"];
     succeed(Command::new(program).arg(repository(script)).args(arguments).current_dir(&fleet.folder));
 
     let (theirs, directory) = (fleet.credentials(), fleet.listing().directory);
     let claims = |token: &str| Claims::verify(token.as_bytes(), &directory.issuers).unwrap();
-    let Claims { call, video_kbps, exp, .. } = claims(&theirs[0].token);
+    let Claims { call, exp, .. } = claims(&theirs[0].token);
     let homes = ["paris", "london"].map(|site| directory.site_named(site).unwrap());
     let invitation =
-        Invitation { call, video: [video_kbps; 2], homes, expires: exp, secret: theirs[0].secret };
+        Invitation { call, video: [VideoRate(900); 2], homes, expires: exp, secret: theirs[0].secret };
     let ours = Issuer::new(&daemon::secrets::read(&fleet.shared("issuer.key")).unwrap())
         .mint(&directory, &invitation);
     for (theirs, ours) in theirs.iter().zip(&ours) {

@@ -39,6 +39,33 @@ fn a_ring_outlives_its_sender_and_bad_input_is_explained() {
     assert_eq!(b.event("ended")["reason"], "peer_hung_up");
 }
 
+#[test]
+fn an_app_turns_its_camera_on_and_is_told_how_the_call_is_going() {
+    let (_turn, lab) = (take_turn(), Lab::start(&[]));
+    let credentials = lab.credentials_with("london", "new-york", &["--video-kbps", "2500"]);
+    let [mut a, b] = credentials.map(|it| Party::connect(&it, &["--video-kbps", "0"]));
+    assert_eq!(a.event("rate"), json!({"event": "rate", "video_kbps": 0, "reason": "none"}));
+    a.command(r#"{"video_kbps": 2501}"#);
+    assert!(a.event("error")["message"].as_str().unwrap().contains("at most 2500 kbit/s"));
+    a.command(r#"{"video_kbps": 2500}"#);
+    assert_eq!(a.event("video_granted")["video_kbps"], 2500);
+    assert_eq!(a.event("rate")["video_kbps"], 2500);
+
+    // Audio may be 86 kbit/s on the wire, and its bucket holds 0.7 s of that.
+    (0..50).for_each(|_| _ = b.socket.send_to(&[0; 1_000], ("127.0.0.1", b.audio_in)).unwrap());
+    assert!(b.event("over_rate")["packets"].as_u64() > Some(0));
+    let quality = a.event("quality");
+    assert!(
+        quality["rtt_ms"].as_f64().unwrap() > quality["access_rtt_ms"].as_f64().unwrap() + 50.0,
+        "{quality}"
+    );
+
+    signal("STOP", b.process.0.id().into());
+    assert_eq!(a.event("interrupted")["reason"], "peer");
+    signal("CONT", b.process.0.id().into());
+    a.event("restored");
+}
+
 /// A party with a state file, and all that it printed in all its lives.
 struct Survivor<'a> {
     credential: &'a Path,

@@ -138,11 +138,16 @@ impl Lab {
 
     /// The files with which the parties can join a new call.
     pub fn credentials(&self, from: &str, to: &str) -> [PathBuf; 2] {
+        self.credentials_with(from, to, &[])
+    }
+
+    /// The same, with more `flags` for `meshline lab call`.
+    pub fn credentials_with(&self, from: &str, to: &str, flags: &[&str]) -> [PathBuf; 2] {
         self.cluster();
         let files = ["a.json", "b.json"].map(|name| self.dir.join(format!("{from}-{to}-{name}")));
         let mut command = meshline();
         command.args(["lab", "call", "--from", from, "--to", to, "--dir"]).arg(&self.dir).args(&files);
-        assert!(command.status().unwrap().success());
+        assert!(command.args(flags).status().unwrap().success());
         files
     }
 }

@@ -162,7 +162,12 @@ impl Host {
 
     pub fn video_status(&self) -> VideoStatus {
         let answered = self.video_request.filter(|_| !self.awaits_increase());
-        VideoStatus { answered, reserved: self.video(), allowed: self.allowed_video() }
+        VideoStatus {
+            answered,
+            reserved: self.video(),
+            allowed: self.allowed_video(),
+            over_rate: self.policed as u32,
+        }
     }
 
     pub fn enter(&mut self, cx: &Context, stage: Stage) {
@@ -226,6 +231,7 @@ impl Host {
         let names = |path: Path| {
             path.sites().iter().map(|&site| cx.switch.directory.site_name(site).to_owned()).collect()
         };
+        let far_access = self.contact.peer.map_or(Span::ZERO, |peer| peer.access);
         std::mem::take(&mut self.has_news).then(|| match (self.stage, self.course) {
             (Stage::Refused(refusal), _) => State::Refused(refusal),
             (_, None) => State::Waiting,
@@ -236,6 +242,7 @@ impl Host {
                 video: self.video_status(),
                 is_late: course.is_late,
                 is_refuge_narrow: course.is_refuge_narrow,
+                round_trip: (cx.switch.table.delay(&course.route.primary) + far_access) * 2,
             },
         })
     }
@@ -319,7 +326,8 @@ impl Host {
         self.frames += 1;
         let is_minimal = self.course.is_some_and(|course| course.is_video_shed);
         allowance.classify(cx.now, self.video(), is_minimal, kind, bytes).or_else(|| {
-            self.policed += 1;
+            // The caller hears of it at the leg's next review.
+            (self.policed, self.has_news) = (self.policed + 1, true);
             cx.switch.counters.policed += 1;
             allowance.tolerates(cx.now, kind, bytes).then_some(TrafficClass::BestEffort)
         })

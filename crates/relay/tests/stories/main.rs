@@ -3,6 +3,7 @@
 mod fetches;
 mod greed;
 mod impostors;
+mod rates;
 mod reflection;
 mod reloads;
 mod restarts;

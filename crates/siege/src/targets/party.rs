@@ -68,6 +68,7 @@ pub fn caller(input: &[u8]) {
                     video: Default::default(),
                     is_late: false,
                     is_refuge_narrow: false,
+                    round_trip: Span::ZERO,
                 };
                 edge.say(Kind::Signal, &wire::encode(&Down::Status { epoch, revision, state }));
             }

@@ -1,0 +1,104 @@
+//! What the app is told of how its call is going: round trip, loss, and interruptions.
+
+use serde::Serialize;
+use wire::{Instant, LIFETIME, Span};
+
+use crate::ending::Phase;
+use crate::seal::Opened;
+use crate::window::Seen;
+use crate::{Caller, Event, Stream};
+
+/// Loss is counted over intervals of at least this long, as in RTCP's receiver reports (RFC 3550).
+const LOSS_INTERVAL: Span = Span::from_secs(1);
+
+/// Even a muted party sends something each second, and one such packet may be lost.
+const PEER_SILENCE: Span = Span::from_millis(2_500);
+
+/// The call's latest measurements.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Quality {
+    /// To the other party and back, without queues.
+    pub round_trip: Span,
+    /// The share of the other party's media packets that were lost or late, in the last second that brought any.
+    pub loss: f32,
+    /// To the edge and back, without queues.
+    pub access_round_trip: Span,
+    /// The share of datagrams to the edge that are lost, before repair.
+    pub access_loss: f32,
+}
+
+/// Why nothing gets through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Interruption {
+    /// No edge answers, so it is most likely this party's own network.
+    Network,
+    /// The edge answers, but nothing comes from the other party.
+    Peer,
+}
+
+/// Finds the loss of incoming media from the gaps in its sequence numbers.
+#[derive(Default)]
+pub(crate) struct LossMeter {
+    /// The sender's life, and the highest number seen of each of its streams.
+    life: u64,
+    highest: [Option<u32>; 2],
+    /// Of the present interval: its start, the count of late packets then, and the packets expected and seen.
+    since: Instant,
+    late_before: u64,
+    expected: u32,
+    seen: u32,
+    loss: f32,
+}
+
+impl LossMeter {
+    /// Notes an arrival. `late` is the running count of packets dropped as late.
+    pub fn note(&mut self, now: Instant, stream: Stream, packet: &Opened, late: u64) {
+        if packet.seen != Seen::Never {
+            return;
+        }
+        if std::mem::replace(&mut self.life, packet.life) != packet.life {
+            self.highest = [None; 2];
+        }
+        if now >= self.since + LOSS_INTERVAL {
+            let lost = u64::from(self.expected.saturating_sub(self.seen)) + late - self.late_before;
+            self.loss = (lost as f32 / self.expected.max(1) as f32).min(1.0);
+            (self.since, self.late_before, self.expected, self.seen) = (now, late, 0, 0);
+        }
+        let highest = &mut self.highest[stream as usize];
+        let step = highest.map_or(1, |highest| packet.sequence.saturating_sub(highest));
+        *highest = (*highest).max(Some(packet.sequence));
+        (self.expected, self.seen) = (self.expected.saturating_add(step), self.seen + 1);
+    }
+}
+
+impl Caller {
+    /// The latest measurements, once the call is admitted and while it has an edge.
+    pub fn quality(&self) -> Option<Quality> {
+        let access = self.attachment.edge_quality().filter(|_| self.is_admitted())?;
+        Some(Quality {
+            round_trip: access.rtt + self.attachment.admission.round_trip_beyond_edge,
+            loss: self.loss.loss,
+            access_round_trip: access.rtt,
+            access_loss: access.loss,
+        })
+    }
+
+    /// Tells the owner when the call is interrupted or restored. A change of edge is over too soon to count:
+    /// what is sent meanwhile is replayed in time.
+    pub(crate) fn watch_for_interruption(&mut self, now: Instant) {
+        if self.phase != Phase::Live || !self.is_admitted() {
+            return;
+        }
+        let is_cut_off = self.offline_since.is_some_and(|since| now >= since + LIFETIME);
+        let interruption = match self.interruption {
+            _ if is_cut_off => Some(Interruption::Network),
+            // Back online, but the other party's packets have yet to find us.
+            Some(Interruption::Network) if now >= self.heard + PEER_SILENCE => Some(Interruption::Network),
+            _ => (now >= self.heard + PEER_SILENCE).then_some(Interruption::Peer),
+        };
+        if std::mem::replace(&mut self.interruption, interruption) != interruption {
+            self.events.push_back(interruption.map_or(Event::Restored, Event::Interrupted));
+        }
+    }
+}

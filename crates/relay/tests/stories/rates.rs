@@ -1,0 +1,149 @@
+//! A call raises and lowers its video rate, and no other call notices.
+
+use caller::{Event, Options, SendError};
+use siege::{Handle, World, address, directory};
+use wire::{Claims, Issuer, Span, VideoRate};
+
+use crate::{ms, streams_held, three_sites};
+
+const USUAL: VideoRate = VideoRate::USUAL;
+const NONE: VideoRate = VideoRate::NONE;
+
+/// A call that may send video, but begins as audio.
+fn audio_call(world: &mut World, homes: [u8; 2]) -> [Handle; 2] {
+    let options = Options { video: Some(NONE), ..Options::default() };
+    let parties = world.mint(USUAL, homes).map(|it| world.join_with(&it, NONE, options.clone()));
+    world.run(Span::from_secs(1));
+    parties
+}
+
+fn request(world: &mut World, party: Handle, video: VideoRate, is_joint: bool) {
+    let (now, caller) = (world.now, &mut world.phone(party).caller);
+    if is_joint { caller.request_video_jointly(now, video) } else { caller.request_video(now, video) }
+        .unwrap();
+}
+
+/// The answers that a party has had since this was last asked, and the rate that it was last told.
+fn news(world: &mut World, party: Handle) -> (Vec<Event>, VideoRate) {
+    let phone = world.phone(party);
+    (std::mem::take(&mut phone.answers), phone.allowed)
+}
+
+/// What the links hold beyond the audio of so many `calls`, in usual video streams.
+fn videos_held(world: &mut World, calls: u64) -> f64 {
+    world.run(ms(2_000));
+    let [audio, whole] = [NONE, USUAL].map(|video| video.wire_rate().as_mbps());
+    let videos = (streams_held(world) * whole - 2.0 * calls as f64 * audio) / (whole - audio);
+    (videos * 10.0).round() / 10.0
+}
+
+#[test]
+fn each_direction_is_raised_and_lowered_on_its_own() {
+    let mut world = World::new(directory(&[2, 2], 100.0));
+    let [a, b] = audio_call(&mut world, [0, 1]);
+    assert_eq!((videos_held(&mut world, 1), news(&mut world, a)), (0.0, (vec![], NONE)));
+    for (party, video, held) in [(b, USUAL, 1.0), (a, VideoRate(750), 1.5), (b, NONE, 0.5)] {
+        request(&mut world, party, video, false);
+        world.run(ms(100));
+        assert_eq!(news(&mut world, party), (vec![Event::VideoGranted(video)], video));
+        assert_eq!(videos_held(&mut world, 1), held);
+    }
+    assert_eq!(world.lost([a, b]), 0);
+}
+
+/// The link has capacity for one video stream each way.
+#[test]
+fn a_refused_increase_leaves_the_call_as_it_was_and_may_be_granted_later() {
+    let mut world = World::new(directory(&[2, 2], 3.0));
+    let [first, second] = [0; 2].map(|_| audio_call(&mut world, [0, 1]));
+    for (call, answer) in [(first, Event::VideoGranted(USUAL)), (second, Event::VideoRefused(USUAL))] {
+        request(&mut world, call[0], USUAL, false);
+        world.run(ms(100));
+        assert_eq!(news(&mut world, call[0]).0, [answer]);
+    }
+    assert_eq!((videos_held(&mut world, 2), news(&mut world, second[0]).1), (1.0, NONE));
+
+    request(&mut world, first[0], NONE, false);
+    assert_eq!(videos_held(&mut world, 2), 0.0, "a refusal is not tried again unasked");
+    request(&mut world, second[0], USUAL, false);
+    assert_eq!((videos_held(&mut world, 2), news(&mut world, second[0]).1), (1.0, USUAL));
+    assert_eq!([first, second].map(|call| world.lost(call)), [0, 0]);
+}
+
+#[test]
+fn a_joint_increase_is_granted_to_both_parties_or_to_neither() {
+    let mut world = World::new(directory(&[2, 2], 3.0));
+    let [first, second] = [0; 2].map(|_| audio_call(&mut world, [0, 1]));
+    request(&mut world, first[1], USUAL, false);
+    for (answer, held) in [(Event::VideoRefused(USUAL), 1.0), (Event::VideoGranted(USUAL), 2.0)] {
+        for party in second {
+            request(&mut world, party, USUAL, true);
+            world.run(ms(200));
+        }
+        second
+            .into_iter()
+            .for_each(|party| assert_eq!(news(&mut world, party).0, std::slice::from_ref(&answer)));
+        assert_eq!(videos_held(&mut world, 2), held);
+        request(&mut world, first[1], NONE, false);
+        world.run(ms(2_000));
+    }
+}
+
+#[test]
+fn a_joint_increase_that_the_other_party_never_asks_for_is_refused() {
+    let mut world = three_sites(100.0);
+    let [a, _] = audio_call(&mut world, [0, 1]);
+    request(&mut world, a, USUAL, true);
+    world.run(Span::from_secs(8));
+    assert_eq!(news(&mut world, a), (vec![Event::VideoRefused(USUAL)], NONE));
+}
+
+#[test]
+fn a_rate_survives_the_death_of_the_edge_and_a_restart_wins_no_more_than_there_is() {
+    let mut world = World::new(directory(&[2, 2], 3.0));
+    let credentials = world.mint(USUAL, [0, 1]);
+    let as_audio = Options { video: Some(NONE), ..Options::default() };
+    let other = credentials.each_ref().map(|it| world.join_with(it, NONE, as_audio.clone()));
+    let [a, _] = audio_call(&mut world, [0, 1]);
+    request(&mut world, a, USUAL, false);
+    world.run(Span::from_secs(5));
+    let edge = world.phone(a).placement.clone().unwrap().edge;
+    world.kill(address(world.directory.relay_named(&edge).unwrap()));
+    world.run(Span::from_secs(5));
+    assert_eq!((videos_held(&mut world, 2), news(&mut world, a).1), (1.0, USUAL));
+
+    world.kill(other[0]);
+    let greedy = world.join(&credentials[0], NONE);
+    assert_eq!((videos_held(&mut world, 2), news(&mut world, greedy).1), (1.0, NONE));
+    assert!(world.phone(greedy).has_heard());
+}
+
+#[test]
+fn each_party_is_held_to_the_limit_in_its_own_token() {
+    let mut world = World::new(directory(&[2, 2], 100.0));
+    let [mut for_a, for_b] = world.mint(USUAL, [0, 1]);
+    let claims = Claims { video_kbps: VideoRate(750), ..Claims::peek(&for_a.token).unwrap() };
+    for_a.token = Issuer::new(&siege::APP_KEY).sign(&claims);
+    let [a, b] = [&for_a, &for_b].map(|it| world.join(it, NONE));
+    assert_eq!(videos_held(&mut world, 1), 1.5);
+    assert_eq!([a, b].map(|party| news(&mut world, party).1), [VideoRate(750), USUAL]);
+    let now = world.now;
+    assert_eq!(world.phone(a).caller.request_video(now, USUAL), Err(SendError::OverLimit(VideoRate(750))));
+
+    world.kill(a);
+    // It asks for the most that there is.
+    crate::attach(&mut world, for_a.edges[0].id, &for_a.token, None);
+    assert_eq!(videos_held(&mut world, 1), 1.5);
+}
+
+#[test]
+fn a_party_that_sends_more_than_its_rate_is_told_so() {
+    let mut world = three_sites(100.0);
+    let [a, b] = world.call(USUAL, [0, 1]);
+    request(&mut world, a, VideoRate(500), false);
+    world.run(Span::from_secs(5));
+    let policed: u64 = world.total(|status| status.counters.policed);
+    world.run(ms(1_600));
+    assert!(policed > 300 && world.phone(a).over_rate >= policed, "{policed}");
+    assert_eq!(world.phone(b).over_rate, 0);
+}
