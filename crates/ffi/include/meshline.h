@@ -51,6 +51,12 @@ typedef enum MeshlineEventKind {
   MESHLINE_EVENT_KIND_VIDEO_GRANTED,
   // There is no capacity for `number` kbit/s of video. The call goes on as it was, and may ask again.
   MESHLINE_EVENT_KIND_VIDEO_REFUSED,
+  // `number` more of our packets were over the rate, and were dropped or carried only as best effort.
+  MESHLINE_EVENT_KIND_OVER_RATE,
+  // Nothing is getting through. `text` says whose fault it seems: our `network`, or the `peer`.
+  MESHLINE_EVENT_KIND_INTERRUPTED,
+  // The interruption is over.
+  MESHLINE_EVENT_KIND_RESTORED,
   // Our message `number` is safe: with the other party, or on a quorum of disks.
   MESHLINE_EVENT_KIND_ACKED,
   // The other party has our message `number`.
@@ -79,6 +85,18 @@ typedef enum MeshlineEndReason {
 
 // One party's end of a call. Any thread may use it; media and events are each taken by one at a time.
 typedef struct MeshlineCall MeshlineCall;
+
+// A call's latest measurements. All are 0 before admission, and while it has no edge.
+typedef struct MeshlineQuality {
+  // To the other party and back, without queues, in microseconds.
+  uint64_t round_trip_us;
+  // The share of the other party's media packets that were lost or late, in the last second that brought any.
+  float loss;
+  // To the edge and back, without queues, in microseconds.
+  uint64_t access_round_trip_us;
+  // The share of datagrams to the edge that are lost, before repair.
+  float access_loss;
+} MeshlineQuality;
 
 // A media packet from the other party.
 typedef struct MeshlinePacket {
@@ -134,6 +152,14 @@ const char *meshline_last_error(void);
 // `credential` is the JSON from the app's backend, as a C string. `state_file` is a C string or NULL.
 struct MeshlineCall *meshline_join(const char *credential, const char *state_file);
 
+// As `meshline_join`, but reserves at most `video_kbps` of video at first. With 0 the call begins as audio.
+//
+// # Safety
+// As for `meshline_join`.
+struct MeshlineCall *meshline_join_at_rate(const char *credential,
+                                           const char *state_file,
+                                           uint32_t video_kbps);
+
 // Sends a media packet. It never blocks.
 //
 // # Safety
@@ -142,6 +168,15 @@ enum MeshlineStatus meshline_send_media(const struct MeshlineCall *call,
                                         enum MeshlineStream stream,
                                         const uint8_t *data,
                                         size_t len);
+
+// Asks to raise or lower the video rate that is reserved for this party. An event gives the answer.
+// If `jointly`, an increase is granted only together with one that the other party asks for.
+enum MeshlineStatus meshline_request_video(const struct MeshlineCall *call,
+                                           uint32_t video_kbps,
+                                           bool jointly);
+
+// The call's round trip and loss.
+struct MeshlineQuality meshline_quality(const struct MeshlineCall *call);
 
 // Sends a control message of up to 16 KiB, and writes its number to `seq` unless that is NULL.
 // It never blocks: after `MESHLINE_STATUS_FULL`, try again at the next acknowledgement.

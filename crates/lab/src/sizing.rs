@@ -76,6 +76,6 @@ impl Sizing {
 }
 
 fn packets_each_way(group: &Group) -> f64 {
-    let (audio, video) = (VideoRate::NONE.packets() as f64, VideoRate::USUAL.packets() as f64);
+    let (audio, video) = (VideoRate::NONE.packets() as f64, group.video_rate.packets() as f64);
     f64::from(group.count) * (audio + group.video_share * (video - audio))
 }

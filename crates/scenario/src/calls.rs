@@ -1,7 +1,7 @@
 //! Groups of calls.
 
 use serde::{Deserialize, Serialize};
-use wire::{Rate, SiteId, Span};
+use wire::{SiteId, Span, VideoRate};
 
 use crate::error::{Key, Mistake};
 use crate::{ProfileId, World, file};
@@ -32,7 +32,7 @@ pub struct Group {
     /// What both parties run.
     pub client: Client,
     /// What each party's video sends at its full rate.
-    pub video_rate: Rate,
+    pub video_rate: VideoRate,
     /// If a video call begins as audio: how long after admission it asks for its video.
     pub video_from: Option<Span>,
 }
@@ -94,7 +94,6 @@ impl Group {
                 .at("name")
                 .mistake("a group's name is part of report keys", "use one without dots"));
         }
-        refuse_unsupported(file, key)?;
         Ok(Self {
             name: file.name.clone(),
             count: file.count,
@@ -114,23 +113,16 @@ impl Group {
                 world.profile_named(file.far_access.as_deref(), &key.at("far_access"))?,
             ],
             client: file.client.unwrap_or_default(),
-            video_rate: key.at("video_mbps").mbps(file.video_mbps.unwrap_or(1.5))?,
+            video_rate: video_rate(file.video_mbps, &key.at("video_mbps"))?,
             video_from: file.video_from_s.map(|n| key.at("video_from_s").seconds(n)).transpose()?,
         })
     }
 }
 
-/// Refuses the keys that the runners can't honour yet, so that none is silently ignored.
-fn refuse_unsupported(file: &file::Calls, key: &Key) -> Result<(), Mistake> {
-    let keys = [
-        // Rates.
-        ("video_mbps", file.video_mbps.is_some()),
-        ("video_from_s", file.video_from_s.is_some()),
-    ];
-    match keys.into_iter().find(|&(_, is_used)| is_used) {
-        Some((name, _)) => Err(key.at(name).mistake(format!("`{name}` can't be run yet"), "remove it")),
-        None => Ok(()),
-    }
+fn video_rate(mbps: Option<f64>, key: &Key) -> Result<VideoRate, Mistake> {
+    let Some(mbps) = mbps else { return Ok(VideoRate::USUAL) };
+    let [least, most] = [VideoRate::LEAST, VideoRate::MOST].map(|video| video.payload().as_mbps());
+    Ok(VideoRate((key.within(mbps, least, most)? * 1e3).round() as u32))
 }
 
 fn draw(world: &World, sites: impl Iterator<Item = SiteId> + Clone, random: f64) -> SiteId {

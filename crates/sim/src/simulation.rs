@@ -35,7 +35,7 @@ const SAMPLED: [&str; 5] = [
      the shipped callers, and send every packet.",
     "The other callers are modelled: they have no handshake, token, last mile or control messages, and move to their \
      standby or the next site after a drawn delay.",
-    "Their media is a rate, at its class's full size, which follows the edges' routes and the gateways' \
+    "Their media is a rate, all that they are allowed, which follows the edges' routes and the gateways' \
      detours and fills the same queues. It is not repaired or replayed, and it does not keep trunks busy.",
     "Each fault is aimed 2.5 s ahead. If it would hit too few measured calls, some in its way are placed \
      again as measured ones.",

@@ -111,3 +111,36 @@ fn measuring_takes_under_a_hundredth_of_a_thin_link_and_a_partition_heals() {
         assert!(time.is_some_and(|seconds| seconds < 8.0), "{measures:?}");
     }
 }
+
+#[test]
+fn cameras_go_on_where_they_fit_and_nobody_who_was_there_before_notices() {
+    let report = run(include_str!("../../../scenarios/changing-rates.toml"), None, 2);
+    assert_eq!(report.exit_status(), 0, "{report}");
+}
+
+/// The link has capacity for everyone's audio, and for 38 cameras. Half of the calls send no packets.
+const CAMERAS: &str = r#"
+duration_s = 9
+world = { sites = ["london", "paris"], relays_per_site = 2, relay_mbps = 2000, link_mbps = 220 }
+[[calls]]
+name = "all"
+count = 1200
+from = "london"
+to = "paris"
+video_share = 1
+video_mbps = 2.5
+video_from_s = 2
+ramp_s = 1
+"#;
+
+#[test]
+fn calls_outside_the_sample_ask_for_video_and_are_answered_like_the_others() {
+    let scenario = Scenario::parse(CAMERAS, Path::new("test"), Atlas::built_in()).unwrap();
+    let sample = Sample::of(&scenario, Some(600));
+    let (run, tapes) = meshline_sim::run_sampled(&scenario, sample, Policy::default(), 2, &mut ());
+    let report = check::judge(&run, &tapes);
+    let calls = report.all.calls;
+    assert_eq!((calls.admitted, calls.measured, calls.usable_share), (1_200, 600, Some(1.0)), "{report}");
+    assert!((35..=40).contains(&calls.upgrades_admitted), "{report}");
+    assert_eq!(calls.upgrades_refused, 2 * (1_200 - calls.upgrades_admitted), "{report}");
+}

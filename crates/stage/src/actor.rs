@@ -11,9 +11,9 @@ use wire::prefetch::Pass;
 use wire::{Credential, Instant, LIFETIME, Outbox, Party, RelayId, Span};
 
 use crate::client::Client;
-use crate::pattern::Pattern;
+use crate::pattern::{Output, Pattern};
 use crate::plain::PlainCaller;
-use crate::{Call, Clock, Dice, Glimpse, News, Sight, Use, WebRtcClient};
+use crate::{Call, Clock, Dice, Glimpse, News, RETRY, Sight, Use, WebRtcClient};
 
 /// How long parties have to collect their control messages once sending stops, from the scenario format.
 pub const COLLECTION: Span = Span::from_secs(10);
@@ -78,6 +78,8 @@ enum Phase {
     Talking {
         pattern: Pattern,
         next_control: Instant,
+        /// When it next asks for its video.
+        next_request: Instant,
     },
     /// It has hung up, and stays for its control messages.
     Leaving,
@@ -117,7 +119,8 @@ impl Actor {
         let caller = match call.client {
             _ if script.plain => Client::Plain(PlainCaller::new(&call, party, credential, &script.world)),
             scenario::Client::Library => {
-                Client::Library(Caller::new(clock.read(now), credential, script.options.clone(), dice.seed()))
+                let options = Options { video: Some(call.first_video()), ..script.options.clone() };
+                Client::Library(Caller::new(clock.read(now), credential, options, dice.seed()))
             }
             scenario::Client::Webrtc => {
                 let far_site = script.world.name(call.homes[party.other() as usize]);
@@ -177,8 +180,8 @@ impl Actor {
     pub fn deadline(&self) -> Instant {
         let own = match &self.phase {
             Phase::Joining => self.hangs_up,
-            Phase::Talking { pattern, next_control } => {
-                let media = Some(pattern.deadline()).filter(|&due| due < self.silent_from);
+            Phase::Talking { pattern, next_control, next_request } => {
+                let media = Some(pattern.deadline().min(*next_request)).filter(|&due| due < self.silent_from);
                 self.hangs_up.min(*next_control).min(media.unwrap_or(Instant::NEVER))
             }
             Phase::Leaving => Instant::NEVER,
@@ -231,9 +234,25 @@ impl Actor {
     }
 
     fn talk(&mut self, now: Instant, log: &mut Log) {
-        let Phase::Talking { pattern, next_control } = &mut self.phase else { return };
+        let Phase::Talking { pattern, next_control, next_request } = &mut self.phase else { return };
         let reading = self.clock.read(now);
-        while let Some((stream, bytes)) = pattern.pop(now.min(self.silent_from - Span(1))) {
+        let talks_until = now.min(self.silent_from - Span(1));
+        if *next_request <= talks_until {
+            *next_request = Instant::NEVER;
+            match self.caller.library_mut() {
+                Some(caller) => _ = caller.request_video_jointly(reading, self.call.video),
+                // Any other client asks by starting to send, and hears no answer.
+                None => pattern.start_video(now, self.call.video, &mut self.dice),
+            }
+        }
+        while let Some(output) = pattern.pop(talks_until) {
+            let (stream, bytes) = match output {
+                Output::Packet(stream, bytes) => (stream, bytes),
+                Output::Withheld(bytes) => {
+                    self.diary.withheld(now, bytes);
+                    continue;
+                }
+            };
             self.diary.send(now, stream, bytes, &mut log.payload);
             let stream =
                 if stream == check::Stream::Audio { caller::Stream::Audio } else { caller::Stream::Video };
@@ -258,16 +277,15 @@ impl Actor {
                 self.diary.admitted(now);
                 self.route(now, &placement);
                 if matches!(self.phase, Phase::Joining) {
-                    let pattern = Pattern::new(now, self.call.video, &mut self.dice);
+                    let pattern = Pattern::new(now, self.call.first_video(), &mut self.dice);
                     let next_control = control_after(now, &self.call, &self.script, &mut self.dice);
-                    self.phase = Phase::Talking { pattern, next_control };
+                    let next_request = self.call.video_from.map_or(Instant::NEVER, |from| now + from);
+                    self.phase = Phase::Talking { pattern, next_control, next_request };
                     log.news.push(News::Admitted(number));
                 }
             }
-            Event::Rate(allowed) => {
-                if let Phase::Talking { pattern, .. } = &mut self.phase {
-                    pattern.follow(allowed.video);
-                }
+            Event::Rate(_) | Event::VideoGranted(_) | Event::VideoRefused(_) => {
+                self.adjust_video(now, &event)
             }
             Event::Route(placement) => self.route(now, &placement),
             Event::Refused(_) if matches!(self.phase, Phase::Joining) => {
@@ -296,6 +314,21 @@ impl Actor {
                 self.finish(now, log);
             }
             _ => {}
+        }
+    }
+
+    fn adjust_video(&mut self, now: Instant, event: &Event) {
+        let Phase::Talking { pattern, next_request, .. } = &mut self.phase else { return };
+        match *event {
+            Event::Rate(allowed) => pattern.follow(allowed.video),
+            Event::VideoGranted(video) => {
+                self.diary.upgrade(now, true);
+                pattern.start_video(now, video, &mut self.dice);
+            }
+            _ => {
+                self.diary.upgrade(now, false);
+                *next_request = now + RETRY;
+            }
         }
     }
 

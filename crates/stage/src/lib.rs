@@ -32,7 +32,7 @@ pub use network::{
 pub use plain::Forwarder;
 pub use timetable::Timetable;
 pub use webrtc::{CHECK_SPACING, Signer, WebRtcClient};
-pub use workload::{Call, News, Workload};
+pub use workload::{Call, News, RETRY, Workload};
 
 /// The relays' settings in a scenario's `[policy]`.
 pub fn policy(scenario: &scenario::Scenario) -> Result<relay::Policy, toml::de::Error> {

@@ -15,6 +15,15 @@ const CYCLE: Span = Span::from_secs(2);
 const FRAMES_PER_CYCLE: u64 = 60;
 const LARGE_FRAME_TIMES: usize = 5;
 
+/// What a party does next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Output {
+    /// It sends a packet of so many bytes.
+    Packet(Stream, usize),
+    /// It makes a frame smaller by so many bytes than at its full rate.
+    Withheld(usize),
+}
+
 /// One party's media.
 #[derive(Debug)]
 pub struct Pattern {
@@ -48,15 +57,21 @@ impl Video {
         usual * if is_large { LARGE_FRAME_TIMES } else { 1 }
     }
 
-    /// Nothing if the whole frame is withheld. As in an encoder, a new rate applies from the next frame on.
-    fn next_packet(&mut self, allowed: VideoRate) -> Option<usize> {
-        if self.bytes_left == 0 && allowed >= VideoRate::LEAST.min(self.full_rate) {
-            self.bytes_left = self.frame_bytes(allowed.min(self.full_rate));
+    /// As in an encoder, a new rate applies from the next frame on.
+    fn next_output(&mut self, allowed: VideoRate) -> Output {
+        if self.bytes_left == 0 {
+            let rate = if allowed < VideoRate::LEAST { VideoRate::NONE } else { allowed.min(self.full_rate) };
+            self.bytes_left = self.frame_bytes(rate);
+            let withheld = self.frame_bytes(self.full_rate) - self.bytes_left;
+            if withheld > 0 {
+                self.frames_sent += u64::from(self.bytes_left == 0);
+                return Output::Withheld(withheld);
+            }
         }
         let bytes = self.bytes_left.min(VIDEO_PACKET);
         self.bytes_left -= bytes;
         self.frames_sent += u64::from(self.bytes_left == 0);
-        (bytes > 0).then_some(bytes)
+        Output::Packet(Stream::Video, bytes)
     }
 }
 
@@ -89,18 +104,13 @@ impl Pattern {
         self.next_audio.min(self.video.as_ref().map_or(Instant::NEVER, Video::due))
     }
 
-    /// The stream and size of the next packet that is due.
-    pub fn pop(&mut self, now: Instant) -> Option<(Stream, usize)> {
+    /// The next thing that is due.
+    pub fn pop(&mut self, now: Instant) -> Option<Output> {
         if self.next_audio <= now {
             self.next_audio += AUDIO_EVERY;
-            return Some((Stream::Audio, AUDIO_BYTES));
+            return Some(Output::Packet(Stream::Audio, AUDIO_BYTES));
         }
-        while let Some(video) = self.video.as_mut().filter(|video| video.due() <= now) {
-            if let Some(bytes) = video.next_packet(self.allowed) {
-                return Some((Stream::Video, bytes));
-            }
-        }
-        None
+        Some(self.video.as_mut().filter(|video| video.due() <= now)?.next_output(self.allowed))
     }
 }
 
@@ -116,7 +126,7 @@ mod tests {
         while pattern.deadline() < Instant(0) + CYCLE {
             let now = pattern.deadline();
             let mut frame = 0;
-            while let Some((stream, bytes)) = pattern.pop(now) {
+            while let Some(Output::Packet(stream, bytes)) = pattern.pop(now) {
                 assert!(bytes <= 1_200);
                 if stream == Stream::Audio { audio.push(bytes) } else { frame += bytes }
             }
@@ -126,5 +136,22 @@ mod tests {
         assert_eq!(audio, [100; 100]);
         assert_eq!((frames.len(), frames[0] * 5, frames[58] * 5), (60, frames[59], frames[59]));
         assert_eq!((frames.iter().sum::<usize>() * 8).next_multiple_of(1_000), 3_000_000);
+    }
+
+    #[test]
+    fn frames_shrink_to_the_rate_that_is_told_and_stop_under_fifty_kilobits() {
+        for (told, sent) in [(4_000, 2_500), (1_000, 1_000), (50, 50), (49, 0)] {
+            let mut pattern = Pattern::new(Instant(0), VideoRate(2_500), &mut Dice::new(1, Use::Party, 0));
+            pattern.follow(VideoRate(told));
+            let (start, mut bytes) = (pattern.video.as_ref().unwrap().start, [0; 2]);
+            while let Some(output) = pattern.pop(start + CYCLE - Span(1)) {
+                match output {
+                    Output::Packet(Stream::Video, size) => bytes[0] += size,
+                    Output::Withheld(size) => bytes[1] += size,
+                    Output::Packet(..) => {}
+                }
+            }
+            assert_eq!(bytes.map(|bytes| (bytes + 125) / 250), [sent, 2_500 - sent]);
+        }
     }
 }

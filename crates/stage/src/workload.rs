@@ -8,8 +8,8 @@ use wire::{CallId, Instant, SiteId, Span, VideoRate};
 
 use crate::{Dice, Use};
 
-/// How long after a refusal a new call is tried, from the scenario format.
-const RETRY: Span = Span::from_secs(5);
+/// How long after a refusal a new call, or video, is asked for again, from the scenario format.
+pub const RETRY: Span = Span::from_secs(5);
 
 /// One call, as it is planned.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -20,10 +20,12 @@ pub struct Call {
     pub named_after: u32,
     /// The index of its group.
     pub group: usize,
-    /// What it sends.
+    /// The video that each party sends at its full rate.
     pub video: VideoRate,
     /// What both parties talk through.
     pub client: Client,
+    /// If it begins as audio: how long after admission it asks for that video.
+    pub video_from: Option<Span>,
     /// Where parties A and B are.
     pub homes: [SiteId; 2],
     /// When both parties join.
@@ -40,6 +42,11 @@ impl Call {
     /// The name under which its credentials are minted.
     pub fn name(&self) -> String {
         format!("call-{}-{:016x}", self.named_after, self.seed)
+    }
+
+    /// The video that it asks for at admission.
+    pub fn first_video(&self) -> VideoRate {
+        if self.video_from.is_some() { VideoRate::NONE } else { self.video }
     }
 
     /// What relays know it as.
@@ -113,12 +120,14 @@ impl Workload {
         }
         let Reverse((join, index)) = self.vacancies.pop()?;
         let (group, dice) = &mut self.groups[index];
+        let video = if dice.chance(group.video_share) { group.video_rate } else { VideoRate::NONE };
         let call = Call {
             number: self.next_number,
             named_after: self.next_number,
             group: index,
-            video: if dice.chance(group.video_share) { VideoRate::USUAL } else { VideoRate::NONE },
             client: group.client,
+            video,
+            video_from: group.video_from.filter(|_| video.is_some()),
             homes: group.draw_sites(&self.world, [dice.fraction(), dice.fraction()]),
             join,
             length: group.mean_length.map(|mean| dice.wait(mean)),
@@ -138,7 +147,9 @@ impl Workload {
         }
         self.placed.remove(&number);
         let place = self.replacements.partition_point(|other| other.join <= join);
-        self.replacements.insert(place, Call { join, length: ends.map(|ends| ends - join), ..call });
+        let (length, video_from) =
+            (ends.map(|ends| ends - join), call.video_from.map(|from| call.join + from - join));
+        self.replacements.insert(place, Call { join, length, video_from, ..call });
         true
     }
 

@@ -46,10 +46,18 @@ impl<'a> Examination<'a> {
         let terms =
             Terms::new(life, setting.paths.best(story.call.homes) + last_miles.extra_delay, &left_out);
         let packets = PARTIES.map(|party| head.dossier.packets(party));
+        let group = &setting.scenario.groups[story.call.group];
+        let asks_by_sending = group.client == scenario::Client::Webrtc && group.video_from.is_some();
         let flow = |(sender, stream): (Party, Stream)| {
             let of = |party: Party| &packets[party as usize][stream as usize];
             let mut trace = Trace::new(of(sender), of(sender.other()));
             trace.excuse_late(|number| story.held(sender, stream, number));
+            if stream == Stream::Video {
+                trace.withheld.clone_from(&story.sides[sender as usize].withheld);
+                if asks_by_sending {
+                    trace.begin_at_first_complete_frame();
+                }
+            }
             let by_frames = stream == Stream::Video && setting.rules == Rules::Current;
             let trace = if by_frames { trace.by_frames() } else { trace };
             Flow { sender, stream, findings: trace.judge(&terms), trace }

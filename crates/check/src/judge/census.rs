@@ -23,13 +23,15 @@ pub struct Head<'a> {
     pub refused: bool,
     pub dropped: Option<Time>,
     pub reroutes: Option<u64>,
+    /// Requests for video: refused, and granted.
+    pub upgrades: [u32; 2],
     /// If it was measured: the weight that the sampler gave it.
     pub prior: Option<f64>,
     /// Zero unless it was measured.
     pub weight: Weight,
 }
 
-/// Calls of one group and class, either all admitted or all not.
+/// Calls of one group and video rate, either all admitted or all not.
 type Kind = (usize, VideoRate, bool);
 
 /// Every call in order of number. Damaged records are reported in `invalid`.
@@ -48,6 +50,7 @@ pub fn take<'a>(
             refused: story.refused(),
             dropped: story.dropped(),
             reroutes: story.reroutes(),
+            upgrades: story.upgrades(),
             prior: story.measured().map(|(_, weight)| weight),
             weight: 0,
         })

@@ -35,6 +35,8 @@ pub fn of_calls(heads: &[&Head], outcomes: &[&Outcome], delays: &Delays, up: &Co
             refused: count(|head| head.refused),
             unanswered: count(|head| head.life.is_none() && !head.refused),
             dropped: count(|head| head.dropped.is_some()),
+            upgrades_admitted: heads.iter().map(|head| u64::from(head.upgrades[1])).sum(),
+            upgrades_refused: heads.iter().map(|head| u64::from(head.upgrades[0])).sum(),
             peak_concurrent: up.peak(),
             measured: count(|head| head.life.is_some() && head.prior.is_some()),
             usable_share: share(judged().map(|(whole, weight)| (whole.usable, weight))),

@@ -173,6 +173,9 @@ fn count(call: &Examination, weight: Weight, tally: &mut Tally) -> (Counts, Opti
                 counts.frame_bytes += completed(frame).map_or(0, |_| bytes);
             }
         }
+        let withheld = flow.trace.withheld.iter().filter(|&&(at, _)| call.terms.counts_at(at));
+        counts.video_bytes += withheld.map(|&(_, bytes)| u64::from(bytes)).sum::<u64>();
+        counts.sent += flow.trace.withheld_packets(&call.terms).count() as u64;
         let sender = &call.story.sides[flow.sender as usize];
         for fate in &flow.trace.fates {
             let links = sender.route_at(fate.sent).map_or(0, |route| route.path.len() as u64 - 1);

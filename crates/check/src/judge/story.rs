@@ -35,6 +35,10 @@ pub struct Side {
     pub webrtc_repeats: u64,
     pub foreign: u64,
     pub corrupt: u64,
+    /// Its requests for video that were refused, and those that were granted.
+    upgrades: [u32; 2],
+    /// By how many bytes it made each frame smaller than at its full rate.
+    pub withheld: Vec<(Time, u32)>,
     pub routes: Vec<Route>,
     pub edges: Vec<EdgeChange>,
     pub profiles: Vec<ProfileChange>,
@@ -113,6 +117,11 @@ impl Story {
         self.sides.iter().filter_map(|side| side.held.get(&(sender, stream as u8, number))).sum()
     }
 
+    /// The call's requests for video that were refused, and those that were granted. Both parties hear each answer.
+    pub fn upgrades(&self) -> [u32; 2] {
+        [0, 1].map(|answer| self.sides.iter().map(|side| side.upgrades[answer]).max().unwrap_or(0))
+    }
+
     /// The parties' sites and those of every path reported, with repeats.
     pub fn sites(&self) -> impl Iterator<Item = SiteId> {
         self.call.homes.into_iter().chain(self.routes().flat_map(|route| route.path.iter().copied()))
@@ -166,6 +175,8 @@ impl Side {
                 }
                 Entry::LateDropped(count) => side.late_dropped = count,
                 Entry::WebRtcRepeats(count) => side.webrtc_repeats = count,
+                Entry::Upgrade { is_granted } => side.upgrades[usize::from(is_granted)] += 1,
+                Entry::Withheld { bytes } => side.withheld.push((now, bytes)),
                 Entry::Foreign => side.foreign += 1,
                 Entry::Corrupt => side.corrupt += 1,
                 Entry::ControlOffered { .. }

@@ -13,6 +13,9 @@ pub const SLOW: Time = 300 * MS;
 /// ...and loses at most one in a hundred, or this many.
 const LOSSES_ALLOWED: usize = 5;
 
+/// Video that is withheld counts as lost in packets of this many bytes.
+const FULL_PACKET: u64 = 1_200;
+
 /// A packet that was sent.
 #[derive(Clone, Copy)]
 pub struct Fate {
@@ -26,6 +29,8 @@ pub struct Fate {
 #[derive(Default)]
 pub struct Trace {
     pub fates: Vec<Fate>,
+    /// When the sender made a frame smaller because it was told a lower rate, and by how many bytes.
+    pub withheld: Vec<(Time, u32)>,
     /// The moments at which a packet, or for video a complete frame, first arrived in time, in order.
     deliveries: Vec<Time>,
     pub duplicates: u64,
@@ -68,7 +73,12 @@ impl Terms {
     }
 
     pub fn counts(&self, fate: &Fate) -> bool {
-        !self.unfair_to_send.contains(fate.sent)
+        self.counts_at(fate.sent)
+    }
+
+    /// Whether what is sent, or withheld, at this moment is counted.
+    pub fn counts_at(&self, sent: Time) -> bool {
+        !self.unfair_to_send.contains(sent)
     }
 
     /// Whether any of the call's life in `period` is not left out.
@@ -129,6 +139,13 @@ impl Trace {
         self
     }
 
+    /// Forgets the frames that were sent before the first one to arrive whole, or all if none did.
+    pub fn begin_at_first_complete_frame(&mut self) {
+        let before: usize =
+            self.frames().take_while(|frame| completed(frame).is_none()).map(<[_]>::len).sum();
+        self.fates.drain(..before);
+    }
+
     /// The packets of each frame. A sender hands over a whole frame at one instant.
     pub fn frames(&self) -> impl Iterator<Item = &[Fate]> {
         self.fates.chunk_by(|one, next| one.sent == next.sent)
@@ -150,15 +167,32 @@ impl Trace {
                 findings.lost.extend(in_time.is_none().then_some(fate.sent));
             }
         }
+        for sent in self.withheld_packets(terms) {
+            findings.owed += 1;
+            findings.lost.push(sent);
+        }
+        findings.lost.sort();
         findings
+    }
+
+    /// When each packet's worth of withheld bytes began. They are summed over the stream, and rounded up.
+    pub fn withheld_packets(&self, terms: &Terms) -> impl Iterator<Item = Time> {
+        let is_owed = |at| terms.life.contains(at) && terms.counts_at(at) && at < terms.life.end - LIFETIME;
+        let mut sum = 0_u64;
+        self.withheld.iter().filter(move |&&(at, _)| is_owed(at)).flat_map(move |&(at, bytes)| {
+            let before = sum.div_ceil(FULL_PACKET);
+            sum += u64::from(bytes);
+            (before..sum.div_ceil(FULL_PACKET)).map(move |_| at)
+        })
     }
 
     /// The silences from when the first packet could have arrived to when the call, or the sending, ended.
     fn gaps(&self, terms: &Terms) -> Vec<Gap> {
-        let mut sent = self.fates.iter().map(|fate| fate.sent).filter(|&sent| terms.life.contains(sent));
-        let Some(first) = sent.next() else { return Vec::new() };
-        let (start, end) =
-            (first + terms.best, terms.life.end.min(sent.next_back().unwrap_or(first) + terms.best));
+        // A stream that is told to stop is still being sent.
+        let sent = self.fates.iter().map(|fate| fate.sent).chain(self.withheld.iter().map(|&(at, _)| at));
+        let sent = sent.filter(|&sent| terms.life.contains(sent));
+        let Some((first, last)) = sent.clone().min().zip(sent.max()) else { return Vec::new() };
+        let (start, end) = (first + terms.best, terms.life.end.min(last + terms.best));
         let deliveries = self.deliveries.iter().copied().filter(|&now| start < now && now < end);
         let (mut gaps, mut previous) = (Vec::with_capacity(self.deliveries.len() + 1), start);
         for now in deliveries.chain([end]) {

@@ -22,7 +22,7 @@ pub struct Call {
     pub number: u32,
     /// Its group's index in the scenario.
     pub group: usize,
-    /// What it sends.
+    /// The video that each party sends at its full rate.
     pub video: VideoRate,
     /// The sites of parties A and B.
     pub homes: [SiteId; 2],
@@ -51,6 +51,8 @@ pub(crate) enum Entry {
     ControlReceived { seq: u64 },
     ControlGarbled,
     WebRtcRepeats(u64),
+    Upgrade { is_granted: bool },
+    Withheld { bytes: u32 },
 }
 
 /// The record that one party keeps. It makes the payloads that the party sends, and examines those it gets.
@@ -163,6 +165,16 @@ impl Diary {
         self.label(self.party, stream as u8, self.sent[stream as usize]).write(len, payload);
         self.sent[stream as usize] += 1;
         self.cursor.sent(now, stream, len as u16, &mut self.packets);
+    }
+
+    /// The party made a video frame smaller by so many `bytes`, or left it out, because it was told a lower rate.
+    pub fn withheld(&mut self, now: Instant, bytes: usize) {
+        self.note(now, &Entry::Withheld { bytes: bytes as u32 });
+    }
+
+    /// The party was given the answer to its call's request for video.
+    pub fn upgrade(&mut self, now: Instant, is_granted: bool) {
+        self.note(now, &Entry::Upgrade { is_granted });
     }
 
     /// The party was handed `payload` as part of `stream`.

@@ -70,6 +70,8 @@ pub struct Calls {
     pub refused: u64,
     pub unanswered: u64,
     pub dropped: u64,
+    pub upgrades_admitted: u64,
+    pub upgrades_refused: u64,
     pub peak_concurrent: u64,
     pub measured: u64,
     pub usable_share: Option<f64>,

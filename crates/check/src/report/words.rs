@@ -116,6 +116,10 @@ impl Report {
                 links.fullest.as_deref().unwrap_or(NONE),
                 counts(&[(links.queue_drops, "drops on links"), (self.relays.queue_drops, "at relays")]))),
         ];
+        if calls.upgrades_admitted + calls.upgrades_refused > 0 {
+            let answers = [(calls.upgrades_admitted, "admitted"), (calls.upgrades_refused, "refused")];
+            topics.insert(2, ("upgrades", counts(&answers)));
+        }
         if cpu.relay_cores.is_some() {
             let [cores, each] = [cpu.relay_cores, cpu.calls_per_core].map(number);
             topics.push(("cpu", format!("{cores} cores, {each} calls for each")));

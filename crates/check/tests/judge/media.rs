@@ -179,3 +179,33 @@ fn only_a_complete_frame_ends_a_gap_in_video() {
     assert_eq!([report.all.calls.usable_share, report.all.calls.audio_usable_share], [0.0, 1.0].map(Some));
     assert_eq!(report.get("groups.atlantic.video.delivered_share").unwrap(), 578.0 / 598.0);
 }
+
+/// A call whose video frames, of 100 bytes, are made smaller by `bytes` in `period`, or are not sent at all.
+fn withholding(period: std::ops::Range<u64>, bytes: usize, is_stopped: bool) -> meshline_check::Report {
+    let mut play = Play::new();
+    let [a, b] = play.call(prompt);
+    for sent in (START..END).step_by(50) {
+        if period.contains(&sent) {
+            a.withheld(at(sent), bytes);
+        }
+        if !(is_stopped && period.contains(&sent)) {
+            let payload = packet(a, sent, Stream::Video);
+            b.receive(at(sent + BEST), Stream::Video, &payload);
+        }
+    }
+    play.report()
+}
+
+#[test]
+fn video_that_is_withheld_counts_as_lost_in_whole_packets() {
+    for (bytes, lost, usable) in [(300, 5, 1.0), (301, 6, 0.0)] {
+        let all = withholding(5_000..6_000, bytes, false).all;
+        assert_eq!((all.media.lost, all.calls.usable_share), (lost, Some(usable)));
+        assert_eq!(all.video.delivered_share, Some(59_800.0 / (59_800 + 20 * bytes) as f64));
+    }
+}
+
+#[test]
+fn a_stream_that_is_told_to_stop_has_a_gap_even_at_its_end() {
+    assert_eq!(withholding(29_000..END, 100, true).all.gap_ms.max, Some(995.0));
+}

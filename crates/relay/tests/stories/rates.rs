@@ -29,9 +29,10 @@ fn news(world: &mut World, party: Handle) -> (Vec<Event>, VideoRate) {
     (std::mem::take(&mut phone.answers), phone.allowed)
 }
 
-/// What the links hold beyond the audio of so many `calls`, in usual video streams.
+/// What the links hold beyond the audio of so many `calls`, in usual video streams. A session that was replaced
+/// may be counted for three seconds more.
 fn videos_held(world: &mut World, calls: u64) -> f64 {
-    world.run(ms(2_000));
+    world.run(ms(4_500));
     let [audio, whole] = [NONE, USUAL].map(|video| video.wire_rate().as_mbps());
     let videos = (streams_held(world) * whole - 2.0 * calls as f64 * audio) / (whole - audio);
     (videos * 10.0).round() / 10.0

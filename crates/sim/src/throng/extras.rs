@@ -8,8 +8,8 @@ use check::Diary;
 use relay::{Dispatch, Offloaded, Orders};
 use scenario::Scenario;
 use serde::{Deserialize, Serialize};
-use stage::{Call, Dice, Fleet, Log, News, Use};
-use wire::access::{Epoch, Ticket, VideoRequest};
+use stage::{Call, Dice, Fleet, Log, News, RETRY, Use};
+use wire::access::{Epoch, Ticket, VideoRequest, VideoStatus};
 use wire::{CallId, Instant, LIFETIME, Leg, Party, SiteId, Span, VideoRate};
 
 use super::currents::{Current, Currents};
@@ -30,6 +30,9 @@ pub(super) struct Extra {
     pub leg: Leg,
     group: u16,
     video: VideoRate,
+    /// What it asks its edge for, and when it will next ask for its full rate.
+    request: VideoRequest,
+    next_request: Instant,
     homes: [SiteId; 2],
     joined: Instant,
     hangs_up: Instant,
@@ -50,6 +53,7 @@ pub(super) struct Extra {
 enum Chore {
     Attach,
     HangUp,
+    RequestVideo,
 }
 
 /// The parties whose edges are at one site.
@@ -65,6 +69,8 @@ pub struct Extras {
     chores: BinaryHeap<Reverse<(Instant, u32, u32, Chore)>>,
     dismissed: Vec<u32>,
     access: Span,
+    /// Of each group.
+    video_from: Vec<Option<Span>>,
     fleet: Arc<Fleet>,
     dice: Dice,
 }
@@ -81,6 +87,14 @@ impl Extra {
         entries(&mut diary);
         diary.close(&mut log.recorder);
         self.pages += 1;
+    }
+
+    /// Whether its request for video was granted, if `status` is the first to answer it.
+    fn take_answer(&mut self, status: VideoStatus) -> Option<bool> {
+        (self.request.is_joint && status.answered == Some(self.request.number)).then(|| {
+            (self.request.video, self.request.is_joint) = (status.reserved, false);
+            status.reserved >= self.video
+        })
     }
 
     /// Takes up its media, and lays it down again by a new `dispatch`.
@@ -134,6 +148,7 @@ impl Extras {
             chores: BinaryHeap::new(),
             dismissed: Vec::new(),
             access: scenario.world.access,
+            video_from: scenario.groups.iter().map(|group| group.video_from).collect(),
             fleet,
             dice: Dice::new(scenario.seed, Use::Extras, site.0.into()),
         }
@@ -176,6 +191,7 @@ impl Extras {
             }
             match chore {
                 Chore::Attach => self.attach(ground, seat, serving, currents),
+                Chore::RequestVideo => self.request_video(ground, seat, serving, currents),
                 Chore::HangUp => {
                     self.unseat(ground, seat, currents).write(&mut self.log, |diary| diary.hung_up(now));
                     self.log.news.push(News::Ended(number, now));
@@ -196,6 +212,9 @@ impl Extras {
         self.chores.push(Reverse((at, seat, extra.number, Chore::Attach)));
         if extra.hangs_up < self.end {
             self.chores.push(Reverse((extra.hangs_up, seat, extra.number, Chore::HangUp)));
+        }
+        if extra.next_request < self.end {
+            self.chores.push(Reverse((extra.next_request, seat, extra.number, Chore::RequestVideo)));
         }
         self.seats[seat as usize] = Some(extra);
     }
@@ -237,6 +256,17 @@ impl Extras {
                 diary.route(heard, Some(relay(ground.site, edge)), path.sites());
             });
         }
+        let wait = match extra.take_answer(dispatch.video) {
+            Some(is_granted) => {
+                extra.write(&mut self.log, |diary| diary.upgrade(heard, is_granted));
+                (!is_granted).then_some(RETRY)
+            }
+            None => self.video_from[usize::from(extra.group)].filter(|_| is_new && extra.video.is_some()),
+        };
+        if let Some(at) = wait.map(|wait| heard + wait + self.access).filter(|&at| at < self.end) {
+            extra.next_request = at;
+            self.chores.push(Reverse((at, seat, number, Chore::RequestVideo)));
+        }
         extra.redirect(ground, currents, Some(dispatch));
         self.log.news.extend((is_new && leg.party == Party::A).then_some(News::Admitted(number)));
     }
@@ -248,6 +278,8 @@ impl Extras {
             leg: Leg { call: call.id(), party },
             group: call.group as u16,
             video,
+            request: VideoRequest { number: 0, video: call.first_video(), is_joint: false },
+            next_request: Instant::NEVER,
             homes,
             joined: join,
             hangs_up: call.length.map_or(Instant::NEVER, |length| join + length + LIFETIME),
@@ -277,13 +309,22 @@ impl Extras {
         };
         (extra.edge, extra.standby) = (Some(edge), best(Some(edge)));
         extra.epoch.moves += 1;
-        let Extra { leg, video, epoch, .. } = *extra;
+        let Extra { leg, request: video, epoch, .. } = *extra;
         let homes = [leg.party, leg.party.other()].map(|party| extra.homes[party as usize]);
         let standby = extra.standby.map(|index| relay(ground.site, index));
         let ticket = extra.ticket.as_ref().map(|ticket| Ticket(ticket.to_vec()));
-        let video = VideoRequest { number: 0, video, is_joint: false };
         let caller = Offloaded { tag: seat, leg, video, homes, epoch, standby, ticket };
         ground.stir(edge).attach(now, caller);
+    }
+
+    /// A party that is between two edges asks when it reaches the next.
+    fn request_video(&mut self, ground: &mut Ground, seat: u32, serving: &[bool], currents: &mut Currents) {
+        let Some(extra) = &mut self.seats[seat as usize] else { return };
+        extra.request = VideoRequest { number: extra.request.number + 1, video: extra.video, is_joint: true };
+        extra.next_request = Instant::NEVER;
+        if extra.edge.is_some() {
+            self.attach(ground, seat, serving, currents);
+        }
     }
 
     /// An admitted party has a session at its first fallback site. Any other needs two more trips, for a handshake.

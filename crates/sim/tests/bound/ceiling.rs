@@ -21,10 +21,10 @@ enum Failure {
 /// What one direction of one of a group's calls puts on a link, in Mbit/s. It is the payload times the wire
 /// ratio that the simulator reports for such calls in these worlds, rounded down.
 pub fn call_rate(group: &Group) -> f64 {
-    if group.video_share > 0.0 { 1.54 * 1.12 } else { 0.04 * 1.79 }
+    if group.video_share > 0.0 { (group.video_rate.payload().as_mbps() + 0.04) * 1.12 } else { 0.04 * 1.79 }
 }
 
-/// The ceiling, in Mbit/s each way. Each group must be of one class, and join one site to one other.
+/// The ceiling, in Mbit/s each way. Each group must be all audio or all video, and join one site to one other.
 pub fn ceiling(scenario: &Scenario) -> f64 {
     let world = &scenario.world;
     let mut problem = Problem::new(OptimizationDirection::Maximize);
