@@ -78,3 +78,4 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Runs on separate machines](runs-on-separate-machines.md)
 - [Checking from outside, on many machines](checking-from-outside-on-many-machines.md)
 - [What the check from outside found](what-the-outside-check-found.md)
+- [Rates, not classes](rates-not-classes.md)

@@ -12,7 +12,7 @@ from pathlib import Path
 from media import AUDIO, VIDEO, Stream
 
 TICK_S = 0.02  # Audio's 50 packets a second.
-VIDEO_PER_TICK = 3  # 1.44 Mbit/s, just under the class's 1.5.
+VIDEO_PER_TICK = 3  # 1.44 Mbit/s, just under the token's 1.5.
 
 
 class PromptReader:
@@ -131,7 +131,7 @@ class Call:
         self.joined = None  # When the later party first started.
         self.since = self.until = None  # From when both were admitted, until the first hang-up.
         self.away = []  # Spans in which we had stopped a party ourselves.
-        self.overdrive = 1  # How many times its class's rate it sends.
+        self.overdrive = 1  # How many times its token's rate it sends.
         self.media_due = True  # False if its parties are never there together.
 
     def __getstate__(self):

@@ -45,7 +45,9 @@ async def only_link(stage):
         span = await squeeze(world, 9, mbps=5)
         audio, video = ([delivered(call, medium, *span) for call in calls] for medium in (AUDIO, VIDEO))
         expect("a link with no way round sheds video, and keeps 99% of audio", min(audio) >= 0.99 > min(video), f"audio {audio}, video {video}")
-        expect("a party is told that its video is shed", any(call.a.saw("video_shed") for call in calls), "none was")
+        rates = [rate for call in calls for rate in call.a.saw("rate")]
+        slowed = [rate for rate in rates if rate["reason"] == "overlay" and rate["video_kbps"] < 1500]
+        expect("a party is told that its video is shed", bool(slowed), "none was")
 
         def all_flow():
             return all(delivered(call, VIDEO, time.time() - 1.5, time.time() - 0.5) > 0.95 for call in calls)
