@@ -68,6 +68,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 **Finding out whether it works**
 - [Records that are cheap to write and hard to fool](records-and-the-checker.md)
 - [Emulating the network outside the relays](emulating-the-network.md)
+- [Emulating real queues and last miles](emulating-real-queues-and-last-miles.md)
 - [Simulating on many cores, with the same result on any number](simulating-on-many-cores.md)
 - [Earlier runs in the lab](earlier-runs-in-the-lab.md)
 - [What the sweep found](what-the-sweep-found.md)

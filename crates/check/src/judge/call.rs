@@ -53,7 +53,8 @@ impl<'a> Examination<'a> {
             let mut trace = Trace::new(of(sender), of(sender.other()));
             trace.excuse_late(|number| story.held(sender, stream, number));
             if stream == Stream::Video {
-                trace.withheld.clone_from(&story.sides[sender as usize].withheld);
+                let excused = |now| last_miles.excused_share(sender, now, story.call.video);
+                trace.withhold(&story.sides[sender as usize].withheld, excused);
                 if asks_by_sending {
                     trace.begin_at_first_complete_frame();
                 }

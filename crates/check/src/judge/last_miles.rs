@@ -1,7 +1,7 @@
 //! The two last miles of one call, over time, and what they could carry.
 
 use scenario::{Bandwidth, Profile, ProfileId, Scenario};
-use wire::{IP_UDP_OVERHEAD, MAX_DATAGRAM, VideoRate};
+use wire::{IP_UDP_OVERHEAD, MAX_DATAGRAM, Party, Rate, Span, VideoRate};
 
 use super::story::{PARTIES, Story};
 use super::time::{Period, SECOND, Time, time};
@@ -20,6 +20,8 @@ const ALWAYS: Period = Period { start: Time::MIN / 4, end: Time::MAX / 4 };
 pub struct ProfileChange {
     pub since: Time,
     pub profile: ProfileId,
+    /// Its place in the traces at that moment.
+    pub position: Span,
 }
 
 /// A time in which one party had one profile.
@@ -27,6 +29,8 @@ pub struct ProfileChange {
 pub struct Spell<'a> {
     pub period: Period,
     pub profile: &'a Profile,
+    /// Added to a moment, it gives the place in the traces.
+    shift: Time,
 }
 
 /// Party A's spells, then B's. Each party's cover all time.
@@ -35,23 +39,29 @@ pub struct LastMiles<'a> {
     /// How much longer than `access_ms` both are together, before any fault.
     pub extra_delay: Time,
     plain_delay: Time,
+    joined: Time,
 }
 
 impl<'a> LastMiles<'a> {
     pub fn of(story: &Story, scenario: &'a Scenario) -> Self {
         let (world, usual) = (&scenario.world, scenario.groups[story.call.group].access);
         let spells = PARTIES.map(|party| {
-            let mut spells = vec![Spell { period: ALWAYS, profile: world.profile(usual[party as usize]) }];
+            let mut spells =
+                vec![Spell { period: ALWAYS, profile: world.profile(usual[party as usize]), shift: 0 }];
             for change in story.sides.get(party as usize).into_iter().flat_map(|side| &side.profiles) {
                 spells.last_mut().expect("there is a first").period.end = change.since;
                 let period = Period { start: change.since, ..ALWAYS };
-                spells.push(Spell { period, profile: world.profile(change.profile) });
+                spells.push(Spell {
+                    period,
+                    profile: world.profile(change.profile),
+                    shift: time(change.position) - change.since,
+                });
             }
             spells
         });
         let plain_delay = 2 * time(world.access);
         let extra_delay = usual.map(|id| time(world.profile(id).delay)).iter().sum::<Time>() - plain_delay;
-        Self { spells, extra_delay, plain_delay }
+        Self { spells, extra_delay, plain_delay, joined: story.joined() }
     }
 
     pub fn spells(&self) -> impl Iterator<Item = Spell<'a>> + '_ {
@@ -76,9 +86,29 @@ impl<'a> LastMiles<'a> {
             (a.period.within(b.period), time(a.profile.delay + b.profile.delay) - self.plain_delay)
         })
     }
+
+    /// The share of its full `video` that `sender` may withhold `now`, since the last miles had no room for it.
+    pub fn excused_share(&self, sender: Party, now: Time, video: VideoRate) -> f64 {
+        let recently = Period { start: self.joined.max(now - RAMP_UP), end: now + 1 };
+        let [own, far] = [sender, sender.other()].map(|party| self.spells[party as usize].iter());
+        let up = own.filter_map(|spell| spell.narrowest(&spell.profile.up, recently));
+        let down = far.filter_map(|spell| spell.narrowest(&spell.profile.down, recently));
+        let fits = |narrowest: Rate| USABLE_SHARE * narrowest.0 as f64 / video.payload().0.max(1) as f64;
+        up.chain(down).min().map_or(0.0, |narrowest| (1.0 - fits(narrowest)).max(0.0))
+    }
 }
 
 impl Spell<'_> {
+    /// The least rate of one direction in the part of `period` that this spell covers. A trace's is taken by seconds.
+    fn narrowest(&self, bandwidth: &Bandwidth, period: Period) -> Option<Rate> {
+        let period = Some(self.period.within(period)).filter(|period| period.len() > 0)?;
+        let Bandwidth::Trace(_) = bandwidth else { return bandwidth.mean() };
+        let before =
+            |second: Time| bandwidth.bytes_before(Span((second * SECOND + self.shift).max(0) as u64));
+        let seconds = period.start.max(0) / SECOND..=(period.end - 1).max(0) / SECOND;
+        seconds.map(|second| Rate(8 * (before(second + 1) - before(second)))).min()
+    }
+
     /// When the last mile alone may have spoiled a call with this `video`, by its rate, its buffer or its MTU.
     pub fn too_tight_for(&self, video: VideoRate) -> Option<Period> {
         let Profile { up, down, buffer, stall, mtu, .. } = self.profile;

@@ -164,7 +164,9 @@ impl Side {
                 Entry::Edge { relay, is_first_choice } => {
                     side.edges.push(EdgeChange { since: now, relay, is_first_choice })
                 }
-                Entry::LastMile { profile, .. } => side.profiles.push(ProfileChange { since: now, profile }),
+                Entry::LastMile { profile, position } => {
+                    side.profiles.push(ProfileChange { since: now, profile, position })
+                }
                 Entry::Held { sender, channel, number, by } => {
                     side.held.entry((sender, channel, number)).or_insert(time(by));
                 }

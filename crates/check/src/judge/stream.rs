@@ -31,6 +31,8 @@ pub struct Trace {
     pub fates: Vec<Fate>,
     /// When the sender made a frame smaller because it was told a lower rate, and by how many bytes.
     pub withheld: Vec<(Time, u32)>,
+    /// The part of that which counts as lost.
+    unexcused: Vec<(Time, u32)>,
     /// The moments at which a packet, or for video a complete frame, first arrived in time, in order.
     deliveries: Vec<Time>,
     pub duplicates: u64,
@@ -122,6 +124,19 @@ impl Trace {
         trace
     }
 
+    /// Notes what the sender `withheld`. At each moment it is `excused` for some share of a whole frame.
+    pub fn withhold(&mut self, withheld: &[(Time, u32)], excused: impl Fn(Time) -> f64) {
+        let unexcused = |frame: &[(Time, u32)]| {
+            let (now, bytes) = (frame[0].0, frame.iter().map(|&(_, bytes)| bytes).sum::<u32>());
+            let sent = &self.fates[self.fates.partition_point(|fate| fate.sent < now)..];
+            let sent: u32 =
+                sent.iter().take_while(|fate| fate.sent == now).map(|fate| u32::from(fate.size)).sum();
+            (now, bytes.saturating_sub((f64::from(sent + bytes) * excused(now)).round() as u32))
+        };
+        self.unexcused = withheld.chunk_by(|one, next| one.0 == next.0).map(unexcused).collect();
+        self.withheld = withheld.to_vec();
+    }
+
     /// Counts as merely lost each late packet that would have been in time but for how long it was `held`.
     pub fn excuse_late(&mut self, held: impl Fn(u32) -> Time) {
         for (number, fate) in (0..).zip(&mut self.fates) {
@@ -179,7 +194,7 @@ impl Trace {
     pub fn withheld_packets(&self, terms: &Terms) -> impl Iterator<Item = Time> {
         let is_owed = |at| terms.life.contains(at) && terms.counts_at(at) && at < terms.life.end - LIFETIME;
         let mut sum = 0_u64;
-        self.withheld.iter().filter(move |&&(at, _)| is_owed(at)).flat_map(move |&(at, bytes)| {
+        self.unexcused.iter().filter(move |&&(at, _)| is_owed(at)).flat_map(move |&(at, bytes)| {
             let before = sum.div_ceil(FULL_PACKET);
             sum += u64::from(bytes);
             (before..sum.div_ceil(FULL_PACKET)).map(move |_| at)

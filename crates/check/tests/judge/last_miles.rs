@@ -1,8 +1,8 @@
 //! What a last mile excuses, and changes of edge.
 
-use meshline_check::{Stream, Verdict};
+use meshline_check::{Call, Diary, Report, Stream, Verdict};
 use scenario::ProfileId;
-use wire::{RelayId, SiteId, Span};
+use wire::{Party, RelayId, SiteId, Span, VideoRate};
 
 use crate::play::*;
 
@@ -24,7 +24,7 @@ const NARROW: ProfileId = ProfileId(2);
 const PLAIN: ProfileId = ProfileId(3);
 
 /// A call that loses 300 ms at 5.5 s, while an `access` fault gives its party A this profile from 5 s to 7 s.
-fn spoiled_behind(profile: ProfileId) -> meshline_check::Report {
+fn spoiled_behind(profile: ProfileId) -> Report {
     let mut play = Play::with(PROFILES);
     let [a, _] = play.call(lost_in(5_500..5_800));
     a.last_mile(at(5_000), profile, Span::ZERO);
@@ -102,4 +102,58 @@ fn a_late_packet_is_only_lost_if_the_last_miles_of_webrtc_parties_made_it_late()
     };
     assert_eq!(held_for([60, 40]), (Verdict::Held, 0, 1));
     assert_eq!(held_for([60, 39]).0, Verdict::Broken);
+}
+
+/// A sends 50 frames a second of 1,000 bytes (400 kbit/s), but in the `lean` time only so many `bytes` of each.
+/// From 5 s to 10 s one `party` has a last mile with these `keys`.
+fn withholding(party: Party, keys: &str, lean: std::ops::Range<u64>, bytes: usize) -> Report {
+    let mut play = Play::with(&format!("[[access]]\nname = 'narrow'\n{keys}"));
+    let call = Call { number: 0, group: 0, video: VideoRate(400), homes: [LONDON, NEW_YORK] };
+    let mut parties = [Party::A, Party::B].map(|party| Diary::new(at(20), call, party));
+    for diary in &mut parties {
+        diary.measured(at(20), 1.0);
+        diary.admitted(at(START));
+    }
+    parties[party as usize].last_mile(at(5_000), ProfileId(0), Span::ZERO);
+    parties[party as usize].last_mile(at(10_000), ProfileId(1), Span::from_secs(5));
+    let ([a, b], mut payload) = (&mut parties, Vec::new());
+    for sent in (START..END).step_by(20) {
+        let size = if lean.contains(&sent) { bytes } else { 1_000 };
+        if size < 1_000 {
+            a.withheld(at(sent), 1_000 - size);
+        }
+        a.send(at(sent), Stream::Video, size, &mut payload);
+        b.receive(at(sent + BEST), Stream::Video, &payload);
+    }
+    play.calls.push(parties);
+    play.report()
+}
+
+#[test]
+fn withheld_video_is_excused_above_70_percent_of_the_narrowest_last_mile_and_for_5_s_after() {
+    let lost = |party, keys, lean, bytes| withholding(party, keys, lean, bytes).all.media.lost;
+    let (up, down) = ("up_mbps = 0.4", "down_mbps = 0.4");
+    assert_eq!(lost(Party::A, up, 5_000..14_990, 700), 0);
+    assert_eq!(lost(Party::B, down, 5_000..14_990, 700), 0);
+    assert_eq!(lost(Party::A, up, 5_000..14_990, 580), 50, "120 bytes too many of each of 500 frames");
+    assert_eq!(lost(Party::A, up, 4_200..15_800, 700), 20, "40 frames too early, and 40 too late");
+    assert_eq!(lost(Party::A, down, 5_000..14_990, 700), 125, "its own downlink is not on its way");
+    assert_eq!(lost(Party::A, "stall_ms = 900\nstall_every_s = 1", 5_000..14_990, 700), 125);
+
+    let share = withholding(Party::A, up, 5_000..14_990, 700).all.video.delivered_share;
+    assert_eq!(share, Some(1_345.0 / 1_495.0), "the delivered share excuses nothing");
+}
+
+#[test]
+fn a_trace_excuses_by_its_leanest_recent_second() {
+    // 1.2 Mbit/s, but only 0.24 in the fourth second of five: from 8 s to 9 s of the run.
+    let folder = tempfile::tempdir().unwrap();
+    let times = (1..=5_000).filter(|ms| ms % if (3_000..4_000).contains(ms) { 50 } else { 10 } == 0);
+    let lines: String = times.map(|ms| format!("{ms}\n")).collect();
+    ["drive.up", "drive.down"]
+        .iter()
+        .for_each(|name| std::fs::write(folder.path().join(name), &lines).unwrap());
+    let keys = format!("trace = '{}/drive'", folder.path().display());
+    let lost = |lean, bytes| withholding(Party::A, &keys, lean, bytes).all.media.lost;
+    assert_eq!([lost(8_000..13_990, 420), lost(8_000..13_990, 400), lost(7_000..8_000, 400)], [0, 5, 25]);
 }
