@@ -10,6 +10,9 @@ use crate::addresses::MAX_LANES;
 const PER_LANE: f64 = 80_000.0;
 const PER_CROWD: f64 = 40_000.0;
 
+/// A last mile wakes its party for each datagram, in both directions, where otherwise one wake-up serves a whole frame.
+const LAST_MILE_COST: f64 = 3.0;
+
 /// The same for a switch that is a quarter busy: detours and replays can treble what it carries.
 const PER_SWITCH: f64 = 50_000.0;
 
@@ -60,7 +63,9 @@ impl Sizing {
         let as_transit = if total > MOST_UNSHARED { threads(total, PER_TRANSIT_LANE, cores / 4) } else { 1 };
         let lanes = threads(busiest_edge, PER_LANE, cores / 4).max(as_transit).min(MAX_LANES.into()) as u8;
         let lanes = world.lanes.unwrap_or(lanes);
-        let crowds = threads(total, PER_CROWD, cores * 9 / 16);
+        let has_last_miles = world.profiles.len() > 1;
+        let crowds =
+            threads(total * if has_last_miles { LAST_MILE_COST } else { 1.0 }, PER_CROWD, cores * 9 / 16);
         // A switch sleeps while it has nothing to carry, and one that falls behind makes every link look slow.
         let most_switches = (cores / 8).max(cores.min(8) / 2);
         let calls: usize = scenario.groups.iter().map(|group| group.count as usize).sum();

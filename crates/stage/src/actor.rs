@@ -58,6 +58,8 @@ pub struct Log {
     /// What its watcher has not been shown yet, if it has one.
     pub glimpses: Option<Vec<Glimpse>>,
     payload: Vec<u8>,
+    /// Memory for the datagrams that a party hands to its last mile.
+    pub(crate) spare_outbox: Outbox,
 }
 
 impl Log {

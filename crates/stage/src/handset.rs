@@ -77,13 +77,19 @@ impl Handset {
     /// Does what is due, and writes out the datagrams that reach the network.
     pub fn advance(&mut self, now: Instant, out: &mut Outbox, log: &mut Log) {
         let Some(mut last_mile) = self.last_mile.take() else { return self.run_actor(now, out, log) };
+        let mut is_due = self.actor.deadline() <= now;
         while let Some(mut crossing) = last_mile.poll_down(now, &self.script.world) {
             self.note_held(now, &crossing);
             self.actor.handle_datagram(now, crossing.remote, &mut crossing.datagram);
+            is_due = true;
         }
-        let mut sent = Outbox::default();
-        self.run_actor(now, &mut sent, log);
-        sent.iter().for_each(|(to, datagram)| last_mile.send_up(now, to, datagram, &self.script.world));
+        if is_due {
+            let mut sent = std::mem::take(&mut log.spare_outbox);
+            self.run_actor(now, &mut sent, log);
+            sent.iter().for_each(|(to, datagram)| last_mile.send_up(now, to, datagram, &self.script.world));
+            sent.clear();
+            log.spare_outbox = sent;
+        }
         while let Some(crossing) = last_mile.poll_up(now, &self.script.world) {
             self.note_held(now, &crossing);
             out.push(crossing.remote, &crossing.datagram);
