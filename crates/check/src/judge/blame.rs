@@ -92,9 +92,10 @@ impl Allowance {
 
     fn is_exceeded_by(&self, findings: &Findings) -> bool {
         let gap = findings.longest_gap(None).map_or(0, |gap| gap.len());
+        // A packet that a link loses is either lost or, once repaired, slow.
         let by_chance = (self.loss * findings.owed as f64).ceil() as usize;
         self.loss < LOSS_THAT_MAKES_GAPS && gap >= AUDIBLE_GAP + self.delay
             || findings.lost_too_many_beyond(by_chance)
-            || findings.too_slow()
+            || findings.too_slow_beyond(by_chance)
     }
 }

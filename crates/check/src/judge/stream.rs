@@ -236,7 +236,12 @@ impl Findings {
     }
 
     pub fn too_slow(&self) -> bool {
-        self.slow * 100 > self.delivered
+        self.too_slow_beyond(0)
+    }
+
+    /// The same, with so many slow packets excused.
+    pub fn too_slow_beyond(&self, excused: usize) -> bool {
+        self.slow.saturating_sub(excused) * 100 > self.delivered
     }
 
     /// The longest gap, of the whole call or of those that reach into a fault's window, at its full length.

@@ -62,6 +62,16 @@ fn relays_are_not_blamed_for_what_a_link_loses_by_itself() {
 }
 
 #[test]
+fn nor_for_the_time_that_it_takes_to_repair_that_loss() {
+    let verdict = |one_in: u64| {
+        let mut play = Play::with("loss_percent = 2");
+        play.call(|sent| Some(if sent / 20 % one_in == 0 { 310 } else { BEST }));
+        play.report().promises.admission
+    };
+    assert_eq!([verdict(50), verdict(10)], [Verdict::NotExercised, Verdict::Broken]);
+}
+
+#[test]
 fn a_call_that_a_fault_hit_does_not_break_the_promise() {
     let report = spoiled(|play| {
         overfill_link(play, 5_100);
