@@ -80,3 +80,4 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Checking from outside, on many machines](checking-from-outside-on-many-machines.md)
 - [What the check from outside found](what-the-outside-check-found.md)
 - [Rates, not classes](rates-not-classes.md)
+- [A stricter judge, and the baseline](a-stricter-judge.md)

@@ -39,3 +39,5 @@ not the call, so we did not build it.
 **Not knowing what failed.** A silent far gateway may be dead, or the link may be cut, and asking takes a round
 trip that the call does not have. So for that round trip the gateway sends each frame both to a sibling and
 round the link, and stops whichever proves needless. The receiver drops the duplicates.
+
+The "no overlay" row charges relay faults with the losses of the same run's cuts. [A fair comparison](a-stricter-judge.md#no-overlay) came later.
