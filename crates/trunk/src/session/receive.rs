@@ -157,7 +157,6 @@ impl Session {
             self.watch.has_several_overdue(now, &outlook(self.side, &self.flight, &self.rtt, &self.loss));
         let sent = self.flight.answer(newest)?;
         let in_turn = !std::mem::take(&mut self.has_missed);
-        shared.counters.port_changes += u64::from(self.ports.confirm(newest));
         self.flight.reordering = ack.reordering;
         self.disowned.take_if(|number| *number <= newest);
 
@@ -195,6 +194,7 @@ impl Session {
             self.loss.sample(now, newest + 1, ack.count);
         }
         if timely {
+            shared.counters.port_changes += u64::from(self.ports.confirm(newest));
             // Full queues drop answers in runs, so the time spent in queues is allowed once more.
             let scatter = self.rtt.usual - self.rtt.path;
             self.watch.note_answer(now, &sent, scatter);

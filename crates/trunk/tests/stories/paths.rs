@@ -120,6 +120,28 @@ fn a_trunk_leaves_a_dead_route_in_either_direction_or_both_and_stays_off_it() {
     }
 }
 
+/// The first answer to get through is an old one, which proves no port and must not end the search.
+#[test]
+fn a_trunk_that_is_dead_both_ways_falls_silent_only_once() {
+    for seed in seeds() {
+        for spare in 1..8 {
+            let mut rig = Rig::relays(path(70), seed * 8 + spare);
+            rig.start_calls(10, 2);
+            rig.run(ms(500));
+            rig.set_path(Conditions { dead_ports: 1 | 1 << spare, ..path(70) });
+            rig.run_until(|rig| rig.health(NEAR) == Health::Silent);
+            // As a relay does, which has other ways for them.
+            rig.stop_calls();
+            rig.run_until(Rig::is_up);
+            let mended = rig.now;
+            rig.start_calls(10, 2);
+            rig.run(ms(500));
+            rig.finish(mended);
+            assert_eq!(rig.ends.each_ref().map(|end| end.endpoint.counters().silences), [1, 1]);
+        }
+    }
+}
+
 #[test]
 fn relays_connect_although_the_routes_between_their_listening_ports_are_dead() {
     for seed in seeds() {
