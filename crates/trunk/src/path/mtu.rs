@@ -49,8 +49,8 @@ pub struct Mtu {
     probe_at: Instant,
     pause: Span,
     last_probe: Option<u64>,
-    /// The datagrams with numbers below this were sent before a black hole was found.
-    found_at: u64,
+    /// The number of the first datagram after the last black hole was found, and the shortest that it swallowed.
+    black_hole: Option<(u64, u16)>,
 }
 
 impl Mtu {
@@ -69,7 +69,7 @@ impl Mtu {
             probe_at: Instant(0),
             pause: PAUSES.0,
             last_probe: None,
-            found_at: 0,
+            black_hole: None,
         }
     }
 
@@ -87,9 +87,8 @@ impl Mtu {
     pub fn note(&mut self, size: usize, has_arrived: bool) {
         let size = size as u16;
         if has_arrived {
-            if size > self.size {
-                (self.size, self.found_at) = (size, 0);
-            }
+            self.size = self.size.max(size);
+            self.black_hole.take_if(|(_, shortest)| size >= *shortest);
             if let Some(cleared) = self.suspects.take_if(|suspects| size >= suspects.shortest) {
                 self.add_usual_losses(cleared.count);
             }
@@ -113,12 +112,13 @@ impl Mtu {
     /// Judges the fates noted so far, and says whether they show a black hole. The next datagram has this `number`.
     pub fn detect_black_hole(&mut self, number: u64) -> bool {
         let chance = |count| (0..count).map(|_| self.usual_loss).product::<f32>();
-        let is_found =
-            self.suspects.is_some_and(|it| it.passed >= FEWEST_SUSPECTS && chance(it.passed) < FALSE_ALARM);
-        if is_found {
-            *self = Self { found_at: number, usual_loss: self.usual_loss, ..Self::assume_base() };
+        let found =
+            self.suspects.filter(|it| it.passed >= FEWEST_SUSPECTS && chance(it.passed) < FALSE_ALARM);
+        if let Some(Suspects { shortest, .. }) = found {
+            let black_hole = Some((number, shortest));
+            *self = Self { black_hole, usual_loss: self.usual_loss, ..Self::assume_base() };
         }
-        is_found
+        found.is_some()
     }
 
     /// Whether it has neither probed nor had a long datagram arrive, since it began or found a black hole.
@@ -146,7 +146,8 @@ impl Mtu {
     /// Whether some of the datagrams with these `numbers` may have been lost for their length, which says nothing of the
     /// path's loss or congestion (RFC 8899, 3).
     pub fn explains_loss(&self, numbers: Range<u64>) -> bool {
-        numbers.start < self.found_at || self.last_probe.is_some_and(|probe| numbers.contains(&probe))
+        self.black_hole.is_some_and(|(found_at, _)| numbers.start < found_at)
+            || self.last_probe.is_some_and(|probe| numbers.contains(&probe))
     }
 }
 
@@ -202,9 +203,10 @@ mod tests {
         assert!(!mtu.detect_black_hole(20));
         mtu.note(100, true);
         assert!(mtu.detect_black_hole(20) && mtu.size() == BASE_DATAGRAM);
+        mtu.note(1_240, true);
         assert!(mtu.explains_loss(19..22) && !mtu.explains_loss(20..22));
         mtu.note(1_273, true);
-        assert_eq!(mtu.size(), 1_273);
+        assert!(mtu.size() == 1_273 && !mtu.explains_loss(19..22));
     }
 
     #[test]

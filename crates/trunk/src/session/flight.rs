@@ -24,6 +24,18 @@ pub enum Answer {
     AtOnce,
 }
 
+/// What became of a datagram. An acknowledgement does not say whether a bundle came in it or in a resend.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    Unknown,
+    Arrived,
+    /// Its bundle was resent on no evidence but the clock, and is not yet acknowledged.
+    Overdue,
+    /// The same, and now acknowledged: it may have been only late.
+    Unproven,
+    Lost,
+}
+
 #[derive(Clone, Copy)]
 pub struct Sent {
     pub at: Instant,
@@ -31,8 +43,7 @@ pub struct Sent {
     pub bytes: u32,
     /// Its own length, with the IP and UDP headers.
     len: u16,
-    /// Whether it has arrived, once that has been settled.
-    has_arrived: Option<bool>,
+    fate: Fate,
     /// Its bundle, while that is not known to have come.
     pub bundle: Option<u32>,
     pub answer: Answer,
@@ -76,7 +87,7 @@ impl Flight {
     pub fn record(&mut self, now: Instant, bytes: usize, bundle: Option<u32>, answer: Answer) {
         self.bytes_sent = self.bytes_sent.wrapping_add(bytes as u32);
         let sent =
-            Sent { at: now, bytes: self.bytes_sent, len: bytes as u16, has_arrived: None, bundle, answer };
+            Sent { at: now, bytes: self.bytes_sent, len: bytes as u16, fate: Fate::Unknown, bundle, answer };
         // The last one stays, since an idle peer acknowledges it only with its next probe.
         while self.sent.len() > 1 && self.sent.pop_front_if(|oldest| now - oldest.at > MEMORY).is_some() {
             self.first += 1;
@@ -91,8 +102,8 @@ impl Flight {
     pub fn acknowledge(&mut self, range: Range<u64>, mut settle: impl FnMut(u32)) {
         let positions = self.position(range.start)..self.position(range.end);
         for sent in self.sent.range_mut(positions) {
-            if sent.has_arrived.is_none() {
-                sent.has_arrived = Some(true);
+            if matches!(sent.fate, Fate::Unknown | Fate::Overdue) {
+                sent.fate = if sent.fate == Fate::Unknown { Fate::Arrived } else { Fate::Unproven };
                 let total = &mut self.acknowledged.bytes_delivered;
                 *total = total.wrapping_add(sent.len.into());
             }
@@ -125,8 +136,8 @@ impl Flight {
             self.judged += 1;
         }
         let done = self.position(self.judged.min(self.answered));
-        for sent in self.sent.drain(..done) {
-            mtu.note(usize::from(sent.len).saturating_sub(IP_UDP_OVERHEAD), sent.has_arrived == Some(true));
+        for sent in self.sent.drain(..done).filter(|sent| sent.fate != Fate::Unproven) {
+            mtu.note(usize::from(sent.len).saturating_sub(IP_UDP_OVERHEAD), sent.fate == Fate::Arrived);
         }
         self.first += done as u64;
         if now < self.loss_deadline(patience) {
@@ -135,10 +146,11 @@ impl Flight {
         let lost = &mut self.sent[(self.judged - self.first) as usize];
         if self.judged >= self.answered {
             self.blind_resends += 1;
+            lost.fate = Fate::Overdue;
         } else {
             self.bursts.note(now, self.judged, loss);
             // A resend will have it acknowledged after all, which says nothing of what the path delivers.
-            lost.has_arrived = Some(false);
+            lost.fate = Fate::Lost;
         }
         self.judged += 1;
         lost.bundle
