@@ -17,6 +17,7 @@ mod ending;
 mod event;
 mod media;
 mod quality;
+mod reception;
 mod seal;
 mod window;
 
@@ -73,6 +74,7 @@ pub struct Caller {
     attachment: Attachment,
     seal: Seal,
     arrivals: Arrivals,
+    reception: reception::Reception,
     control: Control,
     envelopes: Envelopes,
     pace: Pace,
@@ -135,6 +137,7 @@ impl Caller {
             was_online: false,
             interruption: None,
             loss: LossMeter::default(),
+            reception: Default::default(),
             summary: Summary::default(),
             events: Events::new(),
             parcels: Parcels::default(),
@@ -177,12 +180,21 @@ impl Caller {
                 return;
             }
         };
-        let Some(packet) = self.open(now, kind, body) else { return };
+        let Some(mut packet) = self.open(now, kind, body) else { return };
         self.loss.note(now, stream, &packet, self.summary.late_dropped);
+        if stream == Stream::Audio
+            && let Some(video_sent) = packet.plain.pop()
+        {
+            self.reception.note_audio(now, video_sent);
+            self.attachment.admission.set_receivable(now, self.reception.limit(now));
+        }
         let surely_born =
             self.attachment.trunks.vouch(born, SHORT_ACCESS).filter(|_| parcel[0] == Kind::VOUCHED_AUDIO);
         let told = Told { born: surely_born.unwrap_or(born), is_vouched: surely_born.is_some() };
         if let Some((payload, born)) = self.arrivals.judge(now, told, stream, packet, &mut self.summary) {
+            if stream == Stream::Video {
+                self.reception.note_video();
+            }
             self.events.push_back(Event::Media { stream, payload, born });
         }
     }
@@ -245,14 +257,16 @@ impl Caller {
             return Ok(());
         }
         let (kind, mut buffer) = (stream.into(), [0; MAX_SEALED]);
+        let video_sent = [self.seal.count(Kind::Video) as u8];
+        let trailer = if stream == Stream::Audio { &video_sent[..] } else { &[] };
         let mut send = |piece, parts: &[&[u8]]| {
             self.attachment.send(now, born, kind, self.seal.seal(kind, piece, parts, &mut buffer));
         };
         let stamp = dating::stamp(born);
         if payload.len() <= media::MAX_WHOLE {
-            send(false, &[&stamp, payload]);
+            send(false, &[&stamp, payload, trailer]);
         } else {
-            media::pieces(payload).for_each(|(head, piece)| send(true, &[&stamp, &head, piece]));
+            media::pieces(payload).for_each(|(head, piece)| send(true, &[&stamp, &head, piece, trailer]));
         }
         // Video may be shed on the way, so only audio shows the other party that we are here.
         if stream == Stream::Audio {

@@ -7,11 +7,11 @@ use crate::seal::{MAX_PLAIN, Opened};
 use crate::window::Seen;
 use crate::{Stream, Summary};
 
-/// The largest media packet: whatever a UDP datagram can hold. Over 1,232 bytes it travels in pieces.
+/// The largest media packet: whatever a UDP datagram can hold. Over 1,231 bytes it travels in pieces.
 pub const MAX_PAYLOAD: usize = 65_535;
 
-/// The most that travels whole, after its stamp.
-pub const MAX_WHOLE: usize = MAX_PLAIN - size_of::<Stamp>();
+/// The most that travels whole, between its stamp and, for audio, the count of video packets.
+pub const MAX_WHOLE: usize = MAX_PLAIN - size_of::<Stamp>() - 1;
 
 /// Each piece starts with its index and the number of pieces.
 const PIECE: usize = MAX_WHOLE - 2;

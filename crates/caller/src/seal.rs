@@ -63,6 +63,11 @@ pub struct Seal {
 }
 
 impl Seal {
+    /// How many packets of this kind have been sealed.
+    pub fn count(&self, kind: Kind) -> u32 {
+        self.next[kind as usize]
+    }
+
     pub fn new(root: Secret, party: Party, salt: u64) -> Self {
         let key = key_of(&root, party, salt);
         Self { root, party, salt, key, next: [0; 3], lives: Vec::new(), forgotten: Vec::new() }

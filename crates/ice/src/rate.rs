@@ -34,7 +34,7 @@ impl Follower {
     /// Begins by asking for `video`.
     pub fn new(now: Instant, video: VideoRate) -> Self {
         Self {
-            request: VideoRequest { number: 0, video, is_joint: false },
+            request: VideoRequest { number: 0, video, is_joint: false, receivable: None },
             reserved: None,
             refused_until: None,
             window_began: now,

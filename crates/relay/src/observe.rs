@@ -191,8 +191,6 @@ pub struct Counters {
     pub stranded: u64,
     /// Packets of video dropped for lack of processor time.
     pub overloaded: u64,
-    /// Packets of video dropped because the link to a caller away from home has no capacity for them.
-    pub withheld: u64,
     /// Packets of admitted audio that expired in the scheduler's queues.
     pub expired_audio: u64,
     /// Packets of admitted video that did.

@@ -132,6 +132,8 @@ pub struct VideoRequest {
     pub video: VideoRate,
     /// An increase is wanted only if the other party gets its own too, or has as much already.
     pub is_joint: bool,
+    /// The most of the other party's video that can reach this one, if there is such a limit.
+    pub receivable: Option<VideoRate>,
 }
 
 /// Where a party's video rate stands.

@@ -95,6 +95,13 @@ impl Admission {
         passes
     }
 
+    /// Has the other party limit its video, or no longer.
+    pub fn set_receivable(&mut self, now: Instant, limit: Option<VideoRate>) {
+        if std::mem::replace(&mut self.video.request.receivable, limit) != limit {
+            self.moved(now, false);
+        }
+    }
+
     /// Whether any edge was asked yet.
     pub fn has_asked(&self) -> bool {
         self.edge_since > 0

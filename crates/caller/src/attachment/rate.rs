@@ -30,7 +30,7 @@ impl Video {
     /// A party that begins at `wanted`, or else at its `limit`.
     pub fn new(limit: VideoRate, wanted: Option<VideoRate>) -> Self {
         let video = wanted.map_or(limit, |wanted| wanted.min(limit));
-        let request = VideoRequest { number: 0, video, is_joint: false };
+        let request = VideoRequest { number: 0, video, is_joint: false, receivable: None };
         Self {
             limit,
             request,
@@ -45,7 +45,8 @@ impl Video {
 
     /// Replaces the last request, which will get no answer if it has had none.
     pub fn want(&mut self, video: VideoRate, is_joint: bool) {
-        self.request = VideoRequest { number: self.request.number.wrapping_add(1), video, is_joint };
+        self.request =
+            VideoRequest { number: self.request.number.wrapping_add(1), video, is_joint, ..self.request };
         self.is_unanswered = true;
     }
 

@@ -35,6 +35,8 @@ pub(crate) struct Hello {
     pub video: VideoRate,
     /// What the author knows to be reserved for the reader's party.
     pub far_video: VideoRate,
+    /// The most of the reader's video that can reach the party, if there is such a limit.
+    pub receivable: Option<VideoRate>,
     pub proposal: Option<Proposal>,
     pub verdict: Option<Verdict>,
     /// Changes with any of the above.
@@ -102,7 +104,8 @@ impl Host {
         // A party that has restarted without its ticket says what it wants, which is not yet what it holds.
         let is_reserved = matches!(hello.stage, Stage::Admitted(_));
         let far = if is_reserved || self.course.is_none() { hello.video } else { self.rates.far };
-        let has_new_rate = std::mem::replace(&mut self.rates.far, far) != far;
+        let has_new_rate = std::mem::replace(&mut self.rates.far, far) != far
+            || known.is_some_and(|known| known.receivable != hello.receivable);
         self.has_news |= (has_moved || has_new_rate) && self.course.is_some();
     }
 
@@ -164,6 +167,7 @@ impl Host {
             stage: if self.is_refusal_in_doubt { Stage::Waiting } else { self.stage },
             video: self.video(),
             far_video: self.rates.far,
+            receivable: self.rates.receivable,
             proposal: self.proposal(cx),
             verdict: self.rates.verdict,
             version,

@@ -266,6 +266,7 @@ impl Guest {
         }
         if let Some(host) = &mut self.host {
             let standby = standby.filter(|&standby| cx.switch.directory.member(standby).is_some());
+            host.rates.caller_receivable = video.receivable;
             host.on_attach(cx, epoch, standby, hung_up);
             host.on_video_request(cx, video);
         }

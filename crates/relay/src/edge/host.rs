@@ -215,6 +215,7 @@ impl Host {
             Stage::Refused(_) if cx.now >= self.stage_since + REFUSAL_DOUBT => self.pass_on_refusal(cx),
             Stage::Refused(_) | Stage::HungUp => {}
         }
+        self.review_receivable(cx);
         self.level(cx);
         self.advise_refuge(cx);
         let next =
@@ -324,7 +325,7 @@ impl Host {
         bytes: usize,
     ) -> Option<TrafficClass> {
         self.frames += 1;
-        let is_minimal = self.course.is_some_and(|course| course.is_video_shed);
+        let is_minimal = kind == Kind::Video && self.allowed_video().video <= wire::VideoRate::LEAST;
         allowance.classify(cx.now, self.video(), is_minimal, kind, bytes).or_else(|| {
             // The caller hears of it at the leg's next review.
             (self.policed, self.has_news) = (self.policed + 1, true);

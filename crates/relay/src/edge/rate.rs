@@ -23,6 +23,9 @@ pub(super) struct Rates {
     pub increase: Option<Increase>,
     /// What the other party has reserved.
     pub far: VideoRate,
+    /// The most of that which the party says it can receive, and what the other party's edge is told.
+    pub caller_receivable: Option<VideoRate>,
+    pub receivable: Option<VideoRate>,
     /// Party A's last answer to a joint increase of party B's.
     pub verdict: Option<Verdict>,
 }
@@ -58,7 +61,17 @@ impl Host {
         let reserved = self.course.map_or(VideoRate::NONE, |course| course.video);
         let is_shed = self.course.is_some_and(|course| course.is_video_shed);
         let overlay = if is_shed { VideoRate::LEAST } else { VideoRate::MOST };
-        AllowedVideo::all_of(reserved).at_most(overlay, Bottleneck::Overlay)
+        let receivable = self.contact.peer.and_then(|peer| peer.receivable).unwrap_or(VideoRate::MOST);
+        AllowedVideo::all_of(reserved).at_most(overlay.min(receivable), Bottleneck::Overlay)
+    }
+
+    /// Tells the other party's edge if what this party can receive has changed.
+    pub fn review_receivable(&mut self, cx: &Context) {
+        let limit =
+            if self.is_lodging_denied() { Some(VideoRate::LEAST) } else { self.rates.caller_receivable };
+        if std::mem::replace(&mut self.rates.receivable, limit) != limit {
+            self.contact.changed(cx.now);
+        }
     }
 
     /// The party now wants to send `video`, or as much of it as its token allows. The answer is known when

@@ -7,7 +7,7 @@ const REMEMBERED: usize = 256;
 
 #[derive(Debug)]
 pub(crate) struct Away {
-    /// The link has no capacity for its video, but at the minimum rate.
+    /// Nothing is reserved on the link for its video.
     pub is_thinned: bool,
     /// The packets lately delivered, each known by the end of its authentication tag, which is as good as random.
     marks: [u32; REMEMBERED],

@@ -253,15 +253,12 @@ impl Switch {
             return Fate::Stranded;
         };
         (port.last_frame, port.frames) = (now, port.frames + 1);
-        if let Some(away) = port.away.as_mut().filter(|_| header.kind.is_media()) {
-            let is_withheld = away.is_thinned && header.class >= TrafficClass::Video;
-            // It has come as far as it can, and is not to be turned to the standby.
-            if is_withheld || away.is_repeat(body) {
-                self.counters.withheld += u64::from(is_withheld);
-                return Fate::Sent;
-            }
+        // A repeat has come as far as it need, and is not to be turned to the standby.
+        if header.kind.is_media() && port.away.as_mut().is_some_and(|away| away.is_repeat(body)) {
+            return Fate::Sent;
         }
-        let is_demoted = port.is_surplus && header.class == TrafficClass::Video;
+        let is_unreserved = port.is_surplus || port.away.as_ref().is_some_and(|away| away.is_thinned);
+        let is_demoted = is_unreserved && header.class == TrafficClass::Video;
         let (to, class) =
             (Peer::Access(port.id), if is_demoted { header.class.protection() } else { header.class });
         let due = if header.kind.is_media() { born + LIFETIME } else { now + SIGNAL_PATIENCE };

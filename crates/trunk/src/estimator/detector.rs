@@ -62,7 +62,7 @@ pub struct Overuse {
     pub loss: f32,
     /// The extra delay at the end.
     pub delay: Span,
-    /// The queue that a datagram sent now would meet, at most.
+    /// How much the queue has grown.
     pub queue: Span,
 }
 
@@ -179,6 +179,6 @@ fn overuse(now: Instant, onset: &Point, last: &Point) -> Overuse {
         share: pace * (1.0 - loss),
         loss,
         delay: last.delay,
-        queue: last.delay + growth,
+        queue: last.delay - onset.delay + growth,
     }
 }

@@ -224,8 +224,7 @@ impl Estimator {
             return false;
         }
         let risen_to = Some(overuse.delay).filter(|_| !self.detector.is_losing());
-        let drain = overuse.queue.scaled(1.0 / (1.0 - DRAIN_GAIN)).clamp(LEAST_DRAIN, LONGEST_DRAIN);
-        let before = self.limit.replace(Limit { rate, found: now, drain, is_tested: false });
+        let before = self.limit.replace(Limit { rate, found: now, drain: drain(overuse), is_tested: false });
         (self.changed, self.version) = (now, self.version.wrapping_add(1));
         self.test = Some(Test { before, overuse, risen_to, others: Some(others), first: None });
         true
@@ -233,10 +232,10 @@ impl Estimator {
 
     fn correct(&mut self, now: Instant) {
         let Some(test) = &mut self.test else { return };
-        test.overuse = self.detector.overuse_since(now, test.overuse.onset);
+        test.overuse = self.detector.overuse_since(self.changed, test.overuse.onset);
         let (overuse, others) = (test.overuse, test.others.take().unwrap_or_default());
         let rate = self.delivered(now, overuse, others);
-        self.limit.iter_mut().for_each(|limit| limit.rate = rate);
+        self.limit.iter_mut().for_each(|limit| (limit.rate, limit.drain) = (rate, drain(overuse)));
         self.version = self.version.wrapping_add(1);
         self.detector.restart();
     }
@@ -283,6 +282,10 @@ impl Estimator {
             (limit, now, None, self.version.wrapping_add(1));
         self.detector.restart();
     }
+}
+
+fn drain(overuse: Overuse) -> Span {
+    overuse.queue.scaled(1.0 / (1.0 - DRAIN_GAIN)).clamp(LEAST_DRAIN, LONGEST_DRAIN)
 }
 
 impl Limit {

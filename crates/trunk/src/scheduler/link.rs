@@ -29,6 +29,8 @@ pub struct LinkLoad {
 #[derive(Default)]
 pub struct Link {
     pub shaper: Shaper,
+    /// It had room at its last turn.
+    pub is_being_served: bool,
     /// Most links never have to queue anything.
     queues: Option<Box<[FairQueue; CLASSES]>>,
     pub rate: Option<Rate>,

@@ -36,6 +36,9 @@ const BULK: f32 = 1.0;
 const URGENT: f32 = 2.0;
 const PADDING: f32 = 0.5;
 
+/// A queue is served once there is room for this much of a burst, so that its packets share datagrams.
+const BATCH: f32 = 0.5;
+
 /// A bottleneck that some of an endpoint's trunks share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LinkId(pub u32);
@@ -149,12 +152,16 @@ impl Scheduler {
 
     /// Serves one class, link by link in turn. Says whether the machine's shaper had room for all that the links' had.
     fn serve_class(&mut self, now: Instant, class: TrafficClass, send: &mut impl FnMut(Queued)) -> bool {
-        let mut idle_turns = 0;
+        let (mut turns, mut idle_turns) = (0, 0);
         while idle_turns < self.waiting.len() {
             let id = self.waiting[0];
             let link = self.links[id.0 as usize].as_mut().expect("a link with a queue exists");
             let is_its_turn = link.first_waiting() == Some(class);
-            let has_room = is_its_turn && link.shaper.is_within(now, allowance(class));
+            let bursts = allowance(class) - if turns < self.waiting.len() { BATCH } else { 0.0 };
+            let has_room = is_its_turn
+                && (turns < self.waiting.len() || link.is_being_served)
+                && link.shaper.is_within(now, bursts);
+            (link.is_being_served, turns) = (has_room, turns + 1);
             if has_room && !self.machine.is_within(now, allowance(class)) {
                 return false;
             }

@@ -1,0 +1,104 @@
+//! Receiver feedback: when the other party's video arrives too broken to show, ask it for the minimum rate.
+//!
+//! It is the circuit breaker of RFC 8083. The overlay tells a sender of the shortages that it knows of, but only the
+//! receiver sees them all: a relay that has no capacity left, a path that loses half, packets that come just too late.
+//! Video at the minimum rate has frames of one packet and the priority of audio, so it gets through where audio does.
+//! Each audio packet says how much video has been sent, so a still picture is not taken for a broken one.
+
+use wire::{Instant, Span, VideoRate};
+
+/// Video is broken when less than this share of it is delivered in so many windows in a row. A frame of five
+/// packets is then rarely whole, and a key frame has had time to get through a thin link.
+const LEAST_DELIVERED: f32 = 0.7;
+const WINDOW: Span = Span::from_millis(90);
+const BAD_WINDOWS: u8 = 3;
+
+/// A longer silence of audio is an outage, which a lower rate would not cure.
+const OUTAGE: Span = Span::from_millis(150);
+
+/// How long the minimum is asked for. It doubles each time that video breaks again within the longest.
+const FIRST_HOLD: Span = Span::from_secs(1);
+const LONGEST_HOLD: Span = Span::from_secs(8);
+
+#[derive(Default)]
+pub struct Reception {
+    /// When audio last came, and the low bits of the count of video packets that it told of.
+    last_audio: Option<(Instant, u8)>,
+    /// When this window began, and the packets of video sent and delivered in it.
+    window: (Instant, u32, u32),
+    bad_windows: u8,
+    hold: Span,
+    held_until: Instant,
+}
+
+impl Reception {
+    /// Notes a packet of video that was delivered in time.
+    pub fn note_video(&mut self) {
+        self.window.2 += 1;
+    }
+
+    /// Notes a packet of audio, whose sender had sent so many of video, in time or not.
+    pub fn note_audio(&mut self, now: Instant, video_sent: u8) {
+        let Some((_, before)) = self.last_audio.filter(|&(at, _)| now < at + OUTAGE) else {
+            (self.last_audio, self.window, self.bad_windows) = (Some((now, video_sent)), (now, 0, 0), 0);
+            return;
+        };
+        // Audio that was overtaken tells of less.
+        let more = video_sent.wrapping_sub(before).cast_signed().max(0).cast_unsigned();
+        self.last_audio = Some((now, before.wrapping_add(more)));
+        self.window.1 += u32::from(more);
+        let (began, sent, delivered) = self.window;
+        if now < began + WINDOW || sent + delivered == 0 {
+            return;
+        }
+        self.window = (now, 0, 0);
+        let is_bad = (delivered as f32) < LEAST_DELIVERED * sent as f32 && now >= self.held_until;
+        self.bad_windows = if is_bad { self.bad_windows + 1 } else { 0 };
+        if self.bad_windows == BAD_WINDOWS {
+            let is_relapse = self.hold > Span::ZERO && now < self.held_until + LONGEST_HOLD;
+            self.hold = if is_relapse { LONGEST_HOLD.min(self.hold * 2) } else { FIRST_HOLD };
+            (self.held_until, self.bad_windows) = (now + self.hold, 0);
+        }
+    }
+
+    /// The most video that the other party should send, if there is a limit.
+    pub fn limit(&self, now: Instant) -> Option<VideoRate> {
+        (now < self.held_until).then_some(VideoRate::LEAST)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Ten seconds of audio. `video` gives the packets sent and delivered beside each, or nothing if the audio is lost too.
+    /// Returns the tenths of a second at which the limit came or went.
+    fn changes(video: impl Fn(u64) -> Option<(u8, u8)>) -> Vec<u64> {
+        let (mut reception, mut total, mut was_limited) = (Reception::default(), 0_u8, false);
+        let mut step = |ms: u64| {
+            let now = Instant((1_000 + ms) * 1_000);
+            total = total.wrapping_add(video(ms).map_or(3, |(sent, _)| sent));
+            if let Some((_, delivered)) = video(ms) {
+                (0..delivered).for_each(|_| reception.note_video());
+                reception.note_audio(now, total);
+            }
+            std::mem::replace(&mut was_limited, reception.limit(now).is_some()) != was_limited
+        };
+        (0..10_000).step_by(20).filter(|&ms| step(ms)).map(|ms| ms / 100).collect()
+    }
+
+    #[test]
+    fn broken_video_is_limited_and_tried_again_ever_less_often() {
+        assert_eq!(changes(|ms| Some((4, if ms < 1_000 { 4 } else { 2 }))), [13, 23, 25, 45, 47, 87, 89]);
+    }
+
+    #[test]
+    fn an_outage_a_slide_show_and_a_little_loss_are_not_broken_video() {
+        assert_eq!(changes(|ms| (!(2_000..2_600).contains(&ms)).then_some((3, 3))), [0; 0]);
+        assert_eq!(
+            changes(|ms| Some(if ms % 1_000 == 0 { (40, 0) } else { (0, (ms % 1_000 == 20) as u8 * 40) })),
+            [0; 0]
+        );
+        assert_eq!(changes(|_| Some((5, 4))), [0; 0]);
+    }
+}
