@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Instant, Rate, RelayId, Span};
 
 pub use endpoint::Endpoint;
-pub use estimator::{Estimator, Feedback, SharedEstimate};
+pub use estimator::{Estimator, Feedback, Load, SharedEstimate};
 pub use format::session_of;
 pub use measure::Meter;
 pub use parcels::{Parcel, Parcels};

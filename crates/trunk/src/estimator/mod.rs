@@ -58,8 +58,20 @@ const LONGEST_TEST: Span = Span::from_millis(200);
 const PROBE_START: f64 = 0.95;
 const PROBE_TIME: Span = Span::from_millis(2_500);
 
+/// It gains at least this, since a very low estimate rests on few packets and is often wrong.
+const LEAST_PROBE: Rate = Rate::from_kbps(1_000);
+
 /// A rate is proven when it has been sent for a round trip and this long with no overuse.
 const PROOF_TIME: Span = Span::from_millis(400);
+
+/// What has lately been sent over a link.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    /// By the trunks whose feedback the estimator gets.
+    pub own: Rate,
+    /// By all else that is known of.
+    pub others: Rate,
+}
 
 /// A rate that a link was found to be limited to.
 #[derive(Clone, Copy, Debug)]
@@ -78,8 +90,8 @@ struct Test {
     overuse: Overuse,
     /// The sign that set it off: loss, or else a delay that had risen to this.
     risen_to: Option<Span>,
-    /// What the other senders were sending, until the rate has been corrected.
-    others: Option<Rate>,
+    /// What was being sent, until the rate has been corrected.
+    load: Option<Load>,
     first: Option<Point>,
 }
 
@@ -111,15 +123,15 @@ impl Estimator {
         self.capacity = capacity;
     }
 
-    /// Takes feedback, and says whether the estimate has changed. `others` gives what the link's other senders send.
+    /// Takes feedback, and says whether the estimate has changed.
     pub fn handle_feedback(
         &mut self,
         now: Instant,
         feedback: &Feedback,
-        others: impl FnOnce() -> Rate,
+        load: impl FnOnce() -> Load,
     ) -> bool {
         let is_stale = feedback.sent_at < self.changed;
-        if self.test.is_some_and(|test| test.others.is_some()) {
+        if self.test.is_some_and(|test| test.load.is_some()) {
             if is_stale && now < self.changed + LONGEST_MEASUREMENT {
                 self.detector.add(now, feedback, 0.0);
                 return false;
@@ -134,7 +146,7 @@ impl Estimator {
         let tolerated = if self.limit.is_some() { TOLERATED_LOSS_IF_LIMITED } else { TOLERATED_LOSS };
         match self.detector.add(now, feedback, self.random_loss(now) + tolerated) {
             Some((point, _)) if self.test.is_some() => self.judge_test(now, point),
-            Some((_, Some(overuse))) => self.cut(now, overuse, others()),
+            Some((_, Some(overuse))) => self.cut(now, overuse, load()),
             _ => false,
         }
     }
@@ -217,8 +229,8 @@ impl Estimator {
         is_newer
     }
 
-    fn cut(&mut self, now: Instant, overuse: Overuse, others: Rate) -> bool {
-        let rate = self.delivered(now, overuse, others);
+    fn cut(&mut self, now: Instant, overuse: Overuse, load: Load) -> bool {
+        let rate = self.delivered(now, overuse, load);
         if rate >= self.capacity.scaled(FULL_RATE) {
             self.detector.restart();
             return false;
@@ -226,23 +238,29 @@ impl Estimator {
         let risen_to = Some(overuse.delay).filter(|_| !self.detector.is_losing());
         let before = self.limit.replace(Limit { rate, found: now, drain: drain(overuse), is_tested: false });
         (self.changed, self.version) = (now, self.version.wrapping_add(1));
-        self.test = Some(Test { before, overuse, risen_to, others: Some(others), first: None });
+        self.test = Some(Test { before, overuse, risen_to, load: Some(load), first: None });
         true
     }
 
     fn correct(&mut self, now: Instant) {
         let Some(test) = &mut self.test else { return };
         test.overuse = self.detector.overuse_since(self.changed, test.overuse.onset);
-        let (overuse, others) = (test.overuse, test.others.take().unwrap_or_default());
-        let rate = self.delivered(now, overuse, others);
+        let (overuse, load) = (test.overuse, test.load.take().unwrap_or_default());
+        let rate = self.delivered(now, overuse, load);
         self.limit.iter_mut().for_each(|limit| (limit.rate, limit.drain) = (rate, drain(overuse)));
         self.version = self.version.wrapping_add(1);
         self.detector.restart();
     }
 
     /// What the link carried for all its senders, which a queue treats alike.
-    fn delivered(&self, now: Instant, overuse: Overuse, others: Rate) -> Rate {
-        let delivered = overuse.delivered + others.scaled(overuse.share.into());
+    fn delivered(&self, now: Instant, overuse: Overuse, load: Load) -> Rate {
+        // A thin stream may have left the link idle for part of the window. Loss says that it did not.
+        let at_least = if overuse.loss < TOLERATED_LOSS_IF_LIMITED {
+            load.own.scaled(overuse.share.into())
+        } else {
+            Rate::ZERO
+        };
+        let delivered = overuse.delivered.max(at_least) + load.others.scaled(overuse.share.into());
         delivered.scaled(f64::from(1.0 / (1.0 - self.random_loss(now)))).max(LEAST_RATE)
     }
 
@@ -292,6 +310,9 @@ impl Limit {
     fn curve(&self, at: Instant) -> Rate {
         let probing_since = self.found + self.drain;
         let time = (at - probing_since).0 as f64 / PROBE_TIME.0 as f64;
-        self.rate.scaled(if at < probing_since { DRAIN_GAIN } else { PROBE_START + time.powi(3) })
+        if at < probing_since {
+            return self.rate.scaled(DRAIN_GAIN);
+        }
+        self.rate.scaled(PROBE_START) + self.rate.max(LEAST_PROBE).scaled(time.powi(3))
     }
 }

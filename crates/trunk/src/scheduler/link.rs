@@ -12,6 +12,11 @@ const CLASSES: usize = TrafficClass::ALL.len();
 const CONTROL_SHARE: u64 = 4;
 const CONTROL_BURST: Span = Span::from_millis(500);
 
+/// Probes are sent whatever the queues hold, so each trunk's may take only one part in so many of a link.
+const PROBE_SHARE: u64 = 16;
+const PROBE_BITS: u64 = 600;
+const LONGEST_PROBE_SPACING: Span = Span::from_millis(200);
+
 /// A link needs the rate that would clear its queues in this time, on top of what is arriving.
 const CLEARING_TIME: Span = Span::from_millis(50);
 
@@ -34,6 +39,7 @@ pub struct Link {
     /// Most links never have to queue anything.
     queues: Option<Box<[FairQueue; CLASSES]>>,
     pub rate: Option<Rate>,
+    pub probe_spacing: Span,
     control: Bucket,
     offered: [Meter<50>; CLASSES],
     pub sent: Meter<100>,
@@ -44,6 +50,8 @@ pub struct Link {
 impl Link {
     pub fn set_rate(&mut self, now: Instant, rate: Rate) {
         self.rate = Some(rate);
+        self.probe_spacing =
+            Span(PROBE_BITS * PROBE_SHARE * 1_000_000 / rate.0.max(1)).min(LONGEST_PROBE_SPACING);
         self.shaper.set_rate(now, rate);
     }
 

@@ -231,6 +231,10 @@ impl Scheduler {
         self.existing(id).and_then(|link| link.rate).unwrap_or_default()
     }
 
+    pub fn probe_spacing(&mut self, id: LinkId) -> Span {
+        self.existing(id).map_or(Span::ZERO, |link| link.probe_spacing)
+    }
+
     pub fn waiting_links(&self) -> &[LinkId] {
         &self.waiting
     }

@@ -5,14 +5,15 @@ use wire::{Instant, Rate, Span};
 /// The burst that a shaper lets into the network. It fits in the shallowest queues in use, which hold about 10 ms.
 const BURST: Span = Span::from_millis(5);
 
-/// On a slow link a burst is still one full datagram.
+/// On a slow link a burst is still one full datagram, unless that takes longer than this.
+const LONGEST_BURST: Span = Span::from_millis(25);
 const LEAST_BURST_BYTES: u64 = 1_500;
 
 /// Most credit that the shaper keeps when its thread runs late, so that a stall does not cost throughput.
 const MOST_CREDIT: Span = Span::from_millis(30);
 
-/// Acknowledgements are sent whatever the debt. It is capped at this many bursts, so that they can't block a link for long.
-const MOST_DEBT: i64 = 10;
+/// Acknowledgements are sent whatever the debt. It is capped at this many bursts and a datagram, so that they can't block a link for long.
+const MOST_DEBT: i64 = 4;
 
 /// Debt is kept in millionths of a bit, so that a rate times microseconds needs no rounding.
 const UNITS_PER_BYTE: u64 = 8_000_000;
@@ -32,7 +33,8 @@ pub struct Shaper {
 impl Shaper {
     pub fn set_rate(&mut self, now: Instant, rate: Rate) {
         self.refill(now);
-        self.burst = units(rate, BURST).max((LEAST_BURST_BYTES * UNITS_PER_BYTE) as i64);
+        self.burst = units(rate, BURST)
+            .max(((LEAST_BURST_BYTES * UNITS_PER_BYTE) as i64).min(units(rate, LONGEST_BURST)));
         self.rate = Some(rate);
     }
 
@@ -44,7 +46,8 @@ impl Shaper {
 
     pub fn charge(&mut self, now: Instant, bytes: usize) {
         self.refill(now);
-        self.debt = (self.debt + (bytes as u64 * UNITS_PER_BYTE) as i64).min(self.burst * MOST_DEBT);
+        let most = self.burst * MOST_DEBT + (LEAST_BURST_BYTES * UNITS_PER_BYTE) as i64;
+        self.debt = (self.debt + (bytes as u64 * UNITS_PER_BYTE) as i64).min(most);
     }
 
     pub fn set_backlogged(&mut self, now: Instant, is_backlogged: bool) {

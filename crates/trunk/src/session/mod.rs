@@ -118,6 +118,8 @@ pub struct Session {
     pub address: SocketAddr,
     pub heard: Instant,
     pub link: LinkId,
+    /// The least time between probes that its link can afford.
+    probe_spacing: Span,
     side: Side,
     sealer: Cipher,
     opener: Cipher,
@@ -172,6 +174,7 @@ impl Session {
             address,
             heard: now,
             link: LinkId::LOCAL,
+            probe_spacing: Span::ZERO,
             side,
             sealer: Cipher::new(keys.sending),
             opener: Cipher::new(keys.receiving),

@@ -47,6 +47,7 @@ pub(super) enum Load {
 impl Session {
     /// Runs what is due. When `closing`, nothing waits for more parcels.
     pub fn advance(&mut self, now: Instant, closing: bool, out: &mut Outbox, shared: &mut Shared) {
+        self.probe_spacing = shared.scheduler.probe_spacing(self.link);
         self.review(now, shared);
         self.find_losses(now, shared.settings.repair, &mut shared.counters);
         // Long acknowledgements mean heavy loss. They go first then, since a full queue drops the tail of a batch.
@@ -108,7 +109,7 @@ impl Session {
             Side::Caller => (self.rtt.swelling() / 2).min(MOST_SPACING),
             _ => Span::ZERO,
         };
-        wanted.max(self.watch.probed_at + spacing)
+        wanted.max(self.watch.probed_at + spacing.max(self.probe_spacing))
     }
 
     /// How long an answer may take before its bundle is taken for lost.

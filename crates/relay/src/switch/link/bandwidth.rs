@@ -6,7 +6,7 @@
 
 use routing::{BANDS, Offered, Pressure, Shedding};
 use serde::{Deserialize, Serialize};
-use trunk::{Estimator, Feedback, LinkLoad, Meter, SharedEstimate};
+use trunk::{Estimator, Feedback, LinkLoad, Load, Meter, SharedEstimate};
 use wire::{Instant, Rate, RelayId, Span, TrafficClass};
 
 use super::shares::{self, Declared, Needs};
@@ -123,13 +123,18 @@ impl Bandwidth {
         sent: impl FnOnce() -> Rate,
     ) -> bool {
         let offloaded = self.offloaded();
-        let others = || {
-            let fresh = fresh(&self.heard, now);
+        let load = || {
+            let (own, fresh) = (sent(), fresh(&self.heard, now));
             let unheard = active.saturating_sub(fresh.clone().count()) as u64;
-            fresh.map(|report| report.sent).sum::<Rate>() + (sent() + offloaded) * unheard + offloaded
+            Load {
+                own,
+                others: fresh.map(|report| report.sent).sum::<Rate>()
+                    + (own + offloaded) * unheard
+                    + offloaded,
+            }
         };
         let was_suspicious = self.estimator.is_suspicious();
-        self.has_news |= self.estimator.handle_feedback(now, feedback, others);
+        self.has_news |= self.estimator.handle_feedback(now, feedback, load);
         self.has_news || (self.estimator.is_suspicious() && !was_suspicious)
     }
 

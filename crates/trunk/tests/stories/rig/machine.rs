@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use ::wire::{Instant, Outbox, Rate, Span};
-use meshline_trunk::{Endpoint, Estimator, Event, Health, Parcels, Peer};
+use meshline_trunk::{Endpoint, Estimator, Event, Health, Load, Parcels, Peer};
 
 use super::{GREETING, LINK, Rig, Wire};
 
@@ -75,7 +75,10 @@ impl Rig {
         }
         while let Some(event) = machine.endpoint.poll_event() {
             if let (Event::Feedback(_, feedback), Some(estimator)) = (&event, &mut machine.estimator) {
-                estimator.handle_feedback(now, feedback, || Rate::ZERO);
+                estimator.handle_feedback(now, feedback, || Load {
+                    own: machine.endpoint.link_load(now, LINK).sent,
+                    others: Rate::ZERO,
+                });
                 continue;
             }
             if let Event::Greeted { id, greeting } = &event
