@@ -16,8 +16,8 @@ const USABLE_AGE: Span = Span::from_millis(285);
 /// far site: the receiver's margin and a long access leg would make them late.
 const TIMELY_AGE: Span = Span::from_millis(350);
 
-/// More than the key frames of admitted calls make a link's queue, as a rule.
-const LONG_QUEUE: Span = Span::from_millis(30);
+/// The most that a failure's replays may delay the admitted video on a backup.
+const LONG_QUEUE: Span = Span::from_millis(70);
 
 impl Switch {
     /// Sends a frame round the link to `next`: on its own backup, where room is held for it, or else
@@ -79,15 +79,13 @@ impl Switch {
     fn go_round(&mut self, now: Instant, frame: Frame, next: SiteId, by: Instant) -> Fate {
         let Some(frame) = frame.diverted() else { return Fate::Stranded };
         let own = frame.header.backup.filter(|backup| self.is_open(&frame.header, backup));
-        // Video with no priority would only expire in a long queue, so it looks for a way that has none.
-        let needs_no_queue = frame.header.kind == Kind::Video && !frame.header.class.is_admitted();
-        let (reserved, last_resort) = if needs_no_queue && own.is_some_and(|own| self.is_backlogged(&own)) {
-            (None, own)
-        } else {
-            (own, None)
+        let mut last_resort =
+            own.filter(|own| frame.header.class > TrafficClass::Video && self.is_backlogged(own));
+        let mut fate = match own.filter(|_| last_resort.is_none()) {
+            Some(backup) => self.send_round(now, self.on_reservation(frame, next), backup, by),
+            None => Fate::Stranded,
         };
-        let mut fate = reserved.map_or(Fate::Stranded, |backup| self.send_round(now, frame, backup, by));
-        let (frame, mut last_resort) = (frame.demoted(), last_resort);
+        let frame = frame.demoted();
         let to = frame.header.path.sites().last().copied().unwrap_or(next);
         let first = frame.flow() as usize / 7 % 2;
         for variant in [first, 1 - first].into_iter().chain(2..DETOURS) {
@@ -103,6 +101,17 @@ impl Switch {
         fate.or_else(|| last_resort.map_or(Fate::Stranded, |path| self.send_round(now, frame, path, by)))
     }
 
+    /// When no far gateway answers, the backup's reservation is in force, and covers copies and replays too.
+    fn on_reservation<'a>(&self, mut frame: Frame<'a>, next: SiteId) -> Frame<'a> {
+        if frame.header.class == TrafficClass::VideoProtection
+            && self.links.get(next.index()).is_some_and(Link::is_cut)
+        {
+            frame.header.class = TrafficClass::Video;
+        }
+        frame
+    }
+
+    /// Whether video with no priority would do better on another way.
     fn is_backlogged(&self, path: &Path) -> bool {
         let delay = |&site| self.neighbours.endpoint.queueing_delay(LinkId::to_site(site));
         path.sites().get(1).is_some_and(|site| delay(site) > LONG_QUEUE)

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use trunk::{Health, Parcels, Peer, Repair};
-use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span, TrafficClass};
+use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span};
 
 use super::{Frame, Switch};
 use crate::Notice;
@@ -53,8 +53,6 @@ struct Unanswered {
     bytes: Vec<u8>,
     /// The congested link that it must not be put on again.
     avoids: Option<SiteId>,
-    /// Newer packets have gone ahead of it, and ended its stream's gap.
-    is_overtaken: bool,
 }
 
 impl Switch {
@@ -146,6 +144,13 @@ impl Switch {
     }
 
     fn reclaim_since(&mut self, now: Instant, relay: RelayId, since: Instant, avoids: Option<SiteId>) {
+        let mut unsent = Parcels::default();
+        self.endpoint().recall(Peer::Relay(relay), &mut unsent);
+        for (born, bytes) in unsent.iter() {
+            if let Ok((header, body)) = Header::decode(bytes) {
+                self.forward(now, Frame { header, born, body, via: self.me });
+            }
+        }
         let mut unanswered = Parcels::default();
         self.endpoint().reclaim_since(now, Peer::Relay(relay), since, &mut unanswered);
         if self.policy.repair != Repair::Off {
@@ -155,7 +160,6 @@ impl Switch {
                 born,
                 bytes: bytes.to_vec(),
                 avoids,
-                is_overtaken: since == Instant(0),
             }));
             // The newest end every call's gap, and are the surest to be lost: of the oldest, often only the answer is.
             frames.make_contiguous().sort_by_key(|frame| Reverse(frame.born));
@@ -189,19 +193,12 @@ impl Switch {
         }
     }
 
-    fn forward_again(
-        &mut self,
-        now: Instant,
-        &Unanswered { born, ref bytes, avoids, is_overtaken }: &Unanswered,
-    ) {
+    fn forward_again(&mut self, now: Instant, &Unanswered { born, ref bytes, avoids }: &Unanswered) {
         let Ok((header, body)) = Header::decode(bytes) else { return };
         if now - born >= if header.kind.is_media() { LIFETIME } else { super::SIGNAL_PATIENCE * 2 } {
             return self.counters.late += u64::from(header.kind.is_media());
         }
-        let mut frame = Frame { header, born, body, via: self.me }.demoted();
-        if is_overtaken && frame.header.class == TrafficClass::VideoProtection {
-            frame.header.class = TrafficClass::BestEffort;
-        }
+        let frame = Frame { header, born, body, via: self.me }.demoted();
         let fate = match avoids {
             Some(far) => self.detour(now, frame, far),
             None => self.step(now, frame),

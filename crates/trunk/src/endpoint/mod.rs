@@ -123,7 +123,7 @@ impl Endpoint {
         self.reclaim_since(now, peer, Instant(0), into);
     }
 
-    /// The same, of what was sent `since` then or has yet to be.
+    /// The same, of what was sent `since` then.
     pub fn reclaim_since(&mut self, now: Instant, peer: Peer, since: Instant, into: &mut Parcels) {
         let Some(slot) = self.trunks.find(peer) else { return };
         let trunk = &mut self.trunks[slot];
@@ -133,7 +133,6 @@ impl Endpoint {
         if let Some(store) = trunk.session.as_mut().and_then(Session::store) {
             store.reclaim(now, since, into);
         }
-        self.shared.scheduler.reclaim(peer, into);
     }
 
     /// The next thing that the owner should know.

@@ -3,7 +3,7 @@
 use wire::{Instant, MAX_PARCEL, Outbox, Rate, Span, TrafficClass};
 
 use super::Endpoint;
-use crate::{AccessId, LinkId, LinkLoad, Parcel, Peer, Queued};
+use crate::{AccessId, LinkId, LinkLoad, Parcel, Parcels, Peer, Queued};
 
 /// How often a link that is being probed is topped up with padding.
 const PADDING_INTERVAL: Span = Span::from_millis(1);
@@ -37,6 +37,11 @@ impl Endpoint {
     /// The next such parcel whose turn has come.
     pub fn poll_plain(&mut self) -> Option<Queued> {
         self.plain.pop_front()
+    }
+
+    /// Takes back the parcels for `peer` that are still waiting for their turn.
+    pub fn recall(&mut self, peer: Peer, into: &mut Parcels) {
+        self.shared.scheduler.recall(peer, into);
     }
 
     /// Limits all that this machine sends.

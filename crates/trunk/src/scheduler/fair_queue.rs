@@ -9,9 +9,6 @@ use wire::Instant;
 
 use super::Queued;
 
-/// The bytes that a flow earns in each round: about one audio packet, so that audio streams alternate packet by packet.
-const QUANTUM: i32 = 200;
-
 #[derive(Default)]
 struct Flow {
     packets: VecDeque<Queued>,
@@ -44,15 +41,15 @@ impl FairQueue {
         flow.packets.push_back(packet);
     }
 
-    /// Takes the next packet. One that has expired by `now` costs its flow nothing.
-    pub fn pop(&mut self, now: Instant) -> Option<Queued> {
+    /// Takes the next packet. A flow earns `quantum` bytes in each round, and a packet that has expired by `now` costs its flow nothing.
+    pub fn pop(&mut self, now: Instant, quantum: i32) -> Option<Queued> {
         loop {
             let key = *self.round.front()?;
             let flow = self.flows.get_mut(&key).expect("a flow in the round has packets");
             let size = flow.packets[0].payload.len();
             let cost = if now > flow.packets[0].expires { 0 } else { size as i32 };
             if flow.deficit < cost {
-                flow.deficit += QUANTUM;
+                flow.deficit += quantum;
                 self.round.rotate_left(1);
                 continue;
             }

@@ -53,9 +53,15 @@ fn a_class_gets_only_what_the_higher_ones_leave() {
 
 #[test]
 fn streams_of_one_class_share_equally_and_a_light_one_does_not_wait() {
-    let sent = run(&mut scheduler(), [(LINK, Video, 1_000, 3), (LINK, Video, 300, 2), (LINK, Video, 100, 1)]);
+    let sent = run(&mut scheduler(), [(LINK, Audio, 1_000, 3), (LINK, Audio, 300, 2), (LINK, Audio, 100, 1)]);
     assert_eq!(sent.map(|(bytes, _)| bytes), [450, 450, 100]);
     assert!(sent[2].1 <= Span::from_millis(10), "{sent:?}");
+}
+
+#[test]
+fn a_flood_of_video_delays_another_stream_by_one_turn_at_most() {
+    let sent = run(&mut scheduler(), [(LINK, Video, 1_000, 3), (LINK, Video, 200, 1)]);
+    assert!(sent[1].0 == 200 && sent[1].1 < Span::from_millis(50), "{sent:?}");
 }
 
 #[test]
