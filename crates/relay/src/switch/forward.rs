@@ -168,7 +168,16 @@ impl Switch {
         match self.links[next.index()].trust(now, &self.neighbours) {
             Trust::Clear => self.send_across(now, frame, next),
             // Either the sibling or the detour will do, and waiting to learn which costs a round trip.
-            Trust::Doubted => self.detour(now, frame.demoted(), next).max(self.send_across(now, frame, next)),
+            Trust::Doubted => match self.detour(now, frame.demoted(), next) {
+                Fate::Sent
+                    if frame.header.class > TrafficClass::Video && self.links[next.index()].is_cut() =>
+                {
+                    Fate::Sent
+                }
+                // With a copy on its way, it is not worth resending or replaying.
+                Fate::Sent => self.send_across_until(now, frame, next, now).max(Fate::Sent),
+                round => round.max(self.send_across(now, frame, next)),
+            },
             Trust::Resting if !frame.header.kind.is_media() => self.send_across(now, frame, next),
             Trust::Resting => {
                 self.detour_in_time(now, frame, next).or_else(|| self.send_across(now, frame, next))
@@ -180,9 +189,13 @@ impl Switch {
         }
     }
 
-    fn send_across(&mut self, now: Instant, mut frame: Frame, next: SiteId) -> Fate {
+    fn send_across(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
+        self.send_across_until(now, frame, next, frame.due(now, &self.table, 1))
+    }
+
+    fn send_across_until(&mut self, now: Instant, mut frame: Frame, next: SiteId, due: Instant) -> Fate {
         let far = self.links[next.index()].far_gateway(&mut frame, self.policy.braid);
-        self.pass(now, far, frame, frame.due(now, &self.table, 1))
+        self.pass(now, far, frame, due)
     }
 
     /// What [`Self::cross`] would now do with media, at a gateway.

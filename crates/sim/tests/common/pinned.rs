@@ -22,23 +22,9 @@ enum Miss {
 /// miss, its test fails until it is taken off.
 const KNOWN_FAILURES: &[(&str, Option<u64>, Miss)] = &[
     // The world, its seed if the test tries several, and the miss.
-    ("admitted-to-be-unheard", None, Miss::Recovery),
-    ("all-flee-over-a-thin-link", None, Miss::Recovery),
-    ("audio-of-denied-lodgers", None, Miss::Recovery),
-    ("congested-twice", Some(2), Miss::Recovery),
-    ("congested-twice", Some(3), Miss::Recovery),
-    ("congested-twice", Some(4), Miss::Recovery),
-    ("congested-twice", Some(5), Miss::Recovery),
     ("key-frames-taken-for-a-queue", None, Miss::Recovery),
-    ("last-mile-taken-for-a-queue", None, Miss::Recovery),
     ("late-for-waiting-in-a-bundle", None, Miss::Recovery),
-    ("nearest-site-too-far", None, Miss::Recovery),
-    ("only-relay-comes-back", None, Miss::Recovery),
-    ("room-on-a-lossy-path", None, Miss::Recovery),
     ("three-sites-at-0.07", None, Miss::Gap(300.0)),
-    ("through-the-lossy-relay", None, Miss::Recovery),
-    ("two-relays-of-three-down", None, Miss::Recovery),
-    ("video-locked-out", None, Miss::Recovery),
 ];
 
 /// The world in `text`, named after the file in `tests/<folder>` that holds it, whatever its seed.

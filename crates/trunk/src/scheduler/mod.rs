@@ -24,11 +24,9 @@ const SERVICE_INTERVAL: Span = Span::from_millis(1);
 /// How often expired packets are removed from queues that are not being served.
 const SWEEP_INTERVAL: Span = Span::from_millis(50);
 
-/// A deadline rests on estimates, so a packet may wait this long even if it seems to be past it.
-const LEAST_WAIT: Span = Span::from_millis(30);
-
 /// Audio comes in no bursts, so a longer wait is overload. A queue that stood until the deadline would make all of it late.
-const LONGEST_AUDIO_WAIT: Span = Span::from_millis(80);
+/// A deadline rests on estimates, so any packet may wait as long.
+const AUDIO_WAIT: Span = Span::from_millis(80);
 
 /// How far ahead of the rate a shaper lets traffic run, in bursts. Small and urgent packets may run further than
 /// video, so that they never wait for it. Padding leaves room for everything else.
@@ -113,9 +111,11 @@ impl Scheduler {
             self.charge_payload(now, id, size);
             return true;
         }
-        let longest = if class == TrafficClass::Audio { now + LONGEST_AUDIO_WAIT } else { Instant::NEVER };
         let &Parcel { born, due, flow, link_state, head, body, .. } = parcel;
-        let (expires, payload) = (due.clamp(now + LEAST_WAIT, longest), [head, body].concat().into());
+        let (expires, payload) = (
+            if class == TrafficClass::Audio { now + AUDIO_WAIT } else { due.max(now + AUDIO_WAIT) },
+            [head, body].concat().into(),
+        );
         let link = self.link(id);
         let was_idle = link.first_waiting().is_none();
         link.queue(class).push(Queued { to, flow, class, link_state, born, due, expires, payload });

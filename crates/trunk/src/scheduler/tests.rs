@@ -68,7 +68,7 @@ fn a_flood_of_video_delays_another_stream_by_one_turn_at_most() {
 fn what_can_not_be_sent_in_time_is_dropped_and_counted() {
     let mut scheduler = scheduler();
     let sent = run(&mut scheduler, [(LINK, Audio, 200, 10), (LINK, Video, 1_000, 1)]);
-    assert_eq!((sent[0].0, sent[0].1, sent[1].0), (1_000, LONGEST_AUDIO_WAIT, 0));
+    assert_eq!((sent[0].0, sent[0].1, sent[1].0), (1_000, AUDIO_WAIT, 0));
     let [audio, video] = [Audio, Video].map(|class| scheduler.expired[class as usize]);
     assert!((49_000..50_000).contains(&audio) && (9_600..10_000).contains(&video), "{audio}, {video}");
 }
