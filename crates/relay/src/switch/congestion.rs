@@ -99,7 +99,7 @@ impl Switch {
         let acknowledged = confirmed.min().unwrap_or(now);
         let situation = Situation {
             load: neighbours.endpoint.link_load(now, id),
-            queueing_delay: neighbours.endpoint.queueing_delay(id),
+            queued_bytes: neighbours.endpoint.queued_bytes(id),
             siblings: &siblings,
             acknowledged,
             can_leave,

@@ -3,7 +3,7 @@
 //! They cover the time until the ingress edge hears of the failure, and need no word from anyone.
 
 use trunk::LinkId;
-use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, Path, SiteId, Span, TrafficClass};
+use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, Path, Rate, SiteId, Span, TrafficClass};
 
 use super::fate::Fate;
 use super::link::DETOURS;
@@ -17,7 +17,7 @@ const USABLE_AGE: Span = Span::from_millis(285);
 const TIMELY_AGE: Span = Span::from_millis(350);
 
 /// The most that a failure's replays may delay the admitted video on a backup.
-const LONG_QUEUE: Span = Span::from_millis(70);
+const LONG_QUEUE: Span = Span::from_millis(90);
 
 impl Switch {
     /// Sends a frame round the link to `next`: on its own backup, where room is held for it, or else
@@ -113,8 +113,12 @@ impl Switch {
 
     /// Whether video with no priority would do better on another way.
     fn is_backlogged(&self, path: &Path) -> bool {
-        let delay = |&site| self.neighbours.endpoint.queueing_delay(LinkId::to_site(site));
-        path.sites().get(1).is_some_and(|site| delay(site) > LONG_QUEUE)
+        let Some(&site) = path.sites().get(1) else { return false };
+        let even_share = self
+            .links
+            .get(site.index())
+            .map_or(Rate::ZERO, |link| link.capacity / (link.active_siblings() as u64 + 1));
+        self.neighbours.endpoint.queued_bytes(LinkId::to_site(site)) > even_share.bytes_in(LONG_QUEUE)
     }
 
     fn send_round(&mut self, now: Instant, mut frame: Frame, path: Path, by: Instant) -> Fate {

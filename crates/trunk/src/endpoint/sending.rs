@@ -70,9 +70,9 @@ impl Endpoint {
         self.shared.scheduler.load(now, link)
     }
 
-    /// How long the packets that wait for `link` will take to leave.
-    pub fn queueing_delay(&self, link: LinkId) -> Span {
-        self.shared.scheduler.queueing_delay(link)
+    /// The bytes that wait for `link`.
+    pub fn queued_bytes(&self, link: LinkId) -> u64 {
+        self.shared.scheduler.queued_bytes(link)
     }
 
     /// The links that have packets waiting.

@@ -146,6 +146,10 @@ impl Detector {
         (self.rise.sum, self.loss.sum, self.last, self.least_delay) = (0.0, 0.0, None, None);
     }
 
+    pub fn forget_loss(&mut self) {
+        self.loss.sum = 0.0;
+    }
+
     fn least_rise(&self) -> f32 {
         LEAST_RISE.max(FALLS_PER_RISE * self.mean_fall)
     }

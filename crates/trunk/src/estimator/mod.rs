@@ -151,6 +151,11 @@ impl Estimator {
         }
     }
 
+    /// Notes that a trunk has fallen silent. A bottleneck lets some through all the time, so this loss has another cause.
+    pub fn note_silence(&mut self) {
+        self.detector.forget_loss();
+    }
+
     /// The rate at which the link's senders together should send now.
     pub fn sending_rate(&self, now: Instant) -> Rate {
         self.limit.map_or(self.capacity, |limit| limit.curve(now).min(self.capacity))

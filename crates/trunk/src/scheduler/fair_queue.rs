@@ -5,9 +5,13 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use wire::Instant;
+use wire::{Instant, Span};
 
 use super::Queued;
+
+/// Packets that were sent this close together are of one video frame. A turn ends with its frame, so that after a
+/// stall every stream has a picture again within one short round.
+const SAME_FRAME: Span = Span::from_millis(5);
 
 #[derive(Default)]
 struct Flow {
@@ -56,9 +60,13 @@ impl FairQueue {
             flow.deficit -= cost;
             self.bytes -= size;
             let packet = flow.packets.pop_front();
-            if flow.packets.is_empty() {
-                self.flows.remove(&key);
-                self.round.pop_front();
+            match flow.packets.front().zip(packet.as_ref()) {
+                Some((next, sent)) if next.born.0.abs_diff(sent.born.0) > SAME_FRAME.0 => flow.deficit = 0,
+                Some(_) => {}
+                None => {
+                    self.flows.remove(&key);
+                    self.round.pop_front();
+                }
             }
             return packet;
         }

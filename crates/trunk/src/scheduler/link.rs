@@ -90,10 +90,8 @@ impl Link {
         is_idle
     }
 
-    /// How long its queues would take to empty.
-    pub fn queueing_delay(&self) -> Span {
-        let bytes: usize = self.queues.iter().flat_map(|queues| queues.iter()).map(FairQueue::bytes).sum();
-        self.rate.map_or(Span::ZERO, |rate| Span(bytes as u64 * 8_000_000 / rate.0.max(1)))
+    pub fn queued_bytes(&self) -> u64 {
+        self.queues.iter().flat_map(|queues| queues.iter()).map(|queue| queue.bytes() as u64).sum()
     }
 
     pub fn load(&self, now: Instant) -> LinkLoad {

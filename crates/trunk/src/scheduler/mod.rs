@@ -239,11 +239,8 @@ impl Scheduler {
         &self.waiting
     }
 
-    pub fn queueing_delay(&self, id: LinkId) -> Span {
-        self.links
-            .get(id.0 as usize)
-            .and_then(Option::as_ref)
-            .map_or(Span::ZERO, |link| link.queueing_delay())
+    pub fn queued_bytes(&self, id: LinkId) -> u64 {
+        self.links.get(id.0 as usize).and_then(Option::as_ref).map_or(0, |link| link.queued_bytes())
     }
 
     pub fn load(&self, now: Instant, id: LinkId) -> LinkLoad {

@@ -49,7 +49,7 @@ pub(crate) struct Report {
 /// What the rest of the relay knows about a link at the time of a review.
 pub(crate) struct Situation<'a> {
     pub load: LinkLoad,
-    pub queueing_delay: Span,
+    pub queued_bytes: u64,
     /// The link's other gateways, and the time up to which they have all acknowledged what they were sent.
     pub siblings: &'a [RelayId],
     pub acknowledged: Instant,
@@ -136,6 +136,11 @@ impl Bandwidth {
         let was_suspicious = self.estimator.is_suspicious();
         self.has_news |= self.estimator.handle_feedback(now, feedback, load);
         self.has_news || (self.estimator.is_suspicious() && !was_suspicious)
+    }
+
+    /// One of the link's trunks has fallen silent.
+    pub fn note_silence(&mut self) {
+        self.estimator.note_silence();
     }
 
     pub fn handle_report(&mut self, now: Instant, sibling: RelayId, report: Report) {
@@ -242,7 +247,7 @@ impl Bandwidth {
     /// A report, if one is due.
     fn report(&mut self, now: Instant, situation: &Situation) -> Option<Report> {
         let &Situation { load, siblings, .. } = situation;
-        let is_short = situation.queueing_delay > SHORT;
+        let is_short = situation.queued_bytes > self.share(now, situation).bytes_in(SHORT);
         let wants_answer = self.has_news || is_short || self.estimator.is_suspicious();
         let is_wanted =
             wants_answer || self.is_asked || (self.is_limited() && now >= self.reported + REPORT_INTERVAL);
