@@ -191,10 +191,13 @@ impl Caller {
         let surely_born =
             self.attachment.trunks.vouch(born, SHORT_ACCESS).filter(|_| parcel[0] == Kind::VOUCHED_AUDIO);
         let told = Told { born: surely_born.unwrap_or(born), is_vouched: surely_born.is_some() };
-        if let Some((payload, born)) = self.arrivals.judge(now, told, stream, packet, &mut self.summary) {
-            if stream == Stream::Video {
-                self.reception.note_video();
-            }
+        let (sequence, is_new, late_before) =
+            (packet.sequence, packet.seen == Seen::Never, self.summary.late_dropped);
+        let delivery = self.arrivals.judge(now, told, stream, packet, &mut self.summary);
+        if stream == Stream::Video && is_new {
+            self.reception.note_video(sequence, self.summary.late_dropped == late_before);
+        }
+        if let Some((payload, born)) = delivery {
             self.events.push_back(Event::Media { stream, payload, born });
         }
     }

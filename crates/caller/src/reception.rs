@@ -16,43 +16,65 @@ const BAD_WINDOWS: u8 = 3;
 /// A longer silence of audio is an outage, which a lower rate would not cure.
 const OUTAGE: Span = Span::from_millis(150);
 
+/// More packets than are ever in flight.
+const RESTARTED: u32 = 5_000;
+
 /// How long the minimum is asked for. It doubles each time that video breaks again within the longest.
 const FIRST_HOLD: Span = Span::from_secs(1);
 const LONGEST_HOLD: Span = Span::from_secs(8);
+
+/// Counts of video packets.
+#[derive(Default)]
+struct Window {
+    began: Instant,
+    /// By the word of the audio.
+    sent: u32,
+    /// By the sequence numbers of those that came, so that video which is only delayed is not taken for lost.
+    expected: u32,
+    delivered: u32,
+}
 
 #[derive(Default)]
 pub struct Reception {
     /// When audio last came, and the low bits of the count of video packets that it told of.
     last_audio: Option<(Instant, u8)>,
-    /// When this window began, and the packets of video sent and delivered in it.
-    window: (Instant, u32, u32),
+    /// One more than the highest sequence number of video.
+    next_video: u32,
+    window: Window,
     bad_windows: u8,
     hold: Span,
     held_until: Instant,
 }
 
 impl Reception {
-    /// Notes a packet of video that was delivered in time.
-    pub fn note_video(&mut self) {
-        self.window.2 += 1;
+    /// Notes the first arrival of the packet of video with this `sequence` number.
+    pub fn note_video(&mut self, sequence: u32, is_in_time: bool) {
+        // A number far below the highest is from a sender that has restarted.
+        if sequence >= self.next_video || self.next_video - sequence > RESTARTED {
+            self.window.expected += (sequence + 1).saturating_sub(self.next_video);
+            self.next_video = sequence + 1;
+        }
+        self.window.delivered += u32::from(is_in_time);
     }
 
     /// Notes a packet of audio, whose sender had sent so many of video, in time or not.
     pub fn note_audio(&mut self, now: Instant, video_sent: u8) {
         let Some((_, before)) = self.last_audio.filter(|&(at, _)| now < at + OUTAGE) else {
-            (self.last_audio, self.window, self.bad_windows) = (Some((now, video_sent)), (now, 0, 0), 0);
+            (self.last_audio, self.window, self.bad_windows) =
+                (Some((now, video_sent)), Window { began: now, ..Window::default() }, 0);
             return;
         };
         // Audio that was overtaken tells of less.
         let more = video_sent.wrapping_sub(before).cast_signed().max(0).cast_unsigned();
         self.last_audio = Some((now, before.wrapping_add(more)));
-        self.window.1 += u32::from(more);
-        let (began, sent, delivered) = self.window;
+        self.window.sent += u32::from(more);
+        let Window { began, sent, expected, delivered } = self.window;
         if now < began + WINDOW || sent + delivered == 0 {
             return;
         }
-        self.window = (now, 0, 0);
-        let is_bad = (delivered as f32) < LEAST_DELIVERED * sent as f32 && now >= self.held_until;
+        self.window = Window { began: now, ..Window::default() };
+        let is_bad = (delivered == 0 || (delivered as f32) < LEAST_DELIVERED * expected as f32)
+            && now >= self.held_until;
         self.bad_windows = if is_bad { self.bad_windows + 1 } else { 0 };
         if self.bad_windows == BAD_WINDOWS {
             let is_relapse = self.hold > Span::ZERO && now < self.held_until + LONGEST_HOLD;
@@ -73,14 +95,14 @@ mod tests {
 
     /// Ten seconds of audio. `video` gives the packets sent and delivered beside each, or nothing if the audio is lost too.
     /// Returns the tenths of a second at which the limit came or went.
-    fn changes(video: impl Fn(u64) -> Option<(u8, u8)>) -> Vec<u64> {
-        let (mut reception, mut total, mut was_limited) = (Reception::default(), 0_u8, false);
+    fn changes(video: impl Fn(u64) -> Option<(u32, u32)>) -> Vec<u64> {
+        let (mut reception, mut total, mut was_limited) = (Reception::default(), 0_u32, false);
         let mut step = |ms: u64| {
             let now = Instant((1_000 + ms) * 1_000);
-            total = total.wrapping_add(video(ms).map_or(3, |(sent, _)| sent));
+            total += video(ms).map_or(3, |(sent, _)| sent);
             if let Some((_, delivered)) = video(ms) {
-                (0..delivered).for_each(|_| reception.note_video());
-                reception.note_audio(now, total);
+                (total - delivered..total).for_each(|sequence| reception.note_video(sequence, true));
+                reception.note_audio(now, total as u8);
             }
             std::mem::replace(&mut was_limited, reception.limit(now).is_some()) != was_limited
         };
@@ -96,7 +118,7 @@ mod tests {
     fn an_outage_a_slide_show_and_a_little_loss_are_not_broken_video() {
         assert_eq!(changes(|ms| (!(2_000..2_600).contains(&ms)).then_some((3, 3))), [0; 0]);
         assert_eq!(
-            changes(|ms| Some(if ms % 1_000 == 0 { (40, 0) } else { (0, (ms % 1_000 == 20) as u8 * 40) })),
+            changes(|ms| Some(if ms % 1_000 == 0 { (40, 0) } else { (0, u32::from(ms % 1_000 == 20) * 40) })),
             [0; 0]
         );
         assert_eq!(changes(|_| Some((5, 4))), [0; 0]);

@@ -3,7 +3,7 @@
 //! They cover the time until the ingress edge hears of the failure, and need no word from anyone.
 
 use trunk::LinkId;
-use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, Path, Rate, SiteId, Span, TrafficClass};
+use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, Path, SiteId, Span, TrafficClass};
 
 use super::fate::Fate;
 use super::link::DETOURS;
@@ -16,7 +16,7 @@ const USABLE_AGE: Span = Span::from_millis(285);
 /// far site: the receiver's margin and a long access leg would make them late.
 const TIMELY_AGE: Span = Span::from_millis(350);
 
-/// The most that a failure's replays may delay the admitted video on a backup.
+/// The most that a failure's replays may add to a link's queue of admitted video.
 const LONG_QUEUE: Span = Span::from_millis(90);
 
 impl Switch {
@@ -80,9 +80,9 @@ impl Switch {
         let Some(frame) = frame.diverted() else { return Fate::Stranded };
         let own = frame.header.backup.filter(|backup| self.is_open(&frame.header, backup));
         let mut last_resort =
-            own.filter(|own| frame.header.class > TrafficClass::Video && self.is_backlogged(own));
+            own.filter(|own| frame.header.class > TrafficClass::Video && self.starts_backlogged(own));
         let mut fate = match own.filter(|_| last_resort.is_none()) {
-            Some(backup) => self.send_round(now, self.on_reservation(frame, next), backup, by),
+            Some(backup) => self.send_round(now, frame, backup, by),
             None => Fate::Stranded,
         };
         let frame = frame.demoted();
@@ -90,7 +90,7 @@ impl Switch {
         let first = frame.flow() as usize / 7 % 2;
         for variant in [first, 1 - first].into_iter().chain(2..DETOURS) {
             fate = fate.or_else(|| match self.way_round(to, next, variant) {
-                Some(path) if frame.header.kind == Kind::Video && self.is_backlogged(&path) => {
+                Some(path) if frame.header.kind == Kind::Video && self.starts_backlogged(&path) => {
                     last_resort.get_or_insert(path);
                     Fate::Stranded
                 }
@@ -101,24 +101,23 @@ impl Switch {
         fate.or_else(|| last_resort.map_or(Fate::Stranded, |path| self.send_round(now, frame, path, by)))
     }
 
-    /// When no far gateway answers, the backup's reservation is in force, and covers copies and replays too.
-    fn on_reservation<'a>(&self, mut frame: Frame<'a>, next: SiteId) -> Frame<'a> {
-        if frame.header.class == TrafficClass::VideoProtection
-            && self.links.get(next.index()).is_some_and(Link::is_cut)
-        {
-            frame.header.class = TrafficClass::Video;
-        }
-        frame
+    /// The class in which a packet waits for the link to `next`.
+    ///
+    /// Admitted video on a full link leaves a tenth, in which a failure's backlog would expire. So video that has
+    /// been sent round a failure takes turns with it, for as long as the link's queue is short.
+    pub(super) fn class_on_link(&self, header: &Header, next: SiteId) -> TrafficClass {
+        let is_rescued = header.class == TrafficClass::VideoProtection && header.detours > 0;
+        if is_rescued && !self.is_backlogged(next) { TrafficClass::Video } else { header.class }
     }
 
-    /// Whether video with no priority would do better on another way.
-    fn is_backlogged(&self, path: &Path) -> bool {
-        let Some(&site) = path.sites().get(1) else { return false };
-        let even_share = self
-            .links
-            .get(site.index())
-            .map_or(Rate::ZERO, |link| link.capacity / (link.active_siblings() as u64 + 1));
-        self.neighbours.endpoint.queued_bytes(LinkId::to_site(site)) > even_share.bytes_in(LONG_QUEUE)
+    fn is_backlogged(&self, next: SiteId) -> bool {
+        let even_share = |link: &Link| link.capacity / (link.active_siblings() as u64 + 1);
+        let long = self.links.get(next.index()).map_or(0, |link| even_share(link).bytes_in(LONG_QUEUE));
+        self.neighbours.endpoint.queued_bytes(LinkId::to_site(next)) > long
+    }
+
+    fn starts_backlogged(&self, path: &Path) -> bool {
+        path.sites().get(1).is_some_and(|&next| self.is_backlogged(next))
     }
 
     fn send_round(&mut self, now: Instant, mut frame: Frame, path: Path, by: Instant) -> Fate {

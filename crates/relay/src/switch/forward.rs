@@ -168,16 +168,7 @@ impl Switch {
         match self.links[next.index()].trust(now, &self.neighbours) {
             Trust::Clear => self.send_across(now, frame, next),
             // Either the sibling or the detour will do, and waiting to learn which costs a round trip.
-            Trust::Doubted => match self.detour(now, frame.demoted(), next) {
-                Fate::Sent
-                    if frame.header.class > TrafficClass::Video && self.links[next.index()].is_cut() =>
-                {
-                    Fate::Sent
-                }
-                // With a copy on its way, it is not worth resending or replaying.
-                Fate::Sent => self.send_across_until(now, frame, next, now).max(Fate::Sent),
-                round => round.max(self.send_across(now, frame, next)),
-            },
+            Trust::Doubted => self.across_and_round(now, frame, next),
             Trust::Resting if !frame.header.kind.is_media() => self.send_across(now, frame, next),
             Trust::Resting => {
                 self.detour_in_time(now, frame, next).or_else(|| self.send_across(now, frame, next))
@@ -186,6 +177,15 @@ impl Switch {
             Trust::Cut => {
                 self.detour(now, frame, next).or_else(|| self.send_across(now, frame.demoted(), next))
             }
+        }
+    }
+
+    fn across_and_round(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
+        match self.detour(now, frame, next) {
+            Fate::Sent if frame.header.class > TrafficClass::Video => Fate::Sent,
+            // With another on its way, this one is not worth resending or replaying.
+            Fate::Sent => self.send_across_until(now, frame, next, now).max(Fate::Sent),
+            fate => fate.max(self.send_across(now, frame, next)),
         }
     }
 
@@ -226,7 +226,8 @@ impl Switch {
     /// Puts a frame on the trunk to a neighbour.
     pub(super) fn pass(&mut self, now: Instant, to: RelayId, frame: Frame, due: Instant) -> Fate {
         let Frame { header, born, body, .. } = frame;
-        let (mut buffer, Header { class, link_state, .. }) = ([0; MAX_HEADER], header);
+        let (mut buffer, class, link_state) =
+            ([0; MAX_HEADER], self.class_on_link(&header, to.site), header.link_state);
         let parcel = Parcel {
             born,
             due,

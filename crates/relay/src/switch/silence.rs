@@ -145,7 +145,7 @@ impl Switch {
 
     fn reclaim_since(&mut self, now: Instant, relay: RelayId, since: Instant, avoids: Option<SiteId>) {
         let mut unsent = Parcels::default();
-        self.endpoint().recall(Peer::Relay(relay), &mut unsent);
+        self.endpoint().recall(now, Peer::Relay(relay), &mut unsent);
         for (born, bytes) in unsent.iter() {
             if let Ok((header, body)) = Header::decode(bytes) {
                 self.forward(now, Frame { header, born, body, via: self.me });

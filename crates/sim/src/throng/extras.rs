@@ -320,7 +320,12 @@ impl Extras {
     /// A party that is between two edges asks when it reaches the next.
     fn request_video(&mut self, ground: &mut Ground, seat: u32, serving: &[bool], currents: &mut Currents) {
         let Some(extra) = &mut self.seats[seat as usize] else { return };
-        extra.request = VideoRequest { number: extra.request.number + 1, video: extra.video, is_joint: true, receivable: None };
+        extra.request = VideoRequest {
+            number: extra.request.number + 1,
+            video: extra.video,
+            is_joint: true,
+            receivable: None,
+        };
         extra.next_request = Instant::NEVER;
         if extra.edge.is_some() {
             self.attach(ground, seat, serving, currents);

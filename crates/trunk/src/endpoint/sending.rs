@@ -40,8 +40,8 @@ impl Endpoint {
     }
 
     /// Takes back the parcels for `peer` that are still waiting for their turn.
-    pub fn recall(&mut self, peer: Peer, into: &mut Parcels) {
-        self.shared.scheduler.recall(peer, into);
+    pub fn recall(&mut self, now: Instant, peer: Peer, into: &mut Parcels) {
+        self.shared.scheduler.recall(now, peer, into);
     }
 
     /// Limits all that this machine sends.

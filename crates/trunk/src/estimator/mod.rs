@@ -282,6 +282,7 @@ impl Estimator {
         }
         let (loss, Test { before, overuse, risen_to, .. }) = (point.loss_since(&first), *test);
         let is_congestion = match risen_to {
+            Some(_) if before.is_some() || overuse.loss > TOLERATED_LOSS => true,
             // A queue goes on growing until the sender slows down, and then responds.
             Some(risen_to) => {
                 first.delay + DRAINED / 2 >= risen_to && first.delay.0.abs_diff(point.delay.0) >= DRAINED.0

@@ -41,6 +41,7 @@ pub struct Link {
     pub rate: Option<Rate>,
     pub probe_spacing: Span,
     control: Bucket,
+    acknowledgements: Bucket,
     offered: [Meter<50>; CLASSES],
     pub sent: Meter<100>,
     pub payload: Meter<200>,
@@ -64,6 +65,13 @@ impl Link {
         let class = if is_over_cap { TrafficClass::Audio } else { class };
         self.note_offered(now, class, bytes);
         class
+    }
+
+    /// Whether an acknowledgement or a probe is to be charged. They go in any case, and beyond their share they would
+    /// leave nothing for audio.
+    pub fn charges_for_bare(&mut self, now: Instant, bytes: usize) -> bool {
+        self.rate
+            .is_none_or(|rate| self.acknowledgements.take(now, bytes, rate / CONTROL_SHARE, CLEARING_TIME))
     }
 
     pub fn note_offered(&mut self, now: Instant, class: TrafficClass, bytes: usize) {

@@ -212,18 +212,24 @@ impl Scheduler {
         }
     }
 
+    /// Charges for a datagram that has only an acknowledgement or a probe.
+    pub fn charge_bare(&mut self, now: Instant, id: LinkId, bytes: usize) {
+        let is_charged = self.existing(id).is_none_or(|link| link.charges_for_bare(now, bytes));
+        self.charge_overhead(now, if is_charged { id } else { LinkId::LOCAL }, bytes);
+    }
+
     /// Charges for padding, which is no demand on the link.
     pub fn charge_padding(&mut self, now: Instant, id: LinkId, bytes: usize) {
         self.spend(now, id, bytes);
     }
 
-    /// Takes back the packets that wait for `peer`.
-    pub fn recall(&mut self, peer: Peer, into: &mut Parcels) {
+    /// Takes back the packets that wait for `peer` and are not due yet.
+    pub fn recall(&mut self, now: Instant, peer: Peer, into: &mut Parcels) {
         self.retain(|packet| {
-            if packet.to == peer {
+            if packet.to == peer && now < packet.due {
                 into.push(packet.born, &packet.payload);
             }
-            packet.to != peer
+            packet.to != peer || now >= packet.due
         });
     }
 

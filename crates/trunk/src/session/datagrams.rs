@@ -84,7 +84,7 @@ impl Session {
     fn charge(&self, now: Instant, load: Load, number: u64, size: usize, shared: &mut Shared) {
         let (scheduler, link) = (&mut shared.scheduler, self.link);
         match load {
-            Load::Nothing => scheduler.charge_overhead(now, link, size),
+            Load::Nothing => scheduler.charge_bare(now, link, size),
             Load::Parity => scheduler.charge(now, link, TrafficClass::VideoProtection, size),
             Load::Padding(_) => scheduler.charge_padding(now, link, size),
             Load::Bundle { index, .. } => match self.outflow.as_ref().and_then(|it| it.store.get(index)) {
