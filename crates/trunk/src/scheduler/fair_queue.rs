@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use wire::{Instant, Span};
+use wire::{Instant, Span, TrafficClass};
 
 use super::Queued;
 
@@ -40,20 +40,21 @@ impl FairQueue {
         self.bytes += packet.payload.len();
         let flow = self.flows.entry(packet.flow).or_default();
         if flow.packets.is_empty() {
+            flow.deficit = quantum(packet.class);
             self.round.push_back(packet.flow);
         }
         flow.packets.push_back(packet);
     }
 
-    /// Takes the next packet. A flow earns `quantum` bytes in each round, and a packet that has expired by `now` costs its flow nothing.
-    pub fn pop(&mut self, now: Instant, quantum: i32) -> Option<Queued> {
+    /// Takes the next packet. One that has expired by `now` costs its flow nothing.
+    pub fn pop(&mut self, now: Instant) -> Option<Queued> {
         loop {
             let key = *self.round.front()?;
             let flow = self.flows.get_mut(&key).expect("a flow in the round has packets");
             let size = flow.packets[0].payload.len();
             let cost = if now > flow.packets[0].expires { 0 } else { size as i32 };
             if flow.deficit < cost {
-                flow.deficit += quantum;
+                flow.deficit += quantum(flow.packets[0].class);
                 self.round.rotate_left(1);
                 continue;
             }
@@ -84,4 +85,10 @@ impl FairQueue {
             !flow.packets.is_empty() || self.flows.remove(key).is_none()
         });
     }
+}
+
+/// The bytes that a stream may send in one turn. Audio streams alternate packet by packet. Video is of use only in
+/// whole frames, so a turn holds a key frame.
+fn quantum(class: TrafficClass) -> i32 {
+    if class < TrafficClass::Video { 200 } else { 32_000 }
 }

@@ -168,7 +168,7 @@ impl Scheduler {
             if is_its_turn {
                 link.shaper.set_backlogged(now, !has_room);
             }
-            match has_room.then(|| link.queue(class).pop(now, quantum(class))).flatten() {
+            match has_room.then(|| link.queue(class).pop(now)).flatten() {
                 Some(packet) if now > packet.expires => self.expired[class as usize] += 1,
                 Some(packet) => {
                     self.charge_payload(now, id, PARCEL_HEADER + packet.payload.len());
@@ -301,12 +301,6 @@ impl Scheduler {
         }
         self.links[index].get_or_insert_default()
     }
-}
-
-/// The bytes that a stream may send in one turn. Audio streams alternate packet by packet. Video is of use only in
-/// whole frames, so a turn holds a key frame.
-fn quantum(class: TrafficClass) -> i32 {
-    if class < TrafficClass::Video { 200 } else { 32_000 }
 }
 
 fn allowance(class: TrafficClass) -> f32 {

@@ -48,7 +48,8 @@ fn a_class_gets_only_what_the_higher_ones_leave() {
     ];
     let sent = run(&mut scheduler(), streams);
     assert_eq!(sent.map(|(bytes, _)| bytes), [0, 300, 600, 100]);
-    assert!(sent[2].1 <= Span::from_millis(2) && sent[3].1 == Span::ZERO, "{sent:?}");
+    // Video is served in batches, so it may wait for as long as the shaper's burst.
+    assert!(sent[2].1 <= Span::from_millis(5) && sent[3].1 == Span::ZERO, "{sent:?}");
 }
 
 #[test]
