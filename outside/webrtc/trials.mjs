@@ -17,6 +17,7 @@ const DEFAULTS = {
   world: "", // a folder, as for `meshline lab up`
   calls: "4",
   video: "180", // the picture's height, or 0; from 720 on, Chromium sends as much as it may
+  "video-kbps": "1500", // the tokens' limit
   "age-s": "60",
   trials: "20",
   "down-s": "3",
@@ -49,7 +50,7 @@ async function startLab() {
 /** Party A, whose edge is the one that fails, offers in even calls and answers in odd ones. */
 async function place(stack, number) {
   const [files, video] = [["a", "b"].map((party) => `${folder}/${number}${party}.json`), Number(given.video)];
-  await lab("call", "--from", given.from, "--to", given.to, ...(video ? ["--video"] : []), ...files);
+  await lab("call", "--from", given.from, "--to", given.to, ...(video ? ["--video-kbps", given["video-kbps"]] : []), ...files);
   const credentials = files.map((file) => JSON.parse(readFileSync(file)));
   const taps = [new Tap(), new Tap()];
   const ice = await Promise.all(taps.map((tap, party) => tap.front(credentials[party].ice)));
@@ -74,6 +75,7 @@ async function observe(calls, act) {
     video_lost: worst(grew("video", "packetsLost")),
     // Resends make up for losses, so what the receiver asked for is counted too.
     video_resent_percent: worst(ratio(grew("sending", "retransmittedPacketsSent"), grew("sending", "packetsSent"), 100)),
+    video_limited_by: after.flat().map((party) => party.sending?.qualityLimitationReason).filter(Boolean).join(),
     freezes: worst(grew("video", "freezeCount")),
     is_connected: after.flat().every((party) => party.state === "connected"),
   };
@@ -127,14 +129,16 @@ if (wanted.length === 0 || !wanted.every((name) => name in TRIALS)) {
   console.error(`usage: trials.mjs [--${Object.keys(DEFAULTS).join("|")} VALUE]... ${Object.keys(TRIALS).join("|")}...`);
   process.exit(2);
 }
-const [world, stack] = [await startLab(), await STACKS[given.stack](given)];
+const world = await startLab();
+let stack;
 process.on("SIGINT", () => process.exit(1)).on("SIGTERM", () => process.exit(1));
 process.on("exit", () => {
-  stack.stop();
   world.kill("SIGKILL");
+  stack?.stop();
   if (process.env.KEEP_LOGS) console.error(`the logs are in ${folder}/lab/logs`);
   else rmSync(folder, { recursive: true, force: true, maxRetries: 5 });
 });
+stack = await STACKS[given.stack](given);
 await until("the lab", () => existsSync(`${folder}/lab/cluster.json`));
 const calls = [];
 while (calls.length < Number(given.calls)) calls.push(await place(stack, calls.length));

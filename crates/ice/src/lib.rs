@@ -171,8 +171,15 @@ impl Agent {
         datagram: &[u8],
     ) -> Option<Media> {
         if !stun::is_stun(datagram) {
-            let slot = self.sessions.at(from);
-            return self.with(slot, |it, shared| it.on_media((now, arrived), shared, from, datagram))?;
+            let slot = self.sessions.at(from)?;
+            let before = self.sessions[slot].ssrc();
+            let media =
+                self.with(Some(slot), |it, shared| it.on_media((now, arrived), shared, from, datagram));
+            let after = self.sessions[slot].ssrc();
+            if before != after {
+                self.sessions.change_ssrc(slot, before, after);
+            }
+            return media?;
         }
         match Incoming::parse(datagram) {
             Some(Incoming::Check(check)) => self.handle_check(now, from, &check, datagram.len()),
@@ -182,6 +189,16 @@ impl Agent {
             None => self.shared.counters.malformed += 1,
         }
         None
+    }
+
+    /// Takes a datagram that neither it nor the trunks know. It may be from a party whose address has changed.
+    pub fn handle_stray(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
+        let Some(slot) = media::rtp_position(datagram).and_then(|(ssrc, _)| self.sessions.sending(ssrc))
+        else {
+            return;
+        };
+        let evicted = self.with(Some(slot), |it, shared| it.on_stray_audio(now, shared, from, datagram));
+        evicted.flatten().into_iter().for_each(|address| self.sessions.unbind(slot, address));
     }
 
     fn handle_check(&mut self, now: Instant, from: SocketAddr, check: &Check, bytes: usize) {

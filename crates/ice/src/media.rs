@@ -20,6 +20,12 @@ pub fn is_rtcp(packet: &[u8]) -> bool {
     matches!(packet, [128..=191, 192..=223, ..])
 }
 
+/// The SSRC and the sequence number of an RTP packet.
+pub fn rtp_position(packet: &[u8]) -> Option<(u32, u16)> {
+    let &[128..=191, _, high, low, _, _, _, _, a, b, c, d, ..] = packet else { return None };
+    (!is_rtcp(packet)).then_some((u32::from_be_bytes([a, b, c, d]), u16::from_be_bytes([high, low])))
+}
+
 /// Tells audio from video. A payload type means nothing without the description, which relays never see.
 ///
 /// But nearly every packet of video is large, or has the marker that ends a frame, or is padding; and hardly any

@@ -8,8 +8,6 @@ use std::net::SocketAddr;
 use stun_types::message::TransactionId;
 use wire::{IP_UDP_OVERHEAD, Instant, Span};
 
-use crate::stun::Check;
-
 /// Two interfaces with two address families, and as many again during an ICE restart.
 const MOST_PATHS: usize = 8;
 
@@ -22,11 +20,19 @@ pub const CHECK_INTERVAL: Span = Span::from_secs(8);
 /// The round trip is the least of this many samples, so that one stall does not make packets seem old.
 const SAMPLES: usize = 3;
 
+/// What a check says of the socket that it came from.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    /// A digest of the party's own ufrag, which changes when its page reloads or restarts ICE.
+    pub generation: u64,
+    /// How much the party likes that interface.
+    pub priority: u32,
+}
+
 /// One address of the party.
 pub struct Path {
     pub address: SocketAddr,
-    generation: u64,
-    priority: u32,
+    pub origin: Origin,
     /// When a check or an echo last came.
     heard: Instant,
     /// Bytes that it may still be sent before it is validated.
@@ -72,23 +78,21 @@ pub struct Paths {
 }
 
 impl Paths {
-    /// Notes a verified check of so many `bytes`. Also gives the address that it has pushed out, if any.
-    pub fn on_check(
+    /// Notes that so many `bytes` seem to be the party's, from `address`. Also gives the address that this has pushed out, if any.
+    pub fn note(
         &mut self,
         now: Instant,
         address: SocketAddr,
-        check: &Check,
+        origin: Origin,
         bytes: usize,
     ) -> (&mut Path, Option<SocketAddr>) {
         let known = self.all.iter().position(|path| path.address == address);
         let evicted = (known.is_none() && self.all.len() == MOST_PATHS).then(|| self.evict(now));
-        let Check { generation, priority, .. } = *check;
         let path = match known {
             Some(index) => &mut self.all[index],
             None => self.all.push_mut(Path {
                 address,
-                generation,
-                priority,
+                origin,
                 heard: now,
                 credit: 0,
                 challenge: None,
@@ -96,7 +100,7 @@ impl Paths {
                 round_trips: [None; SAMPLES],
             }),
         };
-        (path.generation, path.priority, path.heard) = (generation, priority, now);
+        (path.origin, path.heard) = (origin, now);
         path.credit = path.credit.saturating_add(bytes + IP_UDP_OVERHEAD);
         (path, evicted)
     }
@@ -150,16 +154,16 @@ impl Paths {
 
     fn best_index(&self, now: Instant) -> Option<usize> {
         let usable = || self.all.iter().enumerate().filter(|(_, path)| path.has_consent(now));
-        let newest = usable().next_back()?.1.generation;
+        let newest = usable().next_back()?.1.origin.generation;
         let merit = |(_, path): &(usize, &Path)| {
             let sent = self.source.filter(|&(source, _)| source == path.address).map(|(_, at)| at);
             let is_recent = |at: Instant| now < at + CHECK_INTERVAL;
             let is_source = sent.is_some_and(is_recent);
             (
                 is_source || is_recent(path.heard),
-                path.generation == newest,
+                path.origin.generation == newest,
                 is_source,
-                path.priority,
+                path.origin.priority,
                 path.heard,
             )
         };

@@ -11,7 +11,7 @@ use wire::{Address, Directory, IceClaims, Instant, Kind, LIFETIME, Leg, Outbox, 
 
 use crate::election::Election;
 use crate::liveness::Liveness;
-use crate::media::{Classifier, RecentPackets, is_dtls};
+use crate::media::{Classifier, RecentPackets, is_dtls, rtp_position};
 use crate::path::{CHECK_INTERVAL, Path, Paths};
 use crate::rate::Follower;
 use crate::shaper::{Shaper, Verdict};
@@ -23,6 +23,10 @@ const FORGOTTEN: Span = Span::from_secs(20);
 
 /// Allows for the error in a packet's age, and in the delay of the last mile.
 const AGE_MARGIN: Span = Span::from_millis(10);
+
+/// Audio from a new address may be the party's if the old one has been silent this long, and no more than so many
+/// packets are missing. Else anyone could try SSRCs at random.
+const REBINDING: (Span, u16) = (Span::from_millis(40), 100);
 
 /// What all sessions share.
 pub struct Shared {
@@ -69,6 +73,8 @@ pub struct Session {
     /// The relay has been told of it.
     pub is_announced: bool,
     pub last_delivery: Instant,
+    /// The SSRC and the sequence number of its latest audio.
+    pub audio: Option<(u32, u16)>,
     pub follower: Follower,
     pub shaper: Shaper,
     began: Instant,
@@ -89,6 +95,7 @@ impl Session {
             is_expired: false,
             is_announced: false,
             last_delivery: now,
+            audio: None,
             follower: Follower::new(now, claims.video_limit.min(VideoRate::MOST)),
             shaper: Shaper::default(),
             began: now,
@@ -101,6 +108,10 @@ impl Session {
         self.claims.leg
     }
 
+    pub fn ssrc(&self) -> Option<u32> {
+        self.audio.map(|(ssrc, _)| ssrc)
+    }
+
     /// Answers a verified check. Gives the address that was forgotten to make room for this one, if any.
     pub fn on_check(
         &mut self,
@@ -111,7 +122,7 @@ impl Session {
         bytes: usize,
     ) -> Option<SocketAddr> {
         self.follows_media = check.follows_media();
-        let (path, evicted) = self.paths.on_check(now, from, check, bytes);
+        let (path, evicted) = self.paths.note(now, from, check.origin, bytes);
         if self.is_expired && self.election.ticket().is_none() {
             shared.counters.expired_checks += 1;
         } else {
@@ -166,6 +177,9 @@ impl Session {
             shared.counters.malformed += 1;
             return None;
         };
+        if kind == Kind::Audio {
+            self.audio = rtp_position(packet).or(self.audio);
+        }
         // What waited here through a pause says nothing of where the party sends now.
         if now - arrived <= wire::STALL {
             self.on_party_sends(now, shared);
@@ -183,6 +197,25 @@ impl Session {
             Verdict::Dropped => shared.counters.over_rate += 1,
         }
         None
+    }
+
+    /// Challenges an unknown address from which the party's audio seems to go on. A NAT has probably given it
+    /// a new port, and its next check may be seconds away. Gives the address that this has pushed out, if any.
+    pub fn on_stray_audio(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        from: SocketAddr,
+        packet: &[u8],
+    ) -> Option<SocketAddr> {
+        let missing = rtp_position(packet)?.1.wrapping_sub(self.audio?.1);
+        if now < self.paths.last_media() + REBINDING.0 || missing > REBINDING.1 {
+            return None;
+        }
+        let origin = self.paths.best(now)?.origin;
+        let (path, evicted) = self.paths.note(now, from, origin, packet.len());
+        shared.challenge(now, self.slot, path);
+        evicted
     }
 
     /// Where a packet for the party must go.

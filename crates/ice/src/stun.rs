@@ -9,6 +9,8 @@ use stun_types::message::{
 };
 use wire::IceClaims;
 
+use crate::path::Origin;
+
 const PRIORITY: AttributeType = AttributeType::new(0x0024);
 const ICE_CONTROLLED: AttributeType = AttributeType::new(0x8029);
 const ICE_CONTROLLING: AttributeType = AttributeType::new(0x802a);
@@ -47,10 +49,7 @@ impl<'a> Incoming<'a> {
 pub struct Check<'a> {
     message: Message<'a>,
     pub claims: IceClaims,
-    /// A digest of the party's own ufrag, which changes when its page reloads or restarts ICE.
-    pub generation: u64,
-    /// How much the party likes the interface that this came from.
-    pub priority: u32,
+    pub origin: Origin,
 }
 
 impl<'a> Check<'a> {
@@ -59,7 +58,7 @@ impl<'a> Check<'a> {
         let (ours, theirs) = username.username().split_once(':')?;
         let generation = theirs.bytes().fold(0, |digest, byte| wire::mix(digest, byte.into()));
         let priority = u32::from_be_bytes(*message.raw_attribute(PRIORITY)?.value.first_chunk()?);
-        Some(Self { claims: IceClaims::parse(ours)?, message, generation, priority })
+        Some(Self { claims: IceClaims::parse(ours)?, message, origin: Origin { generation, priority } })
     }
 
     pub fn is_signed_with(&self, key: &IntegrityKey) -> bool {

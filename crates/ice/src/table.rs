@@ -1,4 +1,4 @@
-//! Every session: by slot, by leg, by address, and by when it is due.
+//! Every session: by slot, by leg, by address, by the SSRC of its audio, and by when it is due.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -16,6 +16,7 @@ pub struct Table {
     free: Vec<usize>,
     by_leg: FxHashMap<Leg, usize>,
     by_address: FxHashMap<SocketAddr, usize>,
+    by_ssrc: FxHashMap<u32, usize>,
     alarms: BinaryHeap<Reverse<(Instant, usize)>>,
 }
 
@@ -26,6 +27,17 @@ impl Table {
 
     pub fn at(&self, address: SocketAddr) -> Option<usize> {
         self.by_address.get(&address).copied()
+    }
+
+    pub fn sending(&self, ssrc: u32) -> Option<usize> {
+        self.by_ssrc.get(&ssrc).copied()
+    }
+
+    pub fn change_ssrc(&mut self, slot: usize, old: Option<u32>, new: Option<u32>) {
+        if let Some(old) = old.filter(|&old| self.sending(old) == Some(slot)) {
+            self.by_ssrc.remove(&old);
+        }
+        self.by_ssrc.extend(new.map(|new| (new, slot)));
     }
 
     pub fn get_mut(&mut self, slot: usize) -> Option<&mut Session> {
@@ -51,6 +63,7 @@ impl Table {
         let session = self.slots[slot].take().expect("the slot is in use");
         self.by_leg.remove(&session.leg());
         session.paths.addresses().for_each(|address| self.unbind(slot, address));
+        self.change_ssrc(slot, session.ssrc(), None);
         self.free.push(slot);
         session
     }

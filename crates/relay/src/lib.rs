@@ -161,7 +161,7 @@ impl Relay {
             Some(Peer::Access(id)) => {
                 parcels.iter().for_each(|(born, parcel)| edge.on_parcel(now, switch, id, born, parcel))
             }
-            None => {}
+            None => switch.webrtc.agent.handle_stray(now, from, datagram),
         }
         self.handle_signals(now);
     }

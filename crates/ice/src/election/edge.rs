@@ -107,6 +107,10 @@ impl Session {
         if is_able && offers.len() < MOST_OFFERS {
             offers.push(Offer { from, first: known.map_or(now, |known| known.first), latest: now });
         }
+        // The other party's edge can't compare the two counts, so it must hear from this edge last.
+        if self.election.rival.take_if(|rival| *rival == from).is_some() && self.election.is_edge {
+            self.take_over(now, shared);
+        }
         if self.election.is_edge {
             self.choose_successors(now, shared);
             // It may be the former edge, whose last packets have drawn the party back.

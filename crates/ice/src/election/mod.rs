@@ -43,6 +43,8 @@ pub struct Election {
     is_edge: bool,
     /// The relay wants the party to go elsewhere.
     is_leaving: bool,
+    /// A candidate that heard of no edge and so began its own count of epochs, and has not yet given way.
+    rival: Option<RelayId>,
     offers: Vec<Offer>,
     unanswered_offers: u8,
     timers: [Option<Instant>; Timer::ALL.len()],
@@ -136,20 +138,12 @@ impl Session {
             return;
         }
         match &self.election.lead {
-            // The other party's edge can't compare epochs of different lives, so it must hear this one's last.
-            Some(own)
-                if self.election.is_edge
-                    && lead.order() < own.order()
-                    && lead.epoch.life != own.epoch.life =>
-            {
-                self.take_over(now, shared);
+            Some(own) if lead.order() < own.order() && lead.epoch != own.epoch => {
+                self.election.rival =
+                    self.election.rival.or((lead.epoch.life != own.epoch.life).then_some(lead.edge));
                 self.send_lead(shared, from, false);
             }
-            Some(own) if lead.order() < own.order() && lead.epoch != own.epoch => {
-                self.send_lead(shared, from, false)
-            }
-            Some(own)
-                if lead.order() < own.order() || (self.election.is_edge && lead.order() == own.order()) => {}
+            Some(own) if lead.order() < own.order() || (self.election.is_edge && lead == *own) => {}
             _ => self.follow(now, shared, lead),
         }
         if hands_over && self.election.lead.as_ref().is_some_and(|lead| lead.edge == from) {
