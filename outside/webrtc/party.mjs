@@ -33,6 +33,7 @@ async function statistics(party) {
   (await party.getStats()).forEach((stats) => {
     if (stats.type === "inbound-rtp") found[stats.kind] = stats;
     if (stats.type === "outbound-rtp" && stats.kind === "video") found.sending = stats;
+    if (stats.type === "candidate-pair" && stats.availableOutgoingBitrate) found.estimate = stats.availableOutgoingBitrate;
   });
   return found;
 }

@@ -110,6 +110,16 @@ const TRIALS = {
   async steady(calls) {
     report({ kind: "steady", ...(await observe(calls, () => sleep(given["steady-s"] * 1000))) });
   },
+  /** How the first party's estimator and encoder move, twice a second. */
+  async rates([call]) {
+    for (let [before] = await call.read(), step = 0; step < 2 * given["steady-s"]; step++) {
+      const [now, far] = await sleep(500).then(call.read);
+      const sent = (8 * (now.sending.bytesSent - before.sending.bytesSent)) / (now.sending.timestamp - before.sending.timestamp);
+      const kbps = [now.estimate / 1000, now.sending.targetBitrate / 1000, sent].map(Math.round);
+      report({ estimate_target_sent_kbps: kbps, resent: now.sending.retransmittedPacketsSent, freezes: far.video.freezeCount });
+      before = now;
+    }
+  },
   async restarts(calls) {
     for (const { name } of cluster().relays) {
       const felt = await observe(calls, () => fault("drain", name).then(() => sleep(downS * 1000 + 1000)).then(() => recovery(calls)));
