@@ -58,8 +58,8 @@ async function browser(command) {
 }
 
 /** Writes a film that would take any bitrate. Chromium's own test picture needs under 1 Mbit/s. */
-function noise(file) {
-  const [width, height] = [1280, 720];
+function noise(file, height) {
+  const width = (height * 16) / 9;
   const texture = randomBytes(width * height);
   const frame = (number) => {
     const luma = Uint8Array.from({ length: width * height }, (_, at) => {
@@ -82,7 +82,7 @@ const chromium = ({ video }) =>
     ...["--use-fake-device-for-media-stream=fps=30", "--use-fake-ui-for-media-stream"],
     ...["--autoplay-policy=no-user-gesture-required", "--allow-loopback-in-peer-connection"],
     ...(process.getuid() === 0 ? ["--no-sandbox"] : []),
-    ...(video >= 720 ? [`--use-file-for-fake-video-capture=${noise(`${profile}/noise.y4m`)}`] : []),
+    ...(video >= 360 ? [`--use-file-for-fake-video-capture=${noise(`${profile}/noise.y4m`, Number(video))}`] : []),
     `--user-data-dir=${profile}`,
   ]);
 

@@ -16,7 +16,7 @@ const DEFAULTS = {
   to: "new-york",
   world: "", // a folder, as for `meshline lab up`
   calls: "4",
-  video: "180", // the picture's height, or 0; from 720 on, Chromium sends as much as it may
+  video: "180", // the picture's height, or 0; from 360 on, Chromium sends as much as it may
   "video-kbps": "1500", // the tokens' limit
   "age-s": "60",
   trials: "20",

@@ -22,7 +22,7 @@ impl Relay {
                     switch.on_health(now, relay, health);
                     self.steward.review(now, switch);
                     self.gateway.report(now, switch, Some(relay.site));
-                    self.witness(now, relay, health);
+                    self.review_siblings(now);
                 }
                 Restarted(Peer::Relay(relay)) => switch.on_restart(now, relay),
                 Feedback(Peer::Relay(far), feedback) => switch.on_feedback(now, far.site, &feedback),

@@ -6,9 +6,10 @@ use std::net::SocketAddr;
 use ice::Action;
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Health};
-use wire::{Instant, Leg, RelayId, Span};
+use wire::{Instant, Leg, Span};
 
 use crate::signal::Signal;
+use crate::switch::Switch;
 use crate::{Ending, Relay};
 
 /// A shell that is this late for its deadline has stalled. Timers are never so late on a machine that keeps up.
@@ -71,10 +72,20 @@ impl Relay {
         }
     }
 
-    /// Passes the verdict of the trunk to a sibling on to the agent.
-    pub(super) fn witness(&mut self, now: Instant, relay: RelayId, health: Health) {
-        if relay.site == self.switch.me.site {
-            self.switch.webrtc.agent.handle_sibling(now, relay, health >= Health::Silent);
+    /// Tells the agent which siblings have failed. Loss is blamed on one only if no other trunk shares it, since
+    /// it may be this relay that loses packets.
+    pub(super) fn review_siblings(&mut self, now: Instant) {
+        let Switch { neighbours, webrtc, .. } = &mut self.switch;
+        let others = if neighbours.mates.len() > 1 { &neighbours.mates } else { &neighbours.across };
+        for &sibling in &neighbours.mates {
+            let is_shared =
+                || others.iter().any(|&it| it != sibling && neighbours.health(it) == Health::Lossy);
+            let has_failed = match neighbours.health(sibling) {
+                Health::Good => false,
+                Health::Lossy => !is_shared(),
+                Health::Silent | Health::Down => true,
+            };
+            webrtc.agent.handle_sibling(now, sibling, has_failed);
         }
     }
 

@@ -74,7 +74,7 @@ impl Browser {
         }
         let mut payload = wire::encode(&(&self.call, now));
         payload.resize(bytes, 0);
-        self.client.send_media(stream, &payload);
+        self.client.send_media(now, stream, &payload);
         self.said[stream as usize] += 1;
     }
 

@@ -46,7 +46,7 @@ impl Client {
     pub fn send_media(&mut self, now: Instant, stream: Stream, payload: &[u8]) {
         match self {
             Self::Library(caller) => _ = caller.send_media(now, stream, payload),
-            Self::WebRtc(client) => client.send_media(stream, payload),
+            Self::WebRtc(client) => client.send_media(now, stream, payload),
             Self::Plain(caller) => caller.send_media(stream, payload),
         }
     }

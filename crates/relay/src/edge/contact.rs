@@ -55,6 +55,8 @@ pub(super) struct Contact {
     pub is_known: bool,
     /// What it knows of the other party is from a ticket or a meeting place.
     is_hearsay: bool,
+    /// When the other edge itself last spoke.
+    last_word: Instant,
     owes_answer: bool,
     tries: u8,
     next_try: Instant,
@@ -67,6 +69,7 @@ impl Contact {
             version: cx.roll() as u32,
             is_known: false,
             is_hearsay: true,
+            last_word: Instant(0),
             owes_answer: false,
             tries: 0,
             next_try: cx.now,
@@ -87,7 +90,8 @@ impl Host {
             return;
         }
         // A notice at the meeting place may be seconds old, so it must not displace the edge's own word.
-        let is_in_touch = self.contact.is_known && !self.is_starved(cx);
+        let is_in_touch =
+            (self.contact.is_known && !self.is_starved(cx)) || cx.now < self.contact.last_word + FIRST_RETRY;
         if !first_hand && known.is_some_and(|known| is_in_touch || known.epoch == hello.epoch) {
             return;
         }
@@ -95,6 +99,9 @@ impl Host {
             known.is_none_or(|known| (known.location, known.epoch) != (hello.location, hello.epoch));
         let contact = &mut self.contact;
         (contact.peer, contact.is_hearsay) = (Some(hello), !first_hand);
+        if first_hand {
+            contact.last_word = cx.now;
+        }
         if first_hand && hello.heard == Some(contact.version) {
             contact.is_known = true;
         } else if has_moved {

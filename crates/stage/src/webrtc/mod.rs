@@ -72,9 +72,9 @@ impl WebRtcClient {
     }
 
     /// Sends a packet, once.
-    pub fn send_media(&mut self, stream: Stream, payload: &[u8]) {
+    pub fn send_media(&mut self, now: Instant, stream: Stream, payload: &[u8]) {
         if let Some(edge) = self.edge().filter(|_| !self.has_ended) {
-            self.outbox.write(edge, |packet| self.srtp.seal(stream, payload, packet));
+            self.outbox.write(edge, |packet| self.srtp.seal(now, stream, payload, packet));
         }
     }
 

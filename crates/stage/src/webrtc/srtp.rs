@@ -4,6 +4,7 @@ use std::hash::Hasher;
 
 use caller::Stream;
 use rustc_hash::FxHasher;
+use wire::Instant;
 
 const HEADER: usize = 12;
 const TAG: usize = 10;
@@ -11,6 +12,9 @@ const TAG: usize = 10;
 /// Those that libwebrtc gives to Opus and VP8.
 const AUDIO_TYPE: u8 = 111;
 const VIDEO_TYPE: u8 = 96;
+
+/// The rates of their timestamps.
+const CLOCK_KHZ: [u64; 2] = [48, 90];
 
 /// Sequence numbers that are remembered, as by libwebrtc.
 const WINDOW: usize = 1_024;
@@ -35,12 +39,12 @@ impl Srtp {
     }
 
     /// Appends a packet with this `payload` to `out`.
-    pub fn seal(&mut self, stream: Stream, payload: &[u8], out: &mut Vec<u8>) {
+    pub fn seal(&mut self, now: Instant, stream: Stream, payload: &[u8], out: &mut Vec<u8>) {
         let (start, sequence) = (out.len(), &mut self.sequences[stream as usize]);
         *sequence = sequence.wrapping_add(1);
         out.extend([0x80, if stream == Stream::Audio { AUDIO_TYPE } else { VIDEO_TYPE }]);
         out.extend(sequence.to_be_bytes());
-        out.extend([0; 4]);
+        out.extend(((now.0 * CLOCK_KHZ[stream as usize] / 1_000) as u32).to_be_bytes());
         out.extend(self.ssrcs[stream as usize].to_be_bytes());
         out.extend(payload);
         let tag = tag(&out[start..]);
