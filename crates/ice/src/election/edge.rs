@@ -1,5 +1,7 @@
 //! What the edge does: attaching for the party, keeping its successors ready, and handing over.
 
+use std::collections::BTreeSet;
+
 use rand::Rng;
 use wire::access::{Epoch, Extensions, State, Up};
 use wire::{Instant, RelayId, Span};
@@ -44,8 +46,11 @@ impl Session {
             self.follower.resume(now, video);
         }
         let (epoch, successors) = (Epoch { moves, ..before.epoch }, self.successors(now, shared));
-        let mut addressees = successors.clone();
-        addressees.extend((before.edge != shared.me).then_some(before.edge));
+        // The old edge may have had successors that this one has not heard of.
+        let unheard = if before.edge == shared.me { Vec::new() } else { self.candidates(shared) };
+        let mut addressees: BTreeSet<_> =
+            successors.iter().copied().chain(unheard).chain([before.edge]).collect();
+        addressees.remove(&shared.me);
         self.election.lead = Some(Lead { edge: shared.me, epoch, revision: 0, successors, ..before });
         [Timer::Offer, Timer::Turn, Timer::Linger].into_iter().for_each(|it| self.election.set(it, None));
         (self.election.unanswered_offers, self.last_delivery) = (0, now);
@@ -146,9 +151,9 @@ impl Session {
         if before.first() != successors.first() {
             self.attach(now, shared);
         }
-        // Those whose place is unchanged have no need to know.
+        // The standby would inherit the list. Of the rest, only those whose place has changed need to know.
         for (place, &to) in successors.iter().enumerate() {
-            if before.contains(&to) && before.get(..=place) != successors.get(..=place) {
+            if before.contains(&to) && (place == 0 || before.get(..=place) != successors.get(..=place)) {
                 self.send_lead(shared, to, false);
             }
         }
