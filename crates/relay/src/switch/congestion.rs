@@ -114,6 +114,8 @@ impl Switch {
             decision.rate,
             probed.filter(|_| decision.probes).map(Peer::Relay),
         );
+        // An idle gateway has next to no share, and must still be able to probe.
+        neighbours.endpoint.space_probes(id, bandwidth.available() / (siblings.len() as u64 + 1));
         let is_limited = bandwidth.is_limited();
         self.watchlist.limited.extend(is_limited.then_some(far));
         self.watchlist.changed.extend((bandwidth.shed_percent() != shed_before).then_some(far));

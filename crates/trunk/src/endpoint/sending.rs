@@ -65,6 +65,11 @@ impl Endpoint {
         self.padded.extend(probed.map(|peer| (link, peer)));
     }
 
+    /// Spaces the probes of the trunks on `link`, so that they take only a small part of `rate`.
+    pub fn space_probes(&mut self, link: LinkId, rate: Rate) {
+        self.shared.scheduler.space_probes(link, rate);
+    }
+
     /// What `link` has lately been asked to carry.
     pub fn link_load(&self, now: Instant, link: LinkId) -> LinkLoad {
         self.shared.scheduler.load(now, link)

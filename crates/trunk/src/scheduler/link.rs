@@ -51,9 +51,12 @@ pub struct Link {
 impl Link {
     pub fn set_rate(&mut self, now: Instant, rate: Rate) {
         self.rate = Some(rate);
+        self.shaper.set_rate(now, rate);
+    }
+
+    pub fn space_probes(&mut self, rate: Rate) {
         self.probe_spacing =
             Span(PROBE_BITS * PROBE_SHARE * 1_000_000 / rate.0.max(1)).min(LONGEST_PROBE_SPACING);
-        self.shaper.set_rate(now, rate);
     }
 
     /// Counts bytes that want to cross, and gives the class in which they may.

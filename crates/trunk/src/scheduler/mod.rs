@@ -102,6 +102,10 @@ impl Scheduler {
         self.link(link).set_rate(now, rate);
     }
 
+    pub fn space_probes(&mut self, link: LinkId, rate: Rate) {
+        self.link(link).space_probes(rate);
+    }
+
     /// Says whether `parcel` may go to its trunk at once. If not it is queued, and [`Self::serve`] will give it back.
     pub fn submit(&mut self, now: Instant, id: LinkId, to: Peer, parcel: &Parcel) -> bool {
         let size = PARCEL_HEADER + parcel.head.len() + parcel.body.len();

@@ -175,6 +175,11 @@ impl Bandwidth {
         self.pace
     }
 
+    /// The rate that the whole link is known to carry.
+    pub fn available(&self) -> Rate {
+        self.available
+    }
+
     /// What offloaded media sends in this gateway's name.
     pub fn offloaded(&self) -> Rate {
         self.offload.as_ref().map_or(Rate::ZERO, |offload| offload.sent)
