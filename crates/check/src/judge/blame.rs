@@ -76,7 +76,11 @@ impl Allowance {
         let (loss, jitter) =
             links.fold((0.0, 0), |(loss, jitter), link| (link.loss.max(loss), time(link.jitter).max(jitter)));
         let stalls: Time = setting.scenario.stalls.iter().map(|stall| time(stall.longest)).sum();
-        let of_links = Self { loss: loss * f64::from(HOPS), delay: (jitter + stalls) * Time::from(HOPS) };
+        // A call that is set up during a failure has to begin on the way round it.
+        let set_up = Period { start: call.terms.life.start - RECOVERY, end: call.terms.life.start };
+        let way_round = setting.paths.lengthening(call.story.call.homes, set_up);
+        let delay = (jitter + stalls) * Time::from(HOPS) + way_round;
+        let of_links = Self { loss: loss * f64::from(HOPS), delay };
         let video = call.story.call.video;
         call.last_miles.profiles_in(call.terms.life).fold(of_links, |sum, profile| sum.and(profile, video))
     }

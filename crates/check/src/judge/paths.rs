@@ -42,6 +42,14 @@ impl Paths {
         self.best[a.index()][b.index()]
     }
 
+    /// The most that failures added to the best path's delay in `period`, up to a packet's lifetime.
+    pub fn lengthening(&self, homes: [SiteId; 2], period: Period) -> Time {
+        let [a, b] = homes.map(SiteId::index);
+        let epochs = self.epochs.iter().filter(|(epoch, _)| epoch.within(period).len() > 0);
+        let longest = epochs.map(|(_, delays)| delays[a][b].max(delays[b][a])).max().unwrap_or(0);
+        (longest.min(LIFETIME) - self.best(homes)).max(0)
+    }
+
     /// When the best path was so long that a plausible one could be too slow for a usable call.
     pub fn long(&self, homes: [SiteId; 2], last_miles: &LastMiles) -> Periods {
         self.at_least(SLOW - PLAUSIBLE_STRETCH, homes, last_miles)
