@@ -62,8 +62,11 @@ impl Switch {
 
     /// Sends a frame round a link that is only congested, if that is sure to be better than crossing it.
     pub(super) fn relieve(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        // Video that stays gets only what others leave. Audio keeps its priority, which is no help if no call should stay.
-        let is_doomed = frame.header.class == TrafficClass::Video || self.links[next.index()].diverts(99);
+        // Video that stays gets only what others leave. Audio keeps its priority, which is no help if no call should
+        // stay, or if there is too much audio.
+        let is_doomed = frame.header.class == TrafficClass::Video
+            || self.links[next.index()].diverts(99)
+            || self.neighbours.endpoint.has_waiting(LinkId::to_site(next), TrafficClass::Audio);
         let backup = frame.header.backup.filter(|backup| self.is_open(&frame.header, backup));
         let backup = backup.filter(|backup| is_doomed || self.planner().may_step(&frame.header.path, backup));
         let by = frame.born + USABLE_AGE;

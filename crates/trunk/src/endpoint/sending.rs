@@ -75,6 +75,11 @@ impl Endpoint {
         self.shared.scheduler.load(now, link)
     }
 
+    /// Whether packets of this `class`, or a higher one, are waiting for `link`.
+    pub fn has_waiting(&self, link: LinkId, class: TrafficClass) -> bool {
+        self.shared.scheduler.first_waiting(link).is_some_and(|first| first <= class)
+    }
+
     /// The bytes that wait for `link`.
     pub fn queued_bytes(&self, link: LinkId) -> u64 {
         self.shared.scheduler.queued_bytes(link)

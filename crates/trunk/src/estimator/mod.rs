@@ -33,7 +33,7 @@ const LEAST_RATE: Rate = Rate::from_kbps(80);
 /// After a cut the sender goes at this share of the estimate, for a time within these bounds.
 const DRAIN_GAIN: f64 = 0.5;
 const LEAST_DRAIN: Span = Span::from_millis(80);
-const LONGEST_DRAIN: Span = Span::from_millis(800);
+const LONGEST_DRAIN: Span = Span::from_millis(1_200);
 
 /// The test of a cut takes at least the shortest drain and this many datagrams.
 const TEST_DATAGRAMS: u64 = 16;
@@ -42,8 +42,9 @@ const TEST_DATAGRAMS: u64 = 16;
 /// which takes a round trip to come back, but after this long at the latest.
 const LONGEST_MEASUREMENT: Span = Span::from_millis(150);
 
-/// A queue that takes longer than this to drain would make packets late.
+/// A queue that takes longer than this to drain would make packets late, so less still is sent until it is shorter.
 const DEEP_DRAIN: Span = Span::from_millis(200);
+const DEEP_DRAIN_GAIN: f64 = 0.2;
 
 /// A queue drains by at least this much during the test. A bottleneck's loss falls below this share of what it was.
 const DRAINED: Span = Span::from_millis(8);
@@ -185,8 +186,7 @@ impl Estimator {
 
     /// Whether the link's own queue is so long just now that whatever has another way should take it.
     pub fn is_draining_deep_queue(&self, now: Instant) -> bool {
-        self.limit
-            .is_some_and(|limit| limit.drain > DEEP_DRAIN && now < limit.found + limit.drain - DEEP_DRAIN)
+        self.limit.is_some_and(|limit| limit.is_deep(now))
     }
 
     /// Whether a cut may be near.
@@ -309,15 +309,22 @@ impl Estimator {
 }
 
 fn drain(overuse: Overuse) -> Span {
-    overuse.queue.scaled(1.0 / (1.0 - DRAIN_GAIN)).clamp(LEAST_DRAIN, LONGEST_DRAIN)
+    let shallow = overuse.queue.min(DEEP_DRAIN.scaled(1.0 - DRAIN_GAIN));
+    let deep = overuse.queue - shallow;
+    (shallow.scaled(1.0 / (1.0 - DRAIN_GAIN)) + deep.scaled(1.0 / (1.0 - DEEP_DRAIN_GAIN)))
+        .clamp(LEAST_DRAIN, LONGEST_DRAIN)
 }
 
 impl Limit {
+    fn is_deep(&self, at: Instant) -> bool {
+        self.drain > DEEP_DRAIN && at < self.found + self.drain - DEEP_DRAIN
+    }
+
     fn curve(&self, at: Instant) -> Rate {
         let probing_since = self.found + self.drain;
         let time = (at - probing_since).0 as f64 / PROBE_TIME.0 as f64;
         if at < probing_since {
-            return self.rate.scaled(DRAIN_GAIN);
+            return self.rate.scaled(if self.is_deep(at) { DEEP_DRAIN_GAIN } else { DRAIN_GAIN });
         }
         self.rate.scaled(PROBE_START) + self.rate.max(LEAST_PROBE).scaled(time.powi(3))
     }

@@ -249,6 +249,10 @@ impl Scheduler {
         &self.waiting
     }
 
+    pub fn first_waiting(&self, id: LinkId) -> Option<TrafficClass> {
+        self.links.get(id.0 as usize)?.as_ref()?.first_waiting()
+    }
+
     pub fn queued_bytes(&self, id: LinkId) -> u64 {
         self.links.get(id.0 as usize).and_then(Option::as_ref).map_or(0, |link| link.queued_bytes())
     }

@@ -195,9 +195,11 @@ impl Bandwidth {
         self.diverted
     }
 
-    /// While the link is limited, the share of its available rate that this gateway's admitted calls need.
+    /// While the link is limited, the share of its available rate that this gateway's admitted calls need. One that
+    /// sheds takes no new calls anyway, and its load against its configured capacity shows how badly it has failed.
     pub fn utilisation(&self, now: Instant) -> Option<f64> {
-        self.is_limited().then(|| self.own_load(now, 0.0).0.total().0 as f64 / self.available.0.max(1) as f64)
+        let needed = || self.own_load(now, 0.0).0.total().0 as f64 / self.available.0.max(1) as f64;
+        (self.is_limited() && self.shed_percent() == 0).then(needed)
     }
 
     /// Sets both thresholds, and says whether the link has just overflowed.
