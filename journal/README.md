@@ -15,6 +15,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Parity against bursts](parity-against-bursts.md)
 - [Parity after a stall](parity-after-a-stall.md)
 - [Telling congestion from loss](telling-congestion-from-loss.md)
+- [One clock filter](one-clock-filter.md), which replaced the mechanisms of the next three
 - [Clocks behind a queue](clocks-behind-a-queue.md)
 - [Dating from end to end](dating-from-end-to-end.md)
 - [Paths that are only just in time](paths-that-are-only-just-in-time.md)

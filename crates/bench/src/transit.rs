@@ -126,7 +126,7 @@ impl Crew for Neighbours {
             let parcel = Parcel {
                 class: header.class,
                 flow: 0,
-                born,
+                born: born.into(),
                 due: born + LIFETIME,
                 link_state: false,
                 head: &head[..len + SEAL.len()],

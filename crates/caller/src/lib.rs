@@ -4,7 +4,7 @@
 //! [`Caller::advance`], send what it wrote, and take its events.
 //!
 //! - `attachment` keeps an edge and a standby, and fails over between them.
-//! - `seal`, `media` and `dating` keep the promises about packets: never foreign, at most once, never late.
+//! - `seal`, `media` and `sender_clock` keep the promises about packets: never foreign, at most once, never late.
 //! - `control` keeps the promise about messages: exactly once and in order.
 //! - `quality` measures the call for the app.
 //! - `ending` decides when it is over.
@@ -12,26 +12,26 @@
 mod attachment;
 mod backoff;
 mod control;
-mod dating;
 mod ending;
 mod event;
 mod media;
 mod quality;
 mod reception;
 mod seal;
+mod sender_clock;
 mod window;
 
 use std::net::SocketAddr;
 
 use trunk::{Endpoint, Parcels, Peer};
-use wire::access::SHORT_ACCESS;
 use wire::prefetch::{Pass, Way};
-use wire::{CallId, Claims, Credential, Instant, Kind, Leg, MAX_SEALED, Outbox, Secret, Span, VideoRate};
+use wire::{
+    CallId, Claims, Credential, Instant, Kind, Leg, MAX_SEALED, Outbox, Secret, Span, Timestamp, VideoRate,
+};
 
 use crate::attachment::{Admission, Attachment, Video};
 pub use crate::control::{Checkpoint, LineId, MAX_MESSAGE};
 use crate::control::{Control, Envelopes, Mailbox, Pace, Post};
-use crate::dating::Told;
 use crate::ending::Phase;
 use crate::event::Events;
 pub use crate::event::{ControlError, EndReason, Event, Placement, SendError, Stream, Summary};
@@ -167,7 +167,7 @@ impl Caller {
         self.heed_goodbye(now);
     }
 
-    fn handle_parcel(&mut self, now: Instant, relay: Peer, born: Instant, parcel: &[u8]) {
+    fn handle_parcel(&mut self, now: Instant, relay: Peer, born: Timestamp, parcel: &[u8]) {
         let Some((kind, body)) = attachment::split(parcel) else { return };
         let stream = match kind {
             Kind::Audio => Stream::Audio,
@@ -188,12 +188,9 @@ impl Caller {
             self.reception.note_audio(now, video_sent);
             self.attachment.admission.set_receivable(now, self.reception.limit(now));
         }
-        let surely_born =
-            self.attachment.trunks.vouch(born, SHORT_ACCESS).filter(|_| parcel[0] == Kind::VOUCHED_AUDIO);
-        let told = Told { born: surely_born.unwrap_or(born), is_vouched: surely_born.is_some() };
         let (sequence, is_new, late_before) =
             (packet.sequence, packet.seen == Seen::Never, self.summary.late_dropped);
-        let delivery = self.arrivals.judge(now, told, stream, packet, &mut self.summary);
+        let delivery = self.arrivals.judge(now, born, stream, packet, &mut self.summary);
         if stream == Stream::Video && is_new {
             self.reception.note_video(sequence, self.summary.late_dropped == late_before);
         }
@@ -259,13 +256,13 @@ impl Caller {
         {
             return Ok(());
         }
+        let (stamp, born) = sender_clock::stamp(born);
         let (kind, mut buffer) = (stream.into(), [0; MAX_SEALED]);
         let video_sent = [self.seal.count(Kind::Video) as u8];
         let trailer = if stream == Stream::Audio { &video_sent[..] } else { &[] };
         let mut send = |piece, parts: &[&[u8]]| {
             self.attachment.send(now, born, kind, self.seal.seal(kind, piece, parts, &mut buffer));
         };
-        let stamp = dating::stamp(born);
         if payload.len() <= media::MAX_WHOLE {
             send(false, &[&stamp, payload, trailer]);
         } else {

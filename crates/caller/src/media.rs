@@ -1,9 +1,9 @@
 //! The receiver's last word on media: whole, at most once, and in time.
 
-use wire::{Instant, LIFETIME};
+use wire::{Instant, LIFETIME, Span, Timestamp};
 
-use crate::dating::{Dating, Stamp, Told};
 use crate::seal::{MAX_PLAIN, Opened};
+use crate::sender_clock::{SenderClock, Stamp};
 use crate::window::Seen;
 use crate::{Stream, Summary};
 
@@ -15,6 +15,9 @@ pub const MAX_WHOLE: usize = MAX_PLAIN - size_of::<Stamp>() - 1;
 
 /// Each piece starts with its index and the number of pieces.
 const PIECE: usize = MAX_WHOLE - 2;
+
+/// Added to every age, for what no hop can measure: a path whose two ways differ a little even with empty queues.
+const MARGIN: Span = Span::from_millis(1);
 
 /// A packet's lifetime of video in pieces is about 60 packets, and few of those are incomplete at once.
 const MAX_INCOMPLETE: usize = 64;
@@ -36,20 +39,20 @@ struct Incomplete {
 pub struct Arrivals {
     started: Instant,
     /// The life of the other party that was heard last, and what is known of its clock.
-    dating: (u64, Dating),
+    sender: (u64, SenderClock),
     incomplete: Vec<Incomplete>,
 }
 
 impl Arrivals {
     pub fn new(now: Instant) -> Self {
-        Self { started: now, dating: Default::default(), incomplete: Vec::new() }
+        Self { started: now, sender: Default::default(), incomplete: Vec::new() }
     }
 
     /// The payload to deliver and when it was sent, if `packet` completes one that may be delivered.
     pub fn judge(
         &mut self,
         now: Instant,
-        told: Told,
+        hops: Timestamp,
         stream: Stream,
         mut packet: Opened,
         summary: &mut Summary,
@@ -61,13 +64,14 @@ impl Arrivals {
             Seen::Before => summary.duplicates_dropped += counts,
             Seen::Unknown => summary.late_dropped += counts,
             // It is older than this life and not addressed to it, so the last life may have delivered it.
-            Seen::Never if !packet.bound && told.born < self.started => summary.unreadable_dropped += counts,
+            Seen::Never if !packet.bound && hops.earliest() < self.started => {
+                summary.unreadable_dropped += counts
+            }
             Seen::Never => {
-                if self.dating.0 != packet.life {
-                    self.dating = (packet.life, Dating::default());
+                if self.sender.0 != packet.life {
+                    self.sender = (packet.life, SenderClock::default());
                 }
-                let (born, margin) = self.dating.1.date(now, told, stamp, (stream, packet.sequence));
-                let born = born - margin;
+                let born = self.sender.1.earliest(now, hops, stamp) - MARGIN;
                 let payload = if packet.piece { self.join(stream, &packet)? } else { packet.plain };
                 if now - born <= LIFETIME {
                     summary.received += 1;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use trunk::{Endpoint, Event, Health, Parcel, Parcels, Peer};
-use wire::access::{Down, Epoch, Extensions, State, Ticket, Up, VideoRequest};
+use wire::access::{Down, Epoch, State, Ticket, Up, VideoRequest};
 use wire::{Header, Instant, Kind, LIFETIME, MAX_HEADER, Outbox, RelayId, VideoRate};
 
 /// A hand-made caller, or a host that passes for a relay.
@@ -47,7 +47,7 @@ impl Rogue {
     /// Sends any parcel.
     pub fn send(&mut self, to: Peer, head: &[u8], body: &[u8]) {
         let parcel = Parcel {
-            born: self.now,
+            born: self.now.into(),
             due: self.now + LIFETIME,
             class: wire::TrafficClass::Audio,
             flow: 0,
@@ -81,8 +81,7 @@ impl Rogue {
             standby,
             ticket,
             hung_up: false,
-            understands: Extensions::OURS,
-            last_mile: Default::default(),
+            last_mile: None,
             video: VideoRequest { video: VideoRate::MOST, ..VideoRequest::default() },
         });
     }

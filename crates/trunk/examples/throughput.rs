@@ -38,7 +38,7 @@ fn transit(name: &str, size: usize, batch: usize, lose_one_in: u64) {
         // With repair by parity alone, as on a hop too long for a resend.
         let due = now + if lose_one_in > 0 { ms(11) } else { LIFETIME };
         let parcel = Parcel {
-            born: now,
+            born: now.into(),
             due,
             class: wire::TrafficClass::Audio,
             flow: 0,
@@ -125,7 +125,7 @@ impl Crowd {
         let (now, mut up, mut down, mut parcels) =
             (self.now, Outbox::default(), Outbox::default(), Parcels::default());
         let audio = Parcel {
-            born: now,
+            born: now.into(),
             due: now + LIFETIME,
             class: wire::TrafficClass::Audio,
             flow: 0,

@@ -1,6 +1,8 @@
 //! The bytes of a datagram, as `docs/trunk.md` draws them. Numbers are little-endian.
 
-use wire::{Instant, Malformed, Purpose, RelayId, SiteId, Span};
+use wire::{Instant, Malformed, Purpose, RelayId, SiteId, Span, Timestamp};
+
+use crate::session::HORIZON;
 
 use crate::path::Half;
 
@@ -12,10 +14,15 @@ pub const TAG: usize = 16;
 pub const FRAME: usize = HEADER + 4 + TAG;
 /// The longest bundle: with the frame and the longest list of members, its parity fits in a datagram.
 pub const MAX_BUNDLE: usize = 1_300;
-/// A parcel's length and time of birth.
+/// A parcel's length, its time of birth, and the error of that.
 pub const PARCEL_HEADER: usize = 4;
 /// Birth is given in ticks of 2^6 µs, so sixteen bits reach back 4.2 s.
 const TICK_BITS: u32 = 6;
+/// The length leaves five bits for the error.
+const LENGTH_BITS: u32 = 11;
+const _: () = assert!(MAX_BUNDLE < 1 << LENGTH_BITS);
+/// The error is this times a square: fine where it is small, and up to 3.8 s.
+const ERROR_UNIT: Span = Span::from_millis(4);
 
 const URGENT: u8 = 1 << 2;
 const HAS_ACK: u8 = 1 << 3;
@@ -280,18 +287,32 @@ impl<'a> Ack<'a> {
 
 /// What goes before a parcel. Birth is a reading of the sender's clock, not an age, so a bundle's
 /// bytes stay right however late they are resent or rebuilt. The length is one too high: zero is padding.
-pub fn parcel_header(len: usize, born: Instant) -> [u8; PARCEL_HEADER] {
-    (u32::from(len as u16 + 1) | ((born.0 >> TICK_BITS) as u32) << 16).to_le_bytes()
+///
+/// Rounding the error moves the estimate, and not the earliest time, so it costs nothing where it matters.
+pub fn parcel_header(len: usize, born: Timestamp, now: Instant) -> [u8; PARCEL_HEADER] {
+    let below = (born.error.0 / ERROR_UNIT.0).isqrt().min(30);
+    let root = below + u64::from(born.error - error_of(below) > error_of(below + 1) - born.error);
+    let at = (born.earliest() + error_of(root)).clamp(now - HORIZON, now);
+    (u32::from(len as u16 + 1) | (root as u32) << LENGTH_BITS | ((at.0 >> TICK_BITS) as u32) << 16)
+        .to_le_bytes()
 }
 
-/// The parcels in a bundle, each with its age at the moment when the sender's clock read `stamp`.
-pub fn unbundle(bundle: &[u8], stamp: u32) -> impl Iterator<Item = (Span, &[u8])> {
+fn error_of(root: u64) -> Span {
+    ERROR_UNIT * (root * root)
+}
+
+/// The parcels in a bundle, each with its birth by our clock, given that the sender's read `stamp` when ours read `sent`.
+pub fn unbundle(bundle: &[u8], stamp: u32, sent: Timestamp) -> impl Iterator<Item = (Timestamp, &[u8])> {
     let mut reader = Reader(bundle);
     std::iter::from_fn(move || {
         let header = u32::from_le_bytes(reader.array().ok()?);
-        let parcel = reader.take(usize::from(header as u16).checked_sub(1)?).ok()?;
+        let (len, root) = (header as u16 % (1 << LENGTH_BITS), header as u16 >> LENGTH_BITS);
+        let parcel = reader.take(usize::from(len).checked_sub(1)?).ok()?;
         let age = stamp.wrapping_sub(header >> 16 << TICK_BITS) % (1 << (16 + TICK_BITS));
-        Some((Span(age.into()), parcel))
+        Some((
+            Timestamp { at: sent.at - Span(age.into()), error: sent.error + error_of(root.into()) },
+            parcel,
+        ))
     })
 }
 
@@ -309,7 +330,20 @@ mod tests {
     #[test]
     fn an_age_is_rounded_up_and_survives_the_wrap_of_the_stamp() {
         let born = Instant((1 << 32) - 1_001);
-        let bundle = [&parcel_header(2, born)[..], b"hi", &[0; 9]].concat();
-        assert_eq!(unbundle(&bundle, 5_000).collect::<Vec<_>>(), [(Span(6_024), &b"hi"[..])]);
+        let bundle = [&parcel_header(2, born.into(), born)[..], b"hi", &[0; 9]].concat();
+        let parcels: Vec<_> = unbundle(&bundle, 5_000, Instant(10_000).into()).collect();
+        assert_eq!(parcels, [(Instant(10_000 - 6_024).into(), &b"hi"[..])]);
+    }
+
+    #[test]
+    fn rounding_an_error_keeps_the_earliest_time_and_nearly_keeps_the_estimate() {
+        let now = Instant(90_000_000);
+        for error in (0..3_800).map(Span::from_millis) {
+            let born = Timestamp { at: now - Span::from_millis(150), error };
+            let bundle = parcel_header(0, born, now);
+            let (read, _) = unbundle(&bundle, now.0 as u32, now.into()).next().unwrap();
+            assert!(read.earliest() <= born.earliest() && born.earliest() - read.earliest() < Span(64));
+            assert!(read.at.0.abs_diff(born.at.0) <= 7_000 + error.0 / 5, "{born:?} became {read:?}");
+        }
     }
 }

@@ -1,12 +1,12 @@
 //! What a trunk carries for its owner.
 
-use wire::{Batch, Instant, TrafficClass};
+use wire::{Batch, Instant, Timestamp, TrafficClass};
 
 /// Something to send. `head` and `body` arrive joined, and together are at most [`wire::MAX_PARCEL`].
 #[derive(Clone, Copy, Debug)]
 pub struct Parcel<'a> {
-    /// When its content came to be. The far end is told, in its own clock.
-    pub born: Instant,
+    /// When its content came to be. The far end is told, in its own clock, and with this hop's error added.
+    pub born: Timestamp,
     /// The last moment at which it is of use at the far end of this hop.
     pub due: Instant,
     /// Its priority at a bottleneck.
@@ -22,4 +22,4 @@ pub struct Parcel<'a> {
 }
 
 /// Parcels that arrived or were taken back, each with its time of birth.
-pub type Parcels = Batch<Instant>;
+pub type Parcels = Batch<Timestamp>;

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Instant, Rate, RelayId, SiteId, Span, VideoRate, mail};
+use crate::{BaseRtt, Bucket, Instant, Rate, RelayId, SiteId, Span, VideoRate, mail};
 
 /// From a caller. An edge that has been told nothing is a standby.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,14 +21,9 @@ pub enum Up {
         ticket: Option<Ticket>,
         /// The party has hung up: it needs no room, and stays only to settle control messages.
         hung_up: bool,
-        /// What the edge may send in this session, beyond what every caller understands.
-        #[serde(deserialize_with = "crate::added")]
-        understands: Extensions,
-        /// The least that its round trip to its home site can be, or zero. Away from home, so much is no queue on a link.
-        #[serde(deserialize_with = "crate::added")]
-        last_mile: Span,
+        /// Its round trip to its home site, if a trunk to an earlier edge has measured it.
+        last_mile: Option<BaseRtt>,
         /// The video that it wants reserved.
-        #[serde(deserialize_with = "crate::added")]
         video: VideoRequest,
     },
     /// "Another relay is my edge since `epoch`; deliver whatever reaches you."
@@ -45,24 +40,6 @@ pub enum Up {
         /// What is asked.
         request: mail::Request,
     },
-}
-
-/// A set of the additions to the protocol that do harm where they are not understood. Whoever does not say has none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Extensions(pub u8);
-
-impl Extensions {
-    /// The mark on audio that was [vouched for](crate::Header::vouched). A caller that does not know it would
-    /// drop the audio, and a relay would pass the mark on without vouching.
-    pub const VOUCHING: Self = Self(1);
-
-    /// Those of this version.
-    pub const OURS: Self = Self::VOUCHING;
-
-    /// Whether it has all of `these`.
-    pub fn include(self, these: Self) -> bool {
-        self.0 & these.0 == these.0
-    }
 }
 
 /// From an edge.
@@ -87,10 +64,10 @@ pub enum Down {
     Prefer(RelayId),
     /// "When you can't be at home, be at this site: from here, or from your standby's, the other party is too far."
     Refuge(SiteId),
-    /// "You are away from home." It bounds how much of the caller's round trip can be a queue.
+    /// "You are away from home." So much of the caller's round trip is distance, and no queue.
     Away {
-        /// That of the link between the two sites.
-        round_trip: Span,
+        /// The link between the two sites.
+        link: BaseRtt,
     },
 }
 
@@ -189,10 +166,6 @@ pub const LONGEST_CALL_S: u64 = 24 * 3_600;
 /// Beyond this round trip to an edge away from home, the move there is heard whatever is done, and any queue on the
 /// way makes packets late. So video waits until there is known to be room for it beside everyone's audio.
 pub const FAR_REFUGE: Span = Span::from_millis(190);
-
-/// A caller's trunk is as young as its call. If it is shorter than this, it vouches for ages even before its first calm, by
-/// counting its way twice. Two such cost less than the doubt that a receiver adds when nobody vouches.
-pub const SHORT_ACCESS: Span = Span::from_millis(20);
 
 /// What is still carried of video that is being shed, so that a caller that lowers its rate gets through.
 #[derive(Clone, Copy, Debug, Default)]

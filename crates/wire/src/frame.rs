@@ -25,13 +25,9 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// Stands for [`Self::Audio`] on the way from an edge to its caller, if the frame was [`Header::vouched`] for
-    /// and the caller has said that it understands this.
-    pub const VOUCHED_AUDIO: u8 = 4;
-
     /// The kind with this number, if there is one.
     pub fn from_byte(byte: u8) -> Option<Self> {
-        [Self::Audio, Self::Video, Self::Control, Self::Signal, Self::Audio].get(usize::from(byte)).copied()
+        [Self::Audio, Self::Video, Self::Control, Self::Signal].get(usize::from(byte)).copied()
     }
 
     /// The class in which it travels, unless there is reason for a lower one.
@@ -74,16 +70,14 @@ pub struct Header {
     pub backup: Option<Path>,
     /// Its priority at a bottleneck.
     pub class: TrafficClass,
-    /// It is audio, and every hop so far has vouched for its age. A call's video is dated by its audio.
-    pub vouched: bool,
     /// How often it was sent round a failure. The limit of three is what rules out loops.
     pub detours: u8,
     /// It is the link state that relays share, and is counted as such.
     pub link_state: bool,
 }
 
-/// In the byte of the lengths: link state if it is a signal, and vouched for if it is audio.
-const MARK: u8 = 1 << 3;
+/// In the byte of the lengths.
+const LINK_STATE: u8 = 1 << 3;
 
 impl Header {
     /// The most that `detours` can be.
@@ -91,16 +85,7 @@ impl Header {
 
     /// An ordinary frame.
     pub fn new(kind: Kind, to: Address, path: Path) -> Self {
-        Self {
-            kind,
-            to,
-            path,
-            backup: None,
-            class: kind.class(),
-            vouched: false,
-            detours: 0,
-            link_state: false,
-        }
+        Self { kind, to, path, backup: None, class: kind.class(), detours: 0, link_state: false }
     }
 
     /// Writes the header at the start of `buffer`, and returns that part of it.
@@ -129,7 +114,7 @@ impl Header {
                 3
             }
         };
-        let (class, mark) = (self.class as u8, if self.link_state || self.vouched { MARK } else { 0 });
+        let (class, mark) = (self.class as u8, if self.link_state { LINK_STATE } else { 0 });
         buffer[0] = self.kind as u8 | form << 2 | self.detours.min(Self::MAX_DETOURS) << 4 | (class & 3) << 6;
         buffer[1] = path.len() as u8 | mark | (backup.len() as u8) << 4 | (class >> 2) << 7;
         &buffer[..len]
@@ -163,9 +148,8 @@ impl Header {
         };
         let kind = Kind::from_byte(flags & 3).ok_or(Malformed)?;
         let class = *TrafficClass::ALL.get(usize::from(flags >> 6 | (lengths >> 7) << 2)).ok_or(Malformed)?;
-        let (is_marked, detours) = (lengths & MARK != 0, flags >> 4 & 3);
-        let (vouched, link_state) = (is_marked && kind == Kind::Audio, is_marked && kind != Kind::Audio);
-        Ok((Self { kind, to, path, backup, class, vouched, detours, link_state }, rest))
+        let (link_state, detours) = (lengths & LINK_STATE != 0, flags >> 4 & 3);
+        Ok((Self { kind, to, path, backup, class, detours, link_state }, rest))
     }
 }
 

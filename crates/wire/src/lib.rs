@@ -15,6 +15,7 @@ pub mod mail;
 mod outbox;
 mod path;
 pub mod prefetch;
+mod timestamp;
 mod traffic;
 mod units;
 mod video;
@@ -32,6 +33,7 @@ pub use ids::{CallId, CellId, Leg, Location, Party, RelayId, SiteId, mix};
 pub use keys::{Identity, PublicKey, Secret};
 pub use outbox::{Outbox, SourcePort};
 pub use path::{Path, Route};
+pub use timestamp::{BaseRtt, Timestamp};
 pub use traffic::TrafficClass;
 pub use units::{Instant, Rate, Span, WallClock};
 pub use video::VideoRate;
@@ -43,7 +45,7 @@ pub const LIFETIME: Span = Span::from_millis(400);
 /// 150 ms, of which noticing takes 30. Frames avoid it at once, but nothing is done that is slow to undo.
 pub const STALL: Span = Span::from_millis(120);
 
-/// The oldest at which a packet can be counted on to be delivered. The rest may go on the error of its dating.
+/// The oldest at which a packet can be counted on to be delivered. The rest may go on the error of its timestamp.
 pub const MAX_AGE: Span = Span(LIFETIME.0 - Span::from_millis(4).0);
 
 /// Leads every encoded message, so that a fleet can be upgraded one relay at a time.

@@ -1,8 +1,6 @@
 //! The conversation with the edge: `Attach` until it says where the call stands.
 
-use wire::access::{
-    AllowedVideo, Bottleneck, Epoch, Extensions, Reason, Refusal, State, Ticket, Trickle, Up,
-};
+use wire::access::{AllowedVideo, Bottleneck, Epoch, Reason, Refusal, State, Ticket, Trickle, Up};
 use wire::{Instant, Span, VideoRate};
 
 use super::edges::Edge;
@@ -158,7 +156,6 @@ impl Attachment {
             ticket: admission.ticket.clone(),
             hung_up: admission.hung_up,
             video: admission.video.request,
-            understands: Extensions::OURS,
             last_mile: self.last_mile,
         };
         self.tell(now, edge, &attach);

@@ -2,7 +2,7 @@
 
 use trunk::{AccessId, Health};
 use wire::access::Reason;
-use wire::{EdgeHint, Instant, Span};
+use wire::{BaseRtt, EdgeHint, Instant};
 
 use crate::backoff::Backoff;
 
@@ -36,7 +36,7 @@ pub struct Session {
     /// It was left for losing packets, which an idle trunk soon forgets.
     pub doubted_until: Instant,
     /// The round trip of the link between its site and home, if it has said that there is one.
-    pub link: Option<Span>,
+    pub link: Option<BaseRtt>,
 }
 
 impl Session {

@@ -13,7 +13,7 @@ mod rate;
 use trunk::{AccessId, Endpoint, Health, Parcel, Peer};
 use wire::access::{Down, Reason, Up};
 use wire::prefetch::Pass;
-use wire::{Credential, Instant, Kind, Span, mail};
+use wire::{BaseRtt, Credential, Instant, Kind, Span, mail};
 
 pub use self::admission::{Admission, RETRY_AFTER};
 use self::dialling::Need;
@@ -56,8 +56,8 @@ pub struct Attachment {
     recommended: Option<usize>,
     /// This caller's place, from 0 to 1, in any crowd that has to be spread over time.
     lot: f64,
-    /// The round trip to the last edge at home, as far as it was surely no queue.
-    last_mile: Span,
+    /// The round trip to the last edge at home.
+    last_mile: Option<BaseRtt>,
     need: Need,
     rounds: Backoff,
     /// When it last came to pass that no relay answered.
@@ -80,7 +80,7 @@ impl Attachment {
             standby: None,
             former: None,
             recommended: None,
-            last_mile: Span::ZERO,
+            last_mile: None,
             need: Need::Anything,
             rounds: Backoff::default(),
             stranded: Instant::default(),
@@ -160,9 +160,9 @@ impl Attachment {
             Down::Elsewhere => self.dismiss(now, at, Reason::Capacity),
             Down::Prefer(sibling) if from_edge => self.prefer(now, sibling),
             Down::Refuge(site) if from_edge => self.take_refuge_at(now, site),
-            Down::Away { round_trip } => {
-                self.session_mut(at).link = Some(round_trip);
-                self.note_link(at);
+            Down::Away { link } => {
+                self.session_mut(at).link = Some(link);
+                self.describe_path(now, at);
             }
             Down::Prefer(_) | Down::Refuge(_) => {}
         }
@@ -217,10 +217,11 @@ impl Attachment {
         }
     }
 
-    /// Tells the trunk to a relay at another site how long its round trip would be without any queue.
-    fn note_link(&mut self, at: usize) {
-        if let Session { id, link: Some(link), .. } = *self.session(at) {
-            self.trunks.crosses_a_link(id, link + self.last_mile);
+    /// Tells a trunk what is known of its path, unless it crosses a link of which its relay has yet to tell.
+    fn describe_path(&mut self, now: Instant, at: usize) {
+        let Session { id, link, .. } = *self.session(at);
+        if let Some(link) = link.or((self.edges[at].distance == 0).then(BaseRtt::default)) {
+            self.trunks.describe_path(now, id, link, self.last_mile);
         }
     }
 
@@ -230,9 +231,6 @@ impl Attachment {
         (session.health, session.since) = (health, now);
         if returned {
             (session.connected, session.needed) = (session.connected.or(Some(now)), now);
-            if self.edges[at].distance > 0 {
-                self.trunks.crosses_a_link(self.session(at).id, Span::ZERO);
-            }
             if self.edge == Some(at) {
                 self.admission.hurry(now);
             } else if self.session(at).attached {
@@ -263,7 +261,7 @@ impl Attachment {
 
     fn send_to(&mut self, now: Instant, at: usize, born: Instant, kind: Kind, body: &[u8]) {
         let parcel = Parcel {
-            born,
+            born: born.into(),
             due: born + USEFUL_FOR,
             class: kind.class(),
             flow: 0,

@@ -178,7 +178,9 @@ impl Attachment {
                 } else {
                     HOME_STEADY + HOME_SPREAD.scaled(self.lot)
                 };
-                candidate.merit() < edge.merit() && now - since >= wait
+                // A better rank among siblings is not worth more loss.
+                let is_no_worse = candidate.distance < edge.distance || self.loss(next) <= self.loss(at);
+                candidate.merit() < edge.merit() && is_no_worse && now - since >= wait
             }
             _ => false,
         }
@@ -186,6 +188,10 @@ impl Attachment {
 
     fn round_trip(&self, at: usize) -> Span {
         self.trunks.quality(Peer::Access(self.session(at).id)).map_or(Span::ZERO, |quality| quality.rtt)
+    }
+
+    fn loss(&self, at: usize) -> f32 {
+        self.trunks.quality(Peer::Access(self.session(at).id)).map_or(0.0, |quality| quality.loss)
     }
 
     /// Attaches to `next`, and replays there whatever the old edge has not acknowledged.
@@ -199,9 +205,9 @@ impl Attachment {
             self.former = old.map(|old| (old, now));
         }
         if let Some(home) = old.filter(|&old| self.edges[old].distance == 0) {
-            self.last_mile = self.trunks.sure_round_trip(self.session(home).id);
+            self.last_mile = self.trunks.base_rtt(Peer::Access(self.session(home).id)).or(self.last_mile);
         }
-        self.note_link(next);
+        self.describe_path(now, next);
         self.session_mut(next).attached = true;
         self.trunks.set_idle_probe(now, self.session(next).id, EDGE_PROBE);
         self.admission.moved(now, true);
@@ -238,7 +244,7 @@ impl Attachment {
         self.ask(now);
         for (born, parcel) in unacknowledged.iter() {
             if let Some((kind, body)) = super::split(parcel).filter(|&(kind, _)| is_worth_replaying(kind)) {
-                self.send(now, born, kind, body);
+                self.send(now, born.at, kind, body);
             }
         }
     }

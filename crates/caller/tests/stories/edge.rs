@@ -7,7 +7,7 @@ use std::sync::Arc;
 use trunk::{AccessId, Endpoint, Health, Parcel, Parcels, Peer};
 use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up, VideoStatus};
 use wire::mail::{Claim, Letter, Rejection, Reply, Request};
-use wire::{Claims, Directory, Identity, Instant, Kind, LIFETIME, Party, RelayId, Secret, Span};
+use wire::{Claims, Directory, Identity, Instant, Kind, LIFETIME, Party, RelayId, Secret, Span, Timestamp};
 
 pub fn identity(id: RelayId) -> Identity {
     Identity::new(&Secret([id.site.0 * 16 + id.index; 32]))
@@ -17,7 +17,7 @@ pub fn identity(id: RelayId) -> Identity {
 #[derive(Clone)]
 pub struct Frame {
     pub to: Party,
-    pub born: Instant,
+    pub born: Timestamp,
     pub parcel: Vec<u8>,
 }
 
@@ -228,7 +228,7 @@ impl Edge {
     }
 
     fn tell(&mut self, now: Instant, id: AccessId, down: &Down) {
-        self.send(now, id, now, &signal(down));
+        self.send(now, id, now.into(), &signal(down));
     }
 
     /// Hands a frame to its party, if that is a guest here.
@@ -238,7 +238,7 @@ impl Edge {
         sessions.max_by_key(heard).is_some_and(|id| self.send(now, id, frame.born, &frame.parcel))
     }
 
-    fn send(&mut self, now: Instant, id: AccessId, born: Instant, body: &[u8]) -> bool {
+    fn send(&mut self, now: Instant, id: AccessId, born: Timestamp, body: &[u8]) -> bool {
         // Unlike a relay it passes on what is late, to see what the caller does.
         let parcel = Parcel {
             born,

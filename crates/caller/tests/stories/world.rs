@@ -186,7 +186,7 @@ impl World {
                 InFlight::Frame(frame) => self.deliver(&frame),
                 InFlight::Request(to, request) => {
                     for reply in self.store.answer(to, request) {
-                        let frame = Frame { to, born: now, parcel: signal(&Down::Mail(reply)) };
+                        let frame = Frame { to, born: now.into(), parcel: signal(&Down::Mail(reply)) };
                         self.cross_overlay(|| InFlight::Frame(frame.clone()));
                     }
                 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
-use wire::access::{Epoch, Extensions, State, Up};
+use wire::access::{Epoch, State, Up};
 use wire::{Instant, RelayId, Span};
 
 use super::{NUDGE, OFFER_LIFE, Offer, RANKS, Timer};
@@ -72,8 +72,7 @@ impl Session {
             standby: lead.successors.first().copied(),
             ticket: lead.ticket().cloned(),
             hung_up: false,
-            understands: Extensions::default(),
-            last_mile: Span::ZERO,
+            last_mile: None,
         };
         shared.actions.push_back(Action::Signal(self.leg(), attach));
         self.election.set(Timer::Ticket, Some(now + TICKET_INTERVAL));

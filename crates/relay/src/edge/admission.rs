@@ -4,7 +4,7 @@
 use routing::{Ask, Claimant, Reservation, Resource, Role, Shortage, Stream, Trip};
 use rustc_hash::FxHashMap;
 use wire::access::{Reason, Refusal};
-use wire::{Instant, MAX_AGE, Party, Path, Route, SiteId, Span, VideoRate};
+use wire::{Instant, Party, Path, Route, SiteId, Span, VideoRate};
 
 use super::escort::Escort;
 use super::host::Stage;
@@ -36,9 +36,6 @@ const RETRY_AFTER: Span = Span::from_secs(5);
 /// So a site's edges together make one such ask in this time, and may save up this much of them.
 const TURN: Span = Span::from_micros(50);
 const SAVED_TURNS: Span = Span::from_millis(50);
-
-/// The most that a hop adds to an age for a queue that it only suspects: half of a full one.
-const MOST_DOUBT: Span = Span::from_millis(50);
 
 /// What stewards have lately said is full, and for what rate. One call's answer saves the others a round trip.
 /// Audio has entries of its own, so that its refusals and video's do not overwrite each other.
@@ -181,8 +178,7 @@ impl Host {
         let (video, far) = (self.video(), self.rates.far);
         let route = match cx.switch.policy.steering {
             Steering::Reserved if self.asking.denials >= MOST_ROUTES => Err(Reason::Capacity),
-            Steering::Reserved => (cx.switch.planner().route(trip, cx.desk.shortages.of(video.max(far))))
-                .and_then(|route| self.audible(cx, trip, route)),
+            Steering::Reserved => cx.switch.planner().route(trip, cx.desk.shortages.of(video.max(far))),
             Steering::Naive | Steering::Direct => {
                 return super::steering::unreserved_route(cx, trip)
                     .into_iter()
@@ -198,20 +194,6 @@ impl Host {
                 self.ask_as_new(cx, route, stream, Some(back));
             }
         }
-    }
-
-    /// A caller that begins away from home can't tell its last mile from a queue on the link, so for some seconds
-    /// that counts twice in its packets' ages. A new call on which they would all seem late is as good as unreachable.
-    fn audible(&self, cx: &Context, trip: Trip, route: Route) -> Result<Route, Reason> {
-        let near = self.access_delay(cx);
-        let legs = [(trip.from, near), (trip.to, trip.access - near)].into_iter().zip(self.pass.homes);
-        let away = legs.filter(|&((edge, _), home)| edge != home);
-        let doubt: Span = away
-            .map(|((edge, access), home)| (access - cx.switch.table.said(edge, home).delay()).min(MOST_DOUBT))
-            .sum();
-        let is_heard =
-            doubt == Span::ZERO || cx.switch.table.delay(&route.primary) + trip.access + doubt <= MAX_AGE;
-        is_heard.then_some(route).ok_or(Reason::Unreachable)
     }
 
     /// Until it is admitted, a leg plans for both directions.

@@ -2,12 +2,10 @@
 //! reaches it, and holds nothing else.
 
 use trunk::AccessId;
-use wire::access::{
-    Down, Epoch, Extensions, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest,
-};
+use wire::access::{Down, Epoch, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
 use wire::{
-    CellId, Claims, IceClaims, Instant, Kind, LIFETIME, Leg, MAX_SEALED, PublicKey, RelayId, SiteId, Span,
-    VideoRate, mail,
+    BaseRtt, CellId, Claims, IceClaims, Instant, Kind, Leg, MAX_SEALED, PublicKey, RelayId, SiteId, Span,
+    Timestamp, VideoRate, mail,
 };
 
 use super::allowance::Allowance;
@@ -122,8 +120,8 @@ impl Guest {
         if self.is_void(cx) || cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
             return None;
         }
-        if let Some(round_trip) = self.note_if_away(cx, Span::ZERO) {
-            cx.switch.tell_caller(cx.now, self.id, &Down::Away { round_trip });
+        if let Some(link) = self.describe_path(cx, None) {
+            cx.switch.tell_caller(cx.now, self.id, &Down::Away { link });
         }
         if self.pass.is_away(cx) {
             cx.switch.reach_over_link(self.id, self.pass.homes[0]);
@@ -133,23 +131,22 @@ impl Guest {
             is_webrtc: cx.switch.webrtc.legs.contains_key(&self.id),
             last_frame: cx.now,
             frames: 0,
-            understands: Extensions::default(),
             away: self.pass.is_away(cx).then(Away::new),
             is_surplus: false,
         };
         cx.switch.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
     }
 
-    /// The trunk of a caller that is away from home crosses a link, whose queue must not be taken for distance.
-    /// Gives that link's round trip.
-    fn note_if_away(&self, cx: &mut Context, last_mile: Span) -> Option<Span> {
+    /// Tells the caller's trunk what is known of its path. Gives the link that it crosses, if it is away from home.
+    fn describe_path(&self, cx: &mut Context, last_mile: Option<BaseRtt>) -> Option<BaseRtt> {
         let (here, home) = (cx.switch.me.site, self.pass.homes[0]);
-        (here != home).then(|| {
-            let said = cx.switch.table.said(here, home).delay() * 2;
-            let round_trip = cx.switch.endpoint().shortest_to(home).unwrap_or(said);
-            cx.switch.endpoint().crosses_a_link(self.id, round_trip + last_mile.min(LIFETIME));
-            round_trip
-        })
+        let link = (here != home).then(|| {
+            // Link state tells the present delay, which may have a queue in it.
+            let advertised = BaseRtt::unproven(cx.switch.table.said(here, home).delay() * 2);
+            cx.switch.endpoint().base_rtt_to(home).unwrap_or(advertised)
+        });
+        cx.switch.endpoint().describe_path(cx.now, self.id, link.unwrap_or_default(), last_mile);
+        link
     }
 
     /// Takes on what the leg's last session had used up.
@@ -177,7 +174,7 @@ impl Guest {
         }
     }
 
-    pub fn on_parcel(&mut self, cx: &mut Context, born: Instant, parcel: &[u8]) -> Stay {
+    pub fn on_parcel(&mut self, cx: &mut Context, born: Timestamp, parcel: &[u8]) -> Stay {
         let split = parcel.split_first().filter(|(_, body)| body.len() <= MAX_SEALED);
         let Some((kind, body)) = split.and_then(|(&kind, body)| Some((Kind::from_byte(kind)?, body))) else {
             cx.switch.counters.malformed += 1;
@@ -186,7 +183,7 @@ impl Guest {
         self.on_packet(cx, kind, born, body)
     }
 
-    pub fn on_packet(&mut self, cx: &mut Context, kind: Kind, born: Instant, body: &[u8]) -> Stay {
+    pub fn on_packet(&mut self, cx: &mut Context, kind: Kind, born: Timestamp, body: &[u8]) -> Stay {
         if !kind.is_media() && !self.allowance.heeds(cx.now, body.len()) {
             cx.switch.counters.policed += 1;
             return Stay::Yes;
@@ -208,14 +205,8 @@ impl Guest {
 
     pub fn on_message(&mut self, cx: &mut Context, message: Up) -> Stay {
         match message {
-            Up::Attach { epoch, standby, ticket, hung_up, video, understands, last_mile }
-                if self.advance_to(epoch) =>
-            {
-                if let Some(port) = cx.switch.ports.get_mut(&self.pass.leg).filter(|port| port.id == self.id)
-                {
-                    port.understands = understands;
-                }
-                self.note_if_away(cx, last_mile);
+            Up::Attach { epoch, standby, ticket, hung_up, video, last_mile } if self.advance_to(epoch) => {
+                self.describe_path(cx, last_mile);
                 self.attach(cx, epoch, standby, ticket.as_ref(), hung_up, video);
             }
             Up::StandBy { epoch } if self.advance_to(epoch) => self.detach(cx, Ending::Moved),

@@ -3,9 +3,10 @@
 use routing::Reservation;
 use serde::{Deserialize, Serialize};
 use trunk::{AccessId, Peer};
-use wire::access::{Epoch, Refusal, SHORT_ACCESS, State, Ticket, VideoRequest, VideoStatus};
+use wire::access::{Epoch, Refusal, State, Ticket, VideoRequest, VideoStatus};
 use wire::{
-    Address, Header, Instant, Kind, Location, Path, RelayId, Route, SiteId, Span, TrafficClass, VideoRate,
+    Address, Header, Instant, Kind, Location, Path, RelayId, Route, SiteId, Span, Timestamp, TrafficClass,
+    VideoRate,
 };
 
 use super::Context;
@@ -260,7 +261,7 @@ impl Host {
         cx: &mut Context,
         allowance: &mut Allowance,
         kind: Kind,
-        born: Instant,
+        born: Timestamp,
         body: &[u8],
     ) {
         let Some(peer) = self.contact.peer else { return };
@@ -276,14 +277,8 @@ impl Host {
             }
             return;
         };
-        let surely_born = cx.switch.endpoint().vouch(born, SHORT_ACCESS).filter(|_| kind == Kind::Audio);
-        let (born, vouched) = (surely_born.unwrap_or(born), surely_born.is_some());
-        let mut header = Header {
-            backup: course.route.backup,
-            class,
-            vouched,
-            ..Header::new(kind, to, course.route.primary)
-        };
+        let mut header =
+            Header { backup: course.route.backup, class, ..Header::new(kind, to, course.route.primary) };
         if kind.is_media() {
             let Some(class) = self.police(cx, allowance, kind, body.len()) else { return };
             if is_assured {
@@ -299,7 +294,7 @@ impl Host {
 
         let is_doubled = self.escort.covers(cx.now, kind) || (kind == Kind::Audio && course.is_audio_doubled);
         if let Some(path) = course.route.backup.filter(|_| is_doubled) {
-            let header = Header { class: TrafficClass::BestEffort, vouched, ..Header::new(kind, to, path) };
+            let header = Header { class: TrafficClass::BestEffort, ..Header::new(kind, to, path) };
             cx.switch.forward(cx.now, Frame { header, born, body, via });
         }
         if let Some(path) = course.hedge(cx.switch.planner()).filter(|_| header.class == TrafficClass::Audio)

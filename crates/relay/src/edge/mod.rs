@@ -38,7 +38,7 @@ use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use routing::{Ask, Change, Shortage};
 use trunk::AccessId;
 use wire::prefetch::Pass;
-use wire::{CallId, Instant, Leg, Party, Secret, Span, WallClock, mail};
+use wire::{CallId, Instant, Leg, Party, Secret, Span, Timestamp, WallClock, mail};
 
 pub(crate) use self::contact::Hello;
 use self::desk::{Context, Desk};
@@ -135,7 +135,7 @@ impl Edge {
         now: Instant,
         switch: &mut Switch,
         id: AccessId,
-        born: Instant,
+        born: Timestamp,
         parcel: &[u8],
     ) {
         if self.with(now, switch, id, |guest, cx| guest.on_parcel(cx, born, parcel)) == Some(guest::Stay::No)

@@ -16,15 +16,8 @@ impl Edge {
             id
         });
         let Offloaded { epoch, standby, ticket, video, .. } = caller;
-        let attach = wire::access::Up::Attach {
-            epoch,
-            standby,
-            ticket,
-            hung_up: false,
-            video,
-            understands: Default::default(),
-            last_mile: Default::default(),
-        };
+        let attach =
+            wire::access::Up::Attach { epoch, standby, ticket, hung_up: false, video, last_mile: None };
         self.with(now, switch, id, |guest, cx| guest.on_message(cx, attach));
     }
 

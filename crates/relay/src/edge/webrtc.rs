@@ -28,7 +28,9 @@ impl Edge {
         if packet.len() > MAX_SEALED {
             switch.counters.malformed += 1;
         } else if let Some(id) = session_of(switch, media.leg) {
-            self.with(now, switch, id, |guest, cx| guest.on_packet(cx, media.kind, media.sent, packet));
+            self.with(now, switch, id, |guest, cx| {
+                guest.on_packet(cx, media.kind, media.sent.into(), packet)
+            });
         }
     }
 

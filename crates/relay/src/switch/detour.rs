@@ -23,12 +23,12 @@ impl Switch {
     /// Sends a frame round the link to `next`: on its own backup, where room is held for it, or else
     /// in a protection class on one of the quickest other paths.
     pub(super) fn detour(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        self.detour_by(now, frame, next, frame.born + LIFETIME)
+        self.detour_by(now, frame, next, frame.born.at + LIFETIME)
     }
 
     /// Sends a frame round a link that works again, unless it would come late that way.
     pub(super) fn detour_in_time(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        self.detour_by(now, frame, next, frame.born + TIMELY_AGE)
+        self.detour_by(now, frame, next, frame.born.at + TIMELY_AGE)
     }
 
     fn detour_by(&mut self, now: Instant, frame: Frame, next: SiteId, by: Instant) -> Fate {
@@ -69,7 +69,7 @@ impl Switch {
             || self.neighbours.endpoint.has_waiting(LinkId::to_site(next), TrafficClass::Audio);
         let backup = frame.header.backup.filter(|backup| self.is_open(&frame.header, backup));
         let backup = backup.filter(|backup| is_doomed || self.planner().may_step(&frame.header.path, backup));
-        let by = frame.born + USABLE_AGE;
+        let by = frame.born.at + USABLE_AGE;
         match (backup, frame.diverted().filter(|_| self.policy.makes_detours())) {
             (Some(backup), Some(frame)) => self.send_round(now, frame, backup, by),
             // Without a reservation it may be dropped further on, which is a gain only for one that would be dropped here.

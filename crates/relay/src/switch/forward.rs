@@ -2,9 +2,9 @@
 
 use routing::Table;
 use trunk::{Health, Parcel, Peer};
-use wire::access::Extensions;
 use wire::{
-    Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span, TrafficClass,
+    Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span, Timestamp,
+    TrafficClass,
 };
 
 use super::fate::Fate;
@@ -16,18 +16,15 @@ use crate::signal::Envelope;
 /// What is assumed of the last leg, from the far edge to its caller.
 const ACCESS_DELAY: Span = Span::from_millis(15);
 
-/// Hops that doubt their clocks err old, by 50 ms each. The receiver may know better, and has the last word.
+/// The estimate of an age may be too high. The receiver may know better, and has the last word.
 const SURELY_LATE: Span = Span(LIFETIME.0 + Span::from_millis(100).0);
-
-/// A hop inside a site is too short to hide anything that matters in a frame's age.
-const NEXT_DOOR: Span = Span::from_micros(500);
 
 /// A frame on its way through this relay.
 #[derive(Clone, Copy)]
 pub(crate) struct Frame<'a> {
     pub header: Header,
     /// When its caller sent it, by this relay's clock.
-    pub born: Instant,
+    pub born: Timestamp,
     pub body: &'a [u8],
     /// The relay that handed it over, or this one.
     pub via: RelayId,
@@ -38,7 +35,7 @@ impl Frame<'_> {
     pub(super) fn flow(&self) -> u64 {
         let key = match self.header.to {
             Address::Caller(leg, _) => leg.call.0,
-            Address::Relay(_) | Address::Role(_) => self.born.0,
+            Address::Relay(_) | Address::Role(_) => self.born.at.0,
         };
         routing::flow(key, self.header.path.sites()[0])
     }
@@ -70,7 +67,7 @@ impl Frame<'_> {
             return now + SIGNAL_PATIENCE;
         }
         let beyond = self.header.path.links().skip(ahead).map(|(from, to)| table.said(from, to).delay());
-        self.born + LIFETIME - ACCESS_DELAY - beyond.sum::<Span>()
+        self.born.at + LIFETIME - ACCESS_DELAY - beyond.sum::<Span>()
     }
 
     /// This frame after one more departure from its plan, unless it has had too many.
@@ -82,7 +79,7 @@ impl Frame<'_> {
 
 impl Switch {
     /// Takes a frame off the trunk from `via`.
-    pub fn receive(&mut self, now: Instant, via: RelayId, born: Instant, bytes: &[u8]) {
+    pub fn receive(&mut self, now: Instant, via: RelayId, born: Timestamp, bytes: &[u8]) {
         let Ok((mut header, body)) = Header::decode(bytes) else {
             self.counters.malformed += 1;
             return;
@@ -91,7 +88,6 @@ impl Switch {
             self.counters.bad_link_state += 1;
             return;
         }
-        header.vouched &= self.neighbours.endpoint.vouch(born, NEXT_DOOR).is_some();
         // The receiver strikes off the site behind, so that the sender can replay a frame just as it was.
         if via.site != self.me.site {
             (header.path, header.backup) = (header.path.rest(), None);
@@ -112,7 +108,7 @@ impl Switch {
     pub(super) fn step(&mut self, now: Instant, frame: Frame) -> Fate {
         if frame.header.kind.is_media() {
             self.last_media = now;
-            if now - frame.born >= SURELY_LATE {
+            if now - frame.born.at >= SURELY_LATE {
                 return Fate::Late;
             }
             if self.overwork.drops(&frame.header) {
@@ -275,9 +271,8 @@ impl Switch {
         let is_demoted = is_unreserved && header.class == TrafficClass::Video;
         let (to, class) =
             (Peer::Access(port.id), if is_demoted { header.class.protection() } else { header.class });
-        let due = if header.kind.is_media() { born + LIFETIME } else { now + SIGNAL_PATIENCE };
-        let is_marked = header.vouched && port.understands.include(Extensions::VOUCHING);
-        let head = &[if is_marked { Kind::VOUCHED_AUDIO } else { header.kind as u8 }];
+        let due = if header.kind.is_media() { born.at + LIFETIME } else { now + SIGNAL_PATIENCE };
+        let head = &[header.kind as u8];
         let parcel = Parcel { born, due, class, flow: frame.stream(), link_state: false, head, body };
         if port.is_webrtc {
             return self.deliver_to_webrtc(now, frame, leg, parcel);

@@ -35,7 +35,6 @@ use routing::{Planner, SiteTariff, Standing, Table, Topology, Tree};
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Endpoint, Parcel, Peer};
 use wire::access::Down;
-use wire::access::Extensions;
 use wire::{
     Address, Directory, Header, Instant, Kind, Leg, Outbox, Path, Rate, RelayId, SiteId, Span, TrafficClass,
 };
@@ -70,8 +69,6 @@ pub(crate) struct Port {
     pub is_webrtc: bool,
     pub last_frame: Instant,
     pub frames: u64,
-    /// Nothing, until it has attached.
-    pub understands: Extensions,
     /// If the way to it crosses a link.
     pub away: Option<Box<Away>>,
     /// This relay has no room for it, so its video has no priority.
@@ -236,7 +233,7 @@ impl Switch {
             ..Header::new(Kind::Signal, to, path)
         };
         let body = wire::encode(&Envelope { from: self.me, signal });
-        self.forward(now, Frame { header, born: now, body: &body, via: self.me });
+        self.forward(now, Frame { header, born: now.into(), body: &body, via: self.me });
     }
 
     /// Sends a signal on the trunk to `neighbour` itself, whatever the link state says.
@@ -245,7 +242,8 @@ impl Switch {
         let path = Path::new(crossing.into_iter().chain([neighbour.site])).expect("two sites fit");
         let header = Header::new(Kind::Signal, Address::Relay(neighbour.index), path);
         let body = wire::encode(&Envelope { from: self.me, signal });
-        let fate = self.pass(now, neighbour, Frame { header, born: now, body: &body, via: self.me }, now);
+        let fate =
+            self.pass(now, neighbour, Frame { header, born: now.into(), body: &body, via: self.me }, now);
         self.count(fate);
     }
 
@@ -257,7 +255,7 @@ impl Switch {
             if matches!(message, Down::Mail(_)) { TrafficClass::BestEffort } else { TrafficClass::Control };
         let (head, body) = (&[Kind::Signal as u8], &wire::encode(message));
         let parcel = Parcel {
-            born: now,
+            born: now.into(),
             due: now + SIGNAL_PATIENCE,
             class,
             flow: id.slot() as u32,

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use trunk::{Health, Parcels, Peer, Repair};
-use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span};
+use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span, Timestamp};
 
 use super::{Frame, Switch};
 use crate::Notice;
@@ -49,7 +49,7 @@ pub(super) struct Backlog {
 }
 
 struct Unanswered {
-    born: Instant,
+    born: Timestamp,
     bytes: Vec<u8>,
     /// The congested link that it must not be put on again.
     avoids: Option<SiteId>,
@@ -162,7 +162,7 @@ impl Switch {
                 avoids,
             }));
             // The newest end every call's gap, and are the surest to be lost: of the oldest, often only the answer is.
-            frames.make_contiguous().sort_by_key(|frame| Reverse(frame.born));
+            frames.make_contiguous().sort_by_key(|frame| Reverse(frame.born.at));
             let patience =
                 frames.iter().rev().take(SAMPLE).filter_map(|Unanswered { born, bytes, .. }| {
                     let (header, body) = Header::decode(bytes).ok()?;
@@ -195,7 +195,7 @@ impl Switch {
 
     fn forward_again(&mut self, now: Instant, &Unanswered { born, ref bytes, avoids }: &Unanswered) {
         let Ok((header, body)) = Header::decode(bytes) else { return };
-        if now - born >= if header.kind.is_media() { LIFETIME } else { super::SIGNAL_PATIENCE * 2 } {
+        if now - born.at >= if header.kind.is_media() { LIFETIME } else { super::SIGNAL_PATIENCE * 2 } {
             return self.counters.late += u64::from(header.kind.is_media());
         }
         let frame = Frame { header, born, body, via: self.me }.demoted();

@@ -56,7 +56,7 @@ impl Switch {
     }
 
     fn send_to_webrtc(&mut self, now: Instant, leg: Leg, parcel: Parcel) {
-        let is_in_time = self.webrtc.agent.send(now, leg, parcel.born, parcel.body);
+        let is_in_time = self.webrtc.agent.send(now, leg, parcel.born.earliest(), parcel.body);
         *if is_in_time { &mut self.counters.delivered } else { &mut self.counters.late } += 1;
     }
 }

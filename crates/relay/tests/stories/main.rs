@@ -11,7 +11,6 @@ mod room;
 mod routing;
 mod strain;
 mod tokens;
-mod versions;
 mod webrtc;
 
 use siege::{Handle, World, directory};

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use wire::{Instant, MAX_DATAGRAM, Purpose, Span};
+use wire::{Instant, MAX_DATAGRAM, Purpose};
 
 use super::Endpoint;
 use crate::format::{FRAME, Opening, session_of};
@@ -40,12 +40,6 @@ impl Endpoint {
             None => self.shared.counters.malformed += 1,
         }
         None
-    }
-
-    /// The earliest that a parcel of the last datagram can have been `born`, as far as this hop goes. A hop that has
-    /// never been seen calm may have taken a queue for distance, and does not vouch if that could cost `too_much`.
-    pub fn vouch(&self, born: Instant, too_much: Span) -> Option<Instant> {
-        self.shared.leeway.filter(|&leeway| leeway < too_much).map(|leeway| born - leeway)
     }
 
     fn handle_sealed(

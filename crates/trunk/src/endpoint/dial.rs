@@ -75,7 +75,7 @@ impl Endpoint {
             return;
         }
         let relay = if let Peer::Relay(relay) = trunk.peer { Some(relay) } else { None };
-        let memory = self.memory_for(relay);
+        let base_rtt = self.base_rtt_message(relay);
         let dial = self.trunks[slot].dial.get_or_insert_default();
         if let Some(stale) = dial.attempt.take_if(|attempt| now - attempt.began >= life) {
             self.sessions.remove(&stale.session);
@@ -92,7 +92,7 @@ impl Endpoint {
                 ephemeral: wire::Secret(self.dice.bytes()),
             };
             if let Some((initiator, hello)) =
-                terms.initiate(if relay.is_some() { &memory } else { &dial.greeting })
+                terms.initiate(if relay.is_some() { &base_rtt } else { &dial.greeting })
             {
                 self.sessions.insert(session, slot);
                 dial.attempt = Some(Attempt { session, began: now, hello, initiator, cookie: None });
@@ -127,7 +127,7 @@ impl Endpoint {
         let Some((reply, keys)) = attempt.initiator.finish(message) else { return counters.forged += 1 };
         let (peer, side, began) = (trunk.peer, trunk.side, attempt.began);
         let mut session = Session::new(now, id, side, address, keys, self.margin(peer));
-        self.remind(&mut session, peer, &reply);
+        self.seed_base_rtt(now, &mut session, peer, &reply);
         self.install(now, slot, session.welcomed(now, began));
     }
 

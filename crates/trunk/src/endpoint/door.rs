@@ -172,7 +172,8 @@ impl Endpoint {
             peer: target.as_ref().map(|(_, key)| key),
             ephemeral: Secret(self.dice.bytes()),
         };
-        let (mut greeting, welcome, keys) = terms.respond(&knock.message, &self.memory_for(knock.relay))?;
+        let (mut greeting, welcome, keys) =
+            terms.respond(&knock.message, &self.base_rtt_message(knock.relay))?;
         let side = knock.relay.map_or(Side::Edge, |id| own.side(id));
         let peer = match knock.relay {
             Some(id) if self.insists_on_own_hello(now, id) => return Some(()),
@@ -186,7 +187,7 @@ impl Endpoint {
         };
         let address = target.map_or(knock.from, |(address, _)| address);
         let mut session = Session::new(now, knock.session, side, address, keys, self.margin(peer));
-        self.remind(&mut session, peer, &greeting);
+        self.seed_base_rtt(now, &mut session, peer, &greeting);
         let offer = Offer { peer, session, made: now, welcome, accepted: false, tries: 0 };
         self.door.offers.insert(knock.session, Box::new(offer));
         self.door.expiries.push_back((now + OFFER_LIFE, knock.session));

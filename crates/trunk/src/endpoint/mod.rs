@@ -2,12 +2,12 @@
 
 mod access;
 mod arrivals;
+mod base_rtt;
 mod cookies;
 mod dial;
 mod door;
 mod lobby;
 mod membership;
-mod memory;
 mod sending;
 mod table;
 mod timers;

@@ -1,15 +1,15 @@
 //! What a trunk learns of its path from stamps and acknowledgements.
 
 mod bursts;
-mod calm;
 mod clock;
-mod inflow;
+mod clock_filter;
 mod loss;
 mod round_trip;
-mod shortest;
+mod steadiness;
 
 pub use bursts::Bursts;
-pub use clock::Clock;
+pub use clock::{Clock, Hop};
+pub use clock_filter::ClockFilter;
 pub use loss::Loss;
 pub use round_trip::RoundTrip;
 use wire::{Instant, Rate, Span};

@@ -62,7 +62,11 @@ impl FairQueue {
             self.bytes -= size;
             let packet = flow.packets.pop_front();
             match flow.packets.front().zip(packet.as_ref()) {
-                Some((next, sent)) if next.born.0.abs_diff(sent.born.0) > SAME_FRAME.0 => flow.deficit = 0,
+                Some((next, sent))
+                    if next.born.earliest().0.abs_diff(sent.born.earliest().0) > SAME_FRAME.0 =>
+                {
+                    flow.deficit = 0
+                }
                 Some(_) => {}
                 None => {
                     self.flows.remove(&key);

@@ -10,7 +10,7 @@ mod shaper;
 #[cfg(test)]
 mod tests;
 
-use wire::{Instant, Rate, SiteId, Span, TrafficClass};
+use wire::{Instant, Rate, SiteId, Span, Timestamp, TrafficClass};
 
 use self::link::Link;
 pub use self::link::LinkLoad;
@@ -63,7 +63,7 @@ pub struct Queued {
     flow: u32,
     class: TrafficClass,
     link_state: bool,
-    born: Instant,
+    born: Timestamp,
     due: Instant,
     expires: Instant,
     payload: Box<[u8]>,

@@ -26,11 +26,11 @@ fn run<const N: usize>(scheduler: &mut Scheduler, streams: [Stream; N]) -> [(usi
     for now in (0..10_000).map(at) {
         let mut count = |parcel: &Parcel| {
             let (bytes, wait) = &mut sent[parcel.flow as usize];
-            (*bytes, *wait) = (*bytes + PARCEL_HEADER + parcel.body.len(), (now - parcel.born).max(*wait));
+            (*bytes, *wait) = (*bytes + PARCEL_HEADER + parcel.body.len(), (now - parcel.born.at).max(*wait));
         };
         for (flow, (link, class, size, packets)) in (0..).zip(streams) {
             let (due, body) = (now + Span::from_millis(300), &[0; 1_000][..size - PARCEL_HEADER]);
-            let parcel = Parcel { born: now, due, class, flow, link_state: false, head: &[], body };
+            let parcel = Parcel { born: now.into(), due, class, flow, link_state: false, head: &[], body };
             (0..packets).filter(|_| scheduler.submit(now, link, PEER, &parcel)).for_each(|_| count(&parcel));
         }
         scheduler.serve(now, |packet| count(&packet.parcel()));

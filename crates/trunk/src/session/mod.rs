@@ -22,7 +22,7 @@ use wire::{Instant, Purpose, Span};
 
 use crate::cipher::Cipher;
 use crate::estimator::Sampler;
-use crate::measure::{Clock, Loss, Meter, RoundTrip};
+use crate::measure::{Clock, Hop, Loss, Meter, RoundTrip};
 use crate::noise::Keys;
 use crate::path::{Mtu, Ports, Reassembly};
 use crate::repair::{Budget, Decoder, Encoder};
@@ -31,6 +31,9 @@ use crate::{Counters, Health, LinkId, Parcel, Quality, Settings};
 
 /// With no parcel either way for this long, a session gives up its buffers.
 const REST_AFTER: Span = Span::from_secs(3);
+
+/// A new session makes this many round trips back to back, since the first may have met a pause.
+const FIRST_ROUND_TRIPS: u32 = 2;
 
 /// Which end of which kind of trunk this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,8 +75,6 @@ pub struct Shared {
     pub counters: Counters,
     pub stall: Stall,
     pub scheduler: Scheduler,
-    /// That of the clock of the latest datagram's session.
-    pub leeway: Option<Span>,
     ack: Vec<u8>,
     scratch: Vec<u8>,
     halves: Vec<u8>,
@@ -133,9 +134,7 @@ pub struct Session {
     ports: Ports,
     reassembly: Reassembly,
     watch: Watch,
-    clock: Clock,
-    /// An older relay passes on what others have vouched for, whatever it thinks of its own hop.
-    pub peer_vouches: bool,
+    pub clock: Clock,
     rtt: RoundTrip,
     loss: Loss,
     /// Six video frames, so that one key frame does not look like a surge.
@@ -187,8 +186,7 @@ impl Session {
             ports: Ports::default(),
             reassembly: Reassembly::default(),
             watch: Watch::new(now, margin, Span::from_secs(1)),
-            clock: Clock::new(now),
-            peer_vouches: true,
+            clock: Clock::new(if side.is_relay() { Hop::LINK } else { Hop::LAST_MILE }),
             rtt: RoundTrip::at_most(HORIZON),
             loss: Loss::default(),
             meter: Meter::default(),
@@ -300,27 +298,9 @@ impl Session {
         self.rtt = RoundTrip::at_most(self.rtt.path.min(old.rtt.path));
     }
 
-    /// Takes word of a round trip that was once measured between the two sites.
-    pub fn recall(&mut self, round_trip: Span) {
-        self.clock.recall(round_trip);
-    }
-
-    pub fn suspect_queue(&mut self, at_least: Span) {
-        self.clock.suspect_queue(at_least);
-    }
-
-    pub fn sure_round_trip(&self) -> Span {
-        self.clock.way_out() * 2
-    }
-
-    /// How much older than it says a parcel can be, unless the peer may have hidden more.
-    pub fn leeway(&self) -> Option<Span> {
-        self.peer_vouches.then(|| self.clock.leeway())
-    }
-
-    /// The least that it has measured or been told of.
-    pub fn shortest_round_trip(&self) -> Option<Span> {
-        self.clock.shortest()
+    /// Whether it has yet to make its first few round trips.
+    fn is_new(&self) -> bool {
+        self.clock.samples < FIRST_ROUND_TRIPS
     }
 
     pub fn quality(&self, now: Instant, health: Health, since: Instant) -> Quality {

@@ -68,11 +68,6 @@ impl Receipts {
         self.newest
     }
 
-    /// How many of the datagrams before the newest have not come.
-    pub fn missing(&self) -> u64 {
-        self.newest + 1 - self.count
-    }
-
     /// Notes an authentic datagram. Says no if it has come before, or is too old to tell.
     pub fn see(&mut self, now: Instant, number: u64) -> bool {
         self.reach(now, number / 64);

@@ -55,8 +55,7 @@ impl Session {
         self.heard = now;
         self.has_heard_long |= size > wire::BASE_DATAGRAM;
         self.credit(size);
-        let (stamp, overtaken) = self.clock.heard(now, label.stamp);
-        self.clock.counted(now, stamp, self.receipts.newest() + 1, self.receipts.missing());
+        let (stamp, overtaken) = self.clock.heard(now, label.stamp, number);
         self.receipts.note_overtaken(now, overtaken);
         self.note_requests(now, &label);
 
@@ -70,10 +69,9 @@ impl Session {
         let outlook = outlook(self.side, &self.flight, &self.rtt, &self.loss);
         let held_up = self.clock.held_up(now, stamp);
         self.watch.note_held_up(now, held_up, &outlook);
-        let sent = self.clock.local(stamp).min(now);
-        shared.leeway = self.leeway();
+        let sent = self.clock.local(now, stamp);
         let deliver = |bundle: &[u8]| {
-            unbundle(bundle, label.stamp).for_each(|(age, parcel)| into.push(sent - age, parcel));
+            unbundle(bundle, label.stamp, sent).for_each(|(born, parcel)| into.push(born, parcel));
         };
         self.unload(number, label.cargo, cargo, deliver, shared)?;
         self.rest_if_idle(now);
@@ -148,9 +146,10 @@ impl Session {
     fn take_ack(&mut self, now: Instant, ack: &Ack, stamp: i64, shared: &mut Shared) -> Option<Feedback> {
         let unanswered = self.flight.unanswered();
         let newest = Some(widen(ack.newest, unanswered.end)).filter(|&newest| newest < unanswered.end)?;
-        if let Some(outflow) = &mut self.outflow {
-            ack.ranges(newest)
-                .for_each(|range| self.flight.acknowledge(range, |index| outflow.store.settle(index)));
+        // Probes count too, or the search for the MTU would take those of an idle session for lost.
+        for range in ack.ranges(newest) {
+            let outflow = &mut self.outflow;
+            self.flight.acknowledge(range, |index| outflow.iter_mut().for_each(|it| it.store.settle(index)));
         }
         let awaited = self.flight.awaited;
         let several_overdue =
@@ -161,11 +160,10 @@ impl Session {
         self.disowned.take_if(|number| *number <= newest);
 
         let (rtt, arrived) = (now - sent.at - ack.held, stamp - ack.held.0 as i64);
-        let was_settled = self.clock.is_settled();
+        let was_new = self.is_new();
         self.clock.answered(now, sent.at, arrived, rtt);
-        self.clock.counted_by_peer(newest + 1, ack.count);
         if let Some(awaited) = awaited.filter(|awaited| awaited.at <= sent.at)
-            && was_settled
+            && !was_new
             && !shared.stall.is_recent(now)
         {
             // What was lost after the first of them is not why that one's answer is late.
@@ -244,7 +242,7 @@ mod tests {
             let mut session = Session::new(now, 0, Side::Relay { leads: true }, ([0; 4], 0).into(), keys, Span(0));
             for (first, number, plain, wait) in datagrams {
                 now += Span(wait);
-                session.send(now, &Parcel { born: now, due: now + LIFETIME, class: wire::TrafficClass::Audio, flow: 0, link_state: false, head: &[], body: &plain });
+                session.send(now, &Parcel { born: now.into(), due: now + LIFETIME, class: wire::TrafficClass::Audio, flow: 0, link_state: false, head: &[], body: &plain });
                 session.advance(now, false, &mut Outbox::default(), &mut shared);
                 let mut datagram = [&[first, 0, 0, 0, 0], &number.to_le_bytes()[..], &plain].concat();
                 Cipher::new(key).seal(widen(number, session.receipts.newest()), &mut datagram, 0);

@@ -81,7 +81,7 @@ impl Store {
         open.class = open.class.min(parcel.class);
         open.only_link_state &= parcel.link_state;
         open.only_speech &= is_speech;
-        for part in [&parcel_header(len, parcel.born.clamp(now - HORIZON, now)), parcel.head, parcel.body] {
+        for part in [&parcel_header(len, parcel.born, now), parcel.head, parcel.body] {
             self.bytes.extend(part);
         }
         begins
@@ -142,7 +142,7 @@ impl Store {
         {
             joined.clear();
             self.bytes(bundle).iter().for_each(|part| joined.extend_from_slice(part));
-            unbundle(&joined, now.0 as u32).for_each(|(age, parcel)| into.push(now - age, parcel));
+            unbundle(&joined, now.0 as u32, now.into()).for_each(|(born, parcel)| into.push(born, parcel));
         }
         self.bundles.iter_mut().for_each(|bundle| bundle.settled |= bundle.begun >= since);
     }

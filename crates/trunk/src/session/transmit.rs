@@ -21,6 +21,8 @@ const LONG_BATCH: usize = 4;
 const MOST_PADDING_IF_LONG: usize = 200;
 /// However long a caller's queue, it may probe as often as a silent trunk does.
 const MOST_SPACING: Span = Span::from_millis(50);
+/// Probes to prove a link's base round trip stop once the session has sent this many datagrams: several windows' worth.
+const PROVING_DATAGRAMS: u64 = 100;
 /// When a parcel is due is known only this well: it rests on a guess at the far caller's access leg.
 const ROUGHLY: Span = Span::from_millis(20);
 /// How often repair that waits for the budget, or for the scheduler, is looked at again.
@@ -97,11 +99,14 @@ impl Session {
     }
 
     fn probe_at(&self) -> Instant {
-        // A new session makes round trips back to back until its clock can be believed.
-        if !self.clock.is_settled() && self.flight.awaited.is_none() && self.side != Side::Edge {
+        if self.is_new() && self.flight.awaited.is_none() && self.side != Side::Edge {
             return self.heard;
         }
-        let wanted = self.watch.probe_at(self.side, self.loss.is_in_doubt() || self.rtt.is_in_doubt());
+        let mut wanted = self.watch.probe_at(self.side, self.loss.is_in_doubt() || self.rtt.is_in_doubt());
+        // A link may carry nothing until a failure needs it. An access trunk has its call's packets to measure by.
+        if self.side.is_relay() && self.flight.next_number() < PROVING_DATAGRAMS && !self.clock.is_proven() {
+            wanted = wanted.min(self.watch.probed_at + MOST_SPACING);
+        }
         // Behind a queue that is growing every answer is overdue, and callers' probes would be most of what fills it.
         // A standby has least need to hurry.
         let spacing = match self.side {
@@ -253,8 +258,8 @@ impl Session {
     fn emit(&mut self, now: Instant, load: Load, has_room: bool, out: &mut Outbox, shared: &mut Shared) {
         let is_bare = matches!(load, Load::Nothing);
         let purpose = self.receipts.purpose();
-        // Until the clocks are settled, parcels can be dated only by the acknowledgement beside them.
-        let must_ack = is_bare || (!self.clock.is_settled() && !matches!(load, Load::Parity));
+        // The peer of a new session may need the acknowledgement to tell its parcels' ages.
+        let must_ack = is_bare || (self.is_new() && !matches!(load, Load::Parity));
 
         shared.ack.clear();
         if must_ack || (has_room && self.wants_ack(now)) {

@@ -28,15 +28,23 @@ fn ages_stay_true_for_ten_minutes_between_clocks_that_drift() {
 /// too. So it must err old by what crystals can drift, and may by no more.
 #[test]
 fn a_delay_in_one_direction_moves_the_clocks_no_further_than_they_can_drift() {
-    let mut rig = Rig::relays(path(72), 1);
-    let since = rig.now;
-    rig.start_calls(5, 0);
-    rig.ends[NEAR].wire.conditions.delay += ms(300);
-    rig.flattery = ms(1) / 2;
-    rig.run(ms(30_000));
-    for packet in &rig.packets {
-        let drift = if packet.from == NEAR { Span::ZERO } else { (packet.born - since) / 10_000 };
-        assert!(packet.ages.is_none_or(|(age, told)| told < age + drift + ms(1) / 4), "{:?}", packet.ages);
+    for seed in seeds() {
+        let mut rig = Rig::relays(path(72), seed);
+        rig.start_calls(5, 0);
+        rig.flattery = ms(1) / 2;
+        // An idle trunk's last good sample is seconds old, and the drift since then is not the delay's doing.
+        rig.run(ms(1_000));
+        let (since, before) = (rig.now, rig.packets.len());
+        rig.ends[NEAR].wire.conditions.delay += ms(300);
+        rig.run(ms(30_000));
+        for packet in &rig.packets[before..] {
+            let drift = if packet.from == NEAR { Span::ZERO } else { (packet.born - since) / 10_000 };
+            assert!(
+                packet.ages.is_none_or(|(age, told)| told < age + drift + ms(1) / 4),
+                "{:?}",
+                packet.ages
+            );
+        }
     }
 }
 
@@ -195,4 +203,56 @@ fn loss_that_is_alike_both_ways_does_not_make_ages_err_for_long() {
         rig.run(ms(1_000));
         assert!(worst_excess(&rig, since) < ms(2), "{rtt} ms");
     }
+}
+
+/// The same path, with a queue that stands at `depth` and wanders by 25 ms above that.
+fn queued(path: Conditions, depth: u64) -> Conditions {
+    Conditions { delay: path.delay + ms(depth), jitter: ms(25), ..path }
+}
+
+#[test]
+fn a_first_session_behind_a_standing_queue_of_any_depth_flatters_nothing() {
+    for (depth, end, is_link) in
+        [10, 30, 100, 500, 1_500].into_iter().flat_map(|depth| (0..4).map(move |i| (depth, i % 2, i < 2)))
+    {
+        let path = path(if is_link { 72 } else { 10 });
+        let mut rig =
+            if is_link { Rig::strangers(path, Default::default(), 1) } else { Rig::dialling(path, 1) };
+        (rig.ends[end].wire.conditions, rig.ends[end].drift, rig.flattery) =
+            (queued(path, depth), 100, ms(1));
+        if is_link {
+            rig.link(NEAR);
+        }
+        rig.start_calls(1, 0);
+        rig.run(Span::from_secs(120));
+        let arrived = rig.packets.iter().filter(|packet| packet.from == end && packet.ages.is_some());
+        // Relays give up a handshake that takes 900 ms.
+        assert!(arrived.count() > 5_000 || (is_link && depth > 800), "{depth} ms from end {end}");
+    }
+}
+
+/// However steady it is, so long a round trip is not taken for a last mile's own.
+#[test]
+fn a_deep_queue_on_a_last_mile_flatters_nothing_even_if_it_never_varies() {
+    for (depth, end) in [60, 100, 2_000].into_iter().flat_map(|depth| [(depth, NEAR), (depth, FAR)]) {
+        let mut rig = Rig::dialling(path(10), 1);
+        rig.ends[end].wire.conditions.delay += ms(depth);
+        rig.flattery = ms(1);
+        rig.start_calls(1, 0);
+        rig.run(Span::from_secs(20));
+        assert!(rig.packets.iter().any(|packet| packet.from == end && packet.ages.is_some()), "{depth} ms");
+    }
+}
+
+#[test]
+fn a_full_uplink_does_not_make_what_comes_down_seem_old() {
+    let mut rig = Rig::dialling(path(40), 1);
+    rig.start_calls(1, 0);
+    rig.run(ms(1_000));
+    rig.ends[NEAR].wire.conditions = queued(path(40), 1_500);
+    rig.run(Span::from_secs(60));
+    let down = rig.packets.iter().filter(|packet| packet.from == FAR && packet.born > Instant(0) + ms(1_000));
+    let excess: Vec<_> = down.filter_map(|packet| packet.ages).map(|(age, told)| told - age).collect();
+    // The clocks may have drifted by 6 ms.
+    assert!(excess.len() > 2_900 && excess.iter().all(|&excess| excess < ms(7)));
 }

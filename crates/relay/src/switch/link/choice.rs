@@ -110,7 +110,7 @@ impl Link {
         let addressee = (goes_direct && frame.header.path.sites().len() == 2)
             .then(|| addressee(&mut frame.header, sound))
             .flatten();
-        let second_strand = braid && *is_braided && is_media && frame.born.0 / STRAND.0 % 2 == 1;
+        let second_strand = braid && *is_braided && is_media && frame.born.at.0 / STRAND.0 % 2 == 1;
         if is_media
             && (addressee.is_none() || second_strand)
             && let Some(dealt) = dealer.deal(frame.body.len(), addressee)

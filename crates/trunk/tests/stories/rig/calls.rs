@@ -64,7 +64,7 @@ impl Rig {
         let (born, body) = (now - ACCESS, &[id as u8; 1_300][..payload + HEADERS - 8]);
         let class = if payload > 100 { TrafficClass::Video } else { TrafficClass::Audio };
         let parcel = Parcel {
-            born,
+            born: born.into(),
             due: born + LIFETIME - ACCESS,
             class,
             flow: 0,

@@ -55,7 +55,7 @@ impl Rig {
         if self.ends[1 - end].wire.travelling.keys().next().is_some_and(|key| key.0 <= self.now) {
             self.ends[end].endpoint.note_backlog(now);
         }
-        parcels.iter().for_each(|(born, parcel)| self.check(now - born, parcel));
+        parcels.iter().for_each(|(born, parcel)| self.check(now - born.earliest(), parcel));
 
         let (machine, mut out) = (&mut self.ends[end], Outbox::default());
         if let Some(estimator) = &mut machine.estimator {

@@ -1,0 +1,146 @@
+//! When a packet was sent, by the receiver's clock.
+//!
+//! The hops give the earliest time at which each packet can have been sent, and the packet bears its sender's clock.
+//! Together they bound the offset between the two callers' clocks. No failover or queue changes that offset, so the
+//! best bound so far dates every packet, even one that came over hops that are unsure of their own clocks.
+
+use trunk::ClockFilter;
+use wire::{Instant, LIFETIME, Span, Timestamp};
+
+/// The sender's clock, in [`TICK`]s. It wraps every 8.4 s.
+pub type Stamp = [u8; 2];
+const TICK: u64 = 128;
+
+/// A stamp can be placed only within half of its range.
+const STAMP_REACH: Span = Span(TICK << 15);
+
+/// What the hops' errors may lack, since each rounds them to a few milliseconds.
+const ROUNDING: Span = Span::from_millis(4);
+
+/// The stamp for a packet that is sent at `time`, and the time that it stands for exactly.
+pub fn stamp(time: Instant) -> (Stamp, Instant) {
+    let ticks = time.0 / TICK;
+    ((ticks as u16).to_be_bytes(), Instant(ticks * TICK))
+}
+
+/// What is known of the clock of one incarnation of the other party.
+#[derive(Default)]
+pub struct SenderClock {
+    offset: ClockFilter,
+}
+
+impl SenderClock {
+    /// The earliest that a packet can have been sent, given what the `hops` say and its `stamp`.
+    pub fn earliest(&mut self, now: Instant, hops: Timestamp, stamp: Stamp) -> Instant {
+        // Trunks understate ages of several lifetimes, so such a packet says nothing of the offset.
+        if now - hops.at > LIFETIME * 2 || hops.error >= STAMP_REACH {
+            return hops.earliest();
+        }
+        let earliest = hops.earliest().0 as i64;
+        let sent = widen(stamp, earliest - self.offset.lower(now).unwrap_or(0));
+        // The upper bound only serves to drop a lower one that was wrong.
+        self.offset.at_most(now, (hops.at + hops.error + ROUNDING).0 as i64 - sent);
+        self.offset.at_least(now, earliest - sent);
+        Instant(self.offset.lower(now).map_or(earliest, |offset| sent + offset) as u64).min(now)
+    }
+}
+
+/// The reading of the sender's clock, in µs, that has this stamp and is nearest to `near`.
+///
+/// With the earliest time for `near`, a wrong guess is a whole wrap too early: the packet seems older, never younger.
+fn widen(stamp: Stamp, near: i64) -> i64 {
+    let near = near.div_euclid(TICK as i64);
+    (near + i64::from(u16::from_be_bytes(stamp).wrapping_sub(near as u16).cast_signed())) * TICK as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A party's audio, and the errors in the ages found for it.
+    struct Talk {
+        clock: SenderClock,
+        now: Instant,
+        /// The sender's clock less the receiver's, in µs, and what that gains with each packet.
+        lead: u64,
+        gain: i64,
+    }
+
+    /// A packet's true delay, the hops' estimate of it, and their error, in ms.
+    type Way = (u64, u64, u64);
+
+    impl Talk {
+        /// It has had one packet over hops that were sure.
+        fn new(gain: i64) -> Self {
+            let mut talk =
+                Self { clock: SenderClock::default(), now: Instant(90_000_000), lead: 1 << 40, gain };
+            talk.run(20, (80, 80, 0));
+            talk
+        }
+
+        /// Talks for so many ms. Returns the least and the most by which an age was too high, in ms, rounded down.
+        fn run(&mut self, millis: u64, (delay, estimate, error): Way) -> (i64, i64) {
+            let mut errors = Vec::new();
+            for _ in 0..millis / 20 {
+                self.now += Span::from_millis(20);
+                self.lead = self.lead.saturating_add_signed(self.gain);
+                let (stamp, stamped) = stamp(self.now + Span(self.lead));
+                let (sent, arrived) = (stamped - Span(self.lead), self.now + Span::from_millis(delay));
+                let at = sent + Span::from_millis(delay) - Span::from_millis(estimate);
+                let earliest =
+                    self.clock.earliest(arrived, Timestamp { at, error: Span::from_millis(error) }, stamp);
+                // The filter counts drift in whole µs.
+                errors.push((self.now.0 as i64 - earliest.0 as i64 + 2).div_euclid(1_000));
+            }
+            (*errors.iter().min().unwrap(), *errors.iter().max().unwrap())
+        }
+    }
+
+    #[test]
+    fn one_sure_packet_dates_those_that_come_behind_or_against_a_queue_of_any_depth() {
+        for queue in [10, 100, 500, 2_000, 4_000] {
+            assert_eq!(Talk::new(0).run(5_000, (80 + queue, 80, queue)), (0, 0), "behind {queue} ms");
+            assert_eq!(Talk::new(0).run(5_000, (80, 80, queue)), (0, 0), "against {queue} ms");
+        }
+    }
+
+    #[test]
+    fn a_queue_as_long_as_the_wrap_of_the_stamp_does_not_hide() {
+        for queue in (7_000..18_000).step_by(100) {
+            assert!(Talk::new(0).run(100, (80 + queue, 80, queue)).0 >= 0, "{queue} ms");
+        }
+    }
+
+    #[test]
+    fn a_packet_whose_age_was_too_high_to_tell_does_not_move_the_offset() {
+        let mut talk = Talk::new(0);
+        talk.run(20, (3_000, 2_000, 0));
+        assert_eq!(talk.run(20, (380, 80, 300)), (0, 0));
+    }
+
+    #[test]
+    fn drift_makes_no_age_too_low_and_none_higher_than_the_hops_tell() {
+        for gain in [-2, 2] {
+            let mut talk = Talk::new(gain);
+            assert_eq!(talk.run(600_000, (390, 390, 0)), (0, 0));
+            let (least, most) = talk.run(3_600_000, (390, 390, 100));
+            assert!(least == 0 && most <= 100, "{least} to {most}");
+        }
+    }
+
+    #[test]
+    fn an_offset_that_was_wrong_gives_way_to_hops_that_are_sure() {
+        let mut talk = Talk::new(0);
+        talk.run(1_000, (100, 80, 0));
+        assert_eq!(talk.run(1_000, (390, 390, 0)), (0, 0));
+    }
+
+    #[test]
+    fn a_sender_whose_clock_stood_still_is_dated_truly_at_once() {
+        for stood in [100_000, 3_000_000, 4_200_000, 8_300_000, 60_000_000] {
+            let mut talk = Talk::new(0);
+            talk.lead -= stood;
+            assert_eq!(talk.run(1_000, (80, 80, 0)), (0, 0));
+        }
+    }
+}
