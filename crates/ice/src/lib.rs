@@ -120,7 +120,7 @@ pub struct Counters {
     pub repeats: u64,
     /// Packets that waited, to hold their party to its reservation.
     pub shaped: u64,
-    /// Packets of video that would have waited too long.
+    /// Packets of video that would have waited too long, or for which nothing is reserved.
     pub over_rate: u64,
     /// Parties taken over from another edge.
     pub takeovers: u64,

@@ -16,6 +16,11 @@ pub fn is_dtls(packet: &[u8]) -> bool {
     matches!(packet, [20..=63, ..])
 }
 
+/// Whether `packet` begins with a DTLS handshake record that is not encrypted, as the first from each end does.
+pub fn is_handshake(packet: &[u8]) -> bool {
+    packet.first() == Some(&22)
+}
+
 pub fn is_rtcp(packet: &[u8]) -> bool {
     matches!(packet, [128..=191, 192..=223, ..])
 }
@@ -24,6 +29,16 @@ pub fn is_rtcp(packet: &[u8]) -> bool {
 pub fn rtp_position(packet: &[u8]) -> Option<(u32, u16)> {
     let &[128..=191, _, high, low, _, _, _, _, a, b, c, d, ..] = packet else { return None };
     (!is_rtcp(packet)).then_some((u32::from_be_bytes([a, b, c, d]), u16::from_be_bytes([high, low])))
+}
+
+/// The timestamp and the SSRC of an RTP packet, which all packets of one frame share.
+pub fn rtp_frame(packet: &[u8]) -> u64 {
+    packet.get(4..).and_then(<[u8]>::first_chunk).copied().map_or(0, u64::from_be_bytes)
+}
+
+/// Whether an RTP packet has a header extension.
+pub fn has_extension(packet: &[u8]) -> bool {
+    packet.first().is_some_and(|first| first & 0x10 != 0)
 }
 
 /// Tells audio from video. A payload type means nothing without the description, which relays never see.

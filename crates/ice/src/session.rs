@@ -11,7 +11,7 @@ use wire::{Address, Directory, IceClaims, Instant, Kind, LIFETIME, Leg, Outbox, 
 
 use crate::election::Election;
 use crate::liveness::Liveness;
-use crate::media::{Classifier, RecentPackets, is_dtls, rtp_position};
+use crate::media::{Classifier, RecentPackets, is_dtls, is_handshake, rtp_position};
 use crate::path::{CHECK_INTERVAL, Path, Paths};
 use crate::rate::Follower;
 use crate::shaper::{Shaper, Verdict};
@@ -190,7 +190,14 @@ impl Session {
         if self.follower.on_packet(now, video_bytes, self.claims.video_limit.min(VideoRate::MOST)) {
             self.attach(now, shared);
         }
+        if is_handshake(packet) {
+            self.shaper.expect_probes(now);
+        }
         let media = Media { leg: self.leg(), kind, sent: arrived - round_trip / 2 };
+        // Without video there is nothing to hold back, and a rich codec's packets may look like it.
+        if self.claims.video_limit == VideoRate::NONE {
+            return Some(media);
+        }
         match self.shaper.offer(now, media, packet) {
             Verdict::Pass => return Some(media),
             Verdict::Held => shared.counters.shaped += 1,

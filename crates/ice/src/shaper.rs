@@ -1,22 +1,35 @@
 //! Holding a party to its reservation in the way that its own estimator understands: by delay, and only then by loss.
 //!
-//! Audio waits its turn among the video. GCC ignores a packet that has been overtaken, so it would not see a
-//! delay of video alone. But audio is never dropped, and stops waiting for a party that does not slow down.
+//! The shaper is a bottleneck with a short queue. Audio waits in it too, because GCC ignores packets that have been
+//! overtaken, and so would not see a delay of video alone. For a party that does not slow down, delay is only harm:
+//! then nothing waits, and whole frames are dropped (early packet discard, as in ATM). Audio never is.
 
 use std::collections::VecDeque;
 
 use wire::{Bucket, Instant, Kind, Rate, Span, VideoRate};
 
 use crate::Media;
+use crate::media::{has_extension, is_rtcp, rtp_frame};
 
-/// A party may run this far ahead of its rate without waiting: a key frame.
-const BURST: Span = Span::from_millis(200);
+/// How far ahead of its rate a party may run without waiting. One with an estimator, which needs a header
+/// extension, paces its packets in bursts of the first span. Any other may send a whole key frame at once.
+const PACED_BURST: Span = Span::from_millis(40);
+const KEY_FRAME: Span = Span::from_millis(200);
 
-/// Video that would wait longer is dropped. GCC backs off well before.
-const LONGEST_WAIT: Span = Span::from_millis(150);
+/// An estimator probes in its first seconds. Probes that passed as bursts would promise it a rate that is not there.
+const PROBING: Span = Span::from_secs(3);
 
-/// Audio does not wait for this long after a drop.
+/// A frame that would wait longer is dropped. That is time for GCC to see a sudden excess, and answer it.
+const LONGEST_WAIT: Span = Span::from_millis(250);
+
+/// By then GCC has seen the queue, and a longer wait could make audio late.
+const LONGEST_AUDIO_WAIT: Span = Span::from_millis(100);
+
+/// Nothing waits for this long after the queue has overflowed.
 const UNRESPONSIVE: Span = Span::from_secs(2);
+
+/// At the least rate one frame takes this long. What a larger one takes beyond it is left to the edge's policer.
+const LONGEST_FRAME: Span = Span::from_millis(300);
 
 /// What a packet costs beyond its bytes, as a reservation counts it.
 const OVERHEAD: usize = 85;
@@ -31,34 +44,72 @@ pub enum Verdict {
 
 #[derive(Default)]
 pub struct Shaper {
-    /// Nothing, if there is no video to speak of. What the party sends is then left to the edge's policer.
-    rate: Option<Rate>,
+    /// Nothing, until the edge has said.
+    allowed: Option<VideoRate>,
     bucket: Bucket,
-    /// Packets, and when each may leave.
+    /// Packets, in the order of the times at which they may leave.
     queue: VecDeque<(Instant, Media, Vec<u8>)>,
+    /// The latest frame of video, and whether it is let through.
+    frame: Option<(u64, bool)>,
+    probing_until: Instant,
     unresponsive_until: Instant,
 }
 
 impl Shaper {
     pub fn set_rate(&mut self, allowed: VideoRate) {
-        self.rate = (allowed > VideoRate::LEAST).then(|| allowed.wire_rate());
+        self.allowed = Some(allowed);
+    }
+
+    /// The party's media is about to begin.
+    pub fn expect_probes(&mut self, now: Instant) {
+        self.probing_until = now + PROBING;
     }
 
     pub fn offer(&mut self, now: Instant, media: Media, packet: &[u8]) -> Verdict {
-        let Some(rate) = self.rate.filter(|_| media.kind.is_media()) else { return Verdict::Pass };
-        let wait = self.bucket.debt(now) - BURST;
-        if media.kind == Kind::Video && wait > LONGEST_WAIT {
-            self.unresponsive_until = now + UNRESPONSIVE;
-            return Verdict::Dropped;
+        match self.allowed {
+            Some(VideoRate::NONE) if media.kind == Kind::Video => Verdict::Dropped,
+            Some(video) if video.is_some() && media.kind.is_media() => self.shape(now, video.wire_rate(), media, packet),
+            _ => Verdict::Pass,
         }
-        self.bucket.charge(now, packet.len() + OVERHEAD, rate, BURST + LONGEST_WAIT * 2);
+    }
+
+    fn shape(&mut self, now: Instant, rate: Rate, media: Media, packet: &[u8]) -> Verdict {
         // Feedback is about the other direction, whose sender must not be kept waiting.
-        let is_exempt = crate::media::is_rtcp(packet) || now < self.unresponsive_until || wait > LONGEST_WAIT;
-        if (media.kind == Kind::Audio && is_exempt) || (wait == Span::ZERO && self.queue.is_empty()) {
+        if is_rtcp(packet) {
+            self.bucket.charge(now, packet.len() + OVERHEAD, rate, KEY_FRAME + LONGEST_WAIT + LONGEST_FRAME);
             return Verdict::Pass;
         }
-        self.queue.push_back((now + wait, media, packet.to_vec()));
+        let burst = match has_extension(packet) {
+            true if now < self.probing_until => Span::ZERO,
+            true => PACED_BURST,
+            false => KEY_FRAME,
+        };
+        let wait = self.bucket.debt(now) - burst;
+        if wait > LONGEST_WAIT {
+            self.unresponsive_until = now + UNRESPONSIVE;
+            self.queue.iter_mut().for_each(|(at, ..)| *at = now);
+        }
+        if media.kind == Kind::Video && !self.admits_frame(packet, wait <= LONGEST_WAIT) {
+            return Verdict::Dropped;
+        }
+        self.bucket.charge(now, packet.len() + OVERHEAD, rate, burst + LONGEST_WAIT + LONGEST_FRAME);
+        let at = match media.kind {
+            _ if now < self.unresponsive_until => now,
+            Kind::Audio => now + wait.min(LONGEST_AUDIO_WAIT),
+            _ => now + wait,
+        };
+        if at == now && self.queue.is_empty() {
+            return Verdict::Pass;
+        }
+        self.queue.insert(self.queue.partition_point(|&(other, ..)| other <= at), (at, media, packet.to_vec()));
         Verdict::Held
+    }
+
+    /// A frame's first packet decides for all of it.
+    fn admits_frame(&mut self, packet: &[u8], fits: bool) -> bool {
+        let frame = rtp_frame(packet);
+        self.frame.take_if(|(latest, _)| *latest != frame);
+        self.frame.get_or_insert((frame, fits)).1
     }
 
     /// The next packet that has waited long enough.
