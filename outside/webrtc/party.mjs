@@ -12,10 +12,12 @@ export function throughMeshline({ type, sdp }, { ufrag, pwd, candidates }) {
 }
 
 /** Connects two parties, each with its credential's `ice` part. Returns a function that reads their statistics. */
-export async function connect({ RTCPeerConnection, tracks, play }, { ice, offerer, video }) {
+export async function connect({ RTCPeerConnection, MediaStream, tracks, play }, { ice, offerer, video }) {
   const parties = ice.map(() => new RTCPeerConnection({ bundlePolicy: "max-bundle" }));
   for (const party of parties) {
-    for (const track of await tracks(video)) party.addTrack(track);
+    // In one stream, so that the receiver keeps the sound in step with the picture.
+    const stream = new MediaStream(await tracks(video));
+    for (const track of stream.getTracks()) party.addTrack(track, stream);
     party.ontrack = ({ track }) => play(track);
   }
   const answerer = 1 - offerer;

@@ -20,7 +20,7 @@ const PAGE = `<body><script type="module">
   const calls = [];
   for (let result = null; ; ) {
     const order = await (await fetch("/next", { method: "POST", body: JSON.stringify(result) })).json();
-    const work = order.call ? connect({ RTCPeerConnection, tracks, play }, order.call).then((it) => calls.push(it) - 1) : calls[order.read]();
+    const work = order.call ? connect({ RTCPeerConnection, MediaStream, tracks, play }, order.call).then((it) => calls.push(it) - 1) : calls[order.read]();
     result = await work.then((value) => ({ value }), (error) => ({ error: String(error) }));
   }
 </script>`;
@@ -73,7 +73,7 @@ function noise(file, height) {
   return file;
 }
 
-const chromium = ({ video }) =>
+const chromium = ({ video, picture }) =>
   browser((profile) => [
     "chromium",
     ...["--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server", "--disable-sync", "--disable-quic"],
@@ -82,13 +82,13 @@ const chromium = ({ video }) =>
     ...["--use-fake-device-for-media-stream=fps=30", "--use-fake-ui-for-media-stream"],
     ...["--autoplay-policy=no-user-gesture-required", "--allow-loopback-in-peer-connection"],
     ...(process.getuid() === 0 ? ["--no-sandbox"] : []),
-    ...(video >= 360 ? [`--use-file-for-fake-video-capture=${noise(`${profile}/noise.y4m`, Number(video))}`] : []),
+    ...(picture === "noise" ? [`--use-file-for-fake-video-capture=${noise(`${profile}/noise.y4m`, Number(video))}`] : []),
     `--user-data-dir=${profile}`,
   ]);
 
 /** Native libwebrtc, with a tone and a moving picture. Run `npm ci` here first. */
 async function wrtc() {
-  const { RTCPeerConnection, nonstandard } = (await import("@roamhq/wrtc")).default;
+  const { RTCPeerConnection, MediaStream, nonstandard } = (await import("@roamhq/wrtc")).default;
   const tone = Int16Array.from({ length: 480 }, (_, index) => 8000 * Math.sin((index * Math.PI) / 24));
   function tracks(height) {
     const [microphone, camera] = [new nonstandard.RTCAudioSource(), new nonstandard.RTCVideoSource()];
@@ -99,7 +99,7 @@ async function wrtc() {
     every(1000 / 30, (frame) => camera.onFrame({ width, height, data: data.fill(128).fill(255, 0, (frame % height) * width) }));
     return [microphone.createTrack(), camera.createTrack()];
   }
-  return { connect: (call) => connect({ RTCPeerConnection, tracks, play() {} }, call), stop() {} };
+  return { connect: (call) => connect({ RTCPeerConnection, MediaStream, tracks, play() {} }, call), stop() {} };
 }
 
 /** Unlike `setInterval`, it does not drift. */

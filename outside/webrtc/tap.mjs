@@ -5,18 +5,31 @@ import { createSocket } from "node:dgram";
 /** libwebrtc's payload type for Opus. */
 const OPUS = 111;
 
+const USE_CANDIDATE = 0x25;
+
+/** Whether a STUN message has an attribute of this type. */
+function has(message, type, at = 20) {
+  return at < message.length && (message.readUInt16BE(at) === type || has(message, type, at + 4 + ((message.readUInt16BE(at + 2) + 3) & ~3)));
+}
+
 export class Tap {
   /** When each new packet of audio reached the party, by `performance.now()`. */
   audio = [];
+  /** How many candidates the party has. */
+  candidates = 0;
   /** When the party checked, with the index of the candidate. */
   checks = [];
   /** The index of the candidate to which the party last sent SRTP, and how often that has changed. */
   edge;
   moves = -1;
+  /** When a packet of video came after a later one of its stream, and by how many ms. */
+  overtaken = [];
   #seen = new Map();
+  #newest = new Map();
 
   /** Returns the credential's `ice` part, with candidates that lead through here. */
   async front(ice) {
+    this.candidates = ice.candidates.length;
     const candidates = ice.candidates.map(async (line, index) => {
       const fields = line.split(" ");
       const inner = await this.#open(index, fields[4], Number(fields[5]));
@@ -47,14 +60,22 @@ export class Tap {
   }
 
   #noteUp(packet, index, source) {
-    if (packet.readUInt16BE() === 1) this.checks.push({ at: performance.now(), index, source });
+    if (packet.readUInt16BE() === 1) this.checks.push({ at: performance.now(), index, source, nominates: has(packet, USE_CANDIDATE) });
     if (packet[0] >> 6 === 2 && this.edge !== index) [this.edge, this.moves] = [index, this.moves + 1];
   }
 
   #noteDown(packet) {
-    if (packet[0] >> 6 !== 2 || (packet[1] & 127) !== OPUS) return;
+    const isRtcp = packet[1] >= 192 && packet[1] < 224;
+    if (packet[0] >> 6 !== 2 || isRtcp) return;
     const [sequence, timestamp] = [packet.readUInt16BE(2), packet.readUInt32BE(4)];
+    if ((packet[1] & 127) !== OPUS) return this.#noteVideo(packet.readUInt32BE(8), sequence, performance.now());
     if (this.#seen.get(sequence) !== timestamp) this.audio.push(performance.now());
     this.#seen.set(sequence, timestamp);
+  }
+
+  #noteVideo(ssrc, sequence, at) {
+    const newest = this.#newest.get(ssrc);
+    if (newest && (sequence - newest.sequence) & 0x8000) this.overtaken.push({ at, by: at - newest.at });
+    else this.#newest.set(ssrc, { sequence, at });
   }
 }

@@ -16,7 +16,8 @@ const DEFAULTS = {
   to: "new-york",
   world: "", // a folder, as for `meshline lab up`
   calls: "4",
-  video: "180", // the picture's height, or 0; from 360 on, Chromium sends as much as it may
+  video: "180", // the picture's height, or 0
+  picture: "test", // or "noise", of which Chromium sends as much as it may
   "video-kbps": "1500", // the tokens' limit
   "age-s": "60",
   trials: "20",
@@ -76,6 +77,8 @@ async function observe(calls, act) {
     // Resends make up for losses, so what the receiver asked for is counted too.
     video_resent_percent: worst(ratio(grew("sending", "retransmittedPacketsSent"), grew("sending", "packetsSent"), 100)),
     video_limited_by: after.flat().map((party) => party.sending?.qualityLimitationReason).filter(Boolean).join(),
+    video_reordered: worst((call, party) => calls[call].taps[party].overtaken.filter(({ at }) => at >= began).length),
+    nacks: worst(grew("video", "nackCount")),
     freezes: worst(grew("video", "freezeCount")),
     is_connected: after.flat().every((party) => party.state === "connected"),
   };
@@ -86,7 +89,7 @@ async function recovery(calls) {
   await until("the relays", () => cluster().relays.every((relay) => relay.running));
   const since = performance.now() + 500;
   const hasChecked = ({ checks }) => new Set(checks.filter(({ at }) => at > since).map(({ index }) => index)).size;
-  const isReady = ({ taps: [tap], edge }) => edge().startsWith(given.from) && hasChecked(tap) === new Set(tap.checks.map(({ index }) => index)).size;
+  const isReady = ({ taps: [tap], edge }) => edge().startsWith(given.from) && hasChecked(tap) === tap.candidates;
   await until("the parties to be at home", () => calls.every(isReady));
   await sleep(500);
 }
@@ -127,11 +130,17 @@ const TRIALS = {
     }
   },
   /** How often the stack checks, for comparison with the simulator's model of it. */
-  async checks(calls) {
-    const steps = (checks) => checks.slice(1).map(({ at }, index) => at - checks[index].at).sort((a, b) => a - b);
-    const all = calls[0].taps[0].checks.filter(({ at }) => at > performance.now() - 8000);
-    const pairs = new Set(all.map(({ index, source }) => `${index} ${source}`)).size;
-    report({ kind: "checks", pairs, between_ms: Math.round(steps(all)[all.length >> 1]) });
+  async checks([{ taps: [tap] }]) {
+    const recent = tap.checks.filter(({ at }) => at > performance.now() - 8000);
+    const steps = recent.slice(1).map(({ at }, index) => at - recent[index].at).sort((a, b) => a - b);
+    report({
+      kind: "checks",
+      candidates: tap.candidates,
+      candidates_checked: new Set(recent.map(({ index }) => index)).size,
+      pairs: new Set(tap.checks.map(({ index, source }) => `${index} ${source}`)).size,
+      between_ms: Math.round(steps[steps.length >> 1]),
+      nominations: recent.filter(({ nominates }) => nominates).length,
+    });
   },
 };
 

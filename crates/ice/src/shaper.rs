@@ -68,7 +68,9 @@ impl Shaper {
     pub fn offer(&mut self, now: Instant, media: Media, packet: &[u8]) -> Verdict {
         match self.allowed {
             Some(VideoRate::NONE) if media.kind == Kind::Video => Verdict::Dropped,
-            Some(video) if video.is_some() && media.kind.is_media() => self.shape(now, video.wire_rate(), media, packet),
+            Some(video) if video.is_some() && media.kind.is_media() => {
+                self.shape(now, video.wire_rate(), media, packet)
+            }
             _ => Verdict::Pass,
         }
     }
@@ -101,7 +103,8 @@ impl Shaper {
         if at == now && self.queue.is_empty() {
             return Verdict::Pass;
         }
-        self.queue.insert(self.queue.partition_point(|&(other, ..)| other <= at), (at, media, packet.to_vec()));
+        self.queue
+            .insert(self.queue.partition_point(|&(other, ..)| other <= at), (at, media, packet.to_vec()));
         Verdict::Held
     }
 

@@ -10,3 +10,4 @@ mod dashboard;
 mod harness;
 mod run;
 mod up;
+mod webrtc;
