@@ -15,7 +15,8 @@ pub const LONGEST_READ: usize = 64 << 10;
 
 pub struct Socket {
     socket: UdpSocket,
-    state: UdpSocketState,
+    /// A system that refuses one of the options still carries the call, and may fragment.
+    state: Option<UdpSocketState>,
     pub is_ipv6: bool,
 }
 
@@ -23,9 +24,9 @@ impl Socket {
     /// A socket at `address` that wakes the poll of this `registry`.
     pub fn bind(address: SocketAddr, registry: &Registry) -> io::Result<Self> {
         let mut socket = UdpSocket::bind(address)?;
-        let state = UdpSocketState::new(UdpSockRef::from(&socket))?;
+        let state = UdpSocketState::new(UdpSockRef::from(&socket)).ok();
         // A system that refuses this size keeps its default, which only holds less.
-        state.set_recv_buffer_size((&socket).into(), BUFFER_BYTES).ok();
+        state.as_ref().map(|state| state.set_recv_buffer_size((&socket).into(), BUFFER_BYTES));
         registry.register(&mut socket, Token(0), Interest::READABLE)?;
         Ok(Self { socket, state, is_ipv6: address.is_ipv6() })
     }
@@ -35,16 +36,23 @@ impl Socket {
         &self,
         buffer: &'a mut [u8],
     ) -> io::Result<(SocketAddr, impl Iterator<Item = &'a mut [u8]>)> {
-        let mut meta = [RecvMeta::default()];
-        self.socket
-            .try_io(|| self.state.recv((&self.socket).into(), &mut [IoSliceMut::new(buffer)], &mut meta))?;
-        let [RecvMeta { addr, len, stride, .. }] = meta;
+        let (addr, len, stride) = if let Some(state) = &self.state {
+            let mut meta = [RecvMeta::default()];
+            self.socket
+                .try_io(|| state.recv((&self.socket).into(), &mut [IoSliceMut::new(buffer)], &mut meta))?;
+            (meta[0].addr, meta[0].len, meta[0].stride)
+        } else {
+            self.socket.recv_from(buffer).map(|(len, addr)| (addr, len, len))?
+        };
         Ok((addr, buffer[..len].chunks_mut(stride.max(1))))
     }
 
     /// With no route, no room or too small an MTU, the datagram is lost, which the trunk deals with.
     pub fn send(&self, destination: SocketAddr, contents: &[u8]) {
         let transmit = Transmit { destination, contents, ecn: None, segment_size: None, src_ip: None };
-        self.state.try_send((&self.socket).into(), &transmit).ok();
+        match &self.state {
+            Some(state) => state.try_send((&self.socket).into(), &transmit).ok(),
+            None => self.socket.send_to(contents, destination).ok().map(drop),
+        };
     }
 }
