@@ -49,6 +49,13 @@ impl Args {
             secret: secrets::random(),
         };
         let mut credentials = issuer.mint(&listing.directory, &invitation);
+        if credentials.iter().any(|credential| credential.token.len() > wire::MAX_TOKEN) {
+            return Err(Problem::new(
+                "the token would be too long for a handshake",
+                "shorten the call's name",
+            )
+            .into());
+        }
         let usual_ice_key = Some(self.directory.with_file_name("ice.key")).filter(|path| path.exists());
         if let Some(path) = self.ice_key.or(usual_ice_key) {
             let key = IceKey(secrets::read(&path)?);

@@ -34,6 +34,24 @@ fn assert_carries(from: &Socket, seen_as: SocketAddr, (to, address): &(Socket, S
 }
 
 #[test]
+fn fragments_can_be_forbidden_in_both_families() {
+    use libc::{IP_MTU_DISCOVER, IP_PMTUDISC_PROBE, IPPROTO_IP, IPPROTO_IPV6, IPV6_MTU_DISCOVER};
+
+    let option = |socket: &Socket, level, name| {
+        let (mut value, mut len) = (0, size_of::<libc::c_int>() as libc::socklen_t);
+        // SAFETY: the kernel writes at most `len` bytes, which is the size of `value`.
+        unsafe {
+            libc::getsockopt(socket.socket.as_raw_fd(), level, name, (&raw mut value).cast(), &mut len)
+        };
+        value
+    };
+    let socket = Socket::bind("[::]:0".parse().unwrap()).and_then(Socket::forbid_fragments).unwrap();
+    let options =
+        [option(&socket, IPPROTO_IP, IP_MTU_DISCOVER), option(&socket, IPPROTO_IPV6, IPV6_MTU_DISCOVER)];
+    assert_eq!(options, [IP_PMTUDISC_PROBE, libc::IPV6_PMTUDISC_PROBE]);
+}
+
+#[test]
 fn datagrams_keep_their_bounds_and_order_with_and_without_offload() {
     for loopback in ["127.0.0.1:0", "[::1]:0"] {
         for (gso, gro) in [(true, true), (true, false), (false, true)] {

@@ -104,6 +104,18 @@ fn nothing_is_split_once_a_path_has_widened_or_proved_wide() {
 }
 
 #[test]
+fn a_callers_probe_is_answered_in_kind_so_that_the_edge_need_split_nothing() {
+    for seed in seeds() {
+        let mut rig = Rig::access(path(40), seed);
+        rig.start_streams(NEAR, 1, 1);
+        rig.run(ms(500));
+        rig.start_streams(FAR, 1, 1);
+        rig.run(ms(500));
+        assert_eq!(rig.ends[FAR].endpoint.counters().split, 0);
+    }
+}
+
+#[test]
 fn a_trunk_leaves_a_dead_route_in_either_direction_or_both_and_stays_off_it() {
     for seed in seeds() {
         for dead in [[0b0101, 0], [0, 0b0101], [0b0011, 0b1001]] {
