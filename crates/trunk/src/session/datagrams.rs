@@ -61,10 +61,9 @@ impl Session {
         let Shared { ack, scratch, halves, counters, .. } = shared;
         let token = self.challenge.as_ref().map(|challenge| challenge.token).or(self.echo.take());
         let label = Label { purpose: bare, urgent, stamp: now.0 as u32, token, ack, cargo: Cargo::Nothing };
-        let mut draft = self.draft(load, label, scratch);
+        let (mut draft, cargo_len) = self.draft(load, label, scratch);
 
-        let parts = draft.cargo(self.outflow.as_deref());
-        let len = draft.label.datagram_len() + parts[0].len() + parts[1].len();
+        let len = draft.label.datagram_len() + cargo_len;
         let is_resend = matches!(draft.label.cargo, Cargo::Bundle { back: 1.., .. });
         let most = if is_resend { self.mtu.size_for_resend() } else { self.mtu.size() };
         if len <= most {
@@ -72,7 +71,8 @@ impl Session {
             self.write(now, draft, out, counters);
             return false;
         }
-        let [(first, head), (second, tail)] = split(draft.label.cargo, parts, halves);
+        let [(first, head), (second, tail)] =
+            split(draft.label.cargo, draft.cargo(self.outflow.as_deref()), halves);
         let label = Label { cargo: Cargo::Half(first), urgent: false, ..draft.label };
         self.write(now, Draft { label, bytes: Some(head), padding: 0, ..draft }, out, counters);
         let label = Label { cargo: Cargo::Half(second), token: None, ack: &[], ..draft.label };
@@ -96,17 +96,18 @@ impl Session {
         }
     }
 
-    fn draft<'a>(&self, load: Load, label: Label<'a>, parity: &'a [u8]) -> Draft<'a> {
+    /// Also gives the length of its cargo.
+    fn draft<'a>(&self, load: Load, label: Label<'a>, parity: &'a [u8]) -> (Draft<'a>, usize) {
         let bare = Draft { label, bundle: None, bytes: None, padding: 0 };
         match load {
-            Load::Nothing => bare,
+            Load::Nothing => (bare, 0),
             Load::Parity => {
                 let label = Label { purpose: Purpose::Traffic, cargo: Cargo::Parity, ..label };
-                Draft { label, bytes: Some(parity), ..bare }
+                (Draft { label, bytes: Some(parity), ..bare }, parity.len())
             }
             Load::Padding(padding) => {
                 let cargo = Cargo::Bundle { back: 0, covered: false };
-                Draft { label: Label { purpose: Purpose::Traffic, cargo, ..label }, padding, ..bare }
+                (Draft { label: Label { purpose: Purpose::Traffic, cargo, ..label }, padding, ..bare }, 0)
             }
             Load::Bundle { index, pad_to: (pad_to, most) } => {
                 let bundle = self.outflow.as_ref().and_then(|outflow| outflow.store.get(index));
@@ -116,7 +117,10 @@ impl Session {
                 let cargo = Cargo::Bundle { back, covered: bundle.covered_until.is_some() };
                 let padding = pad_to.checked_sub(bundle.len.into()).filter(|&padding| padding <= most);
                 let label = Label { purpose, cargo, ..label };
-                Draft { label, bundle: Some(index), bytes: None, padding: padding.unwrap_or(0) }
+                (
+                    Draft { label, bundle: Some(index), bytes: None, padding: padding.unwrap_or(0) },
+                    bundle.len.into(),
+                )
             }
         }
     }

@@ -73,7 +73,11 @@ impl Session {
         let deliver = |bundle: &[u8]| {
             unbundle(bundle, label.stamp, sent).for_each(|(born, parcel)| into.push(born, parcel));
         };
-        self.unload(number, label.cargo, cargo, deliver, shared)?;
+        if let Cargo::Half(half) = label.cargo {
+            self.take_half(number, half, cargo, deliver, shared)?;
+        } else {
+            self.unload(number, label.cargo, cargo, deliver, shared)?;
+        }
         self.rest_if_idle(now);
         Ok(Arrival { is_challenge: self.echo.is_some(), is_newest: number >= newest, held_up, feedback })
     }
@@ -91,6 +95,23 @@ impl Session {
         }
     }
 
+    /// Unloads the whole, if this `half` completes it. Only then does the first half count as here.
+    fn take_half(
+        &mut self,
+        number: u64,
+        half: Half,
+        bytes: &[u8],
+        deliver: impl FnMut(&[u8]),
+        shared: &mut Shared,
+    ) -> Result<(), Malformed> {
+        self.worked = Some(self.heard);
+        if half == Half::Second {
+            self.receipts.fill(number);
+        }
+        let Some(whole) = self.reassembly.add(number, half, bytes)? else { return Ok(()) };
+        self.unload(whole.number, whole.cargo, &whole.bytes, deliver, shared)
+    }
+
     /// Delivers each bundle that the datagram brings or completes, unless it was delivered before.
     fn unload(
         &mut self,
@@ -100,16 +121,10 @@ impl Session {
         mut deliver: impl FnMut(&[u8]),
         shared: &mut Shared,
     ) -> Result<(), Malformed> {
-        // A first half counts as here only when its second is.
-        let (now, is_new) = (self.heard, cargo != Cargo::Half(Half::First) && self.receipts.fill(number));
+        let (now, is_new) = (self.heard, self.receipts.fill(number));
         let new_decoder = || Box::new(Decoder::new(self.side.capacity() / 16));
         match cargo {
-            Cargo::Nothing => return Ok(()),
-            Cargo::Half(half) => {
-                if let Some(whole) = self.reassembly.add(number, half, bytes)? {
-                    return self.unload(whole.number, whole.cargo, &whole.bytes, deliver, shared);
-                }
-            }
+            Cargo::Nothing | Cargo::Half(_) => return Ok(()),
             Cargo::Bundle { back, covered } => {
                 let original = number.checked_sub(back).ok_or(Malformed)?;
                 if if back == 0 { is_new } else { self.receipts.fill(original) } {
