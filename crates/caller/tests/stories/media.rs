@@ -87,3 +87,22 @@ fn a_party_that_restarts_hears_again_within_a_few_round_trips() {
     assert!(world.apps[B].longest_gap() < ms(200), "{:?}", world.apps[B].longest_gap());
     assert!(world.apps[A].longest_gap() < ms(100), "{:?}", world.apps[A].longest_gap());
 }
+
+#[test]
+fn a_caller_that_changes_edge_behind_a_full_uplink_still_hears_what_comes_down() {
+    for queue in [500, 2_000] {
+        let mut world = World::talking(3);
+        world.uplink_queue = ms(queue);
+        // Every trunk that it has now began before the queue, so all of them must go.
+        let relays: Vec<_> = world.edges.keys().copied().collect();
+        for id in relays {
+            world.edges.remove(&id);
+            world.start_relay(id);
+        }
+        world.run(ms(20_000));
+        let heard = world.apps[A].media.len();
+        world.run(ms(10_000));
+        assert!(world.apps[A].media.len() - heard >= 495, "{queue} ms");
+        assert_eq!(world.caller(A).summary().late_dropped, 0, "{queue} ms");
+    }
+}

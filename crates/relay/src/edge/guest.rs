@@ -4,8 +4,8 @@
 use trunk::AccessId;
 use wire::access::{Down, Epoch, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
 use wire::{
-    BaseRtt, CellId, Claims, IceClaims, Instant, Kind, Leg, MAX_SEALED, PublicKey, RelayId, SiteId, Span,
-    Timestamp, VideoRate, mail,
+    BaseRtt, CellId, Claims, IceClaims, Instant, Kind, LIFETIME, Leg, MAX_SEALED, PublicKey, RelayId, SiteId,
+    Span, Timestamp, VideoRate, mail,
 };
 
 use super::allowance::Allowance;
@@ -141,9 +141,13 @@ impl Guest {
     fn describe_path(&self, cx: &mut Context, last_mile: Option<BaseRtt>) -> Option<BaseRtt> {
         let (here, home) = (cx.switch.me.site, self.pass.homes[0]);
         let link = (here != home).then(|| {
-            // Link state tells the present delay, which may have a queue in it.
-            let advertised = BaseRtt::unproven(cx.switch.table.said(here, home).delay() * 2);
-            cx.switch.endpoint().base_rtt_to(home).unwrap_or(advertised)
+            // Link state tells the present delay, which may have a queue in it. Of a dark site it may tell nothing.
+            let advertised =
+                Some(cx.switch.table.said(here, home).delay() * 2).filter(|&rtt| rtt > Span::ZERO);
+            cx.switch
+                .endpoint()
+                .base_rtt_to(home)
+                .unwrap_or(BaseRtt::unproven(advertised.unwrap_or(LIFETIME)))
         });
         cx.switch.endpoint().describe_path(cx.now, self.id, link.unwrap_or_default(), last_mile);
         link
