@@ -13,10 +13,10 @@ use crate::{Action, Message};
 /// Between probes of the trunk to a sibling. The trunk's own liveness detection gives the verdict.
 const PROBE_INTERVAL: Span = Span::from_millis(20);
 
-/// Another site is pinged over the overlay, and has failed when this many pings in a row go unanswered. That
-/// outlasts the repair of a cut link, and leaves half of the promised second for the move.
-const PING_INTERVAL: Span = Span::from_millis(75);
-const MISSED_PINGS: i8 = 5;
+/// Another site is pinged over the overlay, and is suspect when this many pings in a row go unanswered.
+/// That leaves most of the promised second for confirming it and for the move.
+pub const PING_INTERVAL: Span = Span::from_millis(75);
+const MISSED_PINGS: i8 = 3;
 
 /// The first answer may take a round trip of the longest link.
 const FIRST_ANSWER_PINGS: i8 = 5;

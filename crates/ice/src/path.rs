@@ -3,6 +3,7 @@
 //! A signed check can have a forged source. So an address is validated by a challenge, and until then it is sent
 //! no more than came from it, much as in QUIC (RFC 9000, section 8).
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use stun_types::message::TransactionId;
@@ -19,6 +20,12 @@ pub const CHECK_INTERVAL: Span = Span::from_secs(8);
 
 /// The round trip is the least of this many samples, so that one stall does not make packets seem old.
 const SAMPLES: usize = 3;
+
+/// Between the challenges to a party that is away from home.
+pub const AWAY_INTERVAL: Span = Span::from_millis(100);
+
+/// Enough for a slow echo to count, however often the challenge is repeated meanwhile.
+const MOST_CHALLENGES: usize = 16;
 
 /// What a check says of the socket that it came from.
 #[derive(Clone, Copy)]
@@ -37,10 +44,11 @@ pub struct Path {
     heard: Instant,
     /// Bytes that it may still be sent before it is validated.
     credit: usize,
-    /// The open challenge: its identifier, and when it was sent unless that was more than once.
-    challenge: Option<(TransactionId, Option<Instant>)>,
+    /// The open challenges, and when each was sent.
+    challenges: VecDeque<(TransactionId, Instant)>,
     echoed: Option<Instant>,
     round_trips: [Option<Span>; SAMPLES],
+    shortest: Option<Span>,
 }
 
 impl Path {
@@ -60,12 +68,23 @@ impl Path {
         left.is_some() || self.has_consent(now)
     }
 
-    /// The identifier for a challenge that is sent now. A repeat keeps the open one's, so that a slow echo counts.
-    pub fn open_challenge(&mut self, now: Instant, fresh: TransactionId) -> TransactionId {
-        self.challenge.insert(self.challenge.map_or((fresh, Some(now)), |(id, _)| (id, None))).0
+    pub fn note_challenge(&mut self, now: Instant, id: TransactionId) {
+        if self.challenges.len() == MOST_CHALLENGES {
+            self.challenges.pop_front();
+        }
+        self.challenges.push_back((id, now));
     }
 
-    pub fn round_trip(&self) -> Span {
+    /// What a packet takes one way. On a last mile that is half the round trip. If the path `crosses_a_link`, all
+    /// that the round trip has grown by may be a queue in that direction, and so may the wait for an overdue echo.
+    pub fn delay(&self, now: Instant, crosses_a_link: bool) -> Span {
+        let Some(shortest) = self.shortest.filter(|_| crosses_a_link) else { return self.round_trip() / 2 };
+        // The oldest may only have been lost.
+        let overdue = self.challenges.get(1).map_or(Span::ZERO, |&(_, sent)| now - sent);
+        self.round_trips[0].unwrap_or_default().max(overdue) - shortest / 2
+    }
+
+    fn round_trip(&self) -> Span {
         self.round_trips.into_iter().flatten().min().unwrap_or_default()
     }
 }
@@ -95,9 +114,10 @@ impl Paths {
                 origin,
                 heard: now,
                 credit: 0,
-                challenge: None,
+                challenges: VecDeque::new(),
                 echoed: None,
                 round_trips: [None; SAMPLES],
+                shortest: None,
             }),
         };
         (path.origin, path.heard) = (origin, now);
@@ -112,15 +132,16 @@ impl Paths {
         self.all.remove(least).address
     }
 
-    /// Says whether `id` was that of the open challenge to `address`.
+    /// Says whether `id` was that of an open challenge to `address`.
     pub fn on_echo(&mut self, now: Instant, address: SocketAddr, id: TransactionId) -> bool {
         let Some(path) = self.all.iter_mut().find(|path| path.address == address) else { return false };
-        let Some((_, sent)) = path.challenge.take_if(|(open, _)| *open == id) else { return false };
+        let Some(index) = path.challenges.iter().position(|&(open, _)| open == id) else { return false };
+        let round_trip = now - path.challenges[index].1;
+        path.challenges.drain(..=index);
         (path.echoed, path.heard) = (Some(now), now);
-        if let Some(sent) = sent {
-            path.round_trips.rotate_right(1);
-            path.round_trips[0] = Some(now - sent);
-        }
+        path.round_trips.rotate_right(1);
+        path.round_trips[0] = Some(round_trip);
+        path.shortest = Some(path.shortest.map_or(round_trip, |shortest| shortest.min(round_trip)));
         true
     }
 

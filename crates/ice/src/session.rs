@@ -46,9 +46,11 @@ impl Shared {
 
     /// Sends a challenge on a `path` of the session in `slot`, if that amplifies nothing.
     pub fn challenge(&mut self, now: Instant, slot: usize, path: &mut Path) {
-        let fresh = TransactionId::from((slot as u128) << 64 | u128::from(self.random.random::<u64>()));
-        if path.permits(now, &stun::challenge(fresh)) {
-            self.outbox.push(path.address, &stun::challenge(path.open_challenge(now, fresh)));
+        let id = TransactionId::from((slot as u128) << 64 | u128::from(self.random.random::<u64>()));
+        let challenge = stun::challenge(id);
+        if path.permits(now, &challenge) {
+            path.note_challenge(now, id);
+            self.outbox.push(path.address, &challenge);
         }
     }
 }
@@ -106,6 +108,10 @@ impl Session {
 
     pub fn leg(&self) -> Leg {
         self.claims.leg
+    }
+
+    fn is_away(&self, shared: &Shared) -> bool {
+        shared.me.site != self.claims.homes[0]
     }
 
     pub fn ssrc(&self) -> Option<u32> {
@@ -169,7 +175,8 @@ impl Session {
         from: SocketAddr,
         packet: &[u8],
     ) -> Option<Media> {
-        let Some(round_trip) = self.paths.on_media(arrived, from).map(Path::round_trip) else {
+        let is_away = self.is_away(shared);
+        let Some(delay) = self.paths.on_media(arrived, from).map(|path| path.delay(now, is_away)) else {
             shared.counters.without_consent += 1;
             return None;
         };
@@ -193,7 +200,7 @@ impl Session {
         if is_handshake(packet) {
             self.shaper.expect_probes(now);
         }
-        let media = Media { leg: self.leg(), kind, sent: arrived - round_trip / 2 };
+        let media = Media { leg: self.leg(), kind, sent: arrived - delay };
         // Without video there is nothing to hold back, and a rich codec's packets may look like it.
         if self.claims.video_limit == VideoRate::NONE {
             return Some(media);
@@ -240,8 +247,9 @@ impl Session {
 
     /// Sends the party a packet that the other party `sent` then, unless it would be late. Says whether it is in time.
     pub fn send(&mut self, now: Instant, shared: &mut Shared, sent: Instant, packet: &[u8]) -> bool {
+        let is_away = self.is_away(shared);
         let Some(path) = self.paths.best(now) else { return false };
-        let is_in_time = is_dtls(packet) || now + path.round_trip() / 2 + AGE_MARGIN <= sent + LIFETIME;
+        let is_in_time = is_dtls(packet) || now + path.delay(now, is_away) + AGE_MARGIN <= sent + LIFETIME;
         if is_in_time && self.delivered.get_or_insert_default().insert(packet) {
             shared.outbox.push(path.address, packet);
         }

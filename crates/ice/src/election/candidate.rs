@@ -4,7 +4,8 @@ use rand::Rng;
 use wire::access::Up;
 use wire::{Instant, RelayId, Span};
 
-use super::{NUDGE, OFFER_INTERVAL, TURN, Timer};
+use super::{NUDGE, OFFER_INTERVAL, Suspicion, TURN, Timer};
+use crate::liveness::PING_INTERVAL;
 use crate::session::{Session, Shared};
 use crate::{Action, Admission, Lead, Message, Watched};
 
@@ -26,10 +27,19 @@ impl Session {
         }
         let (edge, tries) =
             (self.election.lead.as_ref().map(|lead| lead.edge), self.election.unanswered_offers);
-        if tries > edge.map_or(0, |_| PATIENCE) + self.rank(shared) as u8 {
-            // The party's next check starts the next round.
-            self.election.unanswered_offers = 0;
-            return self.bid(now, shared);
+        if self.is_unanswered(shared) {
+            if edge.is_none() && shared.me.site == self.claims.homes[0] {
+                // The call is new. If the bid fails, the party's next check starts the next round.
+                self.election.unanswered_offers = 0;
+                return self.bid(now, shared);
+            }
+            if !self.is_heard(now) {
+                return self.election.unanswered_offers = 0;
+            }
+            self.investigate(now, shared);
+            if self.election.is_edge {
+                return;
+            }
         }
         let mut addressees = self.candidates(shared);
         match edge.or(addressees.first().copied()).filter(|&likeliest| likeliest != shared.me) {
@@ -39,7 +49,7 @@ impl Session {
         }
         let (me, offer) = (shared.me, Message::Offer { leg: self.leg(), is_able: self.is_able(now) });
         addressees.into_iter().filter(|&to| to != me).for_each(|to| shared.tell(to, offer.clone()));
-        self.election.unanswered_offers += 1;
+        self.election.unanswered_offers = tries.saturating_add(1);
         self.election.set(Timer::Offer, Some(now + TURN));
     }
 
@@ -68,6 +78,7 @@ impl Session {
         let was_answered = std::mem::take(&mut self.election.unanswered_offers) > 0;
         if has_moved || was_answered {
             self.election.set(Timer::Bid, None);
+            self.election.suspicion = None;
         }
         if was_edge || (has_moved && is_listed != self.is_able(now)) {
             self.offer(now, shared);
@@ -96,8 +107,41 @@ impl Session {
         Some((watched, turn as u64))
     }
 
-    pub(super) fn has_edge_failed(&self, shared: &Shared) -> bool {
-        self.watch(shared).is_some_and(|(watched, _)| shared.liveness.has_failed(watched))
+    pub(super) fn has_sibling_failed(&self, shared: &Shared) -> bool {
+        matches!(self.watch(shared), Some((edge @ Watched::Sibling(_), _)) if shared.liveness.has_failed(edge))
+    }
+
+    fn is_unanswered(&self, shared: &Shared) -> bool {
+        let patience = if self.election.lead.is_some() { PATIENCE } else { 0 };
+        self.election.unanswered_offers > patience + self.rank(shared) as u8
+    }
+
+    /// Takes over from an edge that is silent over the overlay, but only if the party answers and the edge still
+    /// does not. If both are silent, or both are late, then it is the way there that has failed.
+    pub(super) fn investigate(&mut self, now: Instant, shared: &mut Shared) {
+        let is_silent = self.watch(shared).is_some_and(|(watched, _)| shared.liveness.has_failed(watched));
+        if self.election.is_edge || !self.is_able(now) || !(is_silent || self.is_unanswered(shared)) {
+            return self.election.suspicion = None;
+        }
+        match self.election.suspicion.get_or_insert(Suspicion { since: now, confirmed: None }).confirmed {
+            Some(confirmed) if now >= confirmed => {
+                self.take_over(now, shared);
+                self.bid(now, shared);
+            }
+            Some(confirmed) => self.election.set(Timer::Turn, Some(confirmed)),
+            None => {
+                self.paths.best(now).into_iter().for_each(|path| shared.challenge(now, self.slot, path));
+                self.election.set(Timer::Turn, Some(now + PING_INTERVAL));
+            }
+        }
+    }
+
+    /// The later the party's answer, the longer the edge is given for its own: the way there may just have mended.
+    pub(super) fn confirm_suspicion(&mut self, now: Instant) {
+        if let Some(Suspicion { since, confirmed: confirmed @ None }) = &mut self.election.suspicion {
+            let lateness = now - *since - self.paths.round_trip(now).unwrap_or_default();
+            *confirmed = Some(now + lateness.min(BID_LIFE) + PING_INTERVAL);
+        }
     }
 
     /// Starts to draw the party here. A relay that is itself cut off gets no answer, and so changes nothing.

@@ -7,15 +7,15 @@ use wire::access::{Epoch, State, Up};
 use wire::{Instant, RelayId, Span};
 
 use super::{NUDGE, OFFER_LIFE, Offer, RANKS, Timer};
-use crate::path::CHECK_INTERVAL;
+use crate::path::{AWAY_INTERVAL, CHECK_INTERVAL};
 use crate::session::{Session, Shared};
 use crate::{Action, Admission, Lead, Watched};
 
 /// The edge asks for a fresh ticket this often, well before the last goes stale.
 const TICKET_INTERVAL: Span = Span::from_secs(30);
 
-/// A relay that has returned takes only new calls and failovers for this long.
-const STEADY: Span = Span::from_secs(5);
+/// A relay at the party's home has its trunks and its link state back when it has been offering for this long.
+const STEADY: Span = Span::from_secs(1);
 
 /// A party that sends here does so within this time, unless it only listens.
 const SENDING: Span = Span::from_secs(1);
@@ -54,6 +54,8 @@ impl Session {
         self.election.lead = Some(Lead { edge: shared.me, epoch, revision: 0, successors, ..before });
         [Timer::Offer, Timer::Turn, Timer::Linger].into_iter().for_each(|it| self.election.set(it, None));
         (self.election.unanswered_offers, self.last_delivery) = (0, now);
+        self.election.suspicion = None;
+        self.election.set(Timer::Away, Some(now));
         self.attach(now, shared);
         addressees.into_iter().for_each(|to| self.send_lead(shared, to, false));
     }
@@ -170,8 +172,17 @@ impl Session {
             // The other party's edge may know of a higher epoch, from a candidate that died before it told the rest.
             self.take_over(now, shared);
         }
+    }
+
+    /// The way to a party that is away from home crosses a link, whose queue must count in its packets' ages.
+    pub(super) fn review_away(&mut self, now: Instant, shared: &mut Shared) {
         let home = self.claims.homes[0];
-        if shared.me.site != home && self.follows_media {
+        if !self.election.is_edge || shared.me.site == home {
+            return;
+        }
+        self.election.set(Timer::Away, Some(now + AWAY_INTERVAL));
+        self.paths.best(now).into_iter().for_each(|path| shared.challenge(now, self.slot, path));
+        if self.follows_media {
             let is_steady = |offer: &&Offer| offer.from.site == home && now >= offer.first + STEADY;
             let steady: Vec<_> = self.election.offers.iter().filter(is_steady).map(|it| it.from).collect();
             self.hand_over(shared, |to| steady.contains(&to));

@@ -50,6 +50,15 @@ pub struct Election {
     timers: [Option<Instant>; Timer::ALL.len()],
     /// Until when it tries to draw the party here.
     bids_until: Instant,
+    suspicion: Option<Suspicion>,
+}
+
+/// The edge does not answer over the overlay, which may be the fault of the way there.
+#[derive(Clone, Copy)]
+struct Suspicion {
+    since: Instant,
+    /// When it counts as a failure. It is set once the party has answered.
+    confirmed: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -65,6 +74,8 @@ enum Timer {
     Offer,
     /// This candidate's turn in the succession has come.
     Turn,
+    /// Measure the way to a party that is away from home, and see whether it can go back.
+    Away,
     /// Repeat the bid.
     Bid,
     /// Stop carrying the media of a party that has another edge.
@@ -76,7 +87,8 @@ enum Timer {
 }
 
 impl Timer {
-    const ALL: [Self; 6] = [Self::Offer, Self::Turn, Self::Bid, Self::Linger, Self::Ticket, Self::Refusal];
+    const ALL: [Self; 7] =
+        [Self::Offer, Self::Turn, Self::Away, Self::Bid, Self::Linger, Self::Ticket, Self::Refusal];
 }
 
 impl Election {
@@ -115,8 +127,9 @@ impl Session {
             }
             match timer {
                 Timer::Offer => self.offer(now, shared),
-                Timer::Turn if self.has_edge_failed(shared) => self.bid(now, shared),
-                Timer::Turn => {}
+                Timer::Turn if self.has_sibling_failed(shared) => self.bid(now, shared),
+                Timer::Turn => self.investigate(now, shared),
+                Timer::Away => self.review_away(now, shared),
                 Timer::Bid => self.repeat_bid(now, shared),
                 Timer::Linger => self.detach(shared),
                 Timer::Ticket => self.attach(now, shared),
@@ -177,6 +190,7 @@ impl Session {
         if !self.election.is_edge && self.election.is_set(Timer::Bid) {
             self.take_over(now, shared);
         }
+        self.confirm_suspicion(now);
     }
 
     /// The verdict on `target` has changed.
@@ -184,6 +198,7 @@ impl Session {
         if self.election.is_edge {
             self.choose_successors(now, shared);
         } else if let Some((watched, turn)) = self.watch(shared).filter(|&(watched, _)| watched == target) {
+            self.election.suspicion = None;
             self.election.set(Timer::Turn, shared.liveness.has_failed(watched).then_some(now + TURN * turn));
         }
     }
@@ -193,7 +208,7 @@ impl Session {
         if self.election.is_edge || self.election.is_set(Timer::Bid) {
             return None;
         }
-        if self.has_edge_failed(shared) && self.is_able(now) {
+        if self.has_sibling_failed(shared) && self.is_able(now) {
             self.bid(now, shared);
             return None;
         }
