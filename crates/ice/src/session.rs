@@ -11,7 +11,7 @@ use wire::{Address, Directory, IceClaims, Instant, Kind, LIFETIME, Leg, Outbox, 
 
 use crate::election::Election;
 use crate::liveness::Liveness;
-use crate::media::{Classifier, RecentPackets, is_dtls, is_handshake, rtp_position};
+use crate::media::{Classifier, Flowlet, RecentPackets, is_dtls, is_handshake, rtp_position};
 use crate::path::{CHECK_INTERVAL, Path, Paths};
 use crate::rate::Follower;
 use crate::shaper::{Shaper, Verdict};
@@ -81,6 +81,7 @@ pub struct Session {
     pub shaper: Shaper,
     began: Instant,
     classifier: Classifier,
+    flowlet: Flowlet,
     delivered: Option<Box<RecentPackets>>,
 }
 
@@ -102,6 +103,7 @@ impl Session {
             shaper: Shaper::default(),
             began: now,
             classifier: Classifier::default(),
+            flowlet: Flowlet::default(),
             delivered: None,
         }
     }
@@ -200,7 +202,8 @@ impl Session {
         if is_handshake(packet) {
             self.shaper.expect_probes(now);
         }
-        let media = Media { leg: self.leg(), kind, sent: arrived - delay };
+        let sent = if kind == Kind::Video { self.flowlet.date(arrived - delay) } else { arrived - delay };
+        let media = Media { leg: self.leg(), kind, sent };
         // Without video there is nothing to hold back, and a rich codec's packets may look like it.
         if self.claims.video_limit == VideoRate::NONE {
             return Some(media);
