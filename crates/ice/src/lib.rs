@@ -67,6 +67,18 @@ pub enum Action {
         /// The message.
         message: Message,
     },
+    /// Send a [`Message::Ping`] to another site. Or else give the agent the pong at once, if the relay knows by
+    /// other means that the target is there: on an overloaded link, pings are lost as well.
+    Ping {
+        /// What is watched.
+        target: Watched,
+        /// Its site.
+        site: SiteId,
+        /// Who answers for it there.
+        to: Address,
+        /// What was heard of it since then will do.
+        since: Instant,
+    },
     /// Probe a trunk, and give any change in its health to [`Agent::handle_sibling`].
     Probe {
         /// The relay at its far end.

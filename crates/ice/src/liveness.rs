@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 use wire::{Address, Instant, RelayId, SiteId, Span};
 
+use crate::Action;
 use crate::election::OFFER_LIFE;
-use crate::{Action, Message};
 
 /// Between probes of the trunk to a sibling. The trunk's own liveness detection gives the verdict.
 const PROBE_INTERVAL: Span = Span::from_millis(20);
@@ -99,7 +99,7 @@ impl Liveness {
                 newly_failed.push(target);
             }
             (watch.next, watch.missed) = (now + PING_INTERVAL, watch.missed.saturating_add(1));
-            actions.push_back(Action::Send { site, to, message: Message::Ping(target) });
+            actions.push_back(Action::Ping { target, site, to, since: now - PING_INTERVAL });
         }
         self.deadline = self.watches.values().map(|watch| watch.next).min();
         newly_failed

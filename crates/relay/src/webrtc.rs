@@ -3,10 +3,10 @@
 
 use std::net::SocketAddr;
 
-use ice::Action;
+use ice::{Action, Message, Watched};
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Health};
-use wire::{Instant, Leg, Span};
+use wire::{Instant, Leg, RelayId, SiteId, Span};
 
 use crate::signal::Signal;
 use crate::switch::Switch;
@@ -99,6 +99,10 @@ impl Relay {
             Some(Action::Release(media, packet)) => edge.on_webrtc_media(now, switch, media, &packet),
             Some(Action::Vanished(leg)) => edge.on_webrtc_departure(now, switch, leg, Ending::Vanished),
             Some(Action::Send { site, to, message }) => switch.signal(now, site, to, Signal::Ice(message)),
+            Some(Action::Ping { target, site, to, since }) => match hears(switch, target, site, since) {
+                true => switch.webrtc.agent.handle_message(now, switch.me, Message::Pong(target)),
+                false => switch.signal(now, site, to, Signal::Ice(Message::Ping(target))),
+            },
             Some(Action::Probe { sibling, unless_since }) => {
                 let is_unproven =
                     |trunk: trunk::Quality| trunk.health < Health::Silent && trunk.confirmed < unless_since;
@@ -108,5 +112,19 @@ impl Relay {
             }
         }
         true
+    }
+}
+
+/// Whether `target`, at `site`, has been heard `since` then on a trunk of this relay, or is keeping a link congested.
+fn hears(switch: &Switch, target: Watched, site: SiteId, since: Instant) -> bool {
+    let Switch { me, neighbours, table, .. } = switch;
+    let is_heard = |relay: RelayId| neighbours.quality(relay).is_some_and(|trunk| trunk.heard >= since);
+    let (out, back) = (table.said(me.site, site), table.said(site, me.site));
+    match target {
+        Watched::Sibling(relay) | Watched::Relay(relay) => is_heard(relay),
+        Watched::Site(_) => {
+            neighbours.across.iter().any(|&relay| relay.site == site && is_heard(relay))
+                || (out.works() && out.shed.max(back.shed) > 0)
+        }
     }
 }

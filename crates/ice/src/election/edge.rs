@@ -40,7 +40,8 @@ impl Session {
         if !std::mem::replace(&mut self.election.is_edge, true) && before.edge != shared.me {
             shared.counters.takeovers += 1;
             let inherited = before.successors.iter().filter(|&&relay| relay != shared.me);
-            self.election.offers = inherited.map(|&from| Offer { from, first: now, latest: now }).collect();
+            self.election.offers =
+                inherited.map(|&from| Offer { from, first: Instant::NEVER, latest: now }).collect();
         }
         if let Admission::Admitted(_, video) = before.admission {
             self.follower.resume(now, video);
@@ -111,7 +112,7 @@ impl Session {
         let offers = &mut self.election.offers;
         let known = offers.iter().position(|offer| offer.from == from).map(|index| offers.remove(index));
         if is_able && offers.len() < MOST_OFFERS {
-            offers.push(Offer { from, first: known.map_or(now, |known| known.first), latest: now });
+            offers.push(Offer { from, first: known.map_or(now, |known| known.first.min(now)), latest: now });
         }
         // The other party's edge can't compare the two counts, so it must hear from this edge last.
         if self.election.rival.take_if(|rival| *rival == from).is_some() && self.election.is_edge {

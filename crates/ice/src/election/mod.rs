@@ -64,6 +64,7 @@ struct Suspicion {
 #[derive(Clone, Copy)]
 struct Offer {
     from: RelayId,
+    /// When it first offered to this edge itself, and not only to the one before.
     first: Instant,
     latest: Instant,
 }
