@@ -119,12 +119,11 @@ impl Relay {
 fn hears(switch: &Switch, target: Watched, site: SiteId, since: Instant) -> bool {
     let Switch { me, neighbours, table, .. } = switch;
     let is_heard = |relay: RelayId| neighbours.quality(relay).is_some_and(|trunk| trunk.heard >= since);
-    let (out, back) = (table.said(me.site, site), table.said(site, me.site));
     match target {
         Watched::Sibling(relay) | Watched::Relay(relay) => is_heard(relay),
         Watched::Site(_) => {
             neighbours.across.iter().any(|&relay| relay.site == site && is_heard(relay))
-                || (out.works() && out.shed.max(back.shed) > 0)
+                || (table.said(me.site, site).works() && switch.planner().is_congested(me.site, site))
         }
     }
 }
