@@ -37,6 +37,8 @@ function edgesNear(sites, home, callId, lane) {
       name: `${name}/${relay.number}`,
       id: { site: site.id, index: relay.number },
       address: relay.address.replace(/\d+$/, (port) => Number(port) + lane),
+      ipv6: relay.ipv6,
+      tcp_port: relay.tcp_port,
       key: relay.exchange_key,
     }));
   });

@@ -46,6 +46,7 @@ def edges_near(sites, home, call_id, lane):
                 "id": {"site": site["id"], "index": relay["number"]},
                 "address": f"{host}:{int(port) + lane}",
                 "key": relay["exchange_key"],
+                **{key: relay[key] for key in ("ipv6", "tcp_port") if key in relay},
             }
 
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use wire::CellId;
 
 use crate::document::{self, Document};
-use crate::{Problem, TurnConfig};
+use crate::{Problem, TcpConfig, TurnConfig};
 
 /// The admin API's usual port.
 pub const ADMIN_PORT: u16 = 9400;
@@ -44,6 +44,8 @@ pub struct Config {
     /// The stores of the cells that it is an office of.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mailbox: Vec<Office>,
+    /// Where it takes clients that can't use UDP, if it does.
+    pub tcp: Option<TcpConfig>,
     /// How it serves STUN and TURN, if it does.
     pub turn: Option<TurnConfig>,
 }
@@ -104,6 +106,7 @@ impl Config {
             admin: AdminConfig::default(),
             policy: relay::Policy::default(),
             mailbox: Vec::new(),
+            tcp: None,
             turn: None,
         }
     }
@@ -121,6 +124,7 @@ impl Config {
     pub(crate) fn anchored(mut self, file: &Path) -> Self {
         let mut paths = vec![&mut self.key_file, &mut self.directory];
         paths.extend(self.fleet_secret_files.iter_mut().chain(&mut self.admin.token_file));
+        paths.extend(self.tcp.iter_mut().flat_map(TcpConfig::paths));
         paths.extend(self.turn.iter_mut().flat_map(TurnConfig::paths));
         for office in &mut self.mailbox {
             match &mut office.store.backend {
@@ -141,6 +145,7 @@ impl Config {
             .into_iter()
             .chain(self.fleet_secret_files)
             .chain(self.admin.token_file)
+            .chain(self.tcp.iter_mut().flat_map(TcpConfig::paths).map(std::mem::take))
             .chain(self.turn.iter_mut().flat_map(TurnConfig::paths).map(std::mem::take))
             .collect()
     }

@@ -1,8 +1,8 @@
 //! A relay's shell: files, sockets, threads, clocks and HTTP.
 //!
 //! [`run`] is the whole of `meshline relay`. Datagrams are handled in `lanes`, on threads of their
-//! own; signals, reloads, logs and the [`admin`] API share one other thread. Stock WebRTC clients are
-//! served in `turn`.
+//! own; signals, reloads, logs and the [`admin`] API share one other thread. TURN clients are served
+//! in `turn`, and those that reach a lane over TCP in `tunnel`.
 
 pub mod admin;
 mod clock;
@@ -19,6 +19,7 @@ mod run;
 pub mod secrets;
 mod settings;
 mod tcp;
+mod tunnel;
 mod turn;
 pub mod udp;
 
@@ -28,4 +29,5 @@ pub use problem::Problem;
 pub use run::run;
 pub use settings::Settings;
 
-pub use crate::turn::{Certificate, TurnConfig};
+pub use crate::tcp::{Certificate, TcpConfig};
+pub use crate::turn::TurnConfig;

@@ -3,8 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use tokio::sync::watch;
+
 use crate::admin::{Bulletin, Reloads};
 use crate::lanes::{Lanes, Services};
+use crate::tcp::Tls;
 use crate::turn::Turn;
 use crate::{Problem, Settings};
 
@@ -15,6 +18,8 @@ pub(crate) struct Node {
     pub lanes: Lanes,
     pub turn: Option<Turn>,
     pub services: Services,
+    /// What the `[tcp]` port shows to new connections.
+    pub tls: watch::Sender<Tls>,
     /// No lane ever takes this lock.
     memory: Mutex<Memory>,
 }
@@ -28,13 +33,14 @@ struct Memory {
 
 impl Node {
     pub fn new(settings: Settings, lanes: Lanes, turn: Option<Turn>, services: Services) -> Self {
+        let tls = watch::Sender::new(settings.tls.clone());
         let memory = Memory {
             settings: Arc::new(settings),
             reloads: Reloads::default(),
             notices: VecDeque::new(),
             is_stopping: false,
         };
-        Self { lanes, turn, services, memory: Mutex::new(memory) }
+        Self { lanes, turn, services, tls, memory: Mutex::new(memory) }
     }
 
     /// The settings in force.
@@ -43,6 +49,7 @@ impl Node {
     }
 
     pub fn accept(&self, settings: Settings) {
+        self.tls.send_replace(settings.tls.clone());
         let mut memory = self.memory();
         memory.settings = Arc::new(settings);
         memory.reloads.accepted += 1;

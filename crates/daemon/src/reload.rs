@@ -22,6 +22,7 @@ pub(crate) fn load(path: &Path, running: &Settings) -> Result<Settings, Problem>
         ("threads", old.threads != new.threads),
         ("log", old.log != new.log),
         ("admin.listen", old.admin.listen != new.admin.listen),
+        ("tcp.listen", old.tcp.as_ref().map(|tcp| &tcp.listen) != new.tcp.as_ref().map(|tcp| &tcp.listen)),
         ("policy", old.policy != new.policy),
         ("mailbox", old.mailbox != new.mailbox),
         (

@@ -19,7 +19,7 @@ use crate::lanes::{Lane, Lanes, Services};
 use crate::node::Node;
 use crate::reload::{self, Watch};
 use crate::turn::Turn;
-use crate::{Office, Problem, Settings, admin, log};
+use crate::{Office, Problem, Settings, admin, log, tcp, tunnel};
 
 /// Lanes are drained within 4 s. With [`FLUSH_LIMIT`], a relay that has no TURN allocations exits within 5.
 const DRAIN_LIMIT: Duration = Duration::from_millis(4_300);
@@ -117,9 +117,19 @@ async fn start(settings: Settings, mailboxes: BTreeMap<CellId, Mailbox>) -> Resu
     let config = &settings.config;
     info!(name = config.name, listen = %config.listen, admin = %address, lanes = settings.listing.directory.lanes, "started");
     let node = Arc::new(Node::new(settings, lanes, turn, services));
+    open_tcp_port(&node)?;
     tokio::spawn(log::record(node.clone(), to_log));
     tokio::spawn(admin::serve(listener, admin::router(node.clone())));
     Ok(node)
+}
+
+/// Starts the port that all services share, if the configuration has a `[tcp]` table.
+fn open_tcp_port(node: &Node) -> Result<(), Problem> {
+    let Some(config) = &node.settings().config.tcp else { return Ok(()) };
+    let listeners = config.listen.iter().map(|&address| tcp::bind("tcp.listen", address));
+    let mut services = vec![tunnel::start(node.lanes.entrances(), node.services.clock)?];
+    services.extend(node.turn.as_ref().map(|turn| turn.service.clone()));
+    tcp::listen("tcp-accept", listeners.collect::<Result<_, _>>()?, node.tls.subscribe(), services)
 }
 
 /// Reloads on SIGHUP and when a file changes. One that was rejected is tried again, since its cause may lie

@@ -1,12 +1,14 @@
 //! A configuration together with every file that it names, checked against each other.
 
 use std::collections::BTreeSet;
+use std::net::Ipv6Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use wire::{Identity, RelayId, Secret};
 
 use crate::document::Document;
+use crate::tcp::Tls;
 use crate::turn::Keys;
 use crate::{Config, Listing, Problem, TurnConfig, secrets};
 
@@ -25,6 +27,8 @@ pub struct Settings {
     pub fleet_secrets: Vec<Secret>,
     /// What admin requests must bear.
     pub admin_token: Option<Secret>,
+    /// What the `[tcp]` port shows.
+    pub(crate) tls: Tls,
     turn_keys: Option<Keys>,
 }
 
@@ -56,6 +60,7 @@ impl Settings {
                 .as_ref()
                 .map(|path| secret("admin.token_file", path))
                 .transpose()?,
+            tls: config.tcp.as_ref().map(|tcp| tcp.load(&document)).transpose()?,
             turn_keys: config.turn.as_ref().map(|turn| turn.load(&document)).transpose()?,
             listing: Arc::new(listing),
             id,
@@ -98,6 +103,14 @@ impl Settings {
         {
             let remedy = "give a fixed port, with room above it for each lane";
             return Err(document.problem("listen", "the lanes can't listen here", remedy));
+        }
+        if self.member().ipv6.is_some() && listen.ip() != Ipv6Addr::UNSPECIFIED {
+            let what = "the directory gives this relay an `ipv6` address, at which it would not listen";
+            return Err(document.problem("listen", what, "listen at [::], which serves both families"));
+        }
+        if self.member().tcp_port.is_some() && self.config.tcp.is_none() {
+            let what = "the directory gives this relay a `tcp_port`, at which it would not listen";
+            return Err(document.problem("name", what, "add a [tcp] table with `listen = [\"[::]:443\"]`"));
         }
         if !admin.listen.ip().is_loopback() && self.admin_token.is_none() {
             let remedy = "add a token_file (`meshline keygen --kind shared`), or listen on 127.0.0.1";

@@ -40,8 +40,8 @@ use self::liveness::Liveness;
 pub use self::liveness::Watched;
 pub use self::message::{Admission, Lead, Message};
 use self::session::{Session, Shared};
-pub use self::stun::is_stun;
 use self::stun::{Check, Incoming};
+pub use self::stun::{call_of_check, is_stun};
 use self::table::Table;
 
 /// So many sessions are attended to in one go, so that taking over 40,000 parties does not hold up their media.

@@ -7,7 +7,7 @@ use stun_types::message::{
     BINDING, IntegrityAlgorithm, IntegrityKey, Message, MessageClass, MessageType, MessageWrite,
     MessageWriteExt, MessageWriteVec, ShortTermCredentials, TransactionId,
 };
-use wire::IceClaims;
+use wire::{CallId, IceClaims};
 
 use crate::path::Origin;
 
@@ -23,6 +23,12 @@ const MAGIC_COOKIE: [u8; 4] = [0x21, 0x12, 0xa4, 0x42];
 /// Whether `datagram` is STUN and not media (RFC 7983) or a trunk's.
 pub fn is_stun(datagram: &[u8]) -> bool {
     datagram.get(4..8) == Some(&MAGIC_COOKIE) && datagram[0] < 4
+}
+
+/// The call that `datagram` claims to be a check of, for a shell that must choose a lane. Nothing is verified.
+pub fn call_of_check(datagram: &[u8]) -> Option<CallId> {
+    let Incoming::Check(check) = Incoming::parse(datagram)? else { return None };
+    Some(check.claims.leg.call)
 }
 
 /// What a party may send.
@@ -80,6 +86,7 @@ impl<'a> Check<'a> {
         if self.message.has_attribute(wrong_role) {
             return self.reject(ErrorCode::ROLE_CONFLICT, key);
         }
+        let from = SocketAddr::new(from.ip().to_canonical(), from.port());
         self.respond(MessageClass::Success, &XorMappedAddress::new(from, self.message.transaction_id()), key)
     }
 

@@ -25,7 +25,6 @@ mod event;
 mod network;
 mod saver;
 mod shared;
-mod socket;
 mod state_file;
 
 pub use call::{Call, Config};

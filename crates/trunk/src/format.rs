@@ -36,6 +36,11 @@ pub fn session_of(datagram: &[u8]) -> Option<u32> {
     Some(u32::from_le_bytes(*datagram.get(1..)?.first_chunk()?))
 }
 
+/// A datagram that any relay answers, and its answer. With them a shell can try an address without moving a session to it.
+pub fn ping_and_pong(nonce: u32) -> [Vec<u8>; 2] {
+    [Opening::Ping, Opening::Pong].map(|opening| opening.write(nonce))
+}
+
 /// The number nearest to `near` that has these low bits.
 pub fn widen(low: u32, near: u64) -> u64 {
     near.checked_add_signed(low.wrapping_sub(near as u32).cast_signed().into()).unwrap_or(low.into())
@@ -89,6 +94,10 @@ pub enum Opening {
     Cookie(u64),
     /// That cookie. The whole hello follows.
     Again(u64),
+    /// "Can I reach you this way?" The session is any number, which the answer repeats.
+    Ping,
+    /// That answer.
+    Pong,
 }
 
 impl Opening {
@@ -103,6 +112,8 @@ impl Opening {
             Self::Unknown(number) => (4, &number.to_le_bytes()),
             Self::Cookie(cookie) => (5, &cookie.to_le_bytes()),
             Self::Again(cookie) => (6, &cookie.to_le_bytes()),
+            Self::Ping => (7, b"ping"),
+            Self::Pong => (8, b"pong"),
         };
         [&[kind << 2 | Purpose::Handshake as u8], &session.to_le_bytes()[..], rest].concat()
     }
@@ -121,6 +132,8 @@ impl Opening {
             4 => Self::Unknown(u32::from_le_bytes(reader.array()?)),
             5 => Self::Cookie(u64::from_le_bytes(reader.array()?)),
             6 => Self::Again(u64::from_le_bytes(reader.array()?)),
+            7 if reader.0 == b"ping" => Self::Ping,
+            8 if reader.0 == b"pong" => Self::Pong,
             _ => return Err(Malformed),
         };
         Ok((opening, reader.0))

@@ -1,13 +1,13 @@
 //! What the app's backend gives each party: a token for the relays, and a secret that they never see.
 
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CallId, CellId, Directory, IceClaims, IceCredential, IceKey, Leg, Party, PublicKey, RelayId, Secret,
-    SiteId, VideoRate, mix,
+    CallId, CellId, Directory, IceClaims, IceCredential, IceKey, Leg, Member, Party, PublicKey, RelayId,
+    Secret, SiteId, VideoRate, mix,
 };
 
 /// How many edges a credential names at the home site, and then at each of its nearest neighbours.
@@ -92,8 +92,8 @@ pub struct Credential {
 impl Credential {
     /// This credential with the `ice` part that goes with its token and its edges.
     pub fn with_ice(self, key: &IceKey) -> Self {
-        let edges = self.edges.iter().map(|edge| edge.address);
-        let ice = Claims::peek(&self.token).ok().map(|claims| key.mint(&IceClaims::from(&claims), edges));
+        let ice =
+            Claims::peek(&self.token).ok().map(|claims| key.mint(&IceClaims::from(&claims), &self.edges));
         Self { ice, ..self }
     }
 }
@@ -107,6 +107,12 @@ pub struct EdgeHint {
     pub id: RelayId,
     /// The address of the lane that carries this call.
     pub address: SocketAddr,
+    /// A second address, with the same ports.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ipv6: Option<Ipv6Addr>,
+    /// Where, at either address, it takes clients over TCP.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tcp_port: Option<u16>,
     /// Its key for handshakes.
     pub key: PublicKey,
 }
@@ -117,7 +123,18 @@ impl EdgeHint {
         let member = directory.member(id)?;
         let port = member.address.port() + u16::from(call.lane(directory.lanes));
         let address = SocketAddr::new(member.address.ip(), port);
-        Some(Self { name: directory.relay_name(id), id, address, key: member.exchange_key })
+        let Member { ipv6, tcp_port, exchange_key: key, .. } = *member;
+        Some(Self { name: directory.relay_name(id), id, address, ipv6, tcp_port, key })
+    }
+
+    /// Its addresses for UDP, IPv6 first.
+    pub fn udp(&self) -> impl Iterator<Item = SocketAddr> {
+        self.ipv6.map(|ip| (ip, self.address.port()).into()).into_iter().chain([self.address])
+    }
+
+    /// Its addresses for TCP, IPv6 first.
+    pub fn tcp(&self) -> impl Iterator<Item = SocketAddr> {
+        self.udp().filter_map(|address| Some((address.ip(), self.tcp_port?).into()))
     }
 }
 
@@ -192,7 +209,14 @@ mod tests {
     fn a_credential_may_have_keys_that_its_reader_does_not_know() {
         let (name, id) = ("london/0".into(), RelayId { site: SiteId(0), index: 0 });
         let key = Issuer::new(&Secret([1; 32])).public_key();
-        let edges = vec![EdgeHint { name, id, address: ([127, 0, 0, 1], 7000).into(), key }];
+        let edges = vec![EdgeHint {
+            name,
+            id,
+            address: ([127, 0, 0, 1], 7000).into(),
+            ipv6: None,
+            tcp_port: None,
+            key,
+        }];
         let secret = Secret([2; 32]);
         let credential =
             Credential { call: "c".into(), party: Party::A, token: "t".into(), secret, edges, ice: None };

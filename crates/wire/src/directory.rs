@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 
 use crate::credential::EDGES_BY_SITE;
 use crate::{CallId, CellId, Identity, PublicKey, Rate, RelayId, SiteId};
@@ -49,8 +49,12 @@ pub struct Site {
 /// A relay, as the others know it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
-    /// The address that it advertises.
+    /// The address that it advertises. Other relays use no other.
     pub address: SocketAddr,
+    /// A second one for clients, with the same ports.
+    pub ipv6: Option<Ipv6Addr>,
+    /// Where, at either address, it takes clients over TCP.
+    pub tcp_port: Option<u16>,
     /// Its key for handshakes.
     pub exchange_key: PublicKey,
     /// Its key for link state.
@@ -79,7 +83,7 @@ impl Member {
     /// The entry of the relay that has this `identity`, and no limit on packets.
     pub fn new(address: SocketAddr, identity: &Identity, rate: Rate) -> Self {
         let (exchange_key, signing_key) = (identity.exchange_key(), identity.signing_key());
-        Self { address, exchange_key, signing_key, rate, packets: None }
+        Self { address, ipv6: None, tcp_port: None, exchange_key, signing_key, rate, packets: None }
     }
 }
 

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 
-use crate::{CallId, Claims, Leg, Party, Secret, SiteId, VideoRate};
+use crate::{CallId, Claims, EdgeHint, Leg, Party, Secret, SiteId, VideoRate};
 
 /// What a party puts in the other's description, in place of the other's own ICE parameters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,15 +92,23 @@ impl IceKey {
         BASE64_STANDARD_NO_PAD.encode(&self.0.derive(claims.ufrag().as_bytes()).0[..18])
     }
 
-    /// The credential for `claims`, with a candidate for each of the `edges`, best first.
-    pub fn mint(&self, claims: &IceClaims, edges: impl Iterator<Item = SocketAddr>) -> IceCredential {
+    /// The credential for `claims`, with candidates at the `edges`, best first.
+    pub fn mint(&self, claims: &IceClaims, edges: &[EdgeHint]) -> IceCredential {
         /// That of a host candidate with the highest local preference (RFC 8445, section 5.1.2.1).
         const BEST_PRIORITY: usize = 2_130_706_431;
-        let candidate = |(rank, edge): (usize, SocketAddr)| {
-            let priority = BEST_PRIORITY - (rank << 8);
-            format!("candidate:{} 1 udp {priority} {} {} typ host", rank + 1, edge.ip(), edge.port())
+        let udp = edges.iter().map(|edge| ("udp", edge.address, ""));
+        let ipv6 =
+            edges.iter().filter_map(|edge| Some(("udp", (edge.ipv6?, edge.address.port()).into(), "")));
+        let tcp = edges.iter().flat_map(EdgeHint::tcp).map(|address| ("tcp", address, " tcptype passive"));
+        let candidate = |(rank, (protocol, address, more)): (usize, (_, SocketAddr, _))| {
+            let (number, priority) = (rank + 1, BEST_PRIORITY - (rank << 8));
+            format!(
+                "candidate:{number} 1 {protocol} {priority} {} {} typ host{more}",
+                address.ip(),
+                address.port()
+            )
         };
-        let candidates = edges.enumerate().map(candidate).collect();
+        let candidates = udp.chain(ipv6).chain(tcp).enumerate().map(candidate).collect();
         IceCredential { ufrag: claims.ufrag(), pwd: self.password(claims), candidates }
     }
 }
@@ -118,7 +126,7 @@ mod tests {
             video_limit: VideoRate::USUAL,
             expires: 1 << 33,
         };
-        let IceCredential { ufrag, pwd, .. } = IceKey(Secret([7; 32])).mint(&claims, std::iter::empty());
+        let IceCredential { ufrag, pwd, .. } = IceKey(Secret([7; 32])).mint(&claims, &[]);
 
         assert_eq!((ufrag.len(), pwd.len()), (IceClaims::LENGTH, 24));
         assert!(ufrag.chars().chain(pwd.chars()).all(|it| it.is_ascii_alphanumeric() || "+/".contains(it)));

@@ -8,6 +8,7 @@ mod datagram;
 mod directory;
 mod fallback;
 mod frame;
+pub mod framing;
 mod ice;
 mod ids;
 mod keys;

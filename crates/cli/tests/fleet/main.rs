@@ -9,4 +9,6 @@ mod deployment;
 mod floods;
 mod listeners;
 mod load;
+mod networks;
+mod tunnel;
 mod turn;

@@ -8,7 +8,7 @@ use wire::Directory;
 use super::cells::NewCell;
 use super::hosts::{Host, RELAY_PORT};
 use super::{Newcomer, Options, folder, make_folder, shared_secret};
-use crate::{ADMIN_PORT, AdminConfig, Config, Office, Problem, TurnConfig, secrets};
+use crate::{ADMIN_PORT, Config, Office, Problem, TcpConfig, TurnConfig, secrets};
 
 /// The one that clients assume (RFC 8656, section 5).
 const TURN_PORT: u16 = 3478;
@@ -26,14 +26,18 @@ pub(super) fn furnish(
     make_folder(&folder)?;
     secrets::write(&folder.join(&config.key_file), key)?;
     secrets::write(&folder.join(&config.fleet_secret_files[0]), &fleet_secret)?;
-    if options.open_admin || host.address.ip().is_loopback() {
-        config.admin = AdminConfig { listen: config.listen, token_file: None };
+    if options.open_admin {
+        config.admin.listen = config.listen;
+    } else if host.address.ip().is_loopback() {
+        config.admin.listen = host.address;
     }
     config.admin.listen.set_port(admin_port(host));
     if options.open_admin {
         secrets::write(&folder.join("admin.key"), &shared_secret(out, "admin.key")?)?;
         config.admin.token_file = Some("admin.key".into());
     }
+    config.tcp =
+        host.tcp_port.map(|port| TcpConfig { listen: vec![(config.listen.ip(), port).into()], tls: None });
     if options.turn {
         secrets::write(&folder.join("turn.secret"), &shared_secret(out, "turn.secret")?)?;
         config.turn = Some(TurnConfig::new((config.listen.ip(), TURN_PORT).into(), "turn.secret"));
@@ -51,6 +55,7 @@ pub(super) fn furnish(
 /// A cloud host's public address is seldom on any of its own interfaces, so listen on all of them.
 pub(super) fn local_ip(host: &Host) -> IpAddr {
     match host.address.ip() {
+        _ if host.ipv6.is_some() => Ipv6Addr::UNSPECIFIED.into(),
         ip if ip.is_loopback() => ip,
         IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
         IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),

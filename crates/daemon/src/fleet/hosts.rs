@@ -1,6 +1,6 @@
-//! The plain list of hosts: `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [store=CELL]` on each line.
+//! The plain list of hosts: `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [ipv6=ADDRESS] [tcp=PORT] [store=CELL]` on each line.
 
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 
 use wire::{CellId, Rate};
@@ -11,10 +11,13 @@ use crate::document::Document;
 /// The usual port of a relay's first lane.
 pub(super) const RELAY_PORT: u16 = 7400;
 
-const SHAPE: &str = "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [store=CELL]";
+const SHAPE: &str =
+    "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [ipv6=ADDRESS] [tcp=PORT] [store=CELL]";
 
 pub(super) struct Host {
     pub address: SocketAddr,
+    pub ipv6: Option<Ipv6Addr>,
+    pub tcp_port: Option<u16>,
     pub site: String,
     pub position: Option<(f64, f64)>,
     pub rate: Option<Rate>,
@@ -60,8 +63,16 @@ fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
     if !site.chars().all(|letter| letter.is_alphanumeric() || "-_".contains(letter)) {
         return Err(format!("`{site}` can't be a site's name: use letters, digits, `-` and `_`"));
     }
-    let mut host =
-        Host { address: resolve(host)?, site: site.into(), position: None, rate: None, store: None, line };
+    let mut host = Host {
+        address: resolve(host)?,
+        ipv6: None,
+        tcp_port: None,
+        site: site.into(),
+        position: None,
+        rate: None,
+        store: None,
+        line,
+    };
     for word in words {
         let wrong = || format!("cannot make sense of `{word}`");
         match word.split_once('=') {
@@ -71,6 +82,10 @@ fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
                     mbps.parse().ok().filter(|&mbps| mbps > 0.0).map(Rate::from_mbps).ok_or_else(wrong)?,
                 );
             }
+            Some(("ipv6", ip)) if host.address.is_ipv4() => {
+                host.ipv6 = Some(ip.parse().map_err(|_| wrong())?)
+            }
+            Some(("tcp", port)) => host.tcp_port = Some(port.parse().map_err(|_| wrong())?),
             Some(("store", cell)) => host.store = Some(CellId(cell.parse().map_err(|_| wrong())?)),
             _ => return Err(wrong()),
         }

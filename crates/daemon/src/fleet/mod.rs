@@ -129,6 +129,7 @@ fn seat<'a>(
                 (id, member(host, &key))
             }
         };
+        (member.ipv6, member.tcp_port) = (host.ipv6, host.tcp_port);
         member.rate = host.rate.or(options.relay_rate).unwrap_or(member.rate);
         listing.directory.sites.get_mut(&site).expect("it was found by name").relays.insert(id.index, member);
     }

@@ -8,6 +8,7 @@ use wire::{Instant, Outbox, Span};
 use super::busy::{Busy, thread_time};
 use super::{Door, Plan, Services, Spares, Traffic};
 use crate::secrets;
+use crate::tunnel::{Port, is_tunnelled};
 use crate::udp::{Inbox, Sender, Socket};
 
 /// If this long has passed since the socket was read, it is read again before timers run. Otherwise
@@ -26,6 +27,7 @@ pub(crate) struct Lane {
     pub relay: Relay,
     pub(super) socket: Arc<Socket>,
     spares: Arc<Spares>,
+    tunnel: Port,
     traffic: Traffic,
     door: Door,
     services: Services,
@@ -44,6 +46,7 @@ impl Lane {
     pub(super) fn new(
         socket: Arc<Socket>,
         spares: Arc<Spares>,
+        tunnel: Port,
         door: Door,
         services: Services,
         plan: Plan,
@@ -53,6 +56,7 @@ impl Lane {
             relay,
             socket,
             spares,
+            tunnel,
             traffic: Traffic::default(),
             door,
             services,
@@ -70,7 +74,7 @@ impl Lane {
             busy.excuse(thread_time() - before);
         }
         self.relay.advance(now, &mut buffers.outbox);
-        self.send(buffers);
+        self.send(now, buffers);
         while let Some(event) = self.relay.poll_event() {
             match event {
                 Event::Mail(job) => self.post(job),
@@ -93,6 +97,12 @@ impl Lane {
         let clock = self.services.clock;
         let began = clock.now();
         let (mut now, mut received) = (began, 0);
+        self.tunnel.receive(|from, datagram| {
+            received += 1;
+            self.traffic.received_over_tcp += 1;
+            self.traffic.received_bytes += datagram.len() as u64;
+            self.relay.handle_datagram(clock.now(), from, datagram);
+        });
         loop {
             let asked = now;
             self.socket.receive(inbox);
@@ -117,8 +127,9 @@ impl Lane {
         (now, received)
     }
 
-    fn send(&mut self, Buffers { outbox, sender, .. }: &mut Buffers) {
-        let refused = self.spares.send(&self.socket, outbox, sender);
+    fn send(&mut self, now: Instant, Buffers { outbox, sender, .. }: &mut Buffers) {
+        let lost = outbox.iter().filter(|&(to, it)| is_tunnelled(to) && !self.tunnel.send(now, to, it));
+        let refused = lost.count() + self.spares.send(&self.socket, outbox, sender);
         self.traffic.sent_bytes += outbox.iter().map(|(_, datagram)| datagram.len() as u64).sum::<u64>();
         self.traffic.sent += outbox.len() as u64;
         self.traffic.refused += refused as u64;

@@ -26,6 +26,7 @@ use wire::{CellId, Directory, Instant, RelayId, Secret};
 use worker::Worker;
 
 use crate::clock::Clock;
+use crate::tunnel::{Entrance, Port};
 use crate::udp::{BUFFER_BYTES, Bell, Socket};
 use crate::{Problem, Settings};
 
@@ -41,11 +42,13 @@ pub struct Traffic {
     pub received: u64,
     /// Their UDP payloads.
     pub received_bytes: u64,
+    /// Those of them that came over TCP.
+    pub received_over_tcp: u64,
     /// Datagrams out.
     pub sent: u64,
     /// Their UDP payloads.
     pub sent_bytes: u64,
-    /// Those of them that the kernel would not take.
+    /// Those of them that the kernel, or a TCP connection, would not take.
     pub refused: u64,
     /// Times that the kernel dropped input because a lane had fallen behind.
     pub overflows: u64,
@@ -90,6 +93,7 @@ pub(crate) struct Door {
     number: u8,
     orders: mpsc::Sender<Order>,
     bell: Arc<Bell>,
+    tunnel: Entrance,
 }
 
 impl Door {
@@ -127,9 +131,12 @@ impl Lanes {
         let (mut workers, mut doors) = (workers.map_err(Problem::exhausted)?, Vec::new());
         for ((socket, number), turn) in sockets.into_iter().zip(0..).zip((0..workers.len()).cycle()) {
             let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
-            let door = Door { number, orders, bell: workers[turn].bell.clone() };
+            let bell = workers[turn].bell.clone();
+            let (port, tunnel) = Port::new(bell.clone());
+            let door = Door { number, orders, bell, tunnel };
             let plan = Plan::new(settings, number);
-            let lane = Lane::new(Arc::new(socket), spares.clone(), door.clone(), services.clone(), plan);
+            let lane =
+                Lane::new(Arc::new(socket), spares.clone(), port, door.clone(), services.clone(), plan);
             workers[turn].lanes.push((lane, waiting));
             doors.push(door);
         }
@@ -145,6 +152,11 @@ impl Lanes {
     /// The lane that carries `call`.
     pub fn of(&self, call: wire::CallId) -> &Door {
         &self.0[usize::from(call.lane(self.0.len() as u8))]
+    }
+
+    /// For each lane in order, the way in for datagrams that come over TCP.
+    pub fn entrances(&self) -> Vec<Entrance> {
+        self.0.iter().map(|door| door.tunnel.clone()).collect()
     }
 
     /// The lane to ask about the world, which they all measure alike.

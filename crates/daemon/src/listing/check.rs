@@ -119,6 +119,15 @@ impl Reader<'_> {
             return self.refuse(key, "number", what, "give each relay of a site its own number");
         }
         self.claim_ports(key, id, address)?;
+        let format::Relay { ipv6, tcp_port, .. } = *relay;
+        if ipv6.is_some_and(|ip| address.is_ipv6() || ip.is_unspecified() || ip.to_ipv4_mapped().is_some()) {
+            let remedy = "give the relay's IPv6 address here, and its IPv4 address as `address`";
+            return self.refuse(key, "ipv6", "this is no second family of address", remedy);
+        }
+        ipv6.iter().try_for_each(|&ip| self.claim_ports(key, id, (ip, address.port()).into()))?;
+        if tcp_port == Some(0) {
+            return self.refuse(key, "tcp_port", "nobody can connect to port 0", "give 443, or leave it out");
+        }
         if let Some(other) = self.keys.insert(exchange_key, id) {
             let what = format!("{} has this key too", self.directory.relay_name(other));
             return self.refuse(key, "exchange_key", what, "make one for each relay with `meshline keygen`");
@@ -138,7 +147,9 @@ impl Reader<'_> {
             self.admin.insert(id, url.clone());
         }
         let rate = rate(self.document, &format!("{key}.mbps"), relay.mbps)?;
-        self.entry(site).relays.insert(number, Member { address, exchange_key, signing_key, rate, packets });
+        self.entry(site)
+            .relays
+            .insert(number, Member { address, ipv6, tcp_port, exchange_key, signing_key, rate, packets });
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! The file as it is written: names instead of numbers, and megabits instead of bits.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use wire::{CellId, PublicKey, RelayId, SiteId};
@@ -40,6 +40,8 @@ pub struct Site {
 pub struct Relay {
     pub number: u8,
     pub address: SocketAddr,
+    pub ipv6: Option<Ipv6Addr>,
+    pub tcp_port: Option<u16>,
     pub admin: Option<String>,
     pub exchange_key: PublicKey,
     pub signing_key: PublicKey,
@@ -70,6 +72,8 @@ impl From<&Listing> for File {
         let relay = |id: RelayId, member: &wire::Member| Relay {
             number: id.index,
             address: member.address,
+            ipv6: member.ipv6,
+            tcp_port: member.tcp_port,
             admin: admin.get(&id).cloned(),
             exchange_key: member.exchange_key,
             signing_key: member.signing_key,

@@ -1,7 +1,7 @@
-//! Accepts TCP and TLS connections on a thread of its own, and hands over those that are ready to use.
+//! Accepts TCP and TLS connections on a thread of its own, and hands each to the service whose protocol it speaks.
 //!
 //! A TLS handshake costs the server a signature, and a stranger only a replayed hello. So a flood may delay
-//! new connections here, but takes no time from the thread that serves the established ones.
+//! new connections here, but takes no time from the threads that serve the established ones.
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -9,8 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::select_all;
-use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
@@ -19,6 +18,7 @@ use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::server::TlsStream;
 
 use super::rate_limit::RateLimit;
+use super::socket::Socket;
 use super::{BoundedTasks, accept};
 use crate::Problem;
 use crate::clock::Clock;
@@ -29,14 +29,39 @@ const MOST_HANDSHAKES: usize = 1_024;
 /// A handshake takes two round trips. This leaves time for TCP to resend a few times.
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(10);
 
-/// What the kernel may hold unsent for a connection, where media would only grow old.
+/// What the kernel may hold unsent for a service that does not put audio first itself: a key frame.
 const UNSENT_BYTES: u32 = 32 * 1_024;
 
-/// The first byte of a TLS handshake, which no STUN or HTTP message starts with. So one port can serve both.
+/// The first byte of a TLS handshake, with which no other protocol here starts. So one port can serve both.
 const TLS_HELLO: u8 = 22;
 
 /// The certificate for new connections, if there is one. A reload replaces it.
 pub(crate) type Tls = Option<Arc<ServerConfig>>;
+
+/// A client's first bytes, after its TLS handshake if it made one.
+type Head = [u8; 8];
+
+/// What a client speaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Protocol {
+    /// STUN and TURN (RFC 8656).
+    Turn,
+    /// HTTP/1.1.
+    Http,
+    /// Datagrams behind their lengths (RFC 4571), from the caller library or from ICE.
+    Framed,
+}
+
+impl Protocol {
+    /// A frame's length starts with a byte below 6, and moves any STUN cookie two bytes along.
+    fn of(head: Head) -> Self {
+        match head {
+            _ if ice::is_stun(&head) => Self::Turn,
+            [b'A'..=b'Z', ..] => Self::Http,
+            _ => Self::Framed,
+        }
+    }
+}
 
 /// A connection, with or without TLS.
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -49,89 +74,112 @@ pub(crate) struct Accepted {
     pub stream: Box<dyn Stream>,
 }
 
-/// The serving thread's end of an acceptor.
+/// A service, as those who [`listen`] for it see it.
+#[derive(Clone)]
+pub(crate) struct Service {
+    protocol: Protocol,
+    hand_over: mpsc::Sender<Ready>,
+}
+
+/// A service's own end, for the thread that serves its connections.
 pub(crate) struct Acceptor {
-    ready: mpsc::Receiver<(SocketAddr, Ready)>,
+    ready: mpsc::Receiver<Ready>,
 }
 
 impl Acceptor {
-    /// Accepts from `listeners`, which come from [`super::bind`], on a new thread with this `name`.
-    pub fn start(
-        name: &str,
-        listeners: Vec<TcpListener>,
-        tls: watch::Receiver<Tls>,
-    ) -> Result<Self, Problem> {
+    pub fn new(protocol: Protocol) -> (Self, Service) {
         // Connections wait their turn in their tasks, where they count against the limit.
         let (hand_over, ready) = mpsc::channel(1);
-        let start = || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let listeners = {
-                let _inside = runtime.enter();
-                listeners.into_iter().map(TryInto::try_into).collect::<io::Result<_>>()?
-            };
-            let thread = std::thread::Builder::new().name(name.into());
-            thread.spawn(move || runtime.block_on(listen(listeners, tls, hand_over)))
-        };
-        start().map(|_| Self { ready }).map_err(Problem::exhausted)
+        (Self { ready }, Service { protocol, hand_over })
     }
 
-    /// The next connection, which belongs to the runtime that awaits this. None if the acceptor's thread has died.
+    /// The next connection, which belongs to the runtime that awaits this. None if nothing listens any more.
     pub async fn next(&mut self) -> Option<Accepted> {
         loop {
-            let (from, ready) = self.ready.recv().await?;
-            if let Ok(stream) = ready.move_here() {
-                return Some(Accepted { from, stream });
+            if let Ok(accepted) = self.ready.recv().await?.move_here() {
+                return Some(accepted);
             }
         }
     }
 }
 
-async fn listen(
+/// Accepts from `listeners`, which come from [`super::bind`], on a new thread with this `name`. A connection that
+/// is for none of the `services` is closed.
+pub(crate) fn listen(
+    name: &str,
+    listeners: Vec<TcpListener>,
+    tls: watch::Receiver<Tls>,
+    services: Vec<Service>,
+) -> Result<(), Problem> {
+    let start = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listeners = {
+            let _inside = runtime.enter();
+            listeners.into_iter().map(TryInto::try_into).collect::<io::Result<_>>()?
+        };
+        let thread = std::thread::Builder::new().name(name.into());
+        thread.spawn(move || runtime.block_on(accept_all(listeners, tls, services.into())))
+    };
+    start().map(drop).map_err(Problem::exhausted)
+}
+
+async fn accept_all(
     listeners: Vec<tokio::net::TcpListener>,
     tls: watch::Receiver<Tls>,
-    hand_over: mpsc::Sender<(SocketAddr, Ready)>,
+    services: Arc<[Service]>,
 ) {
     let (clock, mut rate_limit) = (Clock::start(), RateLimit::new());
     let mut handshakes = BoundedTasks::new(MOST_HANDSHAKES);
     loop {
         let (stream, from) = select_all(listeners.iter().map(|it| Box::pin(accept(it)))).await.0;
         if rate_limit.admit(clock.now(), from.ip().into()) {
-            let (tls, hand_over) = (tls.borrow().clone(), hand_over.clone());
+            let (tls, services) = (tls.borrow().clone(), services.clone());
             handshakes.spawn(from.ip(), async move {
-                if let Ok(Ok(ready)) = timeout(LONGEST_HANDSHAKE, handshake(stream, tls)).await {
-                    hand_over.send((from, ready)).await.ok();
-                }
+                let ready = timeout(LONGEST_HANDSHAKE, handshake(stream, from, tls)).await.ok()?.ok()?;
+                let service = services.iter().find(|service| service.protocol == Protocol::of(ready.head))?;
+                service.hand_over.send(ready).await.ok()
             });
         }
     }
 }
 
-async fn handshake(stream: TcpStream, tls: Tls) -> io::Result<Ready> {
+async fn handshake(stream: TcpStream, from: SocketAddr, tls: Tls) -> io::Result<Ready> {
     stream.set_nodelay(true)?;
-    SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES).ok();
-    let mut first = [0];
+    let (mut first, mut head) = ([0], Head::default());
     stream.peek(&mut first).await?;
-    Ok(match tls.filter(|_| first == [TLS_HELLO]) {
-        Some(tls) => Ready::Tls(TlsAcceptor::from(tls).accept(stream).await?.into()),
-        None => Ready::Plain(stream),
-    })
+    let mut transport = match tls.filter(|_| first == [TLS_HELLO]) {
+        Some(tls) => Transport::Tls(TlsAcceptor::from(tls).accept(Socket(stream)).await?.into()),
+        None => Transport::Plain(Socket(stream)),
+    };
+    match &mut transport {
+        Transport::Plain(stream) => stream.read_exact(&mut head).await?,
+        Transport::Tls(stream) => stream.read_exact(&mut head).await?,
+    };
+    Ok(Ready { from, head, transport })
 }
 
-enum Ready {
-    Plain(TcpStream),
-    Tls(Box<TlsStream<TcpStream>>),
+struct Ready {
+    from: SocketAddr,
+    head: Head,
+    transport: Transport,
+}
+
+enum Transport {
+    Plain(Socket),
+    Tls(Box<TlsStream<Socket>>),
 }
 
 impl Ready {
-    /// Registers the socket with the current runtime. Otherwise the acceptor's thread would go on polling it.
-    fn move_here(self) -> io::Result<Box<dyn Stream>> {
-        let register = |socket: &TcpStream| TcpStream::from_std(SockRef::from(socket).try_clone()?.into());
-        Ok(match self {
-            Self::Plain(socket) => Box::new(register(&socket)?),
-            Self::Tls(mut stream) => {
-                *stream.get_mut().0 = register(stream.get_ref().0)?;
-                stream
-            }
-        })
+    /// Moves the socket to the current runtime, and puts the first bytes back.
+    fn move_here(self) -> io::Result<Accepted> {
+        let is_framed = Protocol::of(self.head) == Protocol::Framed;
+        let unsent_bytes = if is_framed { wire::framing::UNSENT_BYTES } else { UNSENT_BYTES };
+        let stream: Box<dyn Stream> = match self.transport {
+            Transport::Plain(mut socket) => socket.move_here(unsent_bytes).map(|()| Box::new(socket))?,
+            Transport::Tls(mut stream) => stream.get_mut().0.move_here(unsent_bytes).map(|()| stream)?,
+        };
+        let (reader, writer) = tokio::io::split(stream);
+        let stream = Box::new(tokio::io::join(io::Cursor::new(self.head).chain(reader), writer));
+        Ok(Accepted { from: self.from, stream })
     }
 }

@@ -1,30 +1,46 @@
 //! TCP listeners that anyone may reach.
 //!
-//! - `acceptor` accepts connections and does their TLS handshakes, away from the threads that carry media
+//! - `acceptor` accepts connections, does their TLS handshakes, and tells their protocols apart
+//! - `config` is the `[tcp]` table
 //! - `rate_limit` bounds how often one address may connect
+//! - `socket` bounds what the kernel holds unsent
 //! - `tasks` bounds how many connections are held for clients that have proved nothing
 
 mod acceptor;
+mod config;
 mod rate_limit;
+mod socket;
 mod tasks;
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
+use socket2::{Domain, Type};
 use tokio::net::{TcpListener, TcpStream};
 
-pub(crate) use self::acceptor::{Accepted, Acceptor, Tls};
+pub(crate) use self::acceptor::{Accepted, Acceptor, Protocol, Service, Stream, Tls, listen};
+pub use self::config::{Certificate, TcpConfig};
 pub(crate) use self::tasks::BoundedTasks;
 use crate::Problem;
 
 /// The pause after a failed accept, which means that descriptors have run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// Listens at `address`, which the configuration gives under `key`.
+/// Connections that may wait in the kernel, as when all of a failed relay's clients come at once.
+const BACKLOG: i32 = 1_024;
+
+/// Listens at `address`, which the configuration gives under `key`. `[::]` serves IPv4 as well.
 pub(crate) fn bind(key: &str, address: SocketAddr) -> Result<std::net::TcpListener, Problem> {
-    let listener = std::net::TcpListener::bind(address);
-    let listener = listener.and_then(|listener| listener.set_nonblocking(true).map(|()| listener));
-    listener.map_err(|error| Problem::listening(key, address, &error))
+    let open = || {
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(BACKLOG).map(|()| socket.into())
+    };
+    open().map_err(|error| Problem::listening(key, address, &error))
 }
 
 /// The next connection, and where it comes from.

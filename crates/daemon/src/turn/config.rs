@@ -7,13 +7,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio_rustls::rustls::ServerConfig;
-use tokio_rustls::rustls::crypto::aws_lc_rs;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use turn::Rules;
 
-use crate::Problem;
 use crate::document::Document;
+use crate::{Certificate, Problem};
 
 /// RFC 8489, section 14.9, in bytes so that challenges stay small.
 const LONGEST_REALM: usize = 127;
@@ -45,16 +42,6 @@ pub struct TurnConfig {
 /// Longer than most calls. The service manager must wait as long: see `deploy/meshline-relay.service`.
 fn default_drain_s() -> u64 {
     3_600
-}
-
-/// Two PEM files.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Certificate {
-    /// The certificate, followed by its chain.
-    pub cert: PathBuf,
-    /// Its private key.
-    pub key: PathBuf,
 }
 
 /// What the files held.
@@ -102,14 +89,9 @@ impl TurnConfig {
                 "name a file with the app's secret, or make one with `meshline keygen --kind shared`";
             read_secret(path).map_err(|what| document.problem("turn.secret_files", what, remedy))
         };
-        let tls = |files: &Certificate| {
-            let remedy = "name a certificate and its own private key, both in PEM";
-            let what = |error| format!("cannot serve TLS with {}: {error}", files.cert.display());
-            files.read().map(Arc::new).map_err(|error| document.problem("turn.tls", what(error), remedy))
-        };
         Ok(Keys {
             shared_secrets: self.secret_files.iter().map(secret).collect::<Result<_, _>>()?,
-            tls: self.tls.as_ref().map(tls).transpose()?,
+            tls: self.tls.as_ref().map(|files| files.load(document, "turn.tls")).transpose()?,
         })
     }
 
@@ -129,15 +111,6 @@ impl TurnConfig {
                 remedy,
             ))
         })
-    }
-}
-
-impl Certificate {
-    fn read(&self) -> Result<ServerConfig, Box<dyn std::error::Error>> {
-        let chain = CertificateDer::pem_file_iter(&self.cert)?.collect::<Result<_, _>>()?;
-        let builder = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
-        let builder = builder.with_safe_default_protocol_versions()?.with_no_client_auth();
-        Ok(builder.with_single_cert(chain, PrivateKeyDer::from_pem_file(&self.key)?)?)
     }
 }
 

@@ -16,11 +16,11 @@ use tokio::sync::{mpsc, oneshot, watch};
 use turn::{Counters, Population, Server};
 use wire::Instant;
 
-pub use self::config::{Certificate, Keys, TurnConfig};
+pub use self::config::{Keys, TurnConfig};
 use self::sockets::Sockets;
 use self::worker::Worker;
 use crate::clock::Clock;
-use crate::tcp::Tls;
+use crate::tcp::{Service, Tls};
 use crate::udp::{Bell, open_more_files};
 use crate::{Problem, Settings, secrets};
 
@@ -50,6 +50,8 @@ impl Door {
 pub(crate) struct Turn {
     door: Door,
     tls: watch::Sender<Tls>,
+    /// For connections that come by the port that all services share.
+    pub service: Service,
 }
 
 impl Turn {
@@ -66,8 +68,8 @@ impl Turn {
         let plan = plan(settings, config, keys);
         let server = Server::new(clock.now(), clock.unix().as_secs(), plan, secrets::random().0);
         Worker::start(server, sockets, settings.config.listen.ip(), clock, door.bell.clone(), to_obey)?;
-        streams::start(config, door.clone(), certificates)?;
-        Ok(Some(Self { door, tls }))
+        let service = streams::start(config, door.clone(), certificates)?;
+        Ok(Some(Self { door, tls, service }))
     }
 
     /// Takes up reloaded files. Connections keep the certificate that they began with.

@@ -8,7 +8,7 @@ use turn::Client;
 
 use super::{Door, TurnConfig};
 use crate::Problem;
-use crate::tcp::{self, Accepted, Acceptor, Tls};
+use crate::tcp::{self, Accepted, Acceptor, Protocol, Service, Tls};
 
 /// What may wait for a slow client: a key frame, or 300 ms of video. Beyond that, new messages are dropped.
 const WAITING_MESSAGES: usize = 64;
@@ -30,14 +30,15 @@ impl Connection {
 }
 
 /// Listens, and serves the connections on a new thread.
-pub(super) fn start(config: &TurnConfig, door: Door, tls: watch::Receiver<Tls>) -> Result<(), Problem> {
+pub(super) fn start(config: &TurnConfig, door: Door, tls: watch::Receiver<Tls>) -> Result<Service, Problem> {
     let others = config.also_listen.iter().map(|&address| tcp::bind("turn.also_listen", address));
     let listeners = [tcp::bind("turn.listen", config.listen)].into_iter().chain(others);
-    let acceptor = Acceptor::start("turn-accept", listeners.collect::<Result<_, _>>()?, tls)?;
+    let (acceptor, service) = Acceptor::new(Protocol::Turn);
+    tcp::listen("turn-accept", listeners.collect::<Result<_, _>>()?, tls, vec![service.clone()])?;
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Problem::exhausted)?;
     let thread = std::thread::Builder::new().name("turn-streams".into());
-    thread.spawn(move || runtime.block_on(serve(acceptor, door))).map(drop).map_err(Problem::exhausted)
+    thread.spawn(move || runtime.block_on(serve(acceptor, door))).map(|_| service).map_err(Problem::exhausted)
 }
 
 async fn serve(mut acceptor: Acceptor, door: Door) {

@@ -68,7 +68,7 @@ fn a_forged_credential_or_a_mix_of_two_gets_nothing_and_is_counted() {
     let ([ours, partners], [others, _]) = [(); 2].map(|()| world.mint_ice(VideoRate::NONE, [0, 1])).into();
     let claims = IceClaims::parse(&ice(&ours).ufrag).unwrap();
     let forgeries = [
-        IceKey(Secret([1; 32])).mint(&claims, std::iter::empty()),
+        IceKey(Secret([1; 32])).mint(&claims, &[]),
         IceCredential { ufrag: IceClaims { video_limit: VideoRate::MOST, ..claims }.ufrag(), ..ice(&ours) },
         IceCredential { ufrag: IceClaims { expires: u64::MAX, ..claims }.ufrag(), ..ice(&ours) },
         IceCredential { pwd: ice(&partners).pwd, ..ice(&ours) },

@@ -35,7 +35,8 @@ impl Endpoint {
                 },
                 Ok((Opening::Welcome, message)) => self.handle_welcome(now, id, message),
                 Ok((Opening::Unknown(number), _)) => self.handle_unknown(now, id, number),
-                Err(_) => self.shared.counters.malformed += 1,
+                Ok((Opening::Ping, _)) if self.relay.is_some() => self.door.answer_ping(now, from, id),
+                Ok((Opening::Ping | Opening::Pong, _)) | Err(_) => self.shared.counters.malformed += 1,
             },
             None => self.shared.counters.malformed += 1,
         }

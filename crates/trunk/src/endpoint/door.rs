@@ -4,7 +4,7 @@
 //! changes until a datagram comes that is sealed with the offered keys.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 
 use wire::{Bucket, Instant, Outbox, Rate, RelayId, Secret, SourcePort, Span};
 
@@ -19,7 +19,7 @@ use crate::{Event, Peer};
 
 /// How long an offer stands. With the lobby's credit, this bounds their number to about 8,000.
 const OFFER_LIFE: Span = Span::from_secs(5);
-/// Word of unknown sessions is sent at most 20,000 times a second, and 200 at once.
+/// Word of unknown sessions, and likewise the answer to a ping, is sent at most 20,000 times a second, and 200 at once.
 const UNKNOWN_RATE: Rate = Rate::from_kbps(20 * 8);
 const UNKNOWN_BURST: Span = Span::from_millis(10);
 
@@ -56,6 +56,7 @@ pub struct Door {
     expiries: VecDeque<(Instant, u32)>,
     replies: Vec<Reply>,
     unknown: Bucket,
+    pongs: Bucket,
     last_unknown: (u32, Instant),
 }
 
@@ -68,6 +69,7 @@ impl Door {
             expiries: VecDeque::new(),
             replies: Vec::new(),
             unknown: Bucket::default(),
+            pongs: Bucket::default(),
             last_unknown: (0, Instant(0)),
         }
     }
@@ -94,6 +96,13 @@ impl Door {
         self.replies.drain(..).for_each(|(port, to, reply)| out.push_from(port, to, &reply));
     }
 
+    /// Answers in as many bytes as came.
+    pub fn answer_ping(&mut self, now: Instant, from: SocketAddr, nonce: u32) {
+        if self.pongs.take(now, 1, UNKNOWN_RATE, UNKNOWN_BURST) {
+            self.replies.push((SourcePort::LISTENING, from, Opening::Pong.write(nonce)));
+        }
+    }
+
     /// Tells the sender of a datagram that its session is not known here, in fewer bytes than it sent.
     pub fn disown(&mut self, now: Instant, to: SocketAddr, session: u32, number: u32) {
         let just_told = self.last_unknown.0 == session && now - self.last_unknown.1 < UNKNOWN_BURST;
@@ -118,10 +127,14 @@ impl Endpoint {
         } else if self.relay.as_ref().is_none_or(|own| relay.is_some_and(|id| own.target(id).is_none())) {
             counters.strangers += 1;
         } else if let Some(offer) = self.door.offers.get_mut(&session) {
-            // The welcome may have been lost. It goes again to the same place only, so that it proves that address.
+            // The welcome may have been lost. If it goes to a second address too, as when a caller races several, then
+            // it proves neither: the session begins with none, and challenges whichever it first hears from.
             counters.replayed += 1;
             if offer.accepted && (relay.is_some() || from == offer.session.address) {
                 self.door.replies.push(offer.next_welcome());
+            } else if offer.accepted && message.len() >= offer.welcome.len() {
+                offer.session.address = (Ipv4Addr::UNSPECIFIED, 0).into();
+                self.door.replies.push((SourcePort::LISTENING, from, offer.welcome.clone()));
             }
         } else {
             let (now, Door { lobby, cookies, replies, .. }) = (self.now, &mut self.door);

@@ -167,3 +167,33 @@ fn a_forged_word_that_the_session_is_unknown_does_not_end_it() {
         assert_eq!(rig.finish(since).lost, 0.0);
     }
 }
+
+#[test]
+fn a_hello_is_welcomed_at_a_second_address_which_leaves_the_first_unproved() {
+    let (victim, mut rig) = (address(7), Rig::dialling(path(20), 1));
+    let ((caller, now), mut hello) = (rig.at(NEAR), wire::Outbox::default());
+    caller.advance(now, &mut hello);
+    rig.ends[FAR].wire.tap = Some(Vec::new());
+    inject(&mut rig, FAR, victim, hello.iter().next().unwrap().1);
+    rig.run(ms(140));
+    let welcome = bytes_to(&rig, victim);
+    rig.ends[NEAR].wire.tap = Some(Vec::new());
+    rig.run(ms(25));
+    let sent = rig.ends[NEAR].wire.tap.clone().unwrap();
+    assert!(welcome > 0 && sent.len() == 1, "only the hello has been repeated");
+
+    assert!(rig.run_until(Rig::is_up) < ms(100));
+    assert_eq!(rig.ends[FAR].endpoint.counters().roams, 1, "the address was challenged");
+    assert_eq!(bytes_to(&rig, victim), welcome);
+}
+
+#[test]
+fn a_ping_is_answered_in_as_many_bytes_and_a_pong_is_not() {
+    let (victim, mut rig) = (address(7), Rig::relays(path(20), 1));
+    let [ping, pong] = meshline_trunk::ping_and_pong(9);
+    rig.ends[FAR].wire.tap = Some(Vec::new());
+    [&ping, &pong].iter().for_each(|datagram| inject(&mut rig, FAR, victim, datagram));
+    rig.run(ms(10));
+    assert!(rig.ends[FAR].wire.tap.iter().flatten().any(|sent| *sent == (victim, pong.clone())));
+    assert_eq!(bytes_to(&rig, victim), ping.len());
+}

@@ -1,5 +1,6 @@
 //! A UDP socket with "don't fragment" set, on every system that `quinn-udp` knows.
 
+use std::io::ErrorKind::{AddrNotAvailable, HostUnreachable, NetworkUnreachable};
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
 
@@ -47,12 +48,15 @@ impl Socket {
         Ok((addr, buffer[..len].chunks_mut(stride.max(1))))
     }
 
-    /// With no route, no room or too small an MTU, the datagram is lost, which the trunk deals with.
-    pub fn send(&self, destination: SocketAddr, contents: &[u8]) {
+    /// Says whether there is a route. With no room or too small an MTU the datagram is lost, which the trunk deals with.
+    pub fn send(&self, destination: SocketAddr, contents: &[u8]) -> bool {
         let transmit = Transmit { destination, contents, ecn: None, segment_size: None, src_ip: None };
-        match &self.state {
-            Some(state) => state.try_send((&self.socket).into(), &transmit).ok(),
-            None => self.socket.send_to(contents, destination).ok().map(drop),
+        let outcome = match &self.state {
+            Some(state) => state.try_send((&self.socket).into(), &transmit),
+            None => self.socket.send_to(contents, destination).map(drop),
         };
+        !outcome.is_err_and(|error| {
+            matches!(error.kind(), NetworkUnreachable | HostUnreachable | AddrNotAvailable)
+        })
     }
 }

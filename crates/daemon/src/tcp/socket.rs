@@ -1,0 +1,50 @@
+//! A TCP socket that holds little unsent, where media would only grow old.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::net::TcpStream;
+
+/// Linux applies `TCP_NOTSENT_LOWAT` only when it starts a new buffer, and would add up to 64 KiB to the last one.
+/// So each write is marked as the end of a record, which makes it a buffer of its own.
+pub(super) struct Socket(pub TcpStream);
+
+impl Socket {
+    /// Registers it with the current runtime, instead of the one that accepted it. Writes then wait while it holds
+    /// so many `unsent_bytes`.
+    pub fn move_here(&mut self, unsent_bytes: u32) -> io::Result<()> {
+        self.0 = TcpStream::from_std(SockRef::from(&self.0).try_clone()?.into())?;
+        SockRef::from(&self.0).set_tcp_notsent_lowat(unsent_bytes).ok();
+        Ok(())
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(cx, into)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let send = || SockRef::from(&self.0).send_with_flags(bytes, libc::MSG_EOR | libc::MSG_NOSIGNAL);
+        loop {
+            ready!(self.0.poll_write_ready(cx))?;
+            match self.0.try_io(Interest::WRITABLE, send) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                outcome => return Poll::Ready(outcome),
+            }
+        }
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(cx)
+    }
+}

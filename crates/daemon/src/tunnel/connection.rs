@@ -1,0 +1,147 @@
+//! One connection, from its first datagram until the relay has no more use for it.
+//!
+//! The relay answers a stranger with handshake messages at most. So anything else that it sends shows that the client
+//! has a token or an ICE credential, and the connection lasts only while such datagrams go on.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{sleep, timeout};
+use wire::Purpose;
+use wire::framing::{Deframer, SendQueue, read_preface};
+
+use super::port::Output;
+use super::{Entrance, Shared};
+use crate::tcp::Stream;
+
+/// How long a client has to prove itself. It takes two round trips, and its hello may have to queue.
+const LONGEST_PROOF: Duration = Duration::from_secs(10);
+
+/// Until then it is read no more often than this, so that all newcomers together can't keep the thread busy.
+const NEWCOMER_PACE: Duration = Duration::from_millis(20);
+
+/// A connection is closed after one or two of these without use. Both kinds of session are forgotten by then.
+const IDLE: Duration = Duration::from_secs(30);
+
+pub(super) struct Connection {
+    /// The one that its lane knows it by.
+    address: SocketAddr,
+    shared: Arc<Shared>,
+    is_proven: watch::Sender<bool>,
+    was_used: AtomicBool,
+}
+
+impl Connection {
+    pub fn new(address: SocketAddr, shared: Arc<Shared>) -> Self {
+        Self { address, shared, is_proven: watch::Sender::new(false), was_used: false.into() }
+    }
+
+    /// Runs the connection while it is a newcomer, and then hands it on to a task among the clients.
+    pub async fn serve(self, client: IpAddr, stream: Box<dyn Stream>) {
+        let (shared, mut proof) = (self.shared.clone(), self.is_proven.subscribe());
+        let mut running = Box::pin(async move { self.run(stream).await });
+        tokio::select! {
+            _ = &mut running => {}
+            () = sleep(LONGEST_PROOF) => {}
+            Ok(()) = proof.changed() => shared.clients.lock().expect("one thread uses it").spawn(client, running),
+        }
+    }
+
+    async fn run(&self, stream: Box<dyn Stream>) -> io::Result<()> {
+        let (stream, writer) = tokio::io::split(stream);
+        let (mut reader, mut queue) =
+            (Reader { stream, deframer: Deframer::default() }, SendQueue::default());
+        let first = reader.next().await?;
+        let preface = read_preface(&first);
+        let call = preface.or_else(|| ice::call_of_check(&first)).ok_or(io::ErrorKind::InvalidData)?;
+        let lane = &self.shared.lanes[usize::from(call.lane(self.shared.lanes.len() as u8))];
+        let output = lane.open(self.address).await;
+        match preface {
+            Some(_) => queue.push(self.shared.clock.now(), &first),
+            None => lane.deliver(self.address, first).await,
+        }
+        tokio::select! {
+            ended = self.read(reader, lane) => ended,
+            ended = self.write(writer, output, queue) => ended,
+            () = self.fall_idle() => Ok(()),
+        }
+    }
+
+    async fn read(&self, mut reader: Reader<impl AsyncRead + Unpin>, lane: &Entrance) -> io::Result<()> {
+        let (mut flushed, mut proof) = (None, self.is_proven.subscribe());
+        loop {
+            let datagram = reader.next().await?;
+            if let Some(stall) = self.shared.stalls.recent()
+                && flushed.replace(stall) != Some(stall)
+            {
+                while reader.next().now_or_never().transpose()?.is_some() {}
+                continue;
+            }
+            lane.deliver(self.address, datagram).await;
+            if !*proof.borrow_and_update() {
+                timeout(NEWCOMER_PACE, proof.changed()).await.ok();
+            }
+        }
+    }
+
+    async fn write(
+        &self,
+        mut stream: impl AsyncWrite + Unpin,
+        mut output: mpsc::Receiver<Output>,
+        mut queue: SendQueue,
+    ) -> io::Result<()> {
+        loop {
+            while let Ok(next) = output.try_recv() {
+                self.enqueue(&mut queue, next);
+            }
+            if let Some(frame) = queue.pop(self.shared.clock.now()) {
+                stream.write_all(&frame).await?;
+                stream.flush().await?;
+            } else {
+                self.enqueue(&mut queue, output.recv().await.ok_or(io::ErrorKind::BrokenPipe)?);
+            }
+        }
+    }
+
+    fn enqueue(&self, queue: &mut SendQueue, (sent, datagram): Output) {
+        // The first byte of an answer to an ICE check reads as traffic.
+        if Purpose::of(&datagram) != Purpose::Handshake && !self.was_used.swap(true, Relaxed) {
+            self.is_proven.send_replace(true);
+        }
+        queue.push(sent, &datagram);
+    }
+
+    async fn fall_idle(&self) {
+        sleep(IDLE).await;
+        while self.was_used.swap(false, Relaxed) {
+            sleep(IDLE).await;
+        }
+    }
+}
+
+struct Reader<S> {
+    stream: S,
+    deframer: Deframer,
+}
+
+impl<S: AsyncRead + Unpin> Reader<S> {
+    /// The next datagram. Nothing is lost if this is cancelled.
+    async fn next(&mut self) -> io::Result<Vec<u8>> {
+        loop {
+            if let Some(datagram) = self.deframer.pop().map_err(io::Error::other)? {
+                return Ok(datagram.to_vec());
+            }
+            let mut bytes = [0; 2_048];
+            match self.stream.read(&mut bytes).await? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                length => self.deframer.push(&bytes[..length]),
+            }
+        }
+    }
+}

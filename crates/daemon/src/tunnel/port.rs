@@ -1,0 +1,102 @@
+//! A lane's end of its connections, which it reads and writes much as it does its socket, and never waits for.
+
+use std::net::{IpAddr, SocketAddr, SocketAddrV6};
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc;
+use wire::Instant;
+
+use crate::udp::Bell;
+
+/// What may wait for one lane. Beyond it, connections take turns, and TCP holds their clients back.
+const WAITING_INPUT: usize = 256;
+
+/// What may wait for a connection's task to sort it into its queue: a key frame.
+const WAITING_OUTPUT: usize = 128;
+
+/// A datagram for a client, and when the lane sent it.
+pub(super) type Output = (Instant, Vec<u8>);
+
+/// The address by which a lane knows connection `number`, which is not zero. It is the client's own, so that limits
+/// by network hold, with the number as its flow label, which the address of a UDP peer never has.
+pub(super) fn address_of(client: SocketAddr, number: u32) -> SocketAddr {
+    let ip = match client.ip() {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+        IpAddr::V6(ip) => ip,
+    };
+    SocketAddrV6::new(ip, client.port(), number, 0).into()
+}
+
+/// Whether `address` is that of a connection.
+pub(crate) fn is_tunnelled(address: SocketAddr) -> bool {
+    matches!(address, SocketAddr::V6(address) if address.flowinfo() != 0)
+}
+
+enum Input {
+    Opened(mpsc::Sender<Output>),
+    Datagram(Vec<u8>),
+}
+
+/// The connections' way to one lane.
+#[derive(Clone)]
+pub(crate) struct Entrance {
+    input: mpsc::Sender<(SocketAddr, Input)>,
+    bell: Arc<Bell>,
+}
+
+impl Entrance {
+    /// Returns what the lane sends to `address` from now on.
+    pub(super) async fn open(&self, address: SocketAddr) -> mpsc::Receiver<Output> {
+        let (output, to_write) = mpsc::channel(WAITING_OUTPUT);
+        self.enter(address, Input::Opened(output)).await;
+        to_write
+    }
+
+    pub(super) async fn deliver(&self, from: SocketAddr, datagram: Vec<u8>) {
+        self.enter(from, Input::Datagram(datagram)).await;
+    }
+
+    async fn enter(&self, from: SocketAddr, input: Input) {
+        self.input.send((from, input)).await.ok();
+        self.bell.ring();
+    }
+}
+
+pub(crate) struct Port {
+    input: mpsc::Receiver<(SocketAddr, Input)>,
+    connections: FxHashMap<SocketAddr, mpsc::Sender<Output>>,
+}
+
+impl Port {
+    /// The port of a lane whose thread is woken by `bell`.
+    pub fn new(bell: Arc<Bell>) -> (Self, Entrance) {
+        let (entrance, input) = mpsc::channel(WAITING_INPUT);
+        (Self { input, connections: FxHashMap::default() }, Entrance { input: entrance, bell })
+    }
+
+    /// Gives `take` each datagram that is waiting.
+    pub fn receive(&mut self, mut take: impl FnMut(SocketAddr, &mut [u8])) {
+        for _ in 0..WAITING_INPUT {
+            match self.input.try_recv() {
+                Ok((from, Input::Datagram(mut datagram))) => take(from, &mut datagram),
+                Ok((from, Input::Opened(output))) => self.add(from, output),
+                Err(_) => return,
+            }
+        }
+    }
+
+    /// Says whether the connection took it.
+    pub fn send(&self, now: Instant, to: SocketAddr, datagram: &[u8]) -> bool {
+        self.connections.get(&to).is_some_and(|output| output.try_send((now, datagram.to_vec())).is_ok())
+    }
+
+    /// Closed connections are swept out whenever the table is full.
+    fn add(&mut self, address: SocketAddr, output: mpsc::Sender<Output>) {
+        if self.connections.len() == self.connections.capacity() {
+            self.connections.retain(|_, output| !output.is_closed());
+            self.connections.reserve(self.connections.len());
+        }
+        self.connections.insert(address, output);
+    }
+}

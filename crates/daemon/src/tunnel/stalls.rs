@@ -1,0 +1,38 @@
+//! Noticing that this thread was held up. SRTP does not say when it was sent, so what waited in a socket
+//! meanwhile would pass for fresh.
+
+use std::sync::Mutex;
+
+use wire::{Instant, LIFETIME, Span};
+
+use crate::clock::Clock;
+
+/// What has waited for less can still be in time.
+const SHORTEST_STALL: Span = Span(LIFETIME.0 / 2);
+
+pub(super) struct Stalls {
+    clock: Clock,
+    /// When the thread last ran, and when its last stall ended.
+    state: Mutex<(Instant, Instant)>,
+}
+
+impl Stalls {
+    pub fn new(clock: Clock) -> Self {
+        Self { clock, state: Mutex::new((clock.now(), Instant(0))) }
+    }
+
+    /// When the last one ended, if that was so lately that some connections may not have been read since.
+    pub fn recent(&self) -> Option<Instant> {
+        let (now, mut state) = (self.clock.now(), self.state.lock().expect("one thread uses it"));
+        *state = (now, if now - state.0 > SHORTEST_STALL { now } else { state.1 });
+        Some(state.1).filter(|&ended| now - ended < LIFETIME)
+    }
+
+    /// Keeps the thread awake enough for idleness not to look like a stall.
+    pub async fn watch(&self) {
+        loop {
+            tokio::time::sleep((SHORTEST_STALL / 4).into()).await;
+            self.recent();
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Datagrams over TCP, for networks that block UDP. Each goes behind its length in two bytes (RFC 4571).
+
+use std::collections::VecDeque;
+
+use crate::{CallId, Instant, Malformed, Span};
+
+/// The longest datagram in a frame. Whatever is framed was made to fit in one packet of Ethernet.
+const LONGEST_DATAGRAM: usize = 1_500;
+
+/// The bytes that give a frame's length.
+const PREFIX: usize = 2;
+
+/// Datagrams up to this long are taken for audio, acknowledgements and checks: 20 ms at 128 kbit/s, and headers.
+const SHORT: usize = 400;
+
+/// A datagram that has waited this long is dropped. The other half of its lifetime is for the rest of its way.
+const LONGEST_WAIT: Span = Span(crate::LIFETIME.0 / 2);
+
+/// The most that waits for one connection: that long at 5 Mbit/s.
+const MOST_WAITING_BYTES: usize = 128 << 10;
+
+/// What the kernel should hold unsent (`TCP_NOTSENT_LOWAT`), since audio can't overtake there: two long datagrams.
+pub const UNSENT_BYTES: u32 = 2 * crate::MAX_DATAGRAM as u32;
+
+/// The first datagram on the caller library's connection. It tells the relay which lane to use, and is echoed.
+pub fn preface(call: CallId) -> Vec<u8> {
+    [*b"meshline", call.0.to_be_bytes()].concat()
+}
+
+/// The call that a [`preface`] names.
+pub fn read_preface(datagram: &[u8]) -> Option<CallId> {
+    Some(CallId(u64::from_be_bytes(datagram.strip_prefix(b"meshline")?.try_into().ok()?)))
+}
+
+/// Cuts a stream of bytes into datagrams.
+#[derive(Default)]
+pub struct Deframer {
+    bytes: Vec<u8>,
+    taken: usize,
+}
+
+impl Deframer {
+    /// Takes the next bytes of the stream.
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.bytes.drain(..std::mem::take(&mut self.taken));
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    /// The next datagram, if all of it has come. After an error the stream is of no more use.
+    pub fn pop(&mut self) -> Result<Option<&mut [u8]>, Malformed> {
+        let Some((prefix, rest)) = self.bytes[self.taken..].split_first_chunk_mut() else { return Ok(None) };
+        let length = usize::from(u16::from_be_bytes(*prefix));
+        if length > LONGEST_DATAGRAM {
+            return Err(Malformed);
+        }
+        Ok(rest.get_mut(..length).inspect(|_| self.taken += PREFIX + length))
+    }
+}
+
+/// Datagrams that wait for a connection to take them. TCP drops nothing and keeps order, so the dropping and the
+/// overtaking are done here: short datagrams go first, and none goes late. Length is all that encryption leaves to go by.
+#[derive(Default)]
+pub struct SendQueue {
+    /// Short frames, then long ones, each with when it was queued.
+    frames: [VecDeque<(Instant, Vec<u8>)>; 2],
+    bytes: usize,
+}
+
+impl SendQueue {
+    /// Adds a datagram that was sent at this time. If there is no room, the oldest long one makes way.
+    pub fn push(&mut self, sent: Instant, datagram: &[u8]) {
+        let frame = [&(datagram.len() as u16).to_be_bytes(), datagram].concat();
+        self.bytes += frame.len();
+        self.frames[usize::from(datagram.len() > SHORT)].push_back((sent, frame));
+        while self.bytes > MOST_WAITING_BYTES {
+            let dropped = self.frames.iter_mut().rev().find_map(VecDeque::pop_front);
+            self.bytes -= dropped.map_or(0, |(_, frame)| frame.len());
+        }
+    }
+
+    /// The next frame to write.
+    pub fn pop(&mut self, now: Instant) -> Option<Vec<u8>> {
+        loop {
+            let (sent, frame) = self.frames.iter_mut().find_map(VecDeque::pop_front)?;
+            self.bytes -= frame.len();
+            if now - sent < LONGEST_WAIT {
+                return Some(frame);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Instant = Instant(0);
+
+    #[test]
+    fn datagrams_come_out_whole_however_the_stream_is_cut() {
+        let datagrams = [vec![], vec![1; 80], preface(CallId(7)), vec![2; LONGEST_DATAGRAM]];
+        let mut queue = SendQueue::default();
+        datagrams.iter().for_each(|datagram| queue.push(START, datagram));
+        let stream: Vec<_> = std::iter::from_fn(|| queue.pop(START)).flatten().collect();
+        for cut in [1, 3, 100, stream.len()] {
+            let (mut deframer, mut heard) = (Deframer::default(), Vec::new());
+            for bytes in stream.chunks(cut) {
+                deframer.push(bytes);
+                heard.extend(std::iter::from_fn(|| deframer.pop().unwrap().map(|it| it.to_vec())));
+            }
+            assert_eq!(heard, datagrams);
+        }
+        assert_eq!(read_preface(&datagrams[2]), Some(CallId(7)));
+    }
+
+    #[test]
+    fn a_frame_that_is_too_long_is_refused_before_it_is_held() {
+        let mut deframer = Deframer::default();
+        deframer.push(&[0xff, 0xff]);
+        assert_eq!(deframer.pop(), Err(Malformed));
+    }
+
+    #[test]
+    fn audio_overtakes_a_backlog_of_video_which_is_bounded_and_never_goes_late() {
+        let mut queue = SendQueue::default();
+        queue.push(START, &[1; 100]);
+        (0..1_000).for_each(|_| queue.push(START, &[2; 1_200]));
+        queue.push(START, &[3; 100]);
+        assert!(queue.bytes <= MOST_WAITING_BYTES);
+        assert_eq!([(); 3].map(|()| queue.pop(START).unwrap()[PREFIX]), [1, 3, 2]);
+        assert_eq!((queue.pop(START + LONGEST_WAIT), queue.bytes), (None, 0));
+    }
+}
