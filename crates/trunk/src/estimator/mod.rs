@@ -116,6 +116,8 @@ pub struct Estimator {
     test: Option<Test>,
     random_loss: (f32, Instant),
     round_trip: Span,
+    /// The extra delay before the link was first limited.
+    calm_delay: Span,
 }
 
 impl Estimator {
@@ -220,7 +222,7 @@ impl Estimator {
             let limit = theirs.limit.map(|(rate, age, drain, is_tested)| Limit {
                 rate: rate.max(LEAST_RATE),
                 found: now - age,
-                drain: drain.min(LONGEST_DRAIN),
+                drain: drain.min(age + LONGEST_DRAIN),
                 is_tested,
             });
             self.change(
@@ -241,7 +243,11 @@ impl Estimator {
             return false;
         }
         let risen_to = Some(overuse.delay).filter(|_| !self.detector.is_losing());
-        let before = self.limit.replace(Limit { rate, found: now, drain: drain(overuse), is_tested: false });
+        if self.limit.is_none() {
+            self.calm_delay = overuse.onset.delay;
+        }
+        let before =
+            self.limit.replace(Limit { rate, found: now, drain: drain(overuse.queue), is_tested: false });
         (self.changed, self.version) = (now, self.version.wrapping_add(1));
         self.test = Some(Test { before, overuse, risen_to, load: Some(load), first: None });
         true
@@ -252,7 +258,7 @@ impl Estimator {
         test.overuse = self.detector.overuse_since(self.changed, test.overuse.onset);
         let (overuse, load) = (test.overuse, test.load.take().unwrap_or_default());
         let rate = self.delivered(now, overuse, load);
-        self.limit.iter_mut().for_each(|limit| (limit.rate, limit.drain) = (rate, drain(overuse)));
+        self.limit.iter_mut().for_each(|limit| (limit.rate, limit.drain) = (rate, drain(overuse.queue)));
         self.version = self.version.wrapping_add(1);
         self.detector.restart();
     }
@@ -295,10 +301,22 @@ impl Estimator {
             }
             self.change(now, before);
         } else {
-            self.limit.iter_mut().for_each(|limit| limit.is_tested = true);
+            self.drain_what_is_left(now, point);
             (self.test, self.version) = (None, self.version.wrapping_add(1));
         }
         true
+    }
+
+    /// The queue's length was a guess, and `point` shows what it really was. A queue that is left standing stops
+    /// growing, so the detector would never see it.
+    fn drain_what_is_left(&mut self, now: Instant, point: Point) {
+        let Some(limit) = &mut self.limit else { return };
+        let end = limit.found + limit.drain;
+        let left = drain(point.delay - self.calm_delay) - (end - point.sent_at);
+        if left > DEEP_DRAIN {
+            limit.drain = end.max(now) + left - limit.found;
+        }
+        limit.is_tested = true;
     }
 
     fn change(&mut self, now: Instant, limit: Option<Limit>) {
@@ -308,9 +326,9 @@ impl Estimator {
     }
 }
 
-fn drain(overuse: Overuse) -> Span {
-    let shallow = overuse.queue.min(DEEP_DRAIN.scaled(1.0 - DRAIN_GAIN));
-    let deep = overuse.queue - shallow;
+fn drain(queue: Span) -> Span {
+    let shallow = queue.min(DEEP_DRAIN.scaled(1.0 - DRAIN_GAIN));
+    let deep = queue - shallow;
     (shallow.scaled(1.0 / (1.0 - DRAIN_GAIN)) + deep.scaled(1.0 / (1.0 - DEEP_DRAIN_GAIN)))
         .clamp(LEAST_DRAIN, LONGEST_DRAIN)
 }
