@@ -26,7 +26,7 @@ const REPORT_INTERVAL: Span = Span::from_millis(100);
 const REPORT_LIFE: Span = Span::from_millis(500);
 
 /// A limit is forgotten once the link has carried so many times what its calls need, and room for a few more.
-const HEADROOM: u64 = 2;
+const HEADROOM: f64 = 1.15;
 const LEAST_HEADROOM: Rate = Rate::from_kbps(2_000);
 
 /// A link whose rate falls below this share of its load has been dropping or delaying too much to repair by itself.
@@ -86,6 +86,8 @@ pub(crate) struct Bandwidth {
     diverted: u8,
     /// At the last review.
     available: Rate,
+    /// While the link is limited, there is no need to probe for more than this.
+    enough: Rate,
     pub offload: Option<Box<Offload>>,
     /// At the last review, while the link is limited: this gateway's rate, and whether it pads up to that.
     pace: Option<(Rate, bool)>,
@@ -214,7 +216,8 @@ impl Bandwidth {
             let must_empty = pressure.can_leave && self.estimator.is_draining_deep_queue(now);
             self.diverted = if must_empty { 100 } else { fits.max(self.shedding.percent()) };
             let demand = self.shedding.demand(now, pressure.offered).total();
-            self.has_news |= self.estimator.lift_limit(now, (demand * HEADROOM).max(demand + LEAST_HEADROOM));
+            self.enough = demand.scaled(HEADROOM).max(demand + LEAST_HEADROOM);
+            self.has_news |= self.estimator.lift_limit(now, self.enough);
             if self.is_limited() {
                 return self.available < before.min(pressure.offered.total()).scaled(OVERFLOW);
             }
@@ -246,8 +249,8 @@ impl Bandwidth {
     fn share(&mut self, now: Instant, situation: &Situation) -> Rate {
         let theirs =
             std::array::from_fn(|class| self.heard.iter().map(|(.., report)| report.needs[class]).sum());
-        let (rate, mine) =
-            (self.estimator.sending_rate(now).scaled(FILL), self.declared.needs(situation.acknowledged));
+        let rate = self.estimator.sending_rate(now).min(self.enough.max(self.available)).scaled(FILL);
+        let mine = self.declared.needs(situation.acknowledged);
         shares::share(rate, mine, theirs, situation.siblings.len() + 1)
     }
 
