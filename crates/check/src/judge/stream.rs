@@ -161,9 +161,10 @@ impl Trace {
         self.fates.drain(..before);
     }
 
-    /// The packets of each frame. A sender hands over a whole frame at one instant.
+    /// The packets of each frame. A sender hands over a whole frame at one instant. After a stall it hands over
+    /// several, each of which ends with its one short packet.
     pub fn frames(&self) -> impl Iterator<Item = &[Fate]> {
-        self.fates.chunk_by(|one, next| one.sent == next.sent)
+        self.fates.chunk_by(|one, next| one.sent == next.sent && one.size >= next.size)
     }
 
     pub fn judge(&self, terms: &Terms) -> Findings {
