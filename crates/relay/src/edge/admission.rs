@@ -14,7 +14,7 @@ use crate::Steering;
 use crate::signal::Signal;
 
 /// What a steward said was full is not asked for again for this long.
-const SHORTAGE_LIFE: Span = Span::from_secs(2);
+const SHORTAGE_LIFE: Span = Span::from_millis(700);
 
 /// An ask is given its route's round trip and this much more, which grows with each silence.
 const ANSWER_SLACK: Span = Span::from_millis(120);
