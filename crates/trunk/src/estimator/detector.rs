@@ -120,7 +120,9 @@ impl Detector {
         let leak = LEAK * (now - ended).as_millis_f64() as f32;
         let is_rising = self.rise.add((rise - leak) / self.least_rise(), point);
         self.mean_fall += GAIN * ((-rise).clamp(0.0, LEAST_RISE) - self.mean_fall);
-        let is_losing = self.loss.add((lost - tolerated * sent) / self.mean_size / EXCESS_LOSS, point);
+        // Video comes in bursts, so a full queue has quiet moments. One of them must not wipe out the evidence.
+        let excess = ((lost - tolerated * sent) / self.mean_size / EXCESS_LOSS).max(-1.0 / STEPS);
+        let is_losing = self.loss.add(excess, point);
 
         let onset = if is_losing { Some(self.loss.onset) } else { is_rising.then_some(self.rise.onset) };
         Some((point, onset.map(|onset| overuse(now, &onset, &point))))
@@ -148,6 +150,11 @@ impl Detector {
 
     pub fn forget_loss(&mut self) {
         self.loss.sum = 0.0;
+    }
+
+    /// The least change in delay that jitter can't explain.
+    pub fn least_change(&self) -> Span {
+        Span::from_millis(1).scaled(f64::from(self.least_rise()) * 0.6)
     }
 
     fn least_rise(&self) -> f32 {

@@ -46,11 +46,10 @@ const LONGEST_MEASUREMENT: Span = Span::from_millis(150);
 const DEEP_DRAIN: Span = Span::from_millis(200);
 const DEEP_DRAIN_GAIN: f64 = 0.2;
 
-/// A queue drains by at least this much during the test. A bottleneck's loss falls below this share of what it was.
-const DRAINED: Span = Span::from_millis(8);
+/// During the test, a bottleneck's loss falls below this share of what it was.
 const LOSS_LEFT: f32 = 0.4;
 
-/// A cut to less than this share counts as confirmed after this long, although its test has not come back yet.
+/// A cut to less than this share counts as confirmed after a round trip and this long, although its test has not come back yet.
 const SEVERE: f32 = 0.7;
 const LONGEST_TEST: Span = Span::from_millis(200);
 
@@ -178,7 +177,9 @@ impl Estimator {
     /// Whether that is sure enough for what is slow to undo, such as moving calls.
     pub fn is_confirmed(&self, now: Instant) -> bool {
         let is_severe = self.test.is_some_and(|test| test.overuse.share < SEVERE);
-        self.limit.is_some_and(|limit| limit.is_tested || (is_severe && now >= limit.found + LONGEST_TEST))
+        self.limit.is_some_and(|limit| {
+            limit.is_tested || (is_severe && now >= limit.found + self.round_trip + LONGEST_TEST)
+        })
     }
 
     /// Whether senders should pad up to the [sending rate](Self::sending_rate): to test a cut, or to find more.
@@ -287,13 +288,14 @@ impl Estimator {
             return false;
         }
         let (loss, Test { before, overuse, risen_to, .. }) = (point.loss_since(&first), *test);
+        let change = self.detector.least_change();
         let is_congestion = match risen_to {
             Some(_) if before.is_some() || overuse.loss > TOLERATED_LOSS => true,
             // A queue goes on growing until the sender slows down, and then responds.
             Some(risen_to) => {
-                first.delay + DRAINED / 2 >= risen_to && first.delay.0.abs_diff(point.delay.0) >= DRAINED.0
+                first.delay + change / 3 >= risen_to && first.delay.0.abs_diff(point.delay.0) >= change.0
             }
-            None => loss < overuse.loss * LOSS_LEFT || point.delay + DRAINED * 2 <= first.delay,
+            None => loss < overuse.loss * LOSS_LEFT || point.delay + change <= first.delay,
         };
         if !is_congestion {
             if risen_to.is_none() {

@@ -62,11 +62,7 @@ impl FairQueue {
             self.bytes -= size;
             let packet = flow.packets.pop_front();
             match flow.packets.front().zip(packet.as_ref()) {
-                Some((next, sent))
-                    if next.born.earliest().0.abs_diff(sent.born.earliest().0) > SAME_FRAME.0 =>
-                {
-                    flow.deficit = 0
-                }
+                Some((next, sent)) if !is_same_frame(sent, next) => flow.deficit = 0,
                 Some(_) => {}
                 None => {
                     self.flows.remove(&key);
@@ -95,4 +91,10 @@ impl FairQueue {
 /// whole frames, so a turn holds a key frame.
 fn quantum(class: TrafficClass) -> i32 {
     if class < TrafficClass::Video { 200 } else { 32_000 }
+}
+
+/// A sender that was stalled sends several frames at once. Each still ends with a shorter packet.
+fn is_same_frame(one: &Queued, next: &Queued) -> bool {
+    one.born.earliest().0.abs_diff(next.born.earliest().0) <= SAME_FRAME.0
+        && one.payload.len() >= next.payload.len()
 }

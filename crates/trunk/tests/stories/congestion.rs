@@ -82,6 +82,8 @@ fn padding_finds_that_it_has_recovered_although_no_call_is_left() {
         rig.run(ms(1_000));
         rig.stop_calls();
         rig.run(ms(5_000));
+        // A probe may have just found the limit again, and the new figure is not sure until it has been tested.
+        rig.run_until(|rig| rig.limit().is_some() || !rig.is_limited());
         assert!(rig.limit().is_some_and(|limit| limit < rate.scaled(1.2)), "{queue:?}: {:?}", rig.limit());
 
         rig.ends[NEAR].wire.conditions.rate = None;
