@@ -120,9 +120,13 @@ impl Detector {
         let leak = LEAK * (now - ended).as_millis_f64() as f32;
         let is_rising = self.rise.add((rise - leak) / self.least_rise(), point);
         self.mean_fall += GAIN * ((-rise).clamp(0.0, LEAST_RISE) - self.mean_fall);
-        // Video comes in bursts, so a full queue has quiet moments. One of them must not wipe out the evidence.
-        let excess = ((lost - tolerated * sent) / self.mean_size / EXCESS_LOSS).max(-1.0 / STEPS);
-        let is_losing = self.loss.add(excess, point);
+        // Video comes in bursts, so a full queue has quiet moments, and one of them must not wipe out the evidence.
+        // What was taken for lost and has come after all is forgiven in full.
+        let weight = |bytes: f32| bytes / self.mean_size / EXCESS_LOSS;
+        let excess = weight(lost - tolerated * sent).max(weight(lost.min(0.0)) - 0.5 / STEPS);
+        // Reordering smears a burst of loss over several intervals, so it takes more of them.
+        let most = INTERVAL.0 as f32 / feedback.reordering.max(INTERVAL).0 as f32 / STEPS;
+        let is_losing = self.loss.add(excess.min(most), point);
 
         let onset = if is_losing { Some(self.loss.onset) } else { is_rising.then_some(self.rise.onset) };
         Some((point, onset.map(|onset| overuse(now, &onset, &point))))
@@ -162,7 +166,7 @@ impl Detector {
     }
 
     fn count(&mut self, feedback: &Feedback) {
-        let &Feedback { sent_at, extra_delay, datagrams, bytes_sent, bytes_delivered } = feedback;
+        let &Feedback { sent_at, extra_delay, datagrams, bytes_sent, bytes_delivered, .. } = feedback;
         self.totals.sent_at = self.totals.sent_at.max(sent_at);
         self.totals.datagrams += u64::from(datagrams);
         self.totals.bytes_sent += u64::from(bytes_sent);

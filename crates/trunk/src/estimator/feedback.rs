@@ -18,6 +18,8 @@ pub struct Feedback {
     pub bytes_sent: u32,
     /// What has newly arrived. After reordering it can be more than was sent.
     pub bytes_delivered: u32,
+    /// By how long datagrams are overtaken on this path. Until they have come they look lost.
+    pub reordering: Span,
 }
 
 /// Running totals up to the newest datagram that has been acknowledged. They wrap.
@@ -43,6 +45,7 @@ impl Sampler {
         sent_at: Instant,
         arrived: Option<i64>,
         totals: Acknowledged,
+        reordering: Span,
     ) -> Option<Feedback> {
         let extra_delay = arrived.map(|arrived| {
             let delay = arrived - sent_at.0 as i64;
@@ -57,6 +60,7 @@ impl Sampler {
         Some(Feedback {
             sent_at,
             extra_delay,
+            reordering,
             datagrams: totals.datagrams.wrapping_sub(before.datagrams),
             bytes_sent: totals.bytes_sent.wrapping_sub(before.bytes_sent),
             bytes_delivered: totals.bytes_delivered.wrapping_sub(before.bytes_delivered),

@@ -21,7 +21,9 @@ pub struct RoundTrip {
     pub path: Span,
     /// The mean of late, queues included.
     pub usual: Span,
-    /// The mean distance from that.
+    /// The last sample, however late.
+    pub latest: Span,
+    /// The mean distance from `usual`.
     pub spread: Span,
     /// What `path` was when it last held steady.
     before_queue: Span,
@@ -43,6 +45,7 @@ impl RoundTrip {
         Self {
             path: bound,
             usual: bound,
+            latest: bound,
             spread: Span::ZERO,
             before_queue: bound,
             rise: None,
@@ -54,6 +57,7 @@ impl RoundTrip {
     /// mistaken for a longer path.
     pub fn sample(&mut self, now: Instant, sent: Instant, rtt: Span, queued: bool) -> bool {
         self.floor = (rtt.min(self.floor.0 + (now - self.floor.1) / FORGETTING), now);
+        self.latest = rtt;
         if rtt <= self.path {
             self.usual -= self.path - rtt;
             (self.path, self.before_queue, self.rise) = (rtt, self.before_queue.min(rtt), None);

@@ -224,7 +224,7 @@ impl Session {
         }
         let arrived = Some(arrived).filter(|_| !ack.is_behind);
         (self.link != LinkId::LOCAL)
-            .then(|| outflow.sampler.sample(sent.at, arrived, self.flight.acknowledged))?
+            .then(|| outflow.sampler.sample(sent.at, arrived, self.flight.acknowledged, ack.reordering))?
     }
 }
 

@@ -119,7 +119,10 @@ impl Session {
 
     /// How long an answer may take before its bundle is taken for lost.
     pub(super) fn patience(&self) -> Span {
-        self.rtt.usual + self.side.ack_delay() + (self.rtt.spread * 4).max(Span::from_millis(4))
+        // The greater of the two, as in RFC 9002. Otherwise all that a deep queue holds would be sent again.
+        self.rtt.usual.max(self.rtt.latest)
+            + self.side.ack_delay()
+            + (self.rtt.spread * 4).max(Span::from_millis(4))
     }
 
     /// How long a datagram takes to reach the peer, any queue being put down to the way out.
