@@ -75,13 +75,11 @@ struct Evidence {
 }
 
 impl Evidence {
-    /// Adds an interval, and says whether the threshold has been reached.
-    fn add(&mut self, weight: f32, point: Point) -> bool {
+    fn add(&mut self, weight: f32, point: Point) {
         if self.sum < 0.9 / STEPS {
             self.onset = point;
         }
         self.sum = (self.sum + weight.min(1.0 / STEPS)).max(0.0);
-        self.sum >= 1.0
     }
 }
 
@@ -118,7 +116,7 @@ impl Detector {
 
         let rise = (point.delay.as_millis_f64() - before.delay.as_millis_f64()) as f32;
         let leak = LEAK * (now - ended).as_millis_f64() as f32;
-        let is_rising = self.rise.add((rise - leak) / self.least_rise(), point);
+        self.rise.add((rise - leak) / self.least_rise(), point);
         self.mean_fall += GAIN * ((-rise).clamp(0.0, LEAST_RISE) - self.mean_fall);
         // Video comes in bursts, so a full queue has quiet moments, and one of them must not wipe out the evidence.
         // What was taken for lost and has come after all is forgiven in full.
@@ -126,10 +124,10 @@ impl Detector {
         let excess = weight(lost - tolerated * sent).max(weight(lost.min(0.0)) - 0.5 / STEPS);
         // Reordering smears a burst of loss over several intervals, so it takes more of them.
         let most = INTERVAL.0 as f32 / feedback.reordering.max(INTERVAL).0 as f32 / STEPS;
-        let is_losing = self.loss.add(excess.min(most), point);
+        self.loss.add(excess.min(most), point);
 
-        let onset = if is_losing { Some(self.loss.onset) } else { is_rising.then_some(self.rise.onset) };
-        Some((point, onset.map(|onset| overuse(now, &onset, &point))))
+        let onset = if self.is_losing() { self.loss.onset } else { self.rise.onset };
+        Some((point, (self.evidence() >= 1.0).then(|| overuse(now, &onset, &point))))
     }
 
     /// What the path has delivered from `onset` to the end of the last interval.
@@ -137,14 +135,14 @@ impl Detector {
         overuse(now, &onset, &self.last.map_or(onset, |(last, _)| last))
     }
 
-    /// Whether it was loss that reached the threshold.
+    /// Whether most of the evidence is loss.
     pub fn is_losing(&self) -> bool {
-        self.loss.sum >= 1.0
+        self.loss.sum >= self.rise.sum
     }
 
     /// Whether there is half of the evidence that overuse takes.
     pub fn is_suspicious(&self) -> bool {
-        self.rise.sum.max(self.loss.sum) >= 0.5
+        self.evidence() >= 0.5
     }
 
     /// Forgets the evidence, but not the jitter.
@@ -159,6 +157,11 @@ impl Detector {
     /// The least change in delay that jitter can't explain.
     pub fn least_change(&self) -> Span {
         Span::from_millis(1).scaled(f64::from(self.least_rise()) * 0.6)
+    }
+
+    /// The two signs add up, since a shallow queue shows a little of each.
+    fn evidence(&self) -> f32 {
+        self.rise.sum + self.loss.sum
     }
 
     fn least_rise(&self) -> f32 {
