@@ -21,6 +21,8 @@ pub struct Ports {
     current: SourcePort,
     /// The number of the first datagram of the search, while there is one.
     search: Option<u64>,
+    /// One more than the number of the last datagram that tried a port.
+    tried_until: u64,
 }
 
 impl Ports {
@@ -28,6 +30,7 @@ impl Ports {
     pub fn choose(&mut self, number: u64, is_silent: bool) -> SourcePort {
         if is_silent {
             self.search.get_or_insert(number);
+            self.tried_until = number + 1;
         }
         if self.search.is_some() { nth_try(number) } else { self.current }
     }
@@ -35,7 +38,15 @@ impl Ports {
     /// Notes that the datagram with this `number` has arrived, which ends a search. Says whether the port changed.
     pub fn confirm(&mut self, number: u64) -> bool {
         let Some(first) = self.search.take() else { return false };
+        if number < first {
+            self.tried_until = 0;
+        }
         number >= first && std::mem::replace(&mut self.current, nth_try(number)) != self.current
+    }
+
+    /// Whether datagrams from this `number` on may have been lost in trying ports, and not to the path now in use.
+    pub fn explains_loss(&self, number: u64) -> bool {
+        self.search.is_none() && number < self.tried_until
     }
 }
 
@@ -53,6 +64,7 @@ mod tests {
         assert_eq!(tried.iter().collect::<BTreeSet<_>>().len(), 1 + usize::from(SourcePort::SPARES));
         assert!(ports.confirm(13));
         assert!(!ports.confirm(15));
+        assert!(ports.explains_loss(23) && !ports.explains_loss(24));
         assert_eq!([ports.choose(24, false), ports.choose(25, false)], [tried[3]; 2]);
     }
 
@@ -60,7 +72,7 @@ mod tests {
     fn a_false_alarm_changes_nothing() {
         let mut ports = Ports::default();
         assert_ne!(ports.choose(11, true), SourcePort::LISTENING);
-        assert!(!ports.confirm(9));
+        assert!(!ports.confirm(9) && !ports.explains_loss(10));
         assert_eq!(ports.choose(13, false), SourcePort::LISTENING);
     }
 }

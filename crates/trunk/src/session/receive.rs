@@ -200,8 +200,9 @@ impl Session {
         let timely =
             self.rtt.sample(now, sent.at, rtt, is_machines) && !(kept && self.watch.silent_since.is_some());
         let was_silent = self.watch.silent_since.is_some();
-        let was_oversize = self.mtu.explains_loss(unanswered.start..newest + 1);
-        if was_silent || !timely || sent.at < shared.stall.woke || was_oversize {
+        let is_own_doing = self.mtu.explains_loss(unanswered.start..newest + 1)
+            || self.ports.explains_loss(unanswered.start);
+        if was_silent || !timely || sent.at < shared.stall.woke || is_own_doing {
             self.loss.skip(now, newest + 1, ack.count);
         } else {
             self.loss.sample(now, newest + 1, ack.count);
@@ -219,7 +220,7 @@ impl Session {
         if !self.side.is_relay() && self.rtt.is_swollen() && !is_machines {
             outflow.budget.note_congestion(now);
         }
-        if (was_silent && timely) || was_oversize {
+        if (was_silent && timely) || is_own_doing {
             outflow.sampler.skip();
         }
         let arrived = Some(arrived).filter(|_| !ack.is_behind);
