@@ -82,3 +82,4 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [What the check from outside found](what-the-outside-check-found.md)
 - [Rates, not classes](rates-not-classes.md)
 - [A stricter judge, and the baseline](a-stricter-judge.md)
+- [Narrow paths, and one dead route among many](narrow-paths-and-dead-routes.md)
