@@ -15,6 +15,10 @@ use crate::udp::{Inbox, Sender, Socket};
 /// losing the processor for a moment would make peers look silent while their answers lie waiting.
 const STALE_AFTER: Span = Span::from_millis(2);
 
+/// Output that was held up this long by a pause is dropped. A WebRTC party could not tell that it is late,
+/// and the trunks' peers have turned to others by now.
+const PAUSED: Span = Span::from_millis(200);
+
 /// The memory that a thread's lanes use in turn.
 #[derive(Default)]
 pub(super) struct Buffers {
@@ -128,8 +132,12 @@ impl Lane {
     }
 
     fn send(&mut self, now: Instant, Buffers { outbox, sender, .. }: &mut Buffers) {
-        let lost = outbox.iter().filter(|&(to, it)| is_tunnelled(to) && !self.tunnel.send(now, to, it));
-        let refused = lost.count() + self.spares.send(&self.socket, outbox, sender);
+        let refused = if self.services.clock.now() - now >= PAUSED {
+            outbox.len()
+        } else {
+            let lost = outbox.iter().filter(|&(to, it)| is_tunnelled(to) && !self.tunnel.send(now, to, it));
+            lost.count() + self.spares.send(&self.socket, outbox, sender)
+        };
         self.traffic.sent_bytes += outbox.iter().map(|(_, datagram)| datagram.len() as u64).sum::<u64>();
         self.traffic.sent += outbox.len() as u64;
         self.traffic.refused += refused as u64;

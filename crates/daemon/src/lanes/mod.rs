@@ -48,7 +48,7 @@ pub struct Traffic {
     pub sent: u64,
     /// Their UDP payloads.
     pub sent_bytes: u64,
-    /// Those of them that the kernel, or a TCP connection, would not take.
+    /// Those of them that the kernel, or a TCP connection, would not take, or that a pause had held up.
     pub refused: u64,
     /// Times that the kernel dropped input because a lane had fallen behind.
     pub overflows: u64,
