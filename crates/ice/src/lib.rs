@@ -7,16 +7,19 @@
 //! - `path`: a party's addresses, and the proof that it is there
 //! - `media`: telling audio from video, and repeats from new packets
 //! - `rate`, `shaper`: reserving what a party sends, and holding it to that
+//! - `downlink`, `resequencer`: sending the party each packet once, and in order
 //! - `session`: one party at one candidate
 //! - `election`, `message`: which candidate is the edge, and how another takes over
 //! - `liveness`: noticing that an edge has failed
 
+mod downlink;
 mod election;
 mod liveness;
 mod media;
 mod message;
 mod path;
 mod rate;
+mod resequencer;
 mod session;
 mod shaper;
 mod stun;
@@ -130,6 +133,8 @@ pub struct Counters {
     pub without_consent: u64,
     /// Packets for a party that it had been sent already.
     pub repeats: u64,
+    /// Packets for a party that became late while they waited for one before them.
+    pub late: u64,
     /// Packets that waited, to hold their party to its reservation.
     pub shaped: u64,
     /// Packets of video that would have waited too long, or for which nothing is reserved.

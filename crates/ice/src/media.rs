@@ -1,6 +1,6 @@
 //! What an edge can tell of packets that it can't decrypt.
 
-use wire::{Instant, Kind, Span, mix};
+use wire::{Kind, mix};
 
 /// A frame that needs several packets is cut into equal parts of at least this size. Speech is far smaller.
 const FRAME_PART: usize = 600;
@@ -81,33 +81,6 @@ impl Classifier {
     }
 }
 
-/// Gives all packets of a burst the time of its first.
-///
-/// A braid picks a packet's strand by that time, and one strand is a millisecond or two longer. A burst that it
-/// split would arrive out of order. The receiver would ask for resends, allow a round trip for them in its video
-/// buffer, and delay the audio to match. So strands change only between flowlets (Kandula et al., 2007).
-#[derive(Default)]
-pub struct Flowlet {
-    first: Instant,
-    latest: Instant,
-}
-
-impl Flowlet {
-    /// A pause this long is more than the strands differ by.
-    const PAUSE: Span = Span::from_millis(4);
-
-    /// No packet is made older by more than this.
-    const LONGEST: Span = Span::from_millis(15);
-
-    pub fn date(&mut self, sent: Instant) -> Instant {
-        let latest = std::mem::replace(&mut self.latest, sent);
-        if sent >= latest + Self::PAUSE || !(self.first..self.first + Self::LONGEST).contains(&sent) {
-            self.first = sent;
-        }
-        self.first
-    }
-}
-
 /// Digests of the packets that a party was lately sent. It would drop repeats itself, but only after they had
 /// taken up its last mile.
 pub struct RecentPackets([u32; 256]);
@@ -151,14 +124,6 @@ mod tests {
             if classifier.classify(&packet) == Some(Kind::Video) { 'v' } else { 'a' }
         };
         packets.iter().map(&mut classify).collect()
-    }
-
-    #[test]
-    fn a_burst_has_one_time_unless_it_goes_on_for_long() {
-        let mut flowlet = Flowlet::default();
-        let dates =
-            [19, 20, 22, 52, 55, 58, 61, 64, 67, 40].map(|ms| flowlet.date(Instant(ms * 1_000)).0 / 1_000);
-        assert_eq!(dates, [19, 19, 19, 52, 52, 52, 52, 52, 67, 40]);
     }
 
     #[test]

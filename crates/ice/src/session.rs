@@ -9,9 +9,10 @@ use rand_chacha::ChaCha20Rng;
 use stun_types::message::{IntegrityKey, TransactionId};
 use wire::{Address, Directory, IceClaims, Instant, Kind, LIFETIME, Leg, Outbox, RelayId, Span, VideoRate};
 
+use crate::downlink::Downlink;
 use crate::election::Election;
 use crate::liveness::Liveness;
-use crate::media::{Classifier, Flowlet, RecentPackets, is_dtls, is_handshake, rtp_position};
+use crate::media::{Classifier, is_dtls, is_handshake, rtp_position};
 use crate::path::{CHECK_INTERVAL, Path, Paths};
 use crate::rate::Follower;
 use crate::shaper::{Shaper, Verdict};
@@ -42,6 +43,14 @@ pub struct Shared {
 impl Shared {
     pub fn tell(&mut self, relay: RelayId, message: Message) {
         self.actions.push_back(Action::Send { site: relay.site, to: Address::Relay(relay.index), message });
+    }
+
+    /// Sends packets `to` a party, but for those that have expired.
+    fn sender(&mut self, now: Instant, to: SocketAddr) -> impl FnMut(&[u8], Instant) {
+        move |packet, expires| match now < expires {
+            true => self.outbox.push(to, packet),
+            false => self.counters.late += 1,
+        }
     }
 
     /// Sends a challenge on a `path` of the session in `slot`, if that amplifies nothing.
@@ -81,8 +90,8 @@ pub struct Session {
     pub shaper: Shaper,
     began: Instant,
     classifier: Classifier,
-    flowlet: Flowlet,
-    delivered: Option<Box<RecentPackets>>,
+    /// Only the edge has one.
+    downlink: Option<Box<Downlink>>,
 }
 
 impl Session {
@@ -103,8 +112,7 @@ impl Session {
             shaper: Shaper::default(),
             began: now,
             classifier: Classifier::default(),
-            flowlet: Flowlet::default(),
-            delivered: None,
+            downlink: None,
         }
     }
 
@@ -202,8 +210,7 @@ impl Session {
         if is_handshake(packet) {
             self.shaper.expect_probes(now);
         }
-        let sent = if kind == Kind::Video { self.flowlet.date(arrived - delay) } else { arrived - delay };
-        let media = Media { leg: self.leg(), kind, sent };
+        let media = Media { leg: self.leg(), kind, sent: arrived - delay };
         // Without video there is nothing to hold back, and a rich codec's packets may look like it.
         if self.claims.video_limit == VideoRate::NONE {
             return Some(media);
@@ -241,7 +248,7 @@ impl Session {
             return elsewhere;
         }
         self.last_delivery = now;
-        if self.delivered.as_ref().is_some_and(|delivered| delivered.contains(packet)) {
+        if self.downlink.as_ref().is_some_and(|downlink| downlink.recent.contains(packet)) {
             shared.counters.repeats += 1;
             return Delivery::Repeat;
         }
@@ -252,11 +259,17 @@ impl Session {
     pub fn send(&mut self, now: Instant, shared: &mut Shared, sent: Instant, packet: &[u8]) -> bool {
         let is_away = self.is_away(shared);
         let Some(path) = self.paths.best(now) else { return false };
-        let is_in_time = is_dtls(packet) || now + path.delay(now, is_away) + AGE_MARGIN <= sent + LIFETIME;
-        if is_in_time && self.delivered.get_or_insert_default().insert(packet) {
-            shared.outbox.push(path.address, packet);
+        let last_mile = path.delay(now, is_away) + AGE_MARGIN;
+        let expires = if is_dtls(packet) { Instant::NEVER } else { sent + LIFETIME - last_mile };
+        if now < expires {
+            self.downlink.get_or_insert_default().push(
+                now,
+                packet,
+                expires,
+                shared.sender(now, path.address),
+            );
         }
-        is_in_time
+        now < expires
     }
 
     /// Whether the party is there, as far as its slow checks can tell.
@@ -270,9 +283,13 @@ impl Session {
         if now >= end {
             return None;
         }
-        if !self.election.is_edge() {
-            self.delivered = None;
+        if let Some(downlink) = &mut self.downlink {
+            match self.paths.best(now) {
+                Some(path) => downlink.resequencer.release(now, shared.sender(now, path.address)),
+                None => self.downlink = None,
+            }
         }
+        self.downlink.take_if(|it| !self.election.is_edge() && it.resequencer.deadline() == Instant::NEVER);
         while let Some((media, packet)) = self.shaper.release(now) {
             shared.actions.push_back(Action::Release(media, packet));
         }
@@ -281,6 +298,7 @@ impl Session {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.election.deadline().min(self.shaper.deadline())
+        let held = self.downlink.as_ref().map_or(Instant::NEVER, |downlink| downlink.resequencer.deadline());
+        self.election.deadline().min(self.shaper.deadline()).min(held)
     }
 }
