@@ -20,7 +20,8 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Outcome {
         let report = check::read_with_faults(&self.dirs, self.faults.as_deref())?;
-        report.write(self.out.as_ref().unwrap_or(&self.dirs[0]))?;
-        Ok(Exit::with_summary(&report))
+        let out = self.out.as_ref().unwrap_or(&self.dirs[0]);
+        report.write(out)?;
+        Ok(Exit::with_summary(&report, out))
     }
 }

@@ -110,7 +110,7 @@ fn run(scenario: &Scenario, options: &Options) -> Outcome {
         bar.set_message(format!("{calls} calls"));
     });
     bar.finish_and_clear();
-    Ok(Exit::with_summary(&report?))
+    Ok(Exit::with_summary(&report?, &options.dir))
 }
 
 fn up(scenario: &Scenario, options: &Options) -> anyhow::Result<()> {

@@ -1,6 +1,7 @@
 //! What a command leaves besides its output: its exit status, and its logs and error on standard error.
 
 use std::io::{IsTerminal, Write};
+use std::path::Path;
 use std::process::ExitCode;
 
 use daemon::Problem;
@@ -21,10 +22,11 @@ impl Exit {
         Self(if passed { 0 } else { 1 })
     }
 
-    /// Prints a run's summary. The status is 1 if the run failed, and 2 if it was invalid.
-    pub fn with_summary(report: &check::Report) -> Self {
+    /// Prints a run's summary, and that its report is in `dir`. The status is 1 if the run failed, and 2 if it was invalid.
+    pub fn with_summary(report: &check::Report, dir: &Path) -> Self {
+        let page = dir.join("report.html");
         // A reader that has seen enough, such as `head`, must not change the verdict.
-        let _ = write!(std::io::stdout(), "{report}");
+        let _ = writeln!(std::io::stdout(), "{report}report: {}, and report.json", page.display());
         Self(report.exit_status())
     }
 }

@@ -53,7 +53,7 @@ impl Args {
         let report = check::conclude(&self.out, &run, &tapes);
         screen.bar.finish_and_clear();
 
-        Ok(Exit::with_summary(&report?))
+        Ok(Exit::with_summary(&report?, &self.out))
     }
 }
 
