@@ -26,8 +26,8 @@ impl Bursts {
     pub fn note(&mut self, now: Instant, number: u64, loss: f32) {
         (self.evidence, self.convinced, self.noted) = (self.evidence(now), self.is_so(now), now);
         if number - self.last_lost > NEIGHBOURS {
-            // Well above the mean run of independent loss, which is 1 / (1 - loss)².
-            let by_chance = if self.convinced { 1.5 } else { 1.6 + 6.0 * loss };
+            // A run must be longer than independent loss would make it, and by far to convince.
+            let by_chance = if self.convinced { 1.5 } else { 1.6 + 6.0 * loss }.max((1.0 - loss).powi(-2));
             let excess = std::mem::take(&mut self.run).min(LONGEST_RUN) - by_chance;
             self.evidence = (self.evidence + excess).clamp(0.0, MOST_EVIDENCE);
             self.convinced |= self.evidence >= CONVINCED;
