@@ -74,6 +74,12 @@ fn each_mistake_is_named_with_its_line() {
 }
 
 #[test]
+fn a_capacity_of_nothing_says_that_two_sites_have_no_link() {
+    let directory = parse(&FILE.replace("mbps = 200\n", "mbps = 0\n")).unwrap().directory;
+    assert_eq!(directory.capacity(SiteId(4), SiteId(1)), wire::Rate::ZERO);
+}
+
+#[test]
 fn a_link_may_have_a_price_and_risks_without_a_rate_of_its_own() {
     let text = FILE.replace("mbps = 200\n", "price = 2.5\nrisks = ['channel', 'carrier']\n");
     let (listing, folder) = (parse(&text).unwrap(), tempfile::tempdir().unwrap());
