@@ -137,6 +137,11 @@ impl Key {
         Ok(Span::from_millis_f64(self.within(value, 0.0, LARGEST)?))
     }
 
+    /// As [`Self::mbps`], but 0 says that there is no link.
+    pub fn link_mbps(&self, value: f64) -> Result<Rate, Mistake> {
+        if value == 0.0 { Ok(Rate::ZERO) } else { self.mbps(value) }
+    }
+
     pub fn mbps(&self, value: f64) -> Result<Rate, Mistake> {
         Ok(Rate::from_mbps(self.within(value, SMALLEST, LARGEST)?))
     }

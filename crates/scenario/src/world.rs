@@ -89,7 +89,7 @@ impl Link {
     /// This link, changed by the keys of a `[[world.link]]` other than its round trip and its risks.
     fn with(self, file: &file::Link, key: &Key) -> Result<Self, Mistake> {
         Ok(Self {
-            rate: file.mbps.map_or(Ok(self.rate), |n| key.at("mbps").mbps(n))?,
+            rate: file.mbps.map_or(Ok(self.rate), |n| key.at("mbps").link_mbps(n))?,
             loss: file.loss_percent.map_or(Ok(self.loss), |n| key.at("loss_percent").percent(n))?,
             buffer: self.buffer.with(BufferKeys::resolve(key, file.queue, file.queue_ms)?),
             price: file.price.map_or(Ok(self.price), |n| key.at("price").within(n, 0.0, 1e6))?,
@@ -234,7 +234,7 @@ impl World {
     ) -> Result<Vec<Link>, Mistake> {
         let usual = Link {
             delay: Span::ZERO,
-            rate: key.at("link_mbps").mbps(file.link_mbps)?,
+            rate: key.at("link_mbps").link_mbps(file.link_mbps)?,
             loss: key.at("loss_percent").percent(file.loss_percent.unwrap_or(0.0))?,
             jitter: key.at("jitter_ms").millis(file.jitter_ms.unwrap_or(0.0))?,
             buffer: Buffer::default().with(BufferKeys::resolve(key, file.queue, file.queue_ms)?),
@@ -255,6 +255,7 @@ impl World {
         }
         let finish = |((a, b), (rtt, link)): (_, (Option<Span>, Link))| match rtt {
             _ if a == b => Ok(inside),
+            Some(rtt) if link.rate == Rate::ZERO => Ok(Link { delay: rtt / 2, loss: 1.0, ..link }),
             Some(rtt) => Ok(Link { delay: rtt / 2, ..link }),
             None => Err(key.at("sites").mistake(
                 format!("no round trip is known between {} and {}", self.name(a), self.name(b)),

@@ -135,6 +135,7 @@ impl Queue<'_> {
                 == 0
         };
         let second = |index| bytes[index..].iter().take(WINDOWS_A_SECOND).sum::<u64>();
-        (0..bytes.len()).filter(untouched).map(second).max().unwrap_or(0) as f64 * 8.0 / self.rate.0 as f64
+        (0..bytes.len()).filter(untouched).map(second).max().unwrap_or(0) as f64 * 8.0
+            / self.rate.0.max(1) as f64
     }
 }
