@@ -10,7 +10,7 @@ use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// One host a line: HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [ipv6=ADDRESS] [tcp=PORT] [store=CELL]
+    /// One host a line: HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [ipv6=ADDRESS] [tcp=PORT] [web=URL] [store=CELL]
     #[arg(verbatim_doc_comment)]
     hosts: PathBuf,
     /// Where to write. Hosts that are there already keep their names, keys and configuration

@@ -22,6 +22,7 @@ mod tcp;
 mod tunnel;
 mod turn;
 pub mod udp;
+mod web;
 
 pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat, Office};
 pub use listing::Listing;

@@ -19,7 +19,7 @@ use crate::lanes::{Lane, Lanes, Services};
 use crate::node::Node;
 use crate::reload::{self, Watch};
 use crate::turn::Turn;
-use crate::{Office, Problem, Settings, admin, log, tcp, tunnel};
+use crate::{Office, Problem, Settings, admin, log, tcp, tunnel, web};
 
 /// Lanes are drained within 4 s. With [`FLUSH_LIMIT`], a relay that has no TURN allocations exits within 5.
 const DRAIN_LIMIT: Duration = Duration::from_millis(4_300);
@@ -87,6 +87,7 @@ async fn serve(
         () = node.lanes.died() => return Err(crashed("a lane")),
         Some(()) = OptionFuture::from(node.turn.as_ref().map(Turn::died)) => return Err(crashed("the TURN server")),
     }
+    node.services.pages.close();
     match timeout(DRAIN_LIMIT, drain(&node.lanes)).await {
         Ok(()) => info!("drained"),
         Err(_) => warn!("out of time to drain; the remaining calls will fail over"),
@@ -111,7 +112,7 @@ async fn start(settings: Settings, mailboxes: BTreeMap<CellId, Mailbox>) -> Resu
         .await
         .map_err(|error| Problem::listening("admin.listen", address, &error))?;
     let (news, to_log) = mpsc::channel(log::WAITING_NEWS);
-    let services = Services { clock: Clock::start(), mailboxes, news };
+    let services = Services { clock: Clock::start(), mailboxes, pages: Default::default(), news };
     let lanes = Lanes::start(&settings, &services)?;
     let turn = Turn::start(&settings, services.clock)?;
     let config = &settings.config;
@@ -124,10 +125,11 @@ async fn start(settings: Settings, mailboxes: BTreeMap<CellId, Mailbox>) -> Resu
 }
 
 /// Starts the port that all services share, if the configuration has a `[tcp]` table.
-fn open_tcp_port(node: &Node) -> Result<(), Problem> {
+fn open_tcp_port(node: &Arc<Node>) -> Result<(), Problem> {
     let Some(config) = &node.settings().config.tcp else { return Ok(()) };
     let listeners = config.listen.iter().map(|&address| tcp::bind("tcp.listen", address));
-    let mut services = vec![tunnel::start(node.lanes.entrances(), node.services.clock)?];
+    let mut services =
+        vec![tunnel::start(node.lanes.entrances(), node.services.clock)?, web::start(node.clone())?];
     services.extend(node.turn.as_ref().map(|turn| turn.service.clone()));
     tcp::listen("tcp-accept", listeners.collect::<Result<_, _>>()?, node.tls.subscribe(), services)
 }

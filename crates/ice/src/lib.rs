@@ -11,12 +11,14 @@
 //! - `session`: one party at one candidate
 //! - `election`, `message`: which candidate is the edge, and how another takes over
 //! - `liveness`: noticing that an edge has failed
+//! - `page`: what a party's page may ask
 
 mod downlink;
 mod election;
 mod liveness;
 mod media;
 mod message;
+mod page;
 mod path;
 mod rate;
 mod resequencer;

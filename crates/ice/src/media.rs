@@ -104,16 +104,25 @@ impl RecentPackets {
     }
 }
 
-/// A packet's header numbers it, and its tag is as good as random.
+/// SRTP is numbered in its first eight bytes, and DTLS in its first eleven. A tag at the end is as good as random.
 fn digest(packet: &[u8]) -> (usize, u32) {
     let word = |bytes: Option<&[u8; 8]>| bytes.copied().map_or(0, u64::from_le_bytes);
-    let digest = mix(word(packet.first_chunk()), word(packet.last_chunk()));
+    let header = mix(word(packet.first_chunk()), word(packet.get(8..).and_then(<[u8]>::first_chunk)));
+    let digest = mix(header, word(packet.last_chunk()));
     (usize::from(digest as u8), (digest >> 32) as u32)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_resent_dtls_flight_is_no_repeat_though_only_its_sequence_number_differs() {
+        let flight =
+            |sequence| [&[22, 254, 253, 0, 0, 0, 0, 0, 0, 0, sequence, 0, 99][..], &[7; 99]].concat();
+        let mut recent = RecentPackets::default();
+        assert_eq!([0, 0, 1].map(|sequence| recent.insert(&flight(sequence))), [true, false, true]);
+    }
 
     /// Classifies a stream of packets, each given by its size and whether it is marked.
     fn kinds(packets: &[(usize, bool)]) -> String {

@@ -1,7 +1,7 @@
 //! What a party's candidates say to each other. Any message may be lost, repeated or overtaken.
 
 use serde::{Deserialize, Serialize};
-use wire::access::{Epoch, Ticket};
+use wire::access::{Epoch, Refusal, Ticket};
 use wire::{Leg, RelayId, VideoRate};
 
 use crate::liveness::Watched;
@@ -52,10 +52,14 @@ impl Lead {
         (self.epoch.moves, self.epoch.life, self.edge, self.revision)
     }
 
+    pub(crate) fn is_refused(&self) -> bool {
+        matches!(self.admission, Admission::Refused(_))
+    }
+
     pub(crate) fn ticket(&self) -> Option<&Ticket> {
         match &self.admission {
             Admission::Admitted(ticket, _) => Some(ticket),
-            Admission::Waiting | Admission::Refused => None,
+            Admission::Waiting | Admission::Refused(_) => None,
         }
     }
 }
@@ -68,5 +72,5 @@ pub enum Admission {
     /// Any edge can resume it from this ticket, which reserves so much video.
     Admitted(Ticket, VideoRate),
     /// No candidate should answer the party any more.
-    Refused,
+    Refused(Refusal),
 }

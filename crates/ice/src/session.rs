@@ -88,7 +88,8 @@ pub struct Session {
     pub audio: Option<(u32, u16)>,
     pub follower: Follower,
     pub shaper: Shaper,
-    began: Instant,
+    /// When it began, or its page last asked this candidate to stand by.
+    pub wanted: Instant,
     classifier: Classifier,
     /// Only the edge has one.
     downlink: Option<Box<Downlink>>,
@@ -110,7 +111,7 @@ impl Session {
             audio: None,
             follower: Follower::new(now, claims.video_limit.min(VideoRate::MOST)),
             shaper: Shaper::default(),
-            began: now,
+            wanted: now,
             classifier: Classifier::default(),
             downlink: None,
         }
@@ -279,7 +280,7 @@ impl Session {
 
     /// Does what is due. Returns when to come again, or nothing if the session is over.
     pub fn attend(&mut self, now: Instant, shared: &mut Shared) -> Option<Instant> {
-        let end = self.paths.last_heard().unwrap_or(self.began) + FORGOTTEN;
+        let end = self.paths.last_heard().unwrap_or_default().max(self.wanted) + FORGOTTEN;
         if now >= end {
             return None;
         }

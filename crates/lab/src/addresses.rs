@@ -27,6 +27,7 @@ const BLOCKS: u16 = (u16::MAX - FIRST_PORT) / BLOCK;
 const DASHBOARD: u16 = 0;
 const ADMIN: u16 = 1;
 const TURN: u16 = 2;
+const WEB: u16 = 4;
 const STORES: u16 = 8;
 const TUNNELS: u16 = 12;
 const SWITCHES: u16 = 16;
@@ -99,6 +100,11 @@ impl Addresses {
 
     pub fn turn(&self, relay: RelayId) -> SocketAddr {
         (relay_ip(relay, None), self.first + TURN).into()
+    }
+
+    /// Where a relay takes WebSockets. They go there directly, and not through the emulated network.
+    pub fn web(&self, relay: RelayId) -> SocketAddr {
+        (relay_ip(relay, None), self.first + WEB).into()
     }
 
     /// Where one lane of a relay really listens.

@@ -5,7 +5,7 @@ use trunk::{Health, Peer};
 use wire::{Instant, RelayId};
 
 use crate::signal::{Envelope, Local, Signal};
-use crate::{Ending, Event, MailJob, Notice, Relay, ReplyTo};
+use crate::{Ending, Event, ForPage, MailJob, Notice, Relay, ReplyTo};
 
 impl Relay {
     pub(super) fn handle_trunk_events(&mut self, now: Instant) {
@@ -101,7 +101,10 @@ impl Relay {
                     switch.counters.policed += 1;
                 }
             }
-            Signal::MailReply { leg, reply } => self.edge.on_mail(now, switch, leg, reply),
+            Signal::MailReply { leg, reply } => self.deliver_mail(now, leg, reply),
+            Signal::Note { leg, body } => {
+                switch.events.push_back(Event::Page(leg, ForPage::Note(from, body)))
+            }
         }
     }
 

@@ -11,6 +11,8 @@ use wire::{CallId, CellId, Leg, Party, RelayId, SiteId, VideoRate, mail};
 pub enum Event {
     /// This relay is an office of the job's cell: run it, and give the replies to `handle_mail`.
     Mail(MailJob),
+    /// For the page of this leg, if it has a socket here.
+    Page(Leg, crate::ForPage),
     /// An admitted leg has left this edge.
     CallEnded(CallRecord),
     /// A failure, a recovery or a move.

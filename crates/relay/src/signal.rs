@@ -59,6 +59,8 @@ pub(crate) enum Signal {
 
     /// Between the candidate edges of WebRTC parties.
     Ice(ice::Message),
+    /// Sealed call control from a web page, to the relays where the page of `leg` may be.
+    Note { leg: Leg, body: Vec<u8> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,9 +110,9 @@ impl Signal {
         wire::decode(&wire::encode(self)).expect("a signal begins with that number")
     }
 
-    /// Callers' stored messages have no reservation, and must not take the priority of the relays' own.
+    /// Stored messages and pages' notes have no reservation, and must not take the priority of the relays' own.
     pub fn class(&self) -> TrafficClass {
-        if matches!(self, Self::Mail { .. } | Self::MailReply { .. }) {
+        if matches!(self, Self::Mail { .. } | Self::MailReply { .. } | Self::Note { .. }) {
             TrafficClass::BestEffort
         } else {
             TrafficClass::Control

@@ -115,6 +115,9 @@ pub struct EdgeHint {
     pub tcp_port: Option<u16>,
     /// Its key for handshakes.
     pub key: PublicKey,
+    /// The URL of its WebSocket, for a web page.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub web: Option<String>,
 }
 
 impl EdgeHint {
@@ -124,7 +127,15 @@ impl EdgeHint {
         let port = member.address.port() + u16::from(call.lane(directory.lanes));
         let address = SocketAddr::new(member.address.ip(), port);
         let Member { ipv6, tcp_port, exchange_key: key, .. } = *member;
-        Some(Self { name: directory.relay_name(id), id, address, ipv6, tcp_port, key })
+        Some(Self {
+            name: directory.relay_name(id),
+            id,
+            address,
+            ipv6,
+            tcp_port,
+            key,
+            web: member.web.clone(),
+        })
     }
 
     /// Its addresses for UDP, IPv6 first.
@@ -216,6 +227,7 @@ mod tests {
             ipv6: None,
             tcp_port: None,
             key,
+            web: None,
         }];
         let secret = Secret([2; 32]);
         let credential =

@@ -63,6 +63,8 @@ pub struct Member {
     pub rate: Rate,
     /// How many packets a second it may send, if that runs out before `rate` does.
     pub packets: Option<u64>,
+    /// The URL at which web pages open a WebSocket to it.
+    pub web: Option<String>,
 }
 
 /// One store of control messages.
@@ -83,7 +85,16 @@ impl Member {
     /// The entry of the relay that has this `identity`, and no limit on packets.
     pub fn new(address: SocketAddr, identity: &Identity, rate: Rate) -> Self {
         let (exchange_key, signing_key) = (identity.exchange_key(), identity.signing_key());
-        Self { address, ipv6: None, tcp_port: None, exchange_key, signing_key, rate, packets: None }
+        Self {
+            address,
+            ipv6: None,
+            tcp_port: None,
+            exchange_key,
+            signing_key,
+            rate,
+            packets: None,
+            web: None,
+        }
     }
 }
 

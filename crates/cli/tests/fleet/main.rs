@@ -10,5 +10,6 @@ mod floods;
 mod listeners;
 mod load;
 mod networks;
+mod pages;
 mod tunnel;
 mod turn;

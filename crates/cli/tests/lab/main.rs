@@ -8,6 +8,7 @@ mod chromium;
 mod connect;
 mod dashboard;
 mod harness;
+mod pages;
 mod run;
 mod up;
 mod webrtc;

@@ -4,26 +4,26 @@
 
 use std::collections::BTreeMap;
 
-use mailbox::Mailbox;
 use prometheus::process_collector::ProcessCollector;
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, TextEncoder};
 use relay::{Hop, Ledger, Standing};
-use wire::CellId;
 
 use super::Report;
 use super::report::{HEALTHS, counts};
+use crate::lanes::Services;
 
 const VALID: &str = "names are valid and distinct";
 
 pub(super) fn render(
     report: &Report,
     links: &[Hop],
-    mailboxes: &BTreeMap<CellId, Mailbox>,
+    Services { mailboxes, pages, .. }: &Services,
     turn: Option<(turn::Counters, turn::Population)>,
 ) -> String {
     let (page, status) = (Page(Registry::new()), &report.status);
     page.0.register(Box::new(ProcessCollector::for_self())).expect(VALID);
     page.state(report);
+    page.gauge("pages", "Web pages that have a socket here.", pages.count() as f64);
     page.counters("relay", &[], [(vec![], counts(&status.counters))]);
     page.counters("trunk", &[], [(vec![], counts(&status.trunk_counters))]);
     page.counters("ice", &[], [(vec![], counts(&status.ice_counters))]);

@@ -111,7 +111,7 @@ async fn scrape(State(node): Shared) -> Answer<impl IntoResponse> {
     };
     Ok((
         [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)],
-        metrics::render(&report, &links, &node.services.mailboxes, turn),
+        metrics::render(&report, &links, &node.services, turn),
     ))
 }
 

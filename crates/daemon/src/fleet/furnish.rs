@@ -8,7 +8,7 @@ use wire::Directory;
 use super::cells::NewCell;
 use super::hosts::{Host, RELAY_PORT};
 use super::{Newcomer, Options, folder, make_folder, shared_secret};
-use crate::{ADMIN_PORT, Config, Office, Problem, TcpConfig, TurnConfig, secrets};
+use crate::{ADMIN_PORT, Certificate, Config, Office, Problem, TcpConfig, TurnConfig, secrets};
 
 /// The one that clients assume (RFC 8656, section 5).
 const TURN_PORT: u16 = 3478;
@@ -36,8 +36,10 @@ pub(super) fn furnish(
         secrets::write(&folder.join("admin.key"), &shared_secret(out, "admin.key")?)?;
         config.admin.token_file = Some("admin.key".into());
     }
-    config.tcp =
-        host.tcp_port.map(|port| TcpConfig { listen: vec![(config.listen.ip(), port).into()], tls: None });
+    // A browser checks the certificate, so a relay that serves pages must not start with one that it signed itself.
+    let tls = host.web.as_ref().filter(|url| url.starts_with("wss:"));
+    let tls = tls.map(|_| Certificate { cert: "fullchain.pem".into(), key: "privkey.pem".into() });
+    config.tcp = host.tcp_port.map(|port| TcpConfig { listen: vec![(config.listen.ip(), port).into()], tls });
     if options.turn {
         secrets::write(&folder.join("turn.secret"), &shared_secret(out, "turn.secret")?)?;
         config.turn = Some(TurnConfig::new((config.listen.ip(), TURN_PORT).into(), "turn.secret"));

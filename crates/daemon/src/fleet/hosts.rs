@@ -11,13 +11,13 @@ use crate::document::Document;
 /// The usual port of a relay's first lane.
 pub(super) const RELAY_PORT: u16 = 7400;
 
-const SHAPE: &str =
-    "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [ipv6=ADDRESS] [tcp=PORT] [store=CELL]";
+const SHAPE: &str = "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [ipv6=ADDRESS] [tcp=PORT] [web=URL] [store=CELL]";
 
 pub(super) struct Host {
     pub address: SocketAddr,
     pub ipv6: Option<Ipv6Addr>,
     pub tcp_port: Option<u16>,
+    pub web: Option<String>,
     pub site: String,
     pub position: Option<(f64, f64)>,
     pub rate: Option<Rate>,
@@ -67,6 +67,7 @@ fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
         address: resolve(host)?,
         ipv6: None,
         tcp_port: None,
+        web: None,
         site: site.into(),
         position: None,
         rate: None,
@@ -86,6 +87,7 @@ fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
                 host.ipv6 = Some(ip.parse().map_err(|_| wrong())?)
             }
             Some(("tcp", port)) => host.tcp_port = Some(port.parse().map_err(|_| wrong())?),
+            Some(("web", url)) => host.web = Some(url.into()),
             Some(("store", cell)) => host.store = Some(CellId(cell.parse().map_err(|_| wrong())?)),
             _ => return Err(wrong()),
         }

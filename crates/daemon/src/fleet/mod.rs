@@ -130,6 +130,7 @@ fn seat<'a>(
             }
         };
         (member.ipv6, member.tcp_port) = (host.ipv6, host.tcp_port);
+        member.web.clone_from(&host.web);
         member.rate = host.rate.or(options.relay_rate).unwrap_or(member.rate);
         listing.directory.sites.get_mut(&site).expect("it was found by name").relays.insert(id.index, member);
     }

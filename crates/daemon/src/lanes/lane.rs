@@ -82,6 +82,7 @@ impl Lane {
         while let Some(event) = self.relay.poll_event() {
             match event {
                 Event::Mail(job) => self.post(job),
+                Event::Page(leg, message) => self.services.pages.deliver(leg, message),
                 news => {
                     self.traffic.unlogged +=
                         u64::from(self.services.news.try_send((self.door.number, news)).is_err())

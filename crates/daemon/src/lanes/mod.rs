@@ -28,6 +28,7 @@ use worker::Worker;
 use crate::clock::Clock;
 use crate::tunnel::{Entrance, Port};
 use crate::udp::{BUFFER_BYTES, Bell, Socket};
+use crate::web::Pages;
 use crate::{Problem, Settings};
 
 /// Orders that may wait for one lane: the mailbox answers a whole commit's letters at once.
@@ -61,6 +62,7 @@ pub struct Traffic {
 pub(crate) struct Services {
     pub clock: Clock,
     pub mailboxes: BTreeMap<CellId, Mailbox>,
+    pub pages: Pages,
     /// For notices and call records, each with its lane's number.
     pub news: mpsc::Sender<(u8, relay::Event)>,
 }

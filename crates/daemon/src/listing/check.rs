@@ -146,10 +146,15 @@ impl Reader<'_> {
             }
             self.admin.insert(id, url.clone());
         }
+        let web = relay.web.clone();
+        if web.as_ref().is_some_and(|url| !url.starts_with("wss://") && !url.starts_with("ws://")) {
+            return self.refuse(key, "web", "this is not a WebSocket's URL", "write it as wss://NAME");
+        }
         let rate = rate(self.document, &format!("{key}.mbps"), relay.mbps)?;
-        self.entry(site)
-            .relays
-            .insert(number, Member { address, ipv6, tcp_port, exchange_key, signing_key, rate, packets });
+        self.entry(site).relays.insert(
+            number,
+            Member { address, ipv6, tcp_port, exchange_key, signing_key, rate, packets, web },
+        );
         Ok(())
     }
 

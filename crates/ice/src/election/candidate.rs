@@ -7,7 +7,7 @@ use wire::{Instant, RelayId, Span};
 use super::{NUDGE, OFFER_INTERVAL, Suspicion, TURN, Timer};
 use crate::liveness::PING_INTERVAL;
 use crate::session::{Session, Shared};
-use crate::{Action, Admission, Lead, Message, Watched};
+use crate::{Action, Lead, Message, Watched};
 
 /// An edge that was known is given up after this many unanswered offers: a second, as is promised for any repair.
 const PATIENCE: u8 = 7;
@@ -60,7 +60,7 @@ impl Session {
     /// Adopts a lead that is at least as late as any known before.
     pub(super) fn follow(&mut self, now: Instant, shared: &mut Shared, lead: Lead) {
         let (edge, is_listed) = (lead.edge, lead.successors.contains(&shared.me));
-        let is_refused = lead.admission == Admission::Refused;
+        let is_refused = lead.is_refused();
         let has_moved = self.election.lead.replace(lead).is_some_and(|before| before.edge != edge);
         if is_refused {
             return self.note_refusal(now, shared);

@@ -88,13 +88,13 @@ impl Session {
                 self.shaper.set_rate(video.allowed.video);
                 Admission::Admitted(ticket.clone(), video.reserved)
             }
-            State::Refused(_) => Admission::Refused,
+            State::Refused(refusal) => Admission::Refused(*refusal),
             State::Waiting => return,
         };
         let Some(lead) = self.own_lead().filter(|lead| lead.admission != admission) else { return };
         let is_decision = std::mem::replace(&mut lead.admission, admission) == Admission::Waiting;
         lead.revision += 1;
-        let (successors, is_refused) = (lead.successors.clone(), lead.admission == Admission::Refused);
+        let (successors, is_refused) = (lead.successors.clone(), lead.is_refused());
         // Only the first at this site and the first elsewhere need every new ticket at once.
         let firsts =
             [true, false].map(|is_here| successors.iter().find(|it| (it.site == shared.me.site) == is_here));

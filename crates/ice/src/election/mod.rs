@@ -97,6 +97,10 @@ impl Election {
         self.is_edge
     }
 
+    pub fn lead(&self) -> Option<&Lead> {
+        self.lead.as_ref()
+    }
+
     pub fn ticket(&self) -> Option<&Ticket> {
         self.lead.as_ref()?.ticket()
     }
@@ -220,7 +224,14 @@ impl Session {
     pub fn review(&mut self, now: Instant, shared: &mut Shared) {
         if self.election.is_edge {
             self.review_as_edge(now, shared);
-        } else if (self.is_announced || self.is_expired) && !self.election.is_set(Timer::Offer) {
+        } else if self.is_announced || self.is_expired {
+            self.keep_offering(now, shared);
+        }
+    }
+
+    /// Offers itself to the edge, unless it is due to anyway.
+    pub fn keep_offering(&mut self, now: Instant, shared: &mut Shared) {
+        if !self.election.is_set(Timer::Offer) {
             self.offer(now, shared);
         }
     }

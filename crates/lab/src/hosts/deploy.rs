@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
-use daemon::{Config, Listing, Office, secrets};
+use daemon::{Config, Listing, Office, TcpConfig, secrets};
 use mailbox::store::{self, Listen, Node};
 use scenario::Scenario;
 use stage::{Fleet, StoreNode};
@@ -80,6 +80,7 @@ impl Deployment<'_> {
         config.directory = "../../directory.toml".into();
         config.fleet_secret_files = vec!["../fleet.key".into()];
         config.admin.listen = self.addresses.admin(relay);
+        config.tcp = Some(TcpConfig { listen: vec![self.addresses.web(relay)], tls: None });
         config.turn = Some(turn::config(self.addresses.turn(relay)));
         config.policy = stage::policy(self.scenario).context("in the scenario's [policy]")?;
         let cells = self.fleet.directory.cells.iter().filter(|(_, cell)| cell.offices.contains(&relay));

@@ -99,6 +99,8 @@ impl Handle {
         for (credential, home) in credentials.iter_mut().zip(homes) {
             for edge in &mut credential.edges {
                 edge.address.set_ip(relay_ip(edge.id, Some(home)).into());
+                // No browser would trust a lab's certificate.
+                edge.web = Some(format!("ws://{}", self.world.network.addresses.web(edge.id)));
             }
         }
         Ok(credentials.map(|credential| credential.with_ice(&self.world.fleet.ice_key())))

@@ -11,7 +11,6 @@ use wire::{
 use super::allowance::Allowance;
 use super::host::Stage;
 use super::{Context, Hello, Host};
-use crate::signal::Signal;
 use crate::switch::{Away, Port, Switch};
 use crate::{Ending, Offloaded};
 
@@ -327,18 +326,9 @@ impl Guest {
         cx.switch.tell_caller(cx.now, self.id, &Down::Status { epoch, revision: self.revision, state });
     }
 
-    /// Sends a request to an office of the call's cell: the nearest at first, and then each in turn.
     fn post(&self, cx: &mut Context, attempt: u8, request: mail::Request) {
-        let Pass { leg, cell: Some(cell), .. } = self.pass else { return };
-        let Some(offices) = cx.switch.directory.cells.get(&cell).filter(|_| !self.is_void(cx)) else {
-            return;
-        };
-        let mut offices = offices.offices.clone();
-        let paths = cx.switch.signal_paths();
-        offices.retain(|office| paths.cost_to(office.site).is_some());
-        offices.sort_by_key(|office| (paths.cost_to(office.site), office.weight(leg.call.0)));
-        if let Some(&office) = offices.get(usize::from(attempt) % offices.len().max(1)) {
-            cx.switch.tell(cx.now, office, Signal::Mail { cell, leg, request });
+        if let Some(cell) = self.pass.cell.filter(|_| !self.is_void(cx)) {
+            cx.switch.post(cx.now, cell, self.pass.leg, attempt, request);
         }
     }
 

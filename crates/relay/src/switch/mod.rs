@@ -36,7 +36,8 @@ use rustc_hash::FxHashMap;
 use trunk::{AccessId, Endpoint, Parcel, Peer};
 use wire::access::Down;
 use wire::{
-    Address, Directory, Header, Instant, Kind, Leg, Outbox, Path, Rate, RelayId, SiteId, Span, TrafficClass,
+    Address, CellId, Directory, Header, Instant, Kind, Leg, Outbox, Path, Rate, RelayId, SiteId, Span,
+    TrafficClass, mail,
 };
 
 pub(crate) use self::away::Away;
@@ -204,6 +205,19 @@ impl Switch {
 
     pub fn tell(&mut self, now: Instant, relay: RelayId, signal: Signal) {
         self.signal(now, relay.site, Address::Relay(relay.index), signal);
+    }
+
+    /// Sends a request to a store proxy of `cell`: the nearest at first, and then each in turn.
+    pub fn post(&mut self, now: Instant, cell: CellId, leg: Leg, attempt: u8, request: mail::Request) {
+        let Some(mut offices) = self.directory.cells.get(&cell).map(|cell| cell.offices.clone()) else {
+            return;
+        };
+        let paths = self.signal_paths();
+        offices.retain(|office| paths.cost_to(office.site).is_some());
+        offices.sort_by_key(|office| (paths.cost_to(office.site), office.weight(leg.call.0)));
+        if let Some(&office) = offices.get(usize::from(attempt) % offices.len().max(1)) {
+            self.tell(now, office, Signal::Mail { cell, leg, request });
+        }
     }
 
     pub fn tell_steward(&mut self, now: Instant, site: SiteId, signal: Signal) {

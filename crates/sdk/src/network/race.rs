@@ -167,6 +167,7 @@ mod tests {
     /// A race, and the transports of its edge: IPv6 before IPv4, and UDP before TLS.
     fn dual_stack() -> (Race, [Transport; 4]) {
         let edge = EdgeHint {
+            web: None,
             name: "london/0".into(),
             id: RelayId::default(),
             address: "192.0.2.1:7400".parse().unwrap(),

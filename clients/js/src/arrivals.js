@@ -1,0 +1,63 @@
+// Watches the other party's audio, which is the only quick sign that a page has of a failure.
+
+/** A browser keeps its statistics for 50 ms, and gathering them is not free. */
+const POLL_MS = 60;
+
+/** Audio has stopped after this long: the overlay repairs a link or a transit relay sooner. */
+const SILENCE_MS = 250;
+
+/** With discontinuous transmission (RFC 7587), Opus sends a packet only every 400 ms. */
+const DTX_MS = 400;
+
+/** Browsers send a packet of audio this often. */
+const PACKET_MS = 20;
+
+export class Arrivals {
+  /** How long it is since audio last came, or 0 if none ever has. */
+  silenceMs = 0;
+  /** The gap that has ended since the last reading, or 0. It is an estimate, from the number of packets. */
+  gapMs = 0;
+  /** The longest gap that is no sign of trouble. */
+  usualMs = PACKET_MS;
+  /** @type {{packets: number, at: number} | undefined} */
+  #last;
+
+  get hasStopped() {
+    return this.silenceMs > this.usualMs + SILENCE_MS;
+  }
+
+  /** @param {RTCPeerConnection} peer @returns {Promise<any[]>} All of its statistics. */
+  async read(peer) {
+    const stats = [...(await peer.getStats()).values()];
+    const audio = stats.filter((it) => it.type === "inbound-rtp" && it.kind === "audio" && it.packetsReceived > 0);
+    const packets = audio.reduce((sum, it) => sum + it.packetsReceived, 0);
+    const [last, now] = [this.#last, stats[0]?.timestamp ?? 0];
+    // The sender follows what the receiver's description asks for.
+    this.usualMs = peer.currentLocalDescription?.sdp.includes("usedtx=1") ? DTX_MS : PACKET_MS;
+    this.gapMs = 0;
+    if (packets > 0 && packets !== last?.packets) {
+      this.#last = { packets, at: Math.max(...audio.map((it) => it.lastPacketReceivedTimestamp ?? now)) };
+      // The count starts again when the other page is reloaded.
+      const came = packets > (last?.packets ?? 0) ? packets - (last?.packets ?? 0) : packets;
+      if (last) this.gapMs = Math.max(this.silenceMs, this.#last.at - last.at - PACKET_MS * (came - 1));
+    }
+    this.silenceMs = this.#last ? Math.max(now - this.#last.at, 0) : 0;
+    return stats;
+  }
+}
+
+/**
+ * Calls `step` at each poll, until the connection is closed or the signal is aborted.
+ * @param {RTCPeerConnection} peer
+ * @param {AbortSignal | undefined} signal
+ * @param {(arrivals: Arrivals, stats: any[]) => unknown} step
+ */
+export async function watchArrivals(peer, signal, step) {
+  const arrivals = new Arrivals();
+  const isOpen = () => peer.signalingState !== "closed" && !signal?.aborted;
+  while (isOpen()) {
+    const stats = await arrivals.read(peer).catch(() => undefined);
+    if (stats && isOpen()) step(arrivals, stats);
+    await new Promise((resolve) => setTimeout(resolve, POLL_MS));
+  }
+}

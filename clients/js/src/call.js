@@ -1,0 +1,237 @@
+// One party of a call: what the app sees, and the wiring of the parts.
+
+import { watchArrivals } from "./arrivals.js";
+import { Control } from "./control/control.js";
+import { Kind } from "./control/format.js";
+import { IS_FIREFOX } from "./description.js";
+import { Failover } from "./failover.js";
+import { Negotiation } from "./negotiation.js";
+import { Sockets } from "./sockets.js";
+import { State } from "./state.js";
+
+/** @typedef {{edge: string, standby: string | null, path: string[], backup: string[] | null}} Route */
+/** @typedef {{reason: "capacity" | "unreachable" | "expired" | "credential", retryAfterMs: number}} Refusal */
+/** @typedef {"hung-up" | "peer-hung-up" | "refused" | "state-lost"} Ending */
+
+/**
+ * @typedef {object} Events
+ * @property {Route} admitted Both parties are there, and media flows.
+ * @property {Route} route The edge, the standby or a path has changed.
+ * @property {Refusal} refused The call was not admitted. `ended` follows.
+ * @property {{seq: number, body: string}} message The other party's next message.
+ * @property {{seq: number}} acked This message and all before it are safe.
+ * @property {{}} interrupted The other party's audio has stopped.
+ * @property {{gapMs: number}} restored It is back.
+ * @property {{gapMs: number}} gap Audio has come after a gap that may have been heard, however short.
+ * @property {{message: string}} error Trouble with the mailbox, the storage or a description. The call goes on.
+ * @property {{reason: Ending, isSettled: boolean}} ended If it is not settled, acknowledged messages may have been left behind.
+ */
+
+/** The pace of receipts, and of every timer. */
+const TICK_MS = 40;
+
+/** How often a relay is asked for the call's status: until there is a route, and then. */
+const [EAGER_MS, STEADY_MS] = [150, 1000];
+
+/** A gap is reported if it is this much longer than usual: two lost packets. */
+const HEARD_MS = 40;
+
+/** A party that can reach neither the other nor the mailbox tries to settle for this long, as the library does. */
+const LINGER_MS = 25_000;
+
+export class Call {
+  /** @type {Route | undefined} The way that this party's media takes, once the call is admitted. */
+  route;
+  #events = new EventTarget();
+  /** Aborted when the media stops, and when everything does. */
+  #media = new AbortController();
+  #life = new AbortController();
+  #peer;
+  #state;
+  #control;
+  #sockets;
+  #negotiation;
+  /** @type {Failover} */
+  #failover;
+  #isInterrupted = false;
+  #lingersUntil = Infinity;
+
+  /**
+   * @param {import("./credential.js").Credential} credential
+   * @param {RTCPeerConnection} peer
+   * @param {import("./state.js").StateStorage} storage
+   */
+  constructor(credential, peer, storage) {
+    if (!credential.ice) throw new TypeError("the credential has no `ice` part");
+    const trouble = (/** @type {string} */ message) => this.#emit("error", { message });
+    this.#peer = peer;
+    this.#state = new State(credential, storage);
+    this.#sockets = this.#openSockets(credential);
+    this.#control = new Control(credential, this.#state, {
+      send: (message) => this.#sockets.send(message),
+      deliver: (kind, text) => this.#onMessage(kind, text),
+      acked: (seq) => this.#emit("acked", { seq }),
+      stateLost: () => this.#end("state-lost", false),
+      trouble,
+    });
+    const send = (/** @type {object} */ signal) => this.#write(Kind.SIGNAL, JSON.stringify(signal));
+    const candidates = () => this.#failover.candidates(this.#sockets.open);
+    this.#negotiation = new Negotiation(peer, credential, this.#state.saved.incarnation, { send, candidates, trouble });
+    this.#failover = new Failover(peer, credential, this.#negotiation);
+    this.#start();
+  }
+
+  /** How many messages this party has sent, has had acknowledged, and has received, reloads included. */
+  get counts() {
+    const { sent, acked, received } = this.#state.saved;
+    return { sent, acked, received };
+  }
+
+  /** Whether `send` would throw, until more messages are acknowledged. */
+  get isFull() {
+    return this.#control.outgoing.isFull;
+  }
+
+  /**
+   * Listens for an event. Returns a function that stops listening.
+   * @template {keyof Events} Name
+   * @param {Name} name
+   * @param {(event: Events[Name]) => void} listener
+   */
+  on(name, listener) {
+    const handle = (/** @type {Event} */ event) => listener(/** @type {CustomEvent} */ (event).detail);
+    this.#events.addEventListener(name, handle);
+    return () => this.#events.removeEventListener(name, handle);
+  }
+
+  /**
+   * Sends a message of up to 16 KiB, even before the other party has joined. Returns its number, from 1.
+   * @param {string} body
+   */
+  send(body) {
+    if (this.#media.signal.aborted) throw new Error("the call has ended");
+    this.#write(Kind.APP, body);
+    return this.#state.saved.sent;
+  }
+
+  /** Closes the peer connection at once. Messages may still arrive, until `ended`. */
+  hangUp() {
+    this.#leave("hung-up");
+  }
+
+  /** @param {import("./credential.js").Credential} credential */
+  #openSockets(credential) {
+    return new Sockets(credential, {
+      choose: (edges) => this.#failover.choose(edges),
+      question: (edge) => ({
+        everyMs: !this.route || (edge === this.#failover.edge && edge.name !== this.route.edge) ? EAGER_MS : STEADY_MS,
+        standBy: IS_FIREFOX && edge !== this.#failover.edge,
+      }),
+      message: (edge, message) => (message.type === "status" ? this.#onStatus(edge, message) : this.#control.handle(message)),
+      opened: () => this.#control.retry(),
+      lost: (edge) => {
+        // The edge has died or is draining, and the socket is the first to say so.
+        if (edge === this.#failover.edge && IS_FIREFOX) this.#failover.leave(this.#sockets.open);
+        this.#control.retry();
+      },
+      badToken: () => {
+        this.#emit("refused", { reason: "credential", retryAfterMs: 0 });
+        this.#end("refused", false);
+      },
+    });
+  }
+
+  #start() {
+    const timer = setInterval(() => this.#tick(), TICK_MS);
+    this.#life.signal.onabort = () => clearInterval(timer);
+    watchArrivals(this.#peer, this.#media.signal, (arrivals, stats) => this.#review(arrivals, stats));
+    const onNewNetwork = () => (this.#sockets.close(), this.#failover.restart());
+    globalThis.addEventListener?.("online", onNewNetwork, { signal: this.#media.signal });
+    const { ending, hasPeerHungUp } = this.#state.saved;
+    if (ending || hasPeerHungUp) this.#leave(ending ?? "peer-hung-up");
+    this.#tick();
+  }
+
+  #tick() {
+    this.#sockets.tick();
+    if (this.#sockets.open.length > 0) this.#control.tick();
+    if (this.#peer.signalingState === "closed") this.hangUp();
+    const { ending } = this.#state.saved;
+    const isSettled = this.#control.isSettled;
+    // Not within `join`, where nobody is listening yet.
+    if (ending && (isSettled || performance.now() > this.#lingersUntil)) queueMicrotask(() => this.#end(ending, isSettled));
+  }
+
+  /** @param {import("./arrivals.js").Arrivals} arrivals @param {any[]} stats */
+  #review(arrivals, stats) {
+    this.#failover.review(arrivals, stats, this.#sockets.open);
+    const [gapMs, wasInterrupted] = [Math.round(arrivals.gapMs), this.#isInterrupted];
+    this.#isInterrupted = arrivals.hasStopped;
+    if (gapMs > arrivals.usualMs + HEARD_MS) this.#emit("gap", { gapMs });
+    if (this.#isInterrupted && !wasInterrupted) this.#emit("interrupted", {});
+    if (wasInterrupted && !this.#isInterrupted) this.#emit("restored", { gapMs });
+  }
+
+  /** @param {import("./credential.js").Edge} edge @param {any} status */
+  #onStatus(edge, { is_admitted, is_expired, refusal, route }) {
+    if (this.#media.signal.aborted) return;
+    if (is_admitted && !this.#state.saved.wasAdmitted) this.#state.save({ wasAdmitted: true });
+    // An admitted call goes on after its credential has expired, and tries again if a lone edge refuses it.
+    if (!this.#state.saved.wasAdmitted && (refusal || is_expired)) {
+      const { reason, retry_after_ms } = refusal ?? { reason: "expired", retry_after_ms: 0 };
+      return this.#leave("refused", { reason, retryAfterMs: retry_after_ms });
+    }
+    if (route && edge === this.#failover.edge && JSON.stringify(route) !== JSON.stringify(this.route)) {
+      const name = this.route ? "route" : "admitted";
+      this.#emit(name, (this.route = route));
+    }
+  }
+
+  /** @param {number} kind @param {string} text */
+  #onMessage(kind, text) {
+    if (kind === Kind.APP) this.#emit("message", { seq: this.#state.saved.received, body: text });
+    else if (kind === Kind.SIGNAL) this.#negotiation.handle(JSON.parse(text));
+    else if (text) this.#leave("refused", JSON.parse(text));
+    else this.#leave("peer-hung-up");
+  }
+
+  /** @param {number} kind @param {string} text */
+  #write(kind, text) {
+    if (this.#state.saved.hasHungUp) return;
+    this.#control.outgoing.write(kind, text);
+    if (this.#sockets.open.length > 0) queueMicrotask(() => this.#control.tick());
+  }
+
+  /**
+   * Stops the media and says goodbye. That holds the refusal, so that both parties learn of it.
+   * @param {Ending} ending
+   * @param {Refusal} [refusal]
+   */
+  #leave(ending, refusal) {
+    if (this.#media.signal.aborted) return;
+    this.#state.save({ ending });
+    this.#write(Kind.GOODBYE, refusal ? JSON.stringify(refusal) : "");
+    this.#lingersUntil = performance.now() + LINGER_MS;
+    this.#stopMedia();
+    if (refusal) this.#emit("refused", refusal);
+  }
+
+  #stopMedia() {
+    this.#media.abort();
+    this.#peer.close();
+  }
+
+  /** @param {Ending} reason @param {boolean} isSettled */
+  #end(reason, isSettled) {
+    if (this.#life.signal.aborted) return;
+    this.#stopMedia();
+    this.#emit("ended", { reason, isSettled });
+    this.#life.abort();
+    this.#control.stop().then(() => this.#sockets.close());
+  }
+
+  /** @template {keyof Events} Name @param {Name} name @param {Events[Name]} detail */
+  #emit(name, detail) {
+    if (!this.#life.signal.aborted) this.#events.dispatchEvent(new CustomEvent(name, { detail }));
+  }
+}

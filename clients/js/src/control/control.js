@@ -1,0 +1,224 @@
+// Call control: acknowledged messages arrive exactly once and in order. See docs/control.md and docs/pages.md.
+//
+// A letter goes directly, in a note. If no receipt comes, it goes to the call's mailbox as well.
+
+import { Seal, fromBase64 } from "../seal.js";
+import { readNote, writeNote } from "./format.js";
+import { Incoming } from "./incoming.js";
+import { Outgoing } from "./outgoing.js";
+
+/** @typedef {import("../state.js").Letter} Letter */
+
+/** A receipt, or a letter that is known to be coming, is overdue after a round trip of the longest path. */
+const OVERDUE_MS = 400;
+
+/** Between repeats of a letter, and between fetches that nothing is waiting for. */
+const RETRY_MS = 1000;
+
+/** A page sends a note at least this often, and is taken to be away when two are missed. */
+const HEARTBEAT_MS = 2000;
+
+/** Half of what a relay reads from a page, counted as the relay does. */
+const BYTES_PER_MS = 48;
+const LEAST_CHARGE = 300;
+const BURST_MS = 500;
+
+/**
+ * @typedef {object} Hooks
+ * @property {(message: object) => void} send Gives a message to a relay. It may be lost.
+ * @property {(kind: number, text: string) => void} deliver
+ * @property {(seq: number) => void} acked
+ * @property {(message: string) => void} trouble
+ * @property {() => void} stateLost This party has joined before, with a state that is gone.
+ */
+
+export class Control {
+  outgoing;
+  #incoming;
+  #state;
+  #seal;
+  #hooks;
+  /** @type {WeakMap<Letter, {at: number, tries: number}>} When each pending letter is next to be sent. */
+  #timers = new WeakMap();
+  /** @type {object | undefined} The relay that the other page's last note came from. */
+  #peerRelay;
+  #heardAt = performance.now();
+  #noteDue = 0;
+  /** When the token bucket is full again. */
+  #fullAt = 0;
+  #fetch = { at: -Infinity, attempt: 0, copy: 0, isAnswered: false };
+  #progress = { next: 0, at: 0 };
+  #hasCollected = false;
+  #isStopped = false;
+  #work = Promise.resolve();
+
+  /**
+   * @param {import("../credential.js").Credential} credential
+   * @param {import("../state.js").State} state
+   * @param {Hooks} hooks
+   */
+  constructor(credential, state, hooks) {
+    this.#state = state;
+    this.#seal = new Seal(credential);
+    this.#hooks = hooks;
+    this.outgoing = new Outgoing(state, hooks.acked);
+    this.#incoming = new Incoming(state, hooks.deliver);
+  }
+
+  /** Whether this party's goodbye is safe, and it has every message that the other can have been told is safe. */
+  get isSettled() {
+    const { hasHungUp, hasPeerHungUp, pending, written } = this.#state.saved;
+    const isSafe = pending.length === 0 || this.outgoing.storedThrough === written;
+    return hasHungUp && isSafe && (hasPeerHungUp || this.#hasCollected);
+  }
+
+  /** Sends again at once, since what went by another relay, or to one, may be lost. */
+  retry() {
+    this.#noteDue = 0;
+    for (const letter of this.outgoing.pending) Object.assign(this.#timers.get(letter) ?? {}, { at: 0 });
+  }
+
+  /** Sends what is due. Call it often while there is a socket. */
+  tick() {
+    const now = performance.now();
+    const isAway = now - this.#heardAt > 2.5 * HEARTBEAT_MS;
+    if (isAway) this.#peerRelay = undefined;
+    this.#incoming.deliver();
+    this.#tickLetters(now, isAway);
+    if (now >= this.#noteDue) this.#note(this.#peerRelay);
+    if (now >= this.#fetch.at + this.#fetchInterval(now, isAway)) {
+      const { attempt, copy } = this.#fetch;
+      this.#hooks.send({ type: "fetch", attempt: attempt % 256, copy: copy % 256, from: this.#incoming.next });
+      Object.assign(this.#fetch, { at: now, attempt: attempt + 1 });
+    }
+  }
+
+  /**
+   * Takes a relay's message. They are handled in order, though opening a seal takes time.
+   * @param {any} message
+   */
+  handle(message) {
+    this.#work = this.#work.then(() => this.#handle(message)).catch((error) => this.#hooks.trouble(String(error)));
+  }
+
+  /** Sends a last receipt, and takes nothing more. */
+  stop() {
+    this.#isStopped = true;
+    return this.#note(undefined);
+  }
+
+  /** @param {number} now @param {boolean} isAway */
+  #tickLetters(now, isAway) {
+    for (const letter of this.outgoing.pending) {
+      if (this.#fullAt > now + BURST_MS) return;
+      const timer = this.#timers.get(letter);
+      if (timer && now < timer.at) continue;
+      if (!timer || !isAway) this.#note(this.#peerRelay, letter);
+      const tries = timer?.tries ?? 0;
+      const isPut = (timer || isAway) && this.outgoing.needsStoring(letter);
+      if (isPut) this.#put(letter, tries);
+      this.#timers.set(letter, { at: now + (isPut ? RETRY_MS : OVERDUE_MS), tries: tries + (isPut ? 1 : 0) });
+    }
+  }
+
+  /** @param {number} now @param {boolean} isAway */
+  #fetchInterval(now, isAway) {
+    const next = this.#incoming.next;
+    if (next !== this.#progress.next || this.#incoming.highest < next) this.#progress = { next, at: now };
+    const isStuck = now - this.#progress.at > OVERDUE_MS;
+    if (isStuck || this.outgoing.storedThrough > 0 || this.#fetch.at < 0) return OVERDUE_MS;
+    return isAway || !this.#fetch.isAnswered ? RETRY_MS : Infinity;
+  }
+
+  /** @param {object | undefined} to @param {Letter} [letter] */
+  async #note(to, letter) {
+    const note = { ...this.#state.saved, number: letter?.number ?? 0 };
+    this.#charge(letter);
+    this.#noteDue = performance.now() + HEARTBEAT_MS;
+    const body = await this.#seal.close(0, writeNote(note, fromBase64(letter?.plain ?? "")));
+    this.#hooks.send({ type: "note", to, body });
+  }
+
+  /** @param {Letter} letter @param {number} attempt */
+  async #put(letter, attempt) {
+    this.#charge(letter);
+    const body = await this.#sealed(letter);
+    this.#hooks.send({ type: "put", attempt: attempt % 256, number: letter.number, body });
+  }
+
+  /** @param {Letter} letter */
+  #sealed({ number, plain, nonce }) {
+    return this.#seal.close(number, fromBase64(plain), fromBase64(nonce));
+  }
+
+  /** @param {Letter} [letter] */
+  #charge(letter) {
+    const bytes = Math.max(letter?.plain.length ?? 0, LEAST_CHARGE);
+    this.#fullAt = Math.max(this.#fullAt, performance.now()) + bytes / BYTES_PER_MS;
+  }
+
+  /** @param {any} message */
+  async #handle(message) {
+    const pending = this.outgoing.pending.find((letter) => letter.number === message.number);
+    if (message.type === "note") {
+      const plain = await this.#seal.open(0, message.body);
+      if (plain) this.#onNote(message.from, ...readNote(plain));
+    } else if (message.type === "letter") {
+      const plain = await this.#seal.open(message.number, message.body);
+      // One of the store's copies may be damaged.
+      if (!plain) this.#fetch.copy++;
+      else this.#take(message.number, plain);
+    } else if (message.type === "fetched") {
+      this.#onFetched(message);
+    } else if (message.type === "stored" && pending) {
+      const sealed = fromBase64(await this.#sealed(pending));
+      const stamp = new DataView(sealed.buffer).getUint32(sealed.length - 4, true);
+      if (stamp === message.stamp) this.outgoing.noteStored(message.number);
+    } else if (message.type === "rejected" && pending) {
+      this.#hooks.trouble(message.reason);
+    }
+  }
+
+  /** @param {object} from @param {import("./format.js").Note} note @param {import("../seal.js").Bytes} letter */
+  #onNote(from, note, letter) {
+    const { id, peerId } = this.#state.saved;
+    if (note.peerId && note.peerId !== id) return this.#hooks.stateLost();
+    // The answer tells a party that has lost its state so.
+    if (peerId && note.id !== peerId) return void this.#note(from);
+    if (!peerId) this.#state.save({ peerId: note.id });
+    const hasMoved = JSON.stringify(from) !== JSON.stringify(this.#peerRelay);
+    this.#peerRelay = from;
+    this.#heardAt = performance.now();
+    this.#incoming.highest = Math.max(this.#incoming.highest, note.written);
+    this.outgoing.acknowledge(note.cursor);
+    if (note.number) this.#take(note.number, letter);
+    if (hasMoved) this.retry();
+  }
+
+  /** @param {number} number @param {import("../seal.js").Bytes} plain */
+  #take(number, plain) {
+    if (this.#isStopped) return;
+    this.#noteDue = 0;
+    this.#incoming.take(number, plain);
+  }
+
+  /**
+   * A stored letter is acknowledged only by a later read that finds no goodbye, and a party that hangs up reads
+   * after it has stored its goodbye. So however the two race, no acknowledged message is left behind.
+   * @param {{from: number, highest: number, own_highest: number, found: boolean, expired: boolean}} answer
+   */
+  #onFetched({ from, highest, own_highest, found, expired }) {
+    const [{ hasHungUp, hasPeerHungUp, written }, next] = [this.#state.saved, this.#incoming.next];
+    if (own_highest > written) return this.#hooks.stateLost();
+    if (expired && from === next) this.#hooks.trouble("a message waited in the mailbox for too long, and is gone");
+    this.#incoming.highest = Math.max(this.#incoming.highest, highest);
+    Object.assign(this.#fetch, { isAnswered: true, attempt: Math.max(this.#fetch.attempt - 1, 0) });
+    if (next > from && highest >= next) this.#fetch.at = -Infinity;
+
+    const hasNoGoodbye = !hasPeerHungUp && (highest < next || (from === next && !found && !expired));
+    const safe = Math.min(this.outgoing.storedThrough, own_highest);
+    // This party's own goodbye stays pending, so that it goes on reading until it has collected everything.
+    if (hasNoGoodbye) this.outgoing.acknowledge(Math.min(safe, hasHungUp ? written - 1 : written));
+    if (hasHungUp && safe === written && highest < next) this.#hasCollected = true;
+  }
+}

@@ -1,0 +1,47 @@
+// What the app's backend gives a party.
+
+/**
+ * @typedef {object} Credential
+ * @property {string} call
+ * @property {"a" | "b"} party
+ * @property {string} token
+ * @property {string} secret
+ * @property {Edge[]} edges Best first.
+ * @property {{ufrag: string, pwd: string, candidates: string[]}} ice
+ */
+
+/**
+ * @typedef {object} Edge
+ * @property {string} name
+ * @property {{site: number, index: number}} id
+ * @property {string} address
+ * @property {string} [ipv6]
+ * @property {number} [tcp_port]
+ * @property {string} [web] The URL of its WebSocket.
+ */
+
+/**
+ * The edge that an ICE candidate belongs to.
+ * @param {Credential} credential
+ * @param {string} ip
+ * @param {number} port
+ */
+export function edgeAt(credential, ip, port) {
+  const bare = (/** @type {string} */ host) => host.replace(/[[\]]/g, "");
+  return credential.edges.find((edge) => {
+    const [host, ownPort] = edge.address.split(/:(?=\d+$)/);
+    return [bare(host), edge.ipv6].includes(bare(ip)) && [Number(ownPort), edge.tcp_port].includes(port);
+  });
+}
+
+/**
+ * The candidate lines of some edges, in the credential's order.
+ * @param {Credential} credential
+ * @param {Edge[]} edges
+ */
+export function candidatesOf(credential, edges) {
+  return credential.ice.candidates.filter((line) => {
+    const [ip, port] = line.split(" ").slice(4);
+    return edges.some((edge) => edge === edgeAt(credential, ip, Number(port)));
+  });
+}

@@ -1,0 +1,30 @@
+// The edits of a session description. See docs/webrtc.md.
+
+/** Firefox must nominate an edge, and then stays with it. Every other browser has libwebrtc. */
+export const IS_FIREFOX = /\bFirefox\//.test(globalThis.navigator?.userAgent ?? "");
+
+const OWN_ICE = /^a=(candidate|end-of-candidates|ice-lite)/;
+
+/** Candidates are of no use to the other party, and would tell it this one's addresses. */
+export const withoutCandidates = (/** @type {string} */ sdp) =>
+  sdp.split("\r\n").filter((line) => !OWN_ICE.test(line)).join("\r\n");
+
+/**
+ * Makes the edges the far end of the other party's description.
+ * @param {string} sdp
+ * @param {import("./credential.js").Credential["ice"]} ice
+ */
+export function throughEdges(sdp, { ufrag, pwd, candidates }) {
+  const lines = withoutCandidates(sdp).split("\r\n").flatMap((line) => {
+    if (line.startsWith("a=ice-ufrag:")) return [`a=ice-ufrag:${ufrag}`];
+    if (line.startsWith("a=ice-pwd:")) return [`a=ice-pwd:${pwd}`];
+    // This makes it the controlling agent. It would take seconds to act on a role conflict.
+    if (line.startsWith("t=") && IS_FIREFOX) return [line, "a=ice-lite"];
+    // Firefox has its ICE parameters at the session's level, where candidates may not be.
+    return line.startsWith("a=mid:") ? [line, ...candidates.map((it) => `a=${it}`)] : [line];
+  });
+  return lines.join("\r\n");
+}
+
+export const ufragOf = (/** @type {RTCSessionDescriptionInit | null} */ description) =>
+  description?.sdp?.match(/^a=ice-ufrag:(\S+)/m)?.[1];

@@ -1,0 +1,21 @@
+import { Call } from "./call.js";
+
+export { failOverTurn } from "./turn.js";
+
+/** @typedef {import("./credential.js").Credential} Credential */
+/** @typedef {import("./call.js").Call} MeshlineCall */
+/** @typedef {import("./call.js").Events} Events */
+/** @typedef {import("./call.js").Route} Route */
+/** @typedef {import("./call.js").Refusal} Refusal */
+
+/**
+ * Joins a call. From here on the package makes the offers and answers, and the app only adds and plays tracks.
+ * After a reload, join again with the same credential and a new connection.
+ *
+ * @param {Credential} credential What the app's backend minted for this party.
+ * @param {RTCPeerConnection} peerConnection A new one, with `bundlePolicy: "max-bundle"` and no ICE servers.
+ * @param {{storage?: import("./state.js").StateStorage}} [options] Where to keep the cursors, if not in `sessionStorage`.
+ */
+export function join(credential, peerConnection, { storage = sessionStorage } = {}) {
+  return new Call(credential, peerConnection, storage);
+}

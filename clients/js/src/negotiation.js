@@ -1,0 +1,105 @@
+// Offers and answers, by the "perfect negotiation" of the W3C's WebRTC, section 10.7. Party B is the polite one.
+
+import { throughEdges, ufragOf, withoutCandidates } from "./description.js";
+
+/**
+ * A description, or word of a reload. A description is for one incarnation of the other page, and useless to a later one.
+ * @typedef {{from: number, to?: number, type: "offer" | "answer" | "reloaded", sdp?: string}} Signal
+ */
+
+export class Negotiation {
+  #peer;
+  #credential;
+  #send;
+  #report;
+  #incarnation;
+  #peerIncarnation = 1;
+  /** Counts ICE restarts. Edges ignore it at the end of the ufrag. */
+  #generation = 0;
+  #candidates;
+  #work = Promise.resolve();
+
+  /**
+   * @param {RTCPeerConnection} peer
+   * @param {import("./credential.js").Credential} credential
+   * @param {number} incarnation
+   * @param {{send: (signal: Signal) => void, candidates: () => string[], trouble: (message: string) => void}} hooks
+   */
+  constructor(peer, credential, incarnation, { send, candidates, trouble }) {
+    this.#peer = peer;
+    this.#credential = credential;
+    this.#incarnation = incarnation;
+    this.#send = send;
+    this.#report = trouble;
+    this.#candidates = candidates;
+    // After a reload the other page offers, since only it knows the order of the media sections.
+    if (incarnation > 1) this.#queue(async () => send({ from: incarnation, type: "reloaded" }));
+    else if (credential.party === "a") this.#queue(() => this.#offer());
+    peer.addEventListener("negotiationneeded", () =>
+      this.#queue(async () => {
+        if (peer.remoteDescription && peer.signalingState === "stable") await this.#offer();
+      }),
+    );
+  }
+
+  /** @param {Signal} signal */
+  handle({ from, to, type, sdp = "" }) {
+    this.#queue(async () => {
+      const isOffering = this.#peer.signalingState === "have-local-offer";
+      this.#peerIncarnation = from;
+      if (type === "reloaded") return this.#offer({ iceRestart: true });
+      if (to !== this.#incarnation) return;
+      if (type === "answer") return isOffering ? this.#setRemote(type, sdp) : undefined;
+      if (isOffering && this.#credential.party === "a") return;
+      await this.#setRemote(type, sdp);
+      await this.#peer.setLocalDescription();
+      this.#sendLocal();
+    });
+  }
+
+  /**
+   * Restarts ICE without the other party, which is possible because the far end of ICE is an edge.
+   * It does nothing while an offer is open.
+   * @param {string[]} candidates
+   */
+  restartAlone(candidates) {
+    return this.#queue(async () => {
+      const remote = this.#peer.remoteDescription;
+      if (!remote || this.#peer.signalingState !== "stable") return;
+      if (remote.type === "answer") {
+        await this.#peer.setLocalDescription(await this.#peer.createOffer({ iceRestart: true }));
+        await this.#setRemote("answer", remote.sdp, candidates);
+      } else {
+        this.#generation++;
+        await this.#setRemote("offer", remote.sdp, candidates);
+        await this.#peer.setLocalDescription();
+      }
+    });
+  }
+
+  /** @param {RTCOfferOptions} [options] */
+  async #offer(options) {
+    await this.#peer.setLocalDescription(await this.#peer.createOffer(options));
+    this.#sendLocal();
+  }
+
+  #sendLocal() {
+    const { type, sdp } = /** @type {{type: "offer" | "answer", sdp: string}} */ (this.#peer.localDescription);
+    this.#send({ from: this.#incarnation, to: this.#peerIncarnation, type, sdp: withoutCandidates(sdp) });
+  }
+
+  /** @param {"offer" | "answer"} type @param {string} sdp */
+  #setRemote(type, sdp, candidates = this.#candidates()) {
+    const [before, offered] = [this.#peer.currentLocalDescription, this.#peer.pendingLocalDescription].map(ufragOf);
+    if (type === "answer" && before && before !== offered) this.#generation++;
+    const { ufrag, pwd } = this.#credential.ice;
+    const ice = { ufrag: ufrag + (this.#generation || ""), pwd, candidates };
+    return this.#peer.setRemoteDescription({ type, sdp: throughEdges(sdp, ice) });
+  }
+
+  /** @param {() => Promise<void>} step */
+  #queue(step) {
+    const report = (/** @type {unknown} */ error) => this.#peer.signalingState !== "closed" && this.#report(String(error));
+    return (this.#work = this.#work.then(step).catch((error) => void report(error)));
+  }
+}

@@ -1,0 +1,120 @@
+// WebSockets to the party's edges. Relays keep nothing for a page, so any of them will do.
+
+/** @typedef {import("./credential.js").Edge} Edge */
+
+/** A relay that has not answered for this long is given up. */
+const PATIENCE_MS = 2500;
+
+/** While one is this slow to connect, the next is tried as well (RFC 8305). */
+const SLOW_MS = 500;
+
+/** One that has failed is left alone for this long, and for up to as long again, so that pages don't come back at once. */
+const REST_MS = 1500;
+
+/** The code with which a relay closes the socket of a token that no relay will take. */
+const BAD_TOKEN = 4001;
+
+/**
+ * @typedef {object} Hooks
+ * @property {(edges: Edge[]) => Edge[]} choose Which of the edges that seem to be up should have sockets.
+ * @property {(edge: Edge) => {everyMs: number, standBy: boolean}} question How to ask an edge for the call's status.
+ * @property {(edge: Edge, message: any) => void} message
+ * @property {() => void} opened
+ * @property {(edge: Edge) => void} lost An edge that had answered has gone.
+ * @property {() => void} badToken Every edge has rejected the token.
+ */
+
+/** @typedef {{socket: WebSocket, began: number, asked: number, isAwaited: boolean, hasAnswered: boolean}} Link */
+
+export class Sockets {
+  /** @type {Map<Edge, Link>} */
+  #links = new Map();
+  /** @type {Map<Edge, {until: number, code?: number}>} */
+  #failures = new Map();
+  /** @type {Edge[]} */
+  #wanted = [];
+  #edges;
+  #token;
+  #hooks;
+
+  /** @param {import("./credential.js").Credential} credential @param {Hooks} hooks */
+  constructor({ edges, token }, hooks) {
+    this.#edges = edges.filter((edge) => edge.web);
+    this.#token = token;
+    this.#hooks = hooks;
+    if (this.#edges.length === 0) throw new TypeError("no edge has a `web` URL; give relays one in the directory");
+  }
+
+  /** The edges that have an open socket, best first. */
+  get open() {
+    const isOpen = (/** @type {Edge} */ edge) => this.#links.get(edge)?.socket.readyState === WebSocket.OPEN;
+    return [...new Set([...this.#wanted, ...this.#links.keys()])].filter(isOpen);
+  }
+
+  /** @param {object} message It is lost if no socket is open. */
+  send(message) {
+    this.#links.get(this.open[0])?.socket.send(JSON.stringify(message));
+  }
+
+  tick() {
+    const now = performance.now();
+    for (const [edge, link] of this.#links) {
+      if (link.isAwaited && now - link.asked > PATIENCE_MS) this.#fail(edge);
+      else if (!link.isAwaited && now - link.asked >= this.#hooks.question(edge).everyMs) this.#ask(edge, link);
+    }
+    const open = this.open;
+    const isSlow = (/** @type {Edge} */ edge) => now - (this.#links.get(edge)?.began ?? now) > SLOW_MS;
+    const isResting = (/** @type {Edge} */ edge) => now < (this.#failures.get(edge)?.until ?? 0);
+    this.#wanted = this.#hooks.choose(this.#edges.filter((it) => open.includes(it) || !(isSlow(it) || isResting(it))));
+    this.#wanted.filter((edge) => !this.#links.has(edge)).forEach((edge) => this.#dial(edge));
+    if (this.#wanted.every((edge) => this.#links.get(edge)?.hasAnswered)) {
+      open.filter((edge) => !this.#wanted.includes(edge)).forEach((edge) => this.#drop(edge));
+    }
+  }
+
+  /** Also for a change of network, which leaves sockets dead without a word. The next tick opens new ones. */
+  close() {
+    [...this.#links.keys()].forEach((edge) => this.#drop(edge));
+    this.#failures.clear();
+  }
+
+  /** @param {Edge} edge */
+  #dial(edge) {
+    const [socket, now] = [new WebSocket(/** @type {string} */ (edge.web)), performance.now()];
+    const link = { socket, began: now, asked: now, isAwaited: true, hasAnswered: false };
+    this.#links.set(edge, link);
+    socket.onopen = () => {
+      socket.send(this.#token);
+      this.#ask(edge, link);
+      this.#hooks.opened();
+    };
+    socket.onmessage = ({ data }) => {
+      Object.assign(link, { isAwaited: false, hasAnswered: true });
+      this.#failures.delete(edge);
+      this.#hooks.message(edge, JSON.parse(data));
+    };
+    socket.onclose = ({ code }) => this.#fail(edge, code);
+  }
+
+  /** @param {Edge} edge @param {Link} link */
+  #ask(edge, link) {
+    link.socket.send(JSON.stringify({ type: "status", stand_by: this.#hooks.question(edge).standBy }));
+    Object.assign(link, { asked: performance.now(), isAwaited: true });
+  }
+
+  /** @param {Edge} edge @param {number} [code] */
+  #fail(edge, code) {
+    const hasAnswered = this.#links.get(edge)?.hasAnswered;
+    this.#drop(edge);
+    this.#failures.set(edge, { until: performance.now() + REST_MS * (1 + Math.random()), code });
+    if (hasAnswered) this.#hooks.lost(edge);
+    if (this.#edges.every((it) => this.#failures.get(it)?.code === BAD_TOKEN)) this.#hooks.badToken();
+  }
+
+  /** @param {Edge} edge */
+  #drop(edge) {
+    const socket = this.#links.get(edge)?.socket;
+    if (socket) Object.assign(socket, { onopen: null, onmessage: null, onclose: null }).close();
+    this.#links.delete(edge);
+  }
+}

@@ -1,0 +1,135 @@
+// Whole calls in real browsers, through real relays.
+//
+// The machine may be small and busy, so the limits here only tell the package's doing from the browser's own, which
+// takes seconds. `trials.mjs` measures.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Browser } from "./browser.mjs";
+import { Lab, until } from "./lab.mjs";
+
+const LONGEST_GAP_MS = 2000;
+
+/** Sends a numbered message every 20 ms, until the page is reloaded or `isQuiet` is set. */
+function chatter({ page }) {
+  return page.evaluate(() => {
+    setInterval(() => window.isQuiet || call.isFull || call.send(`${call.counts.sent + 1} ${"é".repeat(call.counts.sent % 50 ? 0 : 2000)}`), 20);
+  });
+}
+
+async function assertEachMessageCameOnceInOrder(from, to) {
+  const sent = await from.page.evaluate(() => ((window.isQuiet = true), call.counts.sent));
+  await until("every acknowledgement", () => from.page.evaluate(() => call.counts.acked === call.counts.sent));
+  const messages = await until("every message", () => to.events("message").then((all) => all.length >= sent && all));
+  const numbers = Array.from({ length: sent }, (_, place) => place + 1);
+  assert.ok(sent > 20);
+  assert.deepEqual(messages.map(({ seq }) => seq), numbers);
+  assert.deepEqual(messages.map(({ body }) => parseInt(body)), numbers);
+}
+
+/** Strikes the party's edge, and gives the gap in its audio. */
+async function strikeEdge(lab, party, kind, seconds) {
+  const [edge, began] = [await party.edge(), performance.now()];
+  await lab.fault(kind, edge, seconds);
+  await party.leaves(edge);
+  return party.nat.gapSince(began);
+}
+
+test("pages", { concurrency: 2 }, async (suite) => {
+  const [chromium, firefox] = await Promise.all([Browser.start(suite), Browser.start(suite, "firefox")]);
+  const cases = [];
+  const it = (name, body) => cases.push(suite.test(name, body));
+
+  it("a call moves to an edge that was down for so long that the browser forgot it", async (t) => {
+    const lab = await Lab.start(t, { sites: ["london", "new-york"], store: "new-york" });
+    const credentials = await lab.call();
+    // Without its neighbour's edges, A has only the two at home.
+    credentials[0].edges.length = credentials[0].ice.candidates.length = 2;
+    const [a, b] = await chromium.connect(credentials);
+    const [first, second] = [await a.edge(), await until("a standby", () => a.standby())];
+    await lab.fault("crash", second, 20);
+    await until("the standby's death", async () => !(await a.standby()));
+    await until("its return", async () => (await a.standby()) === second);
+    assert.equal(await a.edge(), first);
+    assert.ok((await strikeEdge(lab, a, "crash", 30)) < LONGEST_GAP_MS);
+    await b.hears();
+  });
+
+  it("media and messages outlive an edge's death, a reload and a change of network", async (t) => {
+    const lab = await Lab.start(t);
+    const [a, b] = await chromium.connect(await lab.call());
+    const { edge, path } = await a.event("admitted");
+    assert.deepEqual([edge.split("/")[0], path[0], path.at(-1)], ["london", "london", "new-york"]);
+    await Promise.all([a, b].map(chatter));
+
+    await until("a standby", () => a.standby());
+    assert.ok((await strikeEdge(lab, a, "crash", 2)) < LONGEST_GAP_MS);
+
+    for (const party of [a, b]) {
+      await party.reload();
+      await chatter(party);
+      await Promise.all([a.hears(), b.hears()]);
+    }
+
+    const before = (await a.events()).length;
+    a.nat.changeNetwork();
+    const since = async (name) => (await a.events()).slice(before).find((event) => event.name === name);
+    await until("word of the interruption", () => since("interrupted"));
+    assert.ok((await until("its end", () => since("restored"))).gapMs > 250);
+    await Promise.all([a.hears(), b.hears()]);
+
+    await assertEachMessageCameOnceInOrder(a, b);
+    await assertEachMessageCameOnceInOrder(b, a);
+    await a.page.evaluate(() => call.hangUp());
+    const endings = await Promise.all([a, b].map((party) => party.event("ended")));
+    assert.deepEqual(endings.map(({ reason, isSettled }) => [reason, isSettled]), [["hung-up", true], ["peer-hung-up", true]]);
+    assert.deepEqual([...(await a.events("error")), ...(await b.events("error"))], []);
+  });
+
+  it("an acknowledged message waits in the mailbox, and a refusal has its reason", async (t) => {
+    const lab = await Lab.start(t, { linkMbps: 1 });
+    const [a, b] = await Promise.all((await lab.call()).map((credential) => chromium.party(credential)));
+    await a.join();
+    await a.page.evaluate(() => call.send("ring"));
+    await a.event("acked");
+    await a.page.close();
+    await b.join();
+    assert.equal((await b.event("message")).body, "ring");
+
+    const tooBig = await Promise.all((await lab.call("london", "new-york", "--video")).map((it) => chromium.party(it)));
+    await Promise.all(tooBig.map((party) => party.join()));
+    for (const party of tooBig) {
+      assert.equal((await party.event("refused")).reason, "capacity");
+      assert.equal((await party.event("ended")).reason, "refused");
+    }
+
+    const [own, other] = await lab.call();
+    const forged = await chromium.party({ ...own, token: own.token.replace(/[^.]+$/, other.token.split(".")[2]) });
+    await forged.join();
+    assert.equal((await forged.event("refused")).reason, "credential");
+  });
+
+  it("Firefox moves itself, as offerer and as answerer", async (t) => {
+    const lab = await Lab.start(t);
+    const [a, b] = await firefox.connect(await lab.call());
+    for (const [party, kind] of [[a, "crash"], [b, "pause"]]) {
+      assert.ok((await strikeEdge(lab, party, kind, 30)) < LONGEST_GAP_MS);
+      await Promise.all([a.hears(), b.hears()]);
+    }
+  });
+
+  it("a TURN call moves to its second server", async (t) => {
+    const lab = await Lab.start(t);
+    const [page, { relays }] = [await chromium.open(), lab.cluster];
+    await page.evaluate((...lists) => callByTurn(lists), lab.turnServers("london"), lab.turnServers("new-york"));
+    const server = () => page.evaluate(() => turnServer());
+    const first = await until("a relayed call", async () => (await page.evaluate(() => received("audio"))) > 25 && server());
+
+    await lab.fault("crash", relays.find(({ turn }) => first.includes(turn)).name, 30);
+    await until("another server", async () => ![first, undefined].includes(await server()));
+    const gapMs = await until("audio", () => page.evaluate(() => longestGap > 250 && longestGap));
+    assert.ok(gapMs < LONGEST_GAP_MS, `${gapMs} ms`);
+  });
+
+  await Promise.all(cases);
+});

@@ -1,0 +1,56 @@
+// A NAT in front of one party. It notes when audio passes, so that gaps are measured outside the package.
+
+import { createSocket } from "node:dgram";
+import { networkInterfaces } from "node:os";
+
+/** Firefox sends nothing to 127/8, so this is one of the machine's own other addresses. */
+export const OWN_IP = Object.values(networkInterfaces()).flat().find((it) => it.family === "IPv4" && !it.internal).address;
+
+/** The payload types that Firefox and libwebrtc offer for Opus. */
+const OPUS = [109, 111];
+
+export class Nat {
+  /** When each packet of audio reached the party, by `performance.now()`. */
+  audio = [];
+  #sources = new Set();
+  #dead = new Set();
+
+  /** The credential, with UDP addresses that lead through here. */
+  async front(credential) {
+    const ports = await Promise.all(credential.edges.map((edge) => this.#open(...edge.address.split(":"))));
+    const edges = credential.edges.map((edge, place) => ({ ...edge, address: `${OWN_IP}:${ports[place]}` }));
+    const candidates = credential.ice.candidates.flatMap((line) => {
+      const place = credential.edges.findIndex((edge) => line.includes(` ${edge.address.replace(":", " ")} `));
+      return place < 0 ? [] : [line.replace(/\S+ \d+ typ/, `${OWN_IP} ${ports[place]} typ`)];
+    });
+    return { ...credential, edges, ice: { ...credential.ice, candidates } };
+  }
+
+  /** Nothing more passes for the sockets that the party has now, as if it had left their network. */
+  changeNetwork() {
+    this.#dead = new Set(this.#sources);
+  }
+
+  /** The longest time without audio since a moment. */
+  gapSince(from) {
+    const times = [this.audio.findLast((at) => at < from) ?? from, ...this.audio.filter((at) => at >= from), performance.now()];
+    return Math.round(times.reduce((most, at, place) => Math.max(most, at - (times[place - 1] ?? at)), 0));
+  }
+
+  async #open(host, port) {
+    const [inner, outers] = [createSocket("udp4").unref(), new Map()];
+    inner.on("message", (packet, party) => {
+      const source = `${party.address}:${party.port}`;
+      const answer = (packet) => {
+        if (this.#dead.has(source)) return;
+        if (packet[0] >> 6 === 2 && OPUS.includes(packet[1] & 127)) this.audio.push(performance.now());
+        inner.send(packet, party.port, party.address);
+      };
+      this.#sources.add(source);
+      if (!outers.has(source)) outers.set(source, createSocket("udp4", answer).unref());
+      if (!this.#dead.has(source)) outers.get(source).send(packet, Number(port), host);
+    });
+    await new Promise((resolve) => inner.bind(0, OWN_IP, resolve));
+    return inner.address().port;
+  }
+}

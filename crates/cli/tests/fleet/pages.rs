@@ -1,0 +1,103 @@
+//! Pages' WebSockets, under TLS on a relay's shared port.
+
+use std::fs;
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use serde_json::{Value, json};
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use tungstenite::{Message, WebSocket};
+use wire::Credential;
+
+use crate::deployment::{Deployment, PATIENCE, eventually, ipv4};
+
+const RELAY: &str = "london/0";
+const NAME: &str = "london-0.example";
+
+/// Tests need not be root, so this stands for 443.
+const PORT: u16 = 7443;
+
+struct Page(WebSocket<StreamOwned<ClientConnection, TcpStream>>);
+
+impl Page {
+    /// Nothing unless the relay shows the `trusted` certificate.
+    fn open(credential: &Credential, trusted: &CertificateDer<'static>) -> Option<Self> {
+        let (edge, mut roots) = (&credential.edges[0], RootCertStore::empty());
+        roots.add(trusted.clone()).unwrap();
+        let builder = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
+        let builder = builder.with_safe_default_protocol_versions().unwrap();
+        let config = builder.with_root_certificates(roots).with_no_client_auth();
+        let tls = ClientConnection::new(config.into(), NAME.try_into().unwrap()).unwrap();
+        let tcp = TcpStream::connect((edge.address.ip(), PORT)).unwrap();
+        tcp.set_read_timeout(Some(PATIENCE)).unwrap();
+        let (mut socket, _) = tungstenite::client(edge.web.as_ref()?, StreamOwned::new(tls, tcp)).ok()?;
+        socket.send(Message::text(&credential.token)).unwrap();
+        Some(Self(socket))
+    }
+
+    fn send(&mut self, message: Value) {
+        self.0.send(Message::text(message.to_string())).unwrap();
+    }
+
+    fn read(&mut self) -> Value {
+        serde_json::from_str(self.0.read().unwrap().to_text().unwrap()).unwrap()
+    }
+
+    /// Returns once the relay has read all that was sent. Nothing else may come first.
+    fn flush(&mut self) {
+        self.send(json!({ "type": "status", "stand_by": false }));
+        assert_eq!(self.read()["type"], "status");
+    }
+}
+
+/// Puts a new certificate where the relay's configuration looks for one, as an ACME client would.
+fn renew(fleet: &Deployment) -> CertificateDer<'static> {
+    let made = rcgen::generate_simple_self_signed([NAME.to_owned()]).unwrap();
+    fs::write(fleet.file(RELAY, "fullchain.pem"), made.cert.pem()).unwrap();
+    fs::write(fleet.file(RELAY, "privkey.pem"), made.signing_key.serialize_pem()).unwrap();
+    made.cert.into()
+}
+
+fn start() -> (Deployment, CertificateDer<'static>) {
+    let mut fleet =
+        Deployment::plan(&[&format!("london tcp={PORT} web=wss://{NAME}:{PORT}")], ipv4, "--lanes 3");
+    let certificate = renew(&fleet);
+    fleet.start();
+    (fleet, certificate)
+}
+
+#[test]
+fn a_renewed_certificate_is_taken_up_under_an_open_socket() {
+    let (fleet, first) = start();
+    let [a, b] = fleet.mint("london", "london");
+    let mut early = Page::open(&a, &first).unwrap();
+    early.flush();
+
+    let second = renew(&fleet);
+    eventually("the files are taken up", || fleet.report(RELAY).reloads.accepted > 0);
+    assert!(Page::open(&b, &first).is_none());
+    Page::open(&b, &second).unwrap().send(json!({ "type": "note", "body": "aGk=" }));
+    assert_eq!(early.read()["body"], "aGk=");
+}
+
+#[test]
+fn a_token_opens_only_its_own_call_and_a_forged_one_nothing() {
+    let (fleet, certificate) = start();
+    let ([a, b], [_, stranger]) = (fleet.mint("london", "london"), fleet.mint("london", "london"));
+    let [mut a_page, mut b_page, mut strangers_page] =
+        [&a, &b, &stranger].map(|credential| Page::open(credential, &certificate).unwrap());
+    [&mut b_page, &mut strangers_page].into_iter().for_each(Page::flush);
+
+    a_page.send(json!({ "type": "note", "body": "aGk=" }));
+    assert_eq!(b_page.read()["body"], "aGk=");
+    strangers_page.flush();
+
+    let (claims, signature) =
+        (b.token.rsplit_once('.').unwrap().0, stranger.token.rsplit_once('.').unwrap().1);
+    let forged = Credential { token: format!("{claims}.{signature}"), ..b.clone() };
+    let answer = Page::open(&forged, &certificate).unwrap().0.read().unwrap();
+    assert!(matches!(answer, Message::Close(Some(frame)) if u16::from(frame.code) == 4_001));
+    b_page.flush();
+}

@@ -1,0 +1,39 @@
+//! Call control for web pages, over WebSockets (RFC 6455), on a thread of its own. See `docs/pages.md`.
+//!
+//! - `socket`: one page's connection, from its token to its end
+//! - `protocol`: the JSON on it
+//! - `pages`: which socket is a call leg's
+
+mod pages;
+mod protocol;
+mod socket;
+
+use std::sync::Arc;
+
+pub(crate) use self::pages::Pages;
+use crate::Problem;
+use crate::node::Node;
+use crate::tcp::{Accepted, Acceptor, BoundedTasks, Protocol, Service};
+
+/// Connections that have not yet shown a token. Each holds up to 70 kB, most of it for HTTP headers.
+const MOST_STRANGERS: usize = 1_024;
+
+/// Starts the thread, and returns where the TCP port should hand it connections.
+pub(crate) fn start(node: Arc<Node>) -> Result<Service, Problem> {
+    let (acceptor, service) = Acceptor::new(Protocol::Http);
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Problem::exhausted)?;
+    let thread = std::thread::Builder::new().name("web".into());
+    thread.spawn(move || runtime.block_on(serve(acceptor, node))).map(|_| service).map_err(Problem::exhausted)
+}
+
+async fn serve(mut acceptor: Acceptor, node: Arc<Node>) {
+    let mut strangers = BoundedTasks::new(MOST_STRANGERS);
+    while let Some(Accepted { from, stream }) = acceptor.next().await {
+        let node = node.clone();
+        strangers.spawn(from.ip(), async move {
+            // A task of its own, which no flood of strangers can evict.
+            socket::accept(stream, node).await.map(|socket| tokio::spawn(socket.serve()))
+        });
+    }
+}

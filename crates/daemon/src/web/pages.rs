@@ -1,0 +1,74 @@
+//! The pages that have a socket here, by call leg. Lanes deliver to them without waiting.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use relay::ForPage;
+use tokio::sync::mpsc;
+use wire::Leg;
+use wire::mail::FETCH_LIMIT;
+
+/// More than a relay has call legs. It bounds what the holders of many tokens can take.
+const MOST_PAGES: usize = 100_000;
+
+/// What may wait for a slow page: the answer to a fetch, and as many notes. More is dropped, and is sent again.
+const WAITING: usize = 2 * FETCH_LIMIT;
+
+#[derive(Clone, Default)]
+pub(crate) struct Pages(Arc<Mutex<Table>>);
+
+#[derive(Default)]
+struct Table {
+    inboxes: HashMap<Leg, mpsc::Sender<ForPage>>,
+    is_closed: bool,
+}
+
+/// What comes for one page. It ends when the page must go.
+pub(super) struct Inbox {
+    pub messages: mpsc::Receiver<ForPage>,
+    leg: Leg,
+    pages: Pages,
+}
+
+impl Pages {
+    /// A leg has one socket at a relay, so this ends any earlier one. None if the relay is full or stopping.
+    pub(super) fn open(&self, leg: Leg) -> Option<Inbox> {
+        let (sender, messages) = mpsc::channel(WAITING);
+        let mut table = self.table();
+        if table.is_closed || table.inboxes.len() >= MOST_PAGES {
+            return None;
+        }
+        table.inboxes.insert(leg, sender);
+        Some(Inbox { messages, leg, pages: self.clone() })
+    }
+
+    pub fn deliver(&self, leg: Leg, message: ForPage) {
+        if let Some(inbox) = self.table().inboxes.get(&leg) {
+            inbox.try_send(message).ok();
+        }
+    }
+
+    /// Sends every page elsewhere, and takes no more.
+    pub fn close(&self) {
+        let _inboxes = std::mem::replace(&mut *self.table(), Table { is_closed: true, ..Table::default() });
+    }
+
+    pub fn count(&self) -> usize {
+        self.table().inboxes.len()
+    }
+
+    fn table(&self) -> MutexGuard<'_, Table> {
+        self.0.lock().expect("nothing panics while it holds this lock")
+    }
+}
+
+impl Drop for Inbox {
+    fn drop(&mut self) {
+        self.messages.close();
+        let inboxes = &mut self.pages.table().inboxes;
+        // One that is still open belongs to a later socket.
+        if inboxes.get(&self.leg).is_some_and(mpsc::Sender::is_closed) {
+            inboxes.remove(&self.leg);
+        }
+    }
+}

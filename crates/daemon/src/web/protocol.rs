@@ -1,0 +1,83 @@
+//! The messages on a page's socket after its first, which is its token. Each is one JSON object.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use relay::{ForPage, PageRoute, PageStatus};
+use serde::{Deserialize, Serialize};
+use wire::RelayId;
+use wire::access::Reason;
+use wire::mail::{Letter, MAX_LETTER, Reply};
+
+/// From a page. Any may be lost on its way through the overlay, so a page asks until it is answered.
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub(super) enum Up {
+    /// Asks where the call stands. With `stand_by`, the relay is to hold the party's ticket.
+    Status { stand_by: bool },
+    /// For the other party's page, which is thought to be at the relay `to`.
+    Note { to: Option<RelayId>, body: Sealed },
+    /// Stores a letter in the call's mailbox.
+    Put { attempt: u8, number: u64, body: Sealed },
+    /// Asks for the other party's letters, from a number on.
+    Fetch { attempt: u8, from: u64, copy: u8 },
+}
+
+/// To a page. The last four are the mailbox's [`Reply`].
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub(super) enum Down {
+    Status { is_admitted: bool, is_expired: bool, refusal: Option<Refusal>, route: Option<PageRoute> },
+    Note { from: RelayId, body: Sealed },
+    Stored { number: u64, stamp: Option<u32> },
+    Rejected { number: u64, reason: String },
+    Letter { number: u64, body: Sealed },
+    Fetched { from: u64, highest: u64, own_highest: u64, found: bool, expired: bool },
+}
+
+#[derive(Serialize)]
+pub(super) struct Refusal {
+    reason: Reason,
+    retry_after_ms: u64,
+}
+
+impl Down {
+    pub fn status(PageStatus { is_admitted, refusal, route }: PageStatus, is_expired: bool) -> Self {
+        let refusal = refusal
+            .map(|it| Refusal { reason: it.reason, retry_after_ms: it.retry_after.as_millis_f64() as u64 });
+        Self::Status { is_admitted, is_expired, refusal, route }
+    }
+}
+
+impl From<ForPage> for Down {
+    fn from(message: ForPage) -> Self {
+        match message {
+            ForPage::Note(from, body) => Self::Note { from, body: Sealed(body) },
+            ForPage::Mail(Reply::Stored(number, stamp)) => Self::Stored { number, stamp },
+            ForPage::Mail(Reply::Rejected(number, why)) => Self::Rejected { number, reason: why.to_string() },
+            ForPage::Mail(Reply::Letter(Letter { number, body })) => {
+                Self::Letter { number, body: Sealed(body) }
+            }
+            ForPage::Mail(Reply::Fetched { from, highest, expired, own_highest, found }) => {
+                Self::Fetched { from, highest, own_highest, found, expired }
+            }
+        }
+    }
+}
+
+/// Bytes that only the other party can open, in Base64. They fit one frame of the overlay.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub(super) struct Sealed(pub Vec<u8>);
+
+impl TryFrom<String> for Sealed {
+    type Error = &'static str;
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let bytes = BASE64_STANDARD.decode(text).ok().filter(|bytes| bytes.len() <= MAX_LETTER);
+        bytes.map(Self).ok_or("this is not Base64, or is too long")
+    }
+}
+
+impl From<Sealed> for String {
+    fn from(sealed: Sealed) -> Self {
+        BASE64_STANDARD.encode(sealed.0)
+    }
+}

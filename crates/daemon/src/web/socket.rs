@@ -1,0 +1,151 @@
+//! One page's WebSocket.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{SinkExt, StreamExt};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
+use tokio_tungstenite::tungstenite::protocol::{CloseFrame, WebSocketConfig};
+use tokio_tungstenite::{WebSocketStream, accept_async_with_config};
+use wire::access::LONGEST_CALL_S;
+use wire::mail::{Letter, Request};
+use wire::{Bucket, Claims, Rate, Span};
+
+use super::pages::Inbox;
+use super::protocol::{Down, Up};
+use crate::node::Node;
+use crate::tcp::Stream;
+
+/// A token, or a letter in Base64 with its JSON around it.
+const LONGEST_MESSAGE: usize = 2_048;
+
+/// For the HTTP upgrade and the token: two round trips, and time for TCP to resend.
+const LONGEST_GREETING: Duration = Duration::from_secs(10);
+
+/// A page asks for its status every second, but a browser may run a hidden page's timers only once a minute.
+const LONGEST_SILENCE: Duration = Duration::from_secs(90);
+
+/// Twice what `clients/js` sends. A faster page is read more slowly, so TCP holds it back.
+const RATE: Rate = Rate::from_kbps(768);
+const BURST: Span = Span::from_secs(1);
+
+/// A message counts as at least this many bytes, which allows 320 a second.
+const LEAST_CHARGE: usize = 300;
+
+/// Tells a page that no relay will take its token.
+const BAD_TOKEN: CloseCode = CloseCode::Library(4_001);
+
+type WebSocket = WebSocketStream<Box<dyn Stream>>;
+
+/// The socket of a page that has shown its token.
+pub(super) struct Socket {
+    stream: WebSocket,
+    claims: Arc<Claims>,
+    inbox: Inbox,
+    node: Arc<Node>,
+    bucket: Bucket,
+}
+
+/// Upgrades the connection, and checks the token. Any origin may connect: the token is the only authority.
+pub(super) async fn accept(stream: Box<dyn Stream>, node: Arc<Node>) -> Option<Socket> {
+    let limits = WebSocketConfig::default()
+        .read_buffer_size(LONGEST_MESSAGE)
+        .write_buffer_size(0)
+        .max_write_buffer_size(4 * LONGEST_MESSAGE)
+        .max_frame_size(Some(LONGEST_MESSAGE))
+        .max_message_size(Some(LONGEST_MESSAGE));
+    let greeting = async {
+        let mut stream = accept_async_with_config(stream, Some(limits)).await.ok()?;
+        let token = stream.next().await?.ok()?.into_data();
+        let claims = verify(&node, &token);
+        match claims.and_then(|it| Ok((node.services.pages.open(it.leg()).ok_or(CloseCode::Again)?, it))) {
+            Ok((inbox, claims)) => {
+                Some(Socket { stream, claims: claims.into(), inbox, node, bucket: Bucket::default() })
+            }
+            Err(code) => stream.close(Some(CloseFrame { code, reason: "".into() })).await.ok().and(None),
+        }
+    };
+    timeout(LONGEST_GREETING, greeting).await.ok()?
+}
+
+fn verify(node: &Node, token: &[u8]) -> Result<Claims, CloseCode> {
+    let settings = node.settings();
+    let directory = &settings.listing.directory;
+    let claims = Claims::verify(token, &directory.issuers).map_err(|_| BAD_TOKEN)?;
+    if claims.call.starts_with(Claims::FLEET_CALLS) || has_lapsed(node, &claims, LONGEST_CALL_S) {
+        return Err(BAD_TOKEN);
+    }
+    // Otherwise one token could hold a socket, and its rate, at every relay in the world.
+    directory.is_near(claims.home, claims.leg().call, settings.id).then_some(claims).ok_or(CloseCode::Policy)
+}
+
+fn has_lapsed(node: &Node, claims: &Claims, grace_s: u64) -> bool {
+    node.services.clock.unix().as_secs() > claims.exp.saturating_add(grace_s)
+}
+
+impl Socket {
+    /// Returns when the page has gone, has stopped reading or writing, or has broken the protocol.
+    pub async fn serve(mut self) {
+        let mut heard = Instant::now();
+        while !has_lapsed(&self.node, &self.claims, LONGEST_CALL_S) {
+            match timeout_at(heard + LONGEST_SILENCE, self.turn()).await {
+                Ok(Some(Turn::Read)) => heard = Instant::now(),
+                Ok(Some(Turn::Written)) => {}
+                Ok(None) | Err(_) => return,
+            }
+        }
+    }
+
+    async fn turn(&mut self) -> Option<Turn> {
+        tokio::select! {
+            message = self.inbox.messages.recv() => self.write(message?.into()).await.map(|()| Turn::Written),
+            message = self.stream.next() => self.read(message?.ok()?).await.map(|()| Turn::Read),
+        }
+    }
+
+    async fn read(&mut self, message: Message) -> Option<()> {
+        self.pace(message.len()).await;
+        let Message::Text(text) = message else { return (!message.is_binary()).then_some(()) };
+        let (page, lane) = (self.claims.clone(), self.node.lanes.of(self.claims.leg().call));
+        let (attempt, request) = match serde_json::from_str(&text).ok()? {
+            Up::Put { attempt, number, body } => (attempt, Request::put(Letter { number, body: body.0 })),
+            Up::Fetch { attempt, from, copy } => (attempt, Request::Fetch { from, copy }),
+            Up::Note { to, body } => {
+                return lane.ask(move |lane, now| lane.relay.handle_page_note(now, &page, to, &body.0)).await;
+            }
+            Up::Status { stand_by } => return self.report(stand_by).await,
+        };
+        lane.ask(move |lane, now| lane.relay.handle_page_mail(now, &page, attempt, request)).await
+    }
+
+    async fn report(&mut self, stand_by: bool) -> Option<()> {
+        let (page, leg) = (self.claims.clone(), self.claims.leg());
+        let status = self.node.lanes.of(leg.call).ask(move |lane, now| {
+            if stand_by {
+                lane.relay.stand_by_for_page(now, &page);
+            }
+            lane.relay.page_status(now, leg)
+        });
+        let status = Down::status(status.await?, has_lapsed(&self.node, &self.claims, 0));
+        self.write(status).await
+    }
+
+    async fn pace(&mut self, bytes: usize) {
+        let now = self.node.services.clock.now();
+        self.bucket.charge(now, bytes.max(LEAST_CHARGE), RATE, BURST * 2);
+        if self.bucket.debt(now) > BURST {
+            sleep((self.bucket.debt(now) - BURST).into()).await;
+        }
+    }
+
+    async fn write(&mut self, message: Down) -> Option<()> {
+        self.stream.send(Message::text(serde_json::to_string(&message).ok()?)).await.ok()
+    }
+}
+
+enum Turn {
+    Read,
+    Written,
+}

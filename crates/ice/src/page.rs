@@ -1,0 +1,29 @@
+//! What a candidate does for a party's page, which is in touch with it over a WebSocket.
+
+use wire::{IceClaims, Instant, Leg};
+
+use crate::session::Session;
+use crate::{Agent, Lead, stun};
+
+impl Agent {
+    /// The latest that is known here of the edge of `leg`, and of its admission.
+    pub fn lead(&self, leg: Leg) -> Option<&Lead> {
+        self.sessions[self.sessions.of(leg)?].election.lead()
+    }
+
+    /// Holds the ticket of a party that does not check this candidate, for as long as its page goes on asking.
+    ///
+    /// Firefox checks only the candidate that it has nominated. Without a ticket here, its move after a failure
+    /// would be a new call, which could be refused.
+    pub fn stand_by(&mut self, now: Instant, claims: IceClaims) {
+        let key = || stun::key(self.keys[0].password(&claims));
+        let slot = self
+            .sessions
+            .of(claims.leg)
+            .unwrap_or_else(|| self.sessions.insert(now, |slot| Session::new(now, slot, claims, key())));
+        self.with(Some(slot), |session, shared| {
+            session.wanted = now;
+            session.keep_offering(now, shared);
+        });
+    }
+}

@@ -1,0 +1,106 @@
+//! Web pages, whose call control comes over a WebSocket. `docs/pages.md` has the protocol.
+//!
+//! The shell holds the sockets and checks their tokens. The relay keeps nothing for a page: it passes each
+//! request on, and gives what comes for a leg to the shell as an [`Event::Page`].
+
+use ice::Admission;
+use serde::Serialize;
+use wire::access::Refusal;
+use wire::{Claims, Instant, Leg, RelayId, mail};
+
+use crate::signal::Signal;
+use crate::{Event, Hop, Relay};
+
+/// Something for a page, if it has a socket here.
+#[derive(Clone, Debug)]
+pub enum ForPage {
+    /// Sealed bytes from the other party's page, and the relay that it gave them to.
+    Note(RelayId, Vec<u8>),
+    /// From the call's mailbox.
+    Mail(mail::Reply),
+}
+
+/// Where a page's call stands, as far as one relay knows.
+#[derive(Clone, Debug, Default)]
+pub struct PageStatus {
+    /// The call is admitted, and this relay holds its ticket.
+    pub is_admitted: bool,
+    /// Why it was not admitted.
+    pub refusal: Option<Refusal>,
+    /// Only the party's edge knows this.
+    pub route: Option<PageRoute>,
+}
+
+/// The way that a party's media takes, by name.
+#[derive(Clone, Debug, Serialize)]
+pub struct PageRoute {
+    /// Its edge.
+    pub edge: String,
+    /// The relay that would take over.
+    pub standby: Option<String>,
+    /// The sites that its media crosses.
+    pub path: Vec<String>,
+    /// Those of the backup path.
+    pub backup: Option<Vec<String>>,
+}
+
+impl Relay {
+    /// Passes a page's request to the call's mailbox. Each `attempt` goes to a different store proxy.
+    pub fn handle_page_mail(&mut self, now: Instant, page: &Claims, attempt: u8, request: mail::Request) {
+        if let Some(cell) = page.cell {
+            self.switch.post(now, cell, page.leg(), attempt, request);
+            self.handle_signals(now);
+        }
+    }
+
+    /// Passes a page's note to the relay where it takes the other page to be, or else to every one where it can be.
+    pub fn handle_page_note(&mut self, now: Instant, page: &Claims, to: Option<RelayId>, body: &[u8]) {
+        let (directory, leg) = (self.switch.directory.clone(), page.leg().other());
+        let relays: Vec<_> = match to.filter(|&to| directory.member(to).is_some()) {
+            Some(to) if directory.is_near(page.peer_home, leg.call, to) => vec![to],
+            _ => directory.edges_for(page.peer_home, leg.call).collect(),
+        };
+        for relay in relays {
+            self.switch.tell(now, relay, Signal::Note { leg, body: body.to_vec() });
+        }
+        self.handle_signals(now);
+    }
+
+    /// See [`ice::Agent::stand_by`].
+    pub fn stand_by_for_page(&mut self, now: Instant, page: &Claims) {
+        self.switch.webrtc.agent.stand_by(now, page.into());
+        self.handle_signals(now);
+    }
+
+    /// Where the call of `leg` stands.
+    pub fn page_status(&self, now: Instant, leg: Leg) -> PageStatus {
+        let Some(lead) = self.switch.webrtc.agent.lead(leg) else { return PageStatus::default() };
+        match lead.admission {
+            Admission::Waiting => PageStatus::default(),
+            Admission::Refused(refusal) => PageStatus { refusal: Some(refusal), ..PageStatus::default() },
+            Admission::Admitted(..) => {
+                let route = self.page_route(now, leg).filter(|_| lead.edge == self.switch.me);
+                PageStatus { is_admitted: true, refusal: None, route }
+            }
+        }
+    }
+
+    fn page_route(&self, now: Instant, leg: Leg) -> Option<PageRoute> {
+        let legs = self.edge.describe(now, &self.switch, leg.call);
+        let status = legs.into_iter().find(|status| status.party == leg.party)?;
+        let here = self.switch.directory.site_name(self.switch.me.site);
+        let sites =
+            |hops: Vec<Hop>| [here.into()].into_iter().chain(hops.into_iter().map(|it| it.to)).collect();
+        let (path, backup) = (sites(status.path), status.backup.map(sites));
+        Some(PageRoute { edge: status.edge, standby: status.standby, path, backup })
+    }
+
+    /// A mailbox's reply is for the leg's library session, or else for its page.
+    pub(super) fn deliver_mail(&mut self, now: Instant, leg: Leg, reply: mail::Reply) {
+        if self.switch.ports.get(&leg).is_some_and(|port| !port.is_webrtc) {
+            self.edge.on_mail(now, &mut self.switch, leg, reply);
+        } else {
+            self.switch.events.push_back(Event::Page(leg, ForPage::Mail(reply)));
+        }
+    }
+}
