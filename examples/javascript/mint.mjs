@@ -1,9 +1,12 @@
 // Mints the two credentials of a call, as an app's backend would. Run `npm ci` first.
 //
 //     node mint.mjs DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json [VIDEO_KBPS]
+//
+// The ICE key, for browsers, is read from `ice.key` beside the issuer's.
 
-import { createHash, createPrivateKey, randomBytes } from "node:crypto";
+import { createHash, createHmac, createPrivateKey, randomBytes } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
+import { dirname, join } from "node:path";
 import { SignJWT } from "jose";
 import { parse } from "smol-toml";
 
@@ -39,23 +42,55 @@ function edgesNear(sites, home, callId, lane) {
       address: relay.address.replace(/\d+$/, (port) => Number(port) + lane),
       ipv6: relay.ipv6,
       tcp_port: relay.tcp_port,
+      web: relay.web,
       key: relay.exchange_key,
     }));
   });
 }
 
+// UDP at each edge's address, then at its IPv6 address, and then TCP at each edge's two.
+function candidates(edges) {
+  const places = edges.map((edge) => {
+    const [ip, port] = edge.address.replace(/[[\]]/g, "").split(/:(?=\d+$)/);
+    return { ...edge, ip, port };
+  });
+  const found = [
+    ...places.map(({ ip, port }) => ["udp", ip, port]),
+    ...places.map(({ ipv6, port }) => ["udp", ipv6, port]),
+    ...places.flatMap(({ ipv6, ip, tcp_port }) => [ipv6, ip].map((host) => ["tcp", host, tcp_port])),
+  ];
+  return found.filter(([, ip, port]) => ip && port).map(([protocol, ip, port], n) => {
+    const line = `candidate:${n + 1} 1 ${protocol} ${2130706431 - 256 * n} ${ip} ${port} typ host`;
+    return protocol === "tcp" ? `${line} tcptype passive` : line;
+  });
+}
+
+// What a browser needs. The ufrag holds the token's claims, and the password is their HMAC.
+function icePart(iceKey, claims, callId, edges) {
+  const bytes = Buffer.alloc(24);
+  bytes.set([1, Number(claims.party === "b"), claims.home, claims.peer_home]);
+  bytes.writeUInt32BE(claims.video_kbps, 4);
+  bytes.writeBigUInt64BE(callId, 8);
+  bytes.writeBigUInt64BE(BigInt(claims.exp), 16);
+  const ufrag = bytes.toString("base64");
+  const pwd = createHmac("sha256", iceKey).update(ufrag).digest().toString("base64", 0, 18);
+  return { ufrag, pwd, candidates: candidates(edges) };
+}
+
 // Returns the credentials of parties A and B. Each may send audio, and up to `videoKbps` of video.
-async function mint(directory, issuer, [siteA, siteB], videoKbps = 0, validFor = "1h") {
+async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, validS = 3600) {
   const sites = new Map(directory.site.map((site) => [site.name, site]));
   const [call, secret] = [randomBytes(12).toString("hex"), randomBytes(32).toString("base64url")];
   const callId = createHash("sha256").update(call).digest().readBigUInt64BE();
   const lane = Number(callId % BigInt(directory.lanes ?? 1));
   const cell = ranked(directory.cell ?? [], callId, (cell) => cell.id)[0]?.id ?? null;
+  const exp = Math.floor(Date.now() / 1000) + validS;
 
   async function credential(party, home, peerHome) {
-    const claims = { call, party, video_kbps: videoKbps, home: sites.get(home).id, peer_home: sites.get(peerHome).id, cell };
-    const token = await new SignJWT(claims).setProtectedHeader({ alg: "EdDSA" }).setExpirationTime(validFor).sign(issuer);
-    return { call, party, token, secret, edges: edgesNear(sites, home, callId, lane) };
+    const claims = { call, party, video_kbps: videoKbps, exp, home: sites.get(home).id, peer_home: sites.get(peerHome).id, cell };
+    const token = await new SignJWT(claims).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
+    const edges = edgesNear(sites, home, callId, lane);
+    return { call, party, token, secret, edges, ice: icePart(iceKey, claims, callId, edges) };
   }
 
   return [await credential("a", siteA, siteB), await credential("b", siteB, siteA)];
@@ -66,7 +101,8 @@ if (!fileB) {
   console.error("usage: node mint.mjs DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json [VIDEO_KBPS]");
   process.exit(2);
 }
-const seed = Buffer.from(readFileSync(keyFile, "utf8").trim(), "base64url");
+const readKey = (file) => Buffer.from(readFileSync(file, "utf8").trim(), "base64url");
+const [seed, iceKey] = [keyFile, join(dirname(keyFile), "ice.key")].map(readKey);
 const issuer = createPrivateKey({ key: Buffer.concat([PKCS8_ED25519, seed]), format: "der", type: "pkcs8" });
-const credentials = await mint(parse(readFileSync(directoryFile, "utf8")), issuer, [siteA, siteB], Number(videoKbps));
+const credentials = await mint(parse(readFileSync(directoryFile, "utf8")), issuer, iceKey, [siteA, siteB], Number(videoKbps));
 [fileA, fileB].forEach((output, party) => writeFileSync(output, JSON.stringify(credentials[party], null, 2), { mode: 0o600 }));

@@ -1,12 +1,16 @@
 """Mints the two credentials of a call, as an app's backend would. Needs PyJWT and cryptography.
 
     python3 mint.py DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json [VIDEO_KBPS]
+
+The ICE key, for browsers, is read from `ice.key` beside the issuer's.
 """
 
 import base64
 import hashlib
+import hmac
 import json
 import secrets
+import struct
 import sys
 import time
 import tomllib
@@ -46,11 +50,37 @@ def edges_near(sites, home, call_id, lane):
                 "id": {"site": site["id"], "index": relay["number"]},
                 "address": f"{host}:{int(port) + lane}",
                 "key": relay["exchange_key"],
-                **{key: relay[key] for key in ("ipv6", "tcp_port") if key in relay},
+                **{key: relay[key] for key in ("ipv6", "tcp_port", "web") if key in relay},
             }
 
 
-def mint(directory, issuer, homes, video_kbps=0, valid_s=3600):
+def candidates(edges):
+    """UDP at each edge's address, then at its IPv6 address, and then TCP at each edge's two."""
+    places = [(*edge["address"].replace("[", "").replace("]", "").rsplit(":", 1), edge) for edge in edges]
+    found = [("udp", ip, port, "") for ip, port, _ in places]
+    found += [("udp", edge["ipv6"], port, "") for _, port, edge in places if "ipv6" in edge]
+    for ip, _, edge in places:
+        if "tcp_port" in edge:
+            found += [("tcp", host, edge["tcp_port"], " tcptype passive") for host in (edge.get("ipv6"), ip) if host]
+    return [
+        f"candidate:{n + 1} 1 {protocol} {2130706431 - 256 * n} {ip} {port} typ host{more}"
+        for n, (protocol, ip, port, more) in enumerate(found)
+    ]
+
+
+def ice_part(ice_key, claims, call_id, edges):
+    """What a browser needs. The ufrag holds the token's claims, and the password is their HMAC."""
+    fields = [claims[key] for key in ("home", "peer_home", "video_kbps")]
+    ufrag = base64.b64encode(struct.pack(">BBBBIQQ", 1, claims["party"] == "b", *fields, call_id, claims["exp"]))
+    pwd = base64.b64encode(hmac.digest(ice_key, ufrag, "sha256")[:18])
+    return {"ufrag": ufrag.decode(), "pwd": pwd.decode(), "candidates": candidates(edges)}
+
+
+def read_key(path):
+    return base64.urlsafe_b64decode(path.read_text().strip() + "=")
+
+
+def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600):
     """Returns the credentials of parties A and B. Each may send audio, and up to `video_kbps` of video."""
     sites = {site["name"]: site for site in directory["site"]}
     call, secret = secrets.token_hex(12), secrets.token_urlsafe(32)
@@ -70,7 +100,8 @@ def mint(directory, issuer, homes, video_kbps=0, valid_s=3600):
         }
         token = jwt.encode(claims, issuer, algorithm="EdDSA")
         edges = list(edges_near(sites, home, call_id, lane))
-        return {"call": call, "party": party, "token": token, "secret": secret, "edges": edges}
+        ice = ice_part(ice_key, claims, call_id, edges)
+        return {"call": call, "party": party, "token": token, "secret": secret, "edges": edges, "ice": ice}
 
     return credential("a", *homes), credential("b", *reversed(homes))
 
@@ -81,7 +112,8 @@ if __name__ == "__main__":
     directory_file, key_file, site_a, site_b, *outputs = sys.argv[1:7]
     video_kbps = int(sys.argv[7]) if len(sys.argv) == 8 else 0
     directory = tomllib.loads(Path(directory_file).read_text())
-    issuer = Ed25519PrivateKey.from_private_bytes(base64.urlsafe_b64decode(Path(key_file).read_text().strip() + "="))
-    for output, credential in zip(outputs, mint(directory, issuer, (site_a, site_b), video_kbps)):
+    issuer = Ed25519PrivateKey.from_private_bytes(read_key(Path(key_file)))
+    ice_key = read_key(Path(key_file).with_name("ice.key"))
+    for output, credential in zip(outputs, mint(directory, issuer, ice_key, (site_a, site_b), video_kbps)):
         Path(output).touch(mode=0o600)
         Path(output).write_text(json.dumps(credential, indent=2))
