@@ -57,7 +57,7 @@ pub fn router(console: Console, lab: Option<Box<dyn Playground>>) -> Router {
         .route("/api/sites/{site}", get(site))
         .route("/api/calls/{call}", get(call))
         .route("/api/lab/fault", post(fault))
-        .route("/api/lab/turn", post(turn_server))
+        .route("/api/lab/call/{from}/{to}", post(new_call))
         .with_state(Arc::new(Fleet {
             console,
             relays,
@@ -127,7 +127,6 @@ async fn fault(State(fleet): Shared, line: String) -> Answer {
     answer(move || Ok(fleet.lab()?.fault(&line)?.into())).await
 }
 
-async fn turn_server(State(fleet): Shared, site: String) -> Answer {
-    answer(move || Ok(json!(fleet.lab()?.turn_server(&site).ok_or(format!("no relay runs at {site}"))?)))
-        .await
+async fn new_call(State(fleet): Shared, Path((from, to)): Path<(String, String)>) -> Answer {
+    answer(move || Ok(json!(fleet.lab()?.call(&from, &to)?))).await
 }

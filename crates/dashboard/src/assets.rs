@@ -5,10 +5,12 @@ use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 
 macro_rules! files {
-    ($($name:literal),*) => { &[$((concat!("/", $name), include_str!(concat!("../web/", $name)))),*] };
+    ($folder:literal at $path:literal: $($name:literal),*) => {
+        &[$((concat!($path, $name), include_str!(concat!($folder, $name)))),*]
+    };
 }
 
-const FILES: &[(&str, &str)] = files![
+const FILES: &[(&str, &str)] = files!["../web/" at "/":
     "index.html",
     "style.css",
     "icon.svg",
@@ -29,11 +31,31 @@ const FILES: &[(&str, &str)] = files![
     "panels/link.js",
     "panels/call.js",
     "phone/phone.js",
+    "phone/felt.js",
     "phone/media.js"
 ];
 
+/// The package that any page would use to place a call.
+const PACKAGE: &[(&str, &str)] = files!["../../../clients/js/src/" at "/meshline/":
+    "index.js",
+    "arrivals.js",
+    "call.js",
+    "control/control.js",
+    "control/format.js",
+    "control/incoming.js",
+    "control/outgoing.js",
+    "credential.js",
+    "description.js",
+    "failover.js",
+    "negotiation.js",
+    "seal.js",
+    "sockets.js",
+    "state.js",
+    "turn.js"
+];
+
 pub fn router() -> Router {
-    FILES.iter().fold(Router::new(), |router, &(path, text)| {
+    FILES.iter().chain(PACKAGE).fold(Router::new(), |router, &(path, text)| {
         router.route(path.trim_end_matches("index.html"), get(([(CONTENT_TYPE, content_type(path))], text)))
     })
 }

@@ -16,7 +16,11 @@ use daemon::Problem;
 const OWN_PAGE: &str = "x-meshline-dashboard";
 
 /// Nothing from outside is loaded, and no other page can frame this one to borrow a visitor's clicks.
-const CONTENT_POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
+pub const CONTENT_POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
+
+/// In a lab the page also places calls, for which it opens WebSockets to relays.
+pub const LAB_POLICY: &str =
+    "default-src 'self'; connect-src 'self' ws:; base-uri 'none'; frame-ancestors 'none'";
 
 #[derive(Clone)]
 pub enum Guard {
@@ -38,8 +42,8 @@ impl Guard {
         }
     }
 
-    pub fn protect(self, app: Router) -> Router {
-        app.layer(middleware::from_fn_with_state(self, screen))
+    pub fn protect(self, app: Router, content_policy: &'static str) -> Router {
+        app.layer(middleware::from_fn_with_state((self, content_policy), screen))
     }
 
     fn admits(&self, headers: &HeaderMap) -> bool {
@@ -63,7 +67,11 @@ impl Guard {
     }
 }
 
-async fn screen(State(guard): State<Guard>, request: Request, next: Next) -> Response {
+async fn screen(
+    State((guard, content_policy)): State<(Guard, &'static str)>,
+    request: Request,
+    next: Next,
+) -> Response {
     if !guard.admits(request.headers()) {
         return guard.refusal();
     }
@@ -71,7 +79,7 @@ async fn screen(State(guard): State<Guard>, request: Request, next: Next) -> Res
         return (StatusCode::FORBIDDEN, format!("send the header {OWN_PAGE}\n")).into_response();
     }
     let headers = [
-        (header::CONTENT_SECURITY_POLICY, CONTENT_POLICY),
+        (header::CONTENT_SECURITY_POLICY, content_policy),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (header::CACHE_CONTROL, "no-store"),
     ];

@@ -3,7 +3,7 @@
 //! ```text
 //!  page ── guard ── api ─┬─ links ── one relay's link table
 //!                        ├─ rounds ─ a few dozen relays a second ─ news
-//!                        └─ a lab, if there is one: faults and TURN
+//!                        └─ a lab, if there is one: faults and calls
 //! ```
 //!
 //! Relays are asked only while a page is open, and only through their admin APIs.
@@ -19,9 +19,9 @@ use std::net::SocketAddr;
 
 use daemon::Problem;
 use daemon::admin::Console;
-use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
+use wire::Credential;
 
 use guard::Guard;
 
@@ -30,21 +30,8 @@ pub trait Playground: Send + Sync {
     /// Starts a fault, written as in a scenario, and says in words what it struck or why it could not.
     fn fault(&self, line: &str) -> Result<String, String>;
 
-    /// A running TURN server at `site`.
-    fn turn_server(&self, site: &str) -> Option<TurnServer>;
-}
-
-/// An entry for a browser's list of ICE servers.
-#[derive(Serialize)]
-pub struct TurnServer {
-    /// The name of the relay that it is part of.
-    pub relay: String,
-    /// Such as `turn:127.1.0.1:3478`.
-    pub urls: String,
-    /// A time-limited name.
-    pub username: String,
-    /// Its password.
-    pub credential: String,
+    /// The credentials of a new video call between two sites, or why there can be none.
+    fn call(&self, from: &str, to: &str) -> Result<[Credential; 2], String>;
 }
 
 /// A running dashboard. Dropping it stops it.
@@ -61,13 +48,14 @@ impl Dashboard {
         lab: Option<Box<dyn Playground>>,
     ) -> Result<Self, Problem> {
         let guard = Guard::new(listen.ip(), console.token())?;
+        let policy = if lab.is_some() { guard::LAB_POLICY } else { guard::CONTENT_POLICY };
         let app = api::router(console, lab).merge(assets::router());
         let serve = || {
             let mut builder = Builder::new_multi_thread();
             let runtime = builder.worker_threads(1).thread_name("dashboard").enable_all().build()?;
             let listener = runtime.block_on(TcpListener::bind(listen))?;
             let address = listener.local_addr()?;
-            runtime.spawn(axum::serve(listener, guard.protect(app)).into_future());
+            runtime.spawn(axum::serve(listener, guard.protect(app, policy)).into_future());
             std::io::Result::Ok(Self { address, _runtime: runtime })
         };
         serve().map_err(|error| {

@@ -44,19 +44,27 @@ fn a_visitor_cuts_a_link_and_kills_a_relay_and_sees_a_call_move() {
 }
 
 #[test]
-fn a_visitor_with_no_camera_places_a_call_and_is_shown_its_path() {
+fn a_visitor_with_no_camera_places_a_call_kills_its_edge_and_is_shown_the_gap() {
     let _turn = take_turn();
     let lab = Lab::start(&["--redb"]);
     let mut page = open(&lab);
 
     page.click("#phone [name=camera]");
-    page.click("#phone button");
+    page.click("#phone [name=dial]");
     let frames = "Math.min(...[...document.querySelectorAll('video')].map((it) => it.getVideoPlaybackQuality().totalVideoFrames))";
     eventually("video both ways", || page.evaluate(frames).as_u64().filter(|&frames| frames >= 50));
     page.await_text("#inspector", "Video call");
     page.await_text("#phone output", "round trip");
 
-    page.click("#phone button");
+    let edge = page.text("#phone .edge b");
+    page.click("#phone .edge button");
+    page.await_text("#phone .felt", &format!("left {edge}"));
+    page.await_text("#phone .felt", "The longest gap in its audio was");
+    assert_eq!(lab.relay(&json!(edge))["running"], false);
+    let before = page.evaluate(frames).as_u64().unwrap();
+    eventually("video again", || page.evaluate(frames).as_u64().filter(|&frames| frames >= before + 25));
+
+    page.click("#phone [name=dial]");
     page.await_text("#phone output", "ended");
     assert_eq!(page.errors, [json!(null); 0]);
 }

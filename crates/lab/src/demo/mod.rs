@@ -88,7 +88,10 @@ impl Demo {
         // As it was started, since after `cargo run` it is not on the path.
         let program = std::env::args().next().unwrap_or("meshline".into());
         println!("\nThe relay restarts shortly, and the calls go on until Ctrl-C.");
-        println!("\nWatch them, break things and place a call at {}", self.lab.handle().cluster().dashboard);
+        println!(
+            "\nOpen {}, press Call, and then Kill your call's edge.",
+            self.lab.handle().cluster().dashboard
+        );
         println!("Or, from another terminal:");
         println!("  {program} status --dir {dir}");
         println!(r#"  {program} lab fault --dir {dir} 'kind = "cut", target = "busiest", for_s = 5'"#);

@@ -1,0 +1,48 @@
+// What the browser's call felt when it last moved, as its two parties report it.
+
+import { h } from "../dom.js";
+import { millis } from "../metrics.js";
+
+/** A gap this near to a move is the move's. A party learns its new route a little after its audio is back. */
+const NEAR_MS = 2000;
+
+/** The least that people notice. */
+const NOTICED_MS = 200;
+
+/** The package reports no shorter gap. */
+const LEAST_MS = 60;
+
+export class Felt {
+  #gaps = [];
+  #move;
+  #silent = new Set();
+
+  constructor(calls, sites) {
+    calls.forEach((call, party) => {
+      let before;
+      call.on("admitted", (route) => (before = route));
+      call.on("route", (route) => {
+        const what = change(sites[party], before, route);
+        if (what) this.#move = { at: performance.now(), what };
+        before = route;
+      });
+      call.on("gap", ({ gapMs }) => this.#gaps.push({ at: performance.now(), gapMs }));
+      call.on("interrupted", () => this.#silent.add(call));
+      call.on("restored", () => this.#silent.delete(call));
+    });
+  }
+
+  story() {
+    if (this.#silent.size > 0) return h("b.bad", "The audio has stopped.");
+    if (!this.#move) return ["Turn the sound on, and ", h("b", "kill an edge"), " of this call."];
+    const gaps = this.#gaps.filter(({ at }) => Math.abs(at - this.#move.at) < NEAR_MS);
+    const longest = Math.max(0, ...gaps.map(({ gapMs }) => gapMs));
+    const figure = h(longest < NOTICED_MS ? "b.good" : "b.warn", longest ? millis(longest) : `under ${LEAST_MS} ms`);
+    return [this.#move.what, " The longest gap in its audio was ", figure, "."];
+  }
+}
+
+function change(site, before, { edge, path }) {
+  if (edge !== before.edge) return ["The call left ", h("b", before.edge), " for ", h("b", edge), "."];
+  if (String(path) !== String(before.path)) return `The call from ${site} moved to ${path.join(" › ")}.`;
+}
