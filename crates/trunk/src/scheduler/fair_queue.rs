@@ -46,7 +46,7 @@ impl FairQueue {
         flow.packets.push_back(packet);
     }
 
-    /// Takes the next packet. One that has expired by `now` costs its flow nothing.
+    /// Takes the next packet. One that has expired by `now` costs its flow nothing, not even its turn.
     pub fn pop(&mut self, now: Instant) -> Option<Queued> {
         loop {
             let key = *self.round.front()?;
@@ -62,7 +62,7 @@ impl FairQueue {
             self.bytes -= size;
             let packet = flow.packets.pop_front();
             match flow.packets.front().zip(packet.as_ref()) {
-                Some((next, sent)) if !is_same_frame(sent, next) => flow.deficit = 0,
+                Some((next, sent)) if cost > 0 && !is_same_frame(sent, next) => flow.deficit = 0,
                 Some(_) => {}
                 None => {
                     self.flows.remove(&key);

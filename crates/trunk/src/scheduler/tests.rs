@@ -74,6 +74,31 @@ fn what_can_not_be_sent_in_time_is_dropped_and_counted() {
     assert!((49_000..50_000).contains(&audio) && (9_600..10_000).contains(&video), "{audio}, {video}");
 }
 
+/// A round takes so long that each stream's oldest packet has expired by its turn.
+#[test]
+fn streams_take_turns_even_when_most_of_their_packets_expire() {
+    let mut scheduler = Scheduler::default();
+    scheduler.set_link_rate(at(0), LINK, Rate::from_kbps(60));
+    let mut last_sent = [at(0); 8];
+    for (millis, now) in (0..10_000).map(|millis| (millis, at(millis))) {
+        let (flow, due) = (millis as u32 % 20, now + Span::from_millis(300));
+        let parcel = Parcel {
+            born: now.into(),
+            due,
+            class: Audio,
+            flow,
+            link_state: false,
+            head: &[],
+            body: &[0; 130],
+        };
+        if flow < 8 && scheduler.submit(now, LINK, PEER, &parcel) {
+            last_sent[flow as usize] = now;
+        }
+        scheduler.serve(now, |packet| last_sent[packet.flow as usize] = now);
+        assert!(last_sent.iter().all(|&sent| now - sent < Span::from_millis(250)), "at {millis} ms");
+    }
+}
+
 #[test]
 fn a_flood_of_control_can_not_starve_audio() {
     let sent = run(&mut scheduler(), [(LINK, Control, 1_000, 5), (LINK, Audio, 300, 1)]);
