@@ -49,6 +49,10 @@ pub const STALL: Span = Span::from_millis(120);
 /// The oldest at which a packet can be counted on to be delivered. The rest may go on the error of its timestamp.
 pub const MAX_AGE: Span = Span(LIFETIME.0 - Span::from_millis(4).0);
 
+/// The longest path that carries video above the minimum rate. A frame of many packets needs the rest of its lifetime
+/// for jitter and for its own burst, and is lost if one of them is late.
+pub const VIDEO_AGE: Span = Span(LIFETIME.0 - Span::from_millis(25).0);
+
 /// Leads every encoded message, so that a fleet can be upgraded one relay at a time.
 const VERSION: u8 = 1;
 

@@ -162,6 +162,8 @@ impl Host {
             // A caller that is away from home may be able to get round a broken path by changing site.
             course.is_late = (self.pass.is_away(cx) && planner.is_broken(primary))
                 || trip.is_some_and(|trip| planner.is_late(trip, primary));
+            course.is_video_shed |= course.video.is_some()
+                && trip.is_some_and(|trip| planner.is_too_late_for_video(trip, primary));
         }
         let before = std::mem::replace(&mut self.course, course);
         self.claim(cx);

@@ -1,6 +1,6 @@
 //! Whether a call should stay on the path that it has.
 
-use wire::{CallId, LIFETIME, Path, SiteId, Span};
+use wire::{CallId, LIFETIME, Path, SiteId, Span, VIDEO_AGE};
 
 use super::{LONGEST_STEP, Planner, QUICKER, Trip, USABLE};
 use crate::Standing;
@@ -39,6 +39,11 @@ impl Planner<'_> {
     /// Whether much or all of what takes `path` comes too late to be delivered.
     pub fn is_late(&self, trip: Trip, path: &Path) -> bool {
         self.table.delay(path) + trip.access > TIMELY
+    }
+
+    /// Whether `path` leaves time only for frames of one packet.
+    pub fn is_too_late_for_video(&self, trip: Trip, path: &Path) -> bool {
+        self.table.delay(path) + trip.access > VIDEO_AGE
     }
 
     /// Whether `path` is late, and more would come in time on another.

@@ -22,7 +22,6 @@ enum Miss {
 /// miss, its test fails until it is taken off.
 const KNOWN_FAILURES: &[(&str, Option<u64>, Miss)] = &[
     // The world, its seed if the test tries several, and the miss.
-    ("key-frames-taken-for-a-queue", None, Miss::Recovery),
     ("three-sites-at-0.07", None, Miss::Gap(300.0)),
 ];
 
