@@ -186,13 +186,19 @@ impl Caller {
             && let Some(video_sent) = packet.plain.pop()
         {
             self.reception.note_audio(now, video_sent);
-            self.attachment.admission.set_receivable(now, self.reception.limit(now));
         }
         let (sequence, is_new, late_before) =
             (packet.sequence, packet.seen == Seen::Never, self.summary.late_dropped);
         let delivery = self.arrivals.judge(now, born, stream, packet, &mut self.summary);
-        if stream == Stream::Video && is_new {
-            self.reception.note_video(sequence, self.summary.late_dropped == late_before);
+        let is_late = self.summary.late_dropped > late_before;
+        match stream {
+            Stream::Video if is_new => self.reception.note_video(sequence, !is_late),
+            Stream::Audio if is_new => {
+                let is_old = delivery.as_ref().is_some_and(|&(_, born)| now - born > wire::VIDEO_AGE);
+                self.reception.note_audio_age(now, is_late || is_old);
+                self.attachment.admission.set_receivable(now, self.reception.limit(now));
+            }
+            _ => {}
         }
         if let Some((payload, born)) = delivery {
             self.events.push_back(Event::Media { stream, payload, born });
@@ -328,6 +334,7 @@ impl Caller {
 
     fn think(&mut self, now: Instant) {
         self.attachment.advance(now);
+        self.attachment.admission.is_path_too_long = self.reception.holds_own_video(now);
         self.attachment.admission.announce_rate(now, &mut self.events);
         if !self.attachment.is_online() {
             self.offline_since.get_or_insert(now);

@@ -4,6 +4,9 @@
 //! receiver sees them all: a relay that has no capacity left, a path that loses half, packets that come just too late.
 //! Video at the minimum rate has frames of one packet and the priority of audio, so it gets through where audio does.
 //! Each audio packet says how much video has been sent, so a still picture is not taken for a broken one.
+//!
+//! On the longest paths that takes too long, since the request and the first small frame need 400 ms each. There the
+//! audio's age is the evidence, and the party cuts its own video too, until the other's request could have come.
 
 use wire::{Instant, Span, VideoRate};
 
@@ -15,6 +18,9 @@ const BAD_WINDOWS: u8 = 3;
 
 /// A longer silence of audio is an outage, which a lower rate would not cure.
 const OUTAGE: Span = Span::from_millis(150);
+
+/// Audio that has been too old for this long shows a long path, and not a replay, which comes all at once.
+const STAYS_OLD: Span = Span::from_millis(15);
 
 /// More packets than are ever in flight.
 const RESTARTED: u32 = 5_000;
@@ -44,6 +50,9 @@ pub struct Reception {
     bad_windows: u8,
     hold: Span,
     held_until: Instant,
+    /// Since when all audio has been too old, and until when the way out is taken to be as long.
+    old_since: Option<Instant>,
+    own_held_until: Instant,
 }
 
 impl Reception {
@@ -83,6 +92,22 @@ impl Reception {
         }
     }
 
+    /// Notes whether a packet of audio was older than [`wire::VIDEO_AGE`].
+    pub fn note_audio_age(&mut self, now: Instant, is_too_old: bool) {
+        self.old_since = is_too_old.then(|| self.old_since.unwrap_or(now));
+        if self.old_since.is_some_and(|since| now - since >= STAYS_OLD) {
+            if now >= self.held_until {
+                self.own_held_until = now + FIRST_HOLD;
+            }
+            self.held_until = self.held_until.max(now + FIRST_HOLD);
+        }
+    }
+
+    /// Whether this party should send the minimum, since a path that grows longer mostly does so both ways.
+    pub fn holds_own_video(&self, now: Instant) -> bool {
+        now < self.own_held_until
+    }
+
     /// The most video that the other party should send, if there is a limit.
     pub fn limit(&self, now: Instant) -> Option<VideoRate> {
         (now < self.held_until).then_some(VideoRate::LEAST)
@@ -112,6 +137,19 @@ mod tests {
     #[test]
     fn broken_video_is_limited_and_tried_again_ever_less_often() {
         assert_eq!(changes(|ms| Some((4, if ms < 1_000 { 4 } else { 2 }))), [13, 23, 25, 45, 47, 87, 89]);
+    }
+
+    #[test]
+    fn audio_that_stays_old_cuts_video_both_ways_and_a_replay_does_not() {
+        let (mut reception, at) = (Reception::default(), |ms: u64| Instant(ms * 1_000));
+        let mut limits_after = |ms, is_too_old| {
+            reception.note_audio_age(at(ms), is_too_old);
+            (reception.limit(at(ms)).is_some(), reception.holds_own_video(at(ms)))
+        };
+        let replay = [(100, true), (101, true), (102, false), (120, true)];
+        assert_eq!(replay.map(|(ms, is_old)| limits_after(ms, is_old)), [(false, false); 4]);
+        assert_eq!([140, 1_100].map(|ms| limits_after(ms, true)), [(true, true); 2]);
+        assert_eq!([1_200, 2_100].map(|ms| limits_after(ms, false)), [(true, false), (false, false)]);
     }
 
     #[test]

@@ -43,6 +43,8 @@ pub struct Admission {
     pub round_trip_beyond_edge: Span,
     /// The way to the edge is so long or so narrow that video waits for its word.
     pub holds_video: bool,
+    /// The other party's audio has just shown the path to be too long for video.
+    pub is_path_too_long: bool,
     /// Little or nothing arrives in time through the edge, by its own word, or by presumption until it has spoken.
     pub is_late: bool,
     trickle: Trickle,
@@ -64,6 +66,7 @@ impl Admission {
             is_refuge_narrow: false,
             round_trip_beyond_edge: Span::ZERO,
             holds_video: false,
+            is_path_too_long: false,
             is_late: false,
             trickle: Trickle::default(),
         }
@@ -75,8 +78,8 @@ impl Admission {
 
     /// The video that may be sent now, once the call is admitted: the least of the edge's limits and our own.
     fn allowed_video(&self) -> Option<AllowedVideo> {
-        let on_the_way =
-            if self.holds_video && !self.is_attached() { VideoRate::LEAST } else { VideoRate::MOST };
+        let is_held = self.is_path_too_long || (self.holds_video && !self.is_attached());
+        let on_the_way = if is_held { VideoRate::LEAST } else { VideoRate::MOST };
         Some(self.video.allowed_by_edge()?.at_most(on_the_way, Bottleneck::Overlay))
     }
 
