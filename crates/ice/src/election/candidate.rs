@@ -86,6 +86,10 @@ impl Session {
             let jitter = Span(shared.random.random_range(0..OFFER_INTERVAL.0 / 4));
             self.election.set(Timer::Offer, Some(now + OFFER_INTERVAL - jitter));
         }
+        if self.has_sibling_failed(shared) && !self.election.is_set(Timer::Turn) {
+            // A relay that loses packets takes its sound siblings for dead, and bids for their parties.
+            self.election.set(Timer::Turn, Some(now + TURN));
+        }
         match self.watch(shared) {
             // A later successor can wait for the trunk's own slow probes.
             Some((Watched::Sibling(_), 1..)) | None => {}

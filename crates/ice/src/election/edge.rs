@@ -119,7 +119,7 @@ impl Session {
             self.take_over(now, shared);
         }
         if self.election.is_edge {
-            self.choose_successors(now, shared);
+            self.choose_successors(now, shared, Some(from));
             // It may be the former edge, whose last packets have drawn the party back.
             let was_sending = now < self.paths.last_media() + SENDING;
             if let Some(path) = self.paths.best(now).filter(|_| known.is_none() && was_sending) {
@@ -145,7 +145,8 @@ impl Session {
         successors
     }
 
-    pub(super) fn choose_successors(&mut self, now: Instant, shared: &mut Shared) {
+    /// Tells the successors of any change, but for one whose offer is `being_answered` anyway.
+    pub(super) fn choose_successors(&mut self, now: Instant, shared: &mut Shared, being_answered: Option<RelayId>) {
         let successors = self.successors(now, shared);
         let Some(lead) = self.own_lead().filter(|lead| lead.successors != successors) else { return };
         let before = std::mem::replace(&mut lead.successors, successors.clone());
@@ -155,14 +156,14 @@ impl Session {
         }
         // The standby would inherit the list. Of the rest, only those whose place has changed need to know.
         for (place, &to) in successors.iter().enumerate() {
-            if before.contains(&to) && (place == 0 || before.get(..=place) != successors.get(..=place)) {
+            if being_answered != Some(to) && (place == 0 || before.get(..=place) != successors.get(..=place)) {
                 self.send_lead(shared, to, false);
             }
         }
     }
 
     pub(super) fn review_as_edge(&mut self, now: Instant, shared: &mut Shared) {
-        self.choose_successors(now, shared);
+        self.choose_successors(now, shared, None);
         let is_sending = now < self.paths.last_media() + SENDING;
         let is_admitted = self.election.ticket().is_some();
         if is_admitted && !is_sending {

@@ -201,7 +201,7 @@ impl Session {
     /// The verdict on `target` has changed.
     pub fn on_verdict(&mut self, now: Instant, shared: &mut Shared, target: Watched) {
         if self.election.is_edge {
-            self.choose_successors(now, shared);
+            self.choose_successors(now, shared, None);
         } else if let Some((watched, turn)) = self.watch(shared).filter(|&(watched, _)| watched == target) {
             self.election.suspicion = None;
             self.election.set(Timer::Turn, shared.liveness.has_failed(watched).then_some(now + TURN * turn));
