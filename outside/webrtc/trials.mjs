@@ -33,6 +33,7 @@ const lab = (verb, ...rest) => promisify(execFile)(given.meshline, ["lab", verb,
 const cluster = () => JSON.parse(readFileSync(`${folder}/lab/cluster.json`));
 const fault = (kind, target) => lab("fault", `kind = "${kind}", target = "${target}", for_s = ${downS}`);
 const report = (line) => console.log(JSON.stringify(line));
+const load = () => `${loadavg()[0].toFixed(1)} on ${availableParallelism()} cores`;
 
 async function until(what, isSo) {
   for (const began = performance.now(); !(await isSo()); await sleep(100)) {
@@ -57,6 +58,13 @@ async function place(stack, number) {
   const ice = await Promise.all(taps.map((tap, party) => tap.front(credentials[party].ice)));
   const read = await stack.connect({ ice, offerer: number % 2, video });
   return { taps, read, role: number % 2 ? "answerer" : "offerer", edge: () => credentials[0].edges[taps[0].edge]?.name };
+}
+
+/** One of the ICE agents' counters, summed over the relays that answer. */
+async function counted(name) {
+  const read = ({ admin }) => fetch(`${admin}/metrics`).then((page) => page.text(), () => "");
+  const pages = await Promise.all(cluster().relays.map(read));
+  return pages.reduce((sum, page) => sum + Number(page.match(`\nmeshline_ice_${name}_total (\\d+)`)?.[1] ?? 0), 0);
 }
 
 /** What the parties of some calls felt while `act` ran: the worst of each figure, for A and for B. */
@@ -105,13 +113,15 @@ async function strike(calls, kind) {
     gaps.push(Math.max(...felt.gap_ms));
     await recovery(calls);
   }
-  report({ summary: kind, gaps_ms: gaps.sort((a, b) => a - b), load: `${loadavg()[0].toFixed(1)} on ${availableParallelism()} cores` });
+  report({ summary: kind, gaps_ms: gaps.sort((a, b) => a - b), load: load() });
 }
 
 const TRIALS = {
   ...Object.fromEntries(["crash", "pause", "isolate", "drain", "outage"].map((kind) => [kind, (calls) => strike(calls, kind)])),
   async steady(calls) {
-    report({ kind: "steady", ...(await observe(calls, () => sleep(given["steady-s"] * 1000))) });
+    const before = await counted("shaped");
+    const felt = await observe(calls, () => sleep(given["steady-s"] * 1000));
+    report({ kind: "steady", ...felt, held_back: (await counted("shaped")) - before, load: load() });
   },
   /** How the first party's estimator and encoder move, twice a second. */
   async rates([call]) {
@@ -119,7 +129,7 @@ const TRIALS = {
       const [now, far] = await sleep(500).then(call.read);
       const sent = (8 * (now.sending.bytesSent - before.sending.bytesSent)) / (now.sending.timestamp - before.sending.timestamp);
       const kbps = [now.estimate / 1000, now.sending.targetBitrate / 1000, sent].map(Math.round);
-      report({ estimate_target_sent_kbps: kbps, resent: now.sending.retransmittedPacketsSent, freezes: far.video.freezeCount });
+      report({ estimate_target_sent_kbps: kbps, resent: now.sending.retransmittedPacketsSent, held_back: await counted("shaped"), freezes: far.video.freezeCount });
       before = now;
     }
   },
