@@ -62,8 +62,19 @@ impl Follower {
         }
     }
 
+    pub fn is_refused(&self) -> bool {
+        self.refused_until.is_some()
+    }
+
     /// Counts a packet with so many bytes of video, and says whether there is a new request.
-    pub fn on_packet(&mut self, now: Instant, video_bytes: usize, limit: VideoRate) -> bool {
+    /// A party that `has_outgrown` its reservation can't wait for the window to show it.
+    pub fn on_packet(
+        &mut self,
+        now: Instant,
+        video_bytes: usize,
+        has_outgrown: bool,
+        limit: VideoRate,
+    ) -> bool {
         if now >= self.window_began + WINDOW {
             (self.window_began, self.window_bytes) = (now, 0);
         }
@@ -72,7 +83,7 @@ impl Follower {
         let rate = Rate::of(self.window_bytes, WINDOW);
         self.peak = self.peak.max(rate);
         let Some(reserved) = self.reserved else { return false };
-        let wanted = self.wanted(now, reserved, rate).min(limit);
+        let wanted = self.wanted(now, reserved, rate, has_outgrown).min(limit);
         if wanted != reserved {
             self.request =
                 VideoRequest { number: self.request.number.wrapping_add(1), video: wanted, ..self.request };
@@ -81,13 +92,13 @@ impl Follower {
         wanted != reserved
     }
 
-    fn wanted(&mut self, now: Instant, reserved: VideoRate, rate: Rate) -> VideoRate {
+    fn wanted(&mut self, now: Instant, reserved: VideoRate, rate: Rate, has_outgrown: bool) -> VideoRate {
         let with_headroom = |rate: Rate| VideoRate((rate.scaled(HEADROOM).0 / 1_000) as u32);
         let more = with_headroom(reserved.payload());
-        if rate > reserved.payload().scaled(NEARLY_FULL) {
+        if has_outgrown || rate > reserved.payload().scaled(NEARLY_FULL) {
             return match self.refused_until {
-                // A camera has come on, and nothing says yet at what rate.
-                None if reserved < VideoRate::LEAST => VideoRate::MOST,
+                // A camera has come on, or its picture has grown, and nothing says yet to what rate.
+                None if has_outgrown || reserved < VideoRate::LEAST => VideoRate::MOST,
                 None => more.max(VideoRate::USUAL),
                 Some(until) if now >= until => more.max(VideoRate(VideoRate::USUAL.0 / 5)),
                 Some(_) => reserved,

@@ -121,6 +121,10 @@ impl Session {
         self.claims.leg
     }
 
+    pub fn video_limit(&self) -> VideoRate {
+        self.claims.video_limit.min(VideoRate::MOST)
+    }
+
     fn is_away(&self, shared: &Shared) -> bool {
         shared.me.site != self.claims.homes[0]
     }
@@ -205,7 +209,7 @@ impl Session {
         // A handshake that got through would make a call that is not admitted look connected.
         self.election.ticket()?;
         let video_bytes = if kind == Kind::Video { packet.len() } else { 0 };
-        if self.follower.on_packet(now, video_bytes, self.claims.video_limit.min(VideoRate::MOST)) {
+        if self.follower.on_packet(now, video_bytes, self.shaper.is_outgrown(now), self.video_limit()) {
             self.attach(now, shared);
         }
         if is_handshake(packet) {

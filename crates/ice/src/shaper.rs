@@ -3,6 +3,8 @@
 //! The shaper is a bottleneck with a short queue. Audio waits in it too, because GCC ignores packets that have been
 //! overtaken, and so would not see a delay of video alone. For a party that does not slow down, delay is only harm:
 //! then nothing waits, and whole frames are dropped (early packet discard, as in ATM). Audio never is.
+//!
+//! An estimator takes half a minute to recover from a queue. So while more can be reserved, the party may run ahead.
 
 use std::collections::VecDeque;
 
@@ -15,6 +17,9 @@ use crate::media::{has_extension, is_rtcp, rtp_frame};
 /// extension, paces its packets in bursts of the first span. Any other may send a whole key frame at once.
 const PACED_BURST: Span = Span::from_millis(40);
 const KEY_FRAME: Span = Span::from_millis(200);
+
+/// How far ahead a party may run while more can be reserved. The edge's policer allows a little more.
+const ADVANCE: Span = Span::from_millis(500);
 
 /// An estimator probes in its first seconds. Probes that passed as bursts would promise it a rate that is not there.
 const PROBING: Span = Span::from_secs(3);
@@ -46,6 +51,8 @@ pub enum Verdict {
 pub struct Shaper {
     /// Nothing, until the edge has said.
     allowed: Option<VideoRate>,
+    /// More could be reserved, as far as is known.
+    may_grow: bool,
     bucket: Bucket,
     /// Packets, in the order of the times at which they may leave.
     queue: VecDeque<(Instant, Media, Vec<u8>)>,
@@ -56,8 +63,17 @@ pub struct Shaper {
 }
 
 impl Shaper {
-    pub fn set_rate(&mut self, allowed: VideoRate) {
-        self.allowed = Some(allowed);
+    pub fn set_rate(&mut self, allowed: VideoRate, may_grow: bool) {
+        // The advance is not paid back, since that would be a sudden queue.
+        if self.may_grow && !may_grow {
+            self.bucket = Bucket::default();
+        }
+        (self.allowed, self.may_grow) = (Some(allowed), may_grow);
+    }
+
+    /// Whether the party has run further ahead than a key frame explains.
+    pub fn is_outgrown(&self, now: Instant) -> bool {
+        self.bucket.debt(now) > KEY_FRAME
     }
 
     /// The party's media is about to begin.
@@ -78,10 +94,11 @@ impl Shaper {
     fn shape(&mut self, now: Instant, rate: Rate, media: Media, packet: &[u8]) -> Verdict {
         // Feedback is about the other direction, whose sender must not be kept waiting.
         if is_rtcp(packet) {
-            self.bucket.charge(now, packet.len() + OVERHEAD, rate, KEY_FRAME + LONGEST_WAIT + LONGEST_FRAME);
+            self.bucket.charge(now, packet.len() + OVERHEAD, rate, ADVANCE + LONGEST_WAIT + LONGEST_FRAME);
             return Verdict::Pass;
         }
         let burst = match has_extension(packet) {
+            _ if self.may_grow => ADVANCE,
             true if now < self.probing_until => Span::ZERO,
             true => PACED_BURST,
             false => KEY_FRAME,

@@ -85,7 +85,8 @@ impl Session {
         let admission = match state {
             State::Admitted { ticket, video, .. } => {
                 self.follower.on_status(now, *video);
-                self.shaper.set_rate(video.allowed.video);
+                let is_held = video.allowed.video < video.reserved || self.follower.is_refused();
+                self.shaper.set_rate(video.allowed.video, !is_held && video.reserved < self.video_limit());
                 Admission::Admitted(ticket.clone(), video.reserved)
             }
             State::Refused(refusal) => Admission::Refused(*refusal),
@@ -146,7 +147,12 @@ impl Session {
     }
 
     /// Tells the successors of any change, but for one whose offer is `being_answered` anyway.
-    pub(super) fn choose_successors(&mut self, now: Instant, shared: &mut Shared, being_answered: Option<RelayId>) {
+    pub(super) fn choose_successors(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        being_answered: Option<RelayId>,
+    ) {
         let successors = self.successors(now, shared);
         let Some(lead) = self.own_lead().filter(|lead| lead.successors != successors) else { return };
         let before = std::mem::replace(&mut lead.successors, successors.clone());
@@ -156,7 +162,8 @@ impl Session {
         }
         // The standby would inherit the list. Of the rest, only those whose place has changed need to know.
         for (place, &to) in successors.iter().enumerate() {
-            if being_answered != Some(to) && (place == 0 || before.get(..=place) != successors.get(..=place)) {
+            if being_answered != Some(to) && (place == 0 || before.get(..=place) != successors.get(..=place))
+            {
                 self.send_lead(shared, to, false);
             }
         }

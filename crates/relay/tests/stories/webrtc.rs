@@ -194,6 +194,19 @@ fn the_reservation_follows_what_is_sent_and_ends_with_the_call() {
 }
 
 #[test]
+fn a_picture_that_triples_is_not_held_back_while_more_can_be_reserved() {
+    let mut world = three_sites(100.0);
+    let (credentials, parties) = call(&mut world, VideoRate(6_000));
+    world.browser(parties[0]).video_packets = 2;
+    world.run(Span::from_secs(21));
+    assert!(reserved(&mut world, &credentials[0], parties[0]) < 1_600);
+    world.browser(parties[0]).video_packets = 6;
+    world.run(Span::from_secs(3));
+    assert_eq!(world.total(|status| status.ice_counters.shaped), 0);
+    assert_eq!(lost(&mut world, parties), [0, 0]);
+}
+
+#[test]
 fn a_party_over_its_limit_is_delayed_before_it_loses_video_and_never_loses_audio() {
     let mut world = three_sites(100.0);
     let (credentials, parties) = call(&mut world, VideoRate(1_700));
