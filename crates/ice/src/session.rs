@@ -22,8 +22,8 @@ use crate::{Action, Counters, Delivery, Media, Message};
 /// A party that has not been heard for this long has gone. By then it has forgotten this candidate too.
 const FORGOTTEN: Span = Span::from_secs(20);
 
-/// Allows for the error in a packet's age, and in the delay of the last mile.
-const AGE_MARGIN: Span = Span::from_millis(10);
+/// Allows for what no edge can see: a short stall of the party's host, or a last mile that has just grown longer.
+const AGE_MARGIN: Span = Span::from_millis(30);
 
 /// Audio from a new address may be the party's if the old one has been silent this long, and no more than so many
 /// packets are missing. Else anyone could try SSRCs at random.
