@@ -13,9 +13,7 @@ fn run(far: &str, fault: &str) -> Report {
         calls = [{{ name = 'all', count = 18, from = 'london', to = '{far}', ramp_s = 1, video_share = 0.2, client = 'webrtc' }}]
         [world]\nsites = ['london', 'paris', '{far}']\nrelays_per_site = 3\nrelay_mbps = 1000\nlink_mbps = 1000"
     );
-    let scenario = Scenario::parse(&text, Path::new("test"), Atlas::built_in()).unwrap();
-    let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
-    let report = check::judge(&run, &tapes);
+    let report = judge(&text);
     assert!(report.faults[0].calls_hit > 0 && figure(&report, "calls.admitted") == 18.0, "{report}");
     assert_eq!(
         (report.promises.at_most_once, figure(&report, "calls.dropped")),
@@ -23,6 +21,12 @@ fn run(far: &str, fault: &str) -> Report {
         "{report}"
     );
     report
+}
+
+fn judge(text: &str) -> Report {
+    let scenario = Scenario::parse(text, Path::new("test"), Atlas::built_in()).unwrap();
+    let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
+    check::judge(&run, &tapes)
 }
 
 fn figure(report: &Report, key: &str) -> f64 {
@@ -71,4 +75,18 @@ fn the_loss_of_a_whole_site_or_of_an_address_takes_under_a_second() {
 fn a_lossy_edge_is_left() {
     let report = run("new-york", "kind = 'lossy', target = 'london/1', loss_percent = 30, for_s = 5");
     assert!(figure(&report, "faults.0.lost_per_call.p50") < 30.0, "{report}");
+}
+
+/// To the lossy relay it is its one sibling that seems to fail.
+#[test]
+fn a_lossy_relay_does_not_keep_the_parties_that_it_takes_from_its_sibling() {
+    for seed in 0..4 {
+        let report = judge(&format!(
+            "seed = {seed}\nduration_s = 8
+            fault = [{{ at_s = 4, kind = 'lossy', target = 'busiest-edge', loss_percent = 40, for_s = 3 }}]
+            calls = [{{ name = 'all', count = 16, from = 'london', to = 'new-york', ramp_s = 1, video_share = 0.5, client = 'webrtc' }}]
+            [world]\nsites = ['london', 'new-york']\nrelays_per_site = 2\nrelay_mbps = 1000\nlink_mbps = 1000"
+        ));
+        assert!(figure(&report, "gap_ms.max") < 1_000.0, "{report}");
+    }
 }
