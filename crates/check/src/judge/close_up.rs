@@ -3,10 +3,11 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::call::{Examination, Flow};
+use super::paths::Paths;
 use super::queues::{Queue, window};
 use super::story::PARTIES;
 use super::stream::{AUDIBLE_GAP, SLOW};
-use super::time::{LIFETIME, Period, SECOND, Time, seconds, time};
+use super::time::{LIFETIME, MS, Period, SECOND, Time, seconds, time};
 use crate::WINDOW;
 
 /// A line shows this long, a character for each window, from a little before the trouble.
@@ -14,7 +15,8 @@ const SHOWN: Time = 10 * SECOND;
 const BEFORE: Time = 2 * SECOND;
 
 pub const LEGEND: &str = "One character is 100 ms.
-Streams, by when packets were sent: . all came, s some took 300 ms, 1-9 so many were lost, # all were.
+Streams, by when packets were sent: . all came, s some took 300 ms, 1-9 so many were lost, # all were,
+w all came but the sender had been told to send less.
 Queues: 0-9 tenths of the capacity in use, F full, X dropping.
 ";
 
@@ -22,6 +24,7 @@ pub struct CloseUp<'a> {
     pub call: &'a Examination<'a>,
     pub queues: &'a [Queue<'a>],
     pub world: &'a scenario::World,
+    pub paths: &'a Paths,
     /// When the trouble began, if it is known better than from the call's own packets.
     pub trouble: Option<Time>,
 }
@@ -36,7 +39,8 @@ impl CloseUp<'_> {
         let mut harmed: Vec<_> =
             fates.filter(|fate| fate.delay.is_none_or(|delay| delay >= SLOW)).map(|fate| fate.sent).collect();
         harmed.sort_unstable();
-        let middle = harmed.get(harmed.len() / 2).copied();
+        let withheld = || flows().find_map(|flow| flow.findings.lost.first().copied());
+        let middle = harmed.get(harmed.len() / 2).copied().or_else(withheld);
         self.trouble.or(gap.map(|gap| gap.0.start)).or(middle).unwrap_or(self.call.terms.life.start)
     }
 
@@ -60,8 +64,16 @@ impl Display for CloseUp<'_> {
         let [a, b] = story.call.homes.map(|site| self.world.name(site));
         let (from, to) = (seconds(life.start), seconds(life.end));
         writeln!(f, "Call {}, {a} and {b}, up from {from} to {to}", story.call.number)?;
+        let case = self.call.case(None);
+        let stream = format!("{:?}", case.stream).to_lowercase();
+        writeln!(f, "  {:?}'s {stream}: {}", case.sender, case.unusable_because.join("; "))?;
 
-        let start = (self.trouble() - BEFORE).max(0) / SECOND * SECOND;
+        let trouble = self.trouble();
+        let during = Period { start: trouble, end: trouble + AUDIBLE_GAP };
+        let best = self.call.terms.best + self.paths.lengthening(story.call.homes, during);
+        writeln!(f, "  The best path at {} took {:.1} ms", seconds(trouble), best as f64 / MS as f64)?;
+
+        let start = (trouble - BEFORE).max(0) / SECOND * SECOND;
         self.routes(f, start + SHOWN)?;
         let windows = || (start / time(WINDOW)) as usize..((start + SHOWN) / time(WINDOW)) as usize;
         let mut line = |name: String, marks: String| writeln!(f, "  {name:<34} {}", marks.trim_end());
@@ -88,6 +100,7 @@ fn stream_mark(flow: &Flow, period: Period) -> char {
     match (fates().count(), fates().filter(|fate| fate.delay.is_none_or(|delay| delay > LIFETIME)).count()) {
         (0, _) => ' ',
         (_, 0) if fates().any(|fate| fate.delay >= Some(SLOW)) => 's',
+        (_, 0) if flow.trace.withheld.iter().any(|&(at, _)| period.contains(at)) => 'w',
         (_, 0) => '.',
         (sent, lost) if lost == sent => '#',
         (_, lost) => digit(lost as u64),
