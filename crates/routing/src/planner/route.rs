@@ -19,6 +19,11 @@ const OUT_OF_ORDER: f32 = 0.1;
 /// How many primaries are tried in search of one whose backup has room.
 const PRIMARIES: usize = 4;
 
+/// The longest journey for a call whose quickest takes `least`. The wait for its first packet is a step up in delay too.
+pub(super) fn reach(least: Span) -> Span {
+    least.max(OVERFLOW_REACH.min(least + LONGEST_STEP))
+}
+
 impl Planner<'_> {
     /// The best route that needs nothing known to be `full`: as a primary (`None`), or as the backup
     /// of the given primary.
@@ -36,8 +41,9 @@ impl Planner<'_> {
         {
             return Err(Reason::Capacity);
         }
-        // The wait for a call's first packet is a step up in delay too.
-        let limit = least.max(OVERFLOW_REACH.min(least + LONGEST_STEP));
+        // The cheapest path may be a long way round a link that has only just come back.
+        let quickest = self.quickest(trip, |_, _| true).filter(|_| !trip.admitted);
+        let limit = reach(quickest.map_or(least, |path| least.min(self.journey(trip, &path))));
         let mut tried = Vec::new();
         for _ in 0..PRIMARIES {
             let open =
