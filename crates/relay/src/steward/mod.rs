@@ -248,9 +248,9 @@ impl Steward {
                 _ => {}
             }
         }
-        // If the fault is this relay's own, its mates have another steward, who knows better.
+        // If the fault is this relay's own, its mates have another steward, who knows better. The row is not even
+        // kept, since a sibling's next digest would fetch it.
         if now < office.mute_until || switch.neighbours.is_alone() {
-            switch.table.insert(&row);
             office.next_edition = office.mute_until.max(office.paced_until);
             return;
         }
@@ -281,10 +281,9 @@ impl Steward {
 
 impl Office {
     fn new(now: Instant, switch: &Switch) -> Self {
-        let row = switch.table.rows().get(switch.me.site.index()).cloned().unwrap_or_default();
         Self {
             since: now,
-            survey: Survey::resume(now, &row),
+            survey: last_survey(now, switch),
             books: Books::default(),
             precedence: Precedence::default(),
             known_edition: 0,
@@ -299,6 +298,10 @@ impl Office {
     }
 
     fn survey(&mut self, now: Instant, switch: &Switch) {
+        // What a relay reads while it is cut off says nothing of the links.
+        if switch.neighbours.is_alone() {
+            return self.survey = last_survey(now, switch);
+        }
         // A relay that loses packets sees that loss on every link, and takes all its mates for lossy too.
         let tier = |relay| switch.neighbours.tier(now, relay);
         let may_be_sick = !switch.neighbours.mates.iter().any(|&mate| tier(mate).is_sound());
@@ -316,4 +319,9 @@ impl Office {
         let earliest = now.max(self.paced_until).max(self.since + HESITATION);
         (self.next_edition, self.has_news) = (self.next_edition.min(earliest), true);
     }
+}
+
+/// A survey that carries on from the site's last published row.
+fn last_survey(now: Instant, switch: &Switch) -> Survey {
+    Survey::resume(now, switch.table.rows().get(switch.me.site.index()).unwrap_or(&Row::default()))
 }
