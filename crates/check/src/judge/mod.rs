@@ -147,7 +147,10 @@ fn close_ups(setting: &Setting, queues: &[Queue], outcomes: &[&Outcome]) -> Opti
     let describe = |outcome: &&Outcome| {
         let (call, trouble) =
             (&Examination::new(outcome.head, setting), outcome.unrecovered.map(|gap| gap.0.start));
-        format!("\n{}", CloseUp { call, queues, world: &setting.scenario.world, paths: &setting.paths, trouble })
+        format!(
+            "\n{}",
+            CloseUp { call, queues, world: &setting.scenario.world, paths: &setting.paths, trouble }
+        )
     };
     let text: String = unrecovered.chain(crowded_out).map(describe).collect();
     (!text.is_empty()).then(|| close_up::LEGEND.to_owned() + &text)

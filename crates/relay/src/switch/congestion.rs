@@ -29,8 +29,8 @@ impl Switch {
             return;
         };
         let (active, endpoint) = (link.active_siblings(), &self.neighbours.endpoint);
-        let sent = || endpoint.link_load(now, LinkId::to_site(far)).sent;
-        if link.bandwidth.as_mut().is_some_and(|it| it.handle_feedback(now, feedback, active, sent)) {
+        let load = || endpoint.link_load(now, LinkId::to_site(far));
+        if link.bandwidth.as_mut().is_some_and(|it| it.handle_feedback(now, feedback, active, load)) {
             self.review_link(now, far);
         }
     }

@@ -27,6 +27,8 @@ pub struct LinkLoad {
     pub needs: [Rate; CLASSES],
     /// Everything that was sent, with headers, repair and padding.
     pub sent: Rate,
+    /// The part of that which went to callers.
+    pub sent_to_callers: Rate,
     /// The bytes of datagram headers and acknowledgements for each byte of payload.
     pub overhead: f32,
 }
@@ -44,6 +46,7 @@ pub struct Link {
     acknowledgements: Bucket,
     offered: [Meter<50>; CLASSES],
     pub sent: Meter<100>,
+    pub sent_to_callers: Meter<100>,
     pub payload: Meter<200>,
     pub overhead: Meter<200>,
 }
@@ -112,6 +115,7 @@ impl Link {
         LinkLoad {
             needs: std::array::from_fn(need),
             sent: self.sent.rate(now),
+            sent_to_callers: self.sent_to_callers.rate(now),
             overhead: (self.overhead.rate(now).0 as f32 / self.payload.rate(now).0.max(1) as f32).min(1.0),
         }
     }

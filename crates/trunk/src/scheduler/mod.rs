@@ -227,6 +227,13 @@ impl Scheduler {
         self.spend(now, id, bytes);
     }
 
+    /// Notes that so many of the bytes that were charged went to a caller.
+    pub fn note_sent_to_caller(&mut self, now: Instant, id: LinkId, bytes: usize) {
+        if let Some(link) = self.existing(id) {
+            link.sent_to_callers.add(now, bytes);
+        }
+    }
+
     /// Takes back the packets that wait for `peer` and are not due yet.
     pub fn recall(&mut self, now: Instant, peer: Peer, into: &mut Parcels) {
         self.retain(|packet| {

@@ -5,9 +5,9 @@ use wire::{IP_UDP_OVERHEAD, Instant, Outbox, Purpose, TrafficClass};
 use super::flight::Answer;
 use super::transmit::Load;
 use super::{Outflow, Session, Shared, Side};
-use crate::Counters;
 use crate::format::{Cargo, Label};
 use crate::path::split;
+use crate::{Counters, LinkId};
 
 /// A datagram that has yet to be given its number.
 #[derive(Clone, Copy)]
@@ -83,6 +83,9 @@ impl Session {
     /// Charges the scheduler for the datagram with this `number`, but for fresh parcels, which paid when they were let through.
     fn charge(&self, now: Instant, load: Load, number: u64, size: usize, shared: &mut Shared) {
         let (scheduler, link) = (&mut shared.scheduler, self.link);
+        if self.side == Side::Edge && link != LinkId::LOCAL {
+            scheduler.note_sent_to_caller(now, link, size);
+        }
         match load {
             Load::Nothing => scheduler.charge_bare(now, link, size),
             Load::Parity => scheduler.charge(now, link, TrafficClass::VideoProtection, size),

@@ -122,16 +122,17 @@ impl Bandwidth {
         now: Instant,
         feedback: &Feedback,
         active: usize,
-        sent: impl FnOnce() -> Rate,
+        load: impl FnOnce() -> LinkLoad,
     ) -> bool {
         let offloaded = self.offloaded();
         let load = || {
-            let (own, fresh) = (sent(), fresh(&self.heard, now));
+            let (LinkLoad { sent, sent_to_callers, .. }, fresh) = (load(), fresh(&self.heard, now));
             let unheard = active.saturating_sub(fresh.clone().count()) as u64;
             Load {
-                own,
+                own: sent - sent_to_callers,
                 others: fresh.map(|report| report.sent).sum::<Rate>()
-                    + (own + offloaded) * unheard
+                    + (sent + offloaded) * unheard
+                    + sent_to_callers
                     + offloaded,
             }
         };
