@@ -108,6 +108,10 @@ impl Attachment {
         for edge in self.edges.iter_mut().filter(|edge| (1..=distance).contains(&edge.distance)) {
             edge.distance = if edge.distance == distance { 1 } else { edge.distance + 1 };
         }
+        if self.edge.is_some_and(|at| self.edges[at].distance > 1) {
+            let there = (0..self.edges.len()).filter(|&at| self.edges[at].distance == 1);
+            self.recommended = there.min_by_key(|&at| self.edges[at].merit());
+        }
         self.dial_first(now, |edge| edge.distance == 1);
     }
 

@@ -72,7 +72,7 @@ pub(super) struct Host {
     /// This is the last relay at its home, and its call would not work from any other site.
     pub has_no_refuge: bool,
     pub next_advice: Instant,
-    started: Instant,
+    pub started: Instant,
     stage_since: Instant,
     frames: u64,
     policed: u64,
@@ -202,6 +202,7 @@ impl Host {
         if matches!(self.stage, Stage::Waiting | Stage::Admitted(_)) {
             self.seek_lodging(cx);
         }
+        self.advise_refuge(cx);
         // Until the other party's edge hears of it, the call can't be admitted.
         if let Some(next) = self
             .awaits_lodging()
@@ -218,7 +219,6 @@ impl Host {
         }
         self.review_receivable(cx);
         self.level(cx);
-        self.advise_refuge(cx);
         let next =
             self.keep_in_touch(cx).min(self.asking.deadline(cx.now)).min(self.lodging_deadline(cx.now));
         let next = if self.is_refusal_in_doubt { next.min(self.stage_since + REFUSAL_DOUBT) } else { next };

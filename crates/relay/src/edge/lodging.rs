@@ -130,6 +130,10 @@ impl Host {
         (self.stage == Stage::Waiting).then_some(lodging.next_ask)
     }
 
+    pub fn postpone_lodging(&mut self, until: Instant) {
+        self.lodging.iter_mut().for_each(|lodging| lodging.next_ask = until);
+    }
+
     /// When the way to the caller should next be looked at.
     pub fn lodging_deadline(&self, now: Instant) -> Instant {
         let has_video =

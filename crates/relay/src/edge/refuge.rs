@@ -27,17 +27,19 @@ impl Host {
     /// The advice is repeated until the caller's edge and standby show that it was taken.
     pub fn advise_refuge(&mut self, cx: &mut Context) {
         let ([home, far_home], here) = (self.pass.homes, cx.switch.me.site);
-        let is_due = self.course.is_some() && cx.now >= self.next_advice;
-        let Some(peer) = self.contact.peer.filter(|_| is_due) else { return };
-        let mut chosen =
-            Some(here).filter(|&here| here != home).into_iter().chain(self.refuge(cx)).peekable();
+        let is_new = self.awaits_lodging().is_some();
+        if !(is_new || self.course.is_some()) || cx.now < self.next_advice {
+            return;
+        }
+        let next = self.refuge(cx).filter(|_| !is_new);
+        let mut chosen = Some(here).filter(|&here| here != home).into_iter().chain(next).peekable();
         if chosen.peek().is_none() {
             return self.has_no_refuge &= self.location.standby.is_none();
         }
         let last_mile = self.access_delay(cx) - cx.switch.table.said(home, here).delay();
-        let (to, access) = match peer.location.edge.site {
-            site if far_home == home || site == home => (far_home, last_mile * 2),
-            site => (site, last_mile + peer.access),
+        let (to, access) = match self.contact.peer.map(|peer| (peer.location.edge.site, peer.access)) {
+            Some((site, access)) if far_home != home && site != home => (site, last_mile + access),
+            _ => (far_home, last_mile * 2),
         };
         let trip = Trip { from: home, access, ..self.trip(cx, to) };
         let mut others: Vec<_> = cx.switch.directory.edge_sites(home, self.pass.leg.call).skip(1).collect();
@@ -48,6 +50,10 @@ impl Host {
             };
             self.has_no_refuge = refuge == Refuge::Hopeless && here == home;
             if let Refuge::Rather(site) = refuge {
+                // A new call is held back the first time, so that it can begin at the better site.
+                if is_new && self.next_advice == self.started {
+                    self.postpone_lodging(cx.now + REPEAT);
+                }
                 self.next_advice = cx.now + REPEAT;
                 return cx.switch.tell_caller(cx.now, self.id, &Down::Refuge(site));
             }

@@ -2,6 +2,7 @@
 
 use wire::{LIFETIME, SiteId, Span};
 
+use super::route::reach;
 use super::{Planner, QUICKER, Trip, USABLE};
 
 /// What is thought of the site at which a caller means to attach while its home is dark.
@@ -27,9 +28,11 @@ impl Planner<'_> {
         };
         let there = |site| link(trip.from, site);
         let is_local = trip.from == trip.to;
+        // A call that has not begun can still be choosy.
+        let limit = |least| if trip.admitted { USABLE } else { reach(least).min(USABLE) };
         // The usual case needs no search.
         let (way, onward) = (there(chosen)?, if is_local { there(chosen) } else { link(chosen, trip.to) });
-        if onward.is_some_and(|onward| way + onward + trip.access <= USABLE) {
+        if onward.is_some_and(|onward| way + onward + trip.access <= limit(trip.access)) {
             return Some(Refuge::WillDo);
         }
         let delay_by = |site| {
@@ -38,7 +41,7 @@ impl Planner<'_> {
             Some(there(site)? + onward + trip.access)
         };
         let (best, site) = others.filter_map(|site| Some((delay_by(site)?, site))).min()?;
-        let is_better = delay_by(chosen).is_none_or(|delay| delay > USABLE.max(best + QUICKER));
+        let is_better = delay_by(chosen).is_none_or(|delay| delay > limit(best).max(best + QUICKER));
         Some(match is_better {
             _ if best > LIFETIME => Refuge::Hopeless,
             true => Refuge::Rather(site),
