@@ -11,7 +11,7 @@ use super::call::Examination;
 use super::faults::{AFTERMATH, Strike};
 use super::outcome::RECOVERY;
 use super::stream::{AUDIBLE_GAP, Findings, SLOW, Terms};
-use super::time::{Period, SECOND, Time, time};
+use super::time::{Period, Periods, SECOND, Time, time};
 use crate::Target;
 
 /// Links on a plausible path, each of which may add its loss and its jitter.
@@ -41,11 +41,17 @@ pub fn spoiled_by_relays(call: &Examination, setting: &Setting) -> bool {
     let faults = setting.faults.strikes.iter().filter_map(|strike| explained_by(strike, call));
     let long_path = setting.paths.long(call.story.call.homes, &call.last_miles);
     let tight = call.last_miles.spells().filter_map(|spell| spell.too_tight_for(call.story.call.video));
-    let left_out = faults.chain(long_path.iter()).chain(tight).chain(call.offline.iter()).collect();
-    let terms = Terms::new(call.terms.life, call.terms.best, &left_out);
+    let left_out: Periods = faults.chain(long_path.iter()).chain(tight).chain(call.offline.iter()).collect();
+    // A call on a long way round needs a moment to come back from it. That excuses its delay, and nothing else.
+    let returning = long_path.iter().map(|period| period.widened(0, AFTERMATH));
+    let left_out_of_delay = left_out.iter().chain(returning).collect();
+    let terms = [&left_out, &left_out_of_delay].map(|it| Terms::new(call.terms.life, call.terms.best, it));
     let allowance = Allowance::of(call, setting);
-    let findings = call.flows.iter().map(|flow| flow.trace.judge_with(&terms, SLOW + allowance.delay));
-    findings.into_iter().any(|findings| allowance.is_exceeded_by(&findings))
+    call.flows.iter().any(|flow| {
+        let [findings, of_delay] =
+            terms.each_ref().map(|it| flow.trace.judge_with(it, SLOW + allowance.delay));
+        allowance.is_exceeded_by(&findings, &of_delay)
+    })
 }
 
 /// When a fault may have harmed a call that it did not hit, other than by taking capacity away.
@@ -76,11 +82,7 @@ impl Allowance {
         let (loss, jitter) =
             links.fold((0.0, 0), |(loss, jitter), link| (link.loss.max(loss), time(link.jitter).max(jitter)));
         let stalls: Time = setting.scenario.stalls.iter().map(|stall| time(stall.longest)).sum();
-        // A call that is set up during a failure has to begin on the way round it.
-        let set_up = Period { start: call.terms.life.start - RECOVERY, end: call.terms.life.start };
-        let way_round = setting.paths.lengthening(call.story.call.homes, set_up);
-        let delay = (jitter + stalls) * Time::from(HOPS) + way_round;
-        let of_links = Self { loss: loss * f64::from(HOPS), delay };
+        let of_links = Self { loss: loss * f64::from(HOPS), delay: (jitter + stalls) * Time::from(HOPS) };
         let video = call.story.call.video;
         call.last_miles.profiles_in(call.terms.life).fold(of_links, |sum, profile| sum.and(profile, video))
     }
@@ -94,12 +96,12 @@ impl Allowance {
         Self { loss: self.loss + loss, delay: self.delay + delay }
     }
 
-    fn is_exceeded_by(&self, findings: &Findings) -> bool {
+    fn is_exceeded_by(&self, findings: &Findings, of_delay: &Findings) -> bool {
         let gap = findings.longest_gap(None).map_or(0, |gap| gap.len());
         // A packet that a link loses is either lost or, once repaired, slow.
         let by_chance = (self.loss * findings.owed as f64).ceil() as usize;
         self.loss < LOSS_THAT_MAKES_GAPS && gap >= AUDIBLE_GAP + self.delay
             || findings.lost_too_many_beyond(by_chance)
-            || findings.too_slow_beyond(by_chance)
+            || of_delay.too_slow_beyond(by_chance.saturating_sub(findings.lost.len()))
     }
 }

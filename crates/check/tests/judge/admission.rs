@@ -48,6 +48,31 @@ fn so_does_one_that_nothing_but_the_relays_can_have_spoiled() {
 }
 
 #[test]
+fn a_links_own_loss_excuses_a_packet_as_lost_or_as_slow_but_not_as_both() {
+    let verdict = |second: Option<u64>| {
+        let mut play = Play::with("loss_percent = 2");
+        play.call(|sent| match sent / 20 % 15 {
+            0 => None,
+            7 => second,
+            _ => Some(BEST),
+        });
+        play.report().promises.admission
+    };
+    assert_eq!([Some(BEST), Some(390)].map(verdict), [Verdict::NotExercised, Verdict::Broken]);
+}
+
+#[test]
+fn a_failure_at_set_up_excuses_delay_only_until_the_call_can_have_come_back() {
+    let verdict = |slow_until: u64| {
+        let mut play = Play::new();
+        play.call(|sent| Some(if sent < slow_until { 390 } else { BEST }));
+        play.strike(0, "kind = 'cut', target = 'risk:atlantic', for_s = 0.05", &[]);
+        play.report().promises.admission
+    };
+    assert_eq!([2_500, 10_000].map(verdict), [Verdict::Held, Verdict::Broken]);
+}
+
+#[test]
 fn relays_are_not_blamed_for_what_a_link_loses_by_itself() {
     let verdict = |one_in: u64| {
         let mut play = Play::with("loss_percent = 2");
