@@ -159,9 +159,9 @@ impl Detector {
         Span::from_millis(1).scaled(f64::from(self.least_rise()) * 0.6)
     }
 
-    /// The two signs add up, since a shallow queue shows a little of each.
+    /// A shallow queue makes delay rise by one step before it overflows, and that step adds to the evidence of loss.
     fn evidence(&self) -> f32 {
-        self.rise.sum + self.loss.sum
+        self.rise.sum.max(self.loss.sum + self.rise.sum.min(1.0 / STEPS))
     }
 
     fn least_rise(&self) -> f32 {

@@ -13,6 +13,9 @@ use super::Queued;
 /// stall every stream has a picture again within one short round.
 const SAME_FRAME: Span = Span::from_millis(5);
 
+/// WebRTC splits a frame into packets that differ by up to this many bytes, with their header extensions.
+const EVEN_SPLIT: usize = 32;
+
 #[derive(Default)]
 struct Flow {
     packets: VecDeque<Queued>,
@@ -96,5 +99,5 @@ fn quantum(class: TrafficClass) -> i32 {
 /// A sender that was stalled sends several frames at once. Each still ends with a shorter packet.
 fn is_same_frame(one: &Queued, next: &Queued) -> bool {
     one.born.earliest().0.abs_diff(next.born.earliest().0) <= SAME_FRAME.0
-        && one.payload.len() >= next.payload.len()
+        && one.payload.len() + EVEN_SPLIT >= next.payload.len()
 }

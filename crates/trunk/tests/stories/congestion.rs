@@ -39,8 +39,10 @@ fn a_fall_in_capacity_is_found_soon_and_truly() {
     let falls = [(0.1, 60), (0.5, 75), (0.8, 200), (0.95, 700), (0.98, 1_400)];
     for (seed, (share, within)) in seeds().flat_map(|seed| falls.map(|fall| (seed, fall))) {
         let (mut rig, rate) = narrowed(Conditions { loss: 0.001, ..path(72) }, 400, share, seed);
-        let (took, error) = (rig.run_until(Rig::is_limited), error(&mut rig, rate));
+        let (took, tested) = (rig.run_until(Rig::is_limited), rig.run_until(|rig| rig.limit().is_some()));
+        let error = error(&mut rig, rate);
         assert!(took <= ms(72 + within) && error < 0.08, "{share}: {took:?}, {error}");
+        assert!(tested <= ms(72 + 400), "{share}: {tested:?}");
     }
 }
 
@@ -111,8 +113,8 @@ fn loss_jitter_and_steps_in_delay_are_not_congestion_even_together() {
             rig.flattery = ms(20);
             rig.set_path(conditions);
             let until = rig.now + ms(2_000);
-            rig.run_until(|rig| rig.now >= until || rig.limit().is_some());
-            assert_eq!(rig.limit(), None, "{calls} calls, seed {seed}, turn {turn}");
+            rig.run_until(|rig| rig.now >= until || rig.is_limited());
+            assert!(!rig.is_limited(), "{calls} calls, seed {seed}, turn {turn}");
         }
     }
 }
@@ -163,7 +165,7 @@ fn key_frames_through_a_narrow_access_link_leave_room_for_the_video() {
         rig.start_calls(1, 1);
         let until = rig.now + ms(20_000);
         rig.run_until(|rig| {
-            rig.now >= until || rig.limit().is_some_and(|limit| limit < Rate::from_mbps(1.9))
+            rig.now >= until || rig.limit().is_some_and(|limit| limit < Rate::from_mbps(0.9 * mbps))
         });
         assert!(rig.now >= until, "{mbps} Mbit/s: {:?}", rig.limit());
     }
@@ -192,5 +194,21 @@ fn a_session_that_begins_behind_a_full_queue_finds_the_rate() {
         rig.estimate(CAPACITY);
         assert!(rig.run_until(Rig::is_limited) < ms(3_000));
         assert!(error(&mut rig, rate) < 0.2);
+    }
+}
+
+/// Sending less would not help, so it is for routing to leave the link.
+#[test]
+fn a_queue_that_others_keep_full_is_a_longer_and_lossy_path() {
+    for seed in seeds() {
+        let mut rig = Rig::relays(path(72), seed);
+        rig.start_calls(40, 10);
+        rig.ends[NEAR].wire.conditions = Conditions { loss: 0.3, ..path(72 + 200) };
+        rig.restart(NEAR);
+        rig.run_until(Rig::is_up);
+        rig.estimate(CAPACITY);
+        rig.run(ms(3_000));
+        let quality = rig.quality(NEAR);
+        assert!(quality.rtt > ms(160) && (0.2..0.4).contains(&quality.loss), "{quality:?}");
     }
 }

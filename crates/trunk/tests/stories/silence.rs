@@ -90,6 +90,17 @@ fn queues_that_fill_in_both_directions_are_not_silence() {
 }
 
 #[test]
+fn nor_are_queues_that_stay_full() {
+    for (seed, share) in seeds().flat_map(|seed| [(seed, 0.8), (seed, 0.5), (seed, 0.1)]) {
+        let mut rig = busy(path(72), 100, seed);
+        rig.ends.iter_mut().for_each(|end| end.estimator = None);
+        rig.set_path(Conditions { rate: Some(rig.quality(NEAR).sent.scaled(share)), ..path(72) });
+        rig.run(ms(2_000));
+        assert_eq!(silences(&rig), 0, "{share}");
+    }
+}
+
+#[test]
 fn a_peer_that_is_often_late_is_suspected_as_quickly_as_any() {
     for seed in seeds() {
         let mut rig = busy(path(20), 40, seed);
