@@ -90,7 +90,7 @@ impl News {
             Notice::Rerouted { calls } => (Topic::Rerouted, calls),
             Notice::Resumed { calls } => (Topic::Resumed, calls),
             Notice::Draining => (Topic::Draining(teller.into()), 0),
-            Notice::Steward { .. } | Notice::Strained { .. } | Notice::Overworked { .. } => return,
+            Notice::Steward { .. } | Notice::Full { .. } | Notice::Overworked { .. } => return,
         };
         self.keep(Item { unix_ms, teller: teller.into(), lane, topic, link, callers });
     }

@@ -74,7 +74,7 @@ impl Relay {
                 self.steward.review(now, switch);
             }
             Signal::Local(local) if from.site == switch.me.site => self.handle_local(now, from, local),
-            Signal::Burden(burden) => switch.on_burden(now, from, burden),
+            Signal::Load(report) => switch.on_load_report(now, from, report),
             Signal::StruckOff => switch.neighbours.note_struck_off(now, from),
             Signal::Local(_) => switch.counters.bad_link_state += 1,
             Signal::Edition { row, signature } => {
@@ -122,8 +122,6 @@ impl Relay {
             Local::Digest(editions) => {
                 self.sharing.on_digest(now, switch, from, &editions, self.steward.is_in_office())
             }
-            Local::Warning(far) => self.steward.on_warning(now, switch.me.site, far),
-            Local::Strained => switch.strain.note(now, from),
             Local::Row(row) if self.steward.overrules(now, switch, &row) => {}
             Local::Row(row) => self.sharing.on_row(now, switch, &row),
             Local::Bandwidth(far, report) => switch.on_link_report(now, from, far, report),

@@ -241,9 +241,8 @@ impl Relay {
 
     /// Takes the share of its time for which the shell has been busy with it in the last [`BUSY_EVERY`].
     /// [`Self::answer_hellos`] must be left out: anyone can ask for that work, and it gives way to calls.
-    pub fn note_busy(&mut self, now: Instant, share: f64) {
-        self.switch.note_busy(now, share);
-        self.handle_signals(now);
+    pub fn note_busy(&mut self, share: f64) {
+        self.switch.neighbours.loads.note_busy(share);
     }
 
     /// Follows a new directory.
@@ -293,6 +292,7 @@ impl Relay {
         switch.review_all_links(now);
         self.gateway.report(now, switch, None);
         self.sharing.tick(now, switch);
+        switch.measure_load(now);
         self.edge.tick(now, switch);
         self.meeting.tick(now);
         self.fetch_limit.expire(now);

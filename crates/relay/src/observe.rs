@@ -141,7 +141,7 @@ pub enum Notice {
     Steward { in_office: bool },
     Rerouted { calls: u64 },
     Resumed { calls: u64 },
-    Strained { busy_percent: u8 },
+    Full { bandwidth_percent: u8, processor_percent: u8 },
     Overworked { behind_ms: u32 },
     Draining,
 }
@@ -158,7 +158,10 @@ impl fmt::Display for Notice {
             Self::Steward { in_office: false } => f.write_str("is no longer its site's steward"),
             Self::Rerouted { calls } => write!(f, "moved {calls} callers to another path"),
             Self::Resumed { calls } => write!(f, "took over {calls} callers from another edge"),
-            Self::Strained { busy_percent } => write!(f, "takes no new calls, being {busy_percent}% busy"),
+            Self::Full { bandwidth_percent: bandwidth, processor_percent: processor } => write!(
+                f,
+                "takes no new calls: it needs {bandwidth}% of its bandwidth and {processor}% of a core"
+            ),
             Self::Overworked { behind_ms } => write!(f, "drops some video, being {behind_ms} ms behind"),
             Self::Draining => f.write_str("is draining"),
         }

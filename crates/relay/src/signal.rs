@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, Leg, RelayId, SiteId, TrafficClass, mail};
 
 use crate::edge::Hello;
-use crate::switch::{Burden, Report};
+use crate::switch::{LoadReport, Report};
 
 /// A signal and its author.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,8 +52,8 @@ pub(crate) enum Signal {
     /// Office to edge.
     MailReply { leg: Leg, reply: mail::Reply },
 
-    /// To the trunk peers that choose between the author and its mates: "I am busy."
-    Burden(Burden),
+    /// To its siblings, and the far gateways that choose among them: "I am busy."
+    Load(LoadReport),
     /// To a trunk peer: "my directory no longer lists you."
     StruckOff,
 
@@ -79,10 +79,6 @@ pub(crate) enum Local {
     Tight(BTreeSet<Resource>),
     /// Gateway to the other gateways of the link to this site.
     Bandwidth(SiteId, Report),
-    /// Any relay to steward: "I have no processor time for more calls."
-    Strained,
-    /// Gateway to steward: "there may be a queue on the link to this site; I will soon know."
-    Warning(SiteId),
 }
 
 impl Envelope {
@@ -93,8 +89,8 @@ impl Envelope {
         static FIRST_HAND: LazyLock<[u32; 4]> = LazyLock::new(|| {
             [
                 Signal::Leaving,
-                Signal::Local(Local::Strained),
-                Signal::Burden(Burden::default()),
+                Signal::Local(Local::Look(SiteId(0))),
+                Signal::Load(LoadReport::default()),
                 Signal::StruckOff,
             ]
             .map(|signal| signal.variant())
@@ -134,7 +130,7 @@ mod tests {
         for signal in [
             Signal::Leaving,
             Signal::Local(Local::Look(from.site)),
-            Signal::Burden(Burden::default()),
+            Signal::Load(LoadReport::default()),
             Signal::StruckOff,
         ] {
             let body = wire::encode(&Envelope { from, signal });

@@ -67,6 +67,23 @@ impl Ask {
         self.streams().map(|(.., stream)| stream.video).max().unwrap_or_default()
     }
 
+    /// What its primary paths need at `site` and do not hold. Each is named as in a [`Shortage`], and as it is.
+    pub fn primary_needs_at(&self, site: SiteId) -> impl Iterator<Item = (Resource, Resource)> {
+        self.streams().flat_map(move |(leg, route, stream)| {
+            let needs =
+                stream.needs(route).filter(move |&(it, role, _)| role == Role::Primary && it.owner() == site);
+            needs.map(move |(resource, ..)| (self.on_own_way(leg, resource), resource))
+        })
+    }
+
+    /// A resource of `leg`'s direction, as it lies on the asker's.
+    pub(crate) fn on_own_way(&self, leg: Leg, resource: Resource) -> Resource {
+        match resource {
+            Resource::Link(from, to) if leg != self.leg => Resource::Link(to, from),
+            resource => resource,
+        }
+    }
+
     /// The sites whose stewards must agree.
     pub fn sites(&self) -> Vec<SiteId> {
         let needs = self.streams().flat_map(|(_, route, stream)| stream.needs(route));

@@ -8,7 +8,7 @@ use wire::{Instant, Issuer, Leg, PublicKey, Secret, Span, WallClock, mix};
 
 use super::admission::Shortages;
 use super::allowance::Allowance;
-use super::levelling::Seats;
+use super::balance::EdgeLoad;
 use super::ticket::Seal;
 use crate::Orders;
 use crate::switch::{Cached, Switch};
@@ -16,7 +16,7 @@ use crate::switch::{Cached, Switch};
 /// What all legs share.
 pub(super) struct Desk {
     pub holdings: Holdings,
-    pub seats: Seats,
+    pub load: EdgeLoad,
     pub shortages: Shortages,
     /// The allowances of legs that have just left.
     pub debts: FxHashMap<Leg, Allowance>,
@@ -38,7 +38,7 @@ impl Desk {
     pub fn new(now: Instant, wall_clock: WallClock, fleet_secrets: &[Secret], dice: u64) -> Self {
         Self {
             holdings: Holdings::default(),
-            seats: Seats::default(),
+            load: EdgeLoad::default(),
             shortages: Shortages::default(),
             debts: FxHashMap::default(),
             best_paths: Cached::default(),

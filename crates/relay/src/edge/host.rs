@@ -12,10 +12,10 @@ use wire::{
 use super::Context;
 use super::admission::Asking;
 use super::allowance::Allowance;
+use super::balance::LegLoad;
 use super::contact::{Contact, Hello};
 use super::escort::Escort;
 use super::guest::Pass;
-use super::levelling::Seat;
 use super::lodging::Lodging;
 use super::rate::Rates;
 use super::steering::Course;
@@ -57,7 +57,7 @@ pub(super) struct Host {
     pub rates: Rates,
     /// The number of the caller's latest request for a rate.
     video_request: Option<u32>,
-    pub seat: Seat,
+    pub load: LegLoad,
     pub escort: Escort,
     /// How its media crosses the overlay, while it is admitted.
     pub course: Option<Course>,
@@ -104,13 +104,13 @@ impl Host {
             pass,
             epoch,
             location: Location { edge: cx.switch.me, standby: None },
-            stage: if super::levelling::is_crowded(cx, video) { Stage::Crowded } else { Stage::Waiting },
+            stage: if super::balance::is_full(cx, video) { Stage::Crowded } else { Stage::Waiting },
             contact: Contact::new(cx, newer.or(remembered)),
             asking: Asking::new(cx),
             lodging: Lodging::needed(cx, id, &pass, video.max(far), admission.as_ref()),
             rates: Rates { far, ..Rates::default() },
             video_request: None,
-            seat: Seat::default(),
+            load: LegLoad::default(),
             escort: Escort::default(),
             course: None,
             claimed: None,
@@ -127,7 +127,7 @@ impl Host {
         };
         if let Some(Admission { course, edge, .. }) = admission {
             if let Some(edge) = edge.filter(|edge| edge.site == cx.switch.me.site) {
-                cx.desk.seats.note_arrival(cx.now, edge);
+                cx.desk.load.arrivals.insert(edge, cx.now);
             }
             cx.switch.counters.resumed += 1;
             host.stage = Stage::Admitted(course.route);
@@ -194,7 +194,7 @@ impl Host {
         }
         self.set_course(cx, None);
         self.end_lodging(cx);
-        self.level(cx);
+        self.balance(cx);
     }
 
     /// Does whatever is due. Returns when to come again, or nothing if the leg is over.
@@ -218,7 +218,7 @@ impl Host {
             Stage::Refused(_) | Stage::HungUp => {}
         }
         self.review_receivable(cx);
-        self.level(cx);
+        self.balance(cx);
         let next =
             self.keep_in_touch(cx).min(self.asking.deadline(cx.now)).min(self.lodging_deadline(cx.now));
         let next = if self.is_refusal_in_doubt { next.min(self.stage_since + REFUSAL_DOUBT) } else { next };

@@ -8,7 +8,7 @@
 //! - `admission`: asking the stewards for room
 //! - `rate`: raising and lowering a leg's video rate
 //! - `escort`: copies of a new leg's media, on its backup
-//! - `levelling`: sending callers to a mate that has more room
+//! - `balance`: sending callers to a sibling that has less load
 //! - `lodging`: room for a caller whose own site is dark
 //! - `refuge`: where a caller should go if its site goes dark
 //! - `steering`: leaving a bad path at once, and coming back slowly
@@ -18,12 +18,12 @@
 
 mod admission;
 mod allowance;
+mod balance;
 mod contact;
 mod desk;
 mod escort;
 mod guest;
 mod host;
-mod levelling;
 mod lodging;
 mod offloaded;
 mod rate;
@@ -228,8 +228,7 @@ impl Edge {
                 switch.tell_steward(now, site, Signal::Claims(claims));
             }
         }
-        switch.weigh_burden(now);
-        switch.tell_burden(now, self.desk.seats.staying());
+        switch.report_load(now, self.desk.load.staying());
         self.desk.shortages.forget(now);
         self.desk.orders.shrink_to_fit();
         self.desk.debts.retain(|_, allowance| allowance.is_in_debt(now));

@@ -143,7 +143,6 @@ impl Host {
             (self.rates.verdict, self.rates.far) =
                 (Some(Verdict { id: proposal.id, route: Some(route) }), back.video);
         }
-        self.seat.renew(cx.now);
         self.end_increase(cx);
     }
 
@@ -184,7 +183,7 @@ impl Host {
     /// A leg that has lost its reservation must get that back before it may have more.
     fn can_carry(&self, cx: &Context, video: VideoRate) -> bool {
         self.course.is_some_and(|course| course.is_reserved && !course.is_video_shed)
-            && !super::levelling::is_crowded(cx, video)
+            && !super::balance::is_full(cx, video)
     }
 
     /// The other party's joint increase, unless it has been answered.

@@ -21,7 +21,7 @@ impl Host {
     /// Whether this edge's callers would overfill the link to this one's standby, if they all fled over it.
     pub fn is_refuge_narrow(&self, cx: &Context) -> bool {
         let room = |site| cx.switch.directory.capacity(self.pass.homes[0], site).scaled(FITTING);
-        self.refuge(cx).is_some_and(|site| cx.desk.seats.staying() > room(site))
+        self.refuge(cx).is_some_and(|site| cx.desk.load.staying() > room(site))
     }
 
     /// The advice is repeated until the caller's edge and standby show that it was taken.

@@ -5,7 +5,7 @@
 //! state that a successor hears again. No call's media, and no repair, ever waits for it.
 
 mod legacy;
-mod precedence;
+mod priority;
 mod sharing;
 
 use std::collections::BTreeSet;
@@ -14,7 +14,7 @@ use routing::{Ask, Books, Claims, Condition, REFRESH, Reading, Resource, Row, St
 use wire::{Identity, Instant, RelayId, SiteId, Span};
 
 use self::legacy::Legacy;
-use self::precedence::{Precedence, Turn};
+use self::priority::{Priority, Turn};
 pub(crate) use self::sharing::Sharing;
 use crate::signal::{Local, Signal};
 use crate::switch::{Switch, Tier};
@@ -51,7 +51,7 @@ struct Office {
     since: Instant,
     survey: Survey,
     books: Books,
-    precedence: Precedence,
+    priority: Priority,
     /// The highest edition of this site's row that another site is known to hold.
     known_edition: u64,
     /// No edition is published before this.
@@ -145,7 +145,7 @@ impl Steward {
     /// An ask that can't be answered yet is ignored; the edge asks again.
     pub fn on_ask(&mut self, now: Instant, switch: &mut Switch, edge: RelayId, ask: Ask) {
         let (is_rehearing, site) = (self.is_rehearing(now), switch.me.site);
-        let Some(Office { since, books, precedence, .. }) = &mut self.office else { return };
+        let Some(Office { since, books, priority, .. }) = &mut self.office else { return };
         if books.is_overtaken(&ask) {
             return;
         }
@@ -154,7 +154,7 @@ impl Steward {
             return;
         }
         let short = books.ask(now, &ask, site, &switch.directory, &switch.table).err();
-        let turn = precedence.review(now, &ask, short.unwrap_or_default(), books, switch);
+        let turn = priority.review(now, &ask, short.unwrap_or_default(), books, switch);
         if !matches!(turn, Turn::Now) {
             books.withdraw(&ask);
         }
@@ -171,14 +171,7 @@ impl Steward {
     /// One of this site's links has failed, or has come back.
     pub fn on_upheaval(&mut self, now: Instant, from: SiteId, to: SiteId) {
         if let Some(office) = &mut self.office {
-            office.precedence.on_upheaval(now, Resource::Link(from, to));
-        }
-    }
-
-    /// A gateway suspects one of this site's links.
-    pub fn on_warning(&mut self, now: Instant, from: SiteId, to: SiteId) {
-        if let Some(office) = &mut self.office {
-            office.precedence.on_warning(now, Resource::Link(from, to));
+            office.priority.on_link_change(now, Resource::Link(from, to));
         }
     }
 
@@ -285,7 +278,7 @@ impl Office {
             since: now,
             survey: last_survey(now, switch),
             books: Books::default(),
-            precedence: Precedence::default(),
+            priority: Priority::default(),
             known_edition: 0,
             paced_until: now,
             mute_until: now,

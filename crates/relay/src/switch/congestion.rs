@@ -84,7 +84,6 @@ impl Switch {
     }
 
     pub(super) fn review_link(&mut self, now: Instant, far: SiteId) {
-        let was_limited = self.watchlist.limited.contains(&far);
         self.watchlist.limited.retain(|&other| other != far);
         let id = LinkId::to_site(far);
         let Some(link) = self.links.get_mut(far.index()).filter(|link| link.is_served) else {
@@ -121,9 +120,6 @@ impl Switch {
         self.watchlist.changed.extend((bandwidth.shed_percent() != shed_before).then_some(far));
         for (&sibling, report) in siblings.iter().zip(decision.report.iter().cycle()) {
             self.tell_neighbour(now, sibling, Signal::Local(Local::Bandwidth(far, report.clone())));
-        }
-        if is_limited && !was_limited {
-            self.tell(now, self.steward(now), Signal::Local(Local::Warning(far)));
         }
         if decision.has_overflowed && can_leave {
             self.replay_round(now, far);

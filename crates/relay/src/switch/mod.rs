@@ -7,25 +7,23 @@
 //! - `detour`: the way round a link that can't be trusted
 //! - `away`: the way to a caller that is attached at another site than its own
 //! - `silence`: what happens when a neighbour goes silent
-//! - `strain`: running short of processor time
-//! - `overwork`: who goes without when it has run out
+//! - `load`: how loaded this relay and its neighbours are
+//! - `overwork`: who goes without when processor time has run out
 //! - `parting`: seeing off relays that have left the directory
-//! - `burden`: spreading frames over a busy site's relays
 //! - `neighbours`: the relays at the far ends of this one's trunks, and how far each is trusted
 
 mod away;
-mod burden;
 mod census;
 mod congestion;
 mod detour;
 mod fate;
 mod forward;
 mod link;
+mod load;
 mod neighbours;
 mod overwork;
 mod parting;
 mod silence;
-mod strain;
 mod webrtc;
 
 use std::collections::VecDeque;
@@ -41,17 +39,16 @@ use wire::{
 };
 
 pub(crate) use self::away::Away;
-pub(crate) use self::burden::Burden;
 pub use self::census::Census;
 use self::congestion::Watchlist;
 pub(crate) use self::forward::Frame;
 pub(crate) use self::link::{Bandwidth, Link, Report};
+pub use self::load::BUSY_EVERY;
+pub(crate) use self::load::{LOAD_STEP, LoadReport};
 pub(crate) use self::neighbours::{Neighbours, Tier};
 use self::overwork::Overwork;
 use self::parting::Parting;
 use self::silence::Backlog;
-pub use self::strain::BUSY_EVERY;
-use self::strain::Strain;
 use crate::signal::{Envelope, Signal};
 use crate::webrtc::WebRtc;
 use crate::{Counters, Event, Notice, Policy};
@@ -97,7 +94,6 @@ pub(crate) struct Switch {
     pub rate: Rate,
     /// That of this site.
     pub tariff: SiteTariff,
-    pub strain: Strain,
     overwork: Overwork,
     backlog: Backlog,
     watchlist: Watchlist,
@@ -142,7 +138,6 @@ impl Switch {
             last_media: now,
             rate: Rate::ZERO,
             tariff: SiteTariff::default(),
-            strain: Strain::default(),
             overwork: Overwork::default(),
             backlog: Backlog::default(),
             watchlist: Watchlist::default(),

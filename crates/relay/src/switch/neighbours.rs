@@ -9,7 +9,7 @@ use trunk::{Endpoint, Health, LinkId, Peer, Quality};
 use wire::{Directory, Instant, Rate, RelayId, STALL, Span};
 
 use super::Link;
-use super::burden::Burdens;
+use super::load::Loads;
 
 /// For this long, a relay that has returned is used only if nothing better is left.
 const PROBATION: Span = Span::from_secs(5);
@@ -64,7 +64,7 @@ pub(crate) struct Neighbours {
     pub mates: Vec<RelayId>,
     /// The far gateways of the links that this relay serves.
     pub across: Vec<RelayId>,
-    pub burdens: Burdens,
+    pub loads: Loads,
     /// When a trunk last fell silent.
     pub last_silence: Instant,
     me: RelayId,
@@ -82,7 +82,7 @@ impl Neighbours {
             endpoint,
             mates: Vec::new(),
             across: Vec::new(),
-            burdens: Burdens::default(),
+            loads: Loads::default(),
             me,
             last_silence: Instant(0),
             leaving: BTreeMap::new(),

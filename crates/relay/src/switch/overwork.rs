@@ -48,7 +48,7 @@ impl Overwork {
             && (header.class > TrafficClass::Video || f64::from(leg.call.lot()) < self.percent)
     }
 
-    fn is_on(&self) -> bool {
+    pub fn is_on(&self) -> bool {
         self.percent > 0.0
     }
 
@@ -84,15 +84,11 @@ impl Switch {
         let was_on = overwork.is_on();
         overwork.next_look = now + LOOK;
         overwork.look(wait);
-        if !overwork.is_on() {
-            return;
-        }
-        if !was_on {
+        if overwork.is_on() && !was_on {
             self.notice(Notice::Overworked { behind_ms: wait.as_millis_f64() as u32 });
-        }
-        // No new call may come in while an admitted one goes without.
-        if self.policy.most_busy.is_finite() {
-            self.declare_strain(now, 1.0);
+            // No new call may come in while an admitted one goes without, and the next tick may be late.
+            self.measure_load(now);
+            self.report_load(now, self.neighbours.loads.own.callers);
         }
     }
 }

@@ -14,8 +14,7 @@ const REFUSED: Option<usize> = None;
 /// The last of those goes on being given.
 fn path(world: &mut World, relays: &[RelayId], readings: &[f64]) -> Option<usize> {
     let read = |world: &mut World, busy| {
-        let now = world.now;
-        relays.iter().for_each(|&id| world.relay(id).note_busy(now, busy));
+        relays.iter().for_each(|&id| world.relay(id).note_busy(busy));
         world.run(BUSY_EVERY);
     };
     readings.iter().for_each(|&busy| read(world, busy));
@@ -62,8 +61,8 @@ fn a_flood_of_hellos_makes_no_relay_refuse_a_call() {
             }
             world.run(ms(1));
         }
-        let (now, spent) = (world.now, HANDSHAKE * (world.status(edge).trunk_counters.forged - before));
-        world.relay(edge).note_busy(now, (spent.0 as f64 / BUSY_EVERY.0 as f64).min(1.0));
+        let spent = HANDSHAKE * (world.status(edge).trunk_counters.forged - before);
+        world.relay(edge).note_busy((spent.0 as f64 / BUSY_EVERY.0 as f64).min(1.0));
     };
     (0..6).for_each(|_| flood(&mut world));
     let second = world.mint(VideoRate::NONE, [0, 1]).map(|it| world.join(&it, VideoRate::NONE));

@@ -103,11 +103,7 @@ impl Books {
                     self.tight.insert(resource);
                 }
                 if !tariff.allows(total, &demand) {
-                    let resource = match resource {
-                        Resource::Link(from, to) if leg != ask.leg => Resource::Link(to, from),
-                        resource => resource,
-                    };
-                    short.push(Shortage { resource, role });
+                    short.push(Shortage { resource: ask.on_own_way(leg, resource), role });
                 }
                 demands.push((resource, net));
             }

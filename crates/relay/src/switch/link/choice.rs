@@ -4,7 +4,7 @@ use routing::Gateways;
 use wire::{Address, Header, Instant, RelayId, Span};
 
 use super::Link;
-use crate::switch::burden::Dealer;
+use super::dealer::Dealer;
 use crate::switch::{Frame, Neighbours, Tier};
 
 /// Choices are made again at every change of health, and this often for the sake of probation.
@@ -56,8 +56,8 @@ impl Link {
         choice.far_tier = best_of(&self.far, now, neighbours, &mut choice.far);
         choice.sound.clear();
         choice.sound.extend(self.far.ranked.iter().filter(|&&far| neighbours.tier(now, far).is_sound()));
-        choice.dealer.shuffle(now, &choice.far, self.far_room, &neighbours.burdens);
-        let is_full = |&far: &RelayId| neighbours.burdens.of(now, far).is_some_and(|it| it.is_full);
+        choice.dealer.reset(now, &choice.far, self.far_room, &neighbours.loads);
+        let is_full = |&far: &RelayId| neighbours.loads.of(now, far).is_nearly_full();
         let is_short_handed = choice.dealer.is_dealing() && choice.sound.len() < self.far.ranked.len();
         choice.is_braided = neighbours.quality(choice.far[0]).is_some_and(|trunk| trunk.rtt > LONG_HOP)
             && !(is_short_handed || choice.far.iter().any(is_full));

@@ -7,6 +7,7 @@
 
 mod bandwidth;
 mod choice;
+mod dealer;
 mod shares;
 mod trust;
 

@@ -1,0 +1,158 @@
+//! Balancing a site's callers over its edges.
+//!
+//! The site's reservations count its relays together, but credentials spread callers by a hash, which is even only on
+//! average. So an edge with more than its share asks newcomers to move to a sibling with less. They lose nothing
+//! by it, for the old edge carries their media until they have gone.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use routing::Load;
+use wire::access::Down;
+use wire::{EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span, VideoRate};
+
+use super::{Context, Host};
+use crate::Steering;
+use crate::signal::Signal;
+use crate::switch::{LOAD_STEP, Tier};
+
+/// A move or a restart has settled after this long. Until then a caller is a newcomer, one that was asked to move
+/// is on its way, and a sibling that has just returned, or has just lost a caller to this edge, is not trusted.
+const SETTLING: Span = Span::from_millis(1_600);
+
+/// A caller that did not move is left alone for this long, so that others are asked instead.
+const ASK_AGAIN: Span = Span::from_secs(6);
+
+/// The bandwidth that is reserved for all of an edge's callers.
+#[derive(Default)]
+pub(super) struct EdgeLoad {
+    reserved: Rate,
+    /// Of that, what is on its way to each sibling.
+    leaving: BTreeMap<RelayId, Rate>,
+    /// When a caller last came from each. It may be losing packets, which an idle trunk is slow to show.
+    pub arrivals: BTreeMap<RelayId, Instant>,
+}
+
+impl EdgeLoad {
+    /// What will be left when those that were asked to move have done so.
+    pub fn staying(&self) -> Rate {
+        self.reserved - self.leaving.values().copied().sum()
+    }
+}
+
+/// One leg's part of the [`EdgeLoad`].
+#[derive(Default)]
+pub(super) struct LegLoad {
+    reserved: Rate,
+    /// When that last rose.
+    since: Instant,
+    /// Where it was last asked to move and when, and what it counts for there until the move has settled.
+    asked: Option<(RelayId, Instant)>,
+    leaving: Rate,
+    /// It came when the edge was full already, so its video yields to that of the others.
+    is_surplus: bool,
+}
+
+/// Whether this edge can't take a call with this much `video`, whatever capacity its site has.
+pub(super) fn is_full(cx: &Context, video: VideoRate) -> bool {
+    // One that does not quite fit can be sent to a sibling, if they are all ready to take it.
+    let fits = cx.desk.load.staying() + price(cx, video) * 2 <= cx.switch.tariff.each;
+    let can_move = || cx.switch.neighbours.mates.iter().all(|&mate| is_ready(cx, mate));
+    cx.switch.policy.steering == Steering::Reserved
+        && (cx.switch.neighbours.loads.own.is_full() || !(fits || can_move()))
+}
+
+fn price(cx: &Context, video: VideoRate) -> Rate {
+    cx.switch.tariff.site.price(Load::of(video))
+}
+
+fn is_ready(cx: &Context, sibling: RelayId) -> bool {
+    let neighbours = &cx.switch.neighbours;
+    neighbours.tier(cx.now, sibling) <= Tier::Returned
+        && neighbours.quality(sibling).is_some_and(|trunk| cx.now >= trunk.since + SETTLING)
+}
+
+impl Host {
+    /// Counts what the leg takes now, and asks its caller to move if that would balance the site.
+    pub fn balance(&mut self, cx: &mut Context) {
+        self.count_load(cx);
+        cx.switch.report_load(cx.now, cx.desk.load.staying());
+        // A move is a small risk, so only a newcomer is asked, or a caller for which there is no capacity.
+        if self.course.is_some()
+            && self.pass.offloaded.is_none()
+            && cx.switch.policy.steering == Steering::Reserved
+            && (self.load.is_surplus || cx.now < self.load.since + SETTLING)
+            && self.load.asked.is_none_or(|(_, at)| cx.now >= at + ASK_AGAIN)
+            && let Some((sibling, moved)) = self.better_edge(cx)
+        {
+            (self.load.asked, self.load.leaving) = (Some((sibling, cx.now)), moved);
+            *cx.desk.load.leaving.entry(sibling).or_default() += moved;
+            cx.switch.tell_caller(cx.now, self.id, &Down::Prefer(sibling));
+        }
+    }
+
+    /// The caller has left. Its ticket may be too old to say that the other party has just moved too, and the sibling
+    /// that it was sent to may not be the standby, which would have heard. Neither edge would then know of the other.
+    pub fn brief_successor(&self, cx: &mut Context) {
+        if let Some(((sibling, _), peer)) = self.load.asked.zip(self.contact.peer) {
+            cx.switch.tell(cx.now, sibling, Signal::Hello(peer));
+        }
+    }
+
+    /// The other party's edge, if that is at this site too.
+    fn local_far_edge(&self, cx: &Context) -> Option<RelayId> {
+        Some(self.contact.peer?.location.edge).filter(|far| far.site == cx.switch.me.site)
+    }
+
+    fn count_load(&mut self, cx: &mut Context) {
+        // Two parties at one site share an edge, which then sends each stream only once.
+        let up = if self.local_far_edge(cx).is_some() { Rate::ZERO } else { price(cx, self.video()) };
+        let reserved = self.course.map_or(Rate::ZERO, |_| up + price(cx, self.rates.far));
+        let (leg, edge) = (&mut self.load, &mut cx.desk.load);
+        let before = std::mem::replace(&mut leg.reserved, reserved);
+        edge.reserved = edge.reserved + reserved - before;
+        if reserved > before {
+            leg.since = cx.now;
+        }
+        if let Some((sibling, _)) =
+            leg.asked.filter(|&(_, at)| self.course.is_none() || cx.now >= at + SETTLING)
+        {
+            *edge.leaving.entry(sibling).or_default() -= std::mem::take(&mut leg.leaving);
+        }
+        leg.is_surplus = (before == Rate::ZERO || leg.is_surplus)
+            && self.course.is_some()
+            && edge.reserved > cx.switch.tariff.each;
+        if let Some(port) = cx.switch.ports.get_mut(&self.pass.leg) {
+            port.is_surplus = leg.is_surplus;
+        }
+    }
+
+    /// Where the caller should move, and what that takes there. Within one site, party B only follows party A.
+    fn better_edge(&self, cx: &Context) -> Option<(RelayId, Rate)> {
+        if let Some(far) = self.local_far_edge(cx).filter(|_| self.pass.leg.party == Party::B) {
+            let is_wanted = far != cx.switch.me && cx.switch.neighbours.loads.own.is_busy();
+            return (is_wanted && is_ready(cx, far)).then_some((far, Rate::ZERO));
+        }
+        let call = price(cx, self.video()) + price(cx, self.rates.far);
+        Some((self.lighter_sibling(cx, call)?, call))
+    }
+
+    /// A sibling that the caller knows, and that would still have less than this edge has now if it took `more`.
+    fn lighter_sibling(&self, cx: &Context, more: Rate) -> Option<RelayId> {
+        let (edge, tariff, me) = (&cx.desk.load, cx.switch.tariff, cx.switch.me);
+        if edge.staying() <= tariff.even_share() || self.pass.is_away(cx) {
+            return None;
+        }
+        let mut known: Vec<_> = cx.switch.directory.relays_at(me.site).collect();
+        known.sort_by_cached_key(|relay| Reverse(relay.weight(self.pass.leg.call.0)));
+        let report = |sibling| cx.switch.neighbours.loads.of(cx.now, sibling);
+        let theirs =
+            |sibling| report(sibling).callers + edge.leaving.get(&sibling).copied().unwrap_or_default();
+        let is_deserted = |sibling| edge.arrivals.get(&sibling).is_some_and(|&at| cx.now < at + SETTLING);
+        let siblings = known.into_iter().take(EDGES_AT_HOME).filter(|&sibling| sibling != me);
+        siblings
+            .filter(|&sibling| is_ready(cx, sibling) && !is_deserted(sibling) && !report(sibling).is_full())
+            .filter(|&sibling| theirs(sibling) + more + tariff.each.scaled(LOAD_STEP) < edge.staying())
+            .min_by_key(|&sibling| (Some(sibling) != self.location.standby, theirs(sibling)))
+    }
+}
