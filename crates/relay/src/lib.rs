@@ -202,9 +202,11 @@ impl Relay {
         }
         self.steward.publish(now, &mut self.switch, &mut self.sharing);
         self.sharing.flush(now, &mut self.switch);
+        if self.switch.review_overwork(now) {
+            self.edge.on_overload(now, |call| self.switch.overwork.sheds(call));
+        }
         self.edge.advance(now, &mut self.switch);
         self.switch.webrtc.agent.advance(now);
-        self.switch.review_overwork(now);
         self.switch.replay(now);
         self.switch.review_busy_links(now);
         self.handle_signals(now);

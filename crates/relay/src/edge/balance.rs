@@ -3,6 +3,9 @@
 //! The site's reservations count its relays together, but credentials spread callers by a hash, which is even only on
 //! average. So an edge with more than its share asks newcomers to move to a sibling with less. They lose nothing
 //! by it, for the old edge carries their media until they have gone.
+//!
+//! An edge can still have more than it can carry, as when two siblings die. The callers that came last are then told to
+//! send and receive minimal video, which spares the other calls and all audio.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -29,6 +32,8 @@ pub(super) struct EdgeLoad {
     reserved: Rate,
     /// Of that, what is on its way to each sibling.
     leaving: BTreeMap<RelayId, Rate>,
+    /// Of that, what is not in use because video is held to the minimum.
+    withheld: Rate,
     /// When a caller last came from each. It may be losing packets, which an idle trunk is slow to show.
     pub arrivals: BTreeMap<RelayId, Instant>,
 }
@@ -51,6 +56,14 @@ pub(super) struct LegLoad {
     leaving: Rate,
     /// It came when the edge was full already, so its video yields to that of the others.
     is_surplus: bool,
+    /// What it saves the edge while its video is held to the minimum, in both directions.
+    withheld: Option<Rate>,
+}
+
+impl LegLoad {
+    pub fn is_throttled(&self) -> bool {
+        self.withheld.is_some()
+    }
 }
 
 /// Whether this edge can't take a call with this much `video`, whatever capacity its site has.
@@ -89,6 +102,28 @@ impl Host {
             *cx.desk.load.leaving.entry(sibling).or_default() += moved;
             cx.switch.tell_caller(cx.now, self.id, &Down::Prefer(sibling));
         }
+        self.throttle(cx);
+    }
+
+    /// Holds the leg's video to the minimum, for as long as the edge lacks the bandwidth or the processor time for it.
+    fn throttle(&mut self, cx: &mut Context) {
+        let saving = self.load.reserved - self.reserved_at_most(cx, VideoRate::LEAST);
+        let (leg, edge) = (&mut self.load, &mut cx.desk.load);
+        let before = leg.withheld.take();
+        edge.withheld -= before.unwrap_or_default();
+        // One that has just been asked to move will be gone before it could slow down.
+        let stays = before.is_some() || leg.leaving == Rate::ZERO;
+        let is_short = leg.is_surplus && stays && edge.reserved - edge.withheld > cx.switch.tariff.each;
+        if saving > Rate::ZERO && (is_short || cx.switch.overwork.sheds(self.pass.leg.call)) {
+            leg.withheld = Some(saving);
+            edge.withheld += saving;
+        }
+        self.has_news |= before.is_some() != leg.is_throttled();
+    }
+
+    /// Whether throttling it would save anything.
+    pub fn has_full_video(&self) -> bool {
+        !self.load.is_throttled() && self.video().max(self.rates.far) > VideoRate::LEAST
     }
 
     /// The caller has left. Its ticket may be too old to say that the other party has just moved too, and the sibling
@@ -104,10 +139,15 @@ impl Host {
         Some(self.contact.peer?.location.edge).filter(|far| far.site == cx.switch.me.site)
     }
 
-    fn count_load(&mut self, cx: &mut Context) {
+    /// What the leg takes of this edge if neither party's video is above `limit`.
+    fn reserved_at_most(&self, cx: &Context, limit: VideoRate) -> Rate {
+        let [up, down] = [self.video(), self.rates.far].map(|video| price(cx, video.min(limit)));
         // Two parties at one site share an edge, which then sends each stream only once.
-        let up = if self.local_far_edge(cx).is_some() { Rate::ZERO } else { price(cx, self.video()) };
-        let reserved = self.course.map_or(Rate::ZERO, |_| up + price(cx, self.rates.far));
+        self.course.map_or(Rate::ZERO, |_| if self.local_far_edge(cx).is_some() { down } else { up + down })
+    }
+
+    fn count_load(&mut self, cx: &mut Context) {
+        let reserved = self.reserved_at_most(cx, VideoRate::MOST);
         let (leg, edge) = (&mut self.load, &mut cx.desk.load);
         let before = std::mem::replace(&mut leg.reserved, reserved);
         edge.reserved = edge.reserved + reserved - before;

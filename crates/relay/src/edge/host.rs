@@ -217,8 +217,8 @@ impl Host {
             Stage::Refused(_) if cx.now >= self.stage_since + REFUSAL_DOUBT => self.pass_on_refusal(cx),
             Stage::Refused(_) | Stage::HungUp => {}
         }
-        self.review_receivable(cx);
         self.balance(cx);
+        self.review_receivable(cx);
         let next =
             self.keep_in_touch(cx).min(self.asking.deadline(cx.now)).min(self.lodging_deadline(cx.now));
         let next = if self.is_refusal_in_doubt { next.min(self.stage_since + REFUSAL_DOUBT) } else { next };

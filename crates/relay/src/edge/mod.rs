@@ -174,13 +174,19 @@ impl Edge {
     pub fn on_changes(&mut self, now: Instant, changes: &[Change]) {
         let worse = changes.iter().filter(|change| change.is_for_the_worse());
         let links: BTreeSet<_> = worse.flat_map(|Change { link: (a, b), .. }| [(*a, *b), (*b, *a)]).collect();
-        if links.is_empty() {
-            return;
+        if !links.is_empty() {
+            self.wake(now, |host| host.crosses(|link| links.contains(&link)));
         }
+    }
+
+    /// Wakes the legs whose video must now fall to the minimum, for lack of processor time.
+    pub fn on_overload(&mut self, now: Instant, sheds: impl Fn(CallId) -> bool) {
+        self.wake(now, |host| host.has_full_video() && sheds(host.pass.leg.call));
+    }
+
+    fn wake(&mut self, now: Instant, is_concerned: impl Fn(&Host) -> bool) {
         for guest in self.guests.iter_mut().flatten() {
-            if guest.alarm > now
-                && guest.host.as_ref().is_some_and(|host| host.crosses(|link| links.contains(&link)))
-            {
+            if guest.alarm > now && guest.host.as_deref().is_some_and(&is_concerned) {
                 guest.alarm = now;
                 self.alarms.push(Reverse((now, guest.id)));
             }

@@ -59,7 +59,7 @@ impl Host {
     /// The video that the party may send now, and what holds it there.
     pub fn allowed_video(&self) -> AllowedVideo {
         let reserved = self.course.map_or(VideoRate::NONE, |course| course.video);
-        let is_shed = self.course.is_some_and(|course| course.is_video_shed);
+        let is_shed = self.load.is_throttled() || self.course.is_some_and(|course| course.is_video_shed);
         let overlay = if is_shed { VideoRate::LEAST } else { VideoRate::MOST };
         let receivable = self.contact.peer.and_then(|peer| peer.receivable).unwrap_or(VideoRate::MOST);
         AllowedVideo::all_of(reserved).at_most(overlay.min(receivable), Bottleneck::Overlay)
@@ -67,8 +67,11 @@ impl Host {
 
     /// Tells the other party's edge if what this party can receive has changed.
     pub fn review_receivable(&mut self, cx: &Context) {
-        let limit =
-            if self.is_lodging_denied() { Some(VideoRate::LEAST) } else { self.rates.caller_receivable };
+        let limit = if self.is_lodging_denied() || self.load.is_throttled() {
+            Some(VideoRate::LEAST)
+        } else {
+            self.rates.caller_receivable
+        };
         if std::mem::replace(&mut self.rates.receivable, limit) != limit {
             self.contact.changed(cx.now);
         }

@@ -111,7 +111,7 @@ impl Switch {
             if now - frame.born.at >= SURELY_LATE {
                 return Fate::Late;
             }
-            if self.overwork.drops(&frame.header) {
+            if self.overwork.drops(&frame, self.me) {
                 return Fate::Overloaded;
             }
         }

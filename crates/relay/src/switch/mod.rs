@@ -94,7 +94,7 @@ pub(crate) struct Switch {
     pub rate: Rate,
     /// That of this site.
     pub tariff: SiteTariff,
-    overwork: Overwork,
+    pub overwork: Overwork,
     backlog: Backlog,
     watchlist: Watchlist,
     parting: Parting,

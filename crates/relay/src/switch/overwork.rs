@@ -2,11 +2,13 @@
 //!
 //! Left to itself the socket's queue grows until every frame is late, audio and acknowledgements with the rest. Then
 //! each neighbour finds this relay silent, and sends it all again. So a relay that is falling further behind does
-//! less, as a link that has lost capacity does: replayed video goes first, then whole video streams, by lot.
+//! less, as a link that has lost capacity does: handshakes wait, replayed video is dropped, and some calls, chosen by
+//! hash, lose their video. Its own callers are told to fall to the minimum rate, which also saves reading their packets.
+//! Video in transit is dropped, until its receivers ask for the same.
 
-use wire::{Address, Header, Instant, Kind, Span, TrafficClass};
+use wire::{Address, CallId, Instant, Kind, RelayId, Span, TrafficClass};
 
-use super::Switch;
+use super::{Frame, Switch};
 use crate::Notice;
 
 /// The least wait in this long is what counts, so that one stall is not taken for a queue that stands.
@@ -27,7 +29,7 @@ const EACH_LOOK: f64 = 0.06;
 const FADE: f64 = 0.7;
 
 #[derive(Default)]
-pub(super) struct Overwork {
+pub(crate) struct Overwork {
     next_look: Instant,
     /// Input has been left unread since the last look.
     has_backlog: bool,
@@ -39,13 +41,23 @@ pub(super) struct Overwork {
 }
 
 impl Overwork {
-    /// Whether a frame is dropped to save the work of sending it.
-    pub fn drops(&self, header: &Header) -> bool {
-        let Address::Caller(leg, _) = header.to else { return false };
+    /// Whether relay `me` drops a frame to save the work of sending it. What its own callers sent, or were sent, before
+    /// they could be told to slow down is carried.
+    pub fn drops(&self, &Frame { header, via, .. }: &Frame, me: RelayId) -> bool {
+        let Address::Caller(leg, location) = header.to else { return false };
+        let is_transit = via != me && location.edge != me;
         self.is_on()
             && header.kind == Kind::Video
-            && header.class >= TrafficClass::Video
-            && (header.class > TrafficClass::Video || f64::from(leg.call.lot()) < self.percent)
+            && match header.class {
+                TrafficClass::Video => is_transit && self.sheds(leg.call),
+                TrafficClass::BestEffort => is_transit,
+                class => class == TrafficClass::VideoProtection,
+            }
+    }
+
+    /// Whether there is no time for more of this call's video than the minimum.
+    pub fn sheds(&self, call: CallId) -> bool {
+        f64::from(call.lot()) < self.percent
     }
 
     pub fn is_on(&self) -> bool {
@@ -72,24 +84,28 @@ impl Switch {
         self.overwork.has_backlog = true;
     }
 
-    /// Looks at how far behind this relay is, if it is time to.
-    pub fn review_overwork(&mut self, now: Instant) {
+    /// Looks at how far behind this relay is, if it is time to. Says whether it now sheds the video of more calls.
+    pub fn review_overwork(&mut self, now: Instant) -> bool {
         let overwork = &mut self.overwork;
         if now < overwork.next_look {
-            return;
+            return false;
         }
         // What holds up the datagrams of every neighbour alike is the wait to be read.
         let wait = self.neighbours.endpoint.take_least_held_up().unwrap_or(overwork.waits[0]);
         let wait = if std::mem::take(&mut overwork.has_backlog) { wait } else { Span::ZERO };
-        let was_on = overwork.is_on();
+        let (was_on, before) = (overwork.is_on(), overwork.percent);
         overwork.next_look = now + LOOK;
         overwork.look(wait);
+        if overwork.is_on() && wait > BEARABLE {
+            self.neighbours.endpoint.defer_hellos(now + LOOK);
+        }
         if overwork.is_on() && !was_on {
             self.notice(Notice::Overworked { behind_ms: wait.as_millis_f64() as u32 });
             // No new call may come in while an admitted one goes without, and the next tick may be late.
             self.measure_load(now);
             self.report_load(now, self.neighbours.loads.own.callers);
         }
+        self.overwork.percent > before
     }
 }
 

@@ -137,14 +137,31 @@ fn each_party_is_held_to_the_limit_in_its_own_token() {
     assert_eq!(videos_held(&mut world, 1), 1.5);
 }
 
+/// Most of its video still arrives, so the other party does not ask for less, and only the edge polices it.
 #[test]
 fn a_party_that_sends_more_than_its_rate_is_told_so() {
+    let mut world = three_sites(100.0);
+    let [a, b] = world.call(USUAL, [0, 1]);
+    request(&mut world, a, VideoRate(750), false);
+    world.run(Span::from_secs(10));
+    let policed: u64 = world.total(|status| status.counters.policed);
+    world.run(ms(1_600));
+    assert_eq!(world.phone(a).allowed, VideoRate(750));
+    assert!(policed > 300 && world.phone(a).over_rate >= policed, "{policed}");
+    assert_eq!(world.phone(b).over_rate, 0);
+}
+
+/// So little arrives that the other party asks for the minimum, and from then on the excess is dropped at its source.
+#[test]
+fn one_that_sends_three_times_its_rate_is_told_of_every_packet_that_is_dropped() {
     let mut world = three_sites(100.0);
     let [a, b] = world.call(USUAL, [0, 1]);
     request(&mut world, a, VideoRate(500), false);
     world.run(Span::from_secs(5));
     let policed: u64 = world.total(|status| status.counters.policed);
-    world.run(ms(1_600));
-    assert!(policed > 300 && world.phone(a).over_rate >= policed, "{policed}");
+    let lost = world.lost([a, b]) as u64;
+    world.run(ms(1_200));
+    assert!(policed > 0 && lost > 300, "{policed} policed, {lost} lost");
+    assert!(world.phone(a).over_rate >= lost.max(policed), "{policed} policed, {lost} lost");
     assert_eq!(world.phone(b).over_rate, 0);
 }

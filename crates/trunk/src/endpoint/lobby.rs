@@ -122,6 +122,11 @@ impl Lobby {
         self.in_debt_until = self.in_debt_until.max(now) + PACE_IN_VAIN;
     }
 
+    /// Answers nothing before `until`.
+    pub fn defer(&mut self, until: Instant) {
+        self.busy_until = self.busy_until.max(until);
+    }
+
     /// Notes that an offer was taken up.
     pub fn forgive(&mut self) {
         self.in_debt_until = self.in_debt_until - PACE_IN_VAIN;

@@ -38,6 +38,11 @@ impl Endpoint {
         self.door.deadline(self.now)
     }
 
+    /// Lets hellos wait `until` then, since calls that were admitted need the processor.
+    pub fn defer_hellos(&mut self, until: Instant) {
+        self.door.lobby.defer(until);
+    }
+
     pub(super) fn tick(&mut self, now: Instant) {
         self.now = now;
         self.shared.counters.stalls += u64::from(self.shared.stall.note(now, self.timers.deadline()));
