@@ -10,11 +10,11 @@
 
 use wire::{Instant, Span, VideoRate};
 
-/// Video is broken when less than this share of it is delivered in so many windows in a row. A frame of five
+/// Video is broken when less than this share of it is delivered over so many windows, and in the last. A frame of five
 /// packets is then rarely whole, and a key frame has had time to get through a thin link.
 const LEAST_DELIVERED: f32 = 0.7;
 const WINDOW: Span = Span::from_millis(90);
-const BAD_WINDOWS: u8 = 3;
+const BAD_WINDOWS: u32 = 3;
 
 /// A longer silence of audio is an outage, which a lower rate would not cure.
 const OUTAGE: Span = Span::from_millis(150);
@@ -40,6 +40,28 @@ struct Window {
     delivered: u32,
 }
 
+/// The sums of some windows in a row.
+#[derive(Clone, Copy, Default)]
+struct Run {
+    windows: u32,
+    expected: u32,
+    delivered: u32,
+}
+
+impl Run {
+    fn and(self, expected: u32, delivered: u32) -> Self {
+        Self {
+            windows: self.windows + 1,
+            expected: self.expected + expected,
+            delivered: self.delivered + delivered,
+        }
+    }
+}
+
+fn is_broken(expected: u32, delivered: u32) -> bool {
+    delivered == 0 || (delivered as f32) < LEAST_DELIVERED * expected as f32
+}
+
 #[derive(Default)]
 pub struct Reception {
     /// When audio last came, and the low bits of the count of video packets that it told of.
@@ -47,7 +69,7 @@ pub struct Reception {
     /// One more than the highest sequence number of video.
     next_video: u32,
     window: Window,
-    bad_windows: u8,
+    bad_run: Run,
     hold: Span,
     held_until: Instant,
     /// Since when all audio has been too old, and until when the way out is taken to be as long.
@@ -69,8 +91,8 @@ impl Reception {
     /// Notes a packet of audio, whose sender had sent so many of video, in time or not.
     pub fn note_audio(&mut self, now: Instant, video_sent: u8) {
         let Some((_, before)) = self.last_audio.filter(|&(at, _)| now < at + OUTAGE) else {
-            (self.last_audio, self.window, self.bad_windows) =
-                (Some((now, video_sent)), Window { began: now, ..Window::default() }, 0);
+            (self.last_audio, self.window, self.bad_run) =
+                (Some((now, video_sent)), Window { began: now, ..Window::default() }, Run::default());
             return;
         };
         // Audio that was overtaken tells of less.
@@ -82,13 +104,17 @@ impl Reception {
             return;
         }
         self.window = Window { began: now, ..Window::default() };
-        let is_bad = (delivered == 0 || (delivered as f32) < LEAST_DELIVERED * expected as f32)
-            && now >= self.held_until;
-        self.bad_windows = if is_bad { self.bad_windows + 1 } else { 0 };
-        if self.bad_windows == BAD_WINDOWS {
+        // Resends arrive in clumps, so one good window does not end a run that is bad on the whole.
+        let run = self.bad_run.and(expected, delivered);
+        self.bad_run = if is_broken(run.expected, run.delivered) && now >= self.held_until {
+            run
+        } else {
+            Run::default()
+        };
+        if self.bad_run.windows >= BAD_WINDOWS && is_broken(expected, delivered) {
             let is_relapse = self.hold > Span::ZERO && now < self.held_until + LONGEST_HOLD;
             self.hold = if is_relapse { LONGEST_HOLD.min(self.hold * 2) } else { FIRST_HOLD };
-            (self.held_until, self.bad_windows) = (now + self.hold, 0);
+            (self.held_until, self.bad_run) = (now + self.hold, Run::default());
         }
     }
 
