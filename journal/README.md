@@ -60,6 +60,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [A relay that falls behind](a-relay-that-falls-behind.md)
 - [Why the big relay's death was not survived](why-the-big-relay-was-not-survived.md)
 - [Refusing for want of processor time](refusing-for-want-of-processor-time.md)
+- [One load figure for each relay](one-load-figure.md)
 
 **Clients and operators**
 - [TURN on the overlay](turn-on-the-overlay.md)
