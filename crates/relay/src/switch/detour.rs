@@ -23,15 +23,6 @@ impl Switch {
     /// Sends a frame round the link to `next`: on its own backup, where room is held for it, or else
     /// in a protection class on one of the quickest other paths.
     pub(super) fn detour(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        self.detour_by(now, frame, next, frame.born.at + LIFETIME)
-    }
-
-    /// Sends a frame round a link that works again, unless it would come late that way.
-    pub(super) fn detour_in_time(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        self.detour_by(now, frame, next, frame.born.at + TIMELY_AGE)
-    }
-
-    fn detour_by(&mut self, now: Instant, frame: Frame, next: SiteId, by: Instant) -> Fate {
         if frame.header.kind.is_media() && !self.policy.makes_detours() {
             return Fate::Stranded;
         }
@@ -39,7 +30,16 @@ impl Switch {
             Address::Caller(leg, at) if at.edge.site == next => self.copy_elsewhere(now, frame, leg, at),
             _ => Fate::Stranded,
         };
-        turned.max(self.go_round(now, frame, next, by))
+        turned.max(self.go_round(now, frame, next, frame.born.at + LIFETIME))
+    }
+
+    /// Sends a frame round a link that works again, unless it would come late that way.
+    pub(super) fn detour_in_time(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
+        if self.policy.makes_detours() {
+            self.go_round(now, frame, next, frame.born.at + TIMELY_AGE)
+        } else {
+            Fate::Stranded
+        }
     }
 
     /// The link to a caller's site is silent, which may mean that the site is dark. The caller can then be
