@@ -170,6 +170,8 @@ impl Detector {
 
     fn count(&mut self, feedback: &Feedback) {
         let &Feedback { sent_at, extra_delay, datagrams, bytes_sent, bytes_delivered, .. } = feedback;
+        // Trunks answer at different times. A delay that is older than one already seen would hide the trend.
+        let extra_delay = extra_delay.filter(|_| sent_at >= self.totals.sent_at);
         self.totals.sent_at = self.totals.sent_at.max(sent_at);
         self.totals.datagrams += u64::from(datagrams);
         self.totals.bytes_sent += u64::from(bytes_sent);

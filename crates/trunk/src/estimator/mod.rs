@@ -46,8 +46,9 @@ const LONGEST_MEASUREMENT: Span = Span::from_millis(150);
 const DEEP_DRAIN: Span = Span::from_millis(200);
 const DEEP_DRAIN_GAIN: f64 = 0.2;
 
-/// During the test, a bottleneck's loss falls below this share of what it was.
+/// During the test, a bottleneck's loss falls below this share of what it was, or by this much.
 const LOSS_LEFT: f32 = 0.4;
+const LOSS_FALL: f32 = 0.2;
 
 /// A cut to less than this share counts as confirmed after a round trip and this long, although its test has not come back yet.
 const SEVERE: f32 = 0.7;
@@ -295,7 +296,10 @@ impl Estimator {
             Some(risen_to) => {
                 first.delay + change / 3 >= risen_to && first.delay.0.abs_diff(point.delay.0) >= change.0
             }
-            None => loss < overuse.loss * LOSS_LEFT || point.delay + change <= first.delay,
+            None => {
+                loss < (overuse.loss * LOSS_LEFT).max(overuse.loss - LOSS_FALL)
+                    || point.delay + change <= first.delay
+            }
         };
         if !is_congestion {
             if risen_to.is_none() {

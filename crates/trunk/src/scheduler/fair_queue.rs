@@ -90,10 +90,10 @@ impl FairQueue {
     }
 }
 
-/// The bytes that a stream may send in one turn. Audio streams alternate packet by packet. Video is of use only in
-/// whole frames, so a turn holds a key frame.
+/// The bytes that a stream may send in one turn. Video is of use only in whole frames, so a turn holds a key frame,
+/// at the minimum rate in the audio classes.
 fn quantum(class: TrafficClass) -> i32 {
-    if class < TrafficClass::Video { 200 } else { 32_000 }
+    if class < TrafficClass::Video { 1_500 } else { 32_000 }
 }
 
 /// A sender that was stalled sends several frames at once. Each still ends with a shorter packet.
