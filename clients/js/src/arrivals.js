@@ -31,7 +31,7 @@ export class Arrivals {
     const stats = [...(await peer.getStats()).values()];
     const audio = stats.filter((it) => it.type === "inbound-rtp" && it.kind === "audio" && it.packetsReceived > 0);
     const packets = audio.reduce((sum, it) => sum + it.packetsReceived, 0);
-    const [last, now] = [this.#last, stats[0]?.timestamp ?? 0];
+    const [last, now] = [this.#last, stats[0]?.timestamp ?? Date.now()];
     // The sender follows what the receiver's description asks for.
     this.usualMs = peer.currentLocalDescription?.sdp.includes("usedtx=1") ? DTX_MS : PACKET_MS;
     this.gapMs = 0;
@@ -48,16 +48,27 @@ export class Arrivals {
 
 /**
  * Calls `step` at each poll, until the connection is closed or the signal is aborted.
- * @param {RTCPeerConnection} peer
+ * @param {() => RTCPeerConnection} peer
  * @param {AbortSignal | undefined} signal
  * @param {(arrivals: Arrivals, stats: any[]) => unknown} step
  */
 export async function watchArrivals(peer, signal, step) {
   const arrivals = new Arrivals();
-  const isOpen = () => peer.signalingState !== "closed" && !signal?.aborted;
+  const isOpen = () => peer().signalingState !== "closed" && !signal?.aborted;
   while (isOpen()) {
-    const stats = await arrivals.read(peer).catch(() => undefined);
+    const stats = await arrivals.read(peer()).catch(() => undefined);
     if (stats && isOpen()) step(arrivals, stats);
     await new Promise((resolve) => setTimeout(resolve, POLL_MS));
   }
+}
+
+/**
+ * The statistics of one end of the pair that carries the media. Firefox marks the pair, and others name it.
+ * @param {any[]} stats
+ * @param {"localCandidateId" | "remoteCandidateId"} end
+ */
+export function selectedCandidate(stats, end) {
+  const id = stats.find((it) => it.type === "transport")?.selectedCandidatePairId;
+  const pair = stats.find((it) => it.type === "candidate-pair" && (id ? it.id === id : it.selected));
+  return stats.find((it) => it.id === pair?.[end]);
 }

@@ -46,12 +46,13 @@ export class Call {
   /** Aborted when the media stops, and when everything does. */
   #media = new AbortController();
   #life = new AbortController();
+  #credential;
+  #newConnection;
   #peer;
   #state;
   #control;
   #sockets;
   #negotiation;
-  /** @type {Failover} */
   #failover;
   #isInterrupted = false;
   #lingersUntil = Infinity;
@@ -59,11 +60,12 @@ export class Call {
   /**
    * @param {import("./credential.js").Credential} credential
    * @param {RTCPeerConnection} peer
-   * @param {import("./state.js").StateStorage} storage
+   * @param {import("./index.js").Options} options
    */
-  constructor(credential, peer, storage) {
+  constructor(credential, peer, { storage = sessionStorage, newConnection }) {
     if (!credential.ice) throw new TypeError("the credential has no `ice` part");
-    const trouble = (/** @type {string} */ message) => this.#emit("error", { message });
+    this.#credential = credential;
+    this.#newConnection = newConnection;
     this.#peer = peer;
     this.#state = new State(credential, storage);
     this.#sockets = this.#openSockets(credential);
@@ -72,12 +74,9 @@ export class Call {
       deliver: (kind, text) => this.#onMessage(kind, text),
       acked: (seq) => this.#emit("acked", { seq }),
       stateLost: () => this.#end("state-lost", false),
-      trouble,
+      trouble: (message) => this.#emit("error", { message }),
     });
-    const send = (/** @type {object} */ signal) => this.#write(Kind.SIGNAL, JSON.stringify(signal));
-    const candidates = () => this.#failover.candidates(this.#sockets.open);
-    this.#negotiation = new Negotiation(peer, credential, this.#state.saved.incarnation, { send, candidates, trouble });
-    this.#failover = new Failover(peer, credential, this.#negotiation);
+    [this.#negotiation, this.#failover] = this.#drive(peer);
     this.#start();
   }
 
@@ -141,10 +140,21 @@ export class Call {
     });
   }
 
+  /** @param {RTCPeerConnection} peer @returns {[Negotiation, Failover]} */
+  #drive(peer) {
+    const negotiation = new Negotiation(peer, this.#credential, this.#state.saved.incarnation, {
+      send: (signal) => this.#write(Kind.SIGNAL, JSON.stringify(signal)),
+      candidates: () => this.#failover.candidates(this.#sockets.open),
+      trouble: (message) => this.#emit("error", { message }),
+    });
+    return [negotiation, new Failover(peer, this.#credential, negotiation)];
+  }
+
   #start() {
+    this.#negotiation.begin();
     const timer = setInterval(() => this.#tick(), TICK_MS);
     this.#life.signal.onabort = () => clearInterval(timer);
-    watchArrivals(this.#peer, this.#media.signal, (arrivals, stats) => this.#review(arrivals, stats));
+    watchArrivals(() => this.#peer, this.#media.signal, (arrivals, stats) => this.#review(arrivals, stats));
     const onNewNetwork = () => (this.#sockets.close(), this.#failover.restart());
     globalThis.addEventListener?.("online", onNewNetwork, { signal: this.#media.signal });
     const { ending, hasPeerHungUp } = this.#state.saved;
@@ -190,9 +200,24 @@ export class Call {
   /** @param {number} kind @param {string} text */
   #onMessage(kind, text) {
     if (kind === Kind.APP) this.#emit("message", { seq: this.#state.saved.received, body: text });
-    else if (kind === Kind.SIGNAL) this.#negotiation.handle(JSON.parse(text));
+    else if (kind === Kind.SIGNAL) this.#onSignal(JSON.parse(text));
     else if (text) this.#leave("refused", JSON.parse(text));
     else this.#leave("peer-hung-up");
+  }
+
+  /** @param {import("./negotiation.js").Signal} signal */
+  #onSignal(signal) {
+    if (this.#media.signal.aborted) return;
+    // A reloaded page needs a new DTLS handshake, and Firefox makes only one for each connection.
+    if (IS_FIREFOX && signal.type === "reloaded" && this.#negotiation.hasDescription) {
+      if (!this.#newConnection) return this.#emit("error", { message: "Firefox needs the option `newConnection`" });
+      this.#peer.close();
+      this.#peer = this.#newConnection();
+      const { edge } = this.#failover;
+      [this.#negotiation, this.#failover] = this.#drive(this.#peer);
+      this.#failover.edge = edge;
+    }
+    this.#negotiation.handle(signal);
   }
 
   /** @param {number} kind @param {string} text */

@@ -3,6 +3,7 @@
 // libwebrtc is moved by its standby, so there the page only keeps it supplied with candidates. Firefox can't be
 // moved from outside, so there the page restarts ICE. Either needs a restart on a new network.
 
+import { selectedCandidate } from "./arrivals.js";
 import { candidatesOf, edgeAt } from "./credential.js";
 import { IS_FIREFOX } from "./description.js";
 
@@ -46,11 +47,12 @@ export class Failover {
   /**
    * The candidates for a description from the other party: those of one site that is known to be up. A browser
    * takes whichever answers first, so given all of them it may begin away from home. Renewal adds the rest.
-   * @param {Edge[]} open The edges that have a socket, best first.
+   * Firefox gets only its edge's: it checks none but its choice, and no other could reach it.
+   * @param {Edge[]} open The edges that have a socket, with the party's own first.
    */
   candidates([first]) {
-    const edges = this.#credential.edges.filter((edge) => !first || edge.id.site === first.id.site);
-    return candidatesOf(this.#credential, edges);
+    const suits = (/** @type {Edge} */ edge) => (IS_FIREFOX ? edge === first : edge.id.site === first.id.site);
+    return candidatesOf(this.#credential, this.#credential.edges.filter((edge) => !first || suits(edge)));
   }
 
   /**
@@ -71,22 +73,16 @@ export class Failover {
    * @param {Edge[]} standbys The edges that have a socket.
    */
   review(arrivals, stats, standbys) {
-    const byId = new Map(stats.map((it) => [it.id, it]));
-    const pairs = stats.filter((it) => it.type === "candidate-pair");
-    const edgeOf = (/** @type {any} */ pair) => {
-      const remote = byId.get(pair?.remoteCandidateId);
-      return remote?.address ? edgeAt(this.#credential, remote.address, remote.port) : undefined;
-    };
-    const selected = byId.get(stats.find((it) => it.type === "transport")?.selectedCandidatePairId);
-    const pair = selected ?? pairs.find((it) => it.selected);
-    this.edge = edgeOf(pair) ?? this.edge;
+    this.edge = this.#edgeOf(selectedCandidate(stats, "remoteCandidateId")) ?? this.edge;
 
-    const isSilent = arrivals.hasStopped && (IS_FIREFOX || arrivals.silenceMs > MOVED_WITHIN_MS);
+    // A silence that is older than the connection is no fault of its edge.
+    const hasCarried = stats.some((it) => it.type === "inbound-rtp" && it.packetsReceived > 0);
+    const isSilent = hasCarried && arrivals.hasStopped && (IS_FIREFOX || arrivals.silenceMs > MOVED_WITHIN_MS);
     const isBroken = ["disconnected", "failed"].includes(this.#peer.iceConnectionState);
     this.#hasTried &&= isSilent;
     if (isSilent && !this.#hasTried) this.#hasTried = this.leave(standbys);
     else if (isBroken && !this.#isRestarting) this.restart();
-    else if (this.edge && !IS_FIREFOX) this.#renew(pairs.filter((it) => it.state !== "failed").map(edgeOf));
+    else if (this.edge && !IS_FIREFOX) this.#renew(stats);
   }
 
   /**
@@ -111,11 +107,18 @@ export class Failover {
     return performance.now() - this.#restartedAt < RESTART_MS;
   }
 
-  /** @param {(Edge | undefined)[]} checked The edges that the stack still checks. */
-  #renew(checked) {
+  /** @param {any} candidate Its statistics. */
+  #edgeOf(candidate) {
+    return candidate?.address ? edgeAt(this.#credential, candidate.address, candidate.port) : undefined;
+  }
+
+  /** Adds the candidates of the edges that the browser does not check. @param {any[]} stats */
+  #renew(stats) {
     if (performance.now() - Math.max(this.#renewedAt, this.#restartedAt) < RENEW_MS) return;
     this.#renewedAt = performance.now();
     if (this.#renewals > MOST_RENEWALS) return this.restart();
+    const pairs = stats.filter((it) => it.type === "candidate-pair" && it.state !== "failed");
+    const checked = pairs.map((pair) => this.#edgeOf(stats.find((it) => it.id === pair.remoteCandidateId)));
     const forgotten = this.#credential.edges.filter((edge) => !checked.includes(edge));
     for (const line of candidatesOf(this.#credential, forgotten)) {
       // Under its old foundation it would be taken for a repeat.

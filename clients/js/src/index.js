@@ -9,13 +9,20 @@ export { failOverTurn } from "./turn.js";
 /** @typedef {import("./call.js").Refusal} Refusal */
 
 /**
+ * @typedef {object} Options
+ * @property {() => RTCPeerConnection} [newConnection] Makes another connection like the first, with its tracks.
+ *   Firefox needs one when the other page has been reloaded.
+ * @property {import("./state.js").StateStorage} [storage] Where to keep the cursors, if not in `sessionStorage`.
+ */
+
+/**
  * Joins a call. From here on the package makes the offers and answers, and the app only adds and plays tracks.
  * After a reload, join again with the same credential and a new connection.
  *
  * @param {Credential} credential What the app's backend minted for this party.
  * @param {RTCPeerConnection} peerConnection A new one, with `bundlePolicy: "max-bundle"` and no ICE servers.
- * @param {{storage?: import("./state.js").StateStorage}} [options] Where to keep the cursors, if not in `sessionStorage`.
+ * @param {Options} [options]
  */
-export function join(credential, peerConnection, { storage = sessionStorage } = {}) {
-  return new Call(credential, peerConnection, storage);
+export function join(credential, peerConnection, options = {}) {
+  return new Call(credential, peerConnection, options);
 }

@@ -8,6 +8,8 @@ import { throughEdges, ufragOf, withoutCandidates } from "./description.js";
  */
 
 export class Negotiation {
+  /** A description has come for this connection, which ties it to one incarnation of the other page. */
+  hasDescription = false;
   #peer;
   #credential;
   #send;
@@ -32,9 +34,6 @@ export class Negotiation {
     this.#send = send;
     this.#report = trouble;
     this.#candidates = candidates;
-    // After a reload the other page offers, since only it knows the order of the media sections.
-    if (incarnation > 1) this.#queue(async () => send({ from: incarnation, type: "reloaded" }));
-    else if (credential.party === "a") this.#queue(() => this.#offer());
     peer.addEventListener("negotiationneeded", () =>
       this.#queue(async () => {
         if (peer.remoteDescription && peer.signalingState === "stable") await this.#offer();
@@ -42,8 +41,15 @@ export class Negotiation {
     );
   }
 
+  /** Party A offers. After a reload the other page does, since only it knows the order of the media sections. */
+  begin() {
+    if (this.#incarnation > 1) this.#queue(async () => this.#send({ from: this.#incarnation, type: "reloaded" }));
+    else if (this.#credential.party === "a") this.#queue(() => this.#offer());
+  }
+
   /** @param {Signal} signal */
   handle({ from, to, type, sdp = "" }) {
+    this.hasDescription ||= to === this.#incarnation;
     this.#queue(async () => {
       const isOffering = this.#peer.signalingState === "have-local-offer";
       this.#peerIncarnation = from;

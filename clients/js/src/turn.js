@@ -1,6 +1,6 @@
 // For apps that use Meshline as a TURN server. See docs/turn.md.
 
-import { watchArrivals } from "./arrivals.js";
+import { selectedCandidate, watchArrivals } from "./arrivals.js";
 
 /** While ICE stays broken, the next server is tried this often. */
 const RETRY_MS = 3000;
@@ -16,14 +16,16 @@ const RETRY_MS = 3000;
  */
 export function failOverTurn(peer, { signal } = {}) {
   let [movedAt, hasTried] = [-Infinity, false];
-  watchArrivals(peer, signal, ({ hasStopped }) => {
+  watchArrivals(() => peer, signal, ({ hasStopped }, stats) => {
     const isBroken = ["disconnected", "failed"].includes(peer.iceConnectionState);
     hasTried &&= hasStopped;
     if (!(isBroken || (hasStopped && !hasTried)) || performance.now() - movedAt < RETRY_MS) return;
     [movedAt, hasTried] = [performance.now(), true];
     const configuration = peer.getConfiguration();
     const servers = configuration.iceServers ?? [];
-    peer.setConfiguration({ ...configuration, iceServers: [...servers.slice(1), ...servers.slice(0, 1)] });
+    const inUse = selectedCandidate(stats, "localCandidateId")?.url?.split("?")[0];
+    const dead = servers.find(({ urls }) => [urls].flat().some((url) => url.split("?")[0] === inUse)) ?? servers[0];
+    peer.setConfiguration({ ...configuration, iceServers: [...servers.filter((server) => server !== dead), dead] });
     peer.restartIce();
   });
 }

@@ -118,6 +118,15 @@ test("pages", { concurrency: 2 }, async (suite) => {
     }
   });
 
+  it("Firefox and Chromium each outlive the other's reload", async (t) => {
+    const lab = await Lab.start(t);
+    const [a, b] = await firefox.connect(await lab.call(), chromium);
+    for (const party of [b, a]) {
+      await party.reload();
+      await Promise.all([a.hears(), b.hears()]);
+    }
+  });
+
   it("a TURN call moves to its second server", async (t) => {
     const lab = await Lab.start(t);
     const [page, { relays }] = [await chromium.open(), lab.cluster];
