@@ -126,14 +126,17 @@ export class Call {
         everyMs: !this.route || (edge === this.#failover.edge && edge.name !== this.route.edge) ? EAGER_MS : STEADY_MS,
         standBy: IS_FIREFOX && edge !== this.#failover.edge,
       }),
-      message: (edge, message) => (message.type === "status" ? this.#onStatus(edge, message) : this.#control.handle(message)),
-      opened: () => this.#control.retry(),
+      message: (edge, message) =>
+        message.type === "status" ? this.#onStatus(edge, message) : this.#control.handle(message),
+      // Not left to the timer, which a hidden page may get only once a second.
+      opened: () => (this.#control.retry(), this.#control.tick()),
       lost: (edge) => {
         // The edge has died or is draining, and the socket is the first to say so.
         if (edge === this.#failover.edge && IS_FIREFOX) this.#failover.leave(this.#sockets.open);
         this.#control.retry();
       },
       badToken: () => {
+        if (this.#state.saved.wasAdmitted) return;
         this.#emit("refused", { reason: "credential", retryAfterMs: 0 });
         this.#end("refused", false);
       },
@@ -154,7 +157,11 @@ export class Call {
     this.#negotiation.begin();
     const timer = setInterval(() => this.#tick(), TICK_MS);
     this.#life.signal.onabort = () => clearInterval(timer);
-    watchArrivals(() => this.#peer, this.#media.signal, (arrivals, stats) => this.#review(arrivals, stats));
+    watchArrivals(
+      () => this.#peer,
+      this.#media.signal,
+      (arrivals, stats) => this.#review(arrivals, stats),
+    );
     const onNewNetwork = () => (this.#sockets.close(), this.#failover.restart());
     globalThis.addEventListener?.("online", onNewNetwork, { signal: this.#media.signal });
     const { ending, hasPeerHungUp } = this.#state.saved;
@@ -169,7 +176,8 @@ export class Call {
     const { ending } = this.#state.saved;
     const isSettled = this.#control.isSettled;
     // Not within `join`, where nobody is listening yet.
-    if (ending && (isSettled || performance.now() > this.#lingersUntil)) queueMicrotask(() => this.#end(ending, isSettled));
+    if (ending && (isSettled || performance.now() > this.#lingersUntil))
+      queueMicrotask(() => this.#end(ending, isSettled));
   }
 
   /** @param {import("./arrivals.js").Arrivals} arrivals @param {any[]} stats */

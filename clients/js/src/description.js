@@ -7,7 +7,10 @@ const OWN_ICE = /^a=(candidate|end-of-candidates|ice-lite)/;
 
 /** Candidates are of no use to the other party, and would tell it this one's addresses. */
 export const withoutCandidates = (/** @type {string} */ sdp) =>
-  sdp.split("\r\n").filter((line) => !OWN_ICE.test(line)).join("\r\n");
+  sdp
+    .split("\r\n")
+    .filter((line) => !OWN_ICE.test(line))
+    .join("\r\n");
 
 /**
  * Makes the edges the far end of the other party's description.
@@ -15,14 +18,16 @@ export const withoutCandidates = (/** @type {string} */ sdp) =>
  * @param {import("./credential.js").Credential["ice"]} ice
  */
 export function throughEdges(sdp, { ufrag, pwd, candidates }) {
-  const lines = withoutCandidates(sdp).split("\r\n").flatMap((line) => {
-    if (line.startsWith("a=ice-ufrag:")) return [`a=ice-ufrag:${ufrag}`];
-    if (line.startsWith("a=ice-pwd:")) return [`a=ice-pwd:${pwd}`];
-    // This makes it the controlling agent. It would take seconds to act on a role conflict.
-    if (line.startsWith("t=") && IS_FIREFOX) return [line, "a=ice-lite"];
-    // Firefox has its ICE parameters at the session's level, where candidates may not be.
-    return line.startsWith("a=mid:") ? [line, ...candidates.map((it) => `a=${it}`)] : [line];
-  });
+  const lines = withoutCandidates(sdp)
+    .split("\r\n")
+    .flatMap((line) => {
+      if (line.startsWith("a=ice-ufrag:")) return [`a=ice-ufrag:${ufrag}`];
+      if (line.startsWith("a=ice-pwd:")) return [`a=ice-pwd:${pwd}`];
+      // This makes it the controlling agent. It would take seconds to act on a role conflict.
+      if (line.startsWith("t=") && IS_FIREFOX) return [line, "a=ice-lite"];
+      // Firefox has its ICE parameters at the session's level, where candidates may not be.
+      return line.startsWith("a=mid:") ? [line, ...candidates.map((it) => `a=${it}`)] : [line];
+    });
   return lines.join("\r\n");
 }
 

@@ -52,7 +52,10 @@ export class Failover {
    */
   candidates([first]) {
     const suits = (/** @type {Edge} */ edge) => (IS_FIREFOX ? edge === first : edge.id.site === first.id.site);
-    return candidatesOf(this.#credential, this.#credential.edges.filter((edge) => !first || suits(edge)));
+    return candidatesOf(
+      this.#credential,
+      this.#credential.edges.filter((edge) => !first || suits(edge)),
+    );
   }
 
   /**

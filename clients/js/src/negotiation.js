@@ -105,7 +105,8 @@ export class Negotiation {
 
   /** @param {() => Promise<void>} step */
   #queue(step) {
-    const report = (/** @type {unknown} */ error) => this.#peer.signalingState !== "closed" && this.#report(String(error));
+    const report = (/** @type {unknown} */ error) =>
+      this.#peer.signalingState !== "closed" && this.#report(String(error));
     return (this.#work = this.#work.then(step).catch((error) => void report(error)));
   }
 }

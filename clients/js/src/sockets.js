@@ -21,7 +21,7 @@ const BAD_TOKEN = 4001;
  * @property {(edge: Edge, message: any) => void} message
  * @property {() => void} opened
  * @property {(edge: Edge) => void} lost An edge that had answered has gone.
- * @property {() => void} badToken Every edge has rejected the token.
+ * @property {() => void} badToken Two edges have rejected the token.
  */
 
 /** @typedef {{socket: WebSocket, began: number, asked: number, isAwaited: boolean, hasAnswered: boolean}} Link */
@@ -108,7 +108,9 @@ export class Sockets {
     this.#drop(edge);
     this.#failures.set(edge, { until: performance.now() + REST_MS * (1 + Math.random()), code });
     if (hasAnswered) this.#hooks.lost(edge);
-    if (this.#edges.every((it) => this.#failures.get(it)?.code === BAD_TOKEN)) this.#hooks.badToken();
+    // One relay may only have an old directory.
+    const rejections = [...this.#failures.values()].filter((failure) => failure.code === BAD_TOKEN);
+    if (rejections.length >= Math.min(2, this.#edges.length)) this.#hooks.badToken();
   }
 
   /** @param {Edge} edge */

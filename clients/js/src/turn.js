@@ -16,16 +16,20 @@ const RETRY_MS = 3000;
  */
 export function failOverTurn(peer, { signal } = {}) {
   let [movedAt, hasTried] = [-Infinity, false];
-  watchArrivals(() => peer, signal, ({ hasStopped }, stats) => {
-    const isBroken = ["disconnected", "failed"].includes(peer.iceConnectionState);
-    hasTried &&= hasStopped;
-    if (!(isBroken || (hasStopped && !hasTried)) || performance.now() - movedAt < RETRY_MS) return;
-    [movedAt, hasTried] = [performance.now(), true];
-    const configuration = peer.getConfiguration();
-    const servers = configuration.iceServers ?? [];
-    const inUse = selectedCandidate(stats, "localCandidateId")?.url?.split("?")[0];
-    const dead = servers.find(({ urls }) => [urls].flat().some((url) => url.split("?")[0] === inUse)) ?? servers[0];
-    peer.setConfiguration({ ...configuration, iceServers: [...servers.filter((server) => server !== dead), dead] });
-    peer.restartIce();
-  });
+  watchArrivals(
+    () => peer,
+    signal,
+    ({ hasStopped }, stats) => {
+      const isBroken = ["disconnected", "failed"].includes(peer.iceConnectionState);
+      hasTried &&= hasStopped;
+      if (!(isBroken || (hasStopped && !hasTried)) || performance.now() - movedAt < RETRY_MS) return;
+      [movedAt, hasTried] = [performance.now(), true];
+      const configuration = peer.getConfiguration();
+      const servers = configuration.iceServers ?? [];
+      const inUse = selectedCandidate(stats, "localCandidateId")?.url?.split("?")[0];
+      const dead = servers.find(({ urls }) => [urls].flat().some((url) => url.split("?")[0] === inUse)) ?? servers[0];
+      peer.setConfiguration({ ...configuration, iceServers: [...servers.filter((server) => server !== dead), dead] });
+      peer.restartIce();
+    },
+  );
 }

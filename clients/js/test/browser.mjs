@@ -13,7 +13,12 @@ const OPTIONS = {
   chromium: () => ({
     executablePath: path("chromium"),
     args: [
-      ...["--disable-gpu", "--no-proxy-server", "--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"],
+      ...[
+        "--disable-gpu",
+        "--no-proxy-server",
+        "--disable-quic",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
+      ],
       ...["--use-fake-device-for-media-stream", "--use-fake-ui-for-media-stream"],
       ...["--autoplay-policy=no-user-gesture-required", ...(process.getuid() === 0 ? ["--no-sandbox"] : [])],
     ],
@@ -99,7 +104,9 @@ class Party {
     const received = () => this.page.evaluate((kind) => received(kind), kind);
     // The count starts again when the other page is reloaded.
     let least = Infinity;
-    await until(`${kind} at ${this.credential.party}`, () => received().then((now) => now > (least = Math.min(least, now)) + 25));
+    await until(`${kind} at ${this.credential.party}`, () =>
+      received().then((now) => now > (least = Math.min(least, now)) + 25),
+    );
   }
 
   /** Waits until it has another edge, and hears the other party there. */

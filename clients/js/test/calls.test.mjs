@@ -13,7 +13,13 @@ const LONGEST_GAP_MS = 2000;
 /** Sends a numbered message every 20 ms, until the page is reloaded or `isQuiet` is set. */
 function chatter({ page }) {
   return page.evaluate(() => {
-    setInterval(() => window.isQuiet || call.isFull || call.send(`${call.counts.sent + 1} ${"é".repeat(call.counts.sent % 50 ? 0 : 2000)}`), 20);
+    setInterval(
+      () =>
+        window.isQuiet ||
+        call.isFull ||
+        call.send(`${call.counts.sent + 1} ${"é".repeat(call.counts.sent % 50 ? 0 : 2000)}`),
+      20,
+    );
   });
 }
 
@@ -23,8 +29,14 @@ async function assertEachMessageCameOnceInOrder(from, to) {
   const messages = await until("every message", () => to.events("message").then((all) => all.length >= sent && all));
   const numbers = Array.from({ length: sent }, (_, place) => place + 1);
   assert.ok(sent > 20);
-  assert.deepEqual(messages.map(({ seq }) => seq), numbers);
-  assert.deepEqual(messages.map(({ body }) => parseInt(body)), numbers);
+  assert.deepEqual(
+    messages.map(({ seq }) => seq),
+    numbers,
+  );
+  assert.deepEqual(
+    messages.map(({ body }) => parseInt(body)),
+    numbers,
+  );
 }
 
 /** Strikes the party's edge, and gives the gap in its audio. */
@@ -55,7 +67,7 @@ test("pages", { concurrency: 2 }, async (suite) => {
     await b.hears();
   });
 
-  it("media and messages outlive an edge's death, a reload and a change of network", async (t) => {
+  it("media and messages outlive an edge's death or pause, a reload and a change of network", async (t) => {
     const lab = await Lab.start(t);
     const [a, b] = await chromium.connect(await lab.call());
     const { edge, path } = await a.event("admitted");
@@ -64,6 +76,8 @@ test("pages", { concurrency: 2 }, async (suite) => {
 
     await until("a standby", () => a.standby());
     assert.ok((await strikeEdge(lab, a, "crash", 2)) < LONGEST_GAP_MS);
+    await until("a standby", () => b.standby());
+    assert.ok((await strikeEdge(lab, b, "pause", 4)) < LONGEST_GAP_MS);
 
     for (const party of [a, b]) {
       await party.reload();
@@ -82,7 +96,13 @@ test("pages", { concurrency: 2 }, async (suite) => {
     await assertEachMessageCameOnceInOrder(b, a);
     await a.page.evaluate(() => call.hangUp());
     const endings = await Promise.all([a, b].map((party) => party.event("ended")));
-    assert.deepEqual(endings.map(({ reason, isSettled }) => [reason, isSettled]), [["hung-up", true], ["peer-hung-up", true]]);
+    assert.deepEqual(
+      endings.map(({ reason, isSettled }) => [reason, isSettled]),
+      [
+        ["hung-up", true],
+        ["peer-hung-up", true],
+      ],
+    );
     assert.deepEqual([...(await a.events("error")), ...(await b.events("error"))], []);
   });
 
@@ -106,25 +126,32 @@ test("pages", { concurrency: 2 }, async (suite) => {
     const [own, other] = await lab.call();
     const forged = await chromium.party({ ...own, token: own.token.replace(/[^.]+$/, other.token.split(".")[2]) });
     await forged.join();
-    assert.equal((await forged.event("refused")).reason, "credential");
+    const [{ at: began }, { at, reason }] = [await forged.event("joined"), await forged.event("refused")];
+    assert.deepEqual([reason, at - began < LONGEST_GAP_MS], ["credential", true]);
   });
 
   it("Firefox moves itself, as offerer and as answerer", async (t) => {
     const lab = await Lab.start(t);
     const [a, b] = await firefox.connect(await lab.call());
-    for (const [party, kind] of [[a, "crash"], [b, "pause"]]) {
+    for (const [party, kind] of [
+      [a, "crash"],
+      [b, "pause"],
+    ]) {
       assert.ok((await strikeEdge(lab, party, kind, 30)) < LONGEST_GAP_MS);
       await Promise.all([a.hears(), b.hears()]);
     }
   });
 
-  it("Firefox and Chromium each outlive the other's reload", async (t) => {
+  it("Firefox and Chromium each outlive the other's reload, and add video at the same moment", async (t) => {
     const lab = await Lab.start(t);
-    const [a, b] = await firefox.connect(await lab.call(), chromium);
+    const [a, b] = await firefox.connect(await lab.call("london", "new-york", "--video"), chromium);
     for (const party of [b, a]) {
       await party.reload();
       await Promise.all([a.hears(), b.hears()]);
     }
+    await Promise.all([a, b].map(({ page }) => page.evaluate(() => addVideo())));
+    await Promise.all([a.hears("video"), b.hears("video")]);
+    assert.deepEqual([...(await a.events("error")), ...(await b.events("error"))], []);
   });
 
   it("a TURN call moves to its second server", async (t) => {
@@ -132,7 +159,10 @@ test("pages", { concurrency: 2 }, async (suite) => {
     const [page, { relays }] = [await chromium.open(), lab.cluster];
     await page.evaluate((...lists) => callByTurn(lists), lab.turnServers("london"), lab.turnServers("new-york"));
     const server = () => page.evaluate(() => turnServer());
-    const first = await until("a relayed call", async () => (await page.evaluate(() => received("audio"))) > 25 && server());
+    const first = await until(
+      "a relayed call",
+      async () => (await page.evaluate(() => received("audio"))) > 25 && server(),
+    );
 
     await lab.fault("crash", relays.find(({ turn }) => first.includes(turn)).name, 30);
     await until("another server", async () => ![first, undefined].includes(await server()));

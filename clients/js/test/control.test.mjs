@@ -46,7 +46,10 @@ class Page {
     const credential = { call: "test", party: this.party, secret: btoa("s".repeat(32)) };
     const { storage } = this;
     this.control?.stop();
-    this.state = new State(credential, { getItem: (key) => storage.get(key), setItem: (key, text) => storage.set(key, text) });
+    this.state = new State(credential, {
+      getItem: (key) => storage.get(key),
+      setItem: (key, text) => storage.set(key, text),
+    });
     const control = (this.control = new Control(credential, this.state, {
       send: (message) => this.control === control && this.send(message),
       deliver: (kind, text) => kind === Kind.APP && this.delivered.push(text),
@@ -98,9 +101,20 @@ class World {
         own.stored.set(number, body);
         this.#give(own, { type: "stored", number, stamp: Buffer.from(fromBase64(body).slice(-4)).readUInt32LE() });
       } else {
-        const letters = [...other.stored].filter(([number]) => number >= from).sort(([a], [b]) => a - b).slice(0, 32);
-        letters.forEach(([number, body]) => this.#give(own, { type: "letter", number: number + (this.random() < this.harm / 3), body }));
-        this.#give(own, { type: "fetched", from, highest: highest(other), own_highest: highest(own), found: other.stored.has(from) });
+        const letters = [...other.stored]
+          .filter(([number]) => number >= from)
+          .sort(([a], [b]) => a - b)
+          .slice(0, 32);
+        letters.forEach(([number, body]) =>
+          this.#give(own, { type: "letter", number: number + (this.random() < this.harm / 3), body }),
+        );
+        this.#give(own, {
+          type: "fetched",
+          from,
+          highest: highest(other),
+          own_highest: highest(own),
+          found: other.stored.has(from),
+        });
       }
     });
   }
@@ -143,7 +157,11 @@ test("every message comes once and in order", async () => {
     a.isAway = b.isAway = false;
     const isThrough = (from, to) => [from.acked, to.delivered.length].every((count) => count >= from.state.saved.sent);
     await world.runUntil(() => isThrough(a, b) && isThrough(b, a));
-    assert.deepEqual([a.delivered, b.delivered], [b, a].map((page) => firstBodies(page.acked)), `seed ${seed}`);
+    assert.deepEqual(
+      [a.delivered, b.delivered],
+      [b, a].map((page) => firstBodies(page.acked)),
+      `seed ${seed}`,
+    );
     assert.ok(a.acked > 20 && !a.hasLostState && !b.hasLostState);
   }
 });

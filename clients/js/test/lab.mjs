@@ -25,9 +25,18 @@ export class Lab {
   #calls = 0;
 
   /** The mailbox is at `store`. The lab ends with `test`. */
-  static async start(test, { sites = ["london", "new-york", "paris"], relays = 2, linkMbps = 100, store = sites.at(-1) } = {}) {
+  static async start(
+    test,
+    { sites = ["london", "new-york", "paris"], relays = 2, linkMbps = 100, store = sites.at(-1) } = {},
+  ) {
     const lab = new Lab();
-    const world = { sites, relays_per_site: relays, relay_mbps: 1000, link_mbps: linkMbps, stores: [[store, store, store]] };
+    const world = {
+      sites,
+      relays_per_site: relays,
+      relay_mbps: 1000,
+      link_mbps: linkMbps,
+      stores: [[store, store, store]],
+    };
     const keys = Object.entries(world).map(([key, value]) => `${key} = ${JSON.stringify(value)}\n`);
     writeFileSync(`${lab.#folder}/world.toml`, `seed = 1\nduration_s = 1\n[world]\n${keys.join("")}`);
     const flags = ["lab", "up", `${lab.#folder}/world.toml`, "--dir", lab.dir, "--redb"];
@@ -58,7 +67,11 @@ export class Lab {
 
   /** Waits until every relay runs and is ready. */
   recovery() {
-    const isReady = ({ admin }) => fetch(`${admin}/readyz`).then((answer) => answer.ok, () => false);
+    const isReady = ({ admin }) =>
+      fetch(`${admin}/readyz`).then(
+        (answer) => answer.ok,
+        () => false,
+      );
     return until("every relay", async () => (await Promise.all(this.cluster.relays.map(isReady))).every(Boolean));
   }
 
@@ -66,7 +79,9 @@ export class Lab {
   turnServers(site) {
     const [{ relays, turn_secret }, username] = [this.cluster, `${Math.floor(Date.now() / 1000) + 3600}:someone`];
     const credential = createHmac("sha1", turn_secret).update(username).digest("base64");
-    return relays.filter((relay) => relay.site === site).map(({ turn }) => ({ urls: `turn:${turn}`, username, credential }));
+    return relays
+      .filter((relay) => relay.site === site)
+      .map(({ turn }) => ({ urls: `turn:${turn}`, username, credential }));
   }
 
   #run(verb, ...flags) {

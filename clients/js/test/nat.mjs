@@ -4,7 +4,9 @@ import { createSocket } from "node:dgram";
 import { networkInterfaces } from "node:os";
 
 /** Firefox sends nothing to 127/8, so this is one of the machine's own other addresses. */
-export const OWN_IP = Object.values(networkInterfaces()).flat().find((it) => it.family === "IPv4" && !it.internal).address;
+export const OWN_IP = Object.values(networkInterfaces())
+  .flat()
+  .find((it) => it.family === "IPv4" && !it.internal).address;
 
 /** The payload types that Firefox and libwebrtc offer for Opus. */
 const OPUS = [109, 111];
@@ -33,7 +35,11 @@ export class Nat {
 
   /** The longest time without audio since a moment. */
   gapSince(from) {
-    const times = [this.audio.findLast((at) => at < from) ?? from, ...this.audio.filter((at) => at >= from), performance.now()];
+    const times = [
+      this.audio.findLast((at) => at < from) ?? from,
+      ...this.audio.filter((at) => at >= from),
+      performance.now(),
+    ];
     return Math.round(times.reduce((most, at, place) => Math.max(most, at - (times[place - 1] ?? at)), 0));
   }
 

@@ -2,8 +2,8 @@
 //
 //     test/isolated node test/trials.mjs [--browser firefox] [--to sydney] [--age-s 60] [--trials 10] WHAT...
 //
-// WHAT is a fault of A's and B's edge by turns (crash, pause, isolate or drain), or outage, network, reload,
-// rolling, refusal or turn.
+// WHAT is a fault of A's and B's edge by turns (crash, pause, isolate or drain), or outage, freeze (of its
+// whole site, which closes no socket), network, reload, rolling, refusal or turn.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
@@ -11,7 +11,9 @@ import { Browser } from "./browser.mjs";
 import { Lab, until } from "./lab.mjs";
 
 const defaults = { browser: "chromium", to: "new-york", "age-s": "60", trials: "10", "down-s": "3" };
-const options = Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, { type: "string", default: value }]));
+const options = Object.fromEntries(
+  Object.entries(defaults).map(([name, value]) => [name, { type: "string", default: value }]),
+);
 const { values, positionals } = parseArgs({ options, allowPositionals: true });
 const [ageS, trials, downS] = [values["age-s"], values.trials, values["down-s"]].map(Number);
 
@@ -22,6 +24,7 @@ const print = (line) => console.log(JSON.stringify(line));
 
 /** Does something to a call, and prints the gaps in both parties' audio: as their NATs saw them, and as they reported. */
 async function trial(what, parties, act) {
+  const edges = await Promise.all(parties.map((party) => party.edge()));
   const [began, since] = [performance.now(), Date.now()];
   await act();
   await Promise.all(parties.map((party) => party.hears()));
@@ -29,7 +32,11 @@ async function trial(what, parties, act) {
   const gapMs = parties.map((party) => party.nat.gapSince(began));
   const reported = await Promise.all(parties.map((party) => party.events("gap")));
   const reportedMs = reported.map((gaps) => Math.max(0, ...gaps.filter(({ at }) => at >= since).map((it) => it.gapMs)));
-  print({ what, gapMs, reportedMs, edges: await Promise.all(parties.map((party) => party.edge())) });
+  const routes = await Promise.all(parties.map((party) => party.events("route")));
+  const routeMs = routes.map(
+    (all, place) => all.find(({ at, edge }) => at >= since && edge !== edges[place])?.at - since,
+  );
+  print({ what, gapMs, reportedMs, routeMs, edges: await Promise.all(parties.map((party) => party.edge())) });
 }
 
 async function failures(lab, browser, kinds) {
@@ -42,6 +49,12 @@ async function failures(lab, browser, kinds) {
   };
   const acts = {
     outage: (party) => strike("outage", (edge) => edge.split("/")[0], party),
+    freeze: async (party) => {
+      const edge = await party.edge();
+      const relays = lab.cluster.relays.filter(({ site }) => edge.startsWith(`${site}/`));
+      await Promise.all(relays.map(({ name }) => lab.fault("pause", name, downS)));
+      await party.leaves(edge);
+    },
     network: (party) => party.nat.changeNetwork(),
     reload: (party) => party.reload(),
   };
@@ -55,7 +68,9 @@ async function failures(lab, browser, kinds) {
     }
     for (let number = 0; number < trials; number++) {
       const party = parties[number % 2];
-      await trial(`${kind} at ${party.credential.party}`, parties, () => (acts[kind] ? acts[kind](party) : strike(kind, String, party)));
+      await trial(`${kind} at ${party.credential.party}`, parties, () =>
+        acts[kind] ? acts[kind](party) : strike(kind, String, party),
+      );
       await mend();
     }
   }
@@ -66,7 +81,9 @@ async function refusals(browser) {
   for (let number = 0; number < trials; number++) {
     const parties = await Promise.all((await lab.call("london", values.to, "--video")).map((it) => browser.party(it)));
     await Promise.all(parties.map((party) => party.join()));
-    const [joined, refused] = await Promise.all(["joined", "refused"].map((name) => Promise.all(parties.map((it) => it.event(name)))));
+    const [joined, refused] = await Promise.all(
+      ["joined", "refused"].map((name) => Promise.all(parties.map((it) => it.event(name)))),
+    );
     const afterMs = refused.map(({ at }) => at - Math.max(...joined.map((it) => it.at)));
     print({ what: "refusal", reasons: refused.map((it) => it.reason), afterMs });
     await Promise.all(parties.map((party) => party.page.close()));
@@ -80,7 +97,10 @@ async function turn(lab, browser) {
   for (let number = 0; number < trials; number++) {
     const server = await page.evaluate(() => ((longestGap = 0), turnServer()));
     await lab.fault("crash", relays.find(({ turn }) => server.includes(turn)).name, downS);
-    print({ what: "turn", reportedMs: Math.round(await until("audio", () => page.evaluate(() => longestGap > 250 && longestGap))) });
+    print({
+      what: "turn",
+      reportedMs: Math.round(await until("audio", () => page.evaluate(() => longestGap > 250 && longestGap))),
+    });
     await lab.recovery().then(() => sleep(7000));
   }
 }

@@ -31,6 +31,8 @@ export function writeNote(note, letter) {
 
 /** @param {Bytes} bytes @returns {[Note, Bytes]} */
 export function readNote(bytes) {
-  const [id, peerId, cursor, written, number] = FIELDS.map((_, place) => new DataView(bytes.buffer).getUint32(4 * place));
+  const [id, peerId, cursor, written, number] = FIELDS.map((_, place) =>
+    new DataView(bytes.buffer).getUint32(4 * place),
+  );
   return [{ id, peerId, cursor, written, number }, bytes.slice(HEADER_BYTES)];
 }

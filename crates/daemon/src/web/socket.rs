@@ -34,6 +34,9 @@ const BURST: Span = Span::from_secs(1);
 /// A message counts as at least this many bytes, which allows 320 a second.
 const LEAST_CHARGE: usize = 300;
 
+/// Messages that are read from a rejected page, while it is given time to close.
+const MOST_UNREAD: usize = 64;
+
 /// Tells a page that no relay will take its token.
 const BAD_TOKEN: CloseCode = CloseCode::Library(4_001);
 
@@ -64,7 +67,12 @@ pub(super) async fn accept(stream: Box<dyn Stream>, node: Arc<Node>) -> Option<S
             Ok((inbox, claims)) => {
                 Some(Socket { stream, claims: claims.into(), inbox, node, bucket: Bucket::default() })
             }
-            Err(code) => stream.close(Some(CloseFrame { code, reason: "".into() })).await.ok().and(None),
+            Err(code) => {
+                stream.close(Some(CloseFrame { code, reason: "".into() })).await.ok()?;
+                // A page sends more behind its token. Left unread, that would reset the connection and lose the code.
+                stream.take(MOST_UNREAD).count().await;
+                None
+            }
         }
     };
     timeout(LONGEST_GREETING, greeting).await.ok()?

@@ -37,7 +37,10 @@ export class Felt {
     if (!this.#move) return ["Turn the sound on, and ", h("b", "kill an edge"), " of this call."];
     const gaps = this.#gaps.filter(({ at }) => Math.abs(at - this.#move.at) < NEAR_MS);
     const longest = Math.max(0, ...gaps.map(({ gapMs }) => gapMs));
-    const figure = h(longest < NOTICED_MS ? "b.good" : "b.warn", longest ? millis(longest) : `under ${LEAST_MS} ms`);
+    const figure = h(
+      longest < NOTICED_MS ? "b.good" : "b.warn",
+      longest ? millis(longest) : `under ${LEAST_MS} ms`,
+    );
     return [this.#move.what, " The longest gap in its audio was ", figure, "."];
   }
 }

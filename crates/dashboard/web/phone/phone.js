@@ -59,7 +59,9 @@ async function converse(fleet, sites, line) {
   const render = async () => {
     const reports = await Promise.all(peers.map(measure));
     if (signal.aborted || !calls.every((call) => call.route)) return;
-    reports.forEach((report, party) => show(screens[party].lastChild, caption(fleet, calls[party].route, report)));
+    reports.forEach((report, party) =>
+      show(screens[party].lastChild, caption(fleet, calls[party].route, report)),
+    );
     show($("#phone .felt"), felt.story());
     $("#phone .felt").hidden = false;
     if (reports[0].rtt) progress.value = `${millis(reports[0].rtt)} round trip`;
@@ -70,7 +72,10 @@ async function converse(fleet, sites, line) {
     signal.addEventListener("abort", () => call.hangUp());
   }
   calls[0].on("admitted", () => (location.hash = address("call", credentials[0].call)));
-  setTimeout(() => calls[0].route || line.abort("This browser can't reach the lab. Try Chromium."), CONNECT_MS);
+  setTimeout(
+    () => calls[0].route || line.abort("This browser can't reach the lab. Try Chromium."),
+    CONNECT_MS,
+  );
   poll(render, signal);
 }
 
@@ -82,7 +87,7 @@ function connection(stream, screen) {
 }
 
 const caption = (fleet, { edge }, { fps, lost }) => [
-  h("div.edge", h("b", edge), harm(fleet, "Kill", { kind: "crash", target: edge })),
+  h("div.edge", h("span", "at ", h("b", edge)), harm(fleet, "Kill", { kind: "crash", target: edge })),
   `${fps} fps · ${lost} lost`,
 ];
 
