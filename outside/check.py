@@ -16,7 +16,7 @@ from judge import Verdicts
 from saboteur import sabotage
 from stage import Stage
 from stories import commands, details, disks, failures, limits, mayhem, messages, overload
-from stories import power, readers, runbook, shedding, starving, states, strangers, tls, turn
+from stories import power, rates, readers, runbook, shedding, starving, states, strangers, tls, turn
 
 LONG = [messages.stores, failures.one_at_a_time, failures.late_or_twice, messages.parties, disks.damaged_disks, disks.another_history]
 MIDDLING = [
@@ -28,7 +28,7 @@ SHORT = [
     limits.limits_of_redb, limits.limits_of_etcd, limits.redb_on_a_full_disk, limits.etcd_on_full_disks, limits.etcd_at_its_quota,
     limits.etcd_at_its_quota_with_short_leases, disks.restored, disks.silent_rot, tls.store_with_tls, readers.stuck_and_orphaned,
     turn.turn_video, strangers.roaming, shedding.way_round, shedding.one_gateway, shedding.no_backup, overload.ring_and_refuse,
-    commands.commands, commands.tokens, commands.no_state, commands.simulator, sabotage,
+    commands.commands, commands.tokens, commands.no_state, commands.simulator, rates.changing_rates, sabotage,
 ]
 SHORT += [power.power_cuts] * (os.geteuid() == 0)
 USUAL = [story.__name__ for story in LONG + MIDDLING + SHORT]
