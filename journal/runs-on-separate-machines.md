@@ -2,6 +2,31 @@
 
 [The documents](../docs/machines.md) say how such a run is made, and sum these up.
 
+## Fifteen machines
+
+[The documents](../docs/machines.md#five-faults-on-fifteen-machines) have the scenario and the shares of calls that stayed usable. The one-core
+runs of both commits used the same ten machines, within ten minutes. These are the relays' counters, summed over the fleet, for about 3.2 million packets sent:
+
+| | four cores, `9937519`, second run | one core, `2c0278f`, three runs | one core, `7a31842` |
+|---|---|---|---|
+| trunks found silent | 93 | 10,374; 11,142; 9,816 | 345 |
+| packets replayed | 6,772 | 903,285; 972,704; 887,345 | 49,201 |
+| packets sent on a detour | 8,538 | 870,888; 943,450; 720,541 | 30,895 |
+| callers that resumed at another edge | 448 | 8,579; 8,340; 8,926 | 781 |
+| packets forwarded, in millions | 5.3 | 8.3; 9.0; 8.4 | 5.5 |
+| wire ratio | 1.58 | 2.40; 2.51; 2.27 | 1.67 |
+| idle time of the busiest relay's machine | 71% | 3%; 5%; 7% | 10% |
+| longest gap in audio | 135 ms | 593; 544; 558 ms | 239 ms |
+
+- **False alarms are not cheap where processor time is what is short.** Replays travel in classes that yield bandwidth, but they cost as much work as any packet.
+  The storm needs no fault: in the first run there had been 1,122 silences and 86,617 replays before the first one. `7a31842` widened its margin for a late peer, and had no storm.
+- **The simulator shows the storm, but not its cost.** With each relay stalled for up to 50 ms eight times a second, the same scenario has 4,888 needless changes of edge
+  and a wire ratio of 1.97, yet 99% of the calls hit stay usable. Work takes no time there.
+- **Seven packets were delivered late** in the first one-core run, the oldest after 403 ms. That compares two machines' clocks, whose hard bound is 103 ms; but their
+  estimates disagreed by only 0.7 ms, and followed the drift of the runs before. We take them to be real, and have not found the cause.
+- Some faults hit few calls on one core, because callers had already fled: the first run's pause hit one call, and two of the cuts hit 49 and 68 where 150 were expected.
+- Three runs at `9937519` had one core for the load generators too. London's and New York's fell behind, so the runs are invalid. They kept 0 to 93% usable.
+
 ## Many machines
 
 The machines were virtual, with a 1,500-byte MTU. Delay and loss were imposed by the network between them: eight zones,
