@@ -11,14 +11,18 @@ export function throughMeshline({ type, sdp }, { ufrag, pwd, candidates }) {
   return { type, sdp: lines.join("\r\n") };
 }
 
-/** Connects two parties, each with its credential's `ice` part. Returns a function that reads their statistics. */
-export async function connect({ RTCPeerConnection, MediaStream, tracks, play }, { ice, offerer, video }) {
-  const parties = ice.map(() => new RTCPeerConnection({ bundlePolicy: "max-bundle" }));
+/**
+ * Connects two parties, each with its credential's `ice` part. Returns a function that reads their statistics.
+ * If the call `isTimed`, which only Chromium can do, those say when each packet of audio came.
+ */
+export async function connect({ RTCPeerConnection, MediaStream, tracks, play }, { ice, offerer, video, isTimed }) {
+  const parties = ice.map(() => new RTCPeerConnection({ bundlePolicy: "max-bundle", encodedInsertableStreams: isTimed }));
   for (const party of parties) {
     // In one stream, so that the receiver keeps the sound in step with the picture.
     const stream = new MediaStream(await tracks(video));
     for (const track of stream.getTracks()) party.addTrack(track, stream);
     party.ontrack = ({ track }) => play(track);
+    if (isTimed) time(party);
   }
   const answerer = 1 - offerer;
   const offer = await parties[offerer].createOffer();
@@ -30,9 +34,24 @@ export async function connect({ RTCPeerConnection, MediaStream, tracks, play }, 
   return () => Promise.all(parties.map(statistics));
 }
 
+function time(party) {
+  party.heard = [];
+  for (const end of [...party.getSenders(), ...party.getReceivers()]) {
+    const { readable, writable } = end.createEncodedStreams();
+    const isHearing = end instanceof RTCRtpReceiver && end.track.kind === "audio";
+    const transform = (frame, output) => (isHearing && party.heard.push(Date.now()), output.enqueue(frame));
+    readable.pipeThrough(new TransformStream({ transform })).pipeTo(writable);
+  }
+}
+
 async function statistics(party) {
-  const found = { state: party.connectionState };
-  (await party.getStats()).forEach((stats) => {
+  const [found, all] = [{ state: party.connectionState, heard: party.heard, pairs: 0 }, await party.getStats()];
+  all.forEach((stats) => {
+    if (stats.type === "candidate-pair") found.pairs++;
+    if (stats.selectedCandidatePairId) {
+      const pair = all.get(stats.selectedCandidatePairId);
+      [found.local, found.remote] = [all.get(pair.localCandidateId), all.get(pair.remoteCandidateId)];
+    }
     if (stats.type === "inbound-rtp") found[stats.kind] = stats;
     if (stats.type === "outbound-rtp" && stats.kind === "video") found.sending = stats;
     if (stats.type === "candidate-pair" && stats.availableOutgoingBitrate) found.estimate = stats.availableOutgoingBitrate;

@@ -73,14 +73,16 @@ function noise(file, height) {
   return file;
 }
 
-const chromium = ({ video, picture }) =>
+/** It can connect to no hosts but `relays`, which are patterns. */
+const chromium = ({ video, picture, relays = [] }) =>
   browser((profile) => [
     "chromium",
     ...["--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server", "--disable-sync", "--disable-quic"],
     ...["--disable-background-networking", "--disable-component-update", "--disable-dev-shm-usage"],
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
+    `--host-resolver-rules=${["MAP * ~NOTFOUND", "127.*", ...relays].join(", EXCLUDE ")}`,
     ...["--use-fake-device-for-media-stream=fps=30", "--use-fake-ui-for-media-stream"],
-    ...["--autoplay-policy=no-user-gesture-required", "--allow-loopback-in-peer-connection"],
+    "--autoplay-policy=no-user-gesture-required",
+    ...(relays.length === 0 ? ["--allow-loopback-in-peer-connection"] : []),
     ...(process.getuid() === 0 ? ["--no-sandbox"] : []),
     ...(picture === "noise" ? [`--use-file-for-fake-video-capture=${noise(`${profile}/noise.y4m`, Number(video))}`] : []),
     `--user-data-dir=${profile}`,

@@ -32,3 +32,13 @@ fn the_library_joins_over_tls_within_two_seconds_and_outlives_its_edge() {
 fn the_library_moves_to_tls_and_back_in_mid_call() {
     check("library.mjs", "mid-call");
 }
+
+#[test]
+fn chromium_uses_tcp_where_udp_is_blocked_and_outlives_its_edge() {
+    check("browser.mjs", "blocked");
+}
+
+#[test]
+fn chromium_uses_ipv6_where_there_is_no_ipv4_and_outlives_its_edge() {
+    check("browser.mjs", "no-ipv4");
+}
