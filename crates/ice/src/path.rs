@@ -18,6 +18,9 @@ const CONSENT: Span = Span::from_secs(30);
 /// libwebrtc checks each of seven candidates in 3.4 s, or in twice that from two interfaces.
 pub const CHECK_INTERVAL: Span = Span::from_secs(8);
 
+/// Beyond a round trip, the time for a party to get a packet of audio on a new path and to send its next there.
+const FOLLOWING: Span = Span::from_millis(100);
+
 /// The round trip is the least of this many samples, so that one stall does not make packets seem old.
 const SAMPLES: usize = 3;
 
@@ -47,6 +50,8 @@ pub struct Path {
     /// The open challenges, and when each was sent.
     challenges: VecDeque<(TransactionId, Instant)>,
     echoed: Option<Instant>,
+    /// When an echo or media last came.
+    worked: Instant,
     round_trips: [Option<Span>; SAMPLES],
     shortest: Option<Span>,
 }
@@ -116,6 +121,7 @@ impl Paths {
                 credit: 0,
                 challenges: VecDeque::new(),
                 echoed: None,
+                worked: Instant(0),
                 round_trips: [None; SAMPLES],
                 shortest: None,
             }),
@@ -138,7 +144,7 @@ impl Paths {
         let Some(index) = path.challenges.iter().position(|&(open, _)| open == id) else { return false };
         let round_trip = now - path.challenges[index].1;
         path.challenges.drain(..=index);
-        (path.echoed, path.heard) = (Some(now), now);
+        (path.echoed, path.heard, path.worked) = (Some(now), now, now);
         path.round_trips.rotate_right(1);
         path.round_trips[0] = Some(round_trip);
         path.shortest = Some(path.shortest.map_or(round_trip, |shortest| shortest.min(round_trip)));
@@ -147,8 +153,8 @@ impl Paths {
 
     /// Notes media from `address`, and gives its path, unless that is not validated.
     pub fn on_media(&mut self, now: Instant, address: SocketAddr) -> Option<&Path> {
-        let path = self.all.iter().find(|path| path.address == address && path.has_consent(now))?;
-        self.source = Some((address, now));
+        let path = self.all.iter_mut().find(|path| path.address == address && path.has_consent(now))?;
+        (self.source, path.worked) = (Some((address, now)), now);
         Some(path)
     }
 
@@ -164,6 +170,9 @@ impl Paths {
     }
 
     /// The path to send on: of the party's newest generation, the one that it sends from or else likes best.
+    ///
+    /// A party never leaves a working path by itself, and a takeover may have left it on TCP or a mobile network. So
+    /// a path that it likes better is taken as soon as it echoes, for long enough that the party can follow.
     pub fn best(&mut self, now: Instant) -> Option<&mut Path> {
         let index = self.best_index(now)?;
         Some(&mut self.all[index])
@@ -183,8 +192,9 @@ impl Paths {
             (
                 is_source || is_recent(path.heard),
                 path.origin.generation == newest,
-                is_source,
+                is_source || now < path.worked + path.round_trip() + FOLLOWING,
                 path.origin.priority,
+                is_source,
                 path.heard,
             )
         };
@@ -198,5 +208,49 @@ impl Paths {
 
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
         self.all.iter().map(|path| path.address)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const UDP: u16 = 2;
+    const TCP: u16 = 1;
+
+    fn at(ms: u64) -> Instant {
+        Instant(0) + Span::from_secs(60) + Span::from_millis(ms)
+    }
+
+    /// The port is also the priority.
+    fn address(port: u16) -> SocketAddr {
+        ([192, 0, 2, 1], port).into()
+    }
+
+    /// A check at `ms`, and its challenge's echo 20 ms later.
+    fn validate(paths: &mut Paths, ms: u64, port: u16) {
+        let (id, origin) =
+            (TransactionId::from(u128::from(ms)), Origin { generation: 0, priority: port.into() });
+        paths.note(at(ms), address(port), origin, 100).0.note_challenge(at(ms), id);
+        assert!(paths.on_echo(at(ms + 20), address(port), id));
+    }
+
+    /// The port that the edge sends to, after media has come from `port`.
+    fn after_media(paths: &mut Paths, ms: u64, port: u16) -> u16 {
+        paths.on_media(at(ms), address(port));
+        paths.best(at(ms)).unwrap().address.port()
+    }
+
+    #[test]
+    fn a_party_is_drawn_to_a_path_that_it_likes_better_and_followed_if_it_leaves_that() {
+        let mut paths = Paths::default();
+        validate(&mut paths, 0, TCP);
+        assert_eq!(after_media(&mut paths, 1_000, TCP), TCP);
+        validate(&mut paths, 1_000, UDP);
+        let script = [(1_030, TCP), (1_060, UDP), (1_070, TCP), (2_000, UDP)];
+        assert_eq!(script.map(|(ms, port)| after_media(&mut paths, ms, port)), [UDP; 4]);
+        validate(&mut paths, 3_000, TCP);
+        assert_eq!(paths.best(at(3_030)).unwrap().address.port(), UDP);
+        assert_eq!(after_media(&mut paths, 4_000, TCP), TCP);
     }
 }
