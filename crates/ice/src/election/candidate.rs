@@ -12,6 +12,10 @@ use crate::{Action, Lead, Message, Watched};
 /// An edge that was known is given up after this many unanswered offers: a second, as is promised for any repair.
 const PATIENCE: u8 = 7;
 
+/// A party forgets a candidate after this long without an answer, and would not follow it. Until then a candidate
+/// may bid, since with all of a credential's addresses, and two interfaces, its checks can be 12 s apart.
+const REMEMBERED: Span = Span::from_secs(15);
+
 /// A bid is repeated this often, and given up after the second span.
 const BID_INTERVAL: Span = Span::from_millis(40);
 const BID_LIFE: Span = Span::from_secs(1);
@@ -54,7 +58,8 @@ impl Session {
     }
 
     pub(super) fn is_able(&self, now: Instant) -> bool {
-        self.is_heard(now) && !self.election.is_leaving && !self.election.is_refused()
+        let is_remembered = self.paths.last_heard().is_some_and(|heard| now < heard + REMEMBERED);
+        is_remembered && !self.election.is_leaving && !self.election.is_refused()
     }
 
     /// Adopts a lead that is at least as late as any known before.
