@@ -148,12 +148,16 @@ export class Topology {
     this.router.run(`nft '${["flush chain inet t firewall", ...rules].join("; ")}'`);
   }
 
-  /** The transport that brings the device nine tenths of its bytes in the next half second, or else "mixed". */
+  /**
+   * The transport that brings the device nine tenths of its bytes in the next half second. It is plain "udp" if
+   * that takes both families, as when the two parties' races had different winners, and else "mixed".
+   */
   async transport() {
     const before = this.bytes();
     await sleep(500);
     const grown = Object.entries(this.bytes()).map(([name, bytes]) => [name, bytes - before[name]]);
     const total = grown.reduce((sum, [, bytes]) => sum + bytes, 0);
+    grown.push(["udp", grown.reduce((sum, [name, bytes]) => sum + (name.startsWith("udp") ? bytes : 0), 0)]);
     return grown.find(([, bytes]) => bytes > 0.9 * total)?.[0] ?? "mixed";
   }
 
