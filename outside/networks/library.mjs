@@ -20,6 +20,9 @@ class Party {
   heard = [];
   delays = [];
   videoBytes = 0;
+  videoSent = 0;
+  /** When each packet of video came. */
+  seen = [];
   #sender = createSocket("udp4");
 
   constructor({ file }) {
@@ -32,10 +35,13 @@ class Party {
     });
     const hear = (packet) => (this.heard.push(performance.now()), this.delays.push(performance.now() - packet.readDoubleBE()));
     createSocket("udp4", hear).bind(audioOut, "127.0.0.1");
-    createSocket("udp4", (packet) => (this.videoBytes += packet.length)).bind(videoOut, "127.0.0.1");
+    createSocket("udp4", (packet) => ((this.videoBytes += packet.length), this.seen.push(performance.now()))).bind(videoOut, "127.0.0.1");
     this.timers = [setInterval(() => this.#send(audioIn, 100), 20)];
-    /** 1.5 Mbit/s, whatever it is told. */
-    this.startVideo = () => this.timers.push(setInterval(() => [0, 1, 2, 3, 4, 5].forEach(() => this.#send(videoIn, 1030)), 33));
+    /** By default 1.5 Mbit/s, whatever it is told. */
+    this.startVideo = (packets = 6, bytes = 1030) => {
+      const sendFrame = () => (Array(packets).fill(bytes).forEach((it) => this.#send(videoIn, it)), (this.videoSent += packets));
+      this.timers.push(setInterval(sendFrame, 33));
+    };
   }
 
   #send(port, bytes) {
@@ -138,6 +144,28 @@ await main({
       await survive(net, parties, `UDP is dropped ${ways}`, () => net.block(...matches), "tcp6", FALLBACK_MS);
       await survive(net, parties, "UDP is let through", () => net.block(), "udp", FAILOVER_MS);
       hangUp(parties);
+    }
+  },
+
+  /** Longer packets vanish without a word: at first from mid-call, and then from the start. IPv6 allows no less than 1,280. */
+  async mtu() {
+    const net = await Topology.start({ sites: SITES });
+    for (const [wanted, mtu, ...others] of [["udp6", 1280], ["udp4", 1200, "meta nfproto ipv6"]]) {
+      net.block(...others);
+      for (const when of ["in mid-call", "from the start"]) {
+        const [a, b] = await call(net, `an MTU of ${mtu} ${when}`, wanted, "--video");
+        a.startVideo(4, 1200);
+        await sleep(1000);
+        const began = performance.now();
+        net.block(...others, ...["iifname", "oifname"].map((way) => `${way} != bridge0 meta length > ${mtu}`));
+        await sleep(1500);
+        const gap_ms = longestGap(b.seen, began, performance.now());
+        a.timers.forEach(clearInterval);
+        await sleep(400);
+        report({ sent: a.videoSent, delivered: b.seen.length, gap_ms });
+        assert.ok(gap_ms < FAILOVER_MS && b.seen.length > 0.9 * a.videoSent);
+        hangUp([a, b]);
+      }
     }
   },
 

@@ -109,8 +109,9 @@ export class Topology {
   async #addRelay(name, number) {
     const host = await Host.create();
     this.router.run(`ip link add relay${number} master bridge0 up type veth peer name eth0 netns ${host.pid}`);
+    // Without that limit a run of datagrams would reach the firewall as one long packet.
     host.run(`
-      ip link set eth0 up
+      ip link set eth0 up gso_max_segs 1
       ip address add 192.0.2.${number}/24 dev eth0; ip route add default via 192.0.2.254
       ip address add 2001:db8::${number}/64 dev eth0; ip route add default via 2001:db8::fe`);
     this.#relays.set(name, { host, number });

@@ -34,6 +34,11 @@ fn the_library_moves_to_tls_and_back_in_mid_call() {
 }
 
 #[test]
+fn the_library_carries_video_through_the_least_mtu_of_either_family() {
+    check("library.mjs", "mtu");
+}
+
+#[test]
 fn chromium_uses_tcp_where_udp_is_blocked_and_outlives_its_edge() {
     check("browser.mjs", "blocked");
 }
