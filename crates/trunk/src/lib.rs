@@ -103,6 +103,8 @@ pub struct Quality {
     pub since: Instant,
     /// When it fell silent; never, if it is not.
     pub silent_since: Instant,
+    /// The longest of its recent silences that ended by themselves, as those of a late host do.
+    pub false_alarm: Span,
     /// The path's own round trip, without queues or the wait for an acknowledgement.
     pub rtt: Span,
     /// The share of datagrams lost on the way out, before repair.

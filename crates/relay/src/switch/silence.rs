@@ -1,8 +1,8 @@
 //! What happens when a neighbour goes silent: fast reroute, on the word of liveness detection (as with BFD).
 //!
-//! A false alarm must be cheap, since late hosts raise many. So new packets avoid the neighbour at once, which costs
-//! nothing, and only the last moment's packets are replayed, which ends each stream's gap. The rest of what it has not
-//! acknowledged is replayed if the silence lasts.
+//! New packets avoid the neighbour at once, which costs nothing. Copies cost processor time, which is what a late host
+//! lacks, so they begin only when the silence has outlasted that neighbour's recent false alarms. The last moment's
+//! packets are replayed first, which ends each stream's gap, and the rest if the silence goes on.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -15,10 +15,13 @@ use crate::Notice;
 use crate::observe::health_name;
 use crate::signal::{Local, Signal};
 
-/// What was sent in this long before a silence is replayed at once. It holds a frame of every video stream.
+/// The longest that copies wait. With more, a failure would be heard.
+const LONGEST_HOLD: Span = Span::from_millis(70);
+
+/// What was sent in this long before a silence is replayed first. It holds a frame of every video stream.
 const LAST_MOMENT: Span = Span::from_millis(35);
 
-/// The rest waits this long, which outlasts most stalls, less the trunk's round trip beyond the second span.
+/// The rest waits at least this long, which outlasts most stalls, less the trunk's round trip beyond the second span.
 const HOLD: Span = Span::from_millis(45);
 const SHORT_ROUND_TRIP: Span = Span::from_millis(110);
 
@@ -42,6 +45,8 @@ const LEAST_PER_TURN: usize = 64;
 #[derive(Default)]
 pub(super) struct Backlog {
     frames: VecDeque<Unanswered>,
+    /// Silent neighbours for which no copies are being sent yet, and when they will be.
+    suspects: Vec<(Instant, RelayId)>,
     /// Silent neighbours, and when the rest of what each was sent is to be replayed.
     held: Vec<(Instant, RelayId)>,
     per_turn: usize,
@@ -64,20 +69,15 @@ impl Switch {
         if health == Health::Down {
             self.neighbours.set_leaving(now, relay, false);
         }
-        if health == Health::Silent
-            && let Some(link) = self.links.get_mut(relay.site.index()).filter(|link| link.is_served)
-        {
-            link.doubt(now, relay, &mut self.neighbours);
-        }
         self.reconsider(now, relay);
-        if health == Health::Silent {
-            self.hurry_verdict(now, relay.site);
-        }
+        self.backlog.suspects.retain(|&(_, other)| other != relay);
         self.backlog.held.retain(|&(_, other)| other != relay);
-        if health == Health::Silent {
-            let rtt = self.neighbours.quality(relay).map_or(Span::ZERO, |trunk| trunk.rtt);
-            self.backlog.held.push((now + (HOLD - (rtt - SHORT_ROUND_TRIP)), relay));
-            self.reclaim_since(now, relay, now - LAST_MOMENT, None);
+        if let Some(trunk) = self.neighbours.quality(relay).filter(|_| health == Health::Silent) {
+            let hold = trunk.false_alarm.min(LONGEST_HOLD);
+            self.backlog.suspects.push((now + hold, relay));
+            self.backlog.held.push((now + hold.max(HOLD - (trunk.rtt - SHORT_ROUND_TRIP)), relay));
+            self.reclaim_since(now, relay, Instant::NEVER, None);
+            self.begin_copies(now);
         } else if health == Health::Down {
             self.reclaim(now, relay, None);
         } else if let Some(link) = self.links.get(relay.site.index()) {
@@ -139,6 +139,19 @@ impl Switch {
         }
     }
 
+    /// Begins to send copies for the suspects whose time has come.
+    fn begin_copies(&mut self, now: Instant) {
+        while let Some(at) = self.backlog.suspects.iter().position(|&(until, _)| now >= until) {
+            let (_, relay) = self.backlog.suspects.swap_remove(at);
+            if let Some(link) = self.links.get_mut(relay.site.index()).filter(|link| link.is_served) {
+                link.doubt(now, relay, &mut self.neighbours);
+            }
+            self.hurry_verdict(now, relay.site);
+            let since = self.neighbours.quality(relay).map_or(now, |trunk| trunk.silent_since);
+            self.reclaim_since(now, relay, since - LAST_MOMENT, None);
+        }
+    }
+
     fn reclaim(&mut self, now: Instant, relay: RelayId, avoids: Option<SiteId>) {
         self.reclaim_since(now, relay, Instant(0), avoids);
     }
@@ -175,6 +188,7 @@ impl Switch {
 
     /// Takes the replay's next turn, if it is due.
     pub fn replay(&mut self, now: Instant) {
+        self.begin_copies(now);
         while let Some(at) = self.backlog.held.iter().position(|&(until, _)| now >= until) {
             let (_, relay) = self.backlog.held.swap_remove(at);
             self.reclaim(now, relay, None);
@@ -208,8 +222,8 @@ impl Switch {
     }
 
     pub fn replay_deadline(&self) -> Instant {
-        let Backlog { frames, held, next_turn, .. } = &self.backlog;
+        let Backlog { frames, suspects, held, next_turn, .. } = &self.backlog;
         let turn = if frames.is_empty() { Instant::NEVER } else { *next_turn };
-        held.iter().map(|&(until, _)| until).fold(turn, Ord::min)
+        suspects.iter().chain(held).map(|&(until, _)| until).fold(turn, Ord::min)
     }
 }

@@ -308,6 +308,7 @@ impl Session {
             health,
             since,
             silent_since: self.silent_since(),
+            false_alarm: self.watch.false_alarm.get(now),
             rtt: self.rtt.path,
             loss: self.loss.proven(),
             sent: self.steady_meter.rate(now),

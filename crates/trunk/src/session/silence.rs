@@ -111,6 +111,7 @@ impl Outlook<'_> {
 
 pub struct Watch {
     pub silent_since: Option<Instant>,
+    pub false_alarm: Peak<2>,
     least_margin: Span,
     margin: Span,
     /// Long enough to remember the worst of some thirty bursts of loss.
@@ -136,6 +137,7 @@ impl Watch {
     pub fn new(now: Instant, margin: Span, idle_probe: Span) -> Self {
         Self {
             silent_since: None,
+            false_alarm: Peak::default(),
             least_margin: margin,
             margin,
             for_bursts: Peak::default(),
@@ -188,6 +190,9 @@ impl Watch {
         let late = now - outlook.expected(awaited).max(self.answered_at);
         if late > LONGEST_HICCUP {
             return;
+        }
+        if let Some(since) = self.silent_since.filter(|_| is_only_late) {
+            self.false_alarm.note(now, now - since);
         }
         // A caller that leaves a slow edge makes work for the next. Between relays a false alarm is cheap.
         if is_only_late && outlook.side == Side::Caller {

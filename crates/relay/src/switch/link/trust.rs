@@ -44,8 +44,11 @@ impl Link {
     }
 
     pub fn trust(&mut self, now: Instant, neighbours: &Neighbours) -> Trust {
-        if self.is_cut() {
-            return if self.is_given_up(now) { Trust::Cut } else { Trust::Doubted };
+        if self.is_cut() && self.is_given_up(now) {
+            return Trust::Cut;
+        }
+        if self.is_cut() && self.doubted_since.is_some() {
+            return Trust::Doubted;
         }
         let mut trunks = trunks(&self.far, neighbours);
         self.doubted_since.take_if(|since| trunks.any(|trunk| trunk.confirmed >= *since));
