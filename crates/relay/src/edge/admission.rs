@@ -32,11 +32,6 @@ const NO_PATH_RETRY: Span = Span::from_millis(250);
 /// By then, calls that have ended have given their room back.
 const RETRY_AFTER: Span = Span::from_secs(5);
 
-/// A failure may displace 200,000 calls, whose asks for new backups would deafen one steward for seconds.
-/// So a site's edges together make one such ask in this time, and may save up this much of them.
-const TURN: Span = Span::from_micros(50);
-const SAVED_TURNS: Span = Span::from_millis(50);
-
 /// What stewards have lately said is full, and for what rate. One call's answer saves the others a round trip.
 /// Audio has entries of its own, so that its refusals and video's do not overwrite each other.
 #[derive(Default)]
@@ -69,8 +64,7 @@ impl Shortages {
 /// A leg's dealings with the stewards.
 pub(super) struct Asking {
     open: Option<Box<Open>>,
-    /// It has waited for its turn to ask.
-    has_turn: bool,
+    turn: Turn,
     attempt: u32,
     first_try: Option<Instant>,
     silences: u8,
@@ -82,14 +76,23 @@ pub(super) struct Asking {
 struct Open {
     ask: Ask,
     unanswered: Vec<SiteId>,
+    sent: Instant,
     until: Instant,
+}
+
+/// Where a leg stands with its edge's [window](super::window).
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Turn {
+    Unwanted,
+    Queued(Claimant),
+    Now,
 }
 
 impl Asking {
     pub fn new(cx: &mut Context) -> Self {
         Self {
             open: None,
-            has_turn: false,
+            turn: Turn::Unwanted,
             attempt: cx.roll() as u32,
             first_try: None,
             silences: 0,
@@ -112,6 +115,7 @@ impl Asking {
     pub fn is_idle(&mut self, cx: &mut Context) -> bool {
         if self.open.as_ref().is_some_and(|open| cx.now >= open.until) {
             self.silences = self.silences.saturating_add(1);
+            cx.desk.window.on_congestion();
             self.abandon(cx);
         }
         self.open.is_none()
@@ -130,26 +134,20 @@ impl Asking {
         self.denials = 0;
     }
 
-    /// Whether a leg that is under way may ask now. If not, it is given the edge's next free turn.
-    fn take_turn(&mut self, cx: &mut Context) -> bool {
-        if std::mem::take(&mut self.has_turn) {
-            return true;
-        }
-        let edges = cx.switch.neighbours.mates.len() as u64 + 1;
-        let turn = cx.desk.next_turn.max(cx.now - SAVED_TURNS);
-        cx.desk.next_turn = turn + TURN * edges;
-        if turn > cx.now {
-            (self.has_turn, self.not_before) = (true, turn);
-        }
-        !self.has_turn
-    }
-
     pub fn abandon(&mut self, cx: &mut Context) {
-        if let Some(Open { ask, .. }) = self.open.take().map(|open| *open) {
+        if let Some(ask) = self.close(cx) {
             ask.sites()
                 .into_iter()
                 .for_each(|site| cx.switch.tell_steward(cx.now, site, Signal::Withdraw(ask)));
         }
+    }
+
+    fn close(&mut self, cx: &mut Context) -> Option<Ask> {
+        let open = self.open.take()?;
+        if open.ask.claimant != Claimant::New {
+            cx.desk.window.on_closed();
+        }
+        Some(open.ask)
     }
 }
 
@@ -217,13 +215,23 @@ impl Host {
 
     /// Asks to move an admitted leg from the route that is `held` to `route`, at the same rate.
     pub fn ask(&mut self, cx: &mut Context, route: Route, held: Route) {
-        let Some(Course { video, is_reserved, .. }) = self.course.filter(|_| self.asking.take_turn(cx))
-        else {
-            return;
-        };
+        let Some(Course { video, is_reserved, .. }) = self.course else { return };
         let claimant = if is_reserved { Claimant::Settled } else { Claimant::Stranded };
-        let stream = Stream { video, held: Some(Reservation { route: held, video }) };
-        self.send_ask(cx, route, stream, None, claimant);
+        let turn = std::mem::replace(&mut self.asking.turn, Turn::Queued(claimant));
+        if turn == Turn::Now || (turn != Turn::Queued(claimant) && cx.desk.window.admit(self.id, claimant)) {
+            self.asking.turn = Turn::Unwanted;
+            let stream = Stream { video, held: Some(Reservation { route: held, video }) };
+            self.send_ask(cx, route, stream, None, claimant);
+        }
+    }
+
+    /// The window has space for this leg's request, if it still wants to make one.
+    pub fn take_turn(&mut self, cx: &mut Context) {
+        self.asking.turn = Turn::Now;
+        if matches!(self.stage, Stage::Admitted(_)) {
+            self.steer(cx);
+        }
+        self.asking.turn = Turn::Unwanted;
     }
 
     /// Asks for what the call never had, and so must give way to all that is admitted.
@@ -250,13 +258,20 @@ impl Host {
         let farthest = paths.iter().map(|path| cx.switch.table.delay(path)).max().unwrap_or_default();
         let wait = LONGEST_WAIT.min(farthest * 2 + ANSWER_SLACK * (u64::from(asking.silences) + 1));
         unanswered.iter().for_each(|&site| cx.switch.tell_steward(cx.now, site, Signal::Ask(ask)));
-        asking.open = Some(Box::new(Open { ask, unanswered, until: cx.now + wait }));
+        asking.open = Some(Box::new(Open { ask, unanswered, sent: cx.now, until: cx.now + wait }));
+        if claimant != Claimant::New {
+            cx.desk.window.on_sent();
+        }
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, from: SiteId, ask: &Ask, is_granted: bool) {
         self.on_lodging_answer(cx, ask, is_granted);
         let Some(open) = self.asking.open.as_mut().filter(|open| open.ask == *ask) else { return };
         open.unanswered.retain(|&site| site != from);
+        let path = cx.switch.path_to(from);
+        cx.desk
+            .window
+            .on_answer(cx.now - open.sent - cx.switch.table.delay(&path) * 2, open.unanswered.is_empty());
         if !is_granted {
             self.asking.denials = self.asking.denials.saturating_add(1);
             self.asking.abandon(cx);
@@ -265,7 +280,7 @@ impl Host {
             if ask.claimant == Claimant::New && !cx.switch.planner().welcomes(&ask.route.primary) {
                 return self.asking.abandon(cx);
             }
-            self.asking.open = None;
+            self.asking.close(cx);
             self.on_grant(cx, ask);
         }
     }

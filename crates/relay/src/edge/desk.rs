@@ -10,6 +10,7 @@ use super::admission::Shortages;
 use super::allowance::Allowance;
 use super::balance::EdgeLoad;
 use super::ticket::Seal;
+use super::window::RequestWindow;
 use crate::Orders;
 use crate::switch::{Cached, Switch};
 
@@ -27,8 +28,7 @@ pub(super) struct Desk {
     wall_clock: WallClock,
     dice: u64,
     pub is_draining: bool,
-    /// When a leg that is under way may next ask for room.
-    pub next_turn: Instant,
+    pub window: RequestWindow,
     /// When a new leg may next have an escort, if none had been saved up.
     pub next_escort: Instant,
     pub orders: VecDeque<Orders>,
@@ -47,7 +47,7 @@ impl Desk {
             wall_clock,
             dice,
             is_draining: false,
-            next_turn: now,
+            window: RequestWindow::default(),
             next_escort: now,
             orders: VecDeque::new(),
         }

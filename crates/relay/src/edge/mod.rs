@@ -6,6 +6,7 @@
 //! - `allowance`: what a leg may send
 //! - `contact`: keeping in touch with the other party's edge
 //! - `admission`: asking the stewards for room
+//! - `window`: flow control for the requests of calls that are under way
 //! - `rate`: raising and lowering a leg's video rate
 //! - `escort`: copies of a new leg's media, on its backup
 //! - `balance`: sending callers to a sibling that has less load
@@ -31,6 +32,7 @@ mod refuge;
 mod steering;
 mod ticket;
 mod webrtc;
+mod window;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
@@ -205,11 +207,18 @@ impl Edge {
     }
 
     pub fn deadline(&self) -> Instant {
+        if self.desk.window.is_ready() {
+            return Instant(0);
+        }
         self.alarms.peek().map_or(Instant::NEVER, |Reverse((at, _))| *at)
     }
 
     /// Attends to some of the legs whose time has come.
     pub fn advance(&mut self, now: Instant, switch: &mut Switch) {
+        for _ in 0..BATCH {
+            let Some(id) = self.desk.window.poll_turn() else { break };
+            self.with_host(now, switch, id, Host::take_turn);
+        }
         for _ in 0..BATCH {
             let Some(&Reverse((at, id))) = self.alarms.peek().filter(|Reverse((at, _))| *at <= now) else {
                 return;
@@ -236,6 +245,7 @@ impl Edge {
         }
         switch.report_load(now, self.desk.load.staying());
         self.desk.shortages.forget(now);
+        self.desk.window.follow(&switch.directory);
         self.desk.orders.shrink_to_fit();
         self.desk.debts.retain(|_, allowance| allowance.is_in_debt(now));
         while let Some((_, id)) = self.overstayers.pop_front_if(|(until, _)| now >= *until) {
