@@ -162,7 +162,10 @@ impl Bandwidth {
         self.pace = self.is_limited().then_some((rate, probes));
         match &self.offload {
             Some(offload) => {
-                Decision { rate: rate.scaled(offload.share_left), probes: false, report, has_overflowed }
+                // The packets that it does carry have reservations too, however many they are.
+                let admitted = self.own_load(now, 0.0).0.total() - offload.offered.total();
+                let rate = rate.scaled(offload.share_left).max(admitted * 2).min(rate);
+                Decision { rate, probes: false, report, has_overflowed }
             }
             None => Decision { rate, probes, report, has_overflowed },
         }
