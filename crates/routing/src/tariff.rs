@@ -34,6 +34,8 @@ const BUNDLES: Rate = Rate::from_kbps(560);
 pub struct Tariff {
     /// What it can give out.
     pub capacity: Rate,
+    /// That is less than it has itself, and so must not be rounded up.
+    is_limited: bool,
     /// For a link: its whole rate, and what parity would take of it.
     link: Option<(Rate, Rate)>,
     /// What backups may have beyond it.
@@ -92,12 +94,19 @@ impl Tariff {
         let share = whole.scaled(FILL.min(0.96 / (1.0 + repair)));
         Self {
             capacity: share,
+            is_limited: false,
             link: Some((whole, parity)),
             loan: Rate::ZERO,
             sends: 1,
             per_packet: Rate::ZERO,
             bundles: Some(BUNDLES * trunks as u64),
         }
+    }
+
+    /// The same, where something else on the way has a `limit`.
+    pub(crate) fn within(self, limit: Option<Rate>) -> Self {
+        let is_limited = limit.is_some_and(|limit| limit < self.capacity);
+        Self { capacity: limit.filter(|_| is_limited).unwrap_or(self.capacity), is_limited, ..self }
     }
 
     /// What `load` takes.
@@ -154,7 +163,8 @@ impl Tariff {
         let bursts = if worst.video > 1 { burst_room } else { ((peak - stream) * 3).min(burst_room) };
         // Video comes in whole streams. Their number is rounded to the nearest, if that leaves room for bursts.
         let rounded = stream * ((self.capacity + stream / 2).0 / stream.0);
-        peak + bursts <= if rounded + drain <= whole { self.capacity.max(rounded) } else { self.capacity }
+        let may_round_up = !self.is_limited && rounded + drain <= whole;
+        peak + bursts <= if may_round_up { self.capacity.max(rounded) } else { self.capacity }
     }
 }
 

@@ -95,10 +95,8 @@ impl Books {
                     net.adjust(&back.with_shared_risks(resource, directory), -1);
                 }
                 total.adjust(&net, 1);
-                let mut tariff = Tariff::of(resource, directory, table);
-                if let Some(&limit) = self.gateway_limits.get(&resource) {
-                    tariff.capacity = tariff.capacity.min(limit);
-                }
+                let limit = self.gateway_limits.get(&resource).copied();
+                let tariff = Tariff::of(resource, directory, table).within(limit);
                 if !self.tight.contains(&resource) && tariff.is_tight(total) {
                     self.tight.insert(resource);
                 }
