@@ -14,9 +14,6 @@ const TICK: u64 = 128;
 /// A stamp can be placed only within half of its range.
 const STAMP_REACH: Span = Span(TICK << 15);
 
-/// What the hops' errors may lack, since each rounds them to a few milliseconds.
-const ROUNDING: Span = Span::from_millis(4);
-
 /// The stamp for a packet that is sent at `time`, and the time that it stands for exactly.
 pub fn stamp(time: Instant) -> (Stamp, Instant) {
     let ticks = time.0 / TICK;
@@ -38,8 +35,9 @@ impl SenderClock {
         }
         let earliest = hops.earliest().0 as i64;
         let sent = widen(stamp, earliest - self.offset.lower(now).unwrap_or(0));
-        // The upper bound only serves to drop a lower one that was wrong.
-        self.offset.at_most(now, (hops.at + hops.error + ROUNDING).0 as i64 - sent);
+        // The upper bound only serves to drop a lower one that was wrong. Hops round their errors, so it may drop one
+        // that was right, which costs a millisecond or two. Any tolerance here would let one bad packet misdate the rest.
+        self.offset.at_most(now, (hops.at + hops.error).0 as i64 - sent);
         self.offset.at_least(now, earliest - sent);
         Instant(self.offset.lower(now).map_or(earliest, |offset| sent + offset) as u64).min(now)
     }
@@ -130,9 +128,11 @@ mod tests {
 
     #[test]
     fn an_offset_that_was_wrong_gives_way_to_hops_that_are_sure() {
-        let mut talk = Talk::new(0);
-        talk.run(1_000, (100, 80, 0));
-        assert_eq!(talk.run(1_000, (390, 390, 0)), (0, 0));
+        for wrong_by in [1, 3, 20] {
+            let mut talk = Talk::new(0);
+            talk.run(1_000, (80 + wrong_by, 80, 0));
+            assert_eq!(talk.run(1_000, (390, 390, 0)), (0, 0), "{wrong_by} ms");
+        }
     }
 
     #[test]
