@@ -29,6 +29,10 @@ impl Switch {
             return;
         };
         let (active, endpoint) = (link.active_siblings(), &self.neighbours.endpoint);
+        // A relay that loses packets itself would take that for congestion, and its siblings would believe it.
+        let bytes_delivered =
+            if self.neighbours.may_be_lossy() { feedback.bytes_sent } else { feedback.bytes_delivered };
+        let feedback = &Feedback { bytes_delivered, ..*feedback };
         let load = || endpoint.link_load(now, LinkId::to_site(far));
         if link.bandwidth.as_mut().is_some_and(|it| it.handle_feedback(now, feedback, active, load)) {
             self.review_link(now, far);

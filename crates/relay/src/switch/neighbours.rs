@@ -166,6 +166,12 @@ impl Neighbours {
             && self.mates.iter().all(|&mate| self.health(mate) >= Health::Silent)
     }
 
+    /// Whether packets are being lost to every sibling that answers, which may be this relay's own fault.
+    pub fn may_be_lossy(&self) -> bool {
+        let mut healths = self.mates.iter().map(|&mate| self.health(mate));
+        healths.clone().all(|health| health != Health::Good) && healths.any(|health| health == Health::Lossy)
+    }
+
     pub fn note_struck_off(&mut self, now: Instant, by: RelayId) {
         self.struck_off_by.insert(by, now);
     }
