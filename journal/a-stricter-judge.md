@@ -55,8 +55,8 @@ The scenarios, simulated on their own seeds with measured round trips, before th
 
 `sim-herd` and `sim-planet` were not run to the end. The other scenarios use keys that this commit does not know.
 
-26 runs of pinned worlds failed the new judge. They went on a list that may only shrink (`crates/sim/tests/common/pinned.rs`), and still
-have to pass their old checks under the old rules.
+26 runs of pinned worlds failed the new judge. They went on a list that could only shrink, and still had to pass their old checks
+under the old rules. The list is now empty, and has been deleted with those rules.
 
 ## Four bugs found by reading
 

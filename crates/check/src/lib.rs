@@ -10,7 +10,6 @@ mod report;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use judge::Rules;
 pub use records::diary::{Call, Diary};
 pub use records::folder::{clear, save};
 pub use records::imposed::Cargo;
@@ -41,13 +40,7 @@ pub enum Error {
 
 /// Judges one machine's records. It touches no file.
 pub fn judge(run: &Run, tapes: &[Tape]) -> Report {
-    judge::report(&[(run, tapes)], Rules::Current)
-}
-
-/// Judges as if any packet of video ended a gap, and relays could not break the promise of admission by
-/// themselves. It is for tests of worlds that are known to fail [`judge`], so that they get no worse.
-pub fn judge_leniently(run: &Run, tapes: &[Tape]) -> Report {
-    judge::report(&[(run, tapes)], Rules::Lenient)
+    judge::report(&[(run, tapes)])
 }
 
 /// Saves a run's records in `dir`, judges them, and writes the report beside them.
@@ -73,5 +66,5 @@ pub fn read_with_faults(dirs: &[impl AsRef<Path>], imposed: Option<&Path>) -> Re
     }
     records::imposed::add(&mut folders.iter_mut().map(|(run, _)| run).collect::<Vec<_>>(), imposed)?;
     let machines: Vec<_> = folders.iter().map(|(run, tapes)| (run, tapes.as_slice())).collect();
-    Ok(judge::report(&machines, Rules::Current))
+    Ok(judge::report(&machines))
 }

@@ -2,13 +2,13 @@
 
 use wire::{Party, SiteId};
 
+use super::Setting;
 use super::census::Head;
 use super::last_miles::LastMiles;
 use super::queues::Place;
 use super::story::{PARTIES, Story};
 use super::stream::{AUDIBLE_GAP, Findings, Gap, SLOW, Terms, Trace};
 use super::time::{MS, Period, Periods, Time, millis, seconds, time};
-use super::{Rules, Setting};
 use crate::{Case, Stream};
 
 /// A queue is taken to be on a call's way if a path through it is within this of the best, whatever the
@@ -59,8 +59,7 @@ impl<'a> Examination<'a> {
                     trace.begin_at_first_complete_frame();
                 }
             }
-            let by_frames = stream == Stream::Video && setting.rules == Rules::Current;
-            let trace = if by_frames { trace.by_frames() } else { trace };
+            let trace = if stream == Stream::Video { trace.by_frames() } else { trace };
             Flow { sender, stream, findings: trace.judge(&terms), trace }
         };
         let flows = PARTIES.into_iter().flat_map(|party| Stream::ALL.map(|stream| (party, stream))).map(flow);

@@ -42,17 +42,8 @@ use time::{Periods, Time, millis, time};
 /// Calls examined by one thread in one go: enough to make merging their tally a small part of the work.
 const BATCH: usize = 256;
 
-/// Which rules to judge by.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Rules {
-    Current,
-    /// Any packet of video ends a gap, any fault exercises recovery, and only the network's queues can break admission.
-    Lenient,
-}
-
 /// What every call is judged against.
 struct Setting<'a> {
-    rules: Rules,
     /// Whether relays can be blamed by elimination: there is an overlay, and all that the network did is known.
     can_blame_relays: bool,
     scenario: &'a Scenario,
@@ -64,7 +55,7 @@ struct Setting<'a> {
 }
 
 /// Judges the records of one run, from at least one machine.
-pub fn report(machines: &[Machine], rules: Rules) -> Report {
+pub fn report(machines: &[Machine]) -> Report {
     let (run, _) = machines[0];
     let (scenario, world) = (&run.scenario, &run.scenario.world);
     let (curtain, windows) = (time(scenario.duration), scenario.duration.0.div_ceil(WINDOW.0) as usize);
@@ -79,7 +70,7 @@ pub fn report(machines: &[Machine], rules: Rules) -> Report {
     let overfilled = overfilled.filter(|(_, periods)| !periods.is_empty()).collect();
     let (paths, can_blame_relays) =
         (Paths::new(world, &faults, curtain), run.mode != Mode::Machines && !scenario.plain);
-    let setting = Setting { rules, can_blame_relays, scenario, curtain, paths, faults, overfilled };
+    let setting = Setting { can_blame_relays, scenario, curtain, paths, faults, overfilled };
 
     let heads = census::take(&shelf.dossiers(), scenario, &setting.faults, &mut invalid);
     let (outcomes, tally) = examine(&heads, &setting);

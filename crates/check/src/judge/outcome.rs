@@ -8,7 +8,7 @@ use super::stats::{Histogram, Weight};
 use super::stream::{Gap, completed};
 use super::time::{MS, Period, SECOND, Time};
 use super::timeline::Course;
-use super::{Rules, Setting, blame, edges};
+use super::{Setting, blame, edges};
 use crate::Stream;
 
 /// After a single failure, media must flow again within this.
@@ -135,8 +135,8 @@ impl<'a> Outcome<'a> {
 }
 
 fn culprit(call: &Examination, setting: &Setting) -> Option<Culprit> {
-    let can_tell = setting.can_blame_relays && setting.rules == Rules::Current;
-    let relays = || (can_tell && blame::spoiled_by_relays(call, setting)).then_some(Culprit::Relays);
+    let relays =
+        || (setting.can_blame_relays && blame::spoiled_by_relays(call, setting)).then_some(Culprit::Relays);
     call.spoiled_by_overfilling().map(Culprit::Queue).or_else(relays)
 }
 

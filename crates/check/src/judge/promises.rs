@@ -1,12 +1,11 @@
 //! The four promises: for each, whether the run put it to the test, and every call for which it failed.
 
+use super::Setting;
 use super::census::Head;
-use super::faults::Strike;
 use super::last_miles::LastMiles;
 use super::outcome::{Counts, Culprit, Outcome};
 use super::story::Story;
 use super::time::{Time, seconds};
-use super::{Rules, Setting};
 use crate::{Promises, Verdict};
 
 /// Enough to see a pattern, and few enough to read.
@@ -34,11 +33,10 @@ pub fn judge(setting: &Setting, heads: &[Head], outcomes: &[Outcome]) -> (Promis
         outcomes.iter().filter_map(|outcome| Some((outcome.head, find(outcome)?))).collect()
     };
     let drops = heads.iter().filter_map(|head| Some((head, unexcused_drop(setting, head)?)));
-    let tests_recovery = |strike: &Strike| strike.is_single_failure() || setting.rules == Rules::Lenient;
     let promises = Promises {
         recovery: verdict(
             "recovery",
-            strikes.iter().any(|strike| tests_recovery(strike) && !strike.struck.hit.is_empty()),
+            strikes.iter().any(|strike| strike.is_single_failure() && !strike.struck.hit.is_empty()),
             drops.chain(breaches(&|outcome| outcome.unrecovered.map(|gap| gap.to_string()))).collect(),
         ),
         at_most_once: verdict(

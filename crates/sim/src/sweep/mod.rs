@@ -13,7 +13,6 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use audit::Audit;
-use check::{Report, Run, Tape};
 use relay::Policy;
 use scenario::file::File;
 use scenario::{Atlas, Client, Scenario};
@@ -22,8 +21,6 @@ pub use trial::{Hit, Trial, Usable};
 
 use crate::simulation::Simulation;
 use crate::{Costs, Sample};
-
-type Judge = fn(&Run, &[Tape]) -> Report;
 
 /// Which scenarios a sweep draws.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,12 +80,7 @@ pub fn sweep(
 
 /// Runs one scenario on this thread, and checks the four promises and the ledgers.
 pub fn trial(scenario: &Scenario, policy: Policy) -> Trial {
-    trial_judged_by(scenario, policy, check::judge)
-}
-
-/// The same, with another judge.
-pub fn trial_judged_by(scenario: &Scenario, policy: Policy, judge: Judge) -> Trial {
-    catch_unwind(AssertUnwindSafe(|| examine(scenario, policy, judge))).unwrap_or_else(|panic| {
+    catch_unwind(AssertUnwindSafe(|| examine(scenario, policy))).unwrap_or_else(|panic| {
         let message =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         let failures = vec![format!("panic: {}", message.unwrap_or("no message"))];
@@ -96,7 +88,7 @@ pub fn trial_judged_by(scenario: &Scenario, policy: Policy, judge: Judge) -> Tri
     })
 }
 
-fn examine(scenario: &Scenario, policy: Policy, judge: Judge) -> Trial {
+fn examine(scenario: &Scenario, policy: Policy) -> Trial {
     let mut nobody = ();
     let mut simulation =
         Simulation::start(scenario, Sample::of(scenario, None), Costs::default(), policy, 1, &mut nobody);
@@ -109,7 +101,7 @@ fn examine(scenario: &Scenario, policy: Policy, judge: Judge) -> Trial {
     let (run, tapes) = simulation.records();
     audit.check_return(&mut simulation);
 
-    let report = judge(&run, &tapes);
+    let report = check::judge(&run, &tapes);
     failures.extend(report.broken.iter().cloned().chain(audit.findings));
     Trial::of(&run, &report, failures)
 }

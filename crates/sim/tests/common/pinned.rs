@@ -17,7 +17,7 @@ pub fn parse(folder: &str, text: &str) -> Scenario {
     Scenario::parse(text, &path.unwrap_or(folder.into()), Atlas::built_in()).unwrap()
 }
 
-/// Runs a world, and gives the report that its checks apply to.
+/// Runs a world, and judges it.
 pub fn run(scenario: &Scenario) -> Report {
     let (run, tapes) = meshline_sim::run(scenario, Policy::default(), 2, &mut ());
     check::judge(&run, &tapes)
@@ -25,5 +25,5 @@ pub fn run(scenario: &Scenario) -> Report {
 
 /// The broken promises and wrong ledgers of a world.
 pub fn failures(scenario: &Scenario) -> Vec<String> {
-    meshline_sim::sweep::trial_judged_by(scenario, Policy::default(), check::judge).failures
+    meshline_sim::sweep::trial(scenario, Policy::default()).failures
 }
