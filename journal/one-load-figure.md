@@ -25,7 +25,7 @@ It is a simplification, and was not expected to gain. With the throttling below,
 ## When it is over 1 all the same
 
 Two siblings can die, and calls that flee are never refused. The edge then *throttles* some calls: it tells both parties to send the minimum rate,
-whose frames are one packet each and have the priority of audio. For bandwidth these are the callers that came last, and each gets its rate back as soon as it fits.
+whose frames are one packet each and have the priority of audio. For bandwidth these are the callers that came last from other edges, and each gets its rate back as soon as it fits.
 For processor time they are chosen by hash, and their legs are woken at once. An [earlier try](a-relay-that-falls-behind.md) had waited for each leg's review, and gained nothing.
 
 In `sim/tests/starved`, an edge of three dies and each relay has 7% of a core. Seeds 1 to 3:
@@ -47,6 +47,8 @@ all dial a new standby, which no media waits for. At 6% of a core, where no call
 
 - That the queue went on growing because the controller was too gentle. The forecast left the gaps where they were, and is not in the code.
 - That a caller which has been asked to move need not be throttled. Callers that were sent to a relay that had just returned stayed for seconds, and their full rates came back on a full edge.
+- That a new call could be throttled like one that has fled. Its edge is often overbooked for 100 ms, until it has moved, and it then began with a small picture though nothing had failed.
+- That it would be enough to throttle once the relay is *measured* to be full. That is too late for its other calls: `two-relays-of-three-down` and three sweep seeds failed again.
 
 ## What is left
 

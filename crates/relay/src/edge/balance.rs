@@ -56,6 +56,8 @@ pub(super) struct LegLoad {
     leaving: Rate,
     /// It came when the edge was full already, so its video yields to that of the others.
     is_surplus: bool,
+    /// It came from another edge.
+    pub has_fled: bool,
     /// What it saves the edge while its video is held to the minimum, in both directions.
     withheld: Option<Rate>,
 }
@@ -111,8 +113,9 @@ impl Host {
         let (leg, edge) = (&mut self.load, &mut cx.desk.load);
         let before = leg.withheld.take();
         edge.withheld -= before.unwrap_or_default();
-        // One that has just been asked to move will be gone before it could slow down.
-        let stays = before.is_some() || leg.leaving == Rate::ZERO;
+        // A call that was admitted here has a sibling to move to, and one that has just been asked to will be gone
+        // before it could slow down.
+        let stays = before.is_some() || (leg.has_fled && leg.leaving == Rate::ZERO);
         let is_short = leg.is_surplus && stays && edge.reserved - edge.withheld > cx.switch.tariff.each;
         if saving > Rate::ZERO && (is_short || cx.switch.overwork.sheds(self.pass.leg.call)) {
             leg.withheld = Some(saving);

@@ -130,6 +130,7 @@ impl Host {
                 cx.desk.load.arrivals.insert(edge, cx.now);
             }
             cx.switch.counters.resumed += 1;
+            host.load.has_fled = true;
             host.stage = Stage::Admitted(course.route);
             if pass.offloaded.is_none() {
                 host.claim_from = cx.now + routing::HANDOVER;

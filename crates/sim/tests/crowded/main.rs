@@ -67,3 +67,9 @@ fn moved_parties_are_heard_through_three_crashes() {
 fn callers_for_which_an_edge_has_no_room_still_get_a_trickle_of_video() {
     holds(include_str!("two-relays-of-three-down.toml"));
 }
+
+/// With no fault at all, a new call's video was cut to the minimum until its parties had moved to a sibling.
+#[test]
+fn a_call_that_has_just_been_admitted_is_not_throttled() {
+    holds(include_str!("new-call-on-a-full-edge.toml"));
+}
