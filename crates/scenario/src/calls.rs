@@ -35,6 +35,8 @@ pub struct Group {
     pub video_rate: VideoRate,
     /// If a video call begins as audio: how long after admission it asks for its video.
     pub video_from: Option<Span>,
+    /// Whether its apps go on sending at their full rate, whatever they are told.
+    pub ignores_rate: bool,
 }
 
 /// The software that a party runs.
@@ -114,6 +116,7 @@ impl Group {
             ],
             client: file.client.unwrap_or_default(),
             video_rate: video_rate(file.video_mbps, &key.at("video_mbps"))?,
+            ignores_rate: file.ignores_rate.unwrap_or(false),
             video_from: file.video_from_s.map(|n| key.at("video_from_s").seconds(n)).transpose()?,
         })
     }

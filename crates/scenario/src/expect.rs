@@ -11,6 +11,7 @@ use crate::error::{Key, Mistake};
 /// The keys that the whole run and each group have, as `table: key key ...`.
 const GROUP_KEYS: &[&str] = &[
     "calls: offered admitted refused dropped peak_concurrent measured usable_share setup_ms.p50 setup_ms.p99",
+    "audio: outward_share return_share",
     "calls: audio_usable_share upgrades_admitted upgrades_refused",
     "gap_ms: p50 p99 max",
     "audio_gap_ms: p50 p99 max",

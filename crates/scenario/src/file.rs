@@ -117,6 +117,7 @@ pub struct Calls {
     pub client: Option<Client>,
     pub video_mbps: Option<f64>,
     pub video_from_s: Option<f64>,
+    pub ignores_rate: Option<bool>,
     pub access: Option<String>,
     pub far_access: Option<String>,
 }

@@ -322,6 +322,7 @@ impl Actor {
     fn adjust_video(&mut self, now: Instant, event: &Event) {
         let Phase::Talking { pattern, next_request, .. } = &mut self.phase else { return };
         match *event {
+            Event::Rate(_) if self.script.groups[self.call.group].ignores_rate => {}
             Event::Rate(allowed) => pattern.follow(allowed.video),
             Event::VideoGranted(video) => {
                 self.diary.upgrade(now, true);

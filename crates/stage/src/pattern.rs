@@ -1,6 +1,6 @@
 //! What a party sends and when, from the scenario format.
 
-use check::Stream;
+use check::{MIN_PAYLOAD, Stream};
 use wire::{Instant, Span, VideoRate};
 
 use crate::Dice;
@@ -68,7 +68,10 @@ impl Video {
                 return Output::Withheld(withheld);
             }
         }
-        let bytes = self.bytes_left.min(VIDEO_PACKET);
+        // The last packet of a frame must have room for its label.
+        let is_short_tail = (VIDEO_PACKET + 1..VIDEO_PACKET + MIN_PAYLOAD).contains(&self.bytes_left);
+        let bytes =
+            if is_short_tail { self.bytes_left - MIN_PAYLOAD } else { self.bytes_left.min(VIDEO_PACKET) };
         self.bytes_left -= bytes;
         self.frames_sent += u64::from(self.bytes_left == 0);
         Output::Packet(Stream::Video, bytes)
@@ -136,6 +139,16 @@ mod tests {
         assert_eq!(audio, [100; 100]);
         assert_eq!((frames.len(), frames[0] * 5, frames[58] * 5), (60, frames[59], frames[59]));
         assert_eq!((frames.iter().sum::<usize>() * 8).next_multiple_of(1_000), 3_000_000);
+    }
+
+    #[test]
+    fn no_rate_makes_a_packet_too_short_for_its_label() {
+        for told in VideoRate::LEAST.0..VideoRate::USUAL.0 {
+            let mut pattern = Pattern::new(Instant(0), VideoRate(told), &mut Dice::new(1, Use::Party, 0));
+            while let Some(Output::Packet(_, bytes)) = pattern.pop(Instant(0) + CYCLE) {
+                assert!(bytes >= MIN_PAYLOAD, "{bytes} bytes at {told} kbit/s");
+            }
+        }
     }
 
     #[test]

@@ -28,6 +28,12 @@ pub fn of_calls(heads: &[&Head], outcomes: &[&Outcome], delays: &Delays, up: &Co
     let judged = || outcomes.iter().filter_map(|outcome| Some((outcome.whole?, outcome.head.weight)));
     let setups = heads.iter().filter_map(|head| Some((head.life?.start - head.joined, ONE)));
     let stretches = outcomes.iter().filter_map(|outcome| Some((outcome.stretch?, outcome.head.weight)));
+    let audio_share = |sender: usize| {
+        ratio(
+            weighted(outcomes, |it| it.counts.audio_delivered[sender]),
+            weighted(outcomes, |it| it.counts.audio_sent[sender]),
+        )
+    };
     Figures {
         calls: Calls {
             offered: heads.len() as u64,
@@ -50,6 +56,7 @@ pub fn of_calls(heads: &[&Head], outcomes: &[&Outcome], delays: &Delays, up: &Co
         delay_ms: delays.spread(),
         stretch_ms: spread(stretches, millis),
         media: media(outcomes),
+        audio: Audio { outward_share: audio_share(0), return_share: audio_share(1) },
         video: Video {
             delivered_share: ratio(
                 weighted(outcomes, |outcome| outcome.counts.frame_bytes),

@@ -70,6 +70,9 @@ pub struct Counts {
     pub late: u64,
     pub bytes_delivered: u64,
     pub lost_on_uplinks: u64,
+    /// For each sender, all its packets of audio and those that were delivered.
+    pub audio_sent: [u64; 2],
+    pub audio_delivered: [u64; 2],
     /// What its video would have been at the senders' full rate.
     pub video_bytes: u64,
     /// The bytes of its complete frames.
@@ -172,6 +175,11 @@ fn count(call: &Examination, weight: Weight, tally: &mut Tally) -> (Counts, Opti
                 counts.video_bytes += bytes;
                 counts.frame_bytes += completed(frame).map_or(0, |_| bytes);
             }
+        } else {
+            let fates = &flow.trace.fates;
+            counts.audio_sent[flow.sender as usize] += fates.len() as u64;
+            counts.audio_delivered[flow.sender as usize] +=
+                fates.chunks(1).filter_map(completed).count() as u64;
         }
         let withheld = flow.trace.withheld.iter().filter(|&&(at, _)| call.terms.counts_at(at));
         counts.video_bytes += withheld.map(|&(_, bytes)| u64::from(bytes)).sum::<u64>();

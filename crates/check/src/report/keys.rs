@@ -52,6 +52,7 @@ pub struct Figures {
     pub delay_ms: Spread,
     pub stretch_ms: Spread,
     pub media: Media,
+    pub audio: Audio,
     pub video: Video,
     pub reroutes: Reroutes,
 }
@@ -91,6 +92,12 @@ pub struct Media {
     pub corrupt: u64,
     pub late_delivered: u64,
     pub webrtc_repeats: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Audio {
+    pub outward_share: Option<f64>,
+    pub return_share: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]

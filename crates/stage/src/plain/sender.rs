@@ -82,6 +82,6 @@ impl PlainCaller {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.ends
+        if self.unsent.is_empty() { self.ends } else { Instant(0) }
     }
 }
