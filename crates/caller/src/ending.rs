@@ -87,7 +87,6 @@ impl Caller {
             Phase::Closing { progress, .. } if progress != self.control.progress() => {
                 self.phase = Phase::Closing { since: now, progress: self.control.progress() };
             }
-            Phase::Parting { since } if self.attachment.has_confirmed(since) => self.end(now),
             Phase::Closing { .. } | Phase::Parting { .. } if timed_out => self.end(now),
             _ => {}
         }
@@ -114,7 +113,7 @@ impl Caller {
         }
     }
 
-    /// When the present phase gives up.
+    /// When the present phase is over, or gives up.
     pub(crate) fn phase_deadline(&self) -> Instant {
         match self.phase {
             Phase::Live if self.attachment.admission.ticket.is_some() => self.heard + LOST_AFTER,
@@ -126,6 +125,7 @@ impl Caller {
                 EndReason::Lost | EndReason::Refused => since + SHORT_LINGER,
                 EndReason::HungUp | EndReason::PeerHungUp => since + self.linger,
             },
+            Phase::Parting { since } if self.attachment.has_confirmed(since) => since,
             Phase::Parting { since } => since + PARTING,
             Phase::Ended => Instant::NEVER,
         }

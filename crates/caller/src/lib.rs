@@ -5,6 +5,7 @@
 //!
 //! - `attachment` keeps an edge and a standby, and fails over between them.
 //! - `seal`, `media` and `sender_clock` keep the promises about packets: never foreign, at most once, never late.
+//! - `frames` drops the video that can't be carried.
 //! - `control` keeps the promise about messages: exactly once and in order.
 //! - `quality` measures the call for the app.
 //! - `ending` decides when it is over.
@@ -14,6 +15,7 @@ mod backoff;
 mod control;
 mod ending;
 mod event;
+mod frames;
 mod media;
 mod quality;
 mod reception;
@@ -75,6 +77,8 @@ pub struct Caller {
     seal: Seal,
     arrivals: Arrivals,
     reception: reception::Reception,
+    /// The low bits of the count of video packets that have left.
+    video_sent: u8,
     control: Control,
     envelopes: Envelopes,
     pace: Pace,
@@ -126,6 +130,7 @@ impl Caller {
             ),
             seal: Seal::new(root, leg.party, salt),
             arrivals: Arrivals::new(now),
+            video_sent: 0,
             control: Control::new(checkpoint, life, mailbox, options.durable),
             envelopes: Envelopes { root, party: leg.party },
             pace: Pace::default(),
@@ -160,6 +165,7 @@ impl Caller {
         let mut parcels = std::mem::take(&mut self.parcels);
         if let Some(relay) = self.attachment.trunks.handle_datagram(now, from, datagram, &mut parcels) {
             parcels.iter().for_each(|(born, parcel)| self.handle_parcel(now, relay, born, parcel));
+            self.attachment.note_heard(now, self.heard == now);
         }
         parcels.clear();
         self.parcels = parcels;
@@ -258,13 +264,17 @@ impl Caller {
             return Err(SendError::NotAdmitted);
         } else if payload.len() > MAX_PAYLOAD {
             return Err(SendError::TooLarge);
-        } else if stream == Stream::Video && !self.attachment.admission.lets_video_through(now, payload.len())
+        } else if stream == Stream::Video && !self.attachment.admission.admits_video(now, born, payload.len())
         {
             return Ok(());
         }
         let (stamp, born) = sender_clock::stamp(born);
         let (kind, mut buffer) = (stream.into(), [0; MAX_SEALED]);
-        let video_sent = [self.seal.count(Kind::Video) as u8];
+        // Video that waits for the uplink must not be taken for lost.
+        if !self.attachment.is_video_waiting() {
+            self.video_sent = self.seal.count(Kind::Video) as u8;
+        }
+        let video_sent = [self.video_sent];
         let trailer = if stream == Stream::Audio { &video_sent[..] } else { &[] };
         let mut send = |piece, parts: &[&[u8]]| {
             self.attachment.send(now, born, kind, self.seal.seal(kind, piece, parts, &mut buffer));

@@ -9,7 +9,7 @@ use crate::{Ending, Event, ForPage, MailJob, Notice, Relay, ReplyTo};
 
 impl Relay {
     pub(super) fn handle_trunk_events(&mut self, now: Instant) {
-        use trunk::Event::{Closed, Feedback, Greeted, Health as Changed, Restarted};
+        use trunk::Event::{Closed, Feedback, Greeted, Health as Changed, Restarted, VideoLimit};
         while let Some(event) = self.switch.endpoint().poll_event() {
             let switch = &mut self.switch;
             match event {
@@ -22,10 +22,12 @@ impl Relay {
                     switch.on_health(now, relay, health);
                     self.steward.review(now, switch);
                     self.gateway.report(now, switch, Some(relay.site));
-                    self.review_siblings(now);
+                    self.review_siblings(now, relay);
+                    self.edge.review_own_loss(now, &mut self.switch);
                 }
                 Restarted(Peer::Relay(relay)) => switch.on_restart(now, relay),
                 Feedback(Peer::Relay(far), feedback) => switch.on_feedback(now, far.site, &feedback),
+                VideoLimit(id) => self.edge.on_video_limit(now, switch, id),
                 Changed(Peer::Access(_), _) | Restarted(Peer::Access(_)) | Feedback(..) => {}
             }
         }

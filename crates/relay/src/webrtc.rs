@@ -72,20 +72,14 @@ impl Relay {
         }
     }
 
-    /// Tells the agent which siblings have failed. Loss is blamed on one only if no other trunk shares it, since
-    /// it may be this relay that loses packets.
-    pub(super) fn review_siblings(&mut self, now: Instant) {
+    /// Tells the agent which siblings have failed, and the callers too if their edge is the one that has `changed`.
+    pub(super) fn review_siblings(&mut self, now: Instant, changed: RelayId) {
         let Switch { neighbours, webrtc, .. } = &mut self.switch;
-        let others = if neighbours.mates.len() > 1 { &neighbours.mates } else { &neighbours.across };
         for &sibling in &neighbours.mates {
-            let is_shared =
-                || others.iter().any(|&it| it != sibling && neighbours.health(it) == Health::Lossy);
-            let has_failed = match neighbours.health(sibling) {
-                Health::Good => false,
-                Health::Lossy => !is_shared(),
-                Health::Silent | Health::Down => true,
-            };
-            webrtc.agent.handle_sibling(now, sibling, has_failed);
+            webrtc.agent.handle_sibling(now, sibling, neighbours.has_failed(sibling));
+        }
+        if neighbours.mates.contains(&changed) && neighbours.has_failed(changed) {
+            self.edge.on_sibling_failure(now, &self.switch, changed);
         }
     }
 

@@ -255,6 +255,8 @@ pub struct Ack<'a> {
     pub reordering: Span,
     /// The receiver is late with its work, so `newest` may have waited to be read.
     pub is_behind: bool,
+    /// The receiver has nothing to send, so its next acknowledgement may wait longer.
+    pub is_lazy: bool,
     /// From `newest` downwards, varints: so many are here or repaired, so many are not, and so on.
     pub runs: &'a [u8],
 }
@@ -262,16 +264,16 @@ pub struct Ack<'a> {
 impl<'a> Ack<'a> {
     /// `held` is in units of 4 µs, so that the usual wait takes two bytes.
     const HELD_UNIT: u64 = 4;
-    /// It shares a byte with `reordering`, which is in milliseconds.
+    /// These share a byte with `reordering`, which is in milliseconds.
     const BEHIND: u8 = 1 << 7;
+    const LAZY: u8 = 1 << 6;
 
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.newest.to_le_bytes());
         put_varint(out, self.held.0 / Self::HELD_UNIT);
         out.extend_from_slice(&self.count.to_le_bytes());
-        out.push(
-            self.reordering.0.div_ceil(1_000).min(127) as u8 | if self.is_behind { Self::BEHIND } else { 0 },
-        );
+        let flags = if self.is_behind { Self::BEHIND } else { 0 } | if self.is_lazy { Self::LAZY } else { 0 };
+        out.push(self.reordering.0.div_ceil(1_000).min(u64::from(Self::LAZY - 1)) as u8 | flags);
         put_varint(out, self.runs.len() as u64);
         out.extend_from_slice(self.runs);
     }
@@ -281,10 +283,10 @@ impl<'a> Ack<'a> {
         let held = Span(reader.varint()? * Self::HELD_UNIT);
         let count = u16::from_le_bytes(reader.array()?);
         let [byte] = reader.array()?;
-        let (reordering, is_behind) =
-            (Span::from_millis((byte & !Self::BEHIND).into()), byte & Self::BEHIND != 0);
+        let reordering = Span::from_millis((byte % Self::LAZY).into());
+        let (is_behind, is_lazy) = (byte & Self::BEHIND != 0, byte & Self::LAZY != 0);
         let len = reader.varint()?;
-        Ok(Self { newest, held, count, reordering, is_behind, runs: reader.take(len as usize)? })
+        Ok(Self { newest, held, count, reordering, is_behind, is_lazy, runs: reader.take(len as usize)? })
     }
 
     /// The numbers that need no resend, highest first, given all the bits of `newest`.

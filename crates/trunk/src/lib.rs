@@ -137,6 +137,8 @@ pub enum Event {
     Closed(AccessId),
     /// An acknowledgement has told how a link carried what was sent over it. Trunks on [`LinkId::LOCAL`] tell nothing.
     Feedback(Peer, Feedback),
+    /// [`Endpoint::video_limit`] has changed.
+    VideoLimit(AccessId),
 }
 
 /// Totals over all of an endpoint's trunks.

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BaseRtt, Bucket, Instant, Rate, RelayId, SiteId, Span, VideoRate, mail};
+use crate::{BaseRtt, RelayId, SiteId, Span, VideoRate, mail};
 
 /// From a caller. An edge that has been told nothing is a standby.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +40,8 @@ pub enum Up {
         /// What is asked.
         request: mail::Request,
     },
+    /// To a standby: "This sibling of yours is my edge. Tell me if it fails."
+    Watch(RelayId),
 }
 
 /// From an edge.
@@ -69,6 +71,8 @@ pub enum Down {
         /// The link between the two sites.
         link: BaseRtt,
     },
+    /// "This relay is silent, or loses much": from a standby that was asked to [watch](Up::Watch) it, or from itself.
+    Failing(RelayId),
 }
 
 /// Where a call stands.
@@ -167,20 +171,8 @@ pub const LONGEST_CALL_S: u64 = 24 * 3_600;
 /// way makes packets late. So video waits until there is known to be room for it beside everyone's audio.
 pub const FAR_REFUGE: Span = Span::from_millis(190);
 
-/// What is still carried of video that is being shed, so that a caller that lowers its rate gets through.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Trickle(Bucket);
-
-impl Trickle {
-    /// The least at which video codecs still give a picture, and a small frame of it.
-    const RATE: Rate = Rate::from_kbps(64);
-    const BURST: Span = Span::from_millis(300);
-
-    /// Whether a packet of this size may pass.
-    pub fn lets_through(&mut self, now: Instant, bytes: usize) -> bool {
-        self.0.take(now, bytes, Self::RATE, Self::BURST)
-    }
-}
+/// How long a [`Down::Failing`] holds. It is repeated in half of that while the trouble lasts.
+pub const FAILING_FOR: Span = Span::from_secs(1);
 
 /// Why a call was not admitted, and when it is worth trying again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

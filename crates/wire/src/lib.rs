@@ -37,7 +37,7 @@ pub use path::{Path, Route};
 pub use timestamp::{BaseRtt, Timestamp};
 pub use traffic::TrafficClass;
 pub use units::{Instant, Rate, Span, WallClock};
-pub use video::VideoRate;
+pub use video::{FrameGate, VideoRate};
 
 /// No media packet is delivered later than this after it was sent.
 pub const LIFETIME: Span = Span::from_millis(400);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Rate;
+use crate::{Instant, Rate, Span};
 
 /// One party's video, in kbit/s of payload. Its audio comes on top, and is always provided for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -48,6 +48,11 @@ impl VideoRate {
         Self::wire_rate_of(1, self.is_some() as u64, self.0 as u64)
     }
 
+    /// The most video that fits in `rate` beside a party's audio.
+    pub const fn fitting(rate: Rate) -> Self {
+        Self((rate.0.saturating_sub(AUDIO.0 + FRAME_ENDS.0) / WIRE_BITS_PER_KBIT) as u32)
+    }
+
     /// Packets a second of a party's audio and this much video.
     pub const fn packets(self) -> u64 {
         Self::packets_of(1, self.is_some() as u64, self.0 as u64)
@@ -66,5 +71,20 @@ impl VideoRate {
     /// The bits on the wire of a key frame, which is taken to hold a fifth of a second of the stream.
     pub const fn key_frame_bits(self) -> u64 {
         self.payload().0 / 5
+    }
+}
+
+/// Applies one decision to all the packets of a video frame, since part of one shows nobody a picture.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FrameGate(Option<(Instant, bool)>);
+
+impl FrameGate {
+    /// Packets made this close together are of one frame. Frames are at least three times as far apart.
+    pub const SAME_FRAME: Span = Span::from_millis(5);
+
+    /// Whether a packet that was `made` then passes: as its frame's first did, or else if there `is_room`.
+    pub fn passes(&mut self, made: Instant, is_room: bool) -> bool {
+        self.0.take_if(|(first, _)| made.0.abs_diff(first.0) > Self::SAME_FRAME.0);
+        self.0.get_or_insert((made, is_room)).1
     }
 }

@@ -1,18 +1,19 @@
 //! The conversation with the edge: `Attach` until it says where the call stands.
 
-use wire::access::{AllowedVideo, Bottleneck, Epoch, Reason, Refusal, State, Ticket, Trickle, Up};
+use wire::access::{AllowedVideo, Bottleneck, Epoch, Reason, Refusal, State, Ticket, Up};
 use wire::{Instant, Span, VideoRate};
 
 use super::edges::Edge;
 use super::{Attachment, Video};
 use crate::backoff::Backoff;
 use crate::event::{Event, Events, Placement};
+use crate::frames::FramePolicer;
 
 /// Pauses before an unanswered `Attach` is repeated. Media is being dropped meanwhile.
 const UNANSWERED: [Span; 2] = [Span::from_millis(60), Span::from_millis(250)];
 
 /// Pauses while the call waits for admission. The edge announces it unasked, but that may be lost.
-const WAITING: [Span; 2] = [Span::from_millis(100), Span::from_secs(1)];
+const WAITING: [Span; 2] = [Span::from_millis(100), Span::from_secs(8)];
 
 /// The pause once all is well, which bounds the life of a stale ticket.
 const REFRESH: Span = Span::from_secs(10);
@@ -47,7 +48,9 @@ pub struct Admission {
     pub is_path_too_long: bool,
     /// Little or nothing arrives in time through the edge, by its own word, or by presumption until it has spoken.
     pub is_late: bool,
-    trickle: Trickle,
+    /// The most video that fits on the way to the edge, if there is such a limit.
+    pub uplink: Option<VideoRate>,
+    policer: FramePolicer,
 }
 
 impl Admission {
@@ -68,7 +71,8 @@ impl Admission {
             holds_video: false,
             is_path_too_long: false,
             is_late: false,
-            trickle: Trickle::default(),
+            uplink: None,
+            policer: FramePolicer::default(),
         }
     }
 
@@ -80,7 +84,8 @@ impl Admission {
     fn allowed_video(&self) -> Option<AllowedVideo> {
         let is_held = self.is_path_too_long || (self.holds_video && !self.is_attached());
         let on_the_way = if is_held { VideoRate::LEAST } else { VideoRate::MOST };
-        Some(self.video.allowed_by_edge()?.at_most(on_the_way, Bottleneck::Overlay))
+        let allowed = self.video.allowed_by_edge()?.at_most(on_the_way, Bottleneck::Overlay);
+        Some(allowed.at_most(self.uplink.unwrap_or(VideoRate::MOST), Bottleneck::Access))
     }
 
     /// Tells the owner of any change in [`Self::allowed_video`].
@@ -88,10 +93,10 @@ impl Admission {
         self.allowed_video().inspect(|&allowed| self.video.announce(now, allowed, events));
     }
 
-    /// Video that the edge would only drop is dropped here, since it may be the way to the edge that is full.
-    pub fn lets_video_through(&mut self, now: Instant, bytes: usize) -> bool {
-        let is_shed = self.is_video_shed() || (self.holds_video && !self.is_attached());
-        let passes = !is_shed || self.trickle.lets_through(now, bytes);
+    /// Whether a packet of video may be sent. If not, the app will be told.
+    pub fn admits_video(&mut self, now: Instant, born: Instant, bytes: usize) -> bool {
+        let allowed = self.allowed_video().unwrap_or_default();
+        let passes = self.policer.passes(now, born, bytes, allowed);
         self.video.note_over_rate((!passes).into());
         passes
     }
@@ -101,6 +106,11 @@ impl Admission {
         if std::mem::replace(&mut self.video.request.receivable, limit) != limit {
             self.moved(now, false);
         }
+    }
+
+    /// Whether the edge has answered, and the call waits for the other party.
+    pub fn is_waiting(&self) -> bool {
+        self.is_attached() && self.is_open()
     }
 
     /// Whether any edge was asked yet.

@@ -6,7 +6,6 @@ use wire::{Instant, Span};
 
 use super::Attachment;
 use super::edges::{Edge, Merit, Session, Standing};
-use super::moving::{OWN_FAULT, STANDBY_PROBE};
 use crate::backoff::Backoff;
 
 /// Pauses between rounds of dials. They grow while none is answered, because relays that are only slow would
@@ -27,8 +26,15 @@ const LINGER: Span = Span::from_millis(1_500);
 /// Pauses before a relay that was dead or draining is dialled again. A restart takes about the first.
 const REDIAL: [Span; 2] = [Span::from_secs(1), Span::from_secs(16)];
 
-/// The edge may die while the caller is cut off, so the others are asked often enough to keep that unheard.
-const PROBE_WHILE_CUT_OFF: Span = Span::from_millis(100);
+/// Between probes on a quiet trunk, by its role. They keep a NAT's mapping open too, which lasts at least 30 s.
+///
+/// A muted party sends 8 datagrams a second at most, and still leaves a dead edge within half a second. The standby
+/// must be found dead before it is needed. While the call rings it sends 2, and a failure only delays it.
+const EDGE_PROBE: Span = Span::from_millis(180);
+const STANDBY_PROBE: Span = Span::from_secs(1);
+const FALLBACK_PROBE: Span = Span::from_secs(10);
+const EDGE_PROBE_WHILE_WAITING: Span = Span::from_millis(1_600);
+const STANDBY_PROBE_WHILE_WAITING: Span = Span::from_secs(8);
 
 /// Comes after every relay.
 const NOWHERE: Merit = (usize::MAX, 0);
@@ -67,9 +73,7 @@ impl Attachment {
             }
         }
         // If the fault is on our side, any relay may be the first to answer, and then the rest will too.
-        let cut_off = now - self.stranded >= OWN_FAULT && now - self.probed >= PROBE_WHILE_CUT_OFF;
-        if self.need == Need::Anything && (need < Need::Anything || cut_off) {
-            self.probed = now;
+        if self.need == Need::Anything && need < Need::Anything {
             for session in self.edges.iter().filter_map(|edge| edge.session.as_ref()) {
                 self.trunks.probe(now, Peer::Access(session.id));
             }
@@ -82,6 +86,24 @@ impl Attachment {
         self.tend_fallback(now);
     }
 
+    /// Probes each relay only as often as its role needs.
+    pub(super) fn set_idle_probes(&mut self, now: Instant) {
+        let (is_waiting, fallback) = (self.admission.is_waiting(), self.fallback());
+        let is_cut_off = self.is_cut_off();
+        for (at, edge) in self.edges.iter().enumerate() {
+            let every = match Some(at) {
+                role if role == self.edge && is_waiting => EDGE_PROBE_WHILE_WAITING,
+                role if role == self.edge => EDGE_PROBE,
+                role if role == fallback || role != self.standby && edge.distance > 0 && is_cut_off => {
+                    FALLBACK_PROBE
+                }
+                _ if is_waiting => STANDBY_PROBE_WHILE_WAITING,
+                _ => STANDBY_PROBE,
+            };
+            edge.session.iter().for_each(|session| self.trunks.set_idle_probe(now, session.id, every));
+        }
+    }
+
     /// Only a relay that comes before `reach` would be better than the best that could take over now.
     fn need(&self, now: Instant, reach: Merit) -> Need {
         let Some(edge) = self.edge.map(|at| &self.edges[at]) else {
@@ -89,6 +111,7 @@ impl Attachment {
         };
         let mut others = self.edges.iter().filter(|other| other.hint.id != edge.hint.id);
         match edge.standing(now) {
+            Standing::Dead if self.edge.is_some_and(|at| self.awaits_witness(now, at)) => self.need,
             Standing::Dead => Need::Anything,
             Standing::Poor if reach.0 > edge.distance => Need::Successor,
             _ if self.admission.is_late && edge.distance > 0 => Need::Successor,
@@ -100,12 +123,18 @@ impl Attachment {
 
     fn dial_more(&mut self, now: Instant, reach: Merit) {
         let ringing = self.edges.iter().filter(|edge| edge.is_ringing()).count();
-        if self.need == Need::BetterStandby && ringing > 0 {
+        // Hellos are large, and audio would have to wait behind them when the caller's own network returns.
+        let is_cut_off = self.need == Need::Anything && self.is_cut_off();
+        if (self.need == Need::BetterStandby || is_cut_off) && ringing > 0 {
             return;
         }
         let urgent = self.need >= Need::Successor;
-        self.dial_first(now, |edge| edge.merit() < reach && (urgent || edge.redial.is_due(now)));
-        if self.need == Need::Anything {
+        let has_more_abroad = self.edges.iter().any(|it| it.distance > 0 && it.session.is_none());
+        let is_wanted = |edge: &Edge| edge.merit() < reach && (urgent || edge.redial.is_due(now));
+        self.dial_first(now, |edge| {
+            is_wanted(edge) && (!is_cut_off || edge.distance > 0 || !has_more_abroad)
+        });
+        if self.need == Need::Anything && !is_cut_off {
             self.dial_first(now, |edge| edge.distance == 0);
             // Siblings that fall silent together are likely to have lost their whole site.
             let tried: Vec<_> =
@@ -131,7 +160,6 @@ impl Attachment {
             |edge: &&mut Edge| (!edge.redial.is_due(now), edge.distance * by_distance, edge.redial.at);
         let Some(edge) = free.min_by_key(promise) else { return };
         let id = self.trunks.dial(now, edge.hint.address, edge.hint.key, &self.token);
-        self.trunks.set_idle_probe(now, id, STANDBY_PROBE);
         edge.session = Some(Session::new(now, id));
     }
 

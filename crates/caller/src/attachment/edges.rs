@@ -2,7 +2,7 @@
 
 use trunk::{AccessId, Health};
 use wire::access::Reason;
-use wire::{BaseRtt, EdgeHint, Instant};
+use wire::{BaseRtt, EdgeHint, Instant, RelayId};
 
 use crate::backoff::Backoff;
 
@@ -31,6 +31,8 @@ pub struct Session {
     pub needed: Instant,
     /// It was once told to be the edge.
     pub attached: bool,
+    /// The edge that it was last asked to watch.
+    pub watches: Option<RelayId>,
     /// When it asked to be left.
     pub dismissed: Option<Instant>,
     /// It was left for losing packets, which an idle trunk soon forgets.
@@ -48,6 +50,7 @@ impl Session {
             connected: None,
             needed: now,
             attached: false,
+            watches: None,
             dismissed: None,
             doubted_until: now,
             link: None,

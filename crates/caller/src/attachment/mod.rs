@@ -9,11 +9,12 @@ mod edges;
 mod fallback;
 mod moving;
 mod rate;
+mod witness;
 
 use trunk::{AccessId, Endpoint, Health, Parcel, Peer};
 use wire::access::{Down, Reason, Up};
 use wire::prefetch::Pass;
-use wire::{BaseRtt, Credential, Instant, Kind, Span, mail};
+use wire::{BaseRtt, Credential, Instant, Kind, Span, TrafficClass, mail};
 
 pub use self::admission::{Admission, RETRY_AFTER};
 use self::dialling::Need;
@@ -28,12 +29,9 @@ const USEFUL_FOR: Span = Span::from_millis(370);
 /// How often the roles are looked at again while they are not as they should be. Failover does not wait for it.
 const REVIEW: Span = Span::from_millis(50);
 
-/// The same, while there is a choice of first edges to be made.
-const REVIEW_ON_JOINING: Span = Span::from_millis(5);
-
-/// The trickle is all that is left of a stream, and under heavy loss its resends come too late. So it is sent this
-/// many times to a lossy edge, which is still an eighth of the video that it stands for.
-const TRICKLE_TIMES: usize = 3;
+/// The same, while an edge is about to be chosen or left, and while all is well.
+const QUICK_REVIEW: Span = Span::from_millis(5);
+const CALM_REVIEW: Span = Span::from_secs(1);
 
 /// Splits a parcel into its kind and its body.
 pub fn split(parcel: &[u8]) -> Option<(Kind, &[u8])> {
@@ -50,14 +48,22 @@ pub struct Attachment {
     /// These two index `edges`, at relays that have a session.
     edge: Option<usize>,
     standby: Option<usize>,
-    /// The last edge that answered before this one, and when it was left.
-    former: Option<(usize, Instant)>,
+    /// When the standby last reported that the edge is failing.
+    reported: Instant,
+    /// Since when another relay has been answering, and the edge has not.
+    overtaken: Option<Instant>,
+    /// Two relays at different sites have been silent together, which is most likely the caller's own network.
+    has_stalled: bool,
+    /// Until then the relays are taken to be late, rather than dead, when they fall silent.
+    patient_until: Instant,
     /// The relay that the edge has asked to be left for.
     recommended: Option<usize>,
     /// This caller's place, from 0 to 1, in any crowd that has to be spread over time.
     lot: f64,
     /// The round trip to the last edge at home.
     last_mile: Option<BaseRtt>,
+    /// The packets of video for which the uplink has had no room.
+    video_dropped: u64,
     need: Need,
     rounds: Backoff,
     /// When it last came to pass that no relay answered.
@@ -78,9 +84,13 @@ impl Attachment {
             edges: Edge::all(&credential.edges),
             edge: None,
             standby: None,
-            former: None,
+            reported: Instant::default(),
+            overtaken: None,
+            has_stalled: false,
+            patient_until: Instant::default(),
             recommended: None,
             last_mile: None,
+            video_dropped: 0,
             need: Need::Anything,
             rounds: Backoff::default(),
             stranded: Instant::default(),
@@ -95,7 +105,7 @@ impl Attachment {
 
     /// Whether there is an edge that answers, and knows that it is the edge.
     pub fn is_online(&self) -> bool {
-        self.need < Need::Anything && self.edge.is_some() && self.admission.is_attached()
+        self.edge.is_some_and(|at| self.session(at).health < Health::Silent) && self.admission.is_attached()
     }
 
     /// Whether the edge has acknowledged a datagram sent at or after `time`.
@@ -105,7 +115,7 @@ impl Attachment {
 
     /// That of the trunk to the edge.
     pub fn edge_quality(&self) -> Option<trunk::Quality> {
-        self.trunks.quality(Peer::Access(self.session(self.edge?).id))
+        self.quality(self.edge?)
     }
 
     pub fn prefetch(&self, pass: Pass) {
@@ -119,10 +129,14 @@ impl Attachment {
 
     /// Sends a parcel through the edge. Without one it is lost, like any other packet.
     pub fn send(&mut self, now: Instant, born: Instant, kind: Kind, body: &[u8]) {
-        let Some(at) = self.edge else { return };
-        let is_trickle = kind == Kind::Video && self.admission.is_video_shed();
-        let times = if is_trickle && self.session(at).health == Health::Lossy { TRICKLE_TIMES } else { 1 };
-        (0..times).for_each(|_| self.send_to(now, at, born, kind, body));
+        if let Some(at) = self.edge {
+            self.send_to(now, at, born, kind, body);
+        }
+    }
+
+    /// Whether any video waits for room on the uplink.
+    pub fn is_video_waiting(&self) -> bool {
+        self.edge.is_some_and(|at| self.trunks.is_video_waiting(self.session(at).id))
     }
 
     /// Gives the call's room back, but stays attached.
@@ -164,7 +178,10 @@ impl Attachment {
                 self.session_mut(at).link = Some(link);
                 self.describe_path(now, at);
             }
-            Down::Prefer(_) | Down::Refuge(_) => {}
+            Down::Failing(relay) if self.edge.is_some_and(|at| self.edges[at].hint.id == relay) => {
+                self.handle_report(now);
+            }
+            Down::Prefer(_) | Down::Refuge(_) | Down::Failing(_) => {}
         }
         self.review_at = now;
         None
@@ -174,11 +191,20 @@ impl Attachment {
     pub fn advance(&mut self, now: Instant) {
         self.handle_trunk_events(now);
         if now >= self.review_at {
+            self.weigh_answers(now);
             self.choose(now);
             self.judge_dismissals(now);
             self.tend_sessions(now);
+            self.set_idle_probes(now);
+            self.appoint_witness(now);
+            self.probe_witnesses(now);
             self.review_at = now + self.next_review(now);
         }
+        let dropped = self.trunks.expired(TrafficClass::Video);
+        self.admission
+            .video
+            .note_over_rate((dropped - std::mem::replace(&mut self.video_dropped, dropped)) as u32);
+        self.admission.uplink = self.edge.and_then(|at| self.trunks.video_limit(self.session(at).id));
         self.ask(now);
     }
 
@@ -226,6 +252,13 @@ impl Attachment {
     }
 
     fn handle_health(&mut self, now: Instant, at: usize, health: Health) {
+        let site = self.edges[at].hint.id.site;
+        let is_silent = |edge: &Edge| edge.session.as_ref().is_some_and(|it| it.health == Health::Silent);
+        self.has_stalled |=
+            health == Health::Silent && self.edges.iter().any(|it| it.hint.id.site != site && is_silent(it));
+        if health <= Health::Lossy && self.session(at).health == Health::Silent {
+            self.note_return(now, at);
+        }
         let session = self.session_mut(at);
         let returned = session.health > Health::Lossy && health <= Health::Lossy;
         (session.health, session.since) = (health, now);
@@ -242,7 +275,10 @@ impl Attachment {
     fn next_review(&self, now: Instant) -> Span {
         if self.edge.is_none() {
             let choosing = !self.admission.has_asked() && self.need < Need::Anything;
-            return if choosing { REVIEW_ON_JOINING } else { REVIEW };
+            return if choosing { QUICK_REVIEW } else { REVIEW };
+        }
+        if self.is_edge_in_doubt() {
+            return QUICK_REVIEW;
         }
         let roles = [self.edge, self.standby, self.fallback()].iter().flatten().count();
         let mut connected = self.edges.iter().filter(|edge| edge.session.is_some());
@@ -250,7 +286,7 @@ impl Attachment {
             && self.edge.is_some_and(|at| self.edges[at].merit() == (0, 0))
             && connected.clone().count() == roles
             && connected.all(|edge| edge.standing(now) == Standing::Fit);
-        if calm { Span(u64::MAX) } else { REVIEW }
+        if calm { CALM_REVIEW } else { REVIEW }
     }
 
     fn tell(&mut self, now: Instant, at: usize, up: &Up) {

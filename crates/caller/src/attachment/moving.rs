@@ -5,14 +5,7 @@ use wire::access::{FAR_REFUGE, Up};
 use wire::{Instant, Kind, RelayId, SiteId, Span};
 
 use super::Attachment;
-use super::dialling::Need;
 use super::edges::Standing;
-
-/// Probes on a quiet trunk to the edge: a party that only listens notices its death as fast as one that talks.
-const EDGE_PROBE: Span = Span::from_millis(50);
-
-/// Probes to any other relay. They keep a NAT's mapping open, and find a dead standby before it is needed.
-pub const STANDBY_PROBE: Span = Span::from_secs(1);
 
 /// With only new trunks, the wait for a nearer site than the one that answered: time for another hello.
 const WAIT_FOR_NEARER: Span = Span::from_millis(550);
@@ -42,9 +35,6 @@ const BETWEEN_MOVES: [Span; 2] = [Span::from_secs(2), Span::from_secs(30)];
 /// How long an edge that was left for its losses is distrusted.
 const DOUBT: Span = Span::from_secs(10);
 
-/// When no relay at any site has answered for this long, it is the caller that is cut off.
-pub const OWN_FAULT: Span = Span::from_secs(1);
-
 /// A lossy edge is left for a farther site only if the round trip grows by less than this: two resends' worth.
 const WORTH_A_DETOUR: Span = Span::from_millis(50);
 
@@ -72,10 +62,6 @@ impl Attachment {
     pub(super) fn choose(&mut self, now: Instant) {
         if let Some(next) = self.runner_up(now).filter(|&next| self.should_move(now, next)) {
             return self.move_to(now, next);
-        }
-        if let Some(former) = self.former_edge(now) {
-            self.move_to(now, former);
-            self.former = None;
         }
         let standby = self.choose_standby(now);
         if self.edge.is_some() && standby != self.standby {
@@ -115,14 +101,6 @@ impl Attachment {
         self.dial_first(now, |edge| edge.distance == 1);
     }
 
-    /// The edge to go back to when no relay has answered since it was left. Then the fault is probably our own,
-    /// and it is that edge which will carry the very first packets when our network returns.
-    fn former_edge(&self, now: Instant) -> Option<usize> {
-        let (former, left) = self.former.filter(|&(former, _)| self.edge != Some(former))?;
-        let in_vain = !self.admission.is_attached() && self.need == Need::Anything && now - left >= OWN_FAULT;
-        (in_vain && self.edges[former].is_connected()).then_some(former)
-    }
-
     fn choose_standby(&self, now: Instant) -> Option<usize> {
         let only_hesitates = |&at: &usize| {
             let session = self.edges[at].session.as_ref();
@@ -153,7 +131,8 @@ impl Attachment {
         let as_near = candidate.distance <= edge.distance;
         let waited = now - session.dismissed.unwrap_or(session.since) >= WAIT_BEFORE_FARTHER;
         match (edge.standing(now), candidate.standing(now)) {
-            (Standing::Dead, _) => as_near || self.admission.is_attached() || self.has_witnessed_outage(next),
+            _ if self.has_edge_failed(now, at, next) => true,
+            (Standing::Dead, _) => as_near && self.is_edge_reported(now) && now >= self.patient_until,
             _ if edge.is_dismissed() => !candidate.is_dismissed() && (as_near || waited),
             // There is nothing to lose, so a nearer relay is taken however badly it has behaved.
             _ if self.admission.is_late
@@ -164,7 +143,11 @@ impl Attachment {
             }
             (Standing::Poor, Standing::Fit) => {
                 let is_close = self.round_trip(next) < self.round_trip(at) + WORTH_A_DETOUR;
-                self.next_free_move.is_due(now) && (as_near || waited && is_close)
+                // A policer drops video, so then it takes a while to rule that out.
+                let sends_video = self.admission.video.request.video.is_some();
+                let is_policed = self.trunks.is_last_mile_limited(session.id) || sends_video && !waited;
+                let is_to_blame = self.is_edge_reported(now) || !is_policed;
+                is_to_blame && self.next_free_move.is_due(now) && (as_near || waited && is_close)
             }
             (Standing::Fit, Standing::Poor) => {
                 let has_healed = self.session(next).health == Health::Good && !candidate.is_dismissed();
@@ -191,7 +174,7 @@ impl Attachment {
     }
 
     fn round_trip(&self, at: usize) -> Span {
-        self.trunks.quality(Peer::Access(self.session(at).id)).map_or(Span::ZERO, |quality| quality.rtt)
+        self.quality(at).map_or(Span::ZERO, |quality| quality.rtt)
     }
 
     fn loss(&self, at: usize) -> f32 {
@@ -200,20 +183,15 @@ impl Attachment {
 
     /// Attaches to `next`, and replays there whatever the old edge has not acknowledged.
     fn move_to(&mut self, now: Instant, next: usize) {
-        if self.edge.is_some_and(|old| self.edges[old].standing(now) == Standing::Dead) {
-            self.probe_fallback(now);
-        }
         let old = self.edge.replace(next);
-        self.recommended = None;
-        if self.admission.is_attached() {
-            self.former = old.map(|old| (old, now));
-        }
+        let has_failed = old.is_some_and(|old| self.edges[old].standing(now) != Standing::Fit)
+            || self.is_edge_reported(now);
+        (self.recommended, self.reported, self.overtaken) = (None, Instant::default(), None);
         if let Some(home) = old.filter(|&old| self.edges[old].distance == 0) {
             self.last_mile = self.trunks.base_rtt(Peer::Access(self.session(home).id)).or(self.last_mile);
         }
         self.describe_path(now, next);
         self.session_mut(next).attached = true;
-        self.trunks.set_idle_probe(now, self.session(next).id, EDGE_PROBE);
         self.admission.moved(now, true);
         let is_away = self.edges[next].distance > 0;
         let is_far = is_away && self.round_trip(next) > FAR_REFUGE;
@@ -232,15 +210,19 @@ impl Attachment {
         let mut unacknowledged = Parcels::default();
         if let Some(old) = old {
             let id = self.session(old).id;
-            if self.edges[old].standing(now) != Standing::Fit {
+            if has_failed {
                 self.edges[old].fled = Some(now);
             }
-            if self.session(old).health == Health::Lossy {
+            let is_lossy = self.session(old).health == Health::Lossy;
+            if is_lossy {
                 self.session_mut(old).doubted_until = now + DOUBT;
                 self.next_free_move.tried(now, BETWEEN_MOVES);
             }
             self.trunks.reclaim(now, Peer::Access(id), &mut unacknowledged);
-            self.trunks.set_idle_probe(now, id, STANDBY_PROBE);
+            self.trunks.excuse_loss(now);
+            if self.edges[old].distance == self.edges[next].distance && !is_lossy {
+                self.trunks.hand_over_uplink(now, id, self.session(next).id);
+            }
             self.tell(now, old, &Up::StandBy { epoch: self.admission.epoch });
         }
         self.standby = None;

@@ -42,6 +42,9 @@ const HEARTBEAT: Span = Span::from_secs(1);
 /// Pauses between notes until the other party has echoed our salt.
 const GREETING: [Span; 2] = [Span::from_millis(50), HEARTBEAT];
 
+/// The same while the call rings. The other party will greet us when it joins.
+const RINGING: [Span; 2] = [GREETING[0], Span::from_secs(8)];
+
 /// The other party is away when two heartbeats in a row have failed to come.
 const AWAY: Span = Span::from_millis(2_500);
 
@@ -394,7 +397,7 @@ impl Control {
         };
         post.note(now, &note);
         if note.wants_echo {
-            self.greeting.tried(now, GREETING);
+            self.greeting.tried(now, if post.attachment.admission.is_waiting() { RINGING } else { GREETING });
         }
         (self.spoke, self.owes_note) = (now, false);
     }

@@ -177,6 +177,8 @@ impl Edge {
                 self.tell_status(now, id, fleet);
             }
             Up::StandBy { .. } => guest.epoch = None,
+            // It is no witness, so callers must manage by their own probes.
+            Up::Watch(_) => {}
             Up::Leave => {
                 self.guests.remove(&id);
                 self.trunks.close(id);

@@ -178,6 +178,31 @@ fn a_sibling_that_was_lossy_is_still_a_better_standby_than_another_site() {
 }
 
 #[test]
+fn a_stall_or_a_full_uplink_of_its_own_moves_a_caller_nowhere() {
+    for relays in [1, 3] {
+        let mut world = World::talking(relays);
+        // With no sibling to ask, the first stall of a flawless network is taken for the edge's death.
+        world.apps[A].offline = relays == 1;
+        world.run(ms(400));
+        world.apps[A].offline = false;
+        world.run(ms(12_000));
+        let moves = world.apps[A].moves();
+        for millis in [60, 90, 150, 400, 1_500] {
+            world.apps[A].offline = true;
+            world.run(ms(millis));
+            world.apps[A].offline = false;
+            world.run(ms(2_003));
+        }
+        for step in (0..60).chain((0..60).rev()) {
+            world.uplink_queue = ms(step * 15);
+            world.run(ms(20));
+        }
+        world.run(ms(2_000));
+        assert_eq!(world.apps[A].moves(), moves, "with {relays}");
+    }
+}
+
+#[test]
 fn a_caller_that_changes_address_keeps_its_call() {
     let mut world = World::talking(2);
     world.apps[A].address = ([21, 0, 9, 9], 9).into();

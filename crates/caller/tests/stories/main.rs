@@ -5,6 +5,7 @@ mod control;
 mod edge;
 mod ending;
 mod failover;
+mod idle;
 mod joining;
 mod lives;
 mod media;

@@ -52,6 +52,8 @@ pub struct World {
     pub options: Options,
     /// The sessions that party A has tried to open.
     pub hellos: BTreeSet<u32>,
+    /// How many datagrams party A has sent.
+    pub datagrams: u64,
     directory: Arc<Directory>,
     fleet: Fleet,
     in_flight: BTreeMap<(Instant, u64), InFlight>,
@@ -98,6 +100,7 @@ impl World {
             store: Store::default(),
             options: Options::default(),
             hellos: BTreeSet::new(),
+            datagrams: 0,
             directory: directory.clone(),
             fleet: Fleet::default(),
             in_flight: BTreeMap::new(),
@@ -236,6 +239,7 @@ impl World {
         for (to, bytes) in out.iter() {
             let ends = [from, to];
             self.hellos.extend(trunk::session_of(bytes).filter(|_| from == self.apps[A].address));
+            self.datagrams += u64::from(from == self.apps[A].address);
             let loss = self
                 .lossy
                 .iter()

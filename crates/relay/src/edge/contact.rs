@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use trunk::{Peer, Quality};
-use wire::access::Epoch;
+use wire::access::{AllowedVideo, Epoch};
 use wire::{Address, Instant, Leg, Location, RelayId, STALL, SiteId, Span, VideoRate, mix};
 
 use super::host::Stage;
@@ -36,7 +36,7 @@ pub(crate) struct Hello {
     /// What the author knows to be reserved for the reader's party.
     pub far_video: VideoRate,
     /// The most of the reader's video that can reach the party, if there is such a limit.
-    pub receivable: Option<VideoRate>,
+    pub receivable: Option<AllowedVideo>,
     pub proposal: Option<Proposal>,
     pub verdict: Option<Verdict>,
     /// Changes with any of the above.

@@ -11,7 +11,7 @@ use wire::{
 use super::allowance::Allowance;
 use super::host::Stage;
 use super::{Context, Hello, Host};
-use crate::switch::{Away, Port, Switch};
+use crate::switch::{Port, Repeats, Switch};
 use crate::{Ending, Offloaded};
 
 /// How often a caller that sends through the wrong relay is told so.
@@ -44,6 +44,10 @@ pub(super) struct Guest {
     pub id: AccessId,
     pub host: Option<Box<Host>>,
     pub alarm: Instant,
+    /// The sibling that is the caller's edge, while this relay is its standby.
+    pub watches: Option<RelayId>,
+    /// The caller has yet to be told that this relay is lossy.
+    pub owes_report: bool,
     pass: Pass,
     epoch: Option<Epoch>,
     revision: u32,
@@ -104,6 +108,8 @@ impl Guest {
             id,
             host: None,
             alarm: Instant::NEVER,
+            watches: None,
+            owes_report: false,
             pass,
             epoch: None,
             revision: 0,
@@ -130,7 +136,8 @@ impl Guest {
             is_webrtc: cx.switch.webrtc.legs.contains_key(&self.id),
             last_frame: cx.now,
             frames: 0,
-            away: self.pass.is_away(cx).then(Away::new),
+            repeats: self.pass.is_away(cx).then(|| Repeats::until(Instant::NEVER)),
+            is_thinned: false,
             is_surplus: false,
         };
         cx.switch.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
@@ -214,6 +221,7 @@ impl Guest {
             }
             Up::StandBy { epoch } if self.advance_to(epoch) => self.detach(cx, Ending::Moved),
             Up::Mail { attempt, request } => self.post(cx, attempt, request),
+            Up::Watch(edge) => self.watch(cx, edge),
             Up::Leave => {
                 self.host.iter_mut().for_each(|host| host.pass_on_refusal(cx));
                 return Stay::No;
@@ -304,6 +312,7 @@ impl Guest {
 
     /// Does whatever is due for the leg, tells the caller if that changed anything, and sets the alarm.
     pub fn attend(&mut self, cx: &mut Context) {
+        self.report_on_edge(cx);
         let Some(host) = &mut self.host else { return };
         let Some(next) = host.attend(cx) else {
             host.end(cx, Ending::Left);

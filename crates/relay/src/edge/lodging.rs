@@ -158,8 +158,8 @@ impl Host {
         let before = std::mem::replace(&mut lodging.tenure, tenure);
         before.held(wanted).inspect(|&held| cx.desk.holdings.release(held));
         tenure.held(wanted).inspect(|&held| cx.desk.holdings.hold(leg, held));
-        if let Some(away) = cx.switch.ports.get_mut(&leg).and_then(|port| port.away.as_mut()) {
-            away.is_thinned = tenure == Tenure::Denied;
+        if let Some(port) = cx.switch.ports.get_mut(&leg) {
+            port.is_thinned = tenure == Tenure::Denied;
         }
     }
 }

@@ -15,6 +15,7 @@
 //! - `steering`: leaving a bad path at once, and coming back slowly
 //! - `offloaded`: legs whose media is carried by other means
 //! - `webrtc`: legs of stock WebRTC clients
+//! - `witness`: telling a standby's callers that their edge has failed
 //! - `ticket`: what lets another edge carry on
 
 mod admission;
@@ -33,6 +34,7 @@ mod steering;
 mod ticket;
 mod webrtc;
 mod window;
+mod witness;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
@@ -64,6 +66,8 @@ pub(crate) struct Edge {
     overstayers: VecDeque<(Instant, AccessId)>,
     desk: Desk,
     ticks: u64,
+    /// When it last told its callers that it is lossy.
+    reported: Instant,
     /// The counts of reroutes and resumptions that have been made known.
     noticed: (u64, u64),
 }
@@ -76,6 +80,7 @@ impl Edge {
             overstayers: VecDeque::new(),
             desk: Desk::new(now, WallClock::read(now, unix_time), fleet_secrets, dice),
             ticks: dice >> 8,
+            reported: Instant::default(),
             noticed: (0, 0),
         }
     }
@@ -150,6 +155,11 @@ impl Edge {
         if let Some(&Port { id, .. }) = switch.ports.get(&hello.leg.other()) {
             self.with(now, switch, id, |guest, cx| guest.on_hello(cx, hello, first_hand));
         }
+    }
+
+    /// What the caller's downlink can carry has changed.
+    pub fn on_video_limit(&mut self, now: Instant, switch: &mut Switch, id: AccessId) {
+        self.with_host(now, switch, id, |_, _| {});
     }
 
     pub fn on_mail(&mut self, now: Instant, switch: &mut Switch, leg: Leg, reply: mail::Reply) {
@@ -243,6 +253,7 @@ impl Edge {
                 switch.tell_steward(now, site, Signal::Claims(claims));
             }
         }
+        self.review_own_loss(now, switch);
         switch.report_load(now, self.desk.load.staying());
         self.desk.shortages.forget(now);
         self.desk.window.follow(&switch.directory);
@@ -259,6 +270,7 @@ impl Edge {
         }
         if phase == 0 {
             self.give_notice(switch);
+            self.review_watches(now, switch);
         }
     }
 

@@ -25,7 +25,7 @@ pub(super) struct Rates {
     pub far: VideoRate,
     /// The most of that which the party says it can receive, and what the other party's edge is told.
     pub caller_receivable: Option<VideoRate>,
-    pub receivable: Option<VideoRate>,
+    pub receivable: Option<AllowedVideo>,
     /// Party A's last answer to a joint increase of party B's.
     pub verdict: Option<Verdict>,
 }
@@ -61,17 +61,22 @@ impl Host {
         let reserved = self.course.map_or(VideoRate::NONE, |course| course.video);
         let is_shed = self.load.is_throttled() || self.course.is_some_and(|course| course.is_video_shed);
         let overlay = if is_shed { VideoRate::LEAST } else { VideoRate::MOST };
-        let receivable = self.contact.peer.and_then(|peer| peer.receivable).unwrap_or(VideoRate::MOST);
-        AllowedVideo::all_of(reserved).at_most(overlay.min(receivable), Bottleneck::Overlay)
+        let allowed = AllowedVideo::all_of(reserved).at_most(overlay, Bottleneck::Overlay);
+        let receivable = self.contact.peer.and_then(|peer| peer.receivable);
+        receivable.map_or(allowed, |limit| allowed.at_most(limit.video, limit.reason))
     }
 
     /// Tells the other party's edge if what this party can receive has changed.
     pub fn review_receivable(&mut self, cx: &Context) {
-        let limit = if self.is_lodging_denied() || self.load.is_throttled() {
-            Some(VideoRate::LEAST)
-        } else {
-            self.rates.caller_receivable
+        let limit = match cx.switch.neighbours.endpoint.video_limit(self.id) {
+            _ if self.is_lodging_denied() || self.load.is_throttled() => {
+                Some((VideoRate::LEAST, Bottleneck::Overlay))
+            }
+            // Video that arrives broken behind a limited downlink most likely broke there.
+            Some(downlink) if downlink < self.rates.far => Some((downlink, Bottleneck::Access)),
+            _ => self.rates.caller_receivable.map(|video| (video, Bottleneck::Overlay)),
         };
+        let limit = limit.map(|(video, reason)| AllowedVideo { video, reason });
         if std::mem::replace(&mut self.rates.receivable, limit) != limit {
             self.contact.changed(cx.now);
         }

@@ -9,7 +9,7 @@ use wire::{
 
 use super::fate::Fate;
 use super::link::Trust;
-use super::{SIGNAL_PATIENCE, Switch};
+use super::{Repeats, SIGNAL_PATIENCE, Switch};
 use crate::Passage;
 use crate::signal::Envelope;
 
@@ -263,11 +263,17 @@ impl Switch {
             return Fate::Stranded;
         };
         (port.last_frame, port.frames) = (now, port.frames + 1);
+        // A best-effort copy may yet be dropped, so it does not stand for the packet.
+        let counts = header.class != TrafficClass::BestEffort;
+        if (header.kind == Kind::Video || header.kind == Kind::Audio && !counts) && !port.is_webrtc {
+            port.repeats.get_or_insert_with(|| Repeats::until(now)).keep(now);
+        }
+        port.repeats.take_if(|it| it.is_idle(now));
         // A repeat has come as far as it need, and is not to be turned to the standby.
-        if header.kind.is_media() && port.away.as_mut().is_some_and(|away| away.is_repeat(body)) {
+        if header.kind.is_media() && port.repeats.as_mut().is_some_and(|it| it.is_repeat(body, counts)) {
             return Fate::Sent;
         }
-        let is_unreserved = port.is_surplus || port.away.as_ref().is_some_and(|away| away.is_thinned);
+        let is_unreserved = port.is_surplus || port.is_thinned;
         let is_demoted = is_unreserved && header.class == TrafficClass::Video;
         let (to, class) =
             (Peer::Access(port.id), if is_demoted { header.class.protection() } else { header.class });

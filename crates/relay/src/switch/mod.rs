@@ -5,14 +5,13 @@
 //! - `link`: the gateways of one link, and whether it can be trusted
 //! - `congestion`: following each link's available rate
 //! - `detour`: the way round a link that can't be trusted
-//! - `away`: the way to a caller that is attached at another site than its own
+//! - `repeats`: keeping second copies off the way to a caller
 //! - `silence`: what happens when a neighbour goes silent
 //! - `load`: how loaded this relay and its neighbours are
 //! - `overwork`: who goes without when processor time has run out
 //! - `parting`: seeing off relays that have left the directory
 //! - `neighbours`: the relays at the far ends of this one's trunks, and how far each is trusted
 
-mod away;
 mod census;
 mod congestion;
 mod detour;
@@ -23,6 +22,7 @@ mod load;
 mod neighbours;
 mod overwork;
 mod parting;
+mod repeats;
 mod silence;
 mod webrtc;
 
@@ -38,7 +38,6 @@ use wire::{
     TrafficClass, mail,
 };
 
-pub(crate) use self::away::Away;
 pub use self::census::Census;
 use self::congestion::Watchlist;
 pub(crate) use self::forward::Frame;
@@ -48,6 +47,7 @@ pub(crate) use self::load::{LOAD_STEP, LoadReport};
 pub(crate) use self::neighbours::{Neighbours, Tier};
 use self::overwork::Overwork;
 use self::parting::Parting;
+pub(crate) use self::repeats::Repeats;
 use self::silence::Backlog;
 use crate::signal::{Envelope, Signal};
 use crate::webrtc::WebRtc;
@@ -67,8 +67,10 @@ pub(crate) struct Port {
     pub is_webrtc: bool,
     pub last_frame: Instant,
     pub frames: u64,
-    /// If the way to it crosses a link.
-    pub away: Option<Box<Away>>,
+    /// Kept while it is sent video or copies, or if the way to it crosses a link.
+    pub repeats: Option<Box<Repeats>>,
+    /// That link has no capacity for its video, but at the minimum rate.
+    pub is_thinned: bool,
     /// This relay has no room for it, so its video has no priority.
     pub is_surplus: bool,
 }

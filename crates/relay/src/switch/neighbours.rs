@@ -3,7 +3,7 @@
 //! There is no membership protocol. A relay is alive if its trunk is answered, and whoever needs a
 //! dead one finds that out in a few tens of milliseconds by sending to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trunk::{Endpoint, Health, LinkId, Peer, Quality};
 use wire::{Directory, Instant, Rate, RelayId, STALL, Span};
@@ -29,8 +29,9 @@ const SHUNNED_AFTER: Span = Span::from_millis(100);
 const PROBES_INSIDE_SITE: u64 = 8;
 const PROBES_ACROSS_LINKS: u64 = 12;
 
-/// No trunk is probed more often than this.
+/// No trunk is probed more often than this, unless callers rely on this relay to watch their edge.
 const FASTEST_PROBE: Span = Span::from_millis(200);
+const WITNESS_PROBE: Span = Span::from_millis(20);
 
 /// A probe and the answer to the far end's, with their headers. They may take 0.4% of a link.
 const PROBE_BYTES: u64 = 2 * 80;
@@ -68,12 +69,19 @@ pub(crate) struct Neighbours {
     /// When a trunk last fell silent.
     pub last_silence: Instant,
     me: RelayId,
+    /// The siblings that are the edges of callers for which this relay is a witness.
+    watched: BTreeSet<RelayId>,
     leaving: BTreeMap<RelayId, Instant>,
     /// How many neighbours said, at the last look, that they did not know this relay.
     strangers: usize,
     shunned_since: Option<Instant>,
     /// When each neighbour last said that its directory does not list this relay.
     struck_off_by: BTreeMap<RelayId, Instant>,
+}
+
+/// The time between probes on each of so many idle `trunks` that share a `budget` for each second.
+fn probe_interval(trunks: usize, budget: u64) -> Span {
+    FASTEST_PROBE.max(Span::from_secs(trunks as u64) / budget)
 }
 
 impl Neighbours {
@@ -85,6 +93,7 @@ impl Neighbours {
             loads: Loads::default(),
             me,
             last_silence: Instant(0),
+            watched: BTreeSet::new(),
             leaving: BTreeMap::new(),
             strangers: 0,
             shunned_since: None,
@@ -97,17 +106,37 @@ impl Neighbours {
         self.mates = directory.relays_at(self.me.site).filter(|&relay| relay != self.me).collect();
         self.across = served().flat_map(|link| link.far.ranked.iter().copied()).collect();
 
-        let every = |trunks: usize, budget| FASTEST_PROBE.max(Span::from_secs(trunks as u64) / budget);
-        for &mate in &self.mates {
-            self.endpoint.link(now, mate, every(self.mates.len(), PROBES_INSIDE_SITE));
-        }
+        self.probe_siblings(now);
         for link in served() {
             let bytes = PROBE_BYTES * (link.near.ranked.len() * link.far.ranked.len()) as u64;
             let affordable = Span(Rate::of(bytes * PROBE_SHARE, Span(link.capacity.0)).0);
             for &far in &link.far.ranked {
-                self.endpoint.link(now, far, every(self.across.len(), PROBES_ACROSS_LINKS).max(affordable));
+                let every = probe_interval(self.across.len(), PROBES_ACROSS_LINKS).max(affordable);
+                self.endpoint.link(now, far, every);
                 self.endpoint.set_link(Peer::Relay(far), LinkId::to_site(far.site));
             }
+        }
+    }
+
+    /// Watches `sibling` closely from now on, for callers whose edge it is.
+    pub fn watch(&mut self, now: Instant, sibling: RelayId) {
+        if self.watched.insert(sibling) {
+            self.probe_siblings(now);
+        }
+    }
+
+    /// Stops watching the siblings that are not `wanted`.
+    pub fn watch_only(&mut self, now: Instant, wanted: impl Iterator<Item = RelayId>) {
+        if !self.watched.is_empty() {
+            self.watched = wanted.collect();
+            self.probe_siblings(now);
+        }
+    }
+
+    fn probe_siblings(&mut self, now: Instant) {
+        let usual = probe_interval(self.mates.len(), PROBES_INSIDE_SITE);
+        for &mate in &self.mates {
+            self.endpoint.link(now, mate, if self.watched.contains(&mate) { WITNESS_PROBE } else { usual });
         }
     }
 
@@ -117,6 +146,25 @@ impl Neighbours {
 
     pub fn health(&self, relay: RelayId) -> Health {
         if relay == self.me { Health::Good } else { self.endpoint.health(Peer::Relay(relay)) }
+    }
+
+    /// Whether `sibling` is silent, or lossy. Loss is blamed on it only if no other trunk shares it, since it may be
+    /// this relay that loses packets.
+    pub fn has_failed(&self, sibling: RelayId) -> bool {
+        let others = if self.mates.len() > 1 { &self.mates } else { &self.across };
+        match self.health(sibling) {
+            Health::Good => false,
+            Health::Lossy => !others.iter().any(|&it| it != sibling && self.health(it) == Health::Lossy),
+            Health::Silent | Health::Down => true,
+        }
+    }
+
+    /// Whether this relay loses packets itself: its trunks are lossy in two directions that share nothing else.
+    pub fn is_lossy(&self) -> bool {
+        let way = |relay: &RelayId| (relay.site, (relay.site == self.me.site).then_some(relay.index));
+        let trunks = self.mates.iter().chain(&self.across);
+        let mut lossy = trunks.filter(|&&it| self.health(it) == Health::Lossy).map(way);
+        lossy.next().is_some_and(|first| lossy.any(|other| other != first))
     }
 
     /// When the silence of `relay` has lasted, or will have, for longer than a stall does.

@@ -2,11 +2,12 @@
 
 use std::net::SocketAddr;
 
-use wire::{Instant, PublicKey, Span};
+use wire::{Instant, PublicKey, Span, VideoRate};
 
 use super::dial::Dial;
 use super::{Endpoint, Trunk};
-use crate::session::Side;
+use crate::scheduler::LastMile;
+use crate::session::{Session, Side};
 use crate::{AccessId, Peer};
 
 impl Endpoint {
@@ -24,6 +25,43 @@ impl Endpoint {
             self.trunks[slot].set_idle_probe(every);
             self.schedule(now, slot);
         }
+    }
+
+    /// The most video that the way to `id` has been found to carry beside audio, if there is such a limit.
+    pub fn video_limit(&self, id: AccessId) -> Option<VideoRate> {
+        self.last_mile(id)?.video_limit()
+    }
+
+    /// Whether the way to `id` has been found to carry less than it is offered, or is being tested for that.
+    pub fn is_last_mile_limited(&self, id: AccessId) -> bool {
+        self.last_mile(id).is_some_and(LastMile::is_limited)
+    }
+
+    /// Takes no loss for a last mile's limit `until` then, because the edge itself is known to be lossy.
+    pub fn excuse_loss(&mut self, until: Instant) {
+        self.loss_excused_until = until;
+    }
+
+    /// Whether any video waits for room on the way to `id`.
+    pub fn is_video_waiting(&self, id: AccessId) -> bool {
+        self.last_mile(id).is_some_and(LastMile::is_backlogged)
+    }
+
+    /// Has a caller's trunk `to` a new edge go on from what was learned of the uplink on the trunk `from` the old one.
+    pub fn hand_over_uplink(&mut self, now: Instant, from: AccessId, to: AccessId) {
+        let uplink = self.access_session(from).and_then(Session::take_last_mile);
+        if let Some((uplink, session)) = uplink.zip(self.access_session(to)) {
+            session.set_last_mile(now, uplink);
+        }
+    }
+
+    fn last_mile(&self, id: AccessId) -> Option<&LastMile> {
+        self.trunk(Peer::Access(id))?.session.as_ref()?.last_mile()
+    }
+
+    fn access_session(&mut self, id: AccessId) -> Option<&mut Session> {
+        let slot = self.trunks.find(Peer::Access(id))?;
+        self.trunks[slot].session.as_mut()
     }
 
     /// Welcomes a caller that [`Event::Greeted`] announced.

@@ -87,8 +87,16 @@ impl Endpoint {
             self.least_held_up =
                 Some(self.least_held_up.map_or(arrival.held_up, |it| it.min(arrival.held_up)));
         }
+        let news = arrival.feedback.and_then(|feedback| match peer {
+            Peer::Relay(_) => Some(Event::Feedback(peer, feedback)),
+            Peer::Access(id) => {
+                let is_excused = now < self.loss_excused_until;
+                let has_changed = session.last_mile_mut()?.handle_feedback(now, &feedback, is_excused);
+                has_changed.then_some(Event::VideoLimit(id))
+            }
+        });
         trunk.report_health(now, &mut self.events);
-        self.events.extend(arrival.feedback.map(|feedback| Event::Feedback(peer, feedback)));
+        self.events.extend(news);
         let has_roamed = arrival.is_challenge && trunk.side == Side::Caller;
         self.schedule(now, slot);
         // Its standby would go on sending to the old address until its next idle probe.

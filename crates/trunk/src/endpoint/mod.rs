@@ -69,6 +69,7 @@ pub struct Endpoint {
     now: Instant,
     last_heard: Instant,
     least_held_up: Option<Span>,
+    loss_excused_until: Instant,
 }
 
 impl Endpoint {
@@ -105,6 +106,7 @@ impl Endpoint {
             now,
             last_heard: now,
             least_held_up: None,
+            loss_excused_until: Instant::default(),
         }
     }
 
@@ -132,6 +134,9 @@ impl Endpoint {
         }
         if let Some(store) = trunk.session.as_mut().and_then(Session::store) {
             store.reclaim(now, since, into);
+        }
+        if let Some(last_mile) = trunk.session.as_mut().and_then(Session::last_mile_mut) {
+            last_mile.reclaim(now, into);
         }
     }
 

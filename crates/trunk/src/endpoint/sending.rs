@@ -21,7 +21,7 @@ impl Endpoint {
         let fits = parcel.head.len() + parcel.body.len() <= MAX_PARCEL;
         let Some(slot) = self.trunks.find(to).filter(|_| fits) else { return false };
         let Some(session) = self.trunks[slot].open_session(now) else { return false };
-        if self.shared.scheduler.submit(now, session.link, to, &parcel) && session.send(now, &parcel) {
+        if self.shared.scheduler.submit(now, session.link, to, &parcel) && session.send(now, to, &parcel) {
             self.now = now;
             self.make_ready(slot);
         }
@@ -118,7 +118,8 @@ impl Endpoint {
         shared.scheduler.serve(now, |packet| {
             let Some(slot) = trunks.find(packet.to) else { return plain.push_back(packet) };
             let trunk = &mut trunks[slot];
-            let has_work = trunk.open_session(now).is_some_and(|session| session.send(now, &packet.parcel()));
+            let has_work =
+                trunk.open_session(now).is_some_and(|session| session.send(now, packet.to, &packet.parcel()));
             if has_work && !std::mem::replace(&mut trunk.ready, true) {
                 ready.push(slot);
             }

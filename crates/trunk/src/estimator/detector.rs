@@ -10,6 +10,9 @@ use super::Feedback;
 /// Feedback is grouped into intervals at least this long, in which each busy trunk has an acknowledgement.
 const INTERVAL: Span = Span::from_millis(8);
 
+/// One call's delay rises and falls with each frame of video. The least over a frame's time is the queue that stands.
+const FRAME_INTERVAL: Span = Span::from_millis(35);
+
 /// It takes at least this many intervals to reach a threshold.
 const STEPS: f32 = 3.5;
 
@@ -85,6 +88,7 @@ impl Evidence {
 
 #[derive(Default)]
 pub struct Detector {
+    pub is_for_one_call: bool,
     /// The end of the last interval, and when that was.
     last: Option<(Point, Instant)>,
     /// The interval under way: its totals, least delay, and the bytes that count as sent and as lost.
@@ -107,7 +111,8 @@ impl Detector {
         tolerated: f32,
     ) -> Option<(Point, Option<Overuse>)> {
         self.count(feedback);
-        if self.last.is_some_and(|(_, ended)| now < ended + INTERVAL) {
+        let interval = if self.is_for_one_call { FRAME_INTERVAL } else { INTERVAL };
+        if self.last.is_some_and(|(_, ended)| now < ended + interval) {
             return None;
         }
         self.totals.delay = self.least_delay.take().unwrap_or(self.totals.delay);

@@ -62,6 +62,10 @@ const PROBE_TIME: Span = Span::from_millis(2_500);
 /// It gains at least this, since a very low estimate rests on few packets and is often wrong.
 const LEAST_PROBE: Rate = Rate::from_kbps(1_000);
 
+/// A last mile is probed with its one call, not with padding, so the curve is this many times as slow, and gains at least this.
+const ONE_CALL_SLOWNESS: f64 = 1.4;
+const LEAST_PROBE_FOR_ONE_CALL: Rate = Rate::from_kbps(500);
+
 /// A rate is proven when it has been sent for a round trip and this long with no overuse.
 const PROOF_TIME: Span = Span::from_millis(400);
 
@@ -121,6 +125,13 @@ pub struct Estimator {
 }
 
 impl Estimator {
+    /// An estimator for a last mile, which carries one call and not a crowd.
+    pub(crate) fn for_one_call() -> Self {
+        let mut estimator = Self::default();
+        estimator.detector.is_for_one_call = true;
+        estimator
+    }
+
     /// Sets the configured capacity, which no estimate exceeds.
     pub fn set_capacity(&mut self, capacity: Rate) {
         self.capacity = capacity;
@@ -159,14 +170,30 @@ impl Estimator {
         self.detector.forget_loss();
     }
 
+    /// Notes that this much `loss` has another cause than congestion, and undoes a cut that rests on it.
+    pub(crate) fn excuse_loss(&mut self, now: Instant, loss: f32) {
+        self.random_loss = (loss.clamp(0.0, 0.5), now + PROOF_TIME);
+        self.detector.forget_loss();
+        if let Some(test) = self.test.filter(|test| test.risen_to.is_none()) {
+            self.change(now, test.before);
+        }
+    }
+
+    /// Takes back the last `elapsed` time of probing, in which the sender could not use its rate.
+    pub(crate) fn postpone_probing(&mut self, now: Instant, elapsed: Span) {
+        if let Some(limit) = &mut self.limit {
+            limit.found += elapsed.min(now - (limit.found + limit.drain));
+        }
+    }
+
     /// The rate at which the link's senders together should send now.
     pub fn sending_rate(&self, now: Instant) -> Rate {
-        self.limit.map_or(self.capacity, |limit| limit.curve(now).min(self.capacity))
+        self.limit.map_or(self.capacity, |limit| self.curve(limit, now).min(self.capacity))
     }
 
     /// The rate that the link is known to carry.
     pub fn available(&self, now: Instant) -> Rate {
-        let proven = |limit: Limit| limit.curve(now - self.round_trip - PROOF_TIME).max(limit.rate);
+        let proven = |limit: Limit| self.curve(limit, now - self.round_trip - PROOF_TIME).max(limit.rate);
         self.limit.map_or(self.capacity, |limit| proven(limit).min(self.capacity))
     }
 
@@ -200,8 +227,8 @@ impl Estimator {
 
     /// Goes back to the configured capacity if the link has been shown to carry `enough`. Says whether it did.
     pub fn lift_limit(&mut self, now: Instant, enough: Rate) -> bool {
-        let is_proven = |limit: &Limit| {
-            limit.curve(now - self.round_trip - PROOF_TIME) >= enough.min(self.capacity).max(limit.rate)
+        let is_proven = |&limit: &Limit| {
+            self.curve(limit, now - self.round_trip - PROOF_TIME) >= enough.min(self.capacity).max(limit.rate)
         };
         let is_lifted = self.limit.as_ref().is_some_and(is_proven);
         if is_lifted {
@@ -236,6 +263,21 @@ impl Estimator {
             self.version = theirs.version;
         }
         is_newer
+    }
+
+    /// The rate to send `at` some time after a cut.
+    fn curve(&self, limit: Limit, at: Instant) -> Rate {
+        let probing_since = limit.found + limit.drain;
+        if at < probing_since {
+            return limit.rate.scaled(if limit.is_deep(at) { DEEP_DRAIN_GAIN } else { DRAIN_GAIN });
+        }
+        let (slowness, least) = if self.detector.is_for_one_call {
+            (ONE_CALL_SLOWNESS, LEAST_PROBE_FOR_ONE_CALL)
+        } else {
+            (1.0, LEAST_PROBE)
+        };
+        let time = (at - probing_since).0 as f64 / PROBE_TIME.0 as f64 / slowness;
+        limit.rate.scaled(PROBE_START) + limit.rate.max(least).scaled(time.powi(3))
     }
 
     fn cut(&mut self, now: Instant, overuse: Overuse, load: Load) -> bool {
@@ -277,7 +319,8 @@ impl Estimator {
         delivered.scaled(f64::from(1.0 / (1.0 - self.random_loss(now)))).max(LEAST_RATE)
     }
 
-    fn random_loss(&self, now: Instant) -> f32 {
+    /// The share of loss that a test has lately shown to be random.
+    pub(crate) fn random_loss(&self, now: Instant) -> f32 {
         if now < self.random_loss.1 { self.random_loss.0 } else { 0.0 }
     }
 
@@ -342,14 +385,5 @@ fn drain(queue: Span) -> Span {
 impl Limit {
     fn is_deep(&self, at: Instant) -> bool {
         self.drain > DEEP_DRAIN && at < self.found + self.drain - DEEP_DRAIN
-    }
-
-    fn curve(&self, at: Instant) -> Rate {
-        let probing_since = self.found + self.drain;
-        let time = (at - probing_since).0 as f64 / PROBE_TIME.0 as f64;
-        if at < probing_since {
-            return self.rate.scaled(if self.is_deep(at) { DEEP_DRAIN_GAIN } else { DRAIN_GAIN });
-        }
-        self.rate.scaled(PROBE_START) + self.rate.max(LEAST_PROBE).scaled(time.powi(3))
     }
 }

@@ -11,8 +11,6 @@ const STALE: Span = Span::from_millis(240);
 /// A rise worth a few extra probes, since it could change a route.
 const NOTABLE: Span = Span::from_millis(20);
 
-/// More than jitter adds to the mean, and less than half of what one full queue does.
-const SWOLLEN: Span = Span::from_millis(40);
 /// The least round trip is forgotten at this pace, a hundredth of the time that passes, since paths do change.
 const FORGETTING: u64 = 100;
 
@@ -74,11 +72,6 @@ impl RoundTrip {
             self.usual = (self.usual * 3 + rtt) / 4;
         }
         timely
-    }
-
-    /// Whether answers take so much longer than they lately did that a queue is the likely cause.
-    pub fn is_swollen(&self) -> bool {
-        self.swelling() > SWOLLEN
     }
 
     pub fn swelling(&self) -> Span {

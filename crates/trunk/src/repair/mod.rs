@@ -73,68 +73,37 @@ pub struct Budget {
     /// The most that may be saved, and that resends may borrow.
     limit: i64,
     topped_up: Instant,
-    /// The first and the last sign of the latest spell of congestion.
-    congested: Option<(Instant, Instant)>,
 }
 
 impl Budget {
-    /// Per hundred fresh bytes: enough for a third of all datagrams to be lost; a trickle while a queue
-    /// stands; and little more just after, so that the backlog does not fill the queue again.
+    /// Per hundred fresh bytes: enough for a third of all datagrams to be lost.
     const PERCENT: usize = 55;
-    const PERCENT_CONGESTED: usize = 3;
-    const PERCENT_RECOVERING: usize = 15;
     /// More for a bundle that has parity against bursts, which alone takes 53, and 86 for speech.
     const PERCENT_IN_BURSTS: usize = 65;
-    /// Recovery takes twice as long as the spell has lasted, within these bounds. The rush after a stall gives signs
-    /// for a moment, and a second without parity would cost a lossy path more than the stall did.
-    const RECOVERY: [Span; 2] = [Span::from_millis(100), Span::from_secs(1)];
-    /// A sign that comes this soon after the last is of the same spell: repair may well have brought it back.
-    const RELAPSE: Span = Span::from_secs(3);
-    /// Granted whatever is sent, so that a trunk with one call or none can repair too; less after congestion.
+    /// Granted whatever is sent, so that a trunk with one call or none can repair too.
     const ALLOWANCE: Rate = Rate::from_kbps(512);
-    const ALLOWANCE_TIGHT: Rate = Rate::from_kbps(128);
-    /// A queue is taken to stand for this long after each sign of it.
-    const STANDING: Span = Span::from_millis(60);
     /// It saves up for a long burst or a key frame's parity, and for at least a few full datagrams.
     const SAVINGS: Span = Span::from_millis(150);
     const LEAST_SAVINGS: u64 = 12_000;
 
     pub fn new(now: Instant) -> Self {
         let limit = Self::LEAST_SAVINGS as i64;
-        Self { bytes: limit, limit, topped_up: now, congested: None }
+        Self { bytes: limit, limit, topped_up: now }
     }
 
-    pub fn earn(&mut self, now: Instant, fresh: usize, in_bursts: bool) {
-        let percent = match self.congested.map(|(_, last)| now - last) {
-            Some(since) if since < Self::STANDING => Self::PERCENT_CONGESTED,
-            _ if self.is_tight(now) => Self::PERCENT_RECOVERING,
-            _ if in_bursts => Self::PERCENT_IN_BURSTS,
-            _ => Self::PERCENT,
-        };
+    pub fn earn(&mut self, fresh: usize, in_bursts: bool) {
+        let percent = if in_bursts { Self::PERCENT_IN_BURSTS } else { Self::PERCENT };
         self.bytes += (fresh * percent / 100) as i64;
     }
 
     /// Adds the allowance, and takes away what may not be saved by a trunk that sends at `rate`.
     pub fn top_up(&mut self, now: Instant, rate: Rate) {
-        let most = if self.is_tight(now) { 0 } else { rate.bytes_in(Self::SAVINGS) };
-        let allowance = if self.is_tight(now) { Self::ALLOWANCE_TIGHT } else { Self::ALLOWANCE };
-        let allowance = allowance.bytes_in(now - self.topped_up);
-        self.limit = most.max(Self::LEAST_SAVINGS) as i64;
+        let allowance = Self::ALLOWANCE.bytes_in(now - self.topped_up);
+        self.limit = rate.bytes_in(Self::SAVINGS).max(Self::LEAST_SAVINGS) as i64;
         self.bytes = (self.bytes + allowance as i64).min(self.limit);
         if allowance > 0 {
             self.topped_up = now;
         }
-    }
-
-    pub fn note_congestion(&mut self, now: Instant) {
-        let spell = self.congested.filter(|&(_, last)| now - last < Self::RELAPSE);
-        self.congested = Some((spell.map_or(now, |(first, _)| first), now));
-    }
-
-    /// Whether there was congestion lately. Parity, most of which is never used, then stops.
-    pub fn is_tight(&self, now: Instant) -> bool {
-        let [least, most] = Self::RECOVERY;
-        self.congested.is_some_and(|(first, last)| now - last < ((last - first) * 2).clamp(least, most))
     }
 
     pub fn allows_parity(&self) -> bool {

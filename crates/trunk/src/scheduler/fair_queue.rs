@@ -5,13 +5,9 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use wire::{Instant, Span, TrafficClass};
+use wire::{FrameGate, Instant, TrafficClass};
 
 use super::Queued;
-
-/// Packets that were sent this close together are of one video frame. A turn ends with its frame, so that after a
-/// stall every stream has a picture again within one short round.
-const SAME_FRAME: Span = Span::from_millis(5);
 
 /// WebRTC splits a frame into packets that differ by up to this many bytes, with their header extensions.
 const EVEN_SPLIT: usize = 32;
@@ -64,6 +60,7 @@ impl FairQueue {
             flow.deficit -= cost;
             self.bytes -= size;
             let packet = flow.packets.pop_front();
+            // A turn ends with its frame, so that after a stall every stream has a picture again within one short round.
             match flow.packets.front().zip(packet.as_ref()) {
                 Some((next, sent)) if cost > 0 && !is_same_frame(sent, next) => flow.deficit = 0,
                 Some(_) => {}
@@ -98,6 +95,6 @@ fn quantum(class: TrafficClass) -> i32 {
 
 /// A sender that was stalled sends several frames at once. Each still ends with a shorter packet.
 fn is_same_frame(one: &Queued, next: &Queued) -> bool {
-    one.born.earliest().0.abs_diff(next.born.earliest().0) <= SAME_FRAME.0
+    one.born.earliest().0.abs_diff(next.born.earliest().0) <= FrameGate::SAME_FRAME.0
         && one.payload.len() + EVEN_SPLIT >= next.payload.len()
 }

@@ -5,6 +5,7 @@
 //! within one. A packet that meets no queue is not copied.
 
 mod fair_queue;
+mod last_mile;
 mod link;
 mod shaper;
 #[cfg(test)]
@@ -12,6 +13,7 @@ mod tests;
 
 use wire::{Instant, Rate, SiteId, Span, Timestamp, TrafficClass};
 
+pub use self::last_mile::LastMile;
 use self::link::Link;
 pub use self::link::LinkLoad;
 use self::shaper::Shaper;
@@ -70,6 +72,11 @@ pub struct Queued {
 }
 
 impl Queued {
+    fn new(to: Peer, parcel: &Parcel, expires: Instant) -> Self {
+        let &Parcel { born, due, class, flow, link_state, head, body } = parcel;
+        Self { to, flow, class, link_state, born, due, expires, payload: [head, body].concat().into() }
+    }
+
     /// The packet, with its head and its body as one.
     pub fn parcel(&self) -> Parcel<'_> {
         let Self { born, due, class, flow, link_state, .. } = *self;
@@ -115,14 +122,11 @@ impl Scheduler {
             self.charge_payload(now, id, size);
             return true;
         }
-        let &Parcel { born, due, flow, link_state, head, body, .. } = parcel;
-        let (expires, payload) = (
-            if class == TrafficClass::Audio { now + AUDIO_WAIT } else { due.max(now + AUDIO_WAIT) },
-            [head, body].concat().into(),
-        );
+        let expires =
+            if class == TrafficClass::Audio { now + AUDIO_WAIT } else { parcel.due.max(now + AUDIO_WAIT) };
         let link = self.link(id);
         let was_idle = link.first_waiting().is_none();
-        link.queue(class).push(Queued { to, flow, class, link_state, born, due, expires, payload });
+        link.queue(class).push(Queued { class, ..Queued::new(to, parcel, expires) });
         if was_idle && !self.waiting.contains(&id) {
             self.waiting.push(id);
         }

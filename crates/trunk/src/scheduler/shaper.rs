@@ -44,6 +44,12 @@ impl Shaper {
         self.rate.is_none() || (self.debt as f32) < self.burst as f32 * bursts
     }
 
+    /// When it will be within so many `bursts`.
+    pub fn within_at(&self, bursts: f32) -> Instant {
+        let excess = (self.debt - (self.burst as f32 * bursts) as i64).max(0).cast_unsigned();
+        self.updated + Span(self.rate.map_or(0, |rate| excess.div_ceil(rate.0.max(1))))
+    }
+
     pub fn charge(&mut self, now: Instant, bytes: usize) {
         self.refill(now);
         let most = self.burst * MOST_DEBT + (LEAST_BURST_BYTES * UNITS_PER_BYTE) as i64;

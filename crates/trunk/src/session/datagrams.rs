@@ -175,6 +175,9 @@ impl Session {
         self.watch.note_sent(now, answer);
         self.meter.add(now, size + IP_UDP_OVERHEAD);
         self.steady_meter.add(now, size + IP_UDP_OVERHEAD);
+        if let Some(last_mile) = self.last_mile_mut() {
+            last_mile.charge(now, size + IP_UDP_OVERHEAD);
+        }
         if let Some(challenge) = &mut self.challenge {
             challenge.credit = challenge.credit.saturating_sub(size);
         }

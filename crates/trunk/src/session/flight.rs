@@ -60,17 +60,25 @@ pub struct Flight {
     answered: u64,
     /// When that datagram was sent.
     pub confirmed: Instant,
+    /// When it was acknowledged.
+    pub answered_at: Instant,
     /// The first datagram after it that asked for an answer.
     pub awaited: Option<Sent>,
     /// Those below this have been found to be either lost or not.
     judged: u64,
     blind_resends: u8,
+    /// How long the peer may keep an acknowledgement waiting.
+    pub ack_delay: Span,
     /// How far the peer says that datagrams are overtaken.
     pub reordering: Span,
     pub bursts: Bursts,
 }
 
 impl Flight {
+    pub fn new(ack_delay: Span) -> Self {
+        Self { ack_delay, ..Self::default() }
+    }
+
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch_ends(&self.sent, 1);
     }
@@ -112,10 +120,11 @@ impl Flight {
     }
 
     /// Notes the highest number that has come, and gives its record if that is news.
-    pub fn answer(&mut self, newest: u64) -> Option<Sent> {
+    pub fn answer(&mut self, now: Instant, newest: u64) -> Option<Sent> {
         let sent =
             *self.sent.get(newest.checked_sub(self.first)? as usize).filter(|_| newest >= self.answered)?;
         (self.answered, self.confirmed, self.blind_resends) = (newest + 1, sent.at, 0);
+        self.answered_at = now;
         (self.acknowledged.datagrams, self.acknowledged.bytes_sent) = (newest as u32, sent.bytes);
         let awaited = self.asking_since(Instant(0)).next();
         self.awaited = awaited;

@@ -2,6 +2,7 @@
 
 mod datagrams;
 mod flight;
+mod pacing;
 mod receipts;
 mod receive;
 mod silence;
@@ -26,14 +27,18 @@ use crate::measure::{Clock, Hop, Loss, Meter, RoundTrip};
 use crate::noise::Keys;
 use crate::path::{Mtu, Ports, Reassembly};
 use crate::repair::{Budget, Decoder, Encoder};
-use crate::scheduler::Scheduler;
-use crate::{Counters, Health, LinkId, Parcel, Quality, Settings};
+use crate::scheduler::{LastMile, Scheduler};
+use crate::{Counters, Health, LinkId, Parcel, Peer, Quality, Settings};
 
 /// With no parcel either way for this long, a session gives up its buffers.
 const REST_AFTER: Span = Span::from_secs(3);
 
 /// A new session makes this many round trips back to back, since the first may have met a pause.
 const FIRST_ROUND_TRIPS: u32 = 2;
+
+/// A caller that has sent no media for this long is muted. Its acknowledgements may then wait as long, so that they ride
+/// on its probes, unless they have loss or a queue to report (as in QUIC's acknowledgement frequency extension).
+const LAZY_ACK_DELAY: Span = Span::from_millis(200);
 
 /// Which end of which kind of trunk this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,6 +110,7 @@ struct Outflow {
     parity_from: Instant,
     encoder: Option<Box<Encoder>>,
     sampler: Sampler,
+    last_mile: Option<Box<LastMile>>,
 }
 
 /// An edge's doubt that its caller is really at the address it last wrote from.
@@ -143,6 +149,8 @@ pub struct Session {
     steady_meter: Meter<500>,
     /// When a parcel last passed, either way.
     worked: Option<Instant>,
+    /// When media was last sent.
+    spoke: Instant,
     outflow: Option<Box<Outflow>>,
     decoder: Option<Box<Decoder>>,
     challenge: Option<Challenge>,
@@ -179,7 +187,7 @@ impl Session {
             opener: Cipher::new(keys.receiving),
             receipts: Receipts::new(side.capacity()),
             has_missed: false,
-            flight: Flight::default(),
+            flight: Flight::new(side.ack_delay()),
             // Tunnels are common on a last mile, and rare between data centres.
             mtu: if side.is_relay() { Mtu::assume_full() } else { Mtu::assume_base() },
             has_heard_long: false,
@@ -192,6 +200,7 @@ impl Session {
             meter: Meter::default(),
             steady_meter: Meter::default(),
             worked: None,
+            spoke: now,
             outflow: None,
             decoder: None,
             challenge: None,
@@ -201,10 +210,21 @@ impl Session {
     }
 
     /// Takes a parcel. Says whether that may have brought the deadline forward.
-    pub fn send(&mut self, now: Instant, parcel: &Parcel) -> bool {
+    pub fn send(&mut self, now: Instant, to: Peer, parcel: &Parcel) -> bool {
+        if parcel.class.is_admitted() {
+            self.spoke = now;
+        }
+        !self.submit(now, to, parcel) || self.store_parcel(now, parcel)
+    }
+
+    fn store_parcel(&mut self, now: Instant, parcel: &Parcel) -> bool {
         let outflow = self.open_outflow(now);
         let apart = outflow.encoder.as_ref().is_some_and(|encoder| encoder.favours_speech(now));
         outflow.store.push(now, parcel, apart) | self.hurry(now, parcel.due)
+    }
+
+    fn is_muted(&self, now: Instant) -> bool {
+        self.side == Side::Caller && now >= self.spoke + LAZY_ACK_DELAY
     }
 
     fn open_outflow(&mut self, now: Instant) -> &mut Outflow {
@@ -218,6 +238,7 @@ impl Session {
                 parity_from: now,
                 encoder: None,
                 sampler: Sampler::default(),
+                last_mile: None,
             })
         })
     }

@@ -40,6 +40,8 @@ pub struct Receipts {
     owed: Option<(Instant, Purpose)>,
     acked_at: Instant,
     last_ack_len: usize,
+    /// The last acknowledgement said that the next may wait longer.
+    pub is_lazy: bool,
 }
 
 impl Receipts {
@@ -57,6 +59,7 @@ impl Receipts {
             owed: None,
             acked_at: Instant(0),
             last_ack_len: 0,
+            is_lazy: false,
         }
     }
 
@@ -121,7 +124,7 @@ impl Receipts {
     pub fn write_ack(
         &mut self,
         now: Instant,
-        is_behind: bool,
+        (is_behind, is_lazy): (bool, bool),
         mtu: usize,
         runs: &mut Vec<u8>,
         out: &mut Vec<u8>,
@@ -129,8 +132,17 @@ impl Receipts {
         runs.clear();
         self.write_runs(now, mtu - BESIDE_RUNS, runs);
         let (held, reordering) = (now - self.newest_at, self.reordering.get(now));
-        Ack { newest: self.newest as u32, held, count: self.count as u16, reordering, is_behind, runs }
-            .write(out);
+        Ack {
+            newest: self.newest as u32,
+            held,
+            count: self.count as u16,
+            reordering,
+            is_behind,
+            is_lazy,
+            runs,
+        }
+        .write(out);
+        self.is_lazy = is_lazy;
         (self.news, self.owed, self.acked_at, self.last_ack_len) = (false, None, now, out.len());
     }
 

@@ -2,7 +2,7 @@
 
 use wire::{Instant, Malformed, Span};
 
-use super::{Session, Shared, Side, outlook};
+use super::{LAZY_ACK_DELAY, Session, Shared, Side, outlook};
 use crate::format::{Ack, Cargo, HEADER, Label, Reader, unbundle, widen};
 use crate::path::Half;
 use crate::repair::Decoder;
@@ -10,6 +10,9 @@ use crate::{Feedback, LinkId, Parcels};
 
 /// A path that loses less than this share is not one that loses in bursts.
 const CLEAN: f32 = 0.005;
+
+/// A longer delay than this is more than jitter, and the sender should hear of it soon.
+const NOTABLE_QUEUE: Span = Span::from_millis(60);
 
 /// Why a datagram was dropped.
 pub enum Rejected {
@@ -57,7 +60,8 @@ impl Session {
         self.credit(size);
         let (stamp, overtaken) = self.clock.heard(now, label.stamp, number);
         self.receipts.note_overtaken(now, overtaken);
-        self.note_requests(now, &label);
+        let is_routine = number == newest + 1 && self.clock.held_up(now, stamp) < NOTABLE_QUEUE;
+        self.note_requests(now, &label, is_routine);
 
         // The acknowledgement goes first, since it may be what sets the clock for these very parcels.
         let (ack, answered) = (Ack::read(&mut Reader(label.ack)).ok(), self.flight.unanswered().start);
@@ -82,7 +86,7 @@ impl Session {
         Ok(Arrival { is_challenge: self.echo.is_some(), is_newest: number >= newest, held_up, feedback })
     }
 
-    fn note_requests(&mut self, now: Instant, label: &Label) {
+    fn note_requests(&mut self, now: Instant, label: &Label, is_routine: bool) {
         if self.side == Side::Edge {
             self.challenge.take_if(|challenge| Some(challenge.token) == label.token);
         } else if label.token.is_some() {
@@ -91,7 +95,9 @@ impl Session {
         if label.urgent || self.echo.is_some() {
             self.receipts.owe(now, label.purpose);
         } else if label.cargo != Cargo::Nothing {
-            self.receipts.owe(now + self.side.ack_delay(), label.purpose);
+            let may_wait = is_routine && self.receipts.is_lazy && self.is_muted(now);
+            self.receipts
+                .owe(now + if may_wait { LAZY_ACK_DELAY } else { self.side.ack_delay() }, label.purpose);
         }
     }
 
@@ -169,9 +175,11 @@ impl Session {
         let awaited = self.flight.awaited;
         let several_overdue =
             self.watch.has_several_overdue(now, &outlook(self.side, &self.flight, &self.rtt, &self.loss));
-        let sent = self.flight.answer(newest)?;
+        let sent = self.flight.answer(now, newest)?;
         let in_turn = !std::mem::take(&mut self.has_missed);
         self.flight.reordering = ack.reordering;
+        self.flight.ack_delay =
+            if ack.is_lazy && self.side == Side::Edge { LAZY_ACK_DELAY } else { self.side.ack_delay() };
         self.disowned.take_if(|number| *number <= newest);
 
         let (rtt, arrived) = (now - sent.at - ack.held, stamp - ack.held.0 as i64);
@@ -196,7 +204,7 @@ impl Session {
         let is_machines = ack.is_behind || shared.stall.is_recent(now);
         self.watch.note_backlog(now, if is_machines { rtt - self.rtt.path } else { Span::ZERO });
         // An answer that was kept all through an outage does not show that the way out is open again.
-        let kept = sent.at < self.silent_since() && ack.held > self.side.ack_delay() * 2;
+        let kept = sent.at < self.silent_since() && ack.held > self.flight.ack_delay * 2;
         let timely =
             self.rtt.sample(now, sent.at, rtt, is_machines) && !(kept && self.watch.silent_since.is_some());
         let was_silent = self.watch.silent_since.is_some();
@@ -216,15 +224,11 @@ impl Session {
             self.flight.awaited = awaited;
         }
         let outflow = self.outflow.as_mut()?;
-        // One call is too thin to show a queue's ramp, and the parity of many such would keep the queue full.
-        if !self.side.is_relay() && self.rtt.is_swollen() && !is_machines {
-            outflow.budget.note_congestion(now);
-        }
         if (was_silent && timely) || is_own_doing {
             outflow.sampler.skip();
         }
         let arrived = Some(arrived).filter(|_| !ack.is_behind);
-        (self.link != LinkId::LOCAL)
+        (self.link != LinkId::LOCAL || outflow.last_mile.is_some())
             .then(|| outflow.sampler.sample(sent.at, arrived, self.flight.acknowledged, ack.reordering))?
     }
 }
@@ -258,7 +262,7 @@ mod tests {
             let mut session = Session::new(now, 0, Side::Relay { leads: true }, ([0; 4], 0).into(), keys, Span(0));
             for (first, number, plain, wait) in datagrams {
                 now += Span(wait);
-                session.send(now, &Parcel { born: now.into(), due: now + LIFETIME, class: wire::TrafficClass::Audio, flow: 0, link_state: false, head: &[], body: &plain });
+                session.store_parcel(now, &Parcel { born: now.into(), due: now + LIFETIME, class: wire::TrafficClass::Audio, flow: 0, link_state: false, head: &[], body: &plain });
                 session.advance(now, false, &mut Outbox::default(), &mut shared);
                 let mut datagram = [&[first, 0, 0, 0, 0], &number.to_le_bytes()[..], &plain].concat();
                 Cipher::new(key).seal(widen(number, session.receipts.newest()), &mut datagram, 0);

@@ -35,6 +35,9 @@ const RUN_SPACING: Span = Span::from_millis(5);
 const DOUBT_SPACING: Span = Span::from_millis(125);
 /// Between the probes of a silent trunk, which back off from the one to the other.
 const SILENT_SPACING: (Span, Span) = (Span::from_millis(20), Span::from_millis(250));
+/// A caller's may be filling its own queue, so they are this far apart at once. A trunk that is seldom probed when
+/// idle is in less of a hurry still.
+const CALLERS_SILENT_SPACING: Span = Span::from_millis(75);
 
 /// This machine's own lateness, which it must not blame on others.
 #[derive(Clone, Copy, Default)]
@@ -86,7 +89,7 @@ pub struct Outlook<'a> {
 impl Outlook<'_> {
     /// When the answer to `sent` should be here.
     fn expected(&self, sent: &Sent) -> Instant {
-        sent.at + self.rtt + if sent.answer == Answer::Soon { self.side.ack_delay() } else { Span::ZERO }
+        sent.at + self.rtt + if sent.answer == Answer::Soon { self.flight.ack_delay } else { Span::ZERO }
     }
 
     /// How many unanswered datagrams it takes.
@@ -281,8 +284,14 @@ impl Watch {
             _ if side == Side::Edge => Instant::NEVER,
             Some(since) => {
                 let (least, most) = SILENT_SPACING;
-                let is_down_relay = self.asked_at - since > DOWN_AFTER && side != Side::Caller;
-                let most = if is_down_relay { most.max(self.idle_probe) } else { most };
+                let (least, most) = match side {
+                    Side::Caller => {
+                        let every = (self.idle_probe / 40).clamp(CALLERS_SILENT_SPACING, most);
+                        (every, every)
+                    }
+                    _ if self.asked_at - since > DOWN_AFTER => (least, most.max(self.idle_probe)),
+                    _ => (least, most),
+                };
                 self.asked_at + ((self.asked_at - since) / 4).clamp(least, most)
             }
             None if doubt => self.asked_at + self.idle_probe.min(DOUBT_SPACING),

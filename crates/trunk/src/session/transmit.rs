@@ -19,9 +19,8 @@ const MOST_PADDING: usize = 40;
 /// would otherwise take half of the relay's time, to save a twentieth of the bytes.
 const LONG_BATCH: usize = 4;
 const MOST_PADDING_IF_LONG: usize = 200;
-/// However long a caller's queue, it may probe as often as a silent trunk does.
-const MOST_SPACING: Span = Span::from_millis(50);
-/// Probes to prove a link's base round trip stop once the session has sent this many datagrams: several windows' worth.
+/// Probes to prove a link's base round trip are this far apart, until the session has sent several windows' worth.
+const PROVING_SPACING: Span = Span::from_millis(50);
 const PROVING_DATAGRAMS: u64 = 100;
 /// When a parcel is due is known only this well: it rests on a guess at the far caller's access leg.
 const ROUGHLY: Span = Span::from_millis(20);
@@ -65,6 +64,7 @@ impl Session {
             self.send_bundles(now, closing, out, shared);
             self.send_resends(now, out, shared);
             self.send_parity(now, out, shared);
+            self.send_paced(now, out, shared);
         }
         if now >= self.receipts.deadline().min(self.probe_at()) {
             self.emit(now, Load::Nothing, true, out, shared);
@@ -88,7 +88,8 @@ impl Session {
                 }
             }
             let parity = outflow.encoder.as_ref().map_or(Instant::NEVER, |encoder| encoder.deadline());
-            deadline = deadline.min(parity.max(outflow.parity_from)).min(self.flush_at(outflow));
+            deadline = deadline.min(parity.max(outflow.parity_from)).min(self.flush_at(now, outflow));
+            deadline = deadline.min(self.pacing_deadline(now));
         }
         deadline
     }
@@ -105,23 +106,16 @@ impl Session {
         let mut wanted = self.watch.probe_at(self.side, self.loss.is_in_doubt() || self.rtt.is_in_doubt());
         // A link may carry nothing until a failure needs it. An access trunk has its call's packets to measure by.
         if self.side.is_relay() && self.flight.next_number() < PROVING_DATAGRAMS && !self.clock.is_proven() {
-            wanted = wanted.min(self.watch.probed_at + MOST_SPACING);
+            wanted = wanted.min(self.watch.probed_at + PROVING_SPACING);
         }
-        // Behind a queue that is growing every answer is overdue, and callers' probes would be most of what fills it.
-        // A standby has least need to hurry.
-        let spacing = match self.side {
-            Side::Caller if self.worked.is_none() && self.rtt.is_swollen() => self.watch.idle_probe / 2,
-            Side::Caller => (self.rtt.swelling() / 2).min(MOST_SPACING),
-            _ => Span::ZERO,
-        };
-        wanted.max(self.watch.probed_at + spacing.max(self.probe_spacing))
+        wanted.max(self.watch.probed_at + self.probe_spacing)
     }
 
     /// How long an answer may take before its bundle is taken for lost.
     pub(super) fn patience(&self) -> Span {
         // The greater of the two, as in RFC 9002. Otherwise all that a deep queue holds would be sent again.
         self.rtt.usual.max(self.rtt.latest)
-            + self.side.ack_delay()
+            + self.flight.ack_delay
             + (self.rtt.spread * 4).max(Span::from_millis(4))
     }
 
@@ -134,7 +128,7 @@ impl Session {
         now >= self.receipts.deadline() || self.receipts.has_news(now, ACK_SPACING)
     }
 
-    fn may_send(&self) -> bool {
+    pub(super) fn may_send(&self) -> bool {
         self.challenge.is_none()
     }
 
@@ -146,11 +140,11 @@ impl Session {
         outflow.map(|outflow| outflow.flushed = Instant(0)).is_some()
     }
 
-    fn flush_at(&self, outflow: &Outflow) -> Instant {
+    fn flush_at(&self, now: Instant, outflow: &Outflow) -> Instant {
         match outflow.store.unsent() {
             0 => Instant::NEVER,
             _ if !self.may_send() => Instant::NEVER,
-            1 => outflow.flushed + self.side.bundling(),
+            1 => self.bundle_closes(now, outflow.flushed),
             _ => outflow.flushed,
         }
     }
@@ -167,9 +161,16 @@ impl Session {
         counters.mtu_black_holes += u64::from(self.mtu.detect_black_hole(self.flight.next_number()));
     }
 
-    fn send_bundles(&mut self, now: Instant, closing: bool, out: &mut Outbox, shared: &mut Shared) {
+    pub(super) fn send_bundles(
+        &mut self,
+        now: Instant,
+        closing: bool,
+        out: &mut Outbox,
+        shared: &mut Shared,
+    ) {
+        let closes = self.outflow.as_ref().map_or(now, |outflow| self.bundle_closes(now, outflow.flushed));
         let Some(outflow) = &mut self.outflow else { return };
-        let flush = closing || now >= outflow.flushed + self.side.bundling();
+        let flush = closing || now >= closes;
         let count = outflow.store.unsent().saturating_sub(usize::from(!flush));
         let longest = if count > 1 && self.side.is_relay() { outflow.store.longest_unsent() } else { 0 };
         let pad_to = (longest, if count < LONG_BATCH { MOST_PADDING } else { MOST_PADDING_IF_LONG });
@@ -188,20 +189,21 @@ impl Session {
         let (number, loss, arrival) = (self.flight.next_number(), self.loss_to_cover(), now + self.one_way());
         let round = (repair == Repair::Mixed).then(|| self.patience() + self.flight.reordering);
         let (may_send, bursts) = (self.may_send(), self.flight.bursts.is_so(now));
+        let has_room = self.has_room_for_parity(now);
         let outflow = self.outflow.as_mut().filter(|_| may_send)?;
         let (index, bundle) = outflow.store.take_unsent(number);
         let (fresh, mut in_bursts) = (usize::from(bundle.len) + FRAME, false);
         if matches!(repair, Repair::Fec | Repair::Mixed)
+            && has_room
             && !bundle.only_link_state
             && self.watch.silent_since.is_none()
-            && !outflow.budget.is_tight(now)
             && let Some(need) = Need::of(loss, bursts, bundle.first_due - arrival, round)
         {
             bundle.covered_until = Some(now + Encoder::REACH);
             outflow.encoder.get_or_insert_default().add(now, number, index, bundle, need);
             in_bursts = need.in_bursts;
         }
-        outflow.budget.earn(now, fresh, in_bursts);
+        outflow.budget.earn(fresh, in_bursts);
         Some(index)
     }
 
@@ -215,8 +217,9 @@ impl Session {
         let (arrival, is_silent) = (now + self.one_way(), self.watch.silent_since.is_some());
         // Those before this one wait for the scheduler, which may still have room for audio behind them.
         let mut next = 0;
-        while let (may_send, Some(outflow)) = (self.may_send(), &mut self.outflow)
-            && let Some(&index) = outflow.lost.get(next)
+        while let Some(&index) = self.outflow.as_ref().and_then(|outflow| outflow.lost.get(next))
+            && let (may_send, Some(outflow)) =
+                (self.may_send() && self.has_room_for_resend(now), &mut self.outflow)
         {
             let wanted =
                 outflow.store.get(index).filter(|bundle| !bundle.settled && arrival <= bundle.last_due);
@@ -267,7 +270,13 @@ impl Session {
         shared.ack.clear();
         if must_ack || (has_room && self.wants_ack(now)) {
             let (is_behind, mtu) = (shared.stall.is_recent(now), self.mtu.size());
-            self.receipts.write_ack(now, is_behind, mtu, &mut shared.scratch, &mut shared.ack);
+            self.receipts.write_ack(
+                now,
+                (is_behind, self.is_muted(now)),
+                mtu,
+                &mut shared.scratch,
+                &mut shared.ack,
+            );
         }
         let urgent = has_room && now >= self.probe_at();
         if let Some(Challenge { credit, .. }) = self.challenge {

@@ -1,6 +1,6 @@
 //! The estimator finds a link's rate behind any kind of queue. Loss, jitter and longer paths don't lower it.
 
-use wire::Rate;
+use wire::{Rate, VideoRate};
 
 use crate::rig::*;
 use crate::seeds;
@@ -161,13 +161,11 @@ fn a_peer_that_reads_too_slowly_is_neither_a_queue_nor_a_longer_path() {
 fn key_frames_through_a_narrow_access_link_leave_room_for_the_video() {
     for (seed, mbps) in seeds().flat_map(|seed| [(seed, 2.5), (seed, 4.0), (seed, 10.0)]) {
         let mut rig = Rig::access(Conditions { rate: Some(Rate::from_mbps(mbps)), ..path(20) }, seed);
-        rig.estimate(CAPACITY);
         rig.start_calls(1, 1);
-        let until = rig.now + ms(20_000);
-        rig.run_until(|rig| {
-            rig.now >= until || rig.limit().is_some_and(|limit| limit < Rate::from_mbps(0.9 * mbps))
-        });
-        assert!(rig.now >= until, "{mbps} Mbit/s: {:?}", rig.limit());
+        // An app is told to fill 80% of the estimate.
+        let (until, least) = (rig.now + ms(20_000), VideoRate::fitting(Rate::from_mbps(0.9 * mbps * 0.8)));
+        rig.run_until(|rig| rig.now >= until || rig.video_limit().is_some_and(|limit| limit < least));
+        assert!(rig.now >= until, "{mbps} Mbit/s: {:?}", rig.video_limit());
     }
 }
 
@@ -175,11 +173,10 @@ fn key_frames_through_a_narrow_access_link_leave_room_for_the_video() {
 fn a_caller_whose_video_does_not_fit_finds_out() {
     for seed in seeds() {
         let mut rig = Rig::access(path(20), seed);
-        rig.estimate(CAPACITY);
         rig.start_calls(1, 1);
         rig.run(ms(3_000));
         rig.ends[NEAR].wire.conditions.rate = Some(Rate::from_mbps(1.2));
-        assert!(rig.run_until(|rig| rig.limit().is_some()) < ms(1_000));
+        assert!(rig.run_until(|rig| rig.video_limit().is_some()) < ms(1_000));
     }
 }
 

@@ -9,7 +9,7 @@ mod wire;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 
-use ::wire::{Instant, Rate, Span, mix};
+use ::wire::{Instant, Rate, Span, VideoRate, mix};
 use meshline_trunk::{Endpoint, Health, LinkId, Peer, Quality, Settings};
 
 pub use self::calls::*;
@@ -190,6 +190,12 @@ impl Rig {
     pub fn limit(&self) -> Option<Rate> {
         let (estimator, now) = (self.ends[NEAR].estimator.as_ref()?, self.ends[NEAR].clock(self.now));
         estimator.is_confirmed(now).then(|| estimator.available(now))
+    }
+
+    /// The most video that the caller takes its uplink to carry, if there is such a limit.
+    pub fn video_limit(&self) -> Option<VideoRate> {
+        let Some(Peer::Access(edge)) = self.ends[NEAR].peer else { panic!("the near end is a caller") };
+        self.ends[NEAR].endpoint.video_limit(edge)
     }
 
     pub fn bytes(&self) -> u64 {

@@ -1,0 +1,156 @@
+//! Telling the edge's failure from the caller's own.
+//!
+//! A stall of the caller's own network makes the edge look dead, and a full uplink makes it look lossy. No move cures
+//! either. So the caller moves only on a second opinion: the standby's, which watches the edge across the site's own
+//! network, or an answer from another relay to a probe that was sent after all that the edge has answered.
+
+use trunk::{Health, Peer, Quality};
+use wire::access::{FAILING_FOR, Up};
+use wire::{Instant, Span};
+
+use super::Attachment;
+
+/// A working edge is heard this often in a call: audio's 20 ms, an acknowledgement's wait, and a little jitter.
+const HEARD_EVERY: Span = Span::from_millis(50);
+
+/// As a burst of loss or an outage ends, any relay may be the first to answer. So if there has lately been either,
+/// another must stay ahead of the edge for this long. It takes longer if the edge is still heard.
+const CONFIRMATION: Span = Span::from_millis(30);
+const ONE_WAY_CONFIRMATION: Span = Span::from_millis(200);
+
+/// A last mile that has never stalled, and whose round trip varies by less than this, is a cable and not a radio.
+const FLAWLESS: Span = Span::from_millis(3);
+
+/// A relay that is short of processor time falls silent for up to this long, and so do its siblings. Each move makes
+/// more work for them, so after one needless move the caller sits such silences out, for some time.
+const LATE_HOST: Span = Span::from_millis(110);
+const PATIENT_FOR: Span = Span::from_secs(60);
+
+/// When all relays are silent, no more are dialled for this long, which outlasts most stalls.
+const LONGEST_STALL: Span = Span::from_millis(300);
+
+/// While the edge is still heard it is the uplink that has stopped, and a mobile network's may for this long.
+const LONGEST_STOP: Span = Span::from_secs(5);
+
+impl Attachment {
+    /// Has a standby at the edge's own site watch the edge. That costs probes, and a cable has no need of it.
+    pub(super) fn appoint_witness(&mut self, now: Instant) {
+        let Some((edge, standby)) = self.edge.zip(self.standby) else { return };
+        if self.quality(edge).is_none_or(|trunk| self.is_cable(&trunk)) {
+            return;
+        }
+        let watched = self.edges[edge].hint.id;
+        let is_sibling = self.edges[standby].hint.id.site == watched.site;
+        if is_sibling && self.session_mut(standby).watches.replace(watched) != Some(watched) {
+            self.tell(now, standby, &Up::Watch(watched));
+        }
+    }
+
+    /// While the edge is silent, probes it and then each relay that is not.
+    pub(super) fn probe_witnesses(&mut self, now: Instant) {
+        let Some(edge) = self.edge.filter(|&at| self.session(at).health >= Health::Silent) else { return };
+        let sessions = self.edges.iter().filter_map(|edge| edge.session.as_ref());
+        let others: Vec<_> = sessions.filter(|it| it.health < Health::Silent).map(|it| it.id).collect();
+        if !others.is_empty() && now >= self.probed + HEARD_EVERY {
+            self.probed = now;
+            for id in [self.session(edge).id].into_iter().chain(others) {
+                self.trunks.probe(now, Peer::Access(id));
+            }
+        }
+    }
+
+    /// Notes that a relay was heard, which may be what a failover waits for. If it `brings_media` while the edge is
+    /// quiet, the overlay has given the edge up, and a muted party should not wait for its next probe to find out.
+    pub fn note_heard(&mut self, now: Instant, brings_media: bool) {
+        let Some((at, edge)) = self.edge.zip(self.edge_quality()) else { return };
+        if edge.health >= Health::Silent {
+            self.review_at = now;
+        } else if brings_media && now >= edge.heard + HEARD_EVERY {
+            self.trunks.probe(now, Peer::Access(self.session(at).id));
+        }
+    }
+
+    /// Notes whether the best other relay has acknowledged what was sent a round trip after all that the edge has.
+    pub(super) fn weigh_answers(&mut self, now: Instant) {
+        let edge = self.edge_quality().filter(|edge| edge.health >= Health::Silent);
+        let is_ahead = edge.is_some_and(|edge| {
+            let other = self.runner_up(now).and_then(|at| self.quality(at));
+            other.is_some_and(|other| other.confirmed >= edge.confirmed + edge.rtt + (edge.rtt - other.rtt))
+        });
+        self.overtaken = is_ahead.then(|| self.overtaken.unwrap_or(now));
+    }
+
+    /// Whether the edge at `at` has failed, so that the caller should turn to the relay at `next`.
+    pub(super) fn has_edge_failed(&self, now: Instant, at: usize, next: usize) -> bool {
+        let Some(edge) = self.quality(at) else { return true };
+        // A network that stalls may stall again between two answers, so there the other relay must be heard again.
+        let heard = self.quality(next).filter(|_| self.has_stalled).map_or(now, |other| other.heard);
+        let has_lasted = |span: Span| self.overtaken.is_some_and(|since| heard >= since + span);
+        if self.trunks.has_forgotten(Peer::Access(self.session(at).id)) {
+            return true;
+        } else if now < edge.heard + if now < self.patient_until { LATE_HOST } else { HEARD_EVERY } {
+            return has_lasted(ONE_WAY_CONFIRMATION);
+        }
+        let is_clean = edge.loss == 0.0 && now >= self.session(next).since + LONGEST_STALL;
+        // An opinion from another site takes so long that the failure would be heard, so a cable gets the benefit of the doubt.
+        let is_far = self.edges[next].hint.id.site != self.edges[at].hint.id.site;
+        self.reported > edge.heard
+            || has_lasted(if is_clean && !self.has_stalled { Span::ZERO } else { CONFIRMATION })
+            || edge.health >= Health::Silent
+                && is_far
+                && is_clean
+                && self.is_cable(&edge)
+                && self.standby == Some(next)
+    }
+
+    /// Notes that the relay at `at` answers again. If it was left a moment ago, then that was a false alarm.
+    pub(super) fn note_return(&mut self, now: Instant, at: usize) {
+        if self.edges[at].fled.is_some_and(|fled| now < fled + LATE_HOST) {
+            self.patient_until = now + PATIENT_FOR;
+        }
+    }
+
+    fn is_cable(&self, edge: &Quality) -> bool {
+        edge.loss == 0.0 && edge.swelling < FLAWLESS && !self.has_stalled
+    }
+
+    /// Whether there is such an opinion that only has to stand a little longer.
+    pub(super) fn is_edge_in_doubt(&self) -> bool {
+        self.overtaken.is_some() || self.edge_quality().is_some_and(|edge| self.reported > edge.heard)
+    }
+
+    /// Takes a report that the edge is failing. Then what is lost on the way there says nothing of the uplink.
+    pub(super) fn handle_report(&mut self, now: Instant) {
+        self.reported = now;
+        self.trunks.excuse_loss(now + FAILING_FOR);
+    }
+
+    /// Whether a relay has lately reported that the edge is silent or lossy.
+    pub(super) fn is_edge_reported(&self, now: Instant) -> bool {
+        now < self.reported + FAILING_FOR
+    }
+
+    /// Whether it is too soon to dial more relays, although the edge at `at` is silent.
+    pub(super) fn awaits_witness(&self, now: Instant, at: usize) -> bool {
+        let Some(edge) = self.quality(at) else { return false };
+        let is_brief = edge.health == Health::Silent && now < self.session(at).since + LONGEST_STALL;
+        let is_uplink_stopped =
+            self.is_cut_off() && now < edge.heard + LONGEST_STALL && now < edge.confirmed + LONGEST_STOP;
+        is_uplink_stopped || is_brief && (self.has_second_site() || self.runner_up(now).is_some())
+    }
+
+    /// Whether relays at two sites are silent, and no other answers.
+    pub(super) fn is_cut_off(&self) -> bool {
+        self.has_second_site()
+            && self.edges.iter().filter_map(|it| it.session.as_ref()).all(|it| it.health >= Health::Silent)
+    }
+
+    fn has_second_site(&self) -> bool {
+        let mut sites = self.edges.iter().filter(|it| it.is_connected()).map(|it| it.hint.id.site);
+        sites.next().is_some_and(|first| sites.any(|site| site != first))
+    }
+
+    pub(super) fn quality(&self, at: usize) -> Option<Quality> {
+        self.trunks.quality(Peer::Access(self.session(at).id))
+    }
+}

@@ -1,0 +1,75 @@
+//! A standby as the witness of its callers' edge.
+//!
+//! A caller can't tell its edge's death from a stall of its own network. The standby has a trunk to that edge across
+//! the site's own network, so it knows sooner and more surely.
+
+use std::cmp::Reverse;
+
+use trunk::Peer;
+use wire::access::{Down, FAILING_FOR};
+use wire::{Instant, RelayId, Span};
+
+use super::{Context, Edge, Guest};
+use crate::switch::Switch;
+
+/// A report waits this long, less the caller's round trip, in case the edge's host has only stalled.
+const PATIENCE: Span = Span::from_millis(50);
+
+/// How often it is repeated while the trouble lasts.
+const REPEAT: Span = Span(FAILING_FOR.0 / 2);
+
+impl Edge {
+    /// The trunk to `sibling` has become silent or lossy.
+    pub fn on_sibling_failure(&mut self, now: Instant, switch: &Switch, sibling: RelayId) {
+        for guest in self.guests.iter_mut().flatten().filter(|guest| guest.watched() == Some(sibling)) {
+            let access = switch.neighbours.endpoint.quality(Peer::Access(guest.id));
+            guest.alarm = now + (PATIENCE - access.map_or(Span::ZERO, |trunk| trunk.rtt));
+            self.alarms.push(Reverse((guest.alarm, guest.id)));
+        }
+    }
+
+    /// Tells its own callers if this relay is lossy, since they would blame their last miles.
+    pub fn review_own_loss(&mut self, now: Instant, switch: &mut Switch) {
+        if now < self.reported + REPEAT || !switch.neighbours.is_lossy() {
+            return;
+        }
+        self.reported = now;
+        switch.endpoint().excuse_loss(now + FAILING_FOR);
+        for guest in
+            self.guests.iter_mut().flatten().filter(|guest| guest.host.is_some() && !guest.is_offloaded())
+        {
+            (guest.alarm, guest.owes_report) = (now, true);
+            self.alarms.push(Reverse((now, guest.id)));
+        }
+    }
+
+    /// Stops probing the siblings that no caller wants watched any more.
+    pub(super) fn review_watches(&self, now: Instant, switch: &mut Switch) {
+        switch.neighbours.watch_only(now, self.guests.iter().flatten().filter_map(Guest::watched));
+    }
+}
+
+impl Guest {
+    /// The caller names its `edge`, and asks to be told if that fails.
+    pub(super) fn watch(&mut self, cx: &mut Context, edge: RelayId) {
+        if cx.switch.neighbours.mates.contains(&edge) {
+            self.watches = Some(edge);
+            cx.switch.neighbours.watch(cx.now, edge);
+        }
+    }
+
+    fn watched(&self) -> Option<RelayId> {
+        self.watches.filter(|_| self.host.is_none())
+    }
+
+    /// Tells the caller if its edge is failing, whether that is this relay or one that it watches.
+    pub(super) fn report_on_edge(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.owes_report) {
+            cx.switch.tell_caller(cx.now, self.id, &Down::Failing(cx.switch.me));
+        }
+        if let Some(edge) = self.watched().filter(|&edge| cx.switch.neighbours.has_failed(edge)) {
+            cx.switch.tell_caller(cx.now, self.id, &Down::Failing(edge));
+            self.alarm = cx.now + REPEAT;
+        }
+    }
+}

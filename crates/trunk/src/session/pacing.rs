@@ -1,0 +1,105 @@
+//! How the session between a caller and its edge uses its [`LastMile`]. One that carries only audio has none.
+
+use wire::{Instant, Outbox, Span, TrafficClass};
+
+use super::{Session, Shared};
+use crate::scheduler::LastMile;
+use crate::{Parcel, Peer};
+
+/// Video and repair stop while the queue in the network seems this long: more than a radio's jitter, or the queue of a key frame.
+const WINDOW: Span = Span::from_millis(100);
+
+/// With no acknowledgement for this long the last mile has stopped. Audio is then sent in bundles, as by Nagle's
+/// algorithm, which saves a quarter of its bytes. It can't be held back, since only the way back may have stopped.
+const STOPPED: Span = Span::from_millis(200);
+const BUNDLING_WHILE_STOPPED: Span = Span::from_millis(80);
+
+impl Session {
+    pub fn last_mile(&self) -> Option<&LastMile> {
+        self.outflow.as_ref()?.last_mile.as_deref()
+    }
+
+    pub fn last_mile_mut(&mut self) -> Option<&mut LastMile> {
+        self.outflow.as_mut()?.last_mile.as_deref_mut()
+    }
+
+    /// Gives up what it has learned of the last mile, for another session that crosses it.
+    pub fn take_last_mile(&mut self) -> Option<Box<LastMile>> {
+        self.outflow.as_mut()?.last_mile.take()
+    }
+
+    pub fn set_last_mile(&mut self, now: Instant, last_mile: Box<LastMile>) {
+        self.open_outflow(now).last_mile = Some(last_mile);
+    }
+
+    /// Says whether `parcel` may be sent at once. If not, it waits for [`Self::send_paced`].
+    pub(super) fn submit(&mut self, now: Instant, to: Peer, parcel: &Parcel) -> bool {
+        let is_video = matches!(parcel.class, TrafficClass::Video | TrafficClass::VideoProtection);
+        let must_wait = is_video || (parcel.class == TrafficClass::BestEffort && self.last_mile().is_some());
+        if let Some(last_mile) = self.last_mile_mut().filter(|_| parcel.class == TrafficClass::Audio) {
+            last_mile.note_audio();
+        }
+        if self.side.is_relay() || !must_wait {
+            return true;
+        }
+        let is_window_open = self.is_window_open(now);
+        let last_mile = self.open_outflow(now).last_mile.get_or_insert_with(|| LastMile::new(now));
+        last_mile.submit(now, to, parcel, is_window_open)
+    }
+
+    /// Sends the packets whose turn has come.
+    pub(super) fn send_paced(&mut self, now: Instant, out: &mut Outbox, shared: &mut Shared) {
+        let Some(last_mile) = self.last_mile_mut() else { return };
+        last_mile.expire(now, &mut shared.scheduler.expired);
+        let may_send = self.is_window_open(now) && self.may_send();
+        while let Some(packet) = self
+            .last_mile_mut()
+            .filter(|_| may_send)
+            .and_then(|it| it.poll(now, &mut shared.scheduler.expired))
+        {
+            self.store_parcel(now, &packet.parcel());
+            self.send_bundles(now, true, out, shared);
+        }
+    }
+
+    /// When [`Self::send_paced`] is next needed. It takes an acknowledgement to open the window.
+    pub(super) fn pacing_deadline(&self, now: Instant) -> Instant {
+        self.last_mile()
+            .filter(|_| self.is_window_open(now) && self.may_send())
+            .map_or(Instant::NEVER, LastMile::deadline)
+    }
+
+    /// Whether the last mile, if the session crosses one, has room for a retransmission.
+    pub(super) fn has_room_for_resend(&mut self, now: Instant) -> bool {
+        self.side.is_relay()
+            || (self.is_window_open(now) && self.last_mile_mut().is_none_or(|it| it.allows_resend(now)))
+    }
+
+    /// The same for parity. Most of that is never used, so it gets no share of a limited last mile.
+    pub(super) fn has_room_for_parity(&self, now: Instant) -> bool {
+        self.side.is_relay()
+            || (self.is_window_open(now) && !self.last_mile().is_some_and(LastMile::is_limited))
+    }
+
+    /// When the open bundle leaves. Audio never waits on a working last mile, but on one that has stopped it must
+    /// add as little as it can to the queue.
+    pub(super) fn bundle_closes(&self, now: Instant, flushed: Instant) -> Instant {
+        match self.overdue(now) {
+            _ if self.side.is_relay() => flushed + self.side.bundling(),
+            Some(overdue) if overdue >= STOPPED => flushed + BUNDLING_WHILE_STOPPED,
+            _ => flushed,
+        }
+    }
+
+    fn is_window_open(&self, now: Instant) -> bool {
+        let queue = self.last_mile().map_or(Span::ZERO, LastMile::network_queue);
+        self.overdue(now).is_none_or(|overdue| queue + overdue < WINDOW)
+    }
+
+    /// How late the next acknowledgement is, if one is awaited.
+    fn overdue(&self, now: Instant) -> Option<Span> {
+        // Acknowledgements that keep coming are not late, however long the way back takes.
+        let expected = (self.flight.awaited?.at + self.rtt.path).max(self.flight.answered_at);
+        Some(now - (expected + self.flight.ack_delay))
+    }
+}
