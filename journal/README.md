@@ -8,12 +8,14 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Braiding long hops](braiding-long-hops.md)
 - [Short hops against stretch](short-hops-against-stretch.md)
 - [Detection time against false alarms](detection-time-against-false-alarms.md)
+- [What a false alarm costs](what-a-false-alarm-costs.md)
 - [When a caller changes edge](when-a-caller-changes-edge.md)
 
 **One hop**
 - [Resend, parity, or both](resend-parity-or-both.md)
 - [Parity against bursts](parity-against-bursts.md)
 - [Parity after a stall](parity-after-a-stall.md)
+- [One estimator and one scheduler](one-estimator-and-one-scheduler.md)
 - [Telling congestion from loss](telling-congestion-from-loss.md)
 - [One clock filter](one-clock-filter.md), which replaced the mechanisms of the next three
 - [Clocks behind a queue](clocks-behind-a-queue.md)
