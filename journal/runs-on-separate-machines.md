@@ -5,7 +5,7 @@
 ## Fifteen machines
 
 [The documents](../docs/machines.md#five-faults-on-fifteen-machines) have the scenario and the shares of calls that stayed usable. The one-core
-runs of both commits used the same ten machines, within ten minutes. These are the relays' counters, summed over the fleet, for about 3.2 million packets sent:
+runs of `2c0278f` and `7a31842` used the same ten machines, within ten minutes. These are the relays' counters, summed over the fleet, for about 3.2 million packets sent:
 
 | | four cores, `9937519`, second run | one core, `2c0278f`, three runs | one core, `7a31842` |
 |---|---|---|---|
@@ -23,8 +23,11 @@ runs of both commits used the same ten machines, within ten minutes. These are t
 - **The simulator shows the storm, but not its cost.** With each relay stalled for up to 50 ms eight times a second, the same scenario has 4,888 needless changes of edge
   and a wire ratio of 1.97, yet 99% of the calls hit stay usable. Work takes no time there.
 - **Seven packets were delivered late** in the first one-core run, the oldest after 403 ms. That compares two machines' clocks, whose hard bound is 103 ms; but their
-  estimates disagreed by only 0.7 ms, and followed the drift of the runs before. We take them to be real, and have not found the cause.
-- Some faults hit few calls on one core, because callers had already fled: the first run's pause hit one call, and two of the cuts hit 49 and 68 where 150 were expected.
+  estimates disagreed by only 0.7 ms, and followed the drift of the runs before. We take them to be real. One packet that seemed too young could misdate the rest of its call (mended in `2a67c11`); what made that packet is not known.
+- **The mend** holds copies until a silence has outlasted that neighbour's false alarms (`817a960`), and has a caller wait for an edge that was late before (`de6200a`).
+  On the same ten machines, three runs then had 8,196, 5,910 and 5,172 silences; 128,086, 92,801 and 82,054 replays; and 1,404, 1,227 and 1,135 callers that resumed. No packet was
+  delivered late. Only the first of them had machines as late as before.
+- Some faults hit few calls at `2c0278f`, because callers had already fled: the first run's pause hit one call, and two of the cuts hit 49 and 68 where 150 were expected.
 - Three runs at `9937519` had one core for the load generators too. London's and New York's fell behind, so the runs are invalid. They kept 0 to 93% usable.
 
 ## Many machines
