@@ -2,50 +2,110 @@
 
 use routing::{Change, Standing};
 use trunk::{Health, Peer};
-use wire::{Instant, RelayId};
+use wire::{Instant, RelayId, SiteId};
 
+use crate::links::Link;
+use crate::observe::health_name;
+use crate::parts::Parts;
 use crate::signal::{Envelope, Local, Signal};
-use crate::{Ending, Event, ForPage, MailJob, Notice, Relay, ReplyTo};
+use crate::{Ending, Event, ForPage, MailJob, Notice, Relay, ReplyTo, Steering};
 
 impl Relay {
     pub(super) fn handle_trunk_events(&mut self, now: Instant) {
         use trunk::Event::{Closed, Feedback, Greeted, Health as Changed, Restarted, VideoLimit};
-        while let Some(event) = self.switch.endpoint().poll_event() {
-            let switch = &mut self.switch;
+        while let Some(event) = self.parts.neighbours.endpoint.poll_event() {
+            let parts = &mut self.parts;
             match event {
-                Greeted { id, greeting } => self.edge.on_greeting(now, switch, id, &greeting),
-                Changed(Peer::Access(id), Health::Good | Health::Lossy) => {
-                    self.edge.on_proof(now, switch, id)
-                }
-                Closed(id) => self.edge.on_closed(now, switch, id, Ending::Vanished),
+                Greeted { id, greeting } => self.edge.on_greeting(now, parts, id, &greeting),
+                Changed(Peer::Access(id), Health::Good | Health::Lossy) => self.edge.on_proof(now, parts, id),
+                Closed(id) => self.edge.on_closed(now, parts, id, Ending::Vanished),
                 Changed(Peer::Relay(relay), health) => {
-                    switch.on_health(now, relay, health);
-                    self.steward.review(now, switch);
-                    self.gateway.report(now, switch, Some(relay.site));
+                    self.on_health(now, relay, health);
+                    self.steward.review(now, &mut self.parts.control());
+                    self.gateway.report(now, &mut self.parts.control(), Some(relay.site));
                     self.review_siblings(now, relay);
-                    self.edge.review_own_loss(now, &mut self.switch);
+                    self.edge.review_own_loss(now, &mut self.parts);
                 }
-                Restarted(Peer::Relay(relay)) => switch.on_restart(now, relay),
-                Feedback(Peer::Relay(far), feedback) => switch.on_feedback(now, far.site, &feedback),
-                VideoLimit(id) => self.edge.on_video_limit(now, switch, id),
+                Restarted(Peer::Relay(relay)) => self.on_restart(now, relay),
+                Feedback(Peer::Relay(far), feedback) => {
+                    if parts.view.policy.steering == Steering::Reserved
+                        && parts.links.on_feedback(now, far.site, &feedback, &parts.neighbours)
+                    {
+                        self.review_link(now, far.site);
+                    }
+                }
+                VideoLimit(id) => self.edge.on_video_limit(now, parts, id),
                 Changed(Peer::Access(_), _) | Restarted(Peer::Access(_)) | Feedback(..) => {}
             }
+            self.parts.send_messages(now);
         }
     }
 
+    fn on_health(&mut self, now: Instant, relay: RelayId, health: Health) {
+        let Parts { view, neighbours, links, out, .. } = &mut self.parts;
+        neighbours.on_health(now, relay, health);
+        links.reconsider(now, relay, view.me, neighbours);
+        out.notice(Notice::Trunk { peer: view.directory.relay_name(relay), health: health_name(health) });
+        self.replay.on_health(now, &mut self.parts.switch(), relay, health);
+    }
+
+    /// `relay` has started afresh, and remembers nothing that it was sent.
+    fn on_restart(&mut self, now: Instant, relay: RelayId) {
+        let Parts { view, neighbours, links, .. } = &mut self.parts;
+        neighbours.set_leaving(now, relay, false);
+        links.reconsider(now, relay, view.me, neighbours);
+        self.replay.reclaim(now, &mut self.parts.switch(), relay, None);
+    }
+
+    /// `relay` is draining.
+    pub(super) fn on_leaving(&mut self, now: Instant, relay: RelayId) {
+        let Parts { view, neighbours, links, .. } = &mut self.parts;
+        neighbours.set_leaving(now, relay, true);
+        links.reconsider(now, relay, view.me, neighbours);
+    }
+
+    pub(super) fn review_link(&mut self, now: Instant, far: SiteId) {
+        self.parts.send_messages(now);
+        let Parts { view, neighbours, links, out, .. } = &mut self.parts;
+        let has_overflowed = links.review(now, far, view, neighbours, out);
+        self.parts.send_messages(now);
+        if has_overflowed {
+            self.replay.on_overflow(now, &mut self.parts.switch(), far);
+        }
+    }
+
+    pub(super) fn review_overwork(&mut self, now: Instant) {
+        let Parts { view, neighbours, links, load, out, .. } = &mut self.parts;
+        let was_on = load.overwork.is_on();
+        let Some(wait) = load.overwork.review(now, &mut neighbours.endpoint) else { return };
+        if !was_on {
+            out.notice(Notice::Overworked { behind_ms: wait.as_millis_f64() as u32 });
+            // No new call may come in while an admitted one goes without, and the next tick may be late.
+            load.measure(now, view, neighbours, out);
+            load.report(now, load.own.callers, view, neighbours, links, out);
+        }
+        self.edge.on_overload(now, |call| load.overwork.sheds(call));
+    }
+
+    /// Sends what the roles have said so far, some of it perhaps to each other, and gives the next signal for them.
+    fn next_signal(&mut self, now: Instant) -> Option<Envelope> {
+        self.parts.send_messages(now);
+        self.parts.out.inbox.pop_front()
+    }
+
     pub(super) fn handle_signals(&mut self, now: Instant) {
-        while let Some(far) = self.switch.poll_changed_link() {
-            self.gateway.report(now, &mut self.switch, Some(far));
+        while let Some(far) = self.parts.links.changed.pop() {
+            self.gateway.report(now, &mut self.parts.control(), Some(far));
         }
         loop {
-            while let Some(envelope) = self.switch.inbox.pop_front() {
+            while let Some(envelope) = self.next_signal(now) {
                 self.handle_signal(now, envelope);
             }
             if !self.act_for_agent(now) {
                 break;
             }
         }
-        let changes = self.switch.table.take_changes();
+        let changes = self.parts.view.table.take_changes();
         if changes.is_empty() {
             return;
         }
@@ -55,78 +115,91 @@ impl Relay {
 
     /// Acts on a change to one of this site's own links.
     fn handle_change(&mut self, now: Instant, Change { link: (from, to), was, is }: Change) {
-        if from != self.switch.me.site {
+        if from != self.parts.view.me.site {
             return;
         }
         if was.standing != Standing::Unknown && was.works() != is.works() {
             self.steward.on_upheaval(now, from, to);
         }
         if self.steward.is_in_office() && (was.standing, was.shed) != (is.standing, is.shed) {
-            let to = self.switch.directory.site_name(to).to_owned();
-            self.switch.notice(Notice::Link { to, standing: is.standing, shed: is.shed });
+            let to = self.parts.view.directory.site_name(to).to_owned();
+            self.parts.out.notice(Notice::Link { to, standing: is.standing, shed: is.shed });
         }
     }
 
     fn handle_signal(&mut self, now: Instant, Envelope { from, signal }: Envelope) {
-        let switch = &mut self.switch;
-        switch.counters.signals += 1;
+        let parts = &mut self.parts;
+        parts.out.counters.signals += 1;
         match signal {
             Signal::Leaving => {
-                switch.on_leaving(now, from);
-                self.steward.review(now, switch);
+                self.on_leaving(now, from);
+                self.steward.review(now, &mut self.parts.control());
             }
-            Signal::Local(local) if from.site == switch.me.site => self.handle_local(now, from, local),
-            Signal::Load(report) => switch.on_load_report(now, from, report),
-            Signal::StruckOff => switch.neighbours.note_struck_off(now, from),
-            Signal::Local(_) => switch.counters.bad_link_state += 1,
+            Signal::Local(local) if from.site == parts.view.me.site => self.handle_local(now, from, local),
+            Signal::Load(report) => {
+                parts.neighbours.loads.insert(from, (report, now));
+                parts.links.get_mut(from.site).into_iter().for_each(Link::reconsider);
+            }
+            Signal::StruckOff => parts.neighbours.note_struck_off(now, from),
+            Signal::Local(_) => parts.out.counters.bad_link_state += 1,
             Signal::Edition { row, signature } => {
-                self.sharing.on_edition(now, switch, from, &row, &signature)
+                self.sharing.on_edition(now, &mut self.parts.control(), from, &row, &signature)
             }
             Signal::Outdated { edition } => self.steward.on_outdated(now, edition),
 
-            Signal::Ask(ask) => self.steward.on_ask(now, switch, from, ask),
-            Signal::Answer { ask, short } => self.edge.on_answer(now, switch, from.site, &ask, &short),
+            Signal::Ask(ask) => self.steward.on_ask(now, &mut self.parts.control(), from, ask),
+            Signal::Answer { ask, short } => self.edge.on_answer(now, parts, from.site, &ask, &short),
             Signal::Withdraw(ask) => self.steward.on_withdraw(&ask),
-            Signal::Claims(claims) => self.steward.on_claims(now, switch, from, claims),
+            Signal::Claims(claims) => self.steward.on_claims(now, &self.parts.control(), from, claims),
 
-            Signal::Hello(hello) => self.edge.on_hello(now, switch, hello, true),
-            Signal::Seek(hello) => self.meeting.on_seek(now, switch, hello),
-            Signal::Introduce(hello) => self.edge.on_hello(now, switch, hello, false),
-            Signal::Ice(message) => switch.webrtc.agent.handle_message(now, from, message),
+            Signal::Hello(hello) => self.edge.on_hello(now, parts, hello, true),
+            Signal::Seek(hello) => self.meeting.on_seek(now, &mut parts.out, hello),
+            Signal::Introduce(hello) => self.edge.on_hello(now, parts, hello, false),
+            Signal::Ice(message) => parts.webrtc.agent.handle_message(now, from, message),
 
             Signal::Mail { cell, leg, request } => {
                 // Each lane has its own limit, so only the call's own lane may answer.
-                if switch.directory.carries(leg.call) && self.fetch_limit.admit(now, leg, &request) {
+                if parts.view.directory.carries(leg.call) && self.fetch_limit.admit(now, leg, &request) {
                     let reply_to = ReplyTo { edge: from, leg };
-                    switch.events.push_back(Event::Mail(MailJob { cell, leg, request, reply_to }));
+                    parts.out.events.push_back(Event::Mail(MailJob { cell, leg, request, reply_to }));
                 } else {
-                    switch.counters.policed += 1;
+                    parts.out.counters.policed += 1;
                 }
             }
             Signal::MailReply { leg, reply } => self.deliver_mail(now, leg, reply),
             Signal::Note { leg, body } => {
-                switch.events.push_back(Event::Page(leg, ForPage::Note(from, body)))
+                parts.out.events.push_back(Event::Page(leg, ForPage::Note(from, body)))
             }
         }
     }
 
     fn handle_local(&mut self, now: Instant, from: RelayId, local: Local) {
-        let switch = &mut self.switch;
         match local {
-            Local::Readings(readings) => self.steward.on_readings(now, switch, from, &readings),
+            Local::Readings(readings) => {
+                self.steward.on_readings(now, &mut self.parts.control(), from, &readings)
+            }
             Local::Look(far) => {
-                if let Some(link) = switch.links.get(far.index()) {
-                    link.probe(now, &mut switch.neighbours);
+                if let Some(link) = self.parts.links.get(far) {
+                    link.probe(now, &mut self.parts.neighbours);
                 }
             }
             Local::Tight(tight) => self.steward.on_legacy(now, tight),
-            Local::Deltas(deltas) => self.sharing.on_deltas(now, switch, &deltas),
-            Local::Digest(editions) => {
-                self.sharing.on_digest(now, switch, from, &editions, self.steward.is_in_office())
+            Local::Deltas(deltas) => self.sharing.on_deltas(now, &mut self.parts.control(), &deltas),
+            Local::Digest(editions) => self.sharing.on_digest(
+                now,
+                &mut self.parts.control(),
+                from,
+                &editions,
+                self.steward.is_in_office(),
+            ),
+            Local::Row(row) if self.steward.overrules(now, &self.parts.control(), &row) => {}
+            Local::Row(row) => self.sharing.on_row(now, &mut self.parts.control(), &row),
+            Local::Bandwidth(far, report) => {
+                if let Some(bandwidth) = self.parts.links.get_mut(far).and_then(Link::bandwidth) {
+                    bandwidth.handle_report(now, from, report);
+                    self.review_link(now, far);
+                }
             }
-            Local::Row(row) if self.steward.overrules(now, switch, &row) => {}
-            Local::Row(row) => self.sharing.on_row(now, switch, &row),
-            Local::Bandwidth(far, report) => switch.on_link_report(now, from, far, report),
         }
     }
 }

@@ -7,8 +7,9 @@ use trunk::Quality;
 use wire::{Instant, Rate, RelayId, SiteId, Span};
 
 use crate::Steering;
+use crate::links::Bandwidth;
+use crate::parts::Control;
 use crate::signal::{Local, Signal};
-use crate::switch::{Bandwidth, Switch};
 
 /// News is reported at once, and everything this often.
 const REPORT_EVERY: Span = Span::from_secs(1);
@@ -35,16 +36,16 @@ impl Gateway {
     }
 
     /// Reports what is news of the link to `only`, or of every link; and all, if the steward is new.
-    pub fn report(&mut self, now: Instant, switch: &mut Switch, only: Option<SiteId>) {
-        let steward = switch.steward(now);
+    pub fn report(&mut self, now: Instant, cx: &mut Control, only: Option<SiteId>) {
+        let steward = cx.neighbours.steward(now);
         let all = self.reported_to.replace(steward) != Some(steward) || now >= self.next_report;
         if all {
             self.next_report = now + REPORT_EVERY;
         }
-        let sites = (0..=u8::MAX).map(SiteId).zip(&switch.links).filter(|(_, link)| link.is_served);
+        let sites = cx.links.iter().filter(|(_, link)| link.is_served);
         let mut readings: Vec<_> = sites
             .filter(|&(far, _)| all || only.is_none_or(|only| only == far))
-            .filter_map(|(far, _)| self.read(now, switch, far))
+            .filter_map(|(far, _)| self.read(now, cx, far))
             .collect();
         readings.retain(|reading| {
             let before = self.reported.entry(reading.far).or_default();
@@ -55,27 +56,27 @@ impl Gateway {
             worth_saying
         });
         for page in readings.chunks(PAGE) {
-            switch.tell(now, steward, Signal::Local(Local::Readings(page.to_vec())));
+            cx.out.tell(steward, Signal::Local(Local::Readings(page.to_vec())));
         }
     }
 
     /// The link as its best trunks show it: one sick far gateway says nothing about the link.
-    fn read(&self, now: Instant, switch: &Switch, far: SiteId) -> Option<Reading> {
-        let (link, neighbours) = (&switch.links[far.index()], &switch.neighbours);
+    fn read(&self, now: Instant, cx: &Control, far: SiteId) -> Option<Reading> {
+        let (link, neighbours) = (&cx.links[far], cx.neighbours);
         let trunks = || link.far.ranked.iter().filter_map(|&relay| neighbours.quality(relay));
         let best = trunks().map(|trunk| trunk.health).min().filter(|&best| best < trunk::Health::Silent);
         // A draining relay disowns its links, so that calls leave its site if it was the only gateway.
-        let Some(best) = best.filter(|_| !neighbours.is_leaving(now, switch.me)) else {
+        let Some(best) = best.filter(|_| !neighbours.is_leaving(now, cx.view.me)) else {
             let down = Reading { far, condition: Condition::DOWN, sent: Rate::ZERO };
             return (now >= self.started + GRACE).then_some(down);
         };
         // The delay and loss of a congested link are its queue's. If they were reported, all calls would leave.
-        let is_congested = link.is_limited() || switch.table.said(far, switch.me.site).shed > 0;
+        let is_congested = link.is_limited() || cx.view.table.said(far, cx.view.me.site).shed > 0;
         let uncongested = self.reported.get(&far).filter(|before| before.works() && is_congested);
         let bandwidth = link.bandwidth.as_deref();
         let read = |trunk: Quality| {
             let queue =
-                if switch.policy.steering == Steering::Naive { trunk.swelling / 2 } else { Span::ZERO };
+                if cx.view.policy.steering == Steering::Naive { trunk.swelling / 2 } else { Span::ZERO };
             let delay = trunk.rtt / 2 + queue;
             // No queue makes a link quicker, so that much is news even then.
             let mut condition = match uncongested {

@@ -1,24 +1,36 @@
 //! One relay, as a state machine: it takes the time and datagrams, and gives back datagrams, events
 //! and its next deadline. The daemon and the simulator both run this very code.
 //!
-//! Every relay plays every role. The `switch` forwards frames and repairs failures; as an `edge` it
-//! looks after callers, as a `gateway` it measures links, as its site's `steward` it shares link state
-//! and grants room, and as a `meeting` place it introduces edges to each other.
+//! A packet goes one way. A trunk receives it, the `edge` writes its header if it is a caller's, the `switch`
+//! chooses its next hop, and a trunk's scheduler queues and sends it. If that hop goes silent, `replay` takes it back.
+//!
+//! Every relay plays every role. As an `edge` it looks after callers, as a `gateway` it measures links, as its site's
+//! `steward` it shares link state and grants room, and as a `meeting` place it introduces edges to each other.
+//! `parts` holds what they share, and `dispatch` says who hears of what.
 
+mod census;
 mod dispatch;
 mod edge;
 mod fetch_limit;
 mod gateway;
+mod links;
+mod load;
 mod meeting;
+mod neighbours;
 mod observe;
 mod offload;
+mod outputs;
 mod page;
+mod parting;
+mod parts;
 mod policy;
 mod prefetch;
+mod replay;
 mod signal;
 mod status;
 mod steward;
 mod switch;
+mod view;
 mod webrtc;
 
 use std::net::SocketAddr;
@@ -29,18 +41,22 @@ use trunk::{Endpoint, Parcels, Peer};
 use wire::prefetch::in_batches;
 use wire::{Directory, Identity, Instant, Outbox, RelayId, Secret, Span, WallClock, mail};
 
+pub use self::census::Census;
 use self::edge::Edge;
 use self::fetch_limit::FetchLimit;
 use self::gateway::Gateway;
+pub use self::load::BUSY_EVERY;
 use self::meeting::Meeting;
 pub use self::observe::*;
 pub use self::offload::{Dispatch, Offload, Offloaded, Orders, Passage};
 pub use self::page::{ForPage, PageRoute, PageStatus};
+use self::parting::Parting;
+use self::parts::Parts;
 pub use self::policy::{Policy, Protection, Steering};
+use self::replay::Replay;
 use self::signal::Signal;
 use self::steward::{Sharing, Steward};
-use self::switch::Switch;
-pub use self::switch::{BUSY_EVERY, Census};
+use self::view::View;
 use self::webrtc::{SocketWait, WebRtc};
 
 /// A shell reads datagrams for no longer than this before it lets the relay advance, and sends what that gives. It is
@@ -78,7 +94,9 @@ pub struct Setup {
 
 /// A relay, or one lane of one.
 pub struct Relay {
-    switch: Switch,
+    parts: Parts,
+    replay: Replay,
+    parting: Parting,
     edge: Edge,
     gateway: Gateway,
     steward: Steward,
@@ -103,14 +121,14 @@ impl Relay {
         let (wall_clock, ice_seed) = (WallClock::read(now, unix_time), Secret(seed).derive(b"ice"));
         let agent = ice::Agent::new(id, directory.clone(), &fleet_secrets, wall_clock, ice_seed);
         Self {
-            switch: Switch::new(
+            parts: Parts::new(
                 now,
-                id,
+                View::new(id, directory, policy),
                 endpoint,
                 WebRtc { agent, legs: Default::default() },
-                directory,
-                policy,
             ),
+            replay: Replay::default(),
+            parting: Parting::default(),
             edge: Edge::new(now, unix_time, &fleet_secrets, dice),
             gateway: Gateway::new(now),
             steward: Steward::new(identity),
@@ -133,8 +151,8 @@ impl Relay {
         datagrams: impl Iterator<Item = (SocketAddr, &'a mut [u8])>,
     ) {
         in_batches(datagrams, |batch| {
-            if !self.switch.ports.is_empty() {
-                self.switch.prefetch_senders(&self.edge, batch.iter().map(|(_, datagram)| &**datagram));
+            if !self.parts.ports.is_empty() {
+                self.parts.prefetch_senders(&self.edge, batch.iter().map(|(_, datagram)| &**datagram));
             }
             batch.iter_mut().for_each(|(from, datagram)| self.handle_datagram(now, *from, datagram));
         });
@@ -142,54 +160,58 @@ impl Relay {
 
     /// Takes one datagram. It is decrypted in place.
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
-        if self.switch.webrtc.agent.accepts(from, datagram) {
+        if self.parts.webrtc.agent.accepts(from, datagram) {
             return self.handle_webrtc_datagram(now, from, datagram);
         }
-        let was_absent = now >= self.switch.endpoint().last_heard() + ABSENCE;
+        let was_absent = now >= self.parts.neighbours.endpoint.last_heard() + ABSENCE;
         self.parcels.clear();
-        let peer = self.switch.endpoint().handle_datagram(now, from, datagram, &mut self.parcels);
-        if was_absent && self.switch.endpoint().last_heard() >= now {
-            self.steward.start_over(now, &self.switch);
+        let peer = self.parts.neighbours.endpoint.handle_datagram(now, from, datagram, &mut self.parcels);
+        if was_absent && self.parts.neighbours.endpoint.last_heard() >= now {
+            self.steward.start_over(now, &self.parts.control());
         }
         self.handle_trunk_events(now);
-        let Self { parcels, switch, edge, .. } = self;
+        let Self { parcels, parts, edge, .. } = self;
         match peer {
             Some(Peer::Relay(via)) => in_batches(parcels.iter(), |batch| {
-                if !switch.ports.is_empty() {
-                    switch.prefetch_receivers(batch.iter().map(|&(_, frame)| frame));
+                if !parts.ports.is_empty() {
+                    parts.prefetch_receivers(batch.iter().map(|&(_, frame)| frame));
                 }
+                let mut switch = parts.switch();
                 batch.iter().for_each(|&(born, frame)| switch.receive(now, via, born, frame));
             }),
-            Some(Peer::Access(id)) => {
-                parcels.iter().for_each(|(born, parcel)| edge.on_parcel(now, switch, id, born, parcel))
-            }
-            None => switch.webrtc.agent.handle_stray(now, from, datagram),
+            Some(Peer::Access(id)) => parcels.iter().for_each(|(born, parcel)| {
+                edge.on_parcel(now, parts, id, parcel);
+                parts.send_messages(now);
+                parts.switch().originate(now, born, parcel.get(1..).unwrap_or_default());
+            }),
+            None => parts.webrtc.agent.handle_stray(now, from, datagram),
         }
         self.handle_signals(now);
     }
 
     /// Notes that the shell has had to leave datagrams unread, so that the wait is not taken for congestion.
     pub fn note_backlog(&mut self, now: Instant) {
-        self.switch.note_backlog(now);
+        self.parts.neighbours.endpoint.note_backlog(now);
+        self.parts.load.overwork.has_backlog = true;
         self.socket_wait.note_backlog();
     }
 
     /// Takes a mailbox's reply to a [`MailJob`].
     pub fn handle_mail(&mut self, now: Instant, to: ReplyTo, reply: mail::Reply) {
         self.fetch_limit.handle_reply(to.leg, &reply);
-        self.switch.tell(now, to.edge, Signal::MailReply { leg: to.leg, reply });
+        self.parts.out.tell(to.edge, Signal::MailReply { leg: to.leg, reply });
         self.handle_signals(now);
     }
 
     /// Does the part of [`Self::advance`] that hellos make, tokens and all, so that a shell can time it.
     pub fn answer_hellos(&mut self, now: Instant) {
-        self.switch.endpoint().answer_hellos(now);
+        self.parts.neighbours.endpoint.answer_hellos(now);
         self.handle_trunk_events(now);
     }
 
     /// When there is next any such work.
     pub fn handshake_deadline(&self) -> Instant {
-        self.switch.neighbours.endpoint.handshake_deadline()
+        self.parts.neighbours.endpoint.handshake_deadline()
     }
 
     /// Does what is due, and writes out what there is to send. Call it after every batch of inputs,
@@ -200,18 +222,21 @@ impl Relay {
             self.next_tick = (self.next_tick + TICK).max(now + TICK / 2);
             self.tick(now);
         }
-        self.steward.publish(now, &mut self.switch, &mut self.sharing);
-        self.sharing.flush(now, &mut self.switch);
-        if self.switch.review_overwork(now) {
-            self.edge.on_overload(now, |call| self.switch.overwork.sheds(call));
+        self.steward.publish(now, &mut self.parts.control(), &mut self.sharing);
+        self.sharing.flush(now, &mut self.parts.control());
+        self.review_overwork(now);
+        self.edge.advance(now, &mut self.parts);
+        self.parts.webrtc.agent.advance(now);
+        self.parts.send_messages(now);
+        self.replay.advance(now, &mut self.parts.switch());
+        for far in self.parts.links.take_due(now, self.parts.neighbours.endpoint.waiting_links()) {
+            self.review_link(now, far);
         }
-        self.edge.advance(now, &mut self.switch);
-        self.switch.webrtc.agent.advance(now);
-        self.switch.replay(now);
-        self.switch.review_busy_links(now);
         self.handle_signals(now);
 
-        self.switch.transmit(now, out);
+        let Parts { neighbours, webrtc, out: outputs, .. } = &mut self.parts;
+        neighbours.endpoint.advance(now, out);
+        webrtc.transmit(now, &mut neighbours.endpoint, &mut outputs.counters, out);
         self.handle_trunk_events(now);
         self.handle_signals(now);
         self.socket_wait.note_advance(now, self.deadline());
@@ -221,12 +246,12 @@ impl Relay {
     pub fn deadline(&self) -> Instant {
         let own = [
             self.edge.deadline(),
-            self.switch.webrtc.agent.deadline(),
+            self.parts.webrtc.agent.deadline(),
             self.steward.deadline(),
             self.sharing.deadline(),
             self.next_tick,
         ];
-        own.into_iter().fold(self.switch.neighbours.endpoint.deadline().min(self.paced_deadline()), Ord::min)
+        own.into_iter().fold(self.parts.neighbours.endpoint.deadline().min(self.paced_deadline()), Ord::min)
     }
 
     /// The deadline of the work that must not wait: what the last advance left over, a replay, frames
@@ -238,66 +263,74 @@ impl Relay {
 
     /// The next thing for the shell to act on or to log.
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.switch.events.pop_front()
+        self.parts.out.events.pop_front()
     }
 
     /// Takes the share of its time for which the shell has been busy with it in the last [`BUSY_EVERY`].
     /// [`Self::answer_hellos`] must be left out: anyone can ask for that work, and it gives way to calls.
     pub fn note_busy(&mut self, share: f64) {
-        self.switch.neighbours.loads.note_busy(share);
+        self.parts.load.note_busy(share);
     }
 
     /// Follows a new directory.
     pub fn set_directory(&mut self, now: Instant, directory: Arc<Directory>) {
-        self.switch.webrtc.agent.set_directory(directory.clone());
-        self.switch.reload(now, directory);
+        self.parts.webrtc.agent.set_directory(directory.clone());
+        self.parting.reload(now, &mut self.parts, directory);
+        self.parts.send_messages(now);
     }
 
     /// Changes the secrets that seal and open tickets. There must be at least one.
     pub fn set_fleet_secrets(&mut self, secrets: Vec<Secret>) {
         self.edge.set_fleet_secrets(&secrets);
-        self.switch.webrtc.agent.set_fleet_secrets(&secrets);
+        self.parts.webrtc.agent.set_fleet_secrets(&secrets);
     }
 
     /// Sends callers and neighbours elsewhere, and carries what still comes meanwhile.
     pub fn drain(&mut self, now: Instant) {
         if self.draining_since.is_none() {
-            (self.draining_since, self.next_tick, self.switch.last_media) = (Some(now), now, now);
+            (self.draining_since, self.next_tick, self.parts.out.last_media) = (Some(now), now, now);
             self.edge.drain();
-            self.switch.notice(Notice::Draining);
+            self.parts.out.notice(Notice::Draining);
         }
     }
 
     /// Whether a draining relay may exit.
     pub fn is_drained(&self) -> bool {
-        let is_idle = || self.now >= self.switch.last_media + QUIET && self.edge.population().0 == 0;
+        let is_idle = || self.now >= self.parts.out.last_media + QUIET && self.edge.population().0 == 0;
         self.draining_since.is_some_and(|since| self.now >= since + LONGEST_DRAIN || is_idle())
     }
 
     fn paced_deadline(&self) -> Instant {
-        self.switch
-            .replay_deadline()
-            .min(self.switch.link_review_deadline())
-            .min(self.switch.neighbours.endpoint.scheduler_deadline())
+        self.replay
+            .deadline()
+            .min(self.parts.links.deadline())
+            .min(self.parts.neighbours.endpoint.scheduler_deadline())
     }
 
     fn tick(&mut self, now: Instant) {
-        let switch = &mut self.switch;
         if self.draining_since.is_some() {
-            switch.on_leaving(now, switch.me);
-            for neighbour in [switch.neighbours.mates.clone(), switch.neighbours.across.clone()].concat() {
-                switch.tell_neighbour(now, neighbour, Signal::Leaving);
-            }
+            self.on_leaving(now, self.parts.view.me);
+            let Parts { neighbours, out, .. } = &mut self.parts;
+            neighbours
+                .mates
+                .iter()
+                .chain(&neighbours.across)
+                .for_each(|&it| out.tell_neighbour(it, Signal::Leaving));
         }
-        switch.see_off(now);
-        self.steward.tick(now, switch);
-        switch.review_all_links(now);
-        self.gateway.report(now, switch, None);
-        self.sharing.tick(now, switch);
-        switch.measure_load(now);
-        self.edge.tick(now, switch);
+        self.parting.see_off(now, &mut self.parts);
+        self.steward.tick(now, &mut self.parts.control());
+        // The gateways of any link that is in use may have changed.
+        let in_use = self.parts.links.iter().filter(|(_, link)| link.bandwidth.is_some());
+        in_use.map(|(far, _)| far).collect::<Vec<_>>().into_iter().for_each(|far| self.review_link(now, far));
+        self.gateway.report(now, &mut self.parts.control(), None);
+        self.sharing.tick(now, &mut self.parts.control());
+        self.parts.send_messages(now);
+        let parts = &mut self.parts;
+        parts.load.measure(now, &parts.view, &parts.neighbours, &mut parts.out);
+        self.edge.tick(now, parts);
+        parts.send_messages(now);
         self.meeting.tick(now);
         self.fetch_limit.expire(now);
-        switch.events.shrink_to_fit();
+        parts.out.events.shrink_to_fit();
     }
 }

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use wire::{Instant, Leg, Span};
 
 use crate::edge::Hello;
+use crate::outputs::Outputs;
 use crate::signal::Signal;
-use crate::switch::Switch;
 
 /// A notice outlasts one lost repeat.
 const NOTICE_LIFE: Span = Span::from_millis(2_500);
@@ -18,14 +18,14 @@ pub(crate) struct Meeting {
 }
 
 impl Meeting {
-    pub fn on_seek(&mut self, now: Instant, switch: &mut Switch, hello: Hello) {
+    pub fn on_seek(&mut self, now: Instant, out: &mut Outputs, hello: Hello) {
         if self.notices.get(&hello.leg).is_some_and(|(pinned, _)| hello.epoch.is_before(pinned.epoch)) {
             return;
         }
         self.notices.insert(hello.leg, (hello, now + NOTICE_LIFE));
         if let Some(&(other, _)) = self.notices.get(&hello.leg.other()) {
-            switch.tell(now, hello.location.edge, Signal::Introduce(other));
-            switch.tell(now, other.location.edge, Signal::Introduce(hello));
+            out.tell(hello.location.edge, Signal::Introduce(other));
+            out.tell(other.location.edge, Signal::Introduce(hello));
         }
     }
 

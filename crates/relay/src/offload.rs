@@ -8,6 +8,8 @@ use wire::access::{Epoch, Refusal, Ticket, VideoRequest, VideoStatus};
 use wire::{Instant, Leg, Path, Rate, RelayId, Route, SiteId, VideoRate};
 
 use crate::Relay;
+use crate::links::Trust;
+use crate::parts::Parts;
 
 /// A caller that the shell vouches for, and what it would say in [`wire::access::Up::Attach`].
 #[derive(Clone, Debug)]
@@ -88,13 +90,13 @@ impl Passage {
 impl Relay {
     /// Becomes the edge of an offloaded leg, or notes its new standby.
     pub fn attach(&mut self, now: Instant, caller: Offloaded) {
-        self.edge.attach_offloaded(now, &mut self.switch, caller);
+        self.edge.attach_offloaded(now, &mut self.parts, caller);
         self.handle_signals(now);
     }
 
     /// Lets an offloaded leg go.
     pub fn detach(&mut self, now: Instant, leg: Leg) {
-        self.edge.detach_offloaded(now, &mut self.switch, leg);
+        self.edge.detach_offloaded(now, &mut self.parts, leg);
         self.handle_signals(now);
     }
 
@@ -105,23 +107,34 @@ impl Relay {
 
     /// What this relay would now do with media for the link to `far`, which it must serve.
     pub fn passage(&mut self, now: Instant, far: SiteId) -> Passage {
-        self.switch.passage(now, far)
+        let Parts { view, neighbours, links, .. } = &mut self.parts;
+        let link = links.get_mut(far).filter(|link| link.is_served);
+        let Some(link) = link else { return Passage::CLEAR };
+        link.refresh(now, view.me, neighbours);
+        let (trust, detours) = (link.trust(now, neighbours), view.policy.makes_detours());
+        let bandwidth = link.bandwidth.as_ref();
+        Passage {
+            across: matches!(trust, Trust::Clear | Trust::Doubted) || !detours,
+            round: trust != Trust::Clear && detours,
+            shed: bandwidth.filter(|_| detours).map_or(0, |it| it.diverted_percent()),
+            limit: bandwidth.and_then(|it| it.pace()),
+        }
     }
 
     /// One of the ways by which it would send media for `to` round its link to `far`, for want of a backup.
     pub fn way_round(&mut self, far: SiteId, to: SiteId, variant: usize) -> Option<Path> {
-        self.switch.way_round(to, far, variant)
+        self.parts.links.way_round(&self.parts.view, to, far, variant)
     }
 
     /// Tells of the offloaded media on the link to `far`, if there is any.
     pub fn note_offloaded(&mut self, far: SiteId, offload: Option<Offload>) {
-        if let Some(bandwidth) = self.switch.links.get_mut(far.index()).and_then(|link| link.bandwidth()) {
+        if let Some(bandwidth) = self.parts.links.get_mut(far).and_then(|link| link.bandwidth()) {
             bandwidth.offload = offload.map(Box::new);
         }
     }
 
     /// How many signals it has acted on, which is most of what control costs it.
     pub fn signals_handled(&self) -> u64 {
-        self.switch.counters.signals
+        self.parts.out.counters.signals
     }
 }

@@ -47,48 +47,50 @@ pub struct PageRoute {
 impl Relay {
     /// Passes a page's request to the call's mailbox. Each `attempt` goes to a different store proxy.
     pub fn handle_page_mail(&mut self, now: Instant, page: &Claims, attempt: u8, request: mail::Request) {
-        if let Some(cell) = page.cell {
-            self.switch.post(now, cell, page.leg(), attempt, request);
+        if let Some(cell) = page.cell
+            && let Some(proxy) = self.parts.view.store_proxy(cell, page.leg().call, attempt)
+        {
+            self.parts.out.tell(proxy, Signal::Mail { cell, leg: page.leg(), request });
             self.handle_signals(now);
         }
     }
 
     /// Passes a page's note to the relay where it takes the other page to be, or else to every one where it can be.
     pub fn handle_page_note(&mut self, now: Instant, page: &Claims, to: Option<RelayId>, body: &[u8]) {
-        let (directory, leg) = (self.switch.directory.clone(), page.leg().other());
+        let (directory, leg) = (self.parts.view.directory.clone(), page.leg().other());
         let relays: Vec<_> = match to.filter(|&to| directory.member(to).is_some()) {
             Some(to) if directory.is_near(page.peer_home, leg.call, to) => vec![to],
             _ => directory.edges_for(page.peer_home, leg.call).collect(),
         };
         for relay in relays {
-            self.switch.tell(now, relay, Signal::Note { leg, body: body.to_vec() });
+            self.parts.out.tell(relay, Signal::Note { leg, body: body.to_vec() });
         }
         self.handle_signals(now);
     }
 
     /// See [`ice::Agent::stand_by`].
     pub fn stand_by_for_page(&mut self, now: Instant, page: &Claims) {
-        self.switch.webrtc.agent.stand_by(now, page.into());
+        self.parts.webrtc.agent.stand_by(now, page.into());
         self.handle_signals(now);
     }
 
     /// Where the call of `leg` stands.
     pub fn page_status(&self, now: Instant, leg: Leg) -> PageStatus {
-        let Some(lead) = self.switch.webrtc.agent.lead(leg) else { return PageStatus::default() };
+        let Some(lead) = self.parts.webrtc.agent.lead(leg) else { return PageStatus::default() };
         match lead.admission {
             Admission::Waiting => PageStatus::default(),
             Admission::Refused(refusal) => PageStatus { refusal: Some(refusal), ..PageStatus::default() },
             Admission::Admitted(..) => {
-                let route = self.page_route(now, leg).filter(|_| lead.edge == self.switch.me);
+                let route = self.page_route(now, leg).filter(|_| lead.edge == self.parts.view.me);
                 PageStatus { is_admitted: true, refusal: None, route }
             }
         }
     }
 
     fn page_route(&self, now: Instant, leg: Leg) -> Option<PageRoute> {
-        let legs = self.edge.describe(now, &self.switch, leg.call);
+        let legs = self.edge.describe(now, &self.parts, leg.call);
         let status = legs.into_iter().find(|status| status.party == leg.party)?;
-        let here = self.switch.directory.site_name(self.switch.me.site);
+        let here = self.parts.view.directory.site_name(self.parts.view.me.site);
         let sites =
             |hops: Vec<Hop>| [here.into()].into_iter().chain(hops.into_iter().map(|it| it.to)).collect();
         let (path, backup) = (sites(status.path), status.backup.map(sites));
@@ -97,10 +99,10 @@ impl Relay {
 
     /// A mailbox's reply is for the leg's library session, or else for its page.
     pub(super) fn deliver_mail(&mut self, now: Instant, leg: Leg, reply: mail::Reply) {
-        if self.switch.ports.get(&leg).is_some_and(|port| !port.is_webrtc) {
-            self.edge.on_mail(now, &mut self.switch, leg, reply);
+        if self.parts.ports.get(&leg).is_some_and(|port| !port.is_webrtc) {
+            self.edge.on_mail(now, &mut self.parts, leg, reply);
         } else {
-            self.switch.events.push_back(Event::Page(leg, ForPage::Mail(reply)));
+            self.parts.out.events.push_back(Event::Page(leg, ForPage::Mail(reply)));
         }
     }
 }

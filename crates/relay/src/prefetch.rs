@@ -4,7 +4,7 @@ use wire::prefetch::{BATCH, Pass, Way};
 use wire::{Header, Leg};
 
 use crate::edge::Edge;
-use crate::switch::Switch;
+use crate::parts::Parts;
 
 /// From a table to a trunk, its outflow, and that one's queues.
 const DEPTH: u8 = 4;
@@ -18,7 +18,7 @@ fn slots<T>(batch: impl IntoIterator<Item = T>, slot_of: impl Fn(T) -> Option<us
     slots
 }
 
-impl Switch {
+impl Parts {
     /// For the callers that these `datagrams` are from, and for the other parties of theirs that are here too.
     pub fn prefetch_senders<'a>(&self, edge: &Edge, datagrams: impl Iterator<Item = &'a [u8]>) {
         let endpoint = &self.neighbours.endpoint;

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, Leg, RelayId, SiteId, TrafficClass, mail};
 
 use crate::edge::Hello;
-use crate::switch::{LoadReport, Report};
+use crate::links::Report;
+use crate::load::LoadReport;
 
 /// A signal and its author.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,7 +4,8 @@ use routing::Trip;
 use wire::{CallId, Instant, Rate, Route, SiteId, Span, TrafficClass};
 
 use crate::observe::health_name;
-use crate::switch::Switch;
+use crate::parts::Parts;
+use crate::view::View;
 use crate::{CallStatus, Census, Counters, Hop, Relay, Status, TrunkStatus};
 
 /// A relay is not ready until its site's steward can have heard the claims that were made before it.
@@ -16,11 +17,11 @@ const LONGEST_WARM_UP: Span = Span::from_secs(15);
 impl Relay {
     /// Whether calls can be placed through this relay.
     pub fn is_ready(&self) -> bool {
-        let (uptime, switch) = (self.now - self.started, &self.switch);
-        let sites = || switch.directory.sites.keys().copied();
+        let (uptime, parts) = (self.now - self.started, &self.parts);
+        let sites = || parts.view.directory.sites.keys().copied();
         let is_known = |from, to| {
-            switch.table.said(from, to).standing != routing::Standing::Unknown
-                || !switch.directory.has_link(from, to)
+            parts.view.table.said(from, to).standing != routing::Standing::Unknown
+                || !parts.view.directory.has_link(from, to)
         };
         self.draining_since.is_none()
             && uptime >= WARM_UP
@@ -30,7 +31,8 @@ impl Relay {
 
     /// Its state in general.
     pub fn status(&self, now: Instant) -> Status {
-        let Switch { me, directory, neighbours, counters, .. } = &self.switch;
+        let Parts { view, neighbours, out, .. } = &self.parts;
+        let (View { me, directory, .. }, counters) = (view, &out.counters);
         let trunk = |&relay| {
             let quality = neighbours.quality(relay);
             TrunkStatus {
@@ -56,69 +58,69 @@ impl Relay {
             standbys,
             counters: Counters { expired_audio, expired_video, expired_other, ..counters.clone() },
             trunk_counters: neighbours.endpoint.counters().clone(),
-            ice_counters: self.switch.webrtc.agent.counters().clone(),
+            ice_counters: self.parts.webrtc.agent.counters().clone(),
             trunks: neighbours.mates.iter().chain(&neighbours.across).map(trunk).collect(),
-            ledgers: self.steward.ledgers(&self.switch),
+            ledgers: self.steward.ledgers(view),
         }
     }
 
     /// Every link in the world, as this relay knows it.
     pub fn links(&self) -> Vec<Hop> {
-        let sites = || self.switch.directory.sites.keys().copied();
+        let sites = || self.parts.view.directory.sites.keys().copied();
         let pairs = sites().flat_map(|from| sites().filter(move |&to| to != from).map(move |to| (from, to)));
-        let pairs = pairs.filter(|&(from, to)| self.switch.directory.capacity(from, to) > Rate::ZERO);
-        pairs.map(|(from, to)| hop(&self.switch, from, to)).collect()
+        let pairs = pairs.filter(|&(from, to)| self.parts.view.directory.capacity(from, to) > Rate::ZERO);
+        pairs.map(|(from, to)| hop(&self.parts.view, from, to)).collect()
     }
 
     /// How many links, counting each direction, this relay takes for down.
     pub fn links_down(&self) -> usize {
-        let sites = || self.switch.directory.sites.keys().copied();
-        let is_down = |from, to| self.switch.table.link(from, to).standing == routing::Standing::Down;
+        let sites = || self.parts.view.directory.sites.keys().copied();
+        let is_down = |from, to| self.parts.view.table.link(from, to).standing == routing::Standing::Down;
         sites().map(|from| sites().filter(|&to| is_down(from, to)).count()).sum()
     }
 
     /// One link, as this relay knows it.
     pub fn link(&self, from: SiteId, to: SiteId) -> Hop {
-        hop(&self.switch, from, to)
+        hop(&self.parts.view, from, to)
     }
 
     /// The legs of `call` whose edge this relay is.
     pub fn call(&self, now: Instant, call: CallId) -> Vec<CallStatus> {
-        self.edge.describe(now, &self.switch, call)
+        self.edge.describe(now, &self.parts, call)
     }
 
     /// Every leg whose edge this relay is. Each is described only when it is taken.
     pub fn legs(&self, now: Instant) -> impl Iterator<Item = CallStatus> {
-        self.edge.describe_all(now, &self.switch)
+        self.edge.describe_all(now, &self.parts)
     }
 
     /// The route that a new call from this site would ask for first.
     pub fn route_to(&self, to: SiteId) -> Option<Route> {
         let trip = Trip {
             call: CallId(0),
-            from: self.switch.me.site,
+            from: self.parts.view.me.site,
             to,
             admitted: false,
             access: Span::ZERO,
             burst_bits: 0,
             denials: 0,
         };
-        self.switch.planner().route(trip, |_, _| false).ok()
+        self.parts.view.planner().route(trip, |_, _| false).ok()
     }
 
     /// Starts to note which calls' media passes.
     pub fn start_census(&mut self) {
-        self.switch.census.start();
+        self.parts.out.census.start();
     }
 
     /// The calls seen since [`Self::start_census`].
     pub fn take_census(&mut self) -> Census {
-        std::mem::take(&mut self.switch.census)
+        std::mem::take(&mut self.parts.out.census)
     }
 }
 
-pub(crate) fn hop(switch: &Switch, from: SiteId, to: SiteId) -> Hop {
-    let (link, name) = (switch.table.link(from, to), |site| switch.directory.site_name(site).to_owned());
+pub(crate) fn hop(view: &View, from: SiteId, to: SiteId) -> Hop {
+    let (link, name) = (view.table.link(from, to), |site| view.directory.site_name(site).to_owned());
     Hop {
         from: name(from),
         to: name(to),

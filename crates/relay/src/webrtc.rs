@@ -5,12 +5,13 @@ use std::net::SocketAddr;
 
 use ice::{Action, Message, Watched};
 use rustc_hash::FxHashMap;
-use trunk::{AccessId, Health};
-use wire::{Instant, Leg, RelayId, SiteId, Span};
+use trunk::{AccessId, Endpoint, Health, Parcel, Peer};
+use wire::{IP_UDP_OVERHEAD, Instant, Leg, Outbox, RelayId, SiteId, Span};
 
+use crate::parts::Parts;
 use crate::signal::Signal;
-use crate::switch::Switch;
-use crate::{Ending, Relay};
+use crate::view::View;
+use crate::{Counters, Ending, Relay};
 
 /// A shell that is this late for its deadline has stalled. Timers are never so late on a machine that keeps up.
 const STALLED: Span = Span::from_millis(8);
@@ -22,6 +23,37 @@ const CATCHING_UP: Span = Span::from_millis(100);
 pub(crate) struct WebRtc {
     pub agent: ice::Agent,
     pub legs: FxHashMap<AccessId, Leg>,
+}
+
+impl WebRtc {
+    /// Writes out the agent's datagrams, with the packets whose turn has just come.
+    pub fn transmit(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        counters: &mut Counters,
+        out: &mut Outbox,
+    ) {
+        while let Some(packet) = endpoint.poll_plain() {
+            if let Peer::Access(id) = packet.to
+                && let Some(&leg) = self.legs.get(&id)
+            {
+                self.send(now, leg, packet.parcel(), counters);
+            }
+        }
+        for (to, datagram) in self.agent.outbox().iter() {
+            // The scheduler has been charged for the bytes of each packet, and for nothing else.
+            let unpaid = if ice::is_stun(datagram) { datagram.len() } else { 0 };
+            endpoint.charge(now, unpaid + IP_UDP_OVERHEAD);
+            out.push(to, datagram);
+        }
+        self.agent.outbox().clear();
+    }
+
+    pub fn send(&mut self, now: Instant, leg: Leg, parcel: Parcel, counters: &mut Counters) {
+        let is_in_time = self.agent.send(now, leg, parcel.born.earliest(), parcel.body);
+        *if is_in_time { &mut counters.delivered } else { &mut counters.late } += 1;
+    }
 }
 
 /// Bounds how long a datagram has waited at the socket. A trunk's carry the time of sending, but SRTP does not,
@@ -64,44 +96,49 @@ impl SocketWait {
 impl Relay {
     pub(super) fn handle_webrtc_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
         let arrived = self.socket_wait.earliest_arrival(now);
-        let media = self.switch.webrtc.agent.handle_datagram(now, arrived, from, datagram);
+        let media = self.parts.webrtc.agent.handle_datagram(now, arrived, from, datagram);
         self.handle_signals(now);
         if let Some(media) = media {
-            self.edge.on_webrtc_media(now, &mut self.switch, media, datagram);
+            self.send_webrtc_media(now, media, datagram);
             self.handle_signals(now);
         }
     }
 
+    fn send_webrtc_media(&mut self, now: Instant, media: ice::Media, packet: &[u8]) {
+        self.edge.on_webrtc_media(now, &mut self.parts, media, packet);
+        self.parts.switch().originate(now, media.sent.into(), packet);
+    }
+
     /// Tells the agent which siblings have failed, and the callers too if their edge is the one that has `changed`.
     pub(super) fn review_siblings(&mut self, now: Instant, changed: RelayId) {
-        let Switch { neighbours, webrtc, .. } = &mut self.switch;
+        let Parts { neighbours, webrtc, .. } = &mut self.parts;
         for &sibling in &neighbours.mates {
             webrtc.agent.handle_sibling(now, sibling, neighbours.has_failed(sibling));
         }
         if neighbours.mates.contains(&changed) && neighbours.has_failed(changed) {
-            self.edge.on_sibling_failure(now, &self.switch, changed);
+            self.edge.on_sibling_failure(now, &self.parts, changed);
         }
     }
 
     /// Carries out the agent's next action, and says whether there was one.
     pub(super) fn act_for_agent(&mut self, now: Instant) -> bool {
-        let Self { edge, switch, .. } = self;
-        match switch.webrtc.agent.poll_action() {
+        let Self { edge, parts, .. } = self;
+        match parts.webrtc.agent.poll_action() {
             None => return false,
-            Some(Action::Arrived(claims)) => edge.on_webrtc_arrival(now, switch, claims),
-            Some(Action::Signal(leg, signal)) => edge.on_webrtc_signal(now, switch, leg, signal),
-            Some(Action::Release(media, packet)) => edge.on_webrtc_media(now, switch, media, &packet),
-            Some(Action::Vanished(leg)) => edge.on_webrtc_departure(now, switch, leg, Ending::Vanished),
-            Some(Action::Send { site, to, message }) => switch.signal(now, site, to, Signal::Ice(message)),
-            Some(Action::Ping { target, site, to, since }) => match hears(switch, target, site, since) {
-                true => switch.webrtc.agent.handle_message(now, switch.me, Message::Pong(target)),
-                false => switch.signal(now, site, to, Signal::Ice(Message::Ping(target))),
+            Some(Action::Arrived(claims)) => edge.on_webrtc_arrival(now, parts, claims),
+            Some(Action::Signal(leg, signal)) => edge.on_webrtc_signal(now, parts, leg, signal),
+            Some(Action::Release(media, packet)) => self.send_webrtc_media(now, media, &packet),
+            Some(Action::Vanished(leg)) => edge.on_webrtc_departure(now, parts, leg, Ending::Vanished),
+            Some(Action::Send { site, to, message }) => parts.out.signal(site, to, Signal::Ice(message)),
+            Some(Action::Ping { target, site, to, since }) => match hears(parts, target, site, since) {
+                true => parts.webrtc.agent.handle_message(now, parts.view.me, Message::Pong(target)),
+                false => parts.out.signal(site, to, Signal::Ice(Message::Ping(target))),
             },
             Some(Action::Probe { sibling, unless_since }) => {
                 let is_unproven =
                     |trunk: trunk::Quality| trunk.health < Health::Silent && trunk.confirmed < unless_since;
-                if switch.neighbours.quality(sibling).is_some_and(is_unproven) {
-                    switch.endpoint().probe(now, trunk::Peer::Relay(sibling));
+                if parts.neighbours.quality(sibling).is_some_and(is_unproven) {
+                    parts.neighbours.endpoint.probe(now, Peer::Relay(sibling));
                 }
             }
         }
@@ -110,14 +147,14 @@ impl Relay {
 }
 
 /// Whether `target`, at `site`, has been heard `since` then on a trunk of this relay, or is keeping a link congested.
-fn hears(switch: &Switch, target: Watched, site: SiteId, since: Instant) -> bool {
-    let Switch { me, neighbours, table, .. } = switch;
+fn hears(parts: &Parts, target: Watched, site: SiteId, since: Instant) -> bool {
+    let Parts { view: View { me, table, .. }, neighbours, .. } = parts;
     let is_heard = |relay: RelayId| neighbours.quality(relay).is_some_and(|trunk| trunk.heard >= since);
     match target {
         Watched::Sibling(relay) | Watched::Relay(relay) => is_heard(relay),
         Watched::Site(_) => {
             neighbours.across.iter().any(|&relay| relay.site == site && is_heard(relay))
-                || (table.said(me.site, site).works() && switch.planner().is_congested(me.site, site))
+                || (table.said(me.site, site).works() && parts.view.planner().is_congested(me.site, site))
         }
     }
 }

@@ -136,9 +136,7 @@ impl Asking {
 
     pub fn abandon(&mut self, cx: &mut Context) {
         if let Some(ask) = self.close(cx) {
-            ask.sites()
-                .into_iter()
-                .for_each(|site| cx.switch.tell_steward(cx.now, site, Signal::Withdraw(ask)));
+            ask.sites().into_iter().for_each(|site| cx.out.tell_steward(site, Signal::Withdraw(ask)));
         }
     }
 
@@ -174,9 +172,9 @@ impl Host {
     fn try_a_route(&mut self, cx: &mut Context, trip: Trip) {
         let is_out_of_time = cx.now >= *self.asking.first_try.get_or_insert(cx.now) + PATIENCE;
         let (video, far) = (self.video(), self.rates.far);
-        let route = match cx.switch.policy.steering {
+        let route = match cx.view.policy.steering {
             Steering::Reserved if self.asking.denials >= MOST_ROUTES => Err(Reason::Capacity),
-            Steering::Reserved => cx.switch.planner().route(trip, cx.desk.shortages.of(video.max(far))),
+            Steering::Reserved => cx.view.planner().route(trip, cx.desk.shortages.of(video.max(far))),
             Steering::Naive | Steering::Direct => {
                 return super::steering::unreserved_route(cx, trip)
                     .into_iter()
@@ -203,7 +201,7 @@ impl Host {
         let access = self.access_delay(cx) + self.contact.peer.map_or(Span::ZERO, |peer| peer.access);
         Trip {
             call: self.pass.leg.call,
-            from: cx.switch.me.site,
+            from: cx.view.me.site,
             to,
             admitted: self.course.is_some(),
             access,
@@ -254,10 +252,10 @@ impl Host {
         if unanswered.is_empty() {
             return self.on_grant(cx, &ask);
         }
-        let paths: Vec<_> = unanswered.iter().map(|&site| cx.switch.path_to(site)).collect();
-        let farthest = paths.iter().map(|path| cx.switch.table.delay(path)).max().unwrap_or_default();
+        let paths: Vec<_> = unanswered.iter().map(|&site| cx.view.path_to(site)).collect();
+        let farthest = paths.iter().map(|path| cx.view.table.delay(path)).max().unwrap_or_default();
         let wait = LONGEST_WAIT.min(farthest * 2 + ANSWER_SLACK * (u64::from(asking.silences) + 1));
-        unanswered.iter().for_each(|&site| cx.switch.tell_steward(cx.now, site, Signal::Ask(ask)));
+        unanswered.iter().for_each(|&site| cx.out.tell_steward(site, Signal::Ask(ask)));
         asking.open = Some(Box::new(Open { ask, unanswered, sent: cx.now, until: cx.now + wait }));
         if claimant != Claimant::New {
             cx.desk.window.on_sent();
@@ -268,16 +266,16 @@ impl Host {
         self.on_lodging_answer(cx, ask, is_granted);
         let Some(open) = self.asking.open.as_mut().filter(|open| open.ask == *ask) else { return };
         open.unanswered.retain(|&site| site != from);
-        let path = cx.switch.path_to(from);
+        let path = cx.view.path_to(from);
         cx.desk
             .window
-            .on_answer(cx.now - open.sent - cx.switch.table.delay(&path) * 2, open.unanswered.is_empty());
+            .on_answer(cx.now - open.sent - cx.view.table.delay(&path) * 2, open.unanswered.is_empty());
         if !is_granted {
             self.asking.denials = self.asking.denials.saturating_add(1);
             self.asking.abandon(cx);
         } else if open.unanswered.is_empty() {
             // The answers took a round trip, and the route may have come to grief meanwhile.
-            if ask.claimant == Claimant::New && !cx.switch.planner().welcomes(&ask.route.primary) {
+            if ask.claimant == Claimant::New && !cx.view.planner().welcomes(&ask.route.primary) {
                 return self.asking.abandon(cx);
             }
             self.asking.close(cx);
@@ -300,7 +298,7 @@ impl Host {
     /// If the party wants more than was `granted`, that goes on as an increase.
     fn admit(&mut self, cx: &mut Context, granted: Reservation) {
         self.asking.abandon(cx);
-        cx.switch.counters.admitted += 1;
+        cx.out.counters.admitted += 1;
         self.rates.increase.take_if(|wanted| wanted.video <= granted.video);
         self.enter(cx, Stage::Admitted(granted.route));
         self.set_out(cx, granted);
@@ -319,7 +317,7 @@ impl Host {
 
     fn refuse(&mut self, cx: &mut Context, reason: Reason) {
         self.asking.abandon(cx);
-        cx.switch.counters.refused += 1;
+        cx.out.counters.refused += 1;
         self.enter(cx, Stage::Refused(Refusal { reason, retry_after: RETRY_AFTER }));
     }
 }

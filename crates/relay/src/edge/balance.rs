@@ -16,8 +16,9 @@ use wire::{EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span, VideoRate};
 
 use super::{Context, Host};
 use crate::Steering;
+use crate::load::LOAD_STEP;
+use crate::neighbours::Tier;
 use crate::signal::Signal;
-use crate::switch::{LOAD_STEP, Tier};
 
 /// A move or a restart has settled after this long. Until then a caller is a newcomer, one that was asked to move
 /// is on its way, and a sibling that has just returned, or has just lost a caller to this edge, is not trusted.
@@ -71,18 +72,17 @@ impl LegLoad {
 /// Whether this edge can't take a call with this much `video`, whatever capacity its site has.
 pub(super) fn is_full(cx: &Context, video: VideoRate) -> bool {
     // One that does not quite fit can be sent to a sibling, if they are all ready to take it.
-    let fits = cx.desk.load.staying() + price(cx, video) * 2 <= cx.switch.tariff.each;
-    let can_move = || cx.switch.neighbours.mates.iter().all(|&mate| is_ready(cx, mate));
-    cx.switch.policy.steering == Steering::Reserved
-        && (cx.switch.neighbours.loads.own.is_full() || !(fits || can_move()))
+    let fits = cx.desk.load.staying() + price(cx, video) * 2 <= cx.view.tariff.each;
+    let can_move = || cx.neighbours.mates.iter().all(|&mate| is_ready(cx, mate));
+    cx.view.policy.steering == Steering::Reserved && (cx.load.own.is_full() || !(fits || can_move()))
 }
 
 fn price(cx: &Context, video: VideoRate) -> Rate {
-    cx.switch.tariff.site.price(Load::of(video))
+    cx.view.tariff.site.price(Load::of(video))
 }
 
 fn is_ready(cx: &Context, sibling: RelayId) -> bool {
-    let neighbours = &cx.switch.neighbours;
+    let neighbours = &cx.neighbours;
     neighbours.tier(cx.now, sibling) <= Tier::Returned
         && neighbours.quality(sibling).is_some_and(|trunk| cx.now >= trunk.since + SETTLING)
 }
@@ -91,18 +91,18 @@ impl Host {
     /// Counts what the leg takes now, and asks its caller to move if that would balance the site.
     pub fn balance(&mut self, cx: &mut Context) {
         self.count_load(cx);
-        cx.switch.report_load(cx.now, cx.desk.load.staying());
+        cx.report_load();
         // A move is a small risk, so only a newcomer is asked, or a caller for which there is no capacity.
         if self.course.is_some()
             && self.pass.offloaded.is_none()
-            && cx.switch.policy.steering == Steering::Reserved
+            && cx.view.policy.steering == Steering::Reserved
             && (self.load.is_surplus || cx.now < self.load.since + SETTLING)
             && self.load.asked.is_none_or(|(_, at)| cx.now >= at + ASK_AGAIN)
             && let Some((sibling, moved)) = self.better_edge(cx)
         {
             (self.load.asked, self.load.leaving) = (Some((sibling, cx.now)), moved);
             *cx.desk.load.leaving.entry(sibling).or_default() += moved;
-            cx.switch.tell_caller(cx.now, self.id, &Down::Prefer(sibling));
+            cx.out.tell_caller(self.id, Down::Prefer(sibling));
         }
         self.throttle(cx);
     }
@@ -116,8 +116,8 @@ impl Host {
         // A call that was admitted here has a sibling to move to, and one that has just been asked to will be gone
         // before it could slow down.
         let stays = before.is_some() || (leg.has_fled && leg.leaving == Rate::ZERO);
-        let is_short = leg.is_surplus && stays && edge.reserved - edge.withheld > cx.switch.tariff.each;
-        if saving > Rate::ZERO && (is_short || cx.switch.overwork.sheds(self.pass.leg.call)) {
+        let is_short = leg.is_surplus && stays && edge.reserved - edge.withheld > cx.view.tariff.each;
+        if saving > Rate::ZERO && (is_short || cx.load.overwork.sheds(self.pass.leg.call)) {
             leg.withheld = Some(saving);
             edge.withheld += saving;
         }
@@ -133,13 +133,13 @@ impl Host {
     /// that it was sent to may not be the standby, which would have heard. Neither edge would then know of the other.
     pub fn brief_successor(&self, cx: &mut Context) {
         if let Some(((sibling, _), peer)) = self.load.asked.zip(self.contact.peer) {
-            cx.switch.tell(cx.now, sibling, Signal::Hello(peer));
+            cx.out.tell(sibling, Signal::Hello(peer));
         }
     }
 
     /// The other party's edge, if that is at this site too.
     fn local_far_edge(&self, cx: &Context) -> Option<RelayId> {
-        Some(self.contact.peer?.location.edge).filter(|far| far.site == cx.switch.me.site)
+        Some(self.contact.peer?.location.edge).filter(|far| far.site == cx.view.me.site)
     }
 
     /// What the leg takes of this edge if neither party's video is above `limit`.
@@ -164,8 +164,8 @@ impl Host {
         }
         leg.is_surplus = (before == Rate::ZERO || leg.is_surplus)
             && self.course.is_some()
-            && edge.reserved > cx.switch.tariff.each;
-        if let Some(port) = cx.switch.ports.get_mut(&self.pass.leg) {
+            && edge.reserved > cx.view.tariff.each;
+        if let Some(port) = cx.ports.get_mut(&self.pass.leg) {
             port.is_surplus = leg.is_surplus;
         }
     }
@@ -173,7 +173,7 @@ impl Host {
     /// Where the caller should move, and what that takes there. Within one site, party B only follows party A.
     fn better_edge(&self, cx: &Context) -> Option<(RelayId, Rate)> {
         if let Some(far) = self.local_far_edge(cx).filter(|_| self.pass.leg.party == Party::B) {
-            let is_wanted = far != cx.switch.me && cx.switch.neighbours.loads.own.is_busy();
+            let is_wanted = far != cx.view.me && cx.load.own.is_busy();
             return (is_wanted && is_ready(cx, far)).then_some((far, Rate::ZERO));
         }
         let call = price(cx, self.video()) + price(cx, self.rates.far);
@@ -182,13 +182,13 @@ impl Host {
 
     /// A sibling that the caller knows, and that would still have less than this edge has now if it took `more`.
     fn lighter_sibling(&self, cx: &Context, more: Rate) -> Option<RelayId> {
-        let (edge, tariff, me) = (&cx.desk.load, cx.switch.tariff, cx.switch.me);
+        let (edge, tariff, me) = (&cx.desk.load, cx.view.tariff, cx.view.me);
         if edge.staying() <= tariff.even_share() || self.pass.is_away(cx) {
             return None;
         }
-        let mut known: Vec<_> = cx.switch.directory.relays_at(me.site).collect();
+        let mut known: Vec<_> = cx.view.directory.relays_at(me.site).collect();
         known.sort_by_cached_key(|relay| Reverse(relay.weight(self.pass.leg.call.0)));
-        let report = |sibling| cx.switch.neighbours.loads.of(cx.now, sibling);
+        let report = |sibling| cx.neighbours.load_of(cx.now, sibling);
         let theirs =
             |sibling| report(sibling).callers + edge.leaving.get(&sibling).copied().unwrap_or_default();
         let is_deserted = |sibling| edge.arrivals.get(&sibling).is_some_and(|&at| cx.now < at + SETTLING);

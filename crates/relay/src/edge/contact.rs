@@ -128,7 +128,7 @@ impl Host {
         if (is_due || owes_answer) && self.is_present(cx) {
             let hello = self.hello(cx);
             for relay in self.addressees(cx) {
-                cx.switch.tell(cx.now, relay, Signal::Hello(hello));
+                cx.out.tell(relay, Signal::Hello(hello));
             }
             // What drove this party from a site drove the other too, and one that is away may have gone home.
             let may_have_moved = |Hello { location: Location { edge, .. }, .. }| {
@@ -137,7 +137,7 @@ impl Host {
             };
             if is_due && (self.contact.peer.is_none_or(may_have_moved) || self.contact.tries > 1) {
                 for site in self.meeting_places(cx) {
-                    cx.switch.signal(cx.now, site, Address::Role(hello.leg.call.0), Signal::Seek(hello));
+                    cx.out.signal(site, Address::Role(hello.leg.call.0), Signal::Seek(hello));
                 }
             }
         }
@@ -158,7 +158,7 @@ impl Host {
             _ => self.contact.tries == 1,
         };
         if is_time && self.pass.offloaded.is_none() && !self.pass.is_stray {
-            let others = cx.switch.directory.edges_for(home, self.pass.leg.call);
+            let others = cx.view.directory.edges_for(home, self.pass.leg.call);
             relays.extend(others.filter(|relay| !relays.contains(relay)).collect::<Vec<_>>());
         }
         relays
@@ -190,8 +190,8 @@ impl Host {
     /// A large world takes seconds to learn that a site is dark, so a party that had to leave home also
     /// goes where both would turn.
     fn meeting_places(&self, cx: &mut Context) -> Vec<SiteId> {
-        let (directory, is_away) = (cx.switch.directory.clone(), self.pass.is_away(cx));
-        let paths = cx.switch.signal_paths();
+        let (directory, is_away) = (cx.view.directory.clone(), self.pass.is_away(cx));
+        let paths = cx.view.signal_paths();
         let is_reachable = |site: &SiteId| paths.cost_to(*site).is_some();
         let mut places: Vec<_> = self.pass.homes.into_iter().filter(is_reachable).collect();
         if is_away {
@@ -212,10 +212,10 @@ impl Host {
     }
 
     pub fn access_delay(&self, cx: &Context) -> Span {
-        if let Some(round_trip) = cx.switch.webrtc.agent.round_trip(cx.now, self.pass.leg) {
+        if let Some(round_trip) = cx.webrtc.agent.round_trip(cx.now, self.pass.leg) {
             return round_trip / 2;
         }
-        let access = cx.switch.neighbours.endpoint.quality(Peer::Access(self.id));
+        let access = cx.neighbours.endpoint.quality(Peer::Access(self.id));
         access.map_or(Span::ZERO, |trunk| trunk.rtt / 2)
     }
 
@@ -223,14 +223,14 @@ impl Host {
         let expects_frames = self.course.is_some() || self.stage == Stage::HungUp;
         expects_frames
             && self.pass.offloaded.is_none()
-            && cx.switch.ports.get(&self.pass.leg).is_some_and(|port| cx.now >= port.last_frame + STARVED)
+            && cx.ports.get(&self.pass.leg).is_some_and(|port| cx.now >= port.last_frame + STARVED)
     }
 
     fn is_present(&self, cx: &Context) -> bool {
-        let access = cx.switch.neighbours.endpoint.quality(Peer::Access(self.id));
+        let access = cx.neighbours.endpoint.quality(Peer::Access(self.id));
         let answers = |trunk: Quality| cx.now < trunk.heard + PRESENT && cx.now - trunk.silent_since < STALL;
         self.pass.offloaded.is_some()
             || access.is_some_and(answers)
-            || cx.switch.webrtc.agent.round_trip(cx.now, self.pass.leg).is_some()
+            || cx.webrtc.agent.round_trip(cx.now, self.pass.leg).is_some()
     }
 }

@@ -12,7 +12,14 @@ use super::balance::EdgeLoad;
 use super::ticket::Seal;
 use super::window::RequestWindow;
 use crate::Orders;
-use crate::switch::{Cached, Switch};
+use crate::links::Links;
+use crate::load::Load;
+use crate::neighbours::Neighbours;
+use crate::outputs::Outputs;
+use crate::parts::Parts;
+use crate::switch::Ports;
+use crate::view::{Cached, View};
+use crate::webrtc::WebRtc;
 
 /// What all legs share.
 pub(super) struct Desk {
@@ -61,11 +68,33 @@ impl Desk {
 /// All that a leg may touch.
 pub(super) struct Context<'a> {
     pub now: Instant,
-    pub switch: &'a mut Switch,
+    pub view: &'a mut View,
+    pub neighbours: &'a mut Neighbours,
+    pub ports: &'a mut Ports,
+    pub webrtc: &'a mut WebRtc,
+    pub load: &'a mut Load,
+    pub out: &'a mut Outputs,
+    links: &'a Links,
     pub desk: &'a mut Desk,
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
+    pub fn new(now: Instant, parts: &'a mut Parts, desk: &'a mut Desk) -> Self {
+        let Parts { view, neighbours, links, ports, webrtc, load, out } = parts;
+        Self { now, view, neighbours, ports, webrtc, load, out, links, desk }
+    }
+
+    pub fn report_load(&mut self) {
+        self.load.report(
+            self.now,
+            self.desk.load.staying(),
+            self.view,
+            self.neighbours,
+            self.links,
+            self.out,
+        );
+    }
+
     pub fn roll(&mut self) -> u64 {
         self.desk.dice = mix(self.desk.dice, 1);
         self.desk.dice

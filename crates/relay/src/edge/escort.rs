@@ -29,13 +29,13 @@ pub(super) struct Escort {
 impl Escort {
     /// For a leg that has just been admitted with this `backup`.
     pub fn begin(cx: &mut Context, video: VideoRate, backup: &Path) -> Self {
-        let Context { now, switch, desk } = cx;
-        if switch.policy.protection != Protection::Mixed || desk.next_escort >= *now + SAVED {
+        let Context { now, view, desk, .. } = cx;
+        if view.policy.protection != Protection::Mixed || desk.next_escort >= *now + SAVED {
             return Self::default();
         }
-        let links = backup.links().map(|(from, to)| switch.directory.capacity(from, to));
+        let links = backup.links().map(|(from, to)| view.directory.capacity(from, to));
         let has_video =
-            video.is_some() && links.chain([switch.rate]).all(|rate| rate >= video.wire_rate() * ROOMY);
+            video.is_some() && links.chain([view.rate]).all(|rate| rate >= video.wire_rate() * ROOMY);
         desk.next_escort = desk.next_escort.max(*now) + if has_video { BETWEEN_VIDEO } else { BETWEEN_AUDIO };
         Self { until: *now + LASTS, has_video }
     }

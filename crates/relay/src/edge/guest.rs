@@ -5,13 +5,16 @@ use trunk::AccessId;
 use wire::access::{Down, Epoch, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
 use wire::{
     BaseRtt, CellId, Claims, IceClaims, Instant, Kind, LIFETIME, Leg, MAX_SEALED, PublicKey, RelayId, SiteId,
-    Span, Timestamp, VideoRate, mail,
+    Span, VideoRate, mail,
 };
 
 use super::allowance::Allowance;
 use super::host::Stage;
 use super::{Context, Hello, Host};
-use crate::switch::{Port, Repeats, Switch};
+use crate::outputs::Message;
+use crate::parts::Parts;
+use crate::signal::Signal;
+use crate::switch::{Port, Repeats};
 use crate::{Ending, Offloaded};
 
 /// How often a caller that sends through the wrong relay is told so.
@@ -36,7 +39,7 @@ pub(super) struct Pass {
 impl Pass {
     /// Whether this relay is not at the party's home site.
     pub fn is_away(&self, cx: &Context) -> bool {
-        cx.switch.me.site != self.homes[0]
+        cx.view.me.site != self.homes[0]
     }
 }
 
@@ -65,14 +68,14 @@ pub(super) enum Stay {
 }
 
 impl Guest {
-    pub fn greet(switch: &mut Switch, id: AccessId, token: &[u8], fleet: &[PublicKey]) -> Option<Self> {
+    pub fn greet(parts: &mut Parts, id: AccessId, token: &[u8], fleet: &[PublicKey]) -> Option<Self> {
         let unverified = str::from_utf8(token).ok().and_then(|token| Claims::peek(token).ok());
         let is_fleets = unverified.is_some_and(|claims| claims.call.starts_with(Claims::FLEET_CALLS));
-        let claims = Claims::verify(token, if is_fleets { fleet } else { &switch.directory.issuers });
+        let claims = Claims::verify(token, if is_fleets { fleet } else { &parts.view.directory.issuers });
         let Claims { video_kbps, home, peer_home, cell, exp, .. } =
-            *claims.as_ref().inspect_err(|_| switch.counters.bad_tokens += 1).ok()?;
+            *claims.as_ref().inspect_err(|_| parts.out.counters.bad_tokens += 1).ok()?;
         let (leg, homes) = (claims.ok()?.leg(), [home, peer_home]);
-        let is_stray = !is_fleets && !switch.directory.is_near(home, leg.call, switch.me);
+        let is_stray = !is_fleets && !parts.view.directory.is_near(home, leg.call, parts.view.me);
         let video_limit = video_kbps.min(VideoRate::MOST);
         Some(Self::new(id, Pass { leg, video_limit, homes, cell, expires: exp, is_stray, offloaded: None }))
     }
@@ -92,10 +95,10 @@ impl Guest {
         )
     }
 
-    pub fn of_webrtc(switch: &Switch, id: AccessId, claims: IceClaims) -> Self {
+    pub fn of_webrtc(parts: &Parts, id: AccessId, claims: IceClaims) -> Self {
         let IceClaims { leg, video_limit, homes, expires } = claims;
         let video_limit = video_limit.min(VideoRate::MOST);
-        let is_stray = !switch.directory.is_near(homes[0], leg.call, switch.me);
+        let is_stray = !parts.view.directory.is_near(homes[0], leg.call, parts.view.me);
         Self::new(id, Pass { leg, video_limit, homes, cell: None, expires, is_stray, offloaded: None })
     }
 
@@ -122,40 +125,39 @@ impl Guest {
 
     /// Has the leg's frames delivered to this session, and returns the one that had them before.
     pub fn open_port(&self, cx: &mut Context) -> Option<AccessId> {
-        if self.is_void(cx) || cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
+        if self.is_void(cx) || cx.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
             return None;
         }
         if let Some(link) = self.describe_path(cx, None) {
-            cx.switch.tell_caller(cx.now, self.id, &Down::Away { link });
+            cx.out.tell_caller(self.id, Down::Away { link });
         }
         if self.pass.is_away(cx) {
-            cx.switch.reach_over_link(self.id, self.pass.homes[0]);
+            cx.out.messages.push_back(Message::ShareLink(self.id, self.pass.homes[0]));
         }
         let port = Port {
             id: self.id,
-            is_webrtc: cx.switch.webrtc.legs.contains_key(&self.id),
+            is_webrtc: cx.webrtc.legs.contains_key(&self.id),
             last_frame: cx.now,
             frames: 0,
             repeats: self.pass.is_away(cx).then(|| Repeats::until(Instant::NEVER)),
             is_thinned: false,
             is_surplus: false,
         };
-        cx.switch.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
+        cx.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
     }
 
     /// Tells the caller's trunk what is known of its path. Gives the link that it crosses, if it is away from home.
     fn describe_path(&self, cx: &mut Context, last_mile: Option<BaseRtt>) -> Option<BaseRtt> {
-        let (here, home) = (cx.switch.me.site, self.pass.homes[0]);
+        let (here, home) = (cx.view.me.site, self.pass.homes[0]);
         let link = (here != home).then(|| {
             // Link state tells the present delay, which may have a queue in it. Of a dark site it may tell nothing.
-            let advertised =
-                Some(cx.switch.table.said(here, home).delay() * 2).filter(|&rtt| rtt > Span::ZERO);
-            cx.switch
-                .endpoint()
+            let advertised = Some(cx.view.table.said(here, home).delay() * 2).filter(|&rtt| rtt > Span::ZERO);
+            cx.neighbours
+                .endpoint
                 .base_rtt_to(home)
                 .unwrap_or(BaseRtt::unproven(advertised.unwrap_or(LIFETIME)))
         });
-        cx.switch.endpoint().describe_path(cx.now, self.id, link.unwrap_or_default(), last_mile);
+        cx.neighbours.endpoint.describe_path(cx.now, self.id, link.unwrap_or_default(), last_mile);
         link
     }
 
@@ -168,45 +170,45 @@ impl Guest {
 
     pub fn depart(mut self, cx: &mut Context, ending: Ending) {
         self.detach(cx, ending);
-        if cx.switch.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
-            cx.switch.ports.remove(&self.pass.leg);
+        if cx.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
+            cx.ports.remove(&self.pass.leg);
         }
-        if let Some(leg) = cx.switch.webrtc.legs.remove(&self.id) {
-            cx.switch.webrtc.agent.close(leg);
-            cx.switch.endpoint().release(self.id);
+        if let Some(leg) = cx.webrtc.legs.remove(&self.id) {
+            cx.webrtc.agent.close(leg);
+            cx.neighbours.endpoint.release(self.id);
         } else if self.is_offloaded() {
-            cx.switch.endpoint().release(self.id);
+            cx.neighbours.endpoint.release(self.id);
         } else {
-            cx.switch.endpoint().close(self.id);
+            cx.out.messages.push_back(Message::Close(self.id));
         }
         if self.allowance.is_in_debt(cx.now) {
             cx.desk.debts.insert(self.pass.leg, self.allowance);
         }
     }
 
-    pub fn on_parcel(&mut self, cx: &mut Context, born: Timestamp, parcel: &[u8]) -> Stay {
+    pub fn on_parcel(&mut self, cx: &mut Context, parcel: &[u8]) -> Stay {
         let split = parcel.split_first().filter(|(_, body)| body.len() <= MAX_SEALED);
         let Some((kind, body)) = split.and_then(|(&kind, body)| Some((Kind::from_byte(kind)?, body))) else {
-            cx.switch.counters.malformed += 1;
+            cx.out.counters.malformed += 1;
             return Stay::Yes;
         };
-        self.on_packet(cx, kind, born, body)
+        self.on_packet(cx, kind, body)
     }
 
-    pub fn on_packet(&mut self, cx: &mut Context, kind: Kind, born: Timestamp, body: &[u8]) -> Stay {
+    pub fn on_packet(&mut self, cx: &mut Context, kind: Kind, body: &[u8]) -> Stay {
         if !kind.is_media() && !self.allowance.heeds(cx.now, body.len()) {
-            cx.switch.counters.policed += 1;
+            cx.out.counters.policed += 1;
             return Stay::Yes;
         }
         match (kind, &mut self.host) {
             (Kind::Signal, _) => match wire::decode(body) {
                 Ok(message) => return self.on_message(cx, message),
-                Err(_) => cx.switch.counters.malformed += 1,
+                Err(_) => cx.out.counters.malformed += 1,
             },
-            (_, Some(host)) => host.send(cx, &mut self.allowance, kind, born, body),
+            (_, Some(host)) => host.write_headers(cx, &mut self.allowance, kind, body.len()),
             (_, None) if cx.now >= self.scolded + SCOLD_EVERY => {
                 self.scolded = cx.now;
-                cx.switch.tell_caller(cx.now, self.id, &Down::Detached);
+                cx.out.tell_caller(self.id, Down::Detached);
             }
             (_, None) => {}
         }
@@ -251,39 +253,39 @@ impl Guest {
     ) {
         if self.host.is_none() {
             let admission = ticket.and_then(|ticket| cx.desk.seal.open(ticket, self.pass.leg));
-            cx.switch.counters.bad_tickets += u64::from(ticket.is_some() && admission.is_none());
+            cx.out.counters.bad_tickets += u64::from(ticket.is_some() && admission.is_none());
             if self.has_lapsed(cx, if admission.is_some() { LONGEST_CALL_S } else { 0 }) {
-                cx.switch.counters.bad_tokens += 1;
+                cx.out.counters.bad_tokens += 1;
                 return self
                     .tell(cx, State::Refused(Refusal { reason: Reason::Expired, retry_after: Span::ZERO }));
             }
-            cx.switch.counters.strays += u64::from(self.pass.is_stray);
+            cx.out.counters.strays += u64::from(self.pass.is_stray);
             // A new call may give up on being sent away, so the other party must not be admitted on this.
             if (self.pass.is_stray || (self.is_sent_away && !hung_up)) && admission.is_none() {
-                return self.send_away(cx.now, cx.switch);
+                return self.send_away(cx);
             }
             let overheard = self.overheard.take().map(|hello| *hello);
             self.host =
                 Some(Box::new(Host::new(cx, self.id, self.pass, epoch, admission, overheard, video.video)));
         }
         if let Some(host) = &mut self.host {
-            let standby = standby.filter(|&standby| cx.switch.directory.member(standby).is_some());
+            let standby = standby.filter(|&standby| cx.view.directory.member(standby).is_some());
             host.rates.caller_receivable = video.receivable;
             host.on_attach(cx, epoch, standby, hung_up);
             host.on_video_request(cx, video);
         }
         if cx.desk.is_draining {
-            self.send_away(cx.now, cx.switch);
+            self.send_away(cx);
         }
         self.attend(cx);
     }
 
     /// Not yet if it awaits admission: it might give up on a call that the other party is being told is admitted.
     /// Nor if it has nowhere to go, since a relay that drains may be only restarting.
-    pub fn send_away(&mut self, now: Instant, switch: &mut Switch) {
+    pub fn send_away(&mut self, cx: &mut Context) {
         if self.host.as_ref().is_none_or(|host| host.stage != Stage::Waiting && !host.has_no_refuge) {
             self.is_sent_away = true;
-            switch.tell_caller(now, self.id, &Down::Elsewhere);
+            cx.out.tell_caller(self.id, Down::Elsewhere);
         }
     }
 
@@ -332,17 +334,19 @@ impl Guest {
     fn tell(&mut self, cx: &mut Context, state: State) {
         let Some(epoch) = self.epoch else { return };
         self.revision += 1;
-        cx.switch.tell_caller(cx.now, self.id, &Down::Status { epoch, revision: self.revision, state });
+        cx.out.tell_caller(self.id, Down::Status { epoch, revision: self.revision, state });
     }
 
     fn post(&self, cx: &mut Context, attempt: u8, request: mail::Request) {
-        if let Some(cell) = self.pass.cell.filter(|_| !self.is_void(cx)) {
-            cx.switch.post(cx.now, cell, self.pass.leg, attempt, request);
+        if let Some(cell) = self.pass.cell.filter(|_| !self.is_void(cx))
+            && let Some(proxy) = cx.view.store_proxy(cell, self.pass.leg.call, attempt)
+        {
+            cx.out.tell(proxy, Signal::Mail { cell, leg: self.pass.leg, request });
         }
     }
 
     pub fn on_mail(&self, cx: &mut Context, reply: mail::Reply) {
-        cx.switch.tell_caller(cx.now, self.id, &Down::Mail(reply));
+        cx.out.tell_caller(self.id, Down::Mail(reply));
     }
 
     /// Whether its token is too old even for a call that was admitted.

@@ -5,8 +5,7 @@ use serde::{Deserialize, Serialize};
 use trunk::{AccessId, Peer};
 use wire::access::{Epoch, Refusal, State, Ticket, VideoRequest, VideoStatus};
 use wire::{
-    Address, Header, Instant, Kind, Location, Path, RelayId, Route, SiteId, Span, Timestamp, TrafficClass,
-    VideoRate,
+    Address, Header, Instant, Kind, Location, Path, RelayId, Route, SiteId, Span, TrafficClass, VideoRate,
 };
 
 use super::Context;
@@ -20,7 +19,10 @@ use super::lodging::Lodging;
 use super::rate::Rates;
 use super::steering::Course;
 use super::ticket::Admission;
-use crate::switch::{Frame, Switch};
+use crate::neighbours::Neighbours;
+use crate::switch::Ports;
+use crate::view::View;
+use crate::webrtc::WebRtc;
 use crate::{CallRecord, CallStatus, Ending, Event};
 
 /// Every leg is looked at about this often, even if nothing happens to it.
@@ -91,7 +93,7 @@ impl Host {
         let mut remembered = admission.as_ref().and_then(|admission| admission.peer);
         // The call may have ended long ago, so it needs the other edge's word, or else new room.
         if admission.take_if(|admission| admission.is_stale(cx.unix_time())).is_some() {
-            cx.switch.counters.bad_tickets += 1;
+            cx.out.counters.bad_tickets += 1;
             remembered.iter_mut().for_each(|peer| peer.stage = Stage::Waiting);
         }
         let newer =
@@ -103,7 +105,7 @@ impl Host {
             id,
             pass,
             epoch,
-            location: Location { edge: cx.switch.me, standby: None },
+            location: Location { edge: cx.view.me, standby: None },
             stage: if super::balance::is_full(cx, video) { Stage::Crowded } else { Stage::Waiting },
             contact: Contact::new(cx, newer.or(remembered)),
             asking: Asking::new(cx),
@@ -126,10 +128,10 @@ impl Host {
             policed: 0,
         };
         if let Some(Admission { course, edge, .. }) = admission {
-            if let Some(edge) = edge.filter(|edge| edge.site == cx.switch.me.site) {
+            if let Some(edge) = edge.filter(|edge| edge.site == cx.view.me.site) {
                 cx.desk.load.arrivals.insert(edge, cx.now);
             }
-            cx.switch.counters.resumed += 1;
+            cx.out.counters.resumed += 1;
             host.load.has_fled = true;
             host.stage = Stage::Admitted(course.route);
             if pass.offloaded.is_none() {
@@ -190,8 +192,11 @@ impl Host {
     pub fn end(&mut self, cx: &mut Context, ending: Ending) {
         self.asking.abandon(cx);
         if self.course.is_some() {
-            let record = CallRecord { status: self.describe(cx.now, cx.switch), ending };
-            cx.switch.events.push_back(Event::CallEnded(record));
+            let record = CallRecord {
+                status: self.describe(cx.now, cx.view, cx.neighbours, cx.ports, cx.webrtc),
+                ending,
+            };
+            cx.out.events.push_back(Event::CallEnded(record));
         }
         self.set_course(cx, None);
         self.end_lodging(cx);
@@ -232,7 +237,7 @@ impl Host {
     /// What the caller has not been told yet.
     pub fn news(&mut self, cx: &Context) -> Option<State> {
         let names = |path: Path| {
-            path.sites().iter().map(|&site| cx.switch.directory.site_name(site).to_owned()).collect()
+            path.sites().iter().map(|&site| cx.view.directory.site_name(site).to_owned()).collect()
         };
         let far_access = self.contact.peer.map_or(Span::ZERO, |peer| peer.access);
         std::mem::take(&mut self.has_news).then(|| match (self.stage, self.course) {
@@ -245,43 +250,35 @@ impl Host {
                 video: self.video_status(),
                 is_late: course.is_late,
                 is_refuge_narrow: course.is_refuge_narrow,
-                round_trip: (cx.switch.table.delay(&course.route.primary) + far_access) * 2,
+                round_trip: (cx.view.table.delay(&course.route.primary) + far_access) * 2,
             },
         })
     }
 
     pub fn ticket(&self, cx: &Context, course: Course) -> Ticket {
         let (leg, peer) = (self.pass.leg, self.contact.peer);
-        let (written, edge, is_refuge_narrow) = (cx.unix_time(), Some(cx.switch.me), course.is_refuge_narrow);
+        let (written, edge, is_refuge_narrow) = (cx.unix_time(), Some(cx.view.me), course.is_refuge_narrow);
         cx.desk.seal.close(&Admission { leg, course, peer, written, edge, is_refuge_narrow })
     }
 
-    /// Writes the path on a caller's parcel, and sends it on its way.
-    pub fn send(
-        &mut self,
-        cx: &mut Context,
-        allowance: &mut Allowance,
-        kind: Kind,
-        born: Timestamp,
-        body: &[u8],
-    ) {
+    /// Writes the header for a caller's packet of so many `bytes`, and one for each copy that it gets.
+    pub fn write_headers(&mut self, cx: &mut Context, allowance: &mut Allowance, kind: Kind, bytes: usize) {
         let Some(peer) = self.contact.peer else { return };
-        let (to, via) = (Address::Caller(self.pass.leg.other(), peer.location), cx.switch.me);
-        let is_assured =
-            !self.pass.is_stray && (kind != Kind::Control || allowance.assures(cx.now, body.len()));
+        let to = Address::Caller(self.pass.leg.other(), peer.location);
+        let is_assured = !self.pass.is_stray && (kind != Kind::Control || allowance.assures(cx.now, bytes));
         let class = if is_assured { kind.class() } else { TrafficClass::BestEffort };
         let Some(course) = self.course.filter(|course| course.leads_to(peer.location.edge.site)) else {
             if kind == Kind::Control {
                 let header =
-                    Header { class, ..Header::new(kind, to, cx.switch.path_to(peer.location.edge.site)) };
-                cx.switch.forward(cx.now, Frame { header, born, body, via });
+                    Header { class, ..Header::new(kind, to, cx.view.path_to(peer.location.edge.site)) };
+                cx.out.headers.push(header);
             }
             return;
         };
         let mut header =
             Header { backup: course.route.backup, class, ..Header::new(kind, to, course.route.primary) };
         if kind.is_media() {
-            let Some(class) = self.police(cx, allowance, kind, body.len()) else { return };
+            let Some(class) = self.police(cx, allowance, kind, bytes) else { return };
             if is_assured {
                 header.class = if class == TrafficClass::Video && !course.is_reserved {
                     class.protection()
@@ -289,17 +286,16 @@ impl Host {
                     class
                 };
             }
-            cx.switch.census.saw(&header, true, None);
+            cx.out.census.saw(&header, true, None);
         }
-        cx.switch.forward(cx.now, Frame { header, born, body, via });
+        cx.out.headers.push(header);
 
         let is_doubled = self.escort.covers(cx.now, kind) || (kind == Kind::Audio && course.is_audio_doubled);
         if let Some(path) = course.route.backup.filter(|_| is_doubled) {
             let header = Header { class: TrafficClass::BestEffort, ..Header::new(kind, to, path) };
-            cx.switch.forward(cx.now, Frame { header, born, body, via });
+            cx.out.headers.push(header);
         }
-        if let Some(path) = course.hedge(cx.switch.planner()).filter(|_| header.class == TrafficClass::Audio)
-        {
+        if let Some(path) = course.hedge(cx.view.planner()).filter(|_| header.class == TrafficClass::Audio) {
             // Gateways must try the broken link itself. They could only send it round the late way again.
             let header = Header {
                 path,
@@ -308,7 +304,7 @@ impl Host {
                 detours: Header::MAX_DETOURS,
                 ..header
             };
-            cx.switch.forward(cx.now, Frame { header, born, body, via });
+            cx.out.headers.push(header);
         }
     }
 
@@ -325,7 +321,7 @@ impl Host {
         allowance.classify(cx.now, self.video(), is_minimal, kind, bytes).or_else(|| {
             // The caller hears of it at the leg's next review.
             (self.policed, self.has_news) = (self.policed + 1, true);
-            cx.switch.counters.policed += 1;
+            cx.out.counters.policed += 1;
             allowance.tolerates(cx.now, kind, bytes).then_some(TrafficClass::BestEffort)
         })
     }
@@ -336,11 +332,18 @@ impl Host {
         })
     }
 
-    pub fn describe(&self, now: Instant, switch: &Switch) -> CallStatus {
-        let name = |relay| switch.directory.relay_name(relay);
-        let hops = |path: Path| path.links().map(|(from, to)| crate::status::hop(switch, from, to)).collect();
-        let access = switch.neighbours.endpoint.quality(Peer::Access(self.id));
-        let access_rtt = access.map(|trunk| trunk.rtt).or(switch.webrtc.agent.round_trip(now, self.pass.leg));
+    pub fn describe(
+        &self,
+        now: Instant,
+        view: &View,
+        neighbours: &Neighbours,
+        ports: &Ports,
+        webrtc: &WebRtc,
+    ) -> CallStatus {
+        let name = |relay| view.directory.relay_name(relay);
+        let hops = |path: Path| path.links().map(|(from, to)| crate::status::hop(view, from, to)).collect();
+        let access = neighbours.endpoint.quality(Peer::Access(self.id));
+        let access_rtt = access.map(|trunk| trunk.rtt).or(webrtc.agent.round_trip(now, self.pass.leg));
         let stage = match self.stage {
             Stage::Waiting | Stage::Crowded => "waiting",
             Stage::Admitted(_) => "admitted",
@@ -361,7 +364,7 @@ impl Host {
             access_rtt_ms: access_rtt.unwrap_or_default().as_millis_f64(),
             access_loss: access.map_or(0.0, |trunk| trunk.loss),
             frames_up: self.frames,
-            frames_down: switch.ports.get(&self.pass.leg).map_or(0, |port| port.frames),
+            frames_down: ports.get(&self.pass.leg).map_or(0, |port| port.frames),
             frames_policed: self.policed,
             reroutes: self.reroutes,
         }

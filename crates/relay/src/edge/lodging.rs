@@ -67,17 +67,16 @@ impl Lodging {
         video: VideoRate,
         admission: Option<&Admission>,
     ) -> Option<Box<Self>> {
-        let (here, home) = (cx.switch.me.site, pass.homes[0]);
+        let (here, home) = (cx.view.me.site, pass.homes[0]);
         let crosses_a_link =
-            pass.is_away(cx) && !pass.is_stray && cx.switch.directory.sites.contains_key(&home);
+            pass.is_away(cx) && !pass.is_stray && cx.view.directory.sites.contains_key(&home);
         let primary = Path::new([here, home])
-            .filter(|_| crosses_a_link && cx.switch.policy.steering == Steering::Reserved)?;
+            .filter(|_| crosses_a_link && cx.view.policy.steering == Steering::Reserved)?;
         let (route, held) =
             (Route { primary, backup: None }, Route { primary: Path::at(home), backup: None });
         let stream = Stream { video, held: Some(Reservation { route: held, video: VideoRate::MOST }) };
         let claimant = if admission.is_some() { Claimant::Stranded } else { Claimant::New };
-        let is_far =
-            cx.switch.neighbours.endpoint.quality(Peer::Access(id)).is_some_and(|it| it.rtt > FAR_REFUGE);
+        let is_far = cx.neighbours.endpoint.quality(Peer::Access(id)).is_some_and(|it| it.rtt > FAR_REFUGE);
         let gives_way = admission.is_none_or(|it| it.is_refuge_narrow || (is_far && video.is_some()));
         let next_ask = if gives_way { cx.now + GIVING_WAY } else { cx.now };
         let ask = Ask { leg: pass.leg, attempt: ATTEMPT, route, stream, back: None, claimant };
@@ -90,7 +89,7 @@ impl Host {
     pub fn seek_lodging(&mut self, cx: &mut Context) {
         self.resize_lodging(cx);
         let Some(lodging) = &mut self.lodging else { return };
-        let access = cx.switch.neighbours.endpoint.quality(Peer::Access(self.id));
+        let access = cx.neighbours.endpoint.quality(Peer::Access(self.id));
         if lodging.ask.video().is_some()
             && access.is_some_and(|it| it.swelling >= QUEUED)
             && self.course.is_some()
@@ -101,7 +100,7 @@ impl Host {
             self.lodge(cx, Tenure::Denied);
         } else if lodging.tenure != Tenure::Granted && cx.now >= lodging.next_ask {
             lodging.next_ask = cx.now + ASK_AGAIN;
-            cx.switch.tell_steward(cx.now, cx.switch.me.site, Signal::Ask(lodging.ask));
+            cx.out.tell_steward(cx.view.me.site, Signal::Ask(lodging.ask));
         }
     }
 
@@ -158,7 +157,7 @@ impl Host {
         let before = std::mem::replace(&mut lodging.tenure, tenure);
         before.held(wanted).inspect(|&held| cx.desk.holdings.release(held));
         tenure.held(wanted).inspect(|&held| cx.desk.holdings.hold(leg, held));
-        if let Some(port) = cx.switch.ports.get_mut(&leg) {
+        if let Some(port) = cx.ports.get_mut(&leg) {
             port.is_thinned = tenure == Tenure::Denied;
         }
     }

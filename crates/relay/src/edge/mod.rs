@@ -42,14 +42,15 @@ use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use routing::{Ask, Change, Shortage};
 use trunk::AccessId;
 use wire::prefetch::Pass;
-use wire::{CallId, Instant, Leg, Party, Secret, Span, Timestamp, WallClock, mail};
+use wire::{CallId, Instant, Leg, Party, Secret, Span, WallClock, mail};
 
 pub(crate) use self::contact::Hello;
 use self::desk::{Context, Desk};
 use self::guest::Guest;
 use self::host::Host;
+use crate::parts::Parts;
 use crate::signal::Signal;
-use crate::switch::{Port, Switch};
+use crate::switch::Port;
 use crate::{CallStatus, Ending, Notice, TICK};
 
 /// So many legs are attended to in one go, so that moving 40,000 calls does not hold up their media.
@@ -94,19 +95,19 @@ impl Edge {
     }
 
     /// A caller has shown its token.
-    pub fn on_greeting(&mut self, now: Instant, switch: &mut Switch, id: AccessId, token: &[u8]) {
-        let guest = Guest::greet(switch, id, token, &self.desk.fleet_issuers);
+    pub fn on_greeting(&mut self, now: Instant, parts: &mut Parts, id: AccessId, token: &[u8]) {
+        let guest = Guest::greet(parts, id, token, &self.desk.fleet_issuers);
         let Some(guest) = guest.filter(|_| !self.desk.is_draining) else {
-            return switch.endpoint().close(id);
+            return parts.neighbours.endpoint.close(id);
         };
-        if guest.is_void(&Context { now, switch, desk: &mut self.desk }) {
+        if guest.is_void(&Context::new(now, parts, &mut self.desk)) {
             self.overstayers.push_back((now + VOID_STAY, id));
         }
-        switch.endpoint().accept(now, id);
-        self.seat(now, switch, guest);
+        parts.neighbours.endpoint.accept(now, id);
+        self.seat(now, parts, guest);
     }
 
-    fn seat(&mut self, now: Instant, switch: &mut Switch, guest: Guest) {
+    fn seat(&mut self, now: Instant, parts: &mut Parts, guest: Guest) {
         let id = guest.id;
         if self.guests.len() <= id.slot() {
             // Doubling would leave a third of a large table unused.
@@ -116,69 +117,61 @@ impl Edge {
             self.guests.resize_with(id.slot() + 1, || None);
         }
         if let Some(earlier) = self.guests[id.slot()].replace(guest) {
-            earlier.depart(&mut Context { now, switch, desk: &mut self.desk }, Ending::Vanished);
+            earlier.depart(&mut Context::new(now, parts, &mut self.desk), Ending::Vanished);
         }
     }
 
     /// A caller has proved its address and keys, so frames may go to it. Any earlier session of its leg is over.
-    pub fn on_proof(&mut self, now: Instant, switch: &mut Switch, id: AccessId) {
-        let earlier = self.with(now, switch, id, |guest, cx| guest.open_port(cx)).flatten();
+    pub fn on_proof(&mut self, now: Instant, parts: &mut Parts, id: AccessId) {
+        let earlier = self.with(now, parts, id, |guest, cx| guest.open_port(cx)).flatten();
         if let Some(earlier) = earlier {
-            self.on_closed(now, switch, earlier, Ending::Moved);
+            self.on_closed(now, parts, earlier, Ending::Moved);
         }
-        self.with(now, switch, id, |guest, cx| guest.inherit(cx));
+        self.with(now, parts, id, |guest, cx| guest.inherit(cx));
     }
 
-    pub fn on_closed(&mut self, now: Instant, switch: &mut Switch, id: AccessId, ending: Ending) {
+    pub fn on_closed(&mut self, now: Instant, parts: &mut Parts, id: AccessId, ending: Ending) {
         if let Some(guest) =
             self.guests.get_mut(id.slot()).and_then(|slot| slot.take_if(|guest| guest.id == id))
         {
-            guest.depart(&mut Context { now, switch, desk: &mut self.desk }, ending);
+            guest.depart(&mut Context::new(now, parts, &mut self.desk), ending);
         }
     }
 
-    pub fn on_parcel(
-        &mut self,
-        now: Instant,
-        switch: &mut Switch,
-        id: AccessId,
-        born: Timestamp,
-        parcel: &[u8],
-    ) {
-        if self.with(now, switch, id, |guest, cx| guest.on_parcel(cx, born, parcel)) == Some(guest::Stay::No)
-        {
-            self.on_closed(now, switch, id, Ending::Left);
+    pub fn on_parcel(&mut self, now: Instant, parts: &mut Parts, id: AccessId, parcel: &[u8]) {
+        if self.with(now, parts, id, |guest, cx| guest.on_parcel(cx, parcel)) == Some(guest::Stay::No) {
+            self.on_closed(now, parts, id, Ending::Left);
         }
     }
 
-    pub fn on_hello(&mut self, now: Instant, switch: &mut Switch, hello: Hello, first_hand: bool) {
-        if let Some(&Port { id, .. }) = switch.ports.get(&hello.leg.other()) {
-            self.with(now, switch, id, |guest, cx| guest.on_hello(cx, hello, first_hand));
+    pub fn on_hello(&mut self, now: Instant, parts: &mut Parts, hello: Hello, first_hand: bool) {
+        if let Some(&Port { id, .. }) = parts.ports.get(&hello.leg.other()) {
+            self.with(now, parts, id, |guest, cx| guest.on_hello(cx, hello, first_hand));
         }
     }
 
     /// What the caller's downlink can carry has changed.
-    pub fn on_video_limit(&mut self, now: Instant, switch: &mut Switch, id: AccessId) {
-        self.with_host(now, switch, id, |_, _| {});
+    pub fn on_video_limit(&mut self, now: Instant, parts: &mut Parts, id: AccessId) {
+        self.with_host(now, parts, id, |_, _| {});
     }
 
-    pub fn on_mail(&mut self, now: Instant, switch: &mut Switch, leg: Leg, reply: mail::Reply) {
-        if let Some(&Port { id, .. }) = switch.ports.get(&leg) {
-            self.with(now, switch, id, |guest, cx| guest.on_mail(cx, reply));
+    pub fn on_mail(&mut self, now: Instant, parts: &mut Parts, leg: Leg, reply: mail::Reply) {
+        if let Some(&Port { id, .. }) = parts.ports.get(&leg) {
+            self.with(now, parts, id, |guest, cx| guest.on_mail(cx, reply));
         }
     }
 
     pub fn on_answer(
         &mut self,
         now: Instant,
-        switch: &mut Switch,
+        parts: &mut Parts,
         from: wire::SiteId,
         ask: &Ask,
         short: &[Shortage],
     ) {
         self.desk.shortages.note(now, ask, short);
-        if let Some(&Port { id, .. }) = switch.ports.get(&ask.leg) {
-            self.with_host(now, switch, id, |host, cx| host.on_answer(cx, from, ask, short.is_empty()));
+        if let Some(&Port { id, .. }) = parts.ports.get(&ask.leg) {
+            self.with_host(now, parts, id, |host, cx| host.on_answer(cx, from, ask, short.is_empty()));
         }
     }
 
@@ -224,17 +217,17 @@ impl Edge {
     }
 
     /// Attends to some of the legs whose time has come.
-    pub fn advance(&mut self, now: Instant, switch: &mut Switch) {
+    pub fn advance(&mut self, now: Instant, parts: &mut Parts) {
         for _ in 0..BATCH {
             let Some(id) = self.desk.window.poll_turn() else { break };
-            self.with_host(now, switch, id, Host::take_turn);
+            self.with_host(now, parts, id, Host::take_turn);
         }
         for _ in 0..BATCH {
             let Some(&Reverse((at, id))) = self.alarms.peek().filter(|Reverse((at, _))| *at <= now) else {
                 return;
             };
             self.alarms.pop();
-            self.with(now, switch, id, |guest, cx| {
+            self.with(now, parts, id, |guest, cx| {
                 if guest.alarm == at {
                     guest.alarm = Instant::NEVER;
                     guest.attend(cx);
@@ -243,34 +236,34 @@ impl Edge {
         }
     }
 
-    pub fn tick(&mut self, now: Instant, switch: &mut Switch) {
+    pub fn tick(&mut self, now: Instant, parts: &mut Parts) {
         // Each tick refreshes the claims at a different share of the sites, to spread the signals.
         let phases = routing::REFRESH.0 / TICK.0;
         self.ticks += 1;
         let phase = self.ticks % phases;
         for site in self.desk.holdings.sites_to_tell(|site| u64::from(site.0) % phases == phase) {
             for claims in self.desk.holdings.claims(site) {
-                switch.tell_steward(now, site, Signal::Claims(claims));
+                parts.out.tell_steward(site, Signal::Claims(claims));
             }
         }
-        self.review_own_loss(now, switch);
-        switch.report_load(now, self.desk.load.staying());
+        self.review_own_loss(now, parts);
+        Context::new(now, parts, &mut self.desk).report_load();
         self.desk.shortages.forget(now);
-        self.desk.window.follow(&switch.directory);
+        self.desk.window.follow(&parts.view.directory);
         self.desk.orders.shrink_to_fit();
         self.desk.debts.retain(|_, allowance| allowance.is_in_debt(now));
         while let Some((_, id)) = self.overstayers.pop_front_if(|(until, _)| now >= *until) {
-            self.on_closed(now, switch, id, Ending::Vanished);
+            self.on_closed(now, parts, id, Ending::Vanished);
         }
-        if switch.neighbours.is_struck_off(now) {
-            self.send_away(now, switch, |_| true);
+        if parts.neighbours.is_struck_off(now) {
+            self.send_away(now, parts, |_| true);
         } else if self.desk.is_draining {
             let turn = self.ticks % 4;
-            self.send_away(now, switch, |slot| slot as u64 % 4 == turn);
+            self.send_away(now, parts, |slot| slot as u64 % 4 == turn);
         }
         if phase == 0 {
-            self.give_notice(switch);
-            self.review_watches(now, switch);
+            self.give_notice(parts);
+            self.review_watches(now, parts);
         }
     }
 
@@ -285,42 +278,52 @@ impl Edge {
         (count(true) as u64, count(false) as u64)
     }
 
-    pub fn describe_all(&self, now: Instant, switch: &Switch) -> impl Iterator<Item = CallStatus> {
-        self.guests.iter().flatten().filter_map(move |guest| Some(guest.host.as_ref()?.describe(now, switch)))
+    pub fn describe_all(&self, now: Instant, parts: &Parts) -> impl Iterator<Item = CallStatus> {
+        self.guests.iter().flatten().filter_map(move |guest| {
+            Some(guest.host.as_ref()?.describe(
+                now,
+                &parts.view,
+                &parts.neighbours,
+                &parts.ports,
+                &parts.webrtc,
+            ))
+        })
     }
 
-    pub fn describe(&self, now: Instant, switch: &Switch, call: CallId) -> Vec<CallStatus> {
+    pub fn describe(&self, now: Instant, parts: &Parts, call: CallId) -> Vec<CallStatus> {
         let ports =
-            [Party::A, Party::B].into_iter().filter_map(|party| switch.ports.get(&Leg { call, party }));
+            [Party::A, Party::B].into_iter().filter_map(|party| parts.ports.get(&Leg { call, party }));
         let hosts = ports.filter_map(|port| self.guests.get(port.id.slot())?.as_ref()?.host.as_ref());
-        hosts.map(|host| host.describe(now, switch)).collect()
+        hosts
+            .map(|host| host.describe(now, &parts.view, &parts.neighbours, &parts.ports, &parts.webrtc))
+            .collect()
     }
 
-    fn send_away(&mut self, now: Instant, switch: &mut Switch, is_due: impl Fn(usize) -> bool) {
+    fn send_away(&mut self, now: Instant, parts: &mut Parts, is_due: impl Fn(usize) -> bool) {
         for guest in self.guests.iter_mut().flatten().filter(|guest| is_due(guest.id.slot())) {
-            guest.send_away(now, switch);
+            guest.send_away(&mut Context::new(now, parts, &mut self.desk));
         }
     }
 
-    fn give_notice(&mut self, switch: &mut Switch) {
-        let (reroutes, resumed) = (switch.counters.reroutes, switch.counters.resumed);
+    fn give_notice(&mut self, parts: &mut Parts) {
+        let (reroutes, resumed) = (parts.out.counters.reroutes, parts.out.counters.resumed);
         let before = std::mem::replace(&mut self.noticed, (reroutes, resumed));
         if reroutes > before.0 {
-            switch.notice(Notice::Rerouted { calls: reroutes - before.0 });
+            parts.out.notice(Notice::Rerouted { calls: reroutes - before.0 });
         }
         if resumed > before.1 {
-            switch.notice(Notice::Resumed { calls: resumed - before.1 });
+            parts.out.notice(Notice::Resumed { calls: resumed - before.1 });
         }
     }
 
     fn with_host(
         &mut self,
         now: Instant,
-        switch: &mut Switch,
+        parts: &mut Parts,
         id: AccessId,
         act: impl FnOnce(&mut Host, &mut Context),
     ) {
-        self.with(now, switch, id, |guest, cx| {
+        self.with(now, parts, id, |guest, cx| {
             if let Some(host) = &mut guest.host {
                 act(host, cx);
                 guest.attend(cx);
@@ -332,13 +335,13 @@ impl Edge {
     fn with<T>(
         &mut self,
         now: Instant,
-        switch: &mut Switch,
+        parts: &mut Parts,
         id: AccessId,
         act: impl FnOnce(&mut Guest, &mut Context) -> T,
     ) -> Option<T> {
         let guest = self.guests.get_mut(id.slot())?.as_mut().filter(|guest| guest.id == id)?;
         let alarm = guest.alarm;
-        let outcome = act(guest, &mut Context { now, switch, desk: &mut self.desk });
+        let outcome = act(guest, &mut Context::new(now, parts, &mut self.desk));
         if guest.alarm != alarm && guest.alarm != Instant::NEVER {
             self.alarms.push(Reverse((guest.alarm, id)));
         }

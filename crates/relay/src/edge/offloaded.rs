@@ -4,29 +4,29 @@ use wire::{Instant, Leg};
 
 use super::host::Stage;
 use super::{Context, Edge, Guest, Host};
-use crate::switch::Switch;
+use crate::parts::Parts;
 use crate::{Dispatch, Ending, Offloaded, Orders};
 
 impl Edge {
-    pub fn attach_offloaded(&mut self, now: Instant, switch: &mut Switch, caller: Offloaded) {
-        let id = self.offloaded(switch, caller.leg).unwrap_or_else(|| {
-            let id = switch.endpoint().reserve();
-            self.seat(now, switch, Guest::vouched_for(id, &caller));
-            self.on_proof(now, switch, id);
+    pub fn attach_offloaded(&mut self, now: Instant, parts: &mut Parts, caller: Offloaded) {
+        let id = self.offloaded(parts, caller.leg).unwrap_or_else(|| {
+            let id = parts.neighbours.endpoint.reserve();
+            self.seat(now, parts, Guest::vouched_for(id, &caller));
+            self.on_proof(now, parts, id);
             id
         });
         let Offloaded { epoch, standby, ticket, video, .. } = caller;
         let attach =
             wire::access::Up::Attach { epoch, standby, ticket, hung_up: false, video, last_mile: None };
-        self.with(now, switch, id, |guest, cx| guest.on_message(cx, attach));
+        self.with(now, parts, id, |guest, cx| guest.on_message(cx, attach));
     }
 
-    pub fn detach_offloaded(&mut self, now: Instant, switch: &mut Switch, leg: Leg) {
-        if let Some(id) = self.offloaded(switch, leg) {
-            self.with(now, switch, id, |guest, cx| {
+    pub fn detach_offloaded(&mut self, now: Instant, parts: &mut Parts, leg: Leg) {
+        if let Some(id) = self.offloaded(parts, leg) {
+            self.with(now, parts, id, |guest, cx| {
                 guest.host.iter_mut().for_each(|it| it.pass_on_refusal(cx))
             });
-            self.on_closed(now, switch, id, Ending::Left);
+            self.on_closed(now, parts, id, Ending::Left);
         }
     }
 
@@ -34,8 +34,8 @@ impl Edge {
         self.desk.orders.pop_front()
     }
 
-    fn offloaded(&self, switch: &Switch, leg: Leg) -> Option<trunk::AccessId> {
-        let guest = self.guests.get(switch.ports.get(&leg)?.id.slot())?.as_ref()?;
+    fn offloaded(&self, parts: &Parts, leg: Leg) -> Option<trunk::AccessId> {
+        let guest = self.guests.get(parts.ports.get(&leg)?.id.slot())?.as_ref()?;
         guest.is_offloaded().then_some(guest.id)
     }
 }

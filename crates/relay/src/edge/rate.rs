@@ -68,7 +68,7 @@ impl Host {
 
     /// Tells the other party's edge if what this party can receive has changed.
     pub fn review_receivable(&mut self, cx: &Context) {
-        let limit = match cx.switch.neighbours.endpoint.video_limit(self.id) {
+        let limit = match cx.neighbours.endpoint.video_limit(self.id) {
             _ if self.is_lodging_denied() || self.load.is_throttled() => {
                 Some((VideoRate::LEAST, Bottleneck::Overlay))
             }
@@ -123,7 +123,7 @@ impl Host {
         let verdict = self.contact.peer.and_then(|peer| peer.verdict).filter(|verdict| verdict.id == id);
         let proposal = self.far_proposal().filter(|_| is_joint);
 
-        if video <= course.video || cx.switch.policy.steering != Steering::Reserved {
+        if video <= course.video || cx.view.policy.steering != Steering::Reserved {
             self.set_course(cx, Some(course.at(video)));
             self.end_increase(cx);
         } else if let Some(Verdict { route, .. }) = verdict {
@@ -175,7 +175,7 @@ impl Host {
     /// The present route, unless that is known to be full or has lost its backup. Otherwise a new call's route.
     fn route_for_increase(&self, cx: &Context, course: Course, video: VideoRate) -> Option<Route> {
         let to = self.contact.peer.filter(|_| self.asking.denials() < MOST_ROUTES)?.location.edge.site;
-        let (planner, is_full) = (cx.switch.planner(), cx.desk.shortages.of(video));
+        let (planner, is_full) = (cx.view.planner(), cx.desk.shortages.of(video));
         let Route { primary, backup } = course.route;
         let trip = Trip { admitted: false, ..self.trip_at(cx, to, video) };
         let fits = backup.is_some_and(|backup| {

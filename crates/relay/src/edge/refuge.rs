@@ -9,7 +9,7 @@ use wire::access::Down;
 use wire::{SiteId, Span};
 
 use super::{Context, Host};
-use crate::switch::Switch;
+use crate::view::View;
 
 /// Callers that flee together also replay what was lost, so they need the rest of the link for that.
 const FITTING: f64 = 0.7;
@@ -20,13 +20,13 @@ const REPEAT: Span = Span::from_secs(1);
 impl Host {
     /// Whether this edge's callers would overfill the link to this one's standby, if they all fled over it.
     pub fn is_refuge_narrow(&self, cx: &Context) -> bool {
-        let room = |site| cx.switch.directory.capacity(self.pass.homes[0], site).scaled(FITTING);
+        let room = |site| cx.view.directory.capacity(self.pass.homes[0], site).scaled(FITTING);
         self.refuge(cx).is_some_and(|site| cx.desk.load.staying() > room(site))
     }
 
     /// The advice is repeated until the caller's edge and standby show that it was taken.
     pub fn advise_refuge(&mut self, cx: &mut Context) {
-        let ([home, far_home], here) = (self.pass.homes, cx.switch.me.site);
+        let ([home, far_home], here) = (self.pass.homes, cx.view.me.site);
         let is_new = self.awaits_lodging().is_some();
         if !(is_new || self.course.is_some()) || cx.now < self.next_advice {
             return;
@@ -36,16 +36,16 @@ impl Host {
         if chosen.peek().is_none() {
             return self.has_no_refuge &= self.location.standby.is_none();
         }
-        let last_mile = self.access_delay(cx) - cx.switch.table.said(home, here).delay();
+        let last_mile = self.access_delay(cx) - cx.view.table.said(home, here).delay();
         let (to, access) = match self.contact.peer.map(|peer| (peer.location.edge.site, peer.access)) {
             Some((site, access)) if far_home != home && site != home => (site, last_mile + access),
             _ => (far_home, last_mile * 2),
         };
         let trip = Trip { from: home, access, ..self.trip(cx, to) };
-        let mut others: Vec<_> = cx.switch.directory.edge_sites(home, self.pass.leg.call).skip(1).collect();
-        others.retain(|&site| site == to || cx.switch.signal_paths().cost_to(site).is_some());
+        let mut others: Vec<_> = cx.view.directory.edge_sites(home, self.pass.leg.call).skip(1).collect();
+        others.retain(|&site| site == to || cx.view.signal_paths().cost_to(site).is_some());
         for site in chosen {
-            let Some(refuge) = cx.switch.planner().refuge(trip, site, others.iter().copied()) else {
+            let Some(refuge) = cx.view.planner().refuge(trip, site, others.iter().copied()) else {
                 continue;
             };
             self.has_no_refuge = refuge == Refuge::Hopeless && here == home;
@@ -55,17 +55,17 @@ impl Host {
                     self.postpone_lodging(cx.now + REPEAT);
                 }
                 self.next_advice = cx.now + REPEAT;
-                return cx.switch.tell_caller(cx.now, self.id, &Down::Refuge(site));
+                return cx.out.tell_caller(self.id, Down::Refuge(site));
             }
         }
     }
 
     /// The site that the caller would turn to, unless that is its home. A young call may have no standby yet.
     fn refuge(&self, cx: &Context) -> Option<SiteId> {
-        let (home, Switch { me, neighbours, directory, table, .. }) = (self.pass.homes[0], &*cx.switch);
+        let (home, View { me, directory, table, .. }) = (self.pass.homes[0], &*cx.view);
         match self.location.standby {
             Some(standby) => Some(standby.site).filter(|&site| site != home),
-            None if me.site != home || !neighbours.mates.is_empty() => None,
+            None if me.site != home || !cx.neighbours.mates.is_empty() => None,
             None => directory
                 .edge_sites(home, self.pass.leg.call)
                 .skip(1)

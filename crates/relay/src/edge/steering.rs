@@ -95,9 +95,9 @@ impl Course {
 
 /// The route of the policies that reserve nothing.
 pub(super) fn unreserved_route(cx: &Context, trip: Trip) -> Option<Route> {
-    let primary = match cx.switch.policy.steering {
+    let primary = match cx.view.policy.steering {
         Steering::Direct if trip.from != trip.to => Path::new([trip.from, trip.to]),
-        _ => cx.switch.planner().any_path(trip),
+        _ => cx.view.planner().any_path(trip),
     };
     primary.map(|primary| Route { primary, backup: None })
 }
@@ -133,7 +133,7 @@ impl Host {
         self.claim(cx);
         self.escape(cx);
         self.seek_increase(cx);
-        if cx.switch.policy.steering == Steering::Reserved
+        if cx.view.policy.steering == Steering::Reserved
             && !self.pass.is_stray
             && self.asking.is_free(cx)
             && let Some((course, trip)) = self.bearings(cx)
@@ -158,7 +158,7 @@ impl Host {
             course.is_audio_doubled = doubles_audio(cx, &course.route);
             course.is_refuge_narrow = course.video.max(self.rates.far).is_some() && self.is_refuge_narrow(cx);
             let trip = self.contact.peer.map(|peer| self.trip(cx, peer.location.edge.site));
-            let (planner, primary) = (cx.switch.planner(), &course.route.primary);
+            let (planner, primary) = (cx.view.planner(), &course.route.primary);
             // A caller that is away from home may be able to get round a broken path by changing site.
             course.is_late = (self.pass.is_away(cx) && planner.is_broken(primary))
                 || trip.is_some_and(|trip| planner.is_late(trip, primary));
@@ -169,7 +169,7 @@ impl Host {
         self.claim(cx);
         if before.zip(course).is_some_and(|(before, after)| before.route.primary != after.route.primary) {
             self.reroutes += 1;
-            cx.switch.counters.reroutes += 1;
+            cx.out.counters.reroutes += 1;
         }
         self.has_news |= before != course;
     }
@@ -191,10 +191,10 @@ impl Host {
     /// Makes the moves that can't wait for anyone's answer.
     fn escape(&mut self, cx: &mut Context) {
         let Some((course, trip)) = self.bearings(cx) else { return };
-        if cx.switch.policy.steering != Steering::Reserved {
+        if cx.view.policy.steering != Steering::Reserved {
             return unreserved_route(cx, trip).into_iter().for_each(|route| self.follow(cx, course, route));
         }
-        let planner = cx.switch.planner();
+        let planner = cx.view.planner();
         let Route { primary, backup } = course.route;
         let cost = |path: &Path| planner.cost_of_staying(path, trip.call);
         let (staying, leaving) = (cost(&primary), backup.as_ref().and_then(cost));
@@ -265,7 +265,7 @@ impl Host {
             return self.ask(cx, route, held);
         }
 
-        let planner = cx.switch.planner();
+        let planner = cx.view.planner();
         let cost = |path: Path| planner.cost_of_staying(&path, trip.call);
         let is_protected = backup.and_then(cost).is_some_and(|cost| cost <= course.costs.1 + WORSENED);
         if is_protected || trip.from == trip.to {
@@ -279,7 +279,7 @@ impl Host {
     }
 
     fn better_route(&mut self, cx: &mut Context, course: Course, trip: Trip) -> Option<Route> {
-        let (planner, primary) = (cx.switch.planner(), course.route.primary);
+        let (planner, primary) = (cx.view.planner(), course.route.primary);
         let staying = planner.cost_of_staying(&primary, trip.call).filter(|_| course.is_reserved);
         let staying = staying.filter(|_| !planner.is_needlessly_slow(trip, &primary));
         let pays = |cost: Span, is_home: bool| {
@@ -336,17 +336,16 @@ impl Host {
     }
 
     fn cost(&self, cx: &Context, path: Option<Path>) -> Span {
-        path.and_then(|path| cx.switch.planner().cost_of_staying(&path, self.pass.leg.call))
-            .unwrap_or_default()
+        path.and_then(|path| cx.view.planner().cost_of_staying(&path, self.pass.leg.call)).unwrap_or_default()
     }
 }
 
 fn doubles_audio(cx: &Context, route: &Route) -> bool {
-    let table = &cx.switch.table;
+    let table = &cx.view.table;
     let longest_hop =
         route.primary.links().map(|(from, to)| table.said(from, to).delay()).max().unwrap_or_default();
     let (primary, backup) = (table.delay(&route.primary), table.delay(&route.backup.unwrap_or_default()));
-    match cx.switch.policy.protection {
+    match cx.view.policy.protection {
         Protection::Detour => false,
         Protection::DualAudio => true,
         // The call would come to live by the copies on a much quicker backup, and those are the first to be dropped.

@@ -7,40 +7,38 @@ use wire::{IceClaims, Instant, Leg, MAX_SEALED};
 use super::guest::Stay;
 use super::{Edge, Guest};
 use crate::Ending;
-use crate::switch::Switch;
+use crate::parts::Parts;
 
 impl Edge {
-    pub fn on_webrtc_arrival(&mut self, now: Instant, switch: &mut Switch, claims: IceClaims) {
-        let id = switch.endpoint().reserve();
-        switch.webrtc.legs.insert(id, claims.leg);
-        self.seat(now, switch, Guest::of_webrtc(switch, id, claims));
-        self.on_proof(now, switch, id);
+    pub fn on_webrtc_arrival(&mut self, now: Instant, parts: &mut Parts, claims: IceClaims) {
+        let id = parts.neighbours.endpoint.reserve();
+        parts.webrtc.legs.insert(id, claims.leg);
+        self.seat(now, parts, Guest::of_webrtc(parts, id, claims));
+        self.on_proof(now, parts, id);
     }
 
-    pub fn on_webrtc_signal(&mut self, now: Instant, switch: &mut Switch, leg: Leg, signal: Up) {
-        let Some(id) = session_of(switch, leg) else { return };
-        if self.with(now, switch, id, |guest, cx| guest.on_message(cx, signal)) == Some(Stay::No) {
-            self.on_closed(now, switch, id, Ending::Left);
+    pub fn on_webrtc_signal(&mut self, now: Instant, parts: &mut Parts, leg: Leg, signal: Up) {
+        let Some(id) = session_of(parts, leg) else { return };
+        if self.with(now, parts, id, |guest, cx| guest.on_message(cx, signal)) == Some(Stay::No) {
+            self.on_closed(now, parts, id, Ending::Left);
         }
     }
 
-    pub fn on_webrtc_media(&mut self, now: Instant, switch: &mut Switch, media: ice::Media, packet: &[u8]) {
+    pub fn on_webrtc_media(&mut self, now: Instant, parts: &mut Parts, media: ice::Media, packet: &[u8]) {
         if packet.len() > MAX_SEALED {
-            switch.counters.malformed += 1;
-        } else if let Some(id) = session_of(switch, media.leg) {
-            self.with(now, switch, id, |guest, cx| {
-                guest.on_packet(cx, media.kind, media.sent.into(), packet)
-            });
+            parts.out.counters.malformed += 1;
+        } else if let Some(id) = session_of(parts, media.leg) {
+            self.with(now, parts, id, |guest, cx| guest.on_packet(cx, media.kind, packet));
         }
     }
 
-    pub fn on_webrtc_departure(&mut self, now: Instant, switch: &mut Switch, leg: Leg, ending: Ending) {
-        if let Some(id) = session_of(switch, leg) {
-            self.on_closed(now, switch, id, ending);
+    pub fn on_webrtc_departure(&mut self, now: Instant, parts: &mut Parts, leg: Leg, ending: Ending) {
+        if let Some(id) = session_of(parts, leg) {
+            self.on_closed(now, parts, id, ending);
         }
     }
 }
 
-fn session_of(switch: &Switch, leg: Leg) -> Option<AccessId> {
-    switch.ports.get(&leg).filter(|port| port.is_webrtc).map(|port| port.id)
+fn session_of(parts: &Parts, leg: Leg) -> Option<AccessId> {
+    parts.ports.get(&leg).filter(|port| port.is_webrtc).map(|port| port.id)
 }

@@ -10,7 +10,7 @@ use wire::access::{Down, FAILING_FOR};
 use wire::{Instant, RelayId, Span};
 
 use super::{Context, Edge, Guest};
-use crate::switch::Switch;
+use crate::parts::Parts;
 
 /// A report waits this long, less the caller's round trip, in case the edge's host has only stalled.
 const PATIENCE: Span = Span::from_millis(50);
@@ -20,21 +20,21 @@ const REPEAT: Span = Span(FAILING_FOR.0 / 2);
 
 impl Edge {
     /// The trunk to `sibling` has become silent or lossy.
-    pub fn on_sibling_failure(&mut self, now: Instant, switch: &Switch, sibling: RelayId) {
+    pub fn on_sibling_failure(&mut self, now: Instant, parts: &Parts, sibling: RelayId) {
         for guest in self.guests.iter_mut().flatten().filter(|guest| guest.watched() == Some(sibling)) {
-            let access = switch.neighbours.endpoint.quality(Peer::Access(guest.id));
+            let access = parts.neighbours.endpoint.quality(Peer::Access(guest.id));
             guest.alarm = now + (PATIENCE - access.map_or(Span::ZERO, |trunk| trunk.rtt));
             self.alarms.push(Reverse((guest.alarm, guest.id)));
         }
     }
 
     /// Tells its own callers if this relay is lossy, since they would blame their last miles.
-    pub fn review_own_loss(&mut self, now: Instant, switch: &mut Switch) {
-        if now < self.reported + REPEAT || !switch.neighbours.is_lossy() {
+    pub fn review_own_loss(&mut self, now: Instant, parts: &mut Parts) {
+        if now < self.reported + REPEAT || !parts.neighbours.is_lossy() {
             return;
         }
         self.reported = now;
-        switch.endpoint().excuse_loss(now + FAILING_FOR);
+        parts.neighbours.endpoint.excuse_loss(now + FAILING_FOR);
         for guest in
             self.guests.iter_mut().flatten().filter(|guest| guest.host.is_some() && !guest.is_offloaded())
         {
@@ -44,17 +44,17 @@ impl Edge {
     }
 
     /// Stops probing the siblings that no caller wants watched any more.
-    pub(super) fn review_watches(&self, now: Instant, switch: &mut Switch) {
-        switch.neighbours.watch_only(now, self.guests.iter().flatten().filter_map(Guest::watched));
+    pub(super) fn review_watches(&self, now: Instant, parts: &mut Parts) {
+        parts.neighbours.watch_only(now, self.guests.iter().flatten().filter_map(Guest::watched));
     }
 }
 
 impl Guest {
     /// The caller names its `edge`, and asks to be told if that fails.
     pub(super) fn watch(&mut self, cx: &mut Context, edge: RelayId) {
-        if cx.switch.neighbours.mates.contains(&edge) {
+        if cx.neighbours.mates.contains(&edge) {
             self.watches = Some(edge);
-            cx.switch.neighbours.watch(cx.now, edge);
+            cx.neighbours.watch(cx.now, edge);
         }
     }
 
@@ -65,10 +65,10 @@ impl Guest {
     /// Tells the caller if its edge is failing, whether that is this relay or one that it watches.
     pub(super) fn report_on_edge(&mut self, cx: &mut Context) {
         if std::mem::take(&mut self.owes_report) {
-            cx.switch.tell_caller(cx.now, self.id, &Down::Failing(cx.switch.me));
+            cx.out.tell_caller(self.id, Down::Failing(cx.view.me));
         }
-        if let Some(edge) = self.watched().filter(|&edge| cx.switch.neighbours.has_failed(edge)) {
-            cx.switch.tell_caller(cx.now, self.id, &Down::Failing(edge));
+        if let Some(edge) = self.watched().filter(|&edge| cx.neighbours.has_failed(edge)) {
+            cx.out.tell_caller(self.id, Down::Failing(edge));
             self.alarm = cx.now + REPEAT;
         }
     }

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use routing::{REFRESH, Resource};
 use wire::{Instant, Span};
 
+use crate::parts::Control;
 use crate::signal::{Local, Signal};
-use crate::switch::Switch;
 
 /// A steward's word holds for a successor that takes office within this long: the next word, and finding out.
 const LIFE: Span = Span(REFRESH.0 * 5 / 2);
@@ -47,10 +47,10 @@ impl Legacy {
     }
 
     /// Tells the site's other relays.
-    pub fn leave(&mut self, now: Instant, switch: &mut Switch, tight: &BTreeSet<Resource>) {
+    pub fn leave(&mut self, now: Instant, cx: &mut Control, tight: &BTreeSet<Resource>) {
         (self.said, self.next_word) = (tight.len(), now + REFRESH);
-        for mate in switch.neighbours.mates.clone() {
-            switch.tell(now, mate, Signal::Local(Local::Tight(tight.clone())));
+        for &mate in &cx.neighbours.mates {
+            cx.out.tell(mate, Signal::Local(Local::Tight(tight.clone())));
         }
     }
 }

@@ -16,8 +16,11 @@ use wire::{Identity, Instant, RelayId, SiteId, Span};
 use self::legacy::Legacy;
 use self::priority::{Priority, Turn};
 pub(crate) use self::sharing::Sharing;
+use crate::neighbours::Tier;
+use crate::outputs::Outputs;
+use crate::parts::Control;
 use crate::signal::{Local, Signal};
-use crate::switch::{Switch, Tier};
+use crate::view::View;
 use crate::{Ledger, Notice, Steering};
 
 /// Until every edge has had two chances to repeat its claims, a new steward grants only by its [`Legacy`].
@@ -80,19 +83,19 @@ impl Steward {
     }
 
     /// Takes office or leaves it, as the health of this site's other relays dictates.
-    pub fn review(&mut self, now: Instant, switch: &mut Switch) {
-        let in_office = switch.steward(now) == switch.me;
+    pub fn review(&mut self, now: Instant, cx: &mut Control) {
+        let in_office = cx.neighbours.steward(now) == cx.view.me;
         if in_office != self.is_in_office() {
-            self.bequeath(now, switch);
-            self.office = in_office.then(|| Office::new(now, switch));
-            switch.notice(Notice::Steward { in_office });
+            self.bequeath(now, cx);
+            self.office = in_office.then(|| Office::new(now, cx));
+            cx.out.notice(Notice::Steward { in_office });
         }
     }
 
     /// This relay was paused or cut off, so another may have granted room meanwhile.
-    pub fn start_over(&mut self, now: Instant, switch: &Switch) {
+    pub fn start_over(&mut self, now: Instant, cx: &Control) {
         if let Some(office) = &mut self.office {
-            *office = Office::new(now, switch);
+            *office = Office::new(now, cx);
         }
         self.legacy.forget();
     }
@@ -103,29 +106,29 @@ impl Steward {
     }
 
     /// Says the same to whoever may be next, if it knows.
-    fn bequeath(&mut self, now: Instant, switch: &mut Switch) {
+    fn bequeath(&mut self, now: Instant, cx: &mut Control) {
         if !self.is_rehearing(now)
             && let Some(office) = &mut self.office
         {
-            office.books.find_tight(&switch.directory, &switch.table);
-            self.legacy.leave(now, switch, office.books.tight());
+            office.books.find_tight(&cx.view.directory, &cx.view.table);
+            self.legacy.leave(now, cx, office.books.tight());
         }
     }
 
-    pub fn on_readings(&mut self, now: Instant, switch: &mut Switch, gateway: RelayId, readings: &[Reading]) {
+    pub fn on_readings(&mut self, now: Instant, cx: &mut Control, gateway: RelayId, readings: &[Reading]) {
         let Some(office) = &mut self.office else { return };
         for &reading in readings {
             for other in office.survey.record(now, gateway, reading) {
-                switch.tell(now, other, Signal::Local(Local::Look(reading.far)));
+                cx.out.tell(other, Signal::Local(Local::Look(reading.far)));
             }
         }
-        office.survey(now, switch);
+        office.survey(now, cx);
     }
 
     /// Whether `row` is a mate's idea of this site's links, which this steward knows better. It is outbid.
-    pub fn overrules(&mut self, now: Instant, switch: &Switch, row: &Row) -> bool {
+    pub fn overrules(&mut self, now: Instant, cx: &Control, row: &Row) -> bool {
         let knows_better =
-            row.site == switch.me.site && self.office.as_ref().is_some_and(|it| it.has_published);
+            row.site == cx.view.me.site && self.office.as_ref().is_some_and(|it| it.has_published);
         if knows_better {
             self.on_outdated(now, row.edition);
         }
@@ -143,27 +146,28 @@ impl Steward {
     }
 
     /// An ask that can't be answered yet is ignored; the edge asks again.
-    pub fn on_ask(&mut self, now: Instant, switch: &mut Switch, edge: RelayId, ask: Ask) {
-        let (is_rehearing, site) = (self.is_rehearing(now), switch.me.site);
+    pub fn on_ask(&mut self, now: Instant, cx: &mut Control, edge: RelayId, ask: Ask) {
+        let (is_rehearing, site) = (self.is_rehearing(now), cx.view.me.site);
         let Some(Office { since, books, priority, .. }) = &mut self.office else { return };
         if books.is_overtaken(&ask) {
             return;
         }
-        let mut is_safe = |tight| books.is_safe_unheard(&ask, site, tight, &switch.directory, &switch.table);
+        let mut is_safe =
+            |tight| books.is_safe_unheard(&ask, site, tight, &cx.view.directory, &cx.view.table);
         if is_rehearing && !self.legacy.tight(*since).is_some_and(&mut is_safe) {
             return;
         }
-        let short = books.ask(now, &ask, site, &switch.directory, &switch.table).err();
-        let turn = priority.review(now, &ask, short.unwrap_or_default(), books, switch);
+        let short = books.ask(now, &ask, site, &cx.view.directory, &cx.view.table).err();
+        let turn = priority.review(now, &ask, short.unwrap_or_default(), books, cx);
         if !matches!(turn, Turn::Now) {
             books.withdraw(&ask);
         }
         if !is_rehearing && self.legacy.is_news(books.tight()) {
-            self.legacy.leave(now, switch, books.tight());
+            self.legacy.leave(now, cx, books.tight());
         }
         match turn {
-            Turn::Now => switch.tell(now, edge, Signal::Answer { ask, short: Vec::new() }),
-            Turn::Never(short) => switch.tell(now, edge, Signal::Answer { ask, short }),
+            Turn::Now => cx.out.tell(edge, Signal::Answer { ask, short: Vec::new() }),
+            Turn::Never(short) => cx.out.tell(edge, Signal::Answer { ask, short }),
             Turn::Later => {}
         }
     }
@@ -181,29 +185,29 @@ impl Steward {
         }
     }
 
-    pub fn on_claims(&mut self, now: Instant, switch: &Switch, edge: RelayId, claims: Claims) {
+    pub fn on_claims(&mut self, now: Instant, cx: &Control, edge: RelayId, claims: Claims) {
         if let Some(office) = &mut self.office {
-            office.books.claim(now, switch.me.site, edge, claims, &switch.directory);
+            office.books.claim(now, cx.view.me.site, edge, claims, &cx.view.directory);
         }
     }
 
-    pub fn tick(&mut self, now: Instant, switch: &mut Switch) {
-        self.review(now, switch);
+    pub fn tick(&mut self, now: Instant, cx: &mut Control) {
+        self.review(now, cx);
         if self.legacy.is_due(now) {
-            self.bequeath(now, switch);
+            self.bequeath(now, cx);
         }
         let Some(office) = &mut self.office else { return };
         // Its trunks will come back one by one, and it must not speak of the rest meanwhile.
-        if switch.neighbours.is_alone() {
+        if cx.neighbours.is_alone() {
             office.mute_until = now + HESITATION;
         }
-        office.survey(now, switch);
+        office.survey(now, cx);
         if now >= office.next_sweep {
             office.next_sweep = now + REFRESH / 2;
-            office.books.expire(now, switch.me.site, &switch.directory);
+            office.books.expire(now, cx.view.me.site, &cx.view.directory);
         }
-        let gateways = |far: SiteId| switch.links.get(far.index()).map(|link| &link.near);
-        office.books.limit_by_gateways(switch.me.site, gateways, &switch.directory, &switch.table);
+        let gateways = |far: SiteId| cx.links.get(far).map(|link| &link.near);
+        office.books.limit_by_gateways(cx.view.me.site, gateways, &cx.view.directory, &cx.view.table);
     }
 
     pub fn deadline(&self) -> Instant {
@@ -213,12 +217,12 @@ impl Steward {
     }
 
     /// Sends this site's row to every other steward, if an edition is due.
-    pub fn publish(&mut self, now: Instant, switch: &mut Switch, sharing: &mut Sharing) {
+    pub fn publish(&mut self, now: Instant, cx: &mut Control, sharing: &mut Sharing) {
         if let Some(office) = self.office.as_mut().filter(|office| now >= office.survey.deadline()) {
-            office.survey(now, switch);
+            office.survey(now, cx);
         }
         let Some(office) = self.office.as_mut().filter(|office| now >= office.next_edition) else { return };
-        let sites: Vec<SiteId> = switch.directory.sites.keys().copied().collect();
+        let sites: Vec<SiteId> = cx.view.directory.sites.keys().copied().collect();
         let quiet_gap = QUIET_GAP.max(QUIET_GAP_PER_SITE * sites.len() as u64);
         let busy_gap = BUSY_GAP_PER_SITE * sites.len() as u64;
         office.paid_by = office.paid_by.max(now) + busy_gap;
@@ -226,16 +230,16 @@ impl Steward {
         let has_news = std::mem::take(&mut office.has_news);
         office.next_edition = now + if has_news { ECHO } else { quiet_gap };
 
-        let site = switch.me.site;
-        let edition = Row::edition_after(switch.table.edition(site).max(office.known_edition), switch.me);
+        let site = cx.view.me.site;
+        let edition = Row::edition_after(cx.view.table.edition(site).max(office.known_edition), cx.view.me);
         office.has_published = true;
         let mut row = Row { site, edition, links: office.survey.conditions() };
         for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut row.links) {
             match link.standing {
                 // Nobody measures a link or a site that has left the directory.
-                _ if link.works() && !switch.directory.has_link(site, far) => *link = Condition::DOWN,
-                Standing::Unknown => *link = switch.table.said(site, far),
-                Standing::Unsettled if switch.policy.steering == Steering::Naive => {
+                _ if link.works() && !cx.view.directory.has_link(site, far) => *link = Condition::DOWN,
+                Standing::Unknown => *link = cx.view.table.said(site, far),
+                Standing::Unsettled if cx.view.policy.steering == Steering::Naive => {
                     link.standing = Standing::Up
                 }
                 _ => {}
@@ -243,26 +247,26 @@ impl Steward {
         }
         // If the fault is this relay's own, its mates have another steward, who knows better. The row is not even
         // kept, since a sibling's next digest would fetch it.
-        if now < office.mute_until || switch.neighbours.is_alone() {
+        if now < office.mute_until || cx.neighbours.is_alone() {
             office.next_edition = office.mute_until.max(office.paced_until);
             return;
         }
-        sharing.learn(now, switch, &row);
+        sharing.learn(now, cx, &row);
         let row = wire::encode(&row);
         let signature = self.identity.sign(&row);
-        let tell = if has_news { Switch::tell_steward } else { Switch::tell_steward_directly };
+        let tell = if has_news { Outputs::tell_steward } else { Outputs::tell_steward_directly };
         for other in sites.into_iter().filter(|&other| other != site) {
-            tell(switch, now, other, Signal::Edition { row: row.clone(), signature: signature.clone() });
+            tell(cx.out, other, Signal::Edition { row: row.clone(), signature: signature.clone() });
         }
     }
 
-    pub fn ledgers(&self, switch: &Switch) -> Vec<Ledger> {
+    pub fn ledgers(&self, view: &View) -> Vec<Ledger> {
         let balances =
-            self.office.iter().flat_map(|office| office.books.balances(&switch.directory, &switch.table));
+            self.office.iter().flat_map(|office| office.books.balances(&view.directory, &view.table));
         let ledger = |balance: routing::Balance| Ledger {
             to: match balance.resource {
                 Resource::Site(_) => None,
-                Resource::Link(_, to) => Some(switch.directory.site_name(to).to_owned()),
+                Resource::Link(_, to) => Some(view.directory.site_name(to).to_owned()),
             },
             capacity_mbps: balance.capacity.as_mbps(),
             primary_mbps: balance.primary.as_mbps(),
@@ -273,10 +277,10 @@ impl Steward {
 }
 
 impl Office {
-    fn new(now: Instant, switch: &Switch) -> Self {
+    fn new(now: Instant, cx: &Control) -> Self {
         Self {
             since: now,
-            survey: last_survey(now, switch),
+            survey: last_survey(now, cx),
             books: Books::default(),
             priority: Priority::default(),
             known_edition: 0,
@@ -290,20 +294,20 @@ impl Office {
         }
     }
 
-    fn survey(&mut self, now: Instant, switch: &Switch) {
+    fn survey(&mut self, now: Instant, cx: &Control) {
         // What a relay reads while it is cut off says nothing of the links.
-        if switch.neighbours.is_alone() {
-            return self.survey = last_survey(now, switch);
+        if cx.neighbours.is_alone() {
+            return self.survey = last_survey(now, cx);
         }
         // A relay that loses packets sees that loss on every link, and takes all its mates for lossy too.
-        let tier = |relay| switch.neighbours.tier(now, relay);
-        let may_be_sick = !switch.neighbours.mates.iter().any(|&mate| tier(mate).is_sound());
+        let tier = |relay| cx.neighbours.tier(now, relay);
+        let may_be_sick = !cx.neighbours.mates.iter().any(|&mate| tier(mate).is_sound());
         let credit = |gateway, seen: Condition| match tier(gateway) {
             Tier::Silent | Tier::Down => None,
-            _ if gateway == switch.me && may_be_sick && seen.is_lossy() => Some(2),
+            _ if gateway == cx.view.me && may_be_sick && seen.is_lossy() => Some(2),
             tier => Some(u8::from(tier == Tier::Lossy)),
         };
-        if self.survey.update(now, credit, |far| switch.directory.capacity(switch.me.site, far)) {
+        if self.survey.update(now, credit, |far| cx.view.directory.capacity(cx.view.me.site, far)) {
             self.hurry(now);
         }
     }
@@ -315,6 +319,6 @@ impl Office {
 }
 
 /// A survey that carries on from the site's last published row.
-fn last_survey(now: Instant, switch: &Switch) -> Survey {
-    Survey::resume(now, switch.table.rows().get(switch.me.site.index()).unwrap_or(&Row::default()))
+fn last_survey(now: Instant, cx: &Control) -> Survey {
+    Survey::resume(now, cx.view.table.rows().get(cx.view.me.site.index()).unwrap_or(&Row::default()))
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use routing::{Ask, Books, Claimant, Resource, Role, Shortage};
 use wire::{Instant, Span};
 
-use crate::switch::Switch;
+use crate::parts::Control;
 
 /// Stranded calls have all asked within this long of the news, or of each other.
 const HOLD_DOWN: Span = Span::from_millis(1_200);
@@ -48,27 +48,27 @@ impl Priority {
         ask: &Ask,
         short: Vec<Shortage>,
         books: &Books,
-        switch: &Switch,
+        cx: &Control,
     ) -> Turn {
         match (ask.claimant, short.is_empty()) {
             (Claimant::Stranded, true) => self.hold_down_until = now + HOLD_DOWN,
             (Claimant::Stranded, false) => {
                 self.wanted.extend(short.iter().map(|it| (it.resource, now + WAITING_LIST)))
             }
-            (_, true) => return self.turn_of(now, ask, books, switch),
+            (_, true) => return self.turn_of(now, ask, books, cx),
             (_, false) => {}
         }
         if short.is_empty() { Turn::Now } else { Turn::Never(short) }
     }
 
     /// For a request that fits, but could do without.
-    fn turn_of(&self, now: Instant, ask: &Ask, books: &Books, switch: &Switch) -> Turn {
+    fn turn_of(&self, now: Instant, ask: &Ask, books: &Books, cx: &Control) -> Turn {
         let is_new = ask.claimant == Claimant::New;
         let is_listed = |list: &BTreeMap<_, _>, own| list.get(&own).is_some_and(|&until| now < until);
-        let needed: Vec<_> = ask.primary_needs_at(switch.me.site).collect();
+        let needed: Vec<_> = ask.primary_needs_at(cx.view.me.site).collect();
         let is_taken = |own| {
             (is_new && is_listed(&self.wanted, own))
-                || matches!(own, Resource::Link(_, to) if switch.is_full_towards(now, to))
+                || matches!(own, Resource::Link(_, to) if cx.load.is_full_towards(now, to, cx.view, cx.neighbours, cx.links))
         };
         let must_wait = |own| {
             is_listed(&self.unsettled, own) || (now < self.hold_down_until && books.tight().contains(&own))

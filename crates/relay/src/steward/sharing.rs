@@ -7,8 +7,8 @@
 use routing::{Delta, Row};
 use wire::{Instant, RelayId, Span};
 
+use crate::parts::Control;
 use crate::signal::{Local, Signal};
-use crate::switch::Switch;
 
 /// Changes that can move a call wait at most this long for company. It caps a burst of news at 25
 /// bundles a second to each relay.
@@ -41,44 +41,44 @@ impl Sharing {
     pub fn on_edition(
         &mut self,
         now: Instant,
-        switch: &mut Switch,
+        cx: &mut Control,
         author: RelayId,
         bytes: &[u8],
         signature: &[u8],
     ) {
         let is_signed =
-            switch.directory.member(author).is_some_and(|it| it.signing_key.signed(bytes, signature));
+            cx.view.directory.member(author).is_some_and(|it| it.signing_key.signed(bytes, signature));
         match wire::decode::<Row>(bytes) {
             Ok(row) if is_signed && row.site == author.site => {
-                let edition = switch.table.edition(row.site);
+                let edition = cx.view.table.edition(row.site);
                 if row.edition < edition {
-                    switch.tell(now, author, Signal::Outdated { edition });
+                    cx.out.tell(author, Signal::Outdated { edition });
                 }
-                self.learn(now, switch, &row);
+                self.learn(now, cx, &row);
             }
-            _ => switch.counters.bad_link_state += 1,
+            _ => cx.out.counters.bad_link_state += 1,
         }
     }
 
     /// Takes a row, and queues what it changed for the rest of the site.
-    pub fn learn(&mut self, now: Instant, switch: &mut Switch, row: &Row) {
-        let is_urgent = switch.table.is_urgent(row);
-        let Some(delta) = switch.table.insert(row) else { return };
+    pub fn learn(&mut self, now: Instant, cx: &mut Control, row: &Row) {
+        let is_urgent = cx.view.table.is_urgent(row);
+        let Some(delta) = cx.view.table.insert(row) else { return };
         self.unsent.push(delta);
         let due = if is_urgent { self.last_bundle + URGENT_PACE } else { now + LAZY_PACE };
         self.next_bundle = Some(self.next_bundle.map_or(due, |next| next.min(due)));
     }
 
-    pub fn on_deltas(&mut self, now: Instant, switch: &mut Switch, deltas: &[Delta]) {
+    pub fn on_deltas(&mut self, now: Instant, cx: &mut Control, deltas: &[Delta]) {
         for delta in deltas {
-            if !switch.table.apply(delta) {
+            if !cx.view.table.apply(delta) {
                 self.catch_up(now);
             }
         }
     }
 
-    pub fn on_row(&mut self, now: Instant, switch: &mut Switch, row: &Row) {
-        if switch.table.insert(row).is_some() {
+    pub fn on_row(&mut self, now: Instant, cx: &mut Control, row: &Row) {
+        if cx.view.table.insert(row).is_some() {
             self.catch_up(now);
         }
     }
@@ -86,34 +86,34 @@ impl Sharing {
     pub fn on_digest(
         &mut self,
         now: Instant,
-        switch: &mut Switch,
+        cx: &mut Control,
         from: RelayId,
         theirs: &[u64],
         in_office: bool,
     ) {
         // What is still queued will reach them anyway, and far more cheaply.
-        let editions = || switch.table.rows().iter().zip(theirs.iter().copied());
+        let editions = || cx.view.table.rows().iter().zip(theirs.iter().copied());
         let queued = |row: &Row, theirs| self.unsent.iter().any(|delta| delta.follows(row.site, theirs));
         let missing = editions().filter(|&(row, theirs)| theirs < row.edition && !queued(row, theirs));
         let rows: Vec<_> = missing.map(|(row, _)| row.clone()).take(ROWS_PER_DIGEST).collect();
         let is_behind = editions().any(|(row, theirs)| row.edition < theirs);
         for row in rows {
-            switch.tell(now, from, Signal::Local(Local::Row(row)));
+            cx.out.tell(from, Signal::Local(Local::Row(row)));
         }
         if in_office && is_behind && now >= self.next_digest {
             self.next_digest = now + CATCH_UP / 4;
-            send_digest(now, switch, from);
+            send_digest(cx, from);
         }
     }
 
-    pub fn tick(&mut self, now: Instant, switch: &mut Switch) {
-        let steward = switch.steward(now);
+    pub fn tick(&mut self, now: Instant, cx: &mut Control) {
+        let steward = cx.neighbours.steward(now);
         let is_new = self.digest_went_to.replace(steward) != Some(steward);
-        if steward == switch.me {
+        if steward == cx.view.me {
             self.next_digest = self.next_digest.min(now);
         } else if is_new || now >= self.next_digest {
             self.next_digest = now + DIGEST_EVERY;
-            send_digest(now, switch, steward);
+            send_digest(cx, steward);
         }
     }
 
@@ -122,7 +122,7 @@ impl Sharing {
     }
 
     /// Sends the queued changes to the rest of the site, if it is time.
-    pub fn flush(&mut self, now: Instant, switch: &mut Switch) {
+    pub fn flush(&mut self, now: Instant, cx: &mut Control) {
         if self.next_bundle.take_if(|due| now >= *due).is_none() {
             return;
         }
@@ -134,8 +134,8 @@ impl Sharing {
             let mut room = BUNDLE_BYTES;
             let mut fits = |delta: &Delta| room.checked_sub(size(delta)).map(|left| room = left).is_some();
             let bundle: Vec<_> = std::iter::from_fn(|| unsent.next_if(&mut fits)).collect();
-            for mate in switch.neighbours.mates.clone() {
-                switch.tell(now, mate, Signal::Local(Local::Deltas(bundle.clone())));
+            for &mate in &cx.neighbours.mates {
+                cx.out.tell(mate, Signal::Local(Local::Deltas(bundle.clone())));
             }
         }
     }
@@ -145,7 +145,7 @@ impl Sharing {
     }
 }
 
-fn send_digest(now: Instant, switch: &mut Switch, to: RelayId) {
-    let editions = switch.table.rows().iter().map(|row| row.edition).collect();
-    switch.tell(now, to, Signal::Local(Local::Digest(editions)));
+fn send_digest(cx: &mut Control, to: RelayId) {
+    let editions = cx.view.table.rows().iter().map(|row| row.edition).collect();
+    cx.out.tell(to, Signal::Local(Local::Digest(editions)));
 }

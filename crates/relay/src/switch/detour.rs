@@ -6,11 +6,8 @@ use trunk::LinkId;
 use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, Path, SiteId, Span, TrafficClass};
 
 use super::fate::Fate;
-use super::link::DETOURS;
-use super::{Frame, Link, Switch, planner};
-
-/// A call is better off on a congested link than on a path where frames are older than this at the far site.
-const USABLE_AGE: Span = Span::from_millis(285);
+use super::{Frame, Switch};
+use crate::links::{DETOURS, Link, USABLE_AGE};
 
 /// A link that answers again is still avoided, but not for a path on which frames are older than this at the
 /// far site: the receiver's margin and a long access leg would make them late.
@@ -19,11 +16,11 @@ const TIMELY_AGE: Span = Span::from_millis(350);
 /// The most that a failure's replays may add to a link's queue of admitted video.
 const LONG_QUEUE: Span = Span::from_millis(90);
 
-impl Switch {
+impl Switch<'_> {
     /// Sends a frame round the link to `next`: on its own backup, where room is held for it, or else
     /// in a protection class on one of the quickest other paths.
     pub(super) fn detour(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        if frame.header.kind.is_media() && !self.policy.makes_detours() {
+        if frame.header.kind.is_media() && !self.view.policy.makes_detours() {
             return Fate::Stranded;
         }
         let turned = match frame.header.to {
@@ -35,7 +32,7 @@ impl Switch {
 
     /// Sends a frame round a link that works again, unless it would come late that way.
     pub(super) fn detour_in_time(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        if self.policy.makes_detours() {
+        if self.view.policy.makes_detours() {
             self.go_round(now, frame, next, frame.born.at + TIMELY_AGE)
         } else {
             Fate::Stranded
@@ -48,15 +45,17 @@ impl Switch {
     fn copy_elsewhere(&mut self, now: Instant, frame: Frame, leg: Leg, at: Location) -> Fate {
         let site = at.edge.site;
         let fallback =
-            || Some(Location { edge: self.directory.fallback_relay(site, leg.call)?, standby: None });
+            || Some(Location { edge: self.view.directory.fallback_relay(site, leg.call)?, standby: None });
         let elsewhere = match at.turned().filter(|turned| turned.edge.site != site) {
             None if frame.header.detours > 0 => fallback(),
             turned => turned,
         };
         let (Some(elsewhere), Some(mut frame)) = (elsewhere, frame.diverted()) else { return Fate::Stranded };
-        let Some(path) = self.way_round(elsewhere.edge.site, site, 0) else { return Fate::Stranded };
+        let Some(path) = self.links.way_round(self.view, elsewhere.edge.site, site, 0) else {
+            return Fate::Stranded;
+        };
         let to = Address::Caller(leg, elsewhere);
-        (frame.header, frame.via) = (Header { to, path, backup: None, ..frame.header }, self.me);
+        (frame.header, frame.via) = (Header { to, path, backup: None, ..frame.header }, self.view.me);
         self.step(now, frame)
     }
 
@@ -65,12 +64,13 @@ impl Switch {
         // Video that stays gets only what others leave. Audio keeps its priority, which is no help if no call should
         // stay, or if there is too much audio.
         let is_doomed = frame.header.class == TrafficClass::Video
-            || self.links[next.index()].diverts(99)
+            || self.links[next].diverts(99)
             || self.neighbours.endpoint.has_waiting(LinkId::to_site(next), TrafficClass::Audio);
         let backup = frame.header.backup.filter(|backup| self.is_open(&frame.header, backup));
-        let backup = backup.filter(|backup| is_doomed || self.planner().may_step(&frame.header.path, backup));
+        let backup =
+            backup.filter(|backup| is_doomed || self.view.planner().may_step(&frame.header.path, backup));
         let by = frame.born.at + USABLE_AGE;
-        match (backup, frame.diverted().filter(|_| self.policy.makes_detours())) {
+        match (backup, frame.diverted().filter(|_| self.view.policy.makes_detours())) {
             (Some(backup), Some(frame)) => self.send_round(now, frame, backup, by),
             // Without a reservation it may be dropped further on, which is a gain only for one that would be dropped here.
             (None, Some(_)) if is_doomed => self.go_round(now, frame, next, by),
@@ -92,7 +92,7 @@ impl Switch {
         let to = frame.header.path.sites().last().copied().unwrap_or(next);
         let first = frame.flow() as usize / 7 % 2;
         for variant in [first, 1 - first].into_iter().chain(2..DETOURS) {
-            fate = fate.or_else(|| match self.way_round(to, next, variant) {
+            fate = fate.or_else(|| match self.links.way_round(self.view, to, next, variant) {
                 Some(path) if frame.header.kind == Kind::Video && self.starts_backlogged(&path) => {
                     last_resort.get_or_insert(path);
                     Fate::Stranded
@@ -115,7 +115,7 @@ impl Switch {
 
     fn is_backlogged(&self, next: SiteId) -> bool {
         let even_share = |link: &Link| link.capacity / (link.active_siblings() as u64 + 1);
-        let long = self.links.get(next.index()).map_or(0, |link| even_share(link).bytes_in(LONG_QUEUE));
+        let long = self.links.get(next).map_or(0, |link| even_share(link).bytes_in(LONG_QUEUE));
         self.neighbours.endpoint.queued_bytes(LinkId::to_site(next)) > long
     }
 
@@ -124,12 +124,12 @@ impl Switch {
     }
 
     fn send_round(&mut self, now: Instant, mut frame: Frame, path: Path, by: Instant) -> Fate {
-        if frame.header.kind.is_media() && now + self.table.delay(&path) >= by {
+        if frame.header.kind.is_media() && now + self.view.table.delay(&path) >= by {
             return Fate::Late;
         }
-        (frame.header.path, frame.header.backup, frame.via) = (path, None, self.me);
+        (frame.header.path, frame.header.backup, frame.via) = (path, None, self.view.me);
         let fate = self.step(now, frame);
-        self.counters.detoured += u64::from(fate.is_sent());
+        self.out.counters.detoured += u64::from(fate.is_sent());
         fate
     }
 
@@ -139,45 +139,25 @@ impl Switch {
             return Fate::Stranded;
         };
         let Some(location) = location.turned() else { return Fate::Stranded };
-        let path = if location.edge.site == self.me.site {
-            Path::at(self.me.site)
+        let path = if location.edge.site == self.view.me.site {
+            Path::at(self.view.me.site)
         } else {
-            self.path_to(location.edge.site)
+            self.view.path_to(location.edge.site)
         };
         frame.header = Header { to: Address::Caller(leg, location), path, backup: None, ..frame.header };
-        frame.via = self.me;
+        frame.via = self.view.me;
         self.step(now, frame)
-    }
-
-    pub(super) fn has_way_round(&mut self, far: SiteId) -> bool {
-        self.way_round(far, far, 0).is_some_and(|path| self.table.delay(&path) < USABLE_AGE / 2)
     }
 
     /// Whether `backup` starts here, and would carry this packet as it is.
     fn is_open(&self, header: &Header, backup: &Path) -> bool {
         let Address::Caller(leg, _) = header.to else { return false };
         let is_shed_further_on =
-            header.class == TrafficClass::Video && self.planner().sheds_video(backup, leg.call);
+            header.class == TrafficClass::Video && self.view.planner().sheds_video(backup, leg.call);
         let is_usable = |link: &Link| !link.is_cut() && !link.diverts(leg.call.lot());
         !is_shed_further_on
             && backup.links().next().is_some_and(|(from, to)| {
-                from == self.me.site && self.links.get(to.index()).is_some_and(is_usable)
+                from == self.view.me.site && self.links.get(to).is_some_and(is_usable)
             })
-    }
-
-    pub fn way_round(&mut self, to: SiteId, next: SiteId, variant: usize) -> Option<Path> {
-        let mut detours = self.links.get_mut(next.index())?.detours.take().unwrap_or_default();
-        let closed = |site: SiteId| self.links.get(site.index()).is_none_or(Link::is_cut);
-        let grow = || {
-            planner(&self.table, &self.topology, &self.policy).detours(
-                self.me.site,
-                next,
-                variant as u64,
-                closed,
-            )
-        };
-        let path = detours[variant % DETOURS].get(&self.table, grow).path_to(to);
-        self.links[next.index()].detours = Some(detours);
-        path
     }
 }

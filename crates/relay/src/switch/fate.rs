@@ -32,12 +32,12 @@ impl Fate {
     }
 }
 
-impl Switch {
+impl Switch<'_> {
     pub(super) fn count(&mut self, fate: Fate) {
         match fate {
-            Fate::Stranded => self.counters.stranded += 1,
-            Fate::Late => self.counters.late += 1,
-            Fate::Overloaded => self.counters.overloaded += 1,
+            Fate::Stranded => self.out.counters.stranded += 1,
+            Fate::Late => self.out.counters.late += 1,
+            Fate::Overloaded => self.out.counters.overloaded += 1,
             Fate::Sent => {}
         }
     }

@@ -8,9 +8,8 @@ use wire::{
 };
 
 use super::fate::Fate;
-use super::link::Trust;
 use super::{Repeats, SIGNAL_PATIENCE, Switch};
-use crate::Passage;
+use crate::links::Trust;
 use crate::signal::Envelope;
 
 /// What is assumed of the last leg, from the far edge to its caller.
@@ -32,7 +31,7 @@ pub(crate) struct Frame<'a> {
 
 impl Frame<'_> {
     /// The same for all frames of a call, so that they keep to the same gateways.
-    pub(super) fn flow(&self) -> u64 {
+    pub fn flow(&self) -> u64 {
         let key = match self.header.to {
             Address::Caller(leg, _) => leg.call.0,
             Address::Relay(_) | Address::Role(_) => self.born.at.0,
@@ -51,18 +50,18 @@ impl Frame<'_> {
     }
 
     /// This packet as a second copy, or on a path where nothing is reserved for it.
-    pub(super) fn demoted(mut self) -> Self {
+    pub fn demoted(mut self) -> Self {
         self.header.class = self.header.class.protection();
         self
     }
 
     /// Whether another relay of the same site handed it to `me`.
-    pub(super) fn is_second_hand(&self, me: RelayId) -> bool {
+    pub fn is_second_hand(&self, me: RelayId) -> bool {
         self.via.site == me.site && self.via != me
     }
 
     /// The last moment at which it is any use at the site `ahead` places along its path.
-    pub(super) fn due(&self, now: Instant, table: &Table, ahead: usize) -> Instant {
+    pub fn due(&self, now: Instant, table: &Table, ahead: usize) -> Instant {
         if !self.header.kind.is_media() {
             return now + SIGNAL_PATIENCE;
         }
@@ -77,25 +76,25 @@ impl Frame<'_> {
     }
 }
 
-impl Switch {
+impl Switch<'_> {
     /// Takes a frame off the trunk from `via`.
     pub fn receive(&mut self, now: Instant, via: RelayId, born: Timestamp, bytes: &[u8]) {
         let Ok((mut header, body)) = Header::decode(bytes) else {
-            self.counters.malformed += 1;
+            self.out.counters.malformed += 1;
             return;
         };
         if header.kind == Kind::Signal && Envelope::is_hearsay(body, via) {
-            self.counters.bad_link_state += 1;
+            self.out.counters.bad_link_state += 1;
             return;
         }
         // The receiver strikes off the site behind, so that the sender can replay a frame just as it was.
-        if via.site != self.me.site {
+        if via.site != self.view.me.site {
             (header.path, header.backup) = (header.path.rest(), None);
         }
-        if header.path.sites().first() == Some(&self.me.site) {
+        if header.path.sites().first() == Some(&self.view.me.site) {
             self.forward(now, Frame { header, born, body, via });
         } else {
-            self.counters.malformed += 1;
+            self.out.counters.malformed += 1;
         }
     }
 
@@ -105,47 +104,59 @@ impl Switch {
         self.count(fate);
     }
 
+    /// Sends again a frame that may have been lost, as protection. It goes round the link that it `avoids`.
+    pub fn replay(&mut self, now: Instant, frame: Frame, avoids: Option<SiteId>) {
+        let fate = match avoids {
+            Some(far) => self.detour(now, frame.demoted(), far),
+            None => self.step(now, frame.demoted()),
+        };
+        self.out.counters.replayed += u64::from(fate.is_sent());
+        self.count(fate);
+    }
+
     pub(super) fn step(&mut self, now: Instant, frame: Frame) -> Fate {
         if frame.header.kind.is_media() {
-            self.last_media = now;
+            self.out.last_media = now;
             if now - frame.born.at >= SURELY_LATE {
                 return Fate::Late;
             }
-            if self.overwork.drops(&frame, self.me) {
+            if self.overwork.drops(&frame, self.view.me) {
                 return Fate::Overloaded;
             }
         }
         match (frame.header.path.sites().get(1), frame.header.to) {
             (Some(&next), _) => self.cross(now, frame, next),
             (None, Address::Caller(leg, location)) => self.reach_caller(now, frame, leg, location),
-            (None, Address::Relay(index)) => self.reach_relay(now, frame, RelayId { index, ..self.me }),
+            (None, Address::Relay(index)) => self.reach_relay(now, frame, RelayId { index, ..self.view.me }),
             (None, Address::Role(key)) => match frame.diverted() {
                 Some(frame) => self.reach_relay(now, frame, self.neighbours.holder(now, key)),
-                None => self.reach_relay(now, frame, self.me),
+                None => self.reach_relay(now, frame, self.view.me),
             },
         }
     }
 
     fn cross(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        let Some(link) = self.links.get_mut(next.index()).filter(|link| !link.far.ranked.is_empty()) else {
+        let Some(link) = self.links.get_mut(next).filter(|link| !link.far.ranked.is_empty()) else {
             return self.detour(now, frame, next);
         };
-        link.refresh(now, self.me, &self.neighbours);
+        link.refresh(now, self.view.me, self.neighbours);
         if !link.is_served {
             return self.pass_to_gateway(now, frame, next).or_else(|| self.detour(now, frame, next));
         }
-        let is_cut_off = link.is_unconnected() && self.table.said(self.me.site, next).works();
-        if (is_cut_off || link.defers(&frame, self.me)) && self.pass_to_gateway(now, frame, next).is_sent() {
+        let is_cut_off = link.is_unconnected() && self.view.table.said(self.view.me.site, next).works();
+        if (is_cut_off || link.defers(&frame, self.view.me))
+            && self.pass_to_gateway(now, frame, next).is_sent()
+        {
             return Fate::Sent;
         }
         let (Header { to, class, .. }, bytes) = (frame.header, frame.body.len());
         let Address::Caller(leg, _) = to else { return self.across_or_round(now, frame, next) };
-        let link = &mut self.links[next.index()];
+        let link = &mut self.links[next];
         let is_new = link.bandwidth.is_none();
         let is_shed = class.is_admitted()
             && link.bandwidth().is_some_and(|it| it.offer(now, leg.call.lot(), class, bytes));
         if is_new {
-            self.review_link(now, next);
+            self.links.review(now, next, self.view, self.neighbours, self.out);
         }
         if !is_shed {
             self.across_or_round(now, frame, next)
@@ -154,14 +165,14 @@ impl Switch {
         } else if class == TrafficClass::Video {
             self.across_or_round(now, frame.demoted(), next)
         } else {
-            self.links[next.index()].bandwidth.iter_mut().for_each(|it| it.note_stuck(now, bytes));
+            self.links[next].bandwidth.iter_mut().for_each(|it| it.note_stuck(now, bytes));
             self.across_or_round(now, frame, next)
         }
     }
 
     /// A gateway's choice between its link and a detour, or both.
     fn across_or_round(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        match self.links[next.index()].trust(now, &self.neighbours) {
+        match self.links[next].trust(now, self.neighbours) {
             Trust::Clear => self.send_across(now, frame, next),
             // Either the sibling or the detour will do, and waiting to learn which costs a round trip.
             Trust::Doubted => self.across_and_round(now, frame, next),
@@ -186,35 +197,22 @@ impl Switch {
     }
 
     fn send_across(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        self.send_across_until(now, frame, next, frame.due(now, &self.table, 1))
+        self.send_across_until(now, frame, next, frame.due(now, &self.view.table, 1))
     }
 
     fn send_across_until(&mut self, now: Instant, mut frame: Frame, next: SiteId, due: Instant) -> Fate {
-        let far = self.links[next.index()].far_gateway(&mut frame, self.policy.braid);
+        let far = self.links[next].far_gateway(&mut frame, self.view.policy.braid);
         self.pass(now, far, frame, due)
     }
 
-    /// What [`Self::cross`] would now do with media, at a gateway.
-    pub fn passage(&mut self, now: Instant, next: SiteId) -> Passage {
-        let link = self.links.get_mut(next.index()).filter(|link| link.is_served);
-        let Some(link) = link else { return Passage::CLEAR };
-        link.refresh(now, self.me, &self.neighbours);
-        let (trust, detours) = (link.trust(now, &self.neighbours), self.policy.makes_detours());
-        let bandwidth = link.bandwidth.as_ref();
-        Passage {
-            across: matches!(trust, Trust::Clear | Trust::Doubted) || !detours,
-            round: trust != Trust::Clear && detours,
-            shed: bandwidth.filter(|_| detours).map_or(0, |it| it.diverted_percent()),
-            limit: bandwidth.and_then(|it| it.pace()),
-        }
-    }
-
     fn pass_to_gateway(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        let gateway = self.links[next.index()].near_gateway(frame.flow(), self.me);
+        let gateway = self.links[next].near_gateway(frame.flow(), self.view.me);
         // Relays can disagree on who the gateways are while a new directory spreads.
-        let frame = if frame.is_second_hand(self.me) { frame.diverted() } else { Some(frame) };
+        let frame = if frame.is_second_hand(self.view.me) { frame.diverted() } else { Some(frame) };
         match (gateway.filter(|&gateway| self.neighbours.health(gateway) < Health::Down), frame) {
-            (Some(gateway), Some(frame)) => self.pass(now, gateway, frame, frame.due(now, &self.table, 0)),
+            (Some(gateway), Some(frame)) => {
+                self.pass(now, gateway, frame, frame.due(now, &self.view.table, 0))
+            }
             _ => Fate::Stranded,
         }
     }
@@ -233,28 +231,28 @@ impl Switch {
             head: header.encode(&mut buffer),
             body,
         };
-        if !self.endpoint().send(now, Peer::Relay(to), parcel) {
+        if !self.neighbours.endpoint.send(now, Peer::Relay(to), parcel) {
             return Fate::Stranded;
         }
-        self.counters.forwarded += 1;
-        self.census.saw(&header, false, Some(to.site).filter(|&site| site != self.me.site));
+        self.out.counters.forwarded += 1;
+        self.out.census.saw(&header, false, Some(to.site).filter(|&site| site != self.view.me.site));
         Fate::Sent
     }
 
     fn reach_caller(&mut self, now: Instant, frame: Frame, leg: Leg, location: Location) -> Fate {
         let Location { edge, standby } = location;
-        if edge == self.me {
+        if edge == self.view.me {
             return self.deliver(now, frame, leg).or_else(|| self.turn(now, frame));
         }
         let health = |relay: RelayId| self.neighbours.health(relay);
         let standby_is_fitter = standby.is_some_and(|standby| {
-            let elsewhere = standby.site != self.me.site;
+            let elsewhere = standby.site != self.view.me.site;
             if elsewhere { health(edge) >= Health::Silent } else { health(standby) < health(edge) }
         });
         if standby_is_fitter && self.turn(now, frame).is_sent() {
             return Fate::Sent;
         }
-        self.pass(now, edge, frame, frame.due(now, &self.table, 0))
+        self.pass(now, edge, frame, frame.due(now, &self.view.table, 0))
     }
 
     fn deliver(&mut self, now: Instant, frame: Frame, leg: Leg) -> Fate {
@@ -283,18 +281,18 @@ impl Switch {
         if port.is_webrtc {
             return self.deliver_to_webrtc(now, frame, leg, parcel);
         }
-        self.counters.delivered += 1;
-        self.census.saw(&header, true, None);
-        Fate::of(self.endpoint().send(now, to, parcel))
+        self.out.counters.delivered += 1;
+        self.out.census.saw(&header, true, None);
+        Fate::of(self.neighbours.endpoint.send(now, to, parcel))
     }
 
     fn reach_relay(&mut self, now: Instant, frame: Frame, relay: RelayId) -> Fate {
-        if relay != self.me {
-            return self.pass(now, relay, frame, frame.due(now, &self.table, 0));
+        if relay != self.view.me {
+            return self.pass(now, relay, frame, frame.due(now, &self.view.table, 0));
         }
         match wire::decode(frame.body) {
-            Ok(envelope) if frame.header.kind == Kind::Signal => self.inbox.push_back(envelope),
-            _ => self.counters.malformed += 1,
+            Ok(envelope) if frame.header.kind == Kind::Signal => self.out.inbox.push_back(envelope),
+            _ => self.out.counters.malformed += 1,
         }
         Fate::Sent
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use wire::{Directory, Instant, Rate, RelayId, Site, Span};
 
-use super::Switch;
+use crate::parts::Parts;
 use crate::signal::Signal;
 
 /// Time for the directory to reach most of their neighbours, and for their callers to move. A relay whose keys
@@ -20,38 +20,38 @@ const IDLE: Rate = Rate::from_kbps(20);
 
 /// The relays that were struck off lately.
 #[derive(Default)]
-pub(super) struct Parting {
+pub(crate) struct Parting {
     relays: Vec<RelayId>,
     until: Instant,
 }
 
-impl Switch {
+impl Parting {
     /// Follows a new directory.
-    pub fn reload(&mut self, now: Instant, directory: Arc<Directory>) {
+    pub fn reload(&mut self, now: Instant, parts: &mut Parts, directory: Arc<Directory>) {
         let carries_calls =
-            |&relay: &RelayId| self.neighbours.quality(relay).is_some_and(|trunk| trunk.sent > IDLE);
-        let gone = self.directory.relays().filter(|&relay| directory.member(relay).is_none());
-        self.parting = Parting { relays: gone.filter(carries_calls).collect(), until: now + GRACE };
+            |&relay: &RelayId| parts.neighbours.quality(relay).is_some_and(|trunk| trunk.sent > IDLE);
+        let gone = parts.view.directory.relays().filter(|&relay| directory.member(relay).is_none());
+        *self = Self { relays: gone.filter(carries_calls).collect(), until: now + GRACE };
 
         let mut with_them = directory.clone();
-        for relay in &self.parting.relays {
-            let old = &self.directory.sites[&relay.site];
+        for relay in &self.relays {
+            let old = &parts.view.directory.sites[&relay.site];
             let emptied = || Site { relays: [].into(), ..old.clone() };
             let site = Arc::make_mut(&mut with_them).sites.entry(relay.site).or_insert_with(emptied);
             site.relays.insert(relay.index, old.relays[&relay.index].clone());
         }
-        self.endpoint().set_directory(now, with_them);
-        self.follow(now, directory);
-        self.see_off(now);
+        parts.neighbours.endpoint.set_directory(now, with_them);
+        parts.follow(now, directory);
+        self.see_off(now, parts);
     }
 
     /// Tells the relays that were struck off, or drops their trunks if their time is up.
-    pub fn see_off(&mut self, now: Instant) {
-        if now >= self.parting.until && !std::mem::take(&mut self.parting.relays).is_empty() {
-            self.neighbours.endpoint.set_directory(now, self.directory.clone());
+    pub fn see_off(&mut self, now: Instant, parts: &mut Parts) {
+        if now >= self.until && !std::mem::take(&mut self.relays).is_empty() {
+            parts.neighbours.endpoint.set_directory(now, parts.view.directory.clone());
         }
-        for relay in self.parting.relays.clone() {
-            self.tell_neighbour(now, relay, Signal::StruckOff);
+        for &relay in &self.relays {
+            parts.out.tell_neighbour(relay, Signal::StruckOff);
         }
     }
 }

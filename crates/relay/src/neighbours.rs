@@ -8,8 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use trunk::{Endpoint, Health, LinkId, Peer, Quality};
 use wire::{Directory, Instant, Rate, RelayId, STALL, Span};
 
-use super::Link;
-use super::load::Loads;
+use crate::links::Links;
+use crate::load::{self, LoadReport};
+
+/// The key for which a site's heaviest relay is its steward.
+pub(crate) const STEWARD: u64 = 0;
 
 /// For this long, a relay that has returned is used only if nothing better is left.
 const PROBATION: Span = Span::from_secs(5);
@@ -65,9 +68,10 @@ pub(crate) struct Neighbours {
     pub mates: Vec<RelayId>,
     /// The far gateways of the links that this relay serves.
     pub across: Vec<RelayId>,
-    pub loads: Loads,
+    /// What each last said of its load, and when.
+    pub loads: BTreeMap<RelayId, (LoadReport, Instant)>,
     /// When a trunk last fell silent.
-    pub last_silence: Instant,
+    last_silence: Instant,
     me: RelayId,
     /// The siblings that are the edges of callers for which this relay is a witness.
     watched: BTreeSet<RelayId>,
@@ -90,7 +94,7 @@ impl Neighbours {
             endpoint,
             mates: Vec::new(),
             across: Vec::new(),
-            loads: Loads::default(),
+            loads: BTreeMap::new(),
             me,
             last_silence: Instant(0),
             watched: BTreeSet::new(),
@@ -101,8 +105,8 @@ impl Neighbours {
         }
     }
 
-    pub fn follow(&mut self, now: Instant, directory: &Directory, links: &[Link]) {
-        let served = || links.iter().filter(|link| link.is_served);
+    pub fn follow(&mut self, now: Instant, directory: &Directory, links: &Links) {
+        let served = || links.iter().map(|(_, link)| link).filter(|link| link.is_served);
         self.mates = directory.relays_at(self.me.site).filter(|&relay| relay != self.me).collect();
         self.across = served().flat_map(|link| link.far.ranked.iter().copied()).collect();
 
@@ -189,9 +193,29 @@ impl Neighbours {
         }
     }
 
+    /// The load of a neighbour, which is none unless it is busy.
+    pub fn load_of(&self, now: Instant, relay: RelayId) -> LoadReport {
+        let fresh = self.loads.get(&relay).filter(|(_, at)| now < *at + load::REPEAT * 5 / 2);
+        fresh.map(|&(report, _)| report).unwrap_or_default()
+    }
+
+    /// The trunk to `relay` has changed its health.
+    pub fn on_health(&mut self, now: Instant, relay: RelayId, health: Health) {
+        match health {
+            Health::Silent => self.last_silence = now,
+            Health::Down => self.set_leaving(now, relay, false),
+            Health::Good | Health::Lossy => {}
+        }
+    }
+
+    /// This site's steward, as far as this relay can tell.
+    pub fn steward(&self, now: Instant) -> RelayId {
+        self.holder(now, STEWARD)
+    }
+
     /// The relay of this site that holds the role named by `key`: the heaviest that answers.
     pub fn holder(&self, now: Instant, key: u64) -> RelayId {
-        let patience = if key == super::STEWARD { LEADER_DEAD_AFTER } else { Span::ZERO };
+        let patience = if key == STEWARD { LEADER_DEAD_AFTER } else { Span::ZERO };
         let is_alive = |mate| match self.health(mate) {
             Health::Silent => self.quality(mate).is_some_and(|trunk| now < trunk.silent_since + patience),
             health => health < Health::Silent,

@@ -5,7 +5,8 @@ use wire::{Address, Header, Instant, RelayId, Span};
 
 use super::Link;
 use super::dealer::Dealer;
-use crate::switch::{Frame, Neighbours, Tier};
+use crate::neighbours::{Neighbours, Tier};
+use crate::switch::Frame;
 
 /// Choices are made again at every change of health, and this often for the sake of probation.
 const CHOICE_LIFE: Span = Span::from_millis(250);
@@ -56,8 +57,8 @@ impl Link {
         choice.far_tier = best_of(&self.far, now, neighbours, &mut choice.far);
         choice.sound.clear();
         choice.sound.extend(self.far.ranked.iter().filter(|&&far| neighbours.tier(now, far).is_sound()));
-        choice.dealer.reset(now, &choice.far, self.far_room, &neighbours.loads);
-        let is_full = |&far: &RelayId| neighbours.loads.of(now, far).is_nearly_full();
+        choice.dealer.reset(now, &choice.far, self.far_room, neighbours);
+        let is_full = |&far: &RelayId| neighbours.load_of(now, far).is_nearly_full();
         let is_short_handed = choice.dealer.is_dealing() && choice.sound.len() < self.far.ranked.len();
         choice.is_braided = neighbours.quality(choice.far[0]).is_some_and(|trunk| trunk.rtt > LONG_HOP)
             && !(is_short_handed || choice.far.iter().any(is_full));

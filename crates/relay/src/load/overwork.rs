@@ -6,10 +6,10 @@
 //! hash, lose their video. Its own callers are told to fall to the minimum rate, which also saves reading their packets.
 //! Video in transit is dropped, until its receivers ask for the same.
 
+use trunk::Endpoint;
 use wire::{Address, CallId, Instant, Kind, RelayId, Span, TrafficClass};
 
-use super::{Frame, Switch};
-use crate::Notice;
+use crate::switch::Frame;
 
 /// The least wait in this long is what counts, so that one stall is not taken for a queue that stands.
 const LOOK: Span = Span::from_millis(50);
@@ -32,7 +32,7 @@ const FADE: f64 = 0.7;
 pub(crate) struct Overwork {
     next_look: Instant,
     /// Input has been left unread since the last look.
-    has_backlog: bool,
+    pub has_backlog: bool,
     /// How long input waited at the last look, and at the one before.
     waits: [Span; 2],
     /// The percentage of calls that go without video, and the part of it that it takes just to keep up.
@@ -64,6 +64,23 @@ impl Overwork {
         self.percent > 0.0
     }
 
+    /// Looks at how far behind this relay is, if it is time to. If it now sheds the video of more calls, gives the wait.
+    pub fn review(&mut self, now: Instant, endpoint: &mut Endpoint) -> Option<Span> {
+        if now < self.next_look {
+            return None;
+        }
+        // What holds up the datagrams of every neighbour alike is the wait to be read.
+        let wait = endpoint.take_least_held_up().unwrap_or(self.waits[0]);
+        let wait = if std::mem::take(&mut self.has_backlog) { wait } else { Span::ZERO };
+        let before = self.percent;
+        self.next_look = now + LOOK;
+        self.look(wait);
+        if self.is_on() && wait > BEARABLE {
+            endpoint.defer_hellos(self.next_look);
+        }
+        (self.percent > before).then_some(wait)
+    }
+
     /// Takes the `wait` that input has had since the last look. After a stall it shrinks, and nothing need be done.
     fn look(&mut self, wait: Span) {
         let [last, earlier] = self.waits;
@@ -74,38 +91,6 @@ impl Overwork {
             self.lasting = (kept + excess * EACH_LOOK).clamp(0.0, 100.0);
             self.percent = self.lasting + excess.max(0.0) * AT_ONCE;
         }
-    }
-}
-
-impl Switch {
-    /// The shell has had to leave datagrams unread.
-    pub fn note_backlog(&mut self, now: Instant) {
-        self.endpoint().note_backlog(now);
-        self.overwork.has_backlog = true;
-    }
-
-    /// Looks at how far behind this relay is, if it is time to. Says whether it now sheds the video of more calls.
-    pub fn review_overwork(&mut self, now: Instant) -> bool {
-        let overwork = &mut self.overwork;
-        if now < overwork.next_look {
-            return false;
-        }
-        // What holds up the datagrams of every neighbour alike is the wait to be read.
-        let wait = self.neighbours.endpoint.take_least_held_up().unwrap_or(overwork.waits[0]);
-        let wait = if std::mem::take(&mut overwork.has_backlog) { wait } else { Span::ZERO };
-        let (was_on, before) = (overwork.is_on(), overwork.percent);
-        overwork.next_look = now + LOOK;
-        overwork.look(wait);
-        if overwork.is_on() && wait > BEARABLE {
-            self.neighbours.endpoint.defer_hellos(now + LOOK);
-        }
-        if overwork.is_on() && !was_on {
-            self.notice(Notice::Overworked { behind_ms: wait.as_millis_f64() as u32 });
-            // No new call may come in while an admitted one goes without, and the next tick may be late.
-            self.measure_load(now);
-            self.report_load(now, self.neighbours.loads.own.callers);
-        }
-        self.overwork.percent > before
     }
 }
 

@@ -6,14 +6,18 @@
 //!
 //! A busy relay reports its load to its siblings, and to the far gateways that choose among them. Others say nothing.
 
-use std::collections::BTreeMap;
+mod overwork;
 
 use serde::{Deserialize, Serialize};
-use wire::{Instant, Rate, RelayId, SiteId, Span};
+use wire::{Instant, Rate, SiteId, Span};
 
-use super::Switch;
+pub(crate) use self::overwork::Overwork;
 use crate::Notice;
+use crate::links::Links;
+use crate::neighbours::Neighbours;
+use crate::outputs::Outputs;
 use crate::signal::Signal;
+use crate::view::View;
 
 /// A relay is full when it sends this share of its rate, whatever is reserved: reservations do not count parity.
 /// A link's figure is smoother, and needs less margin over the 0.88 that is given out.
@@ -30,11 +34,11 @@ const NEARLY_FULL: f64 = 0.9;
 /// So a relay that has been overloaded stays full for a second.
 const DECAY: f64 = 0.25;
 
-/// Loads that differ by less than this are alike: the change is not reported early, and no caller is moved for it.
+/// Load that differ by less than this are alike: the change is not reported early, and no caller is moved for it.
 pub(crate) const LOAD_STEP: f64 = 0.025;
 
 /// A report is repeated this often. One repeat may be lost.
-const REPEAT: Span = Span::from_secs(1);
+pub(crate) const REPEAT: Span = Span::from_secs(1);
 
 /// How often the shell says how busy the processor has been. The least of a second's readings counts, since a
 /// replay, or the arrival of a dead sibling's callers, is over sooner.
@@ -65,11 +69,11 @@ impl LoadReport {
     }
 }
 
-/// This relay's load, and its neighbours' reports.
+/// This relay's load.
 #[derive(Default)]
-pub(crate) struct Loads {
+pub(crate) struct Load {
     pub own: LoadReport,
-    heard: BTreeMap<RelayId, (LoadReport, Instant)>,
+    pub overwork: Overwork,
     reported: (LoadReport, Instant),
     /// The bytes sent by the last tick, when that was, and the rate over about the last four.
     sent: (u64, Instant),
@@ -79,84 +83,83 @@ pub(crate) struct Loads {
     measured: f64,
 }
 
-impl Loads {
-    /// That of a neighbour, which is none unless it is busy.
-    pub fn of(&self, now: Instant, relay: RelayId) -> LoadReport {
-        let fresh = self.heard.get(&relay).filter(|(_, at)| now < *at + REPEAT * 5 / 2);
-        fresh.map(|&(report, _)| report).unwrap_or_default()
-    }
-
+impl Load {
     /// Takes the share of its time for which this relay has lately been busy.
     pub fn note_busy(&mut self, share: f64) {
         self.processor.rotate_right(1);
         self.processor[0] = share;
     }
-}
-
-impl Switch {
-    pub fn on_load_report(&mut self, now: Instant, from: RelayId, report: LoadReport) {
-        self.neighbours.loads.heard.insert(from, (report, now));
-        self.links.get_mut(from.site.index()).into_iter().for_each(super::Link::reconsider);
-    }
 
     /// Measures the use of bandwidth and of the processor.
-    pub fn measure_load(&mut self, now: Instant) {
-        let (bytes, processor) = (self.neighbours.endpoint.bytes_sent(), self.processor_needed(now));
-        let loads = &mut self.neighbours.loads;
-        let (before, since) = std::mem::replace(&mut loads.sent, (bytes, now));
-        loads.sending = (loads.sending * 3 + Rate::of(bytes - before, now - since)) / 4;
-        let bandwidth = share(loads.sending, self.rate);
-        let load = (bandwidth / FULL_RELAY).max(processor / self.policy.most_busy).min(1.0 + DECAY);
-        let last = loads.measured;
-        loads.measured = load.max(last - DECAY * (now - since).as_millis_f64() / 1e3);
+    pub fn measure(&mut self, now: Instant, view: &View, neighbours: &Neighbours, out: &mut Outputs) {
+        let (bytes, processor) = (neighbours.endpoint.bytes_sent(), self.processor_needed(now, neighbours));
+        let (before, since) = std::mem::replace(&mut self.sent, (bytes, now));
+        self.sending = (self.sending * 3 + Rate::of(bytes - before, now - since)) / 4;
+        let bandwidth = share(self.sending, view.rate);
+        let load = (bandwidth / FULL_RELAY).max(processor / view.policy.most_busy).min(1.0 + DECAY);
+        let last = self.measured;
+        self.measured = load.max(last - DECAY * (now - since).as_millis_f64() / 1e3);
         if last < 1.0 && load >= 1.0 {
             let [bandwidth_percent, processor_percent] =
                 [bandwidth, processor].map(|it| (it.min(1.0) * 100.0) as u8);
-            self.notice(Notice::Full { bandwidth_percent, processor_percent });
+            out.notice(Notice::Full { bandwidth_percent, processor_percent });
         }
     }
 
     /// The share of its time that this relay would need if a sibling died, and left each of the others an equal part.
-    fn processor_needed(&self, now: Instant) -> f64 {
+    fn processor_needed(&self, now: Instant, neighbours: &Neighbours) -> f64 {
         if self.overwork.is_on() {
             return f64::MAX;
         }
-        let busy = self.neighbours.loads.processor.into_iter().fold(f64::MAX, f64::min);
-        match self.neighbours.mates.iter().filter(|&&mate| self.neighbours.tier(now, mate).answers()).count()
-        {
+        let busy = self.processor.into_iter().fold(f64::MAX, f64::min);
+        match neighbours.mates.iter().filter(|&&mate| neighbours.tier(now, mate).answers()).count() {
             0 => busy,
             siblings => busy + (busy - WAKING).max(0.0) / siblings as f64,
         }
     }
 
     /// Notes what is reserved for this relay's `callers`, and reports its load if the neighbours need to know.
-    pub fn report_load(&mut self, now: Instant, callers: Rate) {
-        let loads = &mut self.neighbours.loads;
-        loads.own = LoadReport { load: loads.measured.max(share(callers, self.tariff.each)), callers };
-        let (report, (last, at)) = (loads.own, loads.reported);
+    pub fn report(
+        &mut self,
+        now: Instant,
+        callers: Rate,
+        view: &View,
+        neighbours: &Neighbours,
+        links: &Links,
+        out: &mut Outputs,
+    ) {
+        self.own = LoadReport { load: self.measured.max(share(callers, view.tariff.each)), callers };
+        let (report, (last, at)) = (self.own, self.reported);
         let level = |it: LoadReport| (it.is_nearly_full(), it.is_full());
-        let has_moved = share(Rate(last.callers.0.abs_diff(callers.0)), self.tariff.each) >= LOAD_STEP;
+        let has_moved = share(Rate(last.callers.0.abs_diff(callers.0)), view.tariff.each) >= LOAD_STEP;
         let is_due = level(report) != level(last) || has_moved || now >= at + REPEAT;
-        if !is_due || !(report.is_busy() || last.is_busy()) || self.neighbours.mates.is_empty() {
+        if !is_due || !(report.is_busy() || last.is_busy()) || neighbours.mates.is_empty() {
             return;
         }
-        loads.reported = (report, now);
+        self.reported = (report, now);
         let choosers =
-            self.links.iter().filter(|link| link.near.whole_site).flat_map(|link| &link.far.ranked);
-        for neighbour in choosers.chain(&self.neighbours.mates).copied().collect::<Vec<_>>() {
-            self.tell_neighbour(now, neighbour, Signal::Load(report));
+            links.iter().filter(|(_, link)| link.near.whole_site).flat_map(|(_, link)| &link.far.ranked);
+        for &neighbour in choosers.chain(&neighbours.mates) {
+            out.tell_neighbour(neighbour, Signal::Load(report));
         }
     }
 
     /// Whether the link to `far` is measured to be full, or most of its working gateways are.
-    pub fn is_full_towards(&self, now: Instant, far: SiteId) -> bool {
-        let Some(near) = self.links.get(far.index()).map(|link| &link.near) else { return false };
-        let loads = &self.neighbours.loads;
-        let working = near.ranked.iter().filter(|&&relay| self.neighbours.tier(now, relay).answers());
-        let reports =
-            working.take(near.width).map(|&it| if it == self.me { loads.own } else { loads.of(now, it) });
+    pub fn is_full_towards(
+        &self,
+        now: Instant,
+        far: SiteId,
+        view: &View,
+        neighbours: &Neighbours,
+        links: &Links,
+    ) -> bool {
+        let Some(near) = links.get(far).map(|link| &link.near) else { return false };
+        let working = near.ranked.iter().filter(|&&relay| neighbours.tier(now, relay).answers());
+        let reports = working
+            .take(near.width)
+            .map(|&it| if it == view.me { self.own } else { neighbours.load_of(now, it) });
         reports.clone().filter(|report| report.is_full()).count() * 2 > reports.count()
-            || self.table.said(self.me.site, far).load() > FULL_LINK
+            || view.table.said(view.me.site, far).load() > FULL_LINK
     }
 }
 

@@ -2,7 +2,7 @@
 
 use wire::{Instant, Rate, RelayId};
 
-use crate::switch::load::Loads;
+use crate::neighbours::Neighbours;
 
 /// Each gateway, its weight, and the bytes that it has been dealt. It is empty unless one of them is busy.
 #[derive(Default)]
@@ -10,10 +10,10 @@ pub(super) struct Dealer(Vec<(RelayId, f32, f32)>);
 
 impl Dealer {
     /// Starts afresh with `gateways`, each of which has this `capacity`.
-    pub fn reset(&mut self, now: Instant, gateways: &[RelayId], capacity: Rate, loads: &Loads) {
+    pub fn reset(&mut self, now: Instant, gateways: &[RelayId], capacity: Rate, neighbours: &Neighbours) {
         self.0.clear();
-        if gateways.iter().any(|&relay| loads.of(now, relay).is_busy()) {
-            let weight = |relay| (capacity - loads.of(now, relay).callers).0.max(1) as f32;
+        if gateways.iter().any(|&relay| neighbours.load_of(now, relay).is_busy()) {
+            let weight = |relay| (capacity - neighbours.load_of(now, relay).callers).0.max(1) as f32;
             self.0.extend(gateways.iter().map(|&relay| (relay, weight(relay), 0.0)));
         }
     }

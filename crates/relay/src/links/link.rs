@@ -1,27 +1,16 @@
 //! One link out of this site, as one relay sees it.
-//!
-//! - `choice`: which gateways to use at each end
-//! - `trust`: whether it has failed, or only stalled
-//! - `bandwidth`: how much it can carry, and which calls must leave it
-//! - `shares`: how its gateways divide that
-
-mod bandwidth;
-mod choice;
-mod dealer;
-mod shares;
-mod trust;
 
 use routing::{Gateways, SiteTariff};
 use trunk::Quality;
 use wire::{Directory, Instant, Rate, RelayId, SiteId};
 
-pub(crate) use self::bandwidth::{Bandwidth, Report, Situation};
-use self::choice::Choice;
-pub(super) use self::trust::Trust;
-use super::{Cached, Neighbours};
+use super::Bandwidth;
+use super::choice::Choice;
+use crate::neighbours::Neighbours;
+use crate::view::Cached;
 
 /// How many different detours a link's traffic is spread over.
-pub(super) const DETOURS: usize = 4;
+pub(crate) const DETOURS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Link {
@@ -29,14 +18,14 @@ pub(crate) struct Link {
     pub far: Gateways,
     pub capacity: Rate,
     /// What each far gateway can give out, if they are their whole site.
-    far_room: Rate,
+    pub(super) far_room: Rate,
     /// Whether this relay is one of its gateways.
     pub is_served: bool,
     /// From when it is first used. Most links of a large world never carry a call.
     pub bandwidth: Option<Box<Bandwidth>>,
-    choice: Choice,
-    doubted_since: Option<Instant>,
-    resting_until: Instant,
+    pub(super) choice: Choice,
+    pub(super) doubted_since: Option<Instant>,
+    pub(super) resting_until: Instant,
     pub(super) detours: Option<Box<[Cached; DETOURS]>>,
 }
 
@@ -62,7 +51,7 @@ impl Link {
     }
 
     /// How many of the siblings are carrying a part of its traffic.
-    pub(super) fn active_siblings(&self) -> usize {
+    pub fn active_siblings(&self) -> usize {
         if self.near.in_single_file { 0 } else { self.choice.near.len().saturating_sub(1) }
     }
 
@@ -78,12 +67,12 @@ impl Link {
     }
 
     /// Whether this gateway sends the calls in this hash `bucket` round it.
-    pub(super) fn diverts(&self, bucket: u8) -> bool {
+    pub fn diverts(&self, bucket: u8) -> bool {
         self.bandwidth.as_ref().is_some_and(|bandwidth| bucket < bandwidth.diverted_percent())
     }
 }
 
 /// The trunks to the `far` gateways that have a session.
-fn trunks(far: &Gateways, neighbours: &Neighbours) -> impl Iterator<Item = Quality> + Clone {
+pub(super) fn trunks(far: &Gateways, neighbours: &Neighbours) -> impl Iterator<Item = Quality> + Clone {
     far.ranked.iter().filter_map(|&far| neighbours.quality(far))
 }

@@ -3,8 +3,8 @@
 use trunk::Peer;
 use wire::{Instant, RelayId, Span};
 
-use super::{Link, trunks};
-use crate::switch::{Neighbours, Tier};
+use super::link::{Link, trunks};
+use crate::neighbours::{Neighbours, Tier};
 
 /// Once a link has been given up, frames go round it for this long even if it answers again: it may have become very
 /// slow, or be flapping. By then the ingress edges have heard, and a frame that still comes has no better way.

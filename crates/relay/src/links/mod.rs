@@ -1,0 +1,211 @@
+//! The links out of this site, as one relay sees them.
+//!
+//! - `link`: one of them
+//! - `choice`, `dealer`: which gateways to use at each end
+//! - `trust`: whether it has failed, or only stalled
+//! - `bandwidth`: how much it can carry, and which calls must leave it
+//! - `shares`: how its gateways divide that
+
+mod bandwidth;
+mod choice;
+mod dealer;
+mod link;
+mod shares;
+mod trust;
+
+use std::ops::{Index, IndexMut};
+
+use trunk::{Feedback, LinkId, Peer};
+use wire::{Instant, Path, RelayId, SiteId, Span};
+
+use self::bandwidth::Situation;
+pub(crate) use self::bandwidth::{Bandwidth, Report};
+pub(crate) use self::link::{DETOURS, Link};
+pub(crate) use self::trust::Trust;
+use crate::neighbours::Neighbours;
+use crate::outputs::Outputs;
+use crate::signal::{Local, Signal};
+use crate::view::View;
+
+/// How often a link is reviewed while it is limited, or has packets waiting.
+const REVIEW_INTERVAL: Span = Span::from_millis(2);
+
+/// A call is better off on a congested link than on a path where frames are older than this at the far site.
+pub(crate) const USABLE_AGE: Span = Span::from_millis(285);
+
+#[derive(Default)]
+pub(crate) struct Links {
+    by_site: Vec<Link>,
+    /// Those that need more than the relay's tick, and when.
+    limited: Vec<SiteId>,
+    next_review: Instant,
+    /// Those whose threshold has changed since the gateway last reported.
+    pub changed: Vec<SiteId>,
+}
+
+impl Links {
+    pub fn follow(&mut self, view: &View) {
+        // It never shrinks: frames may still be waiting for the link to a site that has been removed.
+        self.by_site.resize_with(view.table.rows().len().max(self.by_site.len()), Link::default);
+        for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut self.by_site) {
+            link.follow(&view.directory, view.me, far);
+        }
+    }
+
+    pub fn get(&self, far: SiteId) -> Option<&Link> {
+        self.by_site.get(far.index())
+    }
+
+    pub fn get_mut(&mut self, far: SiteId) -> Option<&mut Link> {
+        self.by_site.get_mut(far.index())
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (SiteId, &Link)> {
+        (0..=u8::MAX).map(SiteId).zip(&self.by_site)
+    }
+
+    /// The far gateway `relay` has been silent for longer than its false alarms last.
+    pub fn doubt(
+        &mut self,
+        now: Instant,
+        relay: RelayId,
+        view: &View,
+        neighbours: &mut Neighbours,
+        out: &mut Outputs,
+    ) {
+        let far = relay.site;
+        let Some(link) = self.get_mut(far).filter(|link| link.is_served) else { return };
+        link.doubt(now, relay, neighbours);
+        // With no quick way round the link, only the ingress edges can mend its failure. They hear of that once every
+        // gateway has tried it, so the others begin now, and not a round trip later when the steward asks.
+        if !link.is_cut() && !link.siblings().is_empty() && !self.has_way_round(view, far) {
+            self[far]
+                .siblings()
+                .iter()
+                .for_each(|&it| out.tell_neighbour(it, Signal::Local(Local::Look(far))));
+        }
+    }
+
+    /// Chooses gateways afresh, since `relay` has become more fit or less.
+    pub fn reconsider(&mut self, now: Instant, relay: RelayId, me: RelayId, neighbours: &Neighbours) {
+        if relay.site == me.site {
+            self.by_site.iter_mut().for_each(Link::reconsider);
+        } else if let Some(link) = self.get_mut(relay.site) {
+            link.reconsider();
+            link.refresh(now, me, neighbours);
+            // Detours that were worked out earlier may lead over this link.
+            self.by_site.iter_mut().for_each(|link| link.detours = None);
+        }
+    }
+
+    /// One of the quickest paths to the site `to` that do not begin with the link to `next`.
+    pub fn way_round(&mut self, view: &View, to: SiteId, next: SiteId, variant: usize) -> Option<Path> {
+        let mut detours = self.get_mut(next)?.detours.take().unwrap_or_default();
+        let closed = |site| self.get(site).is_none_or(Link::is_cut);
+        let grow = || view.planner().detours(view.me.site, next, variant as u64, closed);
+        let path = detours[variant % DETOURS].get(&view.table, grow).path_to(to);
+        self[next].detours = Some(detours);
+        path
+    }
+
+    fn has_way_round(&mut self, view: &View, far: SiteId) -> bool {
+        self.way_round(view, far, far, 0).is_some_and(|path| view.table.delay(&path) < USABLE_AGE / 2)
+    }
+
+    /// The trunk to `far` has been told how its datagrams fared. Says whether the link needs a review now.
+    pub fn on_feedback(
+        &mut self,
+        now: Instant,
+        far: SiteId,
+        feedback: &Feedback,
+        neighbours: &Neighbours,
+    ) -> bool {
+        let Some(link) = self.get_mut(far) else { return false };
+        let active = link.active_siblings();
+        // A relay that loses packets itself would take that for congestion, and its siblings would believe it.
+        let bytes_delivered =
+            if neighbours.may_be_lossy() { feedback.bytes_sent } else { feedback.bytes_delivered };
+        let feedback = &Feedback { bytes_delivered, ..*feedback };
+        let load = || neighbours.endpoint.link_load(now, LinkId::to_site(far));
+        link.bandwidth.as_mut().is_some_and(|it| it.handle_feedback(now, feedback, active, load))
+    }
+
+    /// The links that are limited or have packets `waiting`, if it is time to review them.
+    pub fn take_due(&mut self, now: Instant, waiting: &[LinkId]) -> Vec<SiteId> {
+        if now < self.next_review || (waiting.is_empty() && self.limited.is_empty()) {
+            return Vec::new();
+        }
+        self.next_review = now + REVIEW_INTERVAL;
+        let waiting = waiting.iter().filter_map(|link| link.site()).filter(|far| !self.limited.contains(far));
+        self.limited.iter().copied().chain(waiting).collect()
+    }
+
+    /// When any is next due, beyond the scheduler's own deadline.
+    pub fn deadline(&self) -> Instant {
+        if self.limited.is_empty() { Instant::NEVER } else { self.next_review }
+    }
+
+    /// Brings the scheduler's rate for a link up to date. Says whether what it has not acknowledged should be sent round it.
+    pub fn review(
+        &mut self,
+        now: Instant,
+        far: SiteId,
+        view: &View,
+        neighbours: &mut Neighbours,
+        out: &mut Outputs,
+    ) -> bool {
+        self.limited.retain(|&other| other != far);
+        let id = LinkId::to_site(far);
+        let Some(link) = self.by_site.get_mut(far.index()).filter(|link| link.is_served) else {
+            neighbours.endpoint.set_link_rate(now, id, view.rate, None);
+            return false;
+        };
+        link.refresh(now, view.me, neighbours);
+        let can_leave = link.is_limited() && view.policy.makes_detours() && self.has_way_round(view, far);
+
+        let link = &mut self.by_site[far.index()];
+        let (siblings, probed) = (link.siblings().to_vec(), link.gateway_to_probe(view.me));
+        let confirmed = siblings.iter().filter_map(|&sibling| Some(neighbours.quality(sibling)?.confirmed));
+        let acknowledged = confirmed.min().unwrap_or(now);
+        let situation = Situation {
+            load: neighbours.endpoint.link_load(now, id),
+            queued_bytes: neighbours.endpoint.queued_bytes(id),
+            siblings: &siblings,
+            acknowledged,
+            can_leave,
+        };
+        let Some(bandwidth) = link.bandwidth() else { return false };
+        let shed_before = bandwidth.shed_percent();
+        let decision = bandwidth.review(now, &situation);
+
+        neighbours.endpoint.set_link_rate(
+            now,
+            id,
+            decision.rate,
+            probed.filter(|_| decision.probes).map(Peer::Relay),
+        );
+        // An idle gateway has next to no share, and must still be able to probe.
+        neighbours.endpoint.space_probes(id, bandwidth.available() / (siblings.len() as u64 + 1));
+        let is_limited = bandwidth.is_limited();
+        self.limited.extend(is_limited.then_some(far));
+        self.changed.extend((bandwidth.shed_percent() != shed_before).then_some(far));
+        for (&sibling, report) in siblings.iter().zip(decision.report.iter().cycle()) {
+            out.tell_neighbour(sibling, Signal::Local(Local::Bandwidth(far, report.clone())));
+        }
+        decision.has_overflowed && can_leave
+    }
+}
+
+impl Index<SiteId> for Links {
+    type Output = Link;
+
+    fn index(&self, far: SiteId) -> &Link {
+        &self.by_site[far.index()]
+    }
+}
+
+impl IndexMut<SiteId> for Links {
+    fn index_mut(&mut self, far: SiteId) -> &mut Link {
+        &mut self.by_site[far.index()]
+    }
+}

@@ -1,0 +1,75 @@
+//! What the roles have to say. None of them sends anything itself: the switch takes it from here.
+
+use std::collections::VecDeque;
+
+use trunk::AccessId;
+use wire::access::Down;
+use wire::{Address, Header, Instant, RelayId, SiteId};
+
+use crate::neighbours::STEWARD;
+use crate::signal::{Envelope, Signal};
+use crate::{Census, Counters, Event, Notice};
+
+pub(crate) enum Message {
+    Signal(To, Signal),
+    ToCaller(AccessId, Down),
+    /// What is sent to this caller from now on shares the link to its home site.
+    ShareLink(AccessId, SiteId),
+    /// The end of its session.
+    Close(AccessId),
+}
+
+/// Whom a signal is for, and how it gets there.
+#[derive(Clone, Copy)]
+pub(crate) enum To {
+    /// On the best path.
+    Routed(SiteId, Address),
+    /// On the site's own link, unless that is in trouble. It is for what can wait and every site sends to every
+    /// other, which on the best paths would all crowd onto a few links.
+    Direct(SiteId, Address),
+    /// On the trunk to it, whatever the link state says.
+    Neighbour(RelayId),
+}
+
+#[derive(Default)]
+pub(crate) struct Outputs {
+    pub messages: VecDeque<Message>,
+    /// One for each copy that the edge wants sent of a caller's packet.
+    pub headers: Vec<Header>,
+    /// Signals that have come for this relay's own roles.
+    pub inbox: VecDeque<Envelope>,
+    pub events: VecDeque<Event>,
+    pub counters: Counters,
+    pub census: Census,
+    pub last_media: Instant,
+}
+
+impl Outputs {
+    pub fn tell(&mut self, relay: RelayId, signal: Signal) {
+        self.signal(relay.site, Address::Relay(relay.index), signal);
+    }
+
+    pub fn tell_steward(&mut self, site: SiteId, signal: Signal) {
+        self.signal(site, Address::Role(STEWARD), signal);
+    }
+
+    pub fn tell_steward_directly(&mut self, site: SiteId, signal: Signal) {
+        self.messages.push_back(Message::Signal(To::Direct(site, Address::Role(STEWARD)), signal));
+    }
+
+    pub fn tell_neighbour(&mut self, neighbour: RelayId, signal: Signal) {
+        self.messages.push_back(Message::Signal(To::Neighbour(neighbour), signal));
+    }
+
+    pub fn signal(&mut self, site: SiteId, to: Address, signal: Signal) {
+        self.messages.push_back(Message::Signal(To::Routed(site, to), signal));
+    }
+
+    pub fn tell_caller(&mut self, id: AccessId, message: Down) {
+        self.messages.push_back(Message::ToCaller(id, message));
+    }
+
+    pub fn notice(&mut self, notice: Notice) {
+        self.events.push_back(Event::Notice(notice));
+    }
+}

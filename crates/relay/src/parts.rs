@@ -1,0 +1,77 @@
+//! The state that a relay's roles share. Each part has its own rules, and a role is lent only those that it needs.
+
+use std::sync::Arc;
+
+use trunk::{Endpoint, LinkId, Peer};
+use wire::{Directory, Instant};
+
+use crate::links::{Link, Links};
+use crate::load::Load;
+use crate::neighbours::Neighbours;
+use crate::outputs::{Message, Outputs};
+use crate::switch::{Ports, Switch};
+use crate::view::View;
+use crate::webrtc::WebRtc;
+
+pub(crate) struct Parts {
+    pub view: View,
+    pub neighbours: Neighbours,
+    pub links: Links,
+    pub ports: Ports,
+    pub webrtc: WebRtc,
+    pub load: Load,
+    pub out: Outputs,
+}
+
+/// What the roles that measure and publish link state are lent. They change no trunk, link or caller.
+pub(crate) struct Control<'a> {
+    pub view: &'a mut View,
+    pub neighbours: &'a Neighbours,
+    pub links: &'a Links,
+    pub load: &'a Load,
+    pub out: &'a mut Outputs,
+}
+
+impl Parts {
+    pub fn new(now: Instant, view: View, endpoint: Endpoint, webrtc: WebRtc) -> Self {
+        let (neighbours, directory) = (Neighbours::new(view.me, endpoint), view.directory.clone());
+        let (links, ports, load, out) = Default::default();
+        let mut parts = Self { view, neighbours, links, ports, webrtc, load, out };
+        parts.follow(now, directory);
+        parts
+    }
+
+    /// Works out this relay's links and trunks from `directory`.
+    pub fn follow(&mut self, now: Instant, directory: Arc<Directory>) {
+        self.view.follow(directory);
+        self.links.follow(&self.view);
+        self.neighbours.endpoint.set_rate(now, self.view.rate);
+        self.neighbours.follow(now, &self.view.directory, &self.links);
+    }
+
+    /// Sends what the roles have said so far.
+    pub fn send_messages(&mut self, now: Instant) {
+        while let Some(message) = self.out.messages.pop_front() {
+            match message {
+                Message::Signal(to, signal) => self.switch().send_signal(now, to, signal),
+                Message::ToCaller(id, message) => self.switch().send_to_caller(now, id, &message),
+                Message::ShareLink(id, home) => {
+                    if self.links.get_mut(home).and_then(Link::bandwidth).is_some() {
+                        self.neighbours.endpoint.set_link(Peer::Access(id), LinkId::to_site(home));
+                    }
+                }
+                Message::Close(id) => self.neighbours.endpoint.close(id),
+            }
+        }
+    }
+
+    pub fn control(&mut self) -> Control<'_> {
+        let Self { view, neighbours, links, load, out, .. } = self;
+        Control { view, neighbours, links, load, out }
+    }
+
+    pub fn switch(&mut self) -> Switch<'_> {
+        let Self { view, neighbours, links, ports, webrtc, load, out } = self;
+        Switch { view, neighbours, links, ports, webrtc, overwork: &load.overwork, out }
+    }
+}

@@ -1,0 +1,183 @@
+//! What happens when a neighbour goes silent: fast reroute, on the word of liveness detection (as with BFD).
+//!
+//! New packets avoid the neighbour at once, which costs nothing. Copies cost processor time, which is what a late host
+//! lacks, so they begin only when the silence has outlasted that neighbour's recent false alarms. The last moment's
+//! packets are replayed first, which ends each stream's gap, and the rest if the silence goes on.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+
+use trunk::{Health, Parcels, Peer, Repair};
+use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span, Timestamp};
+
+use crate::switch::{Frame, SIGNAL_PATIENCE, Switch};
+use crate::view::View;
+
+/// The longest that copies wait. With more, a failure would be heard.
+const LONGEST_HOLD: Span = Span::from_millis(70);
+
+/// What was sent in this long before a silence is replayed first. It holds a frame of every video stream.
+const LAST_MOMENT: Span = Span::from_millis(35);
+
+/// The rest waits at least this long, which outlasts most stalls, less the trunk's round trip beyond the second span.
+const HOLD: Span = Span::from_millis(45);
+const SHORT_ROUND_TRIP: Span = Span::from_millis(110);
+
+/// A packet should be replayed this long before it is due: then it arrives 20 ms short of the 300 that make a call unusable.
+const COMFORT: Span = Span::from_millis(120);
+
+/// A replay is spread over this many turns, a millisecond apart: quick enough to be heard in time,
+/// and slow enough not to flood the sibling that has just taken on the live traffic too.
+const TURNS: usize = 40;
+/// Or over as many as its oldest frames can wait, up to these. Then it only doubles what every relay and caller
+/// further on must handle, where a quick one more than triples it, and makes a busy sibling look silent too.
+const MOST_TURNS: usize = 120;
+/// A busy relay makes up so many turns that it has missed, or its replay would drag on until the frames were late.
+const MOST_MADE_UP: u64 = 8;
+/// Frames are of many paths, so that many of the oldest are asked.
+const SAMPLE: usize = 256;
+const TURN: Span = Span::from_millis(1);
+const LEAST_PER_TURN: usize = 64;
+
+/// Frames waiting to be replayed.
+#[derive(Default)]
+pub(crate) struct Replay {
+    frames: VecDeque<Unanswered>,
+    /// Silent neighbours for which no copies are being sent yet, and when they will be.
+    suspects: Vec<(Instant, RelayId)>,
+    /// Silent neighbours, and when the rest of what each was sent is to be replayed.
+    held: Vec<(Instant, RelayId)>,
+    per_turn: usize,
+    next_turn: Instant,
+}
+
+struct Unanswered {
+    born: Timestamp,
+    bytes: Vec<u8>,
+    /// The congested link that it must not be put on again.
+    avoids: Option<SiteId>,
+}
+
+impl Replay {
+    /// The trunk to `relay` has changed its health.
+    pub fn on_health(&mut self, now: Instant, switch: &mut Switch, relay: RelayId, health: Health) {
+        self.suspects.retain(|&(_, other)| other != relay);
+        self.held.retain(|&(_, other)| other != relay);
+        if let Some(trunk) = switch.neighbours.quality(relay).filter(|_| health == Health::Silent) {
+            let hold = trunk.false_alarm.min(LONGEST_HOLD);
+            self.suspects.push((now + hold, relay));
+            self.held.push((now + hold.max(HOLD - (trunk.rtt - SHORT_ROUND_TRIP)), relay));
+            self.reclaim_since(now, switch, relay, Instant::NEVER, None);
+            self.begin_copies(now, switch);
+        } else if health == Health::Down {
+            self.reclaim(now, switch, relay, None);
+        } else if let Some(link) = switch.links.get(relay.site) {
+            // While no far gateway answered, frames went to those that still don't, too.
+            for sibling in link.far.ranked.clone() {
+                if switch.neighbours.health(sibling) >= Health::Silent
+                    && !self.held.iter().any(|it| it.1 == sibling)
+                {
+                    self.reclaim(now, switch, sibling, None);
+                }
+            }
+        }
+    }
+
+    /// Begins to send copies for the suspects whose time has come.
+    fn begin_copies(&mut self, now: Instant, switch: &mut Switch) {
+        while let Some(at) = self.suspects.iter().position(|&(until, _)| now >= until) {
+            let (_, relay) = self.suspects.swap_remove(at);
+            switch.links.doubt(now, relay, switch.view, switch.neighbours, switch.out);
+            let since = switch.neighbours.quality(relay).map_or(now, |trunk| trunk.silent_since);
+            self.reclaim_since(now, switch, relay, since - LAST_MOMENT, None);
+        }
+    }
+
+    /// The link to `far` has been overflowing for a round trip, and has no room for resends. So what it has not
+    /// acknowledged is sent round it.
+    pub fn on_overflow(&mut self, now: Instant, switch: &mut Switch, far: SiteId) {
+        for relay in switch.links[far].far.ranked.clone() {
+            self.reclaim(now, switch, relay, Some(far));
+        }
+    }
+
+    /// Takes back all that `relay` has not acknowledged, to send it by another way.
+    pub fn reclaim(&mut self, now: Instant, switch: &mut Switch, relay: RelayId, avoids: Option<SiteId>) {
+        self.reclaim_since(now, switch, relay, Instant(0), avoids);
+    }
+
+    fn reclaim_since(
+        &mut self,
+        now: Instant,
+        switch: &mut Switch,
+        relay: RelayId,
+        since: Instant,
+        avoids: Option<SiteId>,
+    ) {
+        let mut unsent = Parcels::default();
+        switch.neighbours.endpoint.recall(now, Peer::Relay(relay), &mut unsent);
+        for (born, bytes) in unsent.iter() {
+            if let Ok((header, body)) = Header::decode(bytes) {
+                switch.forward(now, Frame { header, born, body, via: switch.view.me });
+            }
+        }
+        let mut unanswered = Parcels::default();
+        switch.neighbours.endpoint.reclaim_since(now, Peer::Relay(relay), since, &mut unanswered);
+        if switch.view.policy.repair != Repair::Off {
+            let (Self { frames, per_turn, next_turn, .. }, View { table, me, .. }) = (self, &*switch.view);
+            *next_turn = now.max(*next_turn);
+            frames.extend(unanswered.iter().map(|(born, bytes)| Unanswered {
+                born,
+                bytes: bytes.to_vec(),
+                avoids,
+            }));
+            // The newest end every call's gap, and are the surest to be lost: of the oldest, often only the answer is.
+            frames.make_contiguous().sort_by_key(|frame| Reverse(frame.born.at));
+            let patience =
+                frames.iter().rev().take(SAMPLE).filter_map(|Unanswered { born, bytes, .. }| {
+                    let (header, body) = Header::decode(bytes).ok()?;
+                    Some(Frame { header, born: *born, body, via: *me }.due(now, table, 0) - COMFORT - now)
+                });
+            let turns = (patience.min().unwrap_or_default().0 / TURN.0) as usize;
+            *per_turn = frames.len().max(LEAST_PER_TURN * TURNS) / turns.clamp(TURNS, MOST_TURNS);
+        }
+    }
+
+    /// Takes the replay's next turn, if it is due.
+    pub fn advance(&mut self, now: Instant, switch: &mut Switch) {
+        self.begin_copies(now, switch);
+        while let Some(at) = self.held.iter().position(|&(until, _)| now >= until) {
+            let (_, relay) = self.held.swap_remove(at);
+            self.reclaim(now, switch, relay, None);
+        }
+        if self.frames.is_empty() || now < self.next_turn {
+            return;
+        }
+        let turns = 1 + MOST_MADE_UP.min((now - self.next_turn).0 / TURN.0) as usize;
+        self.next_turn = now + TURN;
+        for _ in 0..self.per_turn * turns {
+            let Some(frame) = self.frames.pop_front() else { break };
+            frame.send(now, switch);
+        }
+        if self.deadline() == Instant::NEVER {
+            *self = Self::default();
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        let Self { frames, suspects, held, next_turn, .. } = self;
+        let turn = if frames.is_empty() { Instant::NEVER } else { *next_turn };
+        suspects.iter().chain(held).map(|&(until, _)| until).fold(turn, Ord::min)
+    }
+}
+
+impl Unanswered {
+    fn send(&self, now: Instant, switch: &mut Switch) {
+        let Ok((header, body)) = Header::decode(&self.bytes) else { return };
+        if now - self.born.at < if header.kind.is_media() { LIFETIME } else { SIGNAL_PATIENCE * 2 } {
+            switch.replay(now, Frame { header, born: self.born, body, via: switch.view.me }, self.avoids);
+        } else {
+            switch.out.counters.late += u64::from(header.kind.is_media());
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! What a relay knows of the world: the directory, the link state, and the paths that follow from them.
+
+use std::sync::Arc;
+
+use routing::{Planner, SiteTariff, Table, Topology, Tree};
+use wire::{CallId, CellId, Directory, Path, Rate, RelayId, SiteId, Span};
+
+use crate::Policy;
+
+pub(crate) struct View {
+    pub me: RelayId,
+    pub directory: Arc<Directory>,
+    pub policy: Policy,
+    pub table: Table,
+    /// What this relay may send in all.
+    pub rate: Rate,
+    /// That of this site.
+    pub tariff: SiteTariff,
+    topology: Topology,
+    signal_paths: Cached,
+}
+
+/// Paths that hold for one version of the table.
+#[derive(Default)]
+pub(crate) struct Cached(Option<(u64, Tree)>);
+
+impl Cached {
+    pub fn get(&mut self, table: &Table, grow: impl FnOnce() -> Tree) -> &Tree {
+        self.0.take_if(|(version, _)| *version != table.version());
+        &self.0.get_or_insert_with(|| (table.version(), grow())).1
+    }
+}
+
+impl View {
+    /// It must then [follow](Self::follow) the same `directory`.
+    pub fn new(me: RelayId, directory: Arc<Directory>, policy: Policy) -> Self {
+        let (table, rate, tariff, signal_paths) = Default::default();
+        Self {
+            me,
+            topology: Topology::new(directory.clone()),
+            directory,
+            policy,
+            table,
+            rate,
+            tariff,
+            signal_paths,
+        }
+    }
+
+    pub fn follow(&mut self, directory: Arc<Directory>) {
+        self.table.grow(directory.sites.last_key_value().map_or(0, |(last, _)| last.index() + 1));
+        self.rate = directory.member(self.me).map_or(self.rate, |me| me.rate);
+        self.tariff = SiteTariff::of(&directory, self.me.site);
+        if !Arc::ptr_eq(&self.directory, &directory) {
+            self.topology = Topology::new(directory.clone());
+        }
+        self.directory = directory;
+    }
+
+    pub fn planner(&self) -> Planner<'_> {
+        planner(&self.table, &self.topology, &self.policy)
+    }
+
+    /// The paths that signals take from here.
+    pub fn signal_paths(&mut self) -> &Tree {
+        let planner = planner(&self.table, &self.topology, &self.policy);
+        self.signal_paths.get(&self.table, || planner.for_signals(self.me.site))
+    }
+
+    /// The best path to `site`, or the direct link if none is known to work.
+    pub fn path_to(&mut self, site: SiteId) -> Path {
+        let direct = Path::new([self.me.site, site]).expect("two sites fit");
+        self.signal_paths().path_to(site).unwrap_or(direct)
+    }
+
+    /// The store proxy of `cell` to ask: the nearest at first, and then each in turn.
+    pub fn store_proxy(&mut self, cell: CellId, call: CallId, attempt: u8) -> Option<RelayId> {
+        let mut proxies = self.directory.cells.get(&cell)?.offices.clone();
+        let paths = self.signal_paths();
+        proxies.retain(|proxy| paths.cost_to(proxy.site).is_some());
+        proxies.sort_by_key(|proxy| (paths.cost_to(proxy.site), proxy.weight(call.0)));
+        proxies.get(usize::from(attempt) % proxies.len().max(1)).copied()
+    }
+}
+
+fn planner<'a>(table: &'a Table, topology: &'a Topology, policy: &Policy) -> Planner<'a> {
+    Planner { table, topology, long_hop_cost: Span::from_millis_f64(policy.long_hop_cost_ms) }
+}
