@@ -169,6 +169,23 @@ await main({
     }
   },
 
+  /** What a party with nothing to say sends, with whatever the races add. */
+  async idle() {
+    const net = await Topology.start({ sites: SITES });
+    const measure = async (state, parties) => {
+      await sleep(5000);
+      const before = net.datagramsSent();
+      await sleep(20_000);
+      report({ state, datagrams_a_second: (net.datagramsSent() - before) / 20 / parties.length });
+    };
+    const ringing = new Party(net.mint("london", "paris")[0]);
+    await measure("ringing", [ringing]);
+    ringing.stop();
+    const parties = await call(net, "open", "udp6");
+    parties.forEach((party) => party.timers.forEach(clearInterval));
+    await measure("both are muted", parties);
+  },
+
   async backlog() {
     const net = await Topology.start({ sites: SITES });
     for (const link of ["uplink", "downlink"]) {

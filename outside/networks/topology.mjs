@@ -81,6 +81,7 @@ export class Topology {
       ip link add bridge0 up type bridge; ip address add 192.0.2.254/24 dev bridge0; ip address add 2001:db8::fe/64 dev bridge0
       nft 'add table inet t; add chain inet t firewall { type filter hook forward priority 0; }
         add chain inet t tally { type filter hook postrouting priority 0; }
+        add counter inet t sent; add rule inet t tally iifname eth0 meta l4proto udp counter name sent
         ${Object.entries(TRANSPORTS).map(([name, match]) => `add counter inet t ${name}
         add rule inet t tally iifname bridge0 oifname != bridge0 ${match} th sport != 9400 counter name ${name}`).join("\n")}'`);
     interfaces.forEach((name, index) => self.#plugIn(name, 100 + index));
@@ -164,9 +165,12 @@ export class Topology {
 
   /** What each transport has brought the device. */
   bytes() {
-    const counters = JSON.parse(this.router.run("nft --json list counters")).nftables.flatMap((it) => it.counter ?? []);
-    return Object.fromEntries(counters.map(({ name, bytes }) => [name, bytes]));
+    return Object.fromEntries(this.#counters().flatMap(({ name, bytes }) => (name in TRANSPORTS ? [[name, bytes]] : [])));
   }
+
+  datagramsSent = () => this.#counters().find(({ name }) => name === "sent").packets;
+
+  #counters = () => JSON.parse(this.router.run("nft --json list counters")).nftables.flatMap((it) => it.counter ?? []);
 }
 
 /** What a firewall that passes only TCP drops. Relays still reach each other. */
