@@ -1,0 +1,30 @@
+# Reaching a relay: two families, and TCP
+
+A relay had one address and spoke only UDP to callers, so a phone without IPv4, or an office that drops UDP, got no call.
+[The design and its figures](../docs/networks.md) are in the documents.
+
+## Transports
+
+The race is in the library's shell, below the caller, which knows each edge by one address. An edge already followed a caller to a new address,
+so a change of family or protocol needed nothing new in the core. The price is that the simulator does not see it: only tests in namespaces do.
+
+## Chromium with all its candidates
+
+With 28 candidates and two interfaces it has 42 pairs, and checks about two a second. The first 20 deaths of an edge all gave gaps under 85 ms, which was luck.
+
+| | gaps of 200 ms or more | longest |
+|---|---|---|
+| a successor bids if it heard a check in the last 8 s | 12 of 100 | over 2 s |
+| in the last 15 s, for which the party remembers it | 0 of 80 | 83 ms |
+
+The guess that checks had become too rare seemed wrong at first: in a quiet call each relay got one every 5 s. Only logging at the moment of a failure showed
+that after other relays had restarted, they came up to 11.9 s apart. Each successor that kept quiet cost a turn of 150 ms. The gap of 2 s was not logged; probably all three kept quiet.
+
+The same trials showed a standby that took the party over on TCP, because that was the path which it had last heard. The party then stayed there, and
+so did one that began with UDP blocked: it was still on TCP 60 s after UDP was let through. Now the edge sends on a better path as soon as that echoes,
+and the party was on UDP in 1.8 s.
+
+## Two faults of the trials themselves
+
+The return from TLS seemed never to come, in four runs of six. One party had gone back over IPv4 and the other over IPv6, and the trial wanted one transport for both.
+And a firewall that drops long packets dropped all video, halves too: inside one kernel, a run of datagrams crosses a virtual link as one packet.
