@@ -164,6 +164,7 @@ impl Relay {
                     parts.out.events.push_back(Event::Mail(MailJob { cell, leg, request, reply_to }));
                 } else {
                     parts.out.counters.policed += 1;
+                    parts.out.counters.over_limit += 1;
                 }
             }
             Signal::MailReply { leg, reply } => self.deliver_mail(now, leg, reply),

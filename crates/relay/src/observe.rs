@@ -202,8 +202,14 @@ pub struct Counters {
     pub expired_video: u64,
     /// Copies, messages and best-effort packets that did.
     pub expired_other: u64,
-    /// Frames that callers sent beyond their reservations.
+    /// Packets that callers sent beyond their reservations. The first of them are still carried, as best effort.
     pub policed: u64,
+    /// Those of them that were dropped.
+    pub over_limit: u64,
+    /// Packets of media dropped because their caller had no admitted call at this edge.
+    pub unadmitted: u64,
+    /// Packets dropped because their caller had been sent them already.
+    pub repeats: u64,
     /// Authentic datagrams with contents that made no sense.
     pub malformed: u64,
     /// Tokens that were forged or expired.

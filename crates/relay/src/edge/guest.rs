@@ -198,6 +198,7 @@ impl Guest {
     pub fn on_packet(&mut self, cx: &mut Context, kind: Kind, body: &[u8]) -> Stay {
         if !kind.is_media() && !self.allowance.heeds(cx.now, body.len()) {
             cx.out.counters.policed += 1;
+            cx.out.counters.over_limit += 1;
             return Stay::Yes;
         }
         match (kind, &mut self.host) {
@@ -206,11 +207,13 @@ impl Guest {
                 Err(_) => cx.out.counters.malformed += 1,
             },
             (_, Some(host)) => host.write_headers(cx, &mut self.allowance, kind, body.len()),
-            (_, None) if cx.now >= self.scolded + SCOLD_EVERY => {
-                self.scolded = cx.now;
-                cx.out.tell_caller(self.id, Down::Detached);
+            (_, None) => {
+                cx.out.counters.unadmitted += u64::from(kind.is_media());
+                if cx.now >= self.scolded + SCOLD_EVERY {
+                    self.scolded = cx.now;
+                    cx.out.tell_caller(self.id, Down::Detached);
+                }
             }
-            (_, None) => {}
         }
         Stay::Yes
     }

@@ -263,7 +263,9 @@ impl Host {
 
     /// Writes the header for a caller's packet of so many `bytes`, and one for each copy that it gets.
     pub fn write_headers(&mut self, cx: &mut Context, allowance: &mut Allowance, kind: Kind, bytes: usize) {
-        let Some(peer) = self.contact.peer else { return };
+        let Some(peer) = self.contact.peer else {
+            return cx.out.counters.unadmitted += u64::from(kind.is_media());
+        };
         let to = Address::Caller(self.pass.leg.other(), peer.location);
         let is_assured = !self.pass.is_stray && (kind != Kind::Control || allowance.assures(cx.now, bytes));
         let class = if is_assured { kind.class() } else { TrafficClass::BestEffort };
@@ -272,6 +274,8 @@ impl Host {
                 let header =
                     Header { class, ..Header::new(kind, to, cx.view.path_to(peer.location.edge.site)) };
                 cx.out.headers.push(header);
+            } else {
+                cx.out.counters.unadmitted += 1;
             }
             return;
         };
@@ -322,7 +326,9 @@ impl Host {
             // The caller hears of it at the leg's next review.
             (self.policed, self.has_news) = (self.policed + 1, true);
             cx.out.counters.policed += 1;
-            allowance.tolerates(cx.now, kind, bytes).then_some(TrafficClass::BestEffort)
+            let is_tolerated = allowance.tolerates(cx.now, kind, bytes);
+            cx.out.counters.over_limit += u64::from(!is_tolerated);
+            is_tolerated.then_some(TrafficClass::BestEffort)
         })
     }
 

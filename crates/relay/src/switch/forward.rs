@@ -269,6 +269,7 @@ impl Switch<'_> {
         port.repeats.take_if(|it| it.is_idle(now));
         // A repeat has come as far as it need, and is not to be turned to the standby.
         if header.kind.is_media() && port.repeats.as_mut().is_some_and(|it| it.is_repeat(body, counts)) {
+            self.out.counters.repeats += 1;
             return Fate::Sent;
         }
         let is_unreserved = port.is_surplus || port.is_thinned;
@@ -281,9 +282,10 @@ impl Switch<'_> {
         if port.is_webrtc {
             return self.deliver_to_webrtc(now, frame, leg, parcel);
         }
-        self.out.counters.delivered += 1;
         self.out.census.saw(&header, true, None);
-        Fate::of(self.neighbours.endpoint.send(now, to, parcel))
+        let is_sent = self.neighbours.endpoint.send(now, to, parcel);
+        self.out.counters.delivered += u64::from(is_sent);
+        Fate::of(is_sent)
     }
 
     fn reach_relay(&mut self, now: Instant, frame: Frame, relay: RelayId) -> Fate {

@@ -31,7 +31,10 @@ impl Switch<'_> {
                 frame.header.to = Address::Caller(leg, Location { edge: self.view.me, standby: Some(edge) });
                 self.turn(now, frame)
             }
-            Delivery::Repeat => Fate::Sent,
+            Delivery::Repeat => {
+                self.out.counters.repeats += 1;
+                Fate::Sent
+            }
             Delivery::Unreachable => Fate::Stranded,
         }
     }

@@ -165,3 +165,19 @@ fn one_that_sends_three_times_its_rate_is_told_of_every_packet_that_is_dropped()
     assert!(world.phone(a).over_rate >= lost.max(policed), "{policed} policed, {lost} lost");
     assert_eq!(world.phone(b).over_rate, 0);
 }
+
+#[test]
+fn each_packet_that_the_edge_drops_is_counted_under_one_reason() {
+    let mut world = three_sites(100.0);
+    let call = world.call(USUAL, [0, 1]);
+    request(&mut world, call[0], VideoRate(750), false);
+    world.run(Span::from_secs(10));
+    let dropped = |world: &mut World| world.total(|status| status.counters.over_limit);
+    let (before, lost, after) = (dropped(&mut world), world.lost(call) as u64, dropped(&mut world));
+    assert!(lost > 50 && (before..=after).contains(&lost), "{lost} lost, {before} to {after} counted");
+    let otherwise = world.total(|status| {
+        let it = &status.counters;
+        it.late + it.stranded + it.overloaded + it.unadmitted + it.expired_audio + it.expired_video
+    });
+    assert_eq!(otherwise, 0);
+}
