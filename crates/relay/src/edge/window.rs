@@ -21,8 +21,9 @@ const LEAST_WINDOW: usize = 2;
 /// leader may be silent.
 const ANSWERS_TO_GROW: usize = 4;
 
-/// An answer that took this much longer than the round trip has met a queue.
-const LONGEST_QUEUE: Span = Span::from_millis(50);
+/// An answer that took this much longer than the round trip has met a queue. The leader is an edge too, and at 50 ms
+/// its own callers would take it for dead.
+const LONGEST_QUEUE: Span = Span::from_millis(15);
 
 #[derive(Default)]
 pub(super) struct RequestWindow {
