@@ -23,8 +23,17 @@ It moves only by an ICE restart. That needs no signalling, since the far end of 
 a longer ufrag. The candidates that it would move to never hear its checks, so they would hold no ticket, and the move would be a new call that could be refused.
 So the page keeps a socket to two of them, and asks them to stand by.
 
-A killed relay's socket closes at once, and the gap is then 139 to 168 ms. After a silent failure the page must wait for 270 ms without
-audio, and the gap is 325 to 523 ms. The other party hears that silence too, so a Firefox there also changes edge, for nothing. We accept that.
+A killed relay's socket closes at once. After a silent failure the page must wait for 270 ms without audio, and the other party hears that silence too.
+These are the gaps when an edge is paused, between London and Sydney:
+
+| | trials | median | longest |
+|---|---|---|---|
+| both parties move, and their new edges must find each other | 24 | 385 ms | 942 ms |
+| a party waits longer if its edge says that it still hears it, so only one moves | 24 | 639 ms | 685 ms |
+| **and the relay that stands by is named as the standby**, so the far party's media is there already | 8 | 390 ms | 417 ms |
+
+The second step uncovered a fault that the needless moves had hidden. An edge that was cut off never learned that it had been replaced, because Firefox no
+longer checked it. A party that went back there had gaps of 1 to 3 s. Now a request to stand by makes such a relay ask the other candidates.
 
 ## What we got wrong
 

@@ -30,8 +30,8 @@ import { State } from "./state.js";
 /** The pace of receipts, and of every timer. */
 const TICK_MS = 40;
 
-/** How often a relay is asked for the call's status: until there is a route, and then. */
-const [EAGER_MS, STEADY_MS] = [150, 1000];
+/** How often a relay is asked for the call's status: while the page waits for news, and otherwise. */
+const [EAGER_MS, STEADY_MS] = [80, 1000];
 
 /** A gap is reported if it is this much longer than usual: two lost packets. */
 const HEARD_MS = 40;
@@ -123,7 +123,7 @@ export class Call {
     return new Sockets(credential, {
       choose: (edges) => this.#failover.choose(edges),
       question: (edge) => ({
-        everyMs: !this.route || (edge === this.#failover.edge && edge.name !== this.route.edge) ? EAGER_MS : STEADY_MS,
+        everyMs: this.#awaitsNews(edge) ? EAGER_MS : STEADY_MS,
         standBy: IS_FIREFOX && edge !== this.#failover.edge,
       }),
       message: (edge, message) =>
@@ -141,6 +141,11 @@ export class Call {
         this.#end("refused", false);
       },
     });
+  }
+
+  /** @param {import("./credential.js").Edge} edge */
+  #awaitsNews(edge) {
+    return !this.route || (edge === this.#failover.edge && (edge.name !== this.route.edge || this.#failover.isInDoubt));
   }
 
   /** @param {RTCPeerConnection} peer @returns {[Negotiation, Failover]} */
@@ -191,8 +196,9 @@ export class Call {
   }
 
   /** @param {import("./credential.js").Edge} edge @param {any} status */
-  #onStatus(edge, { is_admitted, is_expired, refusal, route }) {
+  #onStatus(edge, { is_admitted, is_heard, is_expired, refusal, route }) {
     if (this.#media.signal.aborted) return;
+    if (is_heard && edge === this.#failover.edge) this.#failover.heardAt = performance.now();
     if (is_admitted && !this.#state.saved.wasAdmitted) this.#state.save({ wasAdmitted: true });
     // An admitted call goes on after its credential has expired, and tries again if a lone edge refuses it.
     if (!this.#state.saved.wasAdmitted && (refusal || is_expired)) {

@@ -12,6 +12,15 @@ import { IS_FIREFOX } from "./description.js";
 /** Edges move a libwebrtc party within a second, so after longer the fault is at this end. */
 const MOVED_WITHIN_MS = 1200;
 
+/** After this much silence Firefox asks its edge whether it hears the party, to have the answer before it must decide. */
+const DOUBT_MS = 100;
+
+/**
+ * If it does, the fault is probably at the far end, which mends it sooner than this. When both parties move at
+ * once, their new edges take up to two round trips more to find each other.
+ */
+const FAR_END_MS = 600;
+
 /** Time for a restart to take effect, before the next is tried. */
 const RESTART_MS = 2000;
 
@@ -24,6 +33,10 @@ const MOST_RENEWALS = 200;
 export class Failover {
   /** @type {Edge | undefined} Where the party's media goes. */
   edge;
+  /** Audio is overdue, and the edge should be asked at once. */
+  isInDoubt = false;
+  /** When the edge last said that it hears the party. */
+  heardAt = -Infinity;
   #peer;
   #credential;
   #negotiation;
@@ -80,7 +93,11 @@ export class Failover {
 
     // A silence that is older than the connection is no fault of its edge.
     const hasCarried = stats.some((it) => it.type === "inbound-rtp" && it.packetsReceived > 0);
-    const isSilent = hasCarried && arrivals.hasStopped && (IS_FIREFOX || arrivals.silenceMs > MOVED_WITHIN_MS);
+    const overdueMs = arrivals.silenceMs - arrivals.usualMs;
+    const isEdgeWell = performance.now() - this.heardAt < overdueMs - DOUBT_MS;
+    const patienceMs = !IS_FIREFOX ? MOVED_WITHIN_MS : isEdgeWell ? FAR_END_MS : 0;
+    const isSilent = hasCarried && arrivals.hasStopped && overdueMs > patienceMs;
+    this.isInDoubt = IS_FIREFOX && overdueMs > DOUBT_MS && overdueMs < FAR_END_MS;
     const isBroken = ["disconnected", "failed"].includes(this.#peer.iceConnectionState);
     this.#hasTried &&= isSilent;
     if (isSilent && !this.#hasTried) this.#hasTried = this.leave(standbys);

@@ -133,6 +133,10 @@ test("pages", { concurrency: 2 }, async (suite) => {
   it("Firefox moves itself, as offerer and as answerer", async (t) => {
     const lab = await Lab.start(t);
     const [a, b] = await firefox.connect(await lab.call());
+    // An edge that is cut off misses the news of its replacement. A's next move is back to it.
+    const first = await a.edge();
+    assert.ok((await strikeEdge(lab, a, "isolate", 2)) < LONGEST_GAP_MS);
+    await until("the first edge to stand by", async () => (await a.standby()) === first);
     for (const [party, kind] of [
       [a, "crash"],
       [b, "pause"],

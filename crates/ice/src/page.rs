@@ -1,6 +1,6 @@
 //! What a candidate does for a party's page, which is in touch with it over a WebSocket.
 
-use wire::{IceClaims, Instant, Leg};
+use wire::{IceClaims, Instant, Leg, Span};
 
 use crate::session::Session;
 use crate::{Agent, Lead, stun};
@@ -9,6 +9,12 @@ impl Agent {
     /// The latest that is known here of the edge of `leg`, and of its admission.
     pub fn lead(&self, leg: Leg) -> Option<&Lead> {
         self.sessions[self.sessions.of(leg)?].election.lead()
+    }
+
+    /// Whether the party's media is arriving here: its last packet is no older than three of audio.
+    pub fn hears(&self, now: Instant, leg: Leg) -> bool {
+        let last = self.sessions.of(leg).map(|slot| self.sessions[slot].paths.last_media());
+        last.is_some_and(|last| now < last + Span::from_millis(60))
     }
 
     /// Holds the ticket of a party that does not check this candidate, for as long as its page goes on asking.
@@ -22,8 +28,8 @@ impl Agent {
             .of(claims.leg)
             .unwrap_or_else(|| self.sessions.insert(now, |slot| Session::new(now, slot, claims, key())));
         self.with(Some(slot), |session, shared| {
-            session.wanted = now;
-            session.keep_offering(now, shared);
+            (session.wanted, session.is_standing_by) = (now, true);
+            session.stand_by(now, shared);
         });
     }
 }

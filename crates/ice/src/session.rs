@@ -90,6 +90,8 @@ pub struct Session {
     pub shaper: Shaper,
     /// When it began, or its page last asked this candidate to stand by.
     pub wanted: Instant,
+    /// Its page has asked that.
+    pub is_standing_by: bool,
     classifier: Classifier,
     /// Only the edge has one.
     downlink: Option<Box<Downlink>>,
@@ -112,6 +114,7 @@ impl Session {
             follower: Follower::new(now, claims.video_limit.min(VideoRate::MOST)),
             shaper: Shaper::default(),
             wanted: now,
+            is_standing_by: false,
             classifier: Classifier::default(),
             downlink: None,
         }

@@ -25,6 +25,8 @@ pub enum ForPage {
 pub struct PageStatus {
     /// The call is admitted, and this relay holds its ticket.
     pub is_admitted: bool,
+    /// The party's media is arriving here.
+    pub is_heard: bool,
     /// Why it was not admitted.
     pub refusal: Option<Refusal>,
     /// Only the party's edge knows this.
@@ -82,7 +84,8 @@ impl Relay {
             Admission::Refused(refusal) => PageStatus { refusal: Some(refusal), ..PageStatus::default() },
             Admission::Admitted(..) => {
                 let route = self.page_route(now, leg).filter(|_| lead.edge == self.parts.view.me);
-                PageStatus { is_admitted: true, refusal: None, route }
+                let is_heard = self.parts.webrtc.agent.hears(now, leg);
+                PageStatus { is_admitted: true, is_heard, refusal: None, route }
             }
         }
     }

@@ -25,12 +25,36 @@ pub(super) enum Up {
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(super) enum Down {
-    Status { is_admitted: bool, is_expired: bool, refusal: Option<Refusal>, route: Option<PageRoute> },
-    Note { from: RelayId, body: Sealed },
-    Stored { number: u64, stamp: Option<u32> },
-    Rejected { number: u64, reason: String },
-    Letter { number: u64, body: Sealed },
-    Fetched { from: u64, highest: u64, own_highest: u64, found: bool, expired: bool },
+    Status {
+        is_admitted: bool,
+        is_heard: bool,
+        is_expired: bool,
+        refusal: Option<Refusal>,
+        route: Option<PageRoute>,
+    },
+    Note {
+        from: RelayId,
+        body: Sealed,
+    },
+    Stored {
+        number: u64,
+        stamp: Option<u32>,
+    },
+    Rejected {
+        number: u64,
+        reason: String,
+    },
+    Letter {
+        number: u64,
+        body: Sealed,
+    },
+    Fetched {
+        from: u64,
+        highest: u64,
+        own_highest: u64,
+        found: bool,
+        expired: bool,
+    },
 }
 
 #[derive(Serialize)]
@@ -40,10 +64,13 @@ pub(super) struct Refusal {
 }
 
 impl Down {
-    pub fn status(PageStatus { is_admitted, refusal, route }: PageStatus, is_expired: bool) -> Self {
+    pub fn status(
+        PageStatus { is_admitted, is_heard, refusal, route }: PageStatus,
+        is_expired: bool,
+    ) -> Self {
         let refusal = refusal
             .map(|it| Refusal { reason: it.reason, retry_after_ms: it.retry_after.as_millis_f64() as u64 });
-        Self::Status { is_admitted, is_expired, refusal, route }
+        Self::Status { is_admitted, is_heard, is_expired, refusal, route }
     }
 }
 

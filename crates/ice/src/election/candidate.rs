@@ -59,7 +59,8 @@ impl Session {
 
     pub(super) fn is_able(&self, now: Instant) -> bool {
         let is_remembered = self.paths.last_heard().is_some_and(|heard| now < heard + REMEMBERED);
-        is_remembered && !self.election.is_leaving && !self.election.is_refused()
+        let is_wanted = self.is_standing_by && now < self.wanted + OFFER_INTERVAL;
+        (is_remembered || is_wanted) && !self.election.is_leaving && !self.election.is_refused()
     }
 
     /// Adopts a lead that is at least as late as any known before.

@@ -229,8 +229,18 @@ impl Session {
         }
     }
 
+    /// The party's page says that its edge is another. If this relay thinks otherwise, it was replaced while it was
+    /// cut off, and whoever replaced it will say so.
+    pub fn stand_by(&mut self, now: Instant, shared: &mut Shared) {
+        if !self.election.is_edge {
+            return self.keep_offering(now, shared);
+        }
+        let (me, candidates) = (shared.me, self.candidates(shared));
+        candidates.into_iter().filter(|&to| to != me).for_each(|to| self.send_lead(shared, to, false));
+    }
+
     /// Offers itself to the edge, unless it is due to anyway.
-    pub fn keep_offering(&mut self, now: Instant, shared: &mut Shared) {
+    fn keep_offering(&mut self, now: Instant, shared: &mut Shared) {
         if !self.election.is_set(Timer::Offer) {
             self.offer(now, shared);
         }
