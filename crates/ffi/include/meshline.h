@@ -169,6 +169,17 @@ enum MeshlineStatus meshline_send_media(const struct MeshlineCall *call,
                                         const uint8_t *data,
                                         size_t len);
 
+// Sends a media packet that was made `age_us` microseconds ago, which counts against its 400 ms.
+// Packets of video that were made together are one frame, and are dropped together if it does not fit.
+//
+// # Safety
+// `data` points to `len` bytes.
+enum MeshlineStatus meshline_send_media_aged(const struct MeshlineCall *call,
+                                             enum MeshlineStream stream,
+                                             const uint8_t *data,
+                                             size_t len,
+                                             uint32_t age_us);
+
 // Asks to raise or lower the video rate that is reserved for this party. An event gives the answer.
 // If `jointly`, an increase is granted only together with one that the other party asks for.
 enum MeshlineStatus meshline_request_video(const struct MeshlineCall *call,

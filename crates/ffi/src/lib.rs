@@ -76,8 +76,26 @@ pub unsafe extern "C" fn meshline_send_media(
     len: usize,
 ) -> Status {
     // SAFETY: as the caller promised.
-    let payload = unsafe { bytes(data, len) };
-    call.call.send_media(stream.into(), payload).map_or_else(Status::from, |()| Status::Ok)
+    unsafe { meshline_send_media_aged(call, stream, data, len, 0) }
+}
+
+/// Sends a media packet that was made `age_us` microseconds ago, which counts against its 400 ms.
+/// Packets of video that were made together are one frame, and are dropped together if it does not fit.
+///
+/// # Safety
+/// `data` points to `len` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meshline_send_media_aged(
+    call: &Call,
+    stream: Stream,
+    data: *const u8,
+    len: usize,
+    age_us: u32,
+) -> Status {
+    // SAFETY: as the caller promised.
+    let (payload, now) = (unsafe { bytes(data, len) }, std::time::Instant::now());
+    let made = now.checked_sub(Duration::from_micros(age_us.into())).unwrap_or(now);
+    call.call.send_media_made_at(made, stream.into(), payload).map_or_else(Status::from, |()| Status::Ok)
 }
 
 /// Asks to raise or lower the video rate that is reserved for this party. An event gives the answer.

@@ -96,6 +96,7 @@ impl Call {
     }
 
     /// Sends a media packet whose 400 ms began at `made`.
+    /// Packets of video that were made together are one frame, and are dropped together if it does not fit.
     pub fn send_media_made_at(&self, made: Instant, stream: Stream, payload: &[u8]) -> Result<(), SendError> {
         // In this order, a stop between the two readings can only make it seem older.
         let born = self.shared.now() - wire::Span::from(made.elapsed());
