@@ -23,6 +23,7 @@ fn the_second_sweeps_worlds_are_valid_and_have_every_feature() {
         shapes.insert(shape);
         depths.extend(file.world.queue_ms.map(|depth| depth as u32));
     }
+    assert!(all.contains("[[access]]") && all.contains("video_from_s"));
     for feature in
         ["codel", "policer", "[[stall]]", "risk:", "price", "flows_percent", "mtu", "link_mbps = 10000"]
     {

@@ -5,7 +5,7 @@ use stage::{Dice, Use};
 
 use super::invent::Inventor;
 
-/// Gives the callers of `file` last miles, and changes nothing else, so that a seed can be run with and without.
+/// Gives the callers of `file` last miles and other video rates. The world and its faults stay, so that a seed can be run with and without.
 pub fn add(file: &mut File) {
     let mut inventor = Inventor::new(Dice::new(file.seed, Use::Sweep, 2));
     file.profiles = vec![inventor.wifi(), inventor.mobile(), inventor.narrow()];
@@ -23,6 +23,10 @@ pub fn add(file: &mut File) {
             for_s: Some(inventor.between(1.0, 5.0)),
             ..Fault::default()
         });
+    }
+    for group in &mut file.calls {
+        group.video_mbps = inventor.pick(&[None, None, Some(0.6), Some(2.5)]);
+        group.video_from_s = inventor.pick(&[None, None, None, Some(2.0)]);
     }
 }
 

@@ -28,8 +28,9 @@ pub enum Worlds {
     /// The first sweep: even meshes, queues of 100 ms and punctual hosts.
     Basic,
     /// The second: also other queues, stalls, shared risks, gigabit links, dead flows, small MTUs and uneven shapes.
+    /// One in four has last miles.
     Realistic,
-    /// The second sweep's scenarios again, with callers on Wi-Fi, mobile networks and narrow uplinks.
+    /// The second sweep's scenarios again, all with callers on Wi-Fi, mobile networks and narrow uplinks.
     LastMiles,
     /// The same again, with a stock WebRTC client for every party, and last miles in every other world.
     WebRtc,
@@ -42,7 +43,12 @@ impl Worlds {
             Self::Basic => (invent::basic(seed, atlas), "mesh"),
             Self::Realistic | Self::LastMiles | Self::WebRtc => {
                 let (mut file, shape) = realistic::realistic(seed, atlas);
-                if self == Self::LastMiles || (self == Self::WebRtc && seed % 2 == 1) {
+                let one_in = match self {
+                    Self::LastMiles => 1,
+                    Self::WebRtc => 2,
+                    _ => 4,
+                };
+                if seed % one_in == one_in - 1 {
                     last_miles::add(&mut file);
                 }
                 if self == Self::WebRtc {
