@@ -14,16 +14,18 @@ use super::Attachment;
 const HEARD_EVERY: Span = Span::from_millis(50);
 
 /// As a burst of loss or an outage ends, any relay may be the first to answer. So if there has lately been either,
-/// another must stay ahead of the edge for this long. It takes longer if the edge is still heard.
+/// another must stay ahead of the edge for this long. It takes longer if the edge is still heard, or vouched for.
 const CONFIRMATION: Span = Span::from_millis(30);
 const ONE_WAY_CONFIRMATION: Span = Span::from_millis(200);
 
 /// A last mile that has never stalled, and whose round trip varies by less than this, is a cable and not a radio.
-const FLAWLESS: Span = Span::from_millis(3);
+/// It takes a steadier one still to move to another site with no second opinion.
+const STEADY: Span = Span::from_millis(3);
+const FLAWLESS: Span = Span::from_millis(1);
 
 /// A relay that is short of processor time falls silent for up to this long, and so do its siblings. Each move makes
 /// more work for them, so after one needless move the caller sits such silences out, for some time.
-const LATE_HOST: Span = Span::from_millis(110);
+const LATE_HOST: Span = Span::from_millis(75);
 const PATIENT_FOR: Span = Span::from_secs(60);
 
 /// When all relays are silent, no more are dialled for this long, which outlasts most stalls.
@@ -94,13 +96,16 @@ impl Attachment {
         let is_clean = edge.loss == 0.0 && now >= self.session(next).since + LONGEST_STALL;
         // An opinion from another site takes so long that the failure would be heard, so a cable gets the benefit of the doubt.
         let is_far = self.edges[next].hint.id.site != self.edges[at].hint.id.site;
+        let is_flawless = is_clean && self.is_cable(&edge) && edge.swelling < FLAWLESS;
+        let confirmation = match self.session(next).watches {
+            _ if is_clean && !self.has_stalled => Span::ZERO,
+            // A witness that answers, and reports nothing, speaks for the edge.
+            Some(_) if edge.loss > 0.0 => ONE_WAY_CONFIRMATION,
+            _ => CONFIRMATION,
+        };
         self.reported > edge.heard
-            || has_lasted(if is_clean && !self.has_stalled { Span::ZERO } else { CONFIRMATION })
-            || edge.health >= Health::Silent
-                && is_far
-                && is_clean
-                && self.is_cable(&edge)
-                && self.standby == Some(next)
+            || has_lasted(confirmation)
+            || edge.health >= Health::Silent && is_far && is_flawless && self.standby == Some(next)
     }
 
     /// Notes that the relay at `at` answers again. If it was left a moment ago, then that was a false alarm.
@@ -111,7 +116,7 @@ impl Attachment {
     }
 
     fn is_cable(&self, edge: &Quality) -> bool {
-        edge.loss == 0.0 && edge.swelling < FLAWLESS && !self.has_stalled
+        edge.loss == 0.0 && edge.swelling < STEADY && !self.has_stalled
     }
 
     /// Whether there is such an opinion that only has to stand a little longer.
