@@ -189,9 +189,9 @@ impl Caller {
         let Some(mut packet) = self.open(now, kind, body) else { return };
         self.loss.note(now, stream, &packet, self.summary.late_dropped);
         if stream == Stream::Audio
-            && let Some(video_sent) = packet.plain.pop()
+            && let Some(trailer) = packet.plain.pop()
         {
-            self.reception.note_audio(now, video_sent);
+            self.reception.note_audio(now, trailer);
         }
         let (sequence, is_new, late_before) =
             (packet.sequence, packet.seen == Seen::Never, self.summary.late_dropped);
@@ -274,8 +274,8 @@ impl Caller {
         if !self.attachment.is_video_waiting() {
             self.video_sent = self.seal.count(Kind::Video) as u8;
         }
-        let video_sent = [self.video_sent];
-        let trailer = if stream == Stream::Audio { &video_sent[..] } else { &[] };
+        let trailer = [reception::trailer(self.video_sent, self.attachment.admission.is_access_limited())];
+        let trailer = if stream == Stream::Audio { &trailer[..] } else { &[] };
         let mut send = |piece, parts: &[&[u8]]| {
             self.attachment.send(now, born, kind, self.seal.seal(kind, piece, parts, &mut buffer));
         };

@@ -5,6 +5,8 @@
 //! Video at the minimum rate has frames of one packet and the priority of audio, so it gets through where audio does.
 //! Each audio packet says how much video has been sent, so a still picture is not taken for a broken one.
 //!
+//! It also says whether a last mile limits the video. That is probed with the video itself, which then breaks now and then.
+//!
 //! On the longest paths that takes too long, since the request and the first small frame need 400 ms each. There the
 //! audio's age is the evidence, and the party cuts its own video too, until the other's request could have come.
 
@@ -25,9 +27,18 @@ const STAYS_OLD: Span = Span::from_millis(15);
 /// More packets than are ever in flight.
 const RESTARTED: u32 = 5_000;
 
-/// How long the minimum is asked for. It doubles each time that video breaks again within the longest.
+/// How long the minimum is asked for. It doubles each time that video breaks again within the longest, unless
+/// a last mile has limited it meanwhile.
 const FIRST_HOLD: Span = Span::from_secs(1);
 const LONGEST_HOLD: Span = Span::from_secs(8);
+
+/// The last byte of a packet of audio: this flag, and the low bits of the count of video packets that have been sent.
+const ACCESS_LIMITED: u8 = 1 << 7;
+
+/// That byte.
+pub fn trailer(video_sent: u8, is_access_limited: bool) -> u8 {
+    (video_sent % ACCESS_LIMITED) | if is_access_limited { ACCESS_LIMITED } else { 0 }
+}
 
 /// Counts of video packets.
 #[derive(Default)]
@@ -88,8 +99,13 @@ impl Reception {
         self.window.delivered += u32::from(is_in_time);
     }
 
-    /// Notes a packet of audio, whose sender had sent so many of video, in time or not.
-    pub fn note_audio(&mut self, now: Instant, video_sent: u8) {
+    /// Notes a packet of audio with this [`trailer`], in time or not.
+    pub fn note_audio(&mut self, now: Instant, trailer: u8) {
+        if trailer & ACCESS_LIMITED != 0 {
+            self.hold = Span::ZERO;
+        }
+        // With the flag shifted out, the count wraps as a byte does.
+        let video_sent = trailer << 1;
         let Some((_, before)) = self.last_audio.filter(|&(at, _)| now < at + OUTAGE) else {
             (self.last_audio, self.window, self.bad_run) =
                 (Some((now, video_sent)), Window { began: now, ..Window::default() }, Run::default());
@@ -98,7 +114,7 @@ impl Reception {
         // Audio that was overtaken tells of less.
         let more = video_sent.wrapping_sub(before).cast_signed().max(0).cast_unsigned();
         self.last_audio = Some((now, before.wrapping_add(more)));
-        self.window.sent += u32::from(more);
+        self.window.sent += u32::from(more >> 1);
         let Window { began, sent, expected, delivered } = self.window;
         if now < began + WINDOW || sent + delivered == 0 {
             return;
@@ -153,7 +169,7 @@ mod tests {
             total += video(ms).map_or(3, |(sent, _)| sent);
             if let Some((_, delivered)) = video(ms) {
                 (total - delivered..total).for_each(|sequence| reception.note_video(sequence, true));
-                reception.note_audio(now, total as u8);
+                reception.note_audio(now, trailer(total as u8, false));
             }
             std::mem::replace(&mut was_limited, reception.limit(now).is_some()) != was_limited
         };
@@ -163,6 +179,19 @@ mod tests {
     #[test]
     fn broken_video_is_limited_and_tried_again_ever_less_often() {
         assert_eq!(changes(|ms| Some((4, if ms < 1_000 { 4 } else { 2 }))), [13, 23, 25, 45, 47, 87, 89]);
+    }
+
+    #[test]
+    fn video_that_a_last_mile_limits_is_tried_again_as_soon_each_time() {
+        let mut reception = Reception::default();
+        let mut limited_ms = 0;
+        for (step, now) in (0..1_000).map(|step| (step, Instant(1_000_000 + u64::from(step) * 20_000))) {
+            reception.note_video(step * 4, true);
+            reception.note_audio(now, trailer((step * 4) as u8, true));
+            limited_ms = if reception.limit(now).is_some() { limited_ms + 20 } else { 0 };
+            assert!(limited_ms <= 1_000);
+        }
+        assert!(reception.held_until > Instant(19_000_000));
     }
 
     #[test]

@@ -88,6 +88,11 @@ impl Admission {
         Some(allowed.at_most(self.uplink.unwrap_or(VideoRate::MOST), Bottleneck::Access))
     }
 
+    /// Whether it is a last mile, ours or the other party's, that holds video below its reservation.
+    pub fn is_access_limited(&self) -> bool {
+        self.allowed_video().is_some_and(|allowed| allowed.reason == Bottleneck::Access)
+    }
+
     /// Tells the owner of any change in [`Self::allowed_video`].
     pub fn announce_rate(&mut self, now: Instant, events: &mut Events) {
         self.allowed_video().inspect(|&allowed| self.video.announce(now, allowed, events));

@@ -40,8 +40,10 @@ const LONGEST_WAIT: Span = Span::from_millis(150);
 /// With more random loss than this, only frames of one packet arrive whole.
 const BEYOND_REPAIR: f32 = 0.33;
 
-/// The rate is not raised while the network holds a queue this long.
+/// The rate is not raised while the network holds a queue this long, or while less than this share of it is used,
+/// which proves nothing (as in RFC 7661).
 const STANDING_QUEUE: Span = Span::from_millis(50);
+const LEAST_USE: f64 = 0.4;
 
 /// Delay that outlasts our own video is taken for the path's at one part in this many of the time that passes.
 const BASE_DELAY_PACE: u64 = 8;
@@ -130,7 +132,8 @@ impl LastMile {
         let elapsed = now - std::mem::replace(&mut self.last_feedback, now);
         self.update_demand(now, elapsed);
         self.update_delay(now, elapsed, feedback);
-        if self.network_queue() > STANDING_QUEUE {
+        let is_unused = self.sent.rate(now) < self.estimator.sending_rate(now).scaled(LEAST_USE);
+        if self.network_queue() > STANDING_QUEUE || is_unused {
             self.estimator.postpone_probing(now, elapsed);
         }
         self.sent.add(now, feedback.bytes_sent as usize);
