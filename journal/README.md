@@ -79,6 +79,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Simulating on many cores, with the same result on any number](simulating-on-many-cores.md)
 - [Earlier runs in the lab](earlier-runs-in-the-lab.md)
 - [What the sweep found](what-the-sweep-found.md)
+- [The first sweep under the stricter judge](the-sweep-under-the-stricter-judge.md)
 - [Two findings in the ledgers, and a refusal](two-findings-in-the-ledgers.md)
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
 - [What only the full size showed](what-the-planet-found.md)

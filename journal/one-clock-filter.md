@@ -41,3 +41,6 @@ We compared each delivered packet's true age with the age that its receiver foun
   half of the new one's round trip: 83 of 1,500 worlds with last miles had an age too low, by up to 2.5 ms or more. Now every fall in the round trip is put down to one way, which needs no threshold.
 - That a window could use any acknowledgement that came during it. One for a datagram sent before the path grew slow proved a round trip that never existed, and hid 50 ms.
 - That an idle link would prove itself in time. At one probe a second it takes 12 s, so new links probe faster until they have.
+- That the receiver could keep its best offset unless the hops contradicted it by 4 ms, which is what their rounding may hide. On overloaded one-core relays, seven of 3.2 million
+  packets were delivered at up to 403 ms. Other calls over the same relays stopped at 397, so the error lay in single calls' offsets, where one packet that seemed too young would stay.
+  Now any contradiction drops the offset. **We did not find what made such a packet**: the simulator shows no age too low under stalls.

@@ -116,3 +116,16 @@ Of the 16:
 **Built and taken out.** Doubling the trickle of video on the longest paths mended that last seed, and 902682. But the sender has not been told to lower its rate, so no
 decoder could use those packets: it [improved the number and not the call](a-detour-or-audio-on-both-paths.md).
 And more parity for speech, since a call of four seconds can bear only one late packet: it cost 1.5% more bytes, and 10 of about 5,290 short calls were unusable where 9 had been.
+
+## Whole frames
+
+Once video was [judged by whole frames](a-stricter-judge.md), the wrong guess above became right. A frame of five packets is lost if one is late, and the
+receiver's circuit breaker needs 270 ms, a trip back and a trip forth: over a second on such a path. Two rules now act sooner, both from 375 ms, which leaves 25 for jitter and a frame's burst.
+
+- An edge that knows its path to be so long tells its caller the minimum rate. `key-frames-taken-for-a-queue` broke recovery on 40 of 41 seeds, and now on none.
+- A link that grows longer is not in link state for a second. So a receiver whose audio stays that old asks for the minimum at once, and sends the minimum
+  itself for a second. `late-for-waiting-in-a-bundle` failed 36 of 41 seeds, and then 20.
+
+**That world is still a lottery.** Its path takes 393 ms and 0 to 21 of jitter, and loses or holds back a fifth of its packets. About one packet in eight is in time, and
+each of some six video streams has a dozen small frames in which to be lucky. Its pinned seed passes, and any change of timing draws it again.
+Cutting video whenever the other party falls silent would gain six frames, and was not built: it would spoil every short outage.
