@@ -9,7 +9,7 @@
 | about `ca48352` | 5,000 | 39 | 78 | the judge excuses less of a way round, and full edges throttled new calls |
 | `731e759` | 5,000 | 29 | 58 | they no longer do, and all the mends below |
 
-None broke promise 2 or 3, or the ledgers. A count of 29 is good to about 11 either way, so **the totals do not show the mends**. We read about 170 failures.
+None broke promise 2 or 3, or the ledgers. A count of 29 is good to about 11 either way, so **the totals do not show the mends**. We read most of these failures.
 Each mend was judged by running the worlds that showed its fault with other seeds, or on fresh worlds of its kind.
 
 ## What was wrong
@@ -19,7 +19,7 @@ Each mend was judged by running the worlds that showed its fault with other seed
 | In the fair queue, an expired packet ended its stream's turn. When a round took over 20 ms, a stream could meet one at every turn. | It costs nothing. | `audio-locked-out`: 3 of 41 seeds | 0 of 41; 1 at `731e759` |
 | Full video on a path of 393 ms had no whole frame until the receiver's request had crossed it, and a small frame had come back. | [Minimum video beyond 375 ms](paths-that-are-only-just-in-time.md#whole-frames). | `key-frames-taken-for-a-queue`: 40 of 41 | 0 of 41 break recovery |
 | A leader that was cut off wrote that every link was down, and kept that to itself. When it came back a sibling's digest fetched it, and calls left sound links. | It keeps nothing that it read meanwhile. | three worlds: 10 of 48 | 0 of 48 |
-| A call that began away from home was told of a better site only once it was admitted, and then waited 5 s to go there. | It is told first, and goes at once. | three worlds: 16 of 36 | 2 of 36 |
+| A call that began away from home was told of a better site only once it was admitted, and then waited 5 s to go there. | It is told first, and goes at once. | three worlds: 16 of 36 | 2 of 36. Two others did not change; in one, the edge had restarted and knew nothing of the dark site's links |
 | A new call went a long way round a link that had just come back, since its limit was reckoned from the cheapest path. | It is reckoned from the quickest. | two seeds, not measured further | |
 | Under loss, a link's estimate left out what it carried to callers away from home: 80 kbit/s, where 2,700 were sent. | That is counted. | two worlds: 10 of 24 | 6 of 24 |
 | A relay that lost packets itself took that for congestion, and its siblings adopted its estimates. | Loss to every sibling is no evidence. | 540 fresh worlds with a lossy relay: 81.8% of calls hit usable | 82.6%; 66 worlds better and 29 worse |
@@ -30,7 +30,7 @@ Three of these cured the seeds that had suggested them.
 
 | idea | on fresh worlds of its kind |
 |---|---|
-| Copies that were sent round twice give way to admitted video. In a partition they go to and fro. Four worlds went from about 34 of 48 seeds to 5. | 10 of 546 failed without it and 11 with it, and it cost 1.7 points of the main number |
+| Copies that were sent round twice give way to admitted video. In a partition they go to and fro. Four worlds went from 32 of 48 seeds to 5. | 10 of 546 failed without it and 11 with it, and it cost 1.7 points of the main number |
 | A limited link takes no new call unless it has capacity for video. | 21 of 697 either way |
 | An edge admits nothing over a link that its own estimator suspects. | 21 of 400, and 19 |
 | New calls away from home get only the first half of a link. | 4 of 290 either way |
