@@ -43,6 +43,9 @@ In `sim/tests/starved`, an edge of three dies and each relay has 7% of a core. S
 Dropping a packet that has been read saves little, and makes a gap as long as the queue. Putting off handshakes saves more: callers that have just lost an edge
 all dial a new standby, which no media waits for. At 6% of a core, where no call was usable, 69%, 0% and 72% now are.
 
+The change disturbed `through-the-lossy-relay`, which turned out to break recovery on 40 of 200 other seeds. A receiver asked for the minimum only after three bad
+windows in a row, and resends arrive in clumps that made one look good. It now judges the run as a whole, and 27 fail: a gain that may still be chance.
+
 ## Wrong guesses
 
 - That the queue went on growing because the controller was too gentle. The forecast left the gaps where they were, and is not in the code.
