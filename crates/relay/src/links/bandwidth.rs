@@ -141,6 +141,13 @@ impl Bandwidth {
         self.has_news || (self.estimator.is_suspicious() && !was_suspicious)
     }
 
+    /// This relay may be losing packets itself, so a cut for loss that is still being tested is undone.
+    pub fn excuse_loss(&mut self, now: Instant) {
+        let before = self.estimator.share(now);
+        self.estimator.excuse_loss(now, 0.0);
+        self.has_news |= self.estimator.share(now) != before;
+    }
+
     /// One of the link's trunks has fallen silent.
     pub fn note_silence(&mut self) {
         self.estimator.note_silence();

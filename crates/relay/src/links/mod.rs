@@ -123,11 +123,13 @@ impl Links {
         let Some(link) = self.get_mut(far) else { return false };
         let active = link.active_siblings();
         // A relay that loses packets itself would take that for congestion, and its siblings would believe it.
-        let bytes_delivered =
-            if neighbours.may_be_lossy() { feedback.bytes_sent } else { feedback.bytes_delivered };
-        let feedback = &Feedback { bytes_delivered, ..*feedback };
+        let mut feedback = *feedback;
+        if neighbours.may_be_lossy() {
+            feedback.bytes_delivered = feedback.bytes_sent;
+            link.bandwidth.iter_mut().for_each(|it| it.excuse_loss(now));
+        }
         let load = || neighbours.endpoint.link_load(now, LinkId::to_site(far));
-        link.bandwidth.as_mut().is_some_and(|it| it.handle_feedback(now, feedback, active, load))
+        link.bandwidth.as_mut().is_some_and(|it| it.handle_feedback(now, &feedback, active, load))
     }
 
     /// The links that are limited or have packets `waiting`, if it is time to review them.

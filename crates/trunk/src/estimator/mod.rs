@@ -171,7 +171,7 @@ impl Estimator {
     }
 
     /// Notes that this much `loss` has another cause than congestion, and undoes a cut that rests on it.
-    pub(crate) fn excuse_loss(&mut self, now: Instant, loss: f32) {
+    pub fn excuse_loss(&mut self, now: Instant, loss: f32) {
         self.random_loss = (loss.clamp(0.0, 0.5), now + PROOF_TIME);
         self.detector.forget_loss();
         if let Some(test) = self.test.filter(|test| test.risen_to.is_none()) {
