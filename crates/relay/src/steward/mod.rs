@@ -303,6 +303,8 @@ impl Office {
         let tier = |relay| cx.neighbours.tier(now, relay);
         let may_be_sick = !cx.neighbours.mates.iter().any(|&mate| tier(mate).is_sound());
         let credit = |gateway, seen: Condition| match tier(gateway) {
+            // It also misses their answers for a moment, which must not leave its own readings as the only ones.
+            Tier::Silent if may_be_sick && now < cx.neighbours.given_up_at(gateway) => Some(1),
             Tier::Silent | Tier::Down => None,
             _ if gateway == cx.view.me && may_be_sick && seen.is_lossy() => Some(2),
             tier => Some(u8::from(tier == Tier::Lossy)),
