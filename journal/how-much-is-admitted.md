@@ -42,6 +42,7 @@ in the other nine. No promise broke. The worst share usable was 64%, in `far-apa
 - *Relays are filled to 88%, not 80%,* now that [a site's load is level](small-relays.md). With hashing alone, 85% left under 7% of calls usable on relays of 40 Mbit/s.
 - *Audio is priced as bundled* where a link has enough of it: 68 kbit/s a stream and 560 for each trunk, if that is less than 86 a stream.
 - *A link's room is rounded* to the nearest video stream instead of down, if that still leaves 2.4 Mbit/s. It took `far-apart` from 71 to 73%.
+  With small streams that overbooked a link by 0.6%, so now only the room for bursts is rounded.
 - A site of more than four relays was charged two sends for each stream, even where all its relays are gateways. One world went from 50%\* to 75%\* with this and the first try at lending.
 - A call whose best path is full is no longer sent on one of over 255 ms from caller to caller. At 290 ms, one in `far-apart` became unusable during another call's failure.
 

@@ -162,9 +162,11 @@ impl Tariff {
         // lets them. So audio counts four times, until as much is free as several streams would need.
         let bursts = if worst.video > 1 { burst_room } else { ((peak - stream) * 3).min(burst_room) };
         // Video comes in whole streams. Their number is rounded to the nearest, if that leaves room for bursts.
+        // Only their bursts may go beyond the capacity.
         let rounded = stream * ((self.capacity + stream / 2).0 / stream.0);
         let may_round_up = !self.is_limited && rounded + drain <= whole;
-        peak + bursts <= if may_round_up { self.capacity.max(rounded) } else { self.capacity }
+        let with_bursts = if may_round_up { self.capacity.max(rounded) } else { self.capacity };
+        peak <= self.capacity && peak + bursts <= with_bursts
     }
 }
 
