@@ -27,8 +27,15 @@ The traces are generated. No recorded trace was tried.
 After a cut the rate climbs for seconds, while the link may be back at once.
 
 **What is still worse than plain UDP.** A packet of audio takes about 190 bytes on the wire, against about 140. Where a link carries little more than audio,
-the queue that a stop leaves therefore takes longer to drain. In calls *without video*, on generated uplinks that fall to 150 kbit/s and stop, 0.5 to 6 points
-less audio arrived. Downlinks were within 1.2.
+the queue that a stop leaves therefore takes longer to drain. Calls *without video* show it, here over six fresh pairs of traces of each kind:
+
+| the uplink swings between, in Mbit/s, and stops | most points lost against plain UDP, up | down |
+|---|---|---|
+| 0.15 and 1.5 | 7.7 | 1.4 |
+| 0.25 and 2.5 | 2.4 | 0.9 |
+| 0.4 and 4, or faster | 0.7 | 0.2 |
+
+Calls with video did no worse than plain UDP on any of those 36 pairs.
 
 **Tried on the way.**
 
