@@ -12,6 +12,14 @@ function has(message, type, at = 20) {
   return at < message.length && (message.readUInt16BE(at) === type || has(message, type, at + 4 + ((message.readUInt16BE(at + 2) + 3) & ~3)));
 }
 
+const endsFrame = ([first, second]) => first >> 6 === 2 && second >= 224 && (second & 127) !== OPUS;
+
+/** The longest time between two moments with none of `times` in it. */
+export function longestGap(times, from, to) {
+  const all = [times.findLast((at) => at < from) ?? from, ...times.filter((at) => at >= from && at < to), to];
+  return Math.round(all.slice(1).reduce((most, at, index) => Math.max(most, at - all[index]), 0));
+}
+
 export class Tap {
   /** When each new packet of audio reached the party, by `performance.now()`. */
   audio = [];
@@ -24,6 +32,8 @@ export class Tap {
   moves = -1;
   /** When a packet of video came after a later one of its stream, and by how many ms. */
   overtaken = [];
+  /** When the last packet of each frame of video left the party, and when that of the other's reached it. */
+  frames = { sent: [], heard: [] };
   #seen = new Map();
   #newest = new Map();
 
@@ -36,12 +46,6 @@ export class Tap {
       return fields.with(4, "127.0.0.1").with(5, inner.address().port).join(" ");
     });
     return { ...ice, candidates: await Promise.all(candidates) };
-  }
-
-  /** The longest time without audio between two moments. */
-  gap(from, to) {
-    const times = [this.audio.findLast((at) => at < from) ?? from, ...this.audio.filter((at) => at >= from && at < to), to];
-    return Math.max(...times.slice(1).map((at, index) => at - times[index]));
   }
 
   async #open(index, host, port) {
@@ -60,11 +64,13 @@ export class Tap {
   }
 
   #noteUp(packet, index, source) {
+    if (endsFrame(packet)) this.frames.sent.push(performance.now());
     if (packet.readUInt16BE() === 1) this.checks.push({ at: performance.now(), index, source, nominates: has(packet, USE_CANDIDATE) });
     if (packet[0] >> 6 === 2 && this.edge !== index) [this.edge, this.moves] = [index, this.moves + 1];
   }
 
   #noteDown(packet) {
+    if (endsFrame(packet)) this.frames.heard.push(performance.now());
     const isRtcp = packet[1] >= 192 && packet[1] < 224;
     if (packet[0] >> 6 !== 2 || isRtcp) return;
     const [sequence, timestamp] = [packet.readUInt16BE(2), packet.readUInt32BE(4)];

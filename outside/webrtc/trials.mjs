@@ -7,7 +7,7 @@ import { availableParallelism, loadavg, tmpdir } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs, promisify } from "node:util";
 import { STACKS } from "./stacks.mjs";
-import { Tap } from "./tap.mjs";
+import { longestGap, Tap } from "./tap.mjs";
 
 const DEFAULTS = {
   meshline: "target/release/meshline",
@@ -77,7 +77,7 @@ async function observe(calls, act) {
   const grew = (stream, key) => (call, party) => (after[call][party][stream]?.[key] ?? 0) - (before[call][party][stream]?.[key] ?? 0);
   const ratio = (above, below, scale) => (call, party) => Number(((scale * above(call, party)) / (below(call, party) || 1)).toFixed(2));
   return {
-    gap_ms: worst((call, party) => Math.round(calls[call].taps[party].gap(began, ended))),
+    gap_ms: worst((call, party) => longestGap(calls[call].taps[party].audio, began, ended)),
     audio_lost: worst(grew("audio", "packetsLost")),
     jitter_buffer_ms: worst(ratio(grew("audio", "jitterBufferDelay"), grew("audio", "jitterBufferEmittedCount"), 1000)),
     video_kbps: worst(ratio(grew("video", "bytesReceived"), () => ended - began, 8)),
@@ -86,6 +86,9 @@ async function observe(calls, act) {
     video_resent_percent: worst(ratio(grew("sending", "retransmittedPacketsSent"), grew("sending", "packetsSent"), 100)),
     video_limited_by: after.flat().map((party) => party.sending?.qualityLimitationReason).filter(Boolean).join(),
     video_reordered: worst((call, party) => calls[call].taps[party].overtaken.filter(({ at }) => at >= began).length),
+    // A freeze is the sender's own if the gap between frames was there when they left it.
+    frame_gap_ms: worst((call, party) => longestGap(calls[call].taps[party].frames.heard, began, ended)),
+    frame_gap_at_sender_ms: worst((call, party) => longestGap(calls[call].taps[1 - party].frames.sent, began, ended)),
     nacks: worst(grew("video", "nackCount")),
     freezes: worst(grew("video", "freezeCount")),
     is_connected: after.flat().every((party) => party.state === "connected"),
@@ -103,7 +106,7 @@ async function recovery(calls) {
 }
 
 async function strike(calls, kind) {
-  const gaps = [];
+  const [gaps, lost] = [[], []];
   for (let trial = 0; trial < Number(given.trials); trial++) {
     const { edge, role } = calls[trial % calls.length];
     const target = kind === "outage" ? given.from : edge();
@@ -111,9 +114,10 @@ async function strike(calls, kind) {
     const felt = await observe(hit, () => fault(kind, target).then(() => sleep(downS * 1000 + 1500)));
     report({ kind, target, role, calls_hit: hit.length, ...felt });
     gaps.push(Math.max(...felt.gap_ms));
+    lost.push(...felt.audio_lost);
     await recovery(calls);
   }
-  report({ summary: kind, gaps_ms: gaps.sort((a, b) => a - b), load: load() });
+  report({ summary: kind, gaps_ms: gaps.sort((a, b) => a - b), most_audio_lost: Math.max(...lost), load: load() });
 }
 
 const TRIALS = {
