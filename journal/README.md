@@ -68,6 +68,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 
 **Clients and operators**
 - [TURN on the overlay](turn-on-the-overlay.md)
+- [The edge as the far end of ICE](the-edge-as-the-far-end-of-ice.md)
 - [A page that keeps its own call](a-page-that-keeps-its-own-call.md)
 - [What one user could deny to all](what-one-user-could-deny-to-all.md)
 - [A dashboard for 8,400 relays](a-dashboard-for-8400-relays.md)
