@@ -17,7 +17,7 @@ The agent speaks to its relay as the caller library would. So admission, tickets
 
 We expected jitter in the audio, since a braid's strands differ in length. But they differ by a millisecond or two. The cause was video: a packet
 overtakes another at a change of strand, and libwebrtc asks for a resend at once. After a few of those it allows a round trip for resends in its video
-buffer, and delays the audio to keep it in step. Whether a call suffers depends on where its frames fall, which is why half of the trials did.
+buffer, and delays the audio to keep it in step. One or two resends in a minute do no harm, which is why only some calls suffered.
 
 One call from London to Sydney, three minutes, both directions:
 
@@ -37,7 +37,7 @@ The first shaper held a party to its *present* reservation. That was wrong. A qu
 one, met the queue, and its estimate fell from 3,297 to 848 kbit/s, with a freeze. It took 20 s to recover, and the token allowed 4,000 all along. Now a party may run
 500 ms ahead while its edge asks for more, and meets the queue only when there is none.
 
-An estimator's probes pass within the shaper's burst of 40 ms, and so promise too much. With no burst at all, freezes were no fewer (4 and 1 in the first two minutes of a call), and
+An estimator's probes pass within the shaper's burst of 40 ms, and so promise too much. With no burst at all, a call at its limit froze as often, and
 the shaper held three times as many packets. The burst stays.
 
 We also blamed the shaper for freezes that were the encoder's. The trials now time frames as they leave the sender: on a busy machine, gaps of 215 to 362 ms were already there, to within 1 ms.
@@ -55,6 +55,11 @@ Six simulated runs for each row, with two relays at a site:
 | 40% | 1,640, 384 | 2,833, 412 ms |
 
 Bidding again was no use without the telling. Not believing silence on a lossy trunk changed nothing, and was left out.
+
+The test for this later failed for another reason. The link's estimator had taken the relay's loss for congestion, before the relay knew that it was lossy. From then on
+the loss was kept from the estimator, so the cut seemed to have cured it, and was confirmed. Now that cut is undone. With two sites and 35 to 45% loss, on 80 fresh seeds, the link
+shed calls in 22 runs, where it had in 58, and video had a gap of a second in 10, where it had in 38. **That is still open:** in most of those that were looked at, the *far* site's gateway
+takes the lossy relay's loss for congestion. The library's calls meet that as often, but they slow down, and had no such gap.
 
 ## The margin on a packet's age
 
@@ -76,5 +81,5 @@ On 150 earlier seeds with perfect last miles, the library failed 4 and kept 76%,
 - 92 of the 100 have a congested link, or a last mile that is narrow or has a small MTU. The model of the client keeps its rate whatever happens, as the scenario format
   requires, so its video can go a second without a whole frame. A real one slows down. The model also repairs nothing, so a last mile that loses 1% makes it unusable.
 - A site with one relay has no standby but the next site, and that move can take over a second.
-- Two seeds had a reservation table 3 and 13% over its capacity before any fault. Both have hosts that stall, and a stall of about 40 ms moves a party to its standby.
+- Two seeds had a reservation table 3 and 13% over its capacity before any fault. Both have hosts that stall, and stalls of up to 44 ms were seen to move parties to their standbys.
   Probably both edges count the call for a moment. This was not followed up.
