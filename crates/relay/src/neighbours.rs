@@ -244,6 +244,16 @@ impl Neighbours {
         healths.clone().all(|health| health != Health::Good) && healths.any(|health| health == Health::Lossy)
     }
 
+    /// Whether packets are being lost to a far `gateway`, and not to another across the same link. A queue would treat both alike.
+    pub fn is_lossy_alone(&self, gateway: RelayId) -> bool {
+        let Some(lossy) = self.quality(gateway).filter(|trunk| trunk.health == Health::Lossy) else {
+            return false;
+        };
+        let mut others =
+            self.across.iter().filter(|it| it.site == gateway.site).filter_map(|&it| self.quality(it));
+        others.any(|it| it.health == Health::Good && it.loss < lossy.loss / 4.0 && it.sent * 4 >= lossy.sent)
+    }
+
     pub fn note_struck_off(&mut self, now: Instant, by: RelayId) {
         self.struck_off_by.insert(by, now);
     }

@@ -141,7 +141,7 @@ impl Bandwidth {
         self.has_news || (self.estimator.is_suspicious() && !was_suspicious)
     }
 
-    /// This relay may be losing packets itself, so a cut for loss that is still being tested is undone.
+    /// A relay at either end may be losing packets, so a cut for loss that is still being tested is undone.
     pub fn excuse_loss(&mut self, now: Instant) {
         let before = self.estimator.share(now);
         self.estimator.excuse_loss(now, 0.0);

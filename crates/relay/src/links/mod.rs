@@ -112,19 +112,20 @@ impl Links {
         self.way_round(view, far, far, 0).is_some_and(|path| view.table.delay(&path) < USABLE_AGE / 2)
     }
 
-    /// The trunk to `far` has been told how its datagrams fared. Says whether the link needs a review now.
+    /// The trunk to a far `gateway` has been told how its datagrams fared. Says whether the link needs a review now.
     pub fn on_feedback(
         &mut self,
         now: Instant,
-        far: SiteId,
+        gateway: RelayId,
         feedback: &Feedback,
         neighbours: &Neighbours,
     ) -> bool {
+        let far = gateway.site;
         let Some(link) = self.get_mut(far) else { return false };
         let active = link.active_siblings();
-        // A relay that loses packets itself would take that for congestion, and its siblings would believe it.
+        // The loss of a relay at either end is not congestion of the link.
         let mut feedback = *feedback;
-        if neighbours.may_be_lossy() {
+        if neighbours.may_be_lossy() || neighbours.is_lossy_alone(gateway) {
             feedback.bytes_delivered = feedback.bytes_sent;
             link.bandwidth.iter_mut().for_each(|it| it.excuse_loss(now));
         }
