@@ -57,9 +57,16 @@ Six simulated runs for each row, with two relays at a site:
 Bidding again was no use without the telling. Not believing silence on a lossy trunk changed nothing, and was left out.
 
 The test for this later failed for another reason. The link's estimator had taken the relay's loss for congestion, before the relay knew that it was lossy. From then on
-the loss was kept from the estimator, so the cut seemed to have cured it, and was confirmed. Now that cut is undone. With two sites and 35 to 45% loss, on 80 fresh seeds, the link
-shed calls in 22 runs, where it had in 58, and video had a gap of a second in 10, where it had in 38. **That is still open:** in most of those that were looked at, the *far* site's gateway
-takes the lossy relay's loss for congestion. The library's calls meet that as often, but they slow down, and had no such gap.
+the loss was kept from the estimator, so the cut seemed to have cured it, and was confirmed. Now that cut is undone. The *far* site's gateways made the same mistake, and now excuse
+the loss on one trunk if another across the same link is clean. With two sites and 35 to 45% loss, on 80 seeds:
+
+| | runs in which the link shed calls | runs with a gap of a second in video | packets lost in a run |
+|---|---|---|---|
+| before | 58 | 38 | 2,127 |
+| a relay excuses its own loss | 22 | 10 | 792 |
+| **and a far gateway's** | 6 | 3 | 450 |
+
+The library's calls lost 727 and then 269. On 400 fresh seeds of the second sweep, with its real congestion, 7 failed before and 7 after.
 
 ## The margin on a packet's age
 
