@@ -25,13 +25,16 @@ const ANSWERS_TO_GROW: usize = 4;
 /// its own callers would take it for dead.
 const LONGEST_QUEUE: Span = Span::from_millis(15);
 
+/// New calls are held back until every stranded one has a reservation again, so those get so many windows.
+const STRANDED_WINDOWS: usize = 4;
+
 #[derive(Default)]
 pub(super) struct RequestWindow {
     open: usize,
     initial: usize,
     /// The requests that were answered promptly, less what congestion has cancelled.
     prompt: usize,
-    waiting: VecDeque<AccessId>,
+    waiting: VecDeque<(AccessId, Claimant)>,
 }
 
 impl RequestWindow {
@@ -44,21 +47,21 @@ impl RequestWindow {
     /// Whether `leg` may send a request now. If not it is queued, and one that has no reservation goes first.
     pub fn admit(&mut self, leg: AccessId, claimant: Claimant) -> bool {
         match claimant {
-            _ if self.has_space() && self.waiting.is_empty() => return true,
-            Claimant::Stranded => self.waiting.push_front(leg),
-            Claimant::Settled | Claimant::New => self.waiting.push_back(leg),
+            _ if self.has_space(claimant) && self.waiting.is_empty() => return true,
+            Claimant::Stranded => self.waiting.push_front((leg, claimant)),
+            Claimant::Settled | Claimant::New => self.waiting.push_back((leg, claimant)),
         }
         false
     }
 
     /// Whether [`Self::poll_turn`] has a leg to give.
     pub fn is_ready(&self) -> bool {
-        self.has_space() && !self.waiting.is_empty()
+        self.waiting.front().is_some_and(|&(_, claimant)| self.has_space(claimant))
     }
 
     /// The next queued leg that may send its request.
     pub fn poll_turn(&mut self) -> Option<AccessId> {
-        if self.has_space() { self.waiting.pop_front() } else { None }
+        if self.is_ready() { self.waiting.pop_front().map(|(leg, _)| leg) } else { None }
     }
 
     pub fn on_sent(&mut self) {
@@ -85,8 +88,9 @@ impl RequestWindow {
         self.prompt /= 2;
     }
 
-    fn has_space(&self) -> bool {
-        self.open < self.initial.max(LEAST_WINDOW) + self.prompt / ANSWERS_TO_GROW
+    fn has_space(&self, claimant: Claimant) -> bool {
+        let windows = if claimant == Claimant::Stranded { STRANDED_WINDOWS } else { 1 };
+        self.open < self.initial.max(LEAST_WINDOW) * windows + self.prompt / ANSWERS_TO_GROW
     }
 }
 
@@ -102,7 +106,8 @@ mod tests {
     #[test]
     fn it_grows_while_answers_are_prompt_and_falls_back_when_they_are_late() {
         let leg: AccessId = wire::decode(&wire::encode(&(0_u32, 0_u32))).unwrap();
-        let mut window = RequestWindow { waiting: [leg; 100].into(), ..Default::default() };
+        let mut window =
+            RequestWindow { waiting: [(leg, Claimant::Settled); 100].into(), ..Default::default() };
         window.initial = 8;
         let sizes = [10, 10, 10, 80, 10].map(|queued| {
             let sent = fill(&mut window);
