@@ -34,8 +34,6 @@ const BUNDLES: Rate = Rate::from_kbps(560);
 pub struct Tariff {
     /// What it can give out.
     pub capacity: Rate,
-    /// That is less than it has itself, and so must not be rounded up.
-    is_limited: bool,
     /// For a link: its whole rate, and what parity would take of it.
     link: Option<(Rate, Rate)>,
     /// What backups may have beyond it.
@@ -94,7 +92,6 @@ impl Tariff {
         let share = whole.scaled(FILL.min(0.96 / (1.0 + repair)));
         Self {
             capacity: share,
-            is_limited: false,
             link: Some((whole, parity)),
             loan: Rate::ZERO,
             sends: 1,
@@ -105,8 +102,7 @@ impl Tariff {
 
     /// The same, where something else on the way has a `limit`.
     pub(crate) fn within(self, limit: Option<Rate>) -> Self {
-        let is_limited = limit.is_some_and(|limit| limit < self.capacity);
-        Self { capacity: limit.filter(|_| is_limited).unwrap_or(self.capacity), is_limited, ..self }
+        Self { capacity: limit.map_or(self.capacity, |limit| limit.min(self.capacity)), ..self }
     }
 
     /// What `load` takes.
@@ -164,7 +160,7 @@ impl Tariff {
         // Video comes in whole streams. Their number is rounded to the nearest, if that leaves room for bursts.
         // Only their bursts may go beyond the capacity.
         let rounded = stream * ((self.capacity + stream / 2).0 / stream.0);
-        let may_round_up = !self.is_limited && rounded + drain <= whole;
+        let may_round_up = rounded + drain <= whole;
         let with_bursts = if may_round_up { self.capacity.max(rounded) } else { self.capacity };
         peak <= self.capacity && peak + bursts <= with_bursts
     }
