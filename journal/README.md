@@ -9,6 +9,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Short hops against stretch](short-hops-against-stretch.md)
 - [Detection time against false alarms](detection-time-against-false-alarms.md)
 - [What a false alarm costs](what-a-false-alarm-costs.md)
+- [Hubs, hot regions and dark sites](hubs-and-dark-sites.md)
 - [When a caller changes edge](when-a-caller-changes-edge.md)
 - [A witness for the edge](a-witness-for-the-edge.md)
 - [Audio first on the last mile](audio-first-on-the-last-mile.md)

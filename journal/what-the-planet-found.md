@@ -20,7 +20,7 @@ only 35 sites, an idle world's fullest link carried 53 kbit/s. Editions without 
 **A herd deafened its steward.** When congestion moved 110,000 calls, each asked for a new backup within 300 ms. London's
 steward fell so far behind that it was taken for dead, and so were its successors: the office changed hands five times in 0.8 s,
 and each new steward grants nothing for 2.2 s. A site's edges now share 20,000 such asks a second. The moves themselves never wait, since
-their room is held already. The cost is that such a herd goes without new backups for up to 5 s.
+their room is held already. The cost is that such a herd goes without new backups for up to 5 s. (A [window](hubs-and-dark-sites.md#a-hubs-leader) has since replaced that rate.)
 
 **One relay was gateway for three backups.** With the steward cured, three of London's links still shed 15 to 17% of their
 calls at once, though none was full. Hashing had made `london/39` a gateway of all three, and a ledger counts a site's relays
