@@ -62,6 +62,8 @@ has a reservation again, and those took 5 s to pass through windows of two.
 
 - **A false breach of promise 4.** In a small sampled world, seven calls were slow on a full link with no fault near. The simulator had left its sample
   5% of the link, and the sample's own admitted video needed more. The slowness ended at the very moment when the model changes that share, which gave it away.
+  The first mend, twice the sample's admitted load, was too generous on a full link, and is now its share of the link. The runs with a window had the generous one;
+  those at `bf113b2` had neither, and their usable shares are within a point of these.
 - **A gateway could be given half a stream too many**, because a link's streams are rounded to the nearest. We first blamed the arithmetic of its headroom, and changed that to no effect.
 
 ## What is left

@@ -169,9 +169,11 @@ impl Bandwidth {
         self.pace = self.is_limited().then_some((rate, probes));
         match &self.offload {
             Some(offload) => {
-                // The packets that it does carry have reservations too, however many they are.
-                let admitted = self.own_load(now, 0.0).0.total() - offload.offered.total();
-                let rate = rate.scaled(offload.share_left).max(admitted * 2).min(rate);
+                // The packets that it does carry have reservations too, and so their part of the rate.
+                let all = self.own_load(now, 0.0).0.total();
+                let headroom = (rate.0 as f64 / all.0.max(1) as f64).min(2.0);
+                let rate =
+                    rate.scaled(offload.share_left).max((all - offload.offered.total()).scaled(headroom));
                 Decision { rate, probes: false, report, has_overflowed }
             }
             None => Decision { rate, probes, report, has_overflowed },
