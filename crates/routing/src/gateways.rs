@@ -20,10 +20,6 @@ const EACH_WAY_IF_SHARED: f64 = 0.1;
 /// then grows with the link's width, and not with its square.
 const CREW: usize = 2;
 
-/// A link with less room than this is narrow. Parity takes at least one datagram in every 42 ms from each trunk,
-/// which is 250 kbit/s with video; nine trunks would spend more than a ninth of such a link on it.
-const NARROW: Rate = Rate::from_kbps(20_000);
-
 /// The number by which the frames with this `key`, such as one call's, pick among the gateways at `site`.
 pub fn flow(key: u64, site: SiteId) -> u64 {
     mix(key, site.0.into()) >> 32
@@ -40,9 +36,6 @@ pub struct Gateways {
     pub whole_site: bool,
     /// Whether they work in [crews](Self::facing).
     pub in_crews: bool,
-    /// Whether the link is so narrow that all its media keeps to the first of them, at the price of a hop inside
-    /// the site. One trunk needs less parity than several, and learns of loss and congestion sooner.
-    pub in_single_file: bool,
 }
 
 impl Gateways {
@@ -79,12 +72,7 @@ impl Gateways {
         ranked.shrink_to_fit();
         let whole_site = ranked.len() == relays && crews.is_none();
         let width = if whole_site || crews.is_some() { ranked.len() } else { needed.max(2) };
-        // No ledger counts that hop, so one relay must have room for it on every link.
-        let in_single_file = [(site, other), (other, site)].into_iter().all(|(site, other)| {
-            directory.capacity(site, other) < NARROW
-                && self::needed(directory, site, other, EACH_WAY / directory.sites.len() as f64) <= 1
-        });
-        Self { width, ranked, whole_site, in_crews: crews.is_some(), in_single_file }
+        Self { width, ranked, whole_site, in_crews: crews.is_some() }
     }
 
     /// Those that the gateway with this `rank` at the other end keeps trunks to.

@@ -47,7 +47,6 @@ impl Link {
         if now < self.choice.until {
             return;
         }
-        let was_cut = self.choice.cut_at.filter(|_| self.is_given_up(now));
         let choice = &mut self.choice;
         choice.until = now + CHOICE_LIFE;
         best_of(&self.near, now, neighbours, &mut choice.near);
@@ -64,7 +63,7 @@ impl Link {
             && !(is_short_handed || choice.far.iter().any(is_full));
         let paired = !self.far.whole_site && choice.near.len() >= choice.far.len();
         let place = || choice.near.iter().position(|&near| near == me).unwrap_or(me.index.into());
-        choice.partner = if self.far.in_single_file { Some(0) } else { paired.then(place) };
+        choice.partner = paired.then(place);
         let given_up = |&relay: &RelayId| neighbours.given_up_at(relay);
         choice.cut_at = self.far.ranked.iter().map(given_up).max().filter(|_| !choice.far_tier.answers());
         choice.siblings.clear();
@@ -75,22 +74,11 @@ impl Link {
             choice.siblings.retain(answers);
         }
         choice.until = choice.siblings.iter().map(given_up).fold(choice.until, Ord::min);
-        if let Some(cut_at) = was_cut.filter(|_| choice.far_tier.answers()) {
-            self.rest(cut_at);
-        }
-    }
-
-    /// Whether `me`, though one of its gateways, leaves a frame to the first of them.
-    pub fn defers(&self, frame: &Frame, me: RelayId) -> bool {
-        self.near.in_single_file
-            && frame.header.kind.is_media()
-            && !frame.is_second_hand(me)
-            && self.choice.near.first() != Some(&me)
     }
 
     /// The gateway at this site, other than `me`, for a flow.
     pub fn near_gateway(&self, flow: u64, me: RelayId) -> Option<RelayId> {
-        let (near, flow) = (&self.choice.near, if self.near.in_single_file { 0 } else { flow });
+        let near = &self.choice.near;
         (0..near.len().min(2))
             .map(|step| near[(flow as usize + step) % near.len()])
             .find(|&relay| relay != me)
@@ -107,8 +95,7 @@ impl Link {
         let Choice { far, sound, partner, is_braided, dealer, .. } = &mut self.choice;
         let place = partner.unwrap_or(frame.flow() as usize);
         let is_media = frame.header.kind.is_media();
-        let goes_direct = self.far.whole_site && !(is_media && self.far.in_single_file);
-        let addressee = (goes_direct && frame.header.path.sites().len() == 2)
+        let addressee = (self.far.whole_site && frame.header.path.sites().len() == 2)
             .then(|| addressee(&mut frame.header, sound))
             .flatten();
         let second_strand = braid && *is_braided && is_media && frame.born.at.0 / STRAND.0 % 2 == 1;

@@ -25,7 +25,6 @@ pub(crate) struct Link {
     pub bandwidth: Option<Box<Bandwidth>>,
     pub(super) choice: Choice,
     pub(super) doubted_since: Option<Instant>,
-    pub(super) resting_until: Instant,
     pub(super) detours: Option<Box<[Cached; DETOURS]>>,
 }
 
@@ -52,7 +51,7 @@ impl Link {
 
     /// How many of the siblings are carrying a part of its traffic.
     pub fn active_siblings(&self) -> usize {
-        if self.near.in_single_file { 0 } else { self.choice.near.len().saturating_sub(1) }
+        self.choice.near.len().saturating_sub(1)
     }
 
     /// Its bandwidth, if this relay is one of its gateways.

@@ -1,14 +1,10 @@
-//! Whether a link can be trusted: from a far gateway's first silence, through giving it up, to its rest afterwards.
+//! Whether a link can be trusted: from a far gateway's first silence to giving it up.
 
 use trunk::Peer;
 use wire::{Instant, RelayId, Span};
 
 use super::link::{Link, trunks};
 use crate::neighbours::{Neighbours, Tier};
-
-/// Once a link has been given up, frames go round it for this long even if it answers again: it may have become very
-/// slow, or be flapping. By then the ingress edges have heard, and a frame that still comes has no better way.
-const REST: Span = Span::from_millis(1_200);
 
 /// An acknowledgement for something sent this long before the silence was noticed, plus a round trip,
 /// was sent after the trouble began, since no trunk is suspected sooner.
@@ -20,8 +16,6 @@ pub(crate) enum Trust {
     Clear,
     /// A far gateway is silent, and it is too soon to know whether it or the link has failed, or only stalled.
     Doubted,
-    /// It answers again, but only just.
-    Resting,
     /// No far gateway has answered for longer than a stall lasts.
     Cut,
 }
@@ -52,25 +46,14 @@ impl Link {
         }
         let mut trunks = trunks(&self.far, neighbours);
         self.doubted_since.take_if(|since| trunks.any(|trunk| trunk.confirmed >= *since));
-        match self.doubted_since {
-            _ if now < self.resting_until => Trust::Resting,
-            Some(_) => Trust::Doubted,
-            None => Trust::Clear,
-        }
+        if self.doubted_since.is_some() { Trust::Doubted } else { Trust::Clear }
     }
 
     pub fn is_cut(&self) -> bool {
         self.is_served && !self.choice.far_tier.answers()
     }
 
-    /// It answers again, having been given up at `cut_at`.
-    pub(super) fn rest(&mut self, cut_at: Instant) {
-        if self.doubted_since.is_some() {
-            self.resting_until = cut_at + REST;
-        }
-    }
-
-    pub(super) fn is_given_up(&self, now: Instant) -> bool {
+    fn is_given_up(&self, now: Instant) -> bool {
         self.choice.cut_at.is_some_and(|at| now >= at)
     }
 

@@ -9,10 +9,6 @@ use super::fate::Fate;
 use super::{Frame, Switch};
 use crate::links::{DETOURS, Link, USABLE_AGE};
 
-/// A link that answers again is still avoided, but not for a path on which frames are older than this at the
-/// far site: the receiver's margin and a long access leg would make them late.
-const TIMELY_AGE: Span = Span::from_millis(350);
-
 /// The most that a failure's replays may add to a link's queue of admitted video.
 const LONG_QUEUE: Span = Span::from_millis(90);
 
@@ -28,15 +24,6 @@ impl Switch<'_> {
             _ => Fate::Stranded,
         };
         turned.max(self.go_round(now, frame, next, frame.born.at + LIFETIME))
-    }
-
-    /// Sends a frame round a link that works again, unless it would come late that way.
-    pub(super) fn detour_in_time(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        if self.view.policy.makes_detours() {
-            self.go_round(now, frame, next, frame.born.at + TIMELY_AGE)
-        } else {
-            Fate::Stranded
-        }
     }
 
     /// The link to a caller's site is silent, which may mean that the site is dark. The caller can then be

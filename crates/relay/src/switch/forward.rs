@@ -144,9 +144,7 @@ impl Switch<'_> {
             return self.pass_to_gateway(now, frame, next).or_else(|| self.detour(now, frame, next));
         }
         let is_cut_off = link.is_unconnected() && self.view.table.said(self.view.me.site, next).works();
-        if (is_cut_off || link.defers(&frame, self.view.me))
-            && self.pass_to_gateway(now, frame, next).is_sent()
-        {
+        if is_cut_off && self.pass_to_gateway(now, frame, next).is_sent() {
             return Fate::Sent;
         }
         let (Header { to, class, .. }, bytes) = (frame.header, frame.body.len());
@@ -176,10 +174,6 @@ impl Switch<'_> {
             Trust::Clear => self.send_across(now, frame, next),
             // Either the sibling or the detour will do, and waiting to learn which costs a round trip.
             Trust::Doubted => self.across_and_round(now, frame, next),
-            Trust::Resting if !frame.header.kind.is_media() => self.send_across(now, frame, next),
-            Trust::Resting => {
-                self.detour_in_time(now, frame, next).or_else(|| self.send_across(now, frame, next))
-            }
             // If it is the far site that has died, its callers need the link to reach this one.
             Trust::Cut => {
                 self.detour(now, frame, next).or_else(|| self.send_across(now, frame.demoted(), next))
