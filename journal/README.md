@@ -92,4 +92,4 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Rates, not classes](rates-not-classes.md)
 - [A stricter judge, and the baseline](a-stricter-judge.md)
 - [Narrow paths, and one dead route among many](narrow-paths-and-dead-routes.md)
-- [Reaching a relay: two families, TCP, and the nearest site](reaching-a-relay.md)
+- [Reaching a relay: two families, and TCP](reaching-a-relay.md)

@@ -162,7 +162,6 @@ impl Caller {
         if self.phase == Phase::Ended {
             return;
         }
-        self.attachment.handle_pong(now, datagram);
         let mut parcels = std::mem::take(&mut self.parcels);
         if let Some(relay) = self.attachment.trunks.handle_datagram(now, from, datagram, &mut parcels) {
             parcels.iter().for_each(|(born, parcel)| self.handle_parcel(now, relay, born, parcel));
@@ -333,7 +332,6 @@ impl Caller {
         if self.phase == Phase::Ended {
             return;
         }
-        self.attachment.nearest_site.send(now, out);
         self.think(now);
         self.attachment.trunks.advance(now, out);
         // It is the trunks' timers that find an edge silent, and failover should not wait for another turn.

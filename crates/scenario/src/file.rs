@@ -120,8 +120,6 @@ pub struct Calls {
     pub ignores_rate: Option<bool>,
     pub access: Option<String>,
     pub far_access: Option<String>,
-    pub guessed_from: Option<String>,
-    pub guessed_to: Option<String>,
 }
 
 /// `[[fault]]`.

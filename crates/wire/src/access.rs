@@ -1,36 +1,12 @@
 //! What a caller and its edge say to each other.
 //!
-//! The caller's handshake carries a [`Greeting`]. After that, each parcel is one byte of [`crate::Kind`] and
+//! The caller's handshake carries its token. After that, each parcel is one byte of [`crate::Kind`] and
 //! then either bytes sealed for the other party, or (for `Signal`) an encoded [`Up`] or [`Down`].
 //! Any of these may be lost or repeated, so each states a whole fact, and the caller asks until answered.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{BaseRtt, RelayId, SiteId, Span, VideoRate, mail};
-
-/// What a caller's hello carries: its token and, if that names the wrong home, a zero byte and the right one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Greeting<'a> {
-    /// The signed [`crate::Claims`].
-    pub token: &'a [u8],
-    /// The site that the caller has measured to be nearer than the one in its token.
-    pub home: Option<SiteId>,
-}
-
-impl<'a> Greeting<'a> {
-    /// Makes a bare `token` a greeting that names this `home`.
-    pub fn add_home(token: &mut Vec<u8>, home: SiteId) {
-        token.extend([0, home.0]);
-    }
-
-    /// Splits a greeting. Nothing is verified.
-    pub fn parse(bytes: &'a [u8]) -> Self {
-        match bytes {
-            [token @ .., 0, home] => Self { token, home: Some(SiteId(*home)) },
-            token => Self { token, home: None },
-        }
-    }
-}
 
 /// From a caller. An edge that has been told nothing is a standby.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

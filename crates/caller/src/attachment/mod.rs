@@ -8,19 +8,17 @@ mod dialling;
 mod edges;
 mod fallback;
 mod moving;
-mod nearest_site;
 mod rate;
 mod witness;
 
 use trunk::{AccessId, Endpoint, Health, Parcel, Peer};
-use wire::access::{Down, Greeting, Reason, Up};
+use wire::access::{Down, Reason, Up};
 use wire::prefetch::Pass;
 use wire::{BaseRtt, Credential, Instant, Kind, Span, TrafficClass, mail};
 
 pub use self::admission::{Admission, RETRY_AFTER};
 use self::dialling::Need;
 use self::edges::{Edge, Session, Standing};
-use self::nearest_site::NearestSite;
 pub use self::rate::Video;
 use crate::backoff::Backoff;
 use crate::event::Events;
@@ -45,9 +43,7 @@ pub fn split(parcel: &[u8]) -> Option<(Kind, &[u8])> {
 pub struct Attachment {
     pub trunks: Endpoint,
     pub admission: Admission,
-    pub nearest_site: NearestSite,
-    /// What its hellos carry.
-    greeting: Vec<u8>,
+    token: Vec<u8>,
     edges: Vec<Edge>,
     /// These two index `edges`, at relays that have a session.
     edge: Option<usize>,
@@ -83,9 +79,8 @@ impl Attachment {
         let mut attachment = Self {
             trunks,
             lot: f64::from(admission.epoch.life) / f64::from(u32::MAX),
-            nearest_site: NearestSite::new(now, &credential.edges, admission.epoch.life),
             admission,
-            greeting: credential.token.clone().into_bytes(),
+            token: credential.token.clone().into_bytes(),
             edges: Edge::all(&credential.edges),
             edge: None,
             standby: None,
@@ -103,27 +98,9 @@ impl Attachment {
             next_free_move: Backoff::default(),
             review_at: now,
         };
-        attachment.dial_home(now);
+        (0..2).for_each(|_| attachment.dial_first(now, |_| true));
+        attachment.dialled(now);
         attachment
-    }
-
-    fn dial_home(&mut self, now: Instant) {
-        (0..2).for_each(|_| self.dial_first(now, |_| true));
-        self.dialled(now);
-    }
-
-    /// Takes a datagram that may answer a ping, and starts afresh if it shows that the caller's home is another site.
-    pub fn handle_pong(&mut self, now: Instant, datagram: &[u8]) {
-        let Some(sites) = self.nearest_site.handle_datagram(now, datagram) else { return };
-        if self.admission.has_asked() {
-            return;
-        }
-        self.leave(now);
-        let mut hints: Vec<_> = self.edges.iter().map(|edge| edge.hint.clone()).collect();
-        hints.sort_by_key(|hint| sites.iter().position(|&site| site == hint.id.site));
-        self.edges = Edge::all(&hints);
-        Greeting::add_home(&mut self.greeting, sites[0]);
-        self.dial_home(now);
     }
 
     /// Whether there is an edge that answers, and knows that it is the edge.
@@ -232,8 +209,7 @@ impl Attachment {
     }
 
     pub fn deadline(&self) -> Instant {
-        let admission = self.edge.map_or(Instant::NEVER, |_| self.admission.deadline());
-        self.review_at.min(admission).min(self.nearest_site.deadline())
+        self.review_at.min(self.edge.map_or(Instant::NEVER, |_| self.admission.deadline()))
     }
 
     /// Notes what the trunks have reported. Whatever follows from it is left to [`Self::advance`].

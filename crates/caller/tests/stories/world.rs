@@ -54,8 +54,6 @@ pub struct World {
     pub hellos: BTreeSet<u32>,
     /// How many datagrams party A has sent.
     pub datagrams: u64,
-    /// The pings that it has sent.
-    pub pings: usize,
     directory: Arc<Directory>,
     fleet: Fleet,
     in_flight: BTreeMap<(Instant, u64), InFlight>,
@@ -103,7 +101,6 @@ impl World {
             options: Options::default(),
             hellos: BTreeSet::new(),
             datagrams: 0,
-            pings: 0,
             directory: directory.clone(),
             fleet: Fleet::default(),
             in_flight: BTreeMap::new(),
@@ -241,12 +238,8 @@ impl World {
         let site = |address: SocketAddr| address.ip().to_string().split('.').nth(1).map(String::from);
         for (to, bytes) in out.iter() {
             let ends = [from, to];
+            self.hellos.extend(trunk::session_of(bytes).filter(|_| from == self.apps[A].address));
             self.datagrams += u64::from(from == self.apps[A].address);
-            match from == self.apps[A].address {
-                true if trunk::is_ping(bytes) => self.pings += 1,
-                true => self.hellos.extend(trunk::session_of(bytes)),
-                false => {}
-            }
             let loss = self
                 .lossy
                 .iter()

@@ -2,7 +2,7 @@
 //! reaches it, and holds nothing else.
 
 use trunk::AccessId;
-use wire::access::{Down, Epoch, Greeting, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
+use wire::access::{Down, Epoch, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
 use wire::{
     BaseRtt, CellId, Claims, IceClaims, Instant, Kind, LIFETIME, Leg, MAX_SEALED, PublicKey, RelayId, SiteId,
     Span, VideoRate, mail,
@@ -26,10 +26,7 @@ pub(super) struct Pass {
     pub leg: Leg,
     /// The most video that may be reserved for it.
     pub video_limit: VideoRate,
-    /// The party's home, which it may have corrected by measuring, and the other party's as the token guesses it.
     pub homes: [SiteId; 2],
-    /// The party's home as both tokens guess it. The other party's edge knows no better.
-    pub guessed_home: SiteId,
     cell: Option<CellId>,
     expires: u64,
     /// Its credential should not name this relay. One token can be shown at every edge in the world, so
@@ -71,32 +68,16 @@ pub(super) enum Stay {
 }
 
 impl Guest {
-    pub fn greet(parts: &mut Parts, id: AccessId, greeting: &[u8], fleet: &[PublicKey]) -> Option<Self> {
-        let Greeting { token, home: measured } = Greeting::parse(greeting);
+    pub fn greet(parts: &mut Parts, id: AccessId, token: &[u8], fleet: &[PublicKey]) -> Option<Self> {
         let unverified = str::from_utf8(token).ok().and_then(|token| Claims::peek(token).ok());
         let is_fleets = unverified.is_some_and(|claims| claims.call.starts_with(Claims::FLEET_CALLS));
         let claims = Claims::verify(token, if is_fleets { fleet } else { &parts.view.directory.issuers });
         let Claims { video_kbps, home, peer_home, cell, exp, .. } =
             *claims.as_ref().inspect_err(|_| parts.out.counters.bad_tokens += 1).ok()?;
-        let leg = claims.ok()?.leg();
-        let is_offered =
-            |&site: &SiteId| parts.view.directory.edge_sites(home, leg.call).any(|it| it == site);
-        let homes = [measured.filter(is_offered).unwrap_or(home), peer_home];
+        let (leg, homes) = (claims.ok()?.leg(), [home, peer_home]);
         let is_stray = !is_fleets && !parts.view.directory.is_near(home, leg.call, parts.view.me);
         let video_limit = video_kbps.min(VideoRate::MOST);
-        Some(Self::new(
-            id,
-            Pass {
-                leg,
-                video_limit,
-                homes,
-                guessed_home: home,
-                cell,
-                expires: exp,
-                is_stray,
-                offloaded: None,
-            },
-        ))
+        Some(Self::new(id, Pass { leg, video_limit, homes, cell, expires: exp, is_stray, offloaded: None }))
     }
 
     pub fn vouched_for(id: AccessId, &Offloaded { tag, leg, homes, .. }: &Offloaded) -> Self {
@@ -106,7 +87,6 @@ impl Guest {
                 leg,
                 video_limit: VideoRate::MOST,
                 homes,
-                guessed_home: homes[0],
                 cell: None,
                 expires: u64::MAX,
                 is_stray: false,
@@ -119,19 +99,7 @@ impl Guest {
         let IceClaims { leg, video_limit, homes, expires } = claims;
         let video_limit = video_limit.min(VideoRate::MOST);
         let is_stray = !parts.view.directory.is_near(homes[0], leg.call, parts.view.me);
-        Self::new(
-            id,
-            Pass {
-                leg,
-                video_limit,
-                homes,
-                guessed_home: homes[0],
-                cell: None,
-                expires,
-                is_stray,
-                offloaded: None,
-            },
-        )
+        Self::new(id, Pass { leg, video_limit, homes, cell: None, expires, is_stray, offloaded: None })
     }
 
     pub fn is_offloaded(&self) -> bool {

@@ -6,7 +6,7 @@
 
 use routing::{Refuge, Trip};
 use wire::access::Down;
-use wire::{Directory, SiteId, Span};
+use wire::{SiteId, Span};
 
 use super::{Context, Host};
 use crate::view::View;
@@ -42,7 +42,7 @@ impl Host {
             _ => (far_home, last_mile * 2),
         };
         let trip = Trip { from: home, access, ..self.trip(cx, to) };
-        let mut others: Vec<_> = self.other_sites(&cx.view.directory).collect();
+        let mut others: Vec<_> = cx.view.directory.edge_sites(home, self.pass.leg.call).skip(1).collect();
         others.retain(|&site| site == to || cx.view.signal_paths().cost_to(site).is_some());
         for site in chosen {
             let Some(refuge) = cx.view.planner().refuge(trip, site, others.iter().copied()) else {
@@ -66,13 +66,10 @@ impl Host {
         match self.location.standby {
             Some(standby) => Some(standby.site).filter(|&site| site != home),
             None if me.site != home || !cx.neighbours.mates.is_empty() => None,
-            None => self.other_sites(directory).find(|&site| table.said(home, site).works()),
+            None => directory
+                .edge_sites(home, self.pass.leg.call)
+                .skip(1)
+                .find(|&site| table.said(home, site).works()),
         }
-    }
-
-    /// The sites that the caller's credential offers, other than its home.
-    fn other_sites(&self, directory: &Directory) -> impl Iterator<Item = SiteId> {
-        let offered = directory.edge_sites(self.pass.guessed_home, self.pass.leg.call);
-        offered.filter(|&site| site != self.pass.homes[0])
     }
 }

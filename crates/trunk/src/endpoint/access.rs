@@ -11,7 +11,7 @@ use crate::session::{Session, Side};
 use crate::{AccessId, Peer};
 
 impl Endpoint {
-    /// Opens a caller's trunk to the edge that has this `key`. The `greeting` is a [`wire::access::Greeting`], whose token is limited.
+    /// Opens a caller's trunk to the edge that has this `key`. The `greeting` is at most [`wire::MAX_TOKEN`].
     pub fn dial(&mut self, now: Instant, to: SocketAddr, key: PublicKey, greeting: &[u8]) -> AccessId {
         let id = self.trunks.insert_access(|peer| Trunk::new(now, peer, Side::Caller, Some((to, key))));
         self.trunks[id.slot].dial = Some(Box::new(Dial::with_greeting(greeting)));
