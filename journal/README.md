@@ -90,6 +90,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Checking from outside, on many machines](checking-from-outside-on-many-machines.md)
 - [What the check from outside found](what-the-outside-check-found.md)
 - [Rates, not classes](rates-not-classes.md)
+- [Each mechanism, switched off](each-mechanism-switched-off.md)
 - [A stricter judge, and the baseline](a-stricter-judge.md)
 - [Narrow paths, and one dead route among many](narrow-paths-and-dead-routes.md)
 - [Reaching a relay: two families, and TCP](reaching-a-relay.md)

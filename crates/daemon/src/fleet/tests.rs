@@ -82,8 +82,12 @@ fn three_store_hosts_make_a_cell_whose_offices_ask_their_own_site_first() {
     assert_eq!(offices, ["london/0", "tokyo/0", "london/1"]);
     let endpoints = ["192.0.2.6:3000", "192.0.2.1:2379", "192.0.2.5:2379"].map(String::from);
     let office = Config::read(&folder.path().join("out/tokyo-0/relay.toml")).unwrap();
-    let Backend::Etcd { endpoints: listed, .. } = &office.mailbox[0].store.backend else { panic!() };
-    assert_eq!(listed[..], endpoints);
+    let Backend::Etcd { tls, .. } = office.mailbox[0].store.backend.clone() else { panic!("not a cell") };
+    let backend = Backend::Etcd { endpoints: endpoints.clone().into(), tls };
+    assert_eq!(
+        office.mailbox[0].store,
+        mailbox::Config { backend, ..mailbox::Config::etcd(endpoints.into()) }
+    );
     let node = store::Config::read(&folder.path().join("out/store-0-2/store.toml")).unwrap();
     assert_eq!((node.listen.gate.port(), node.nodes[2].gate.as_str()), (3002, "192.0.2.6:3002"));
     assert_eq!(run(&folder, &hosts).unwrap(), listing);
