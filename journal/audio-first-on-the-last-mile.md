@@ -8,7 +8,7 @@ audio waited behind video, and the app was told nothing. `narrow-uplink.toml` ha
 **The choice.** Each direction gets the links' estimator and queues ([how](../docs/last-mile.md)). That replaced the repair budget's
 own idea of congestion, and the caller's trickle. Audio is never queued, so a wrong estimate can cost only video.
 
-Audio delivered in time, in percent, with Meshline / as plain UDP (`crates/sim/tests/never_worse.rs`, 8 calls of 40 s for each cell):
+Audio delivered in time, in percent, with Meshline / as plain UDP (`crates/testing/sim/tests/never_worse.rs`, 8 calls of 40 s for each cell):
 
 | one party's last mile | up, app follows its rate | up, app ignores it | down, app follows |
 |---|---|---|---|

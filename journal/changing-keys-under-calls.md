@@ -22,5 +22,5 @@ old issuer must stay listed until its calls have ended, not only until its token
 **Noticing files.** They are looked at twice a second, and read only after two looks agree, because a directory cut off
 between two sites is valid and would remove the rest of the world.
 
-`crates/cli/tests/fleet/changes.rs` makes each change under a call on real processes. No packet is lost when a relay's key
+`crates/runtime/cli/tests/fleet/changes.rs` makes each change under a call on real processes. No packet is lost when a relay's key
 or the issuer changes, and a call from before a change of fleet secret resumes from its ticket when its edge is killed.

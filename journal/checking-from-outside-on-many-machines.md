@@ -2,7 +2,7 @@
 
 *Written between `7d36b9f` and `3fc32b1`, with figures from working copies of that time.*
 
-**The problem.** The [outside checker](../outside/README.md) ran in the lab, where a store's traffic is never lost or limited and
+**The problem.** The [outside checker](../tests/outside/README.md) ran in the lab, where a store's traffic is never lost or limited and
 nothing can lose power. On real machines it must judge a limit of 400 ms across clocks that differ, and it must strike hosts over a
 network that it is itself cutting.
 
@@ -26,4 +26,4 @@ Both were mended, and the run was repeated with the same seed, load and limits.
 **Two parties that restart together.** At `7b485d5`, 2 of 2,255 restarted parties went unheard for over 2 s. In each case both parties had restarted within 0.3 s, and
 one came back with a ticket that named the other's old edge. Once, that edge still answered for a caller that had been dead for 0.3 s, and was believed. The other time
 nobody answered, and the right edge saw no reason to come to the meeting place. An edge now says nothing for a caller whose trunk is silent, and a hello that
-rests on a ticket also goes to the other party's edges at home. Both have stories in `crates/relay/tests/stories/restarts.rs` that fail without this.
+rests on a ticket also goes to the other party's edges at home. Both have stories in `crates/core/relay/tests/stories/restarts.rs` that fail without this.

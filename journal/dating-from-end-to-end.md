@@ -16,7 +16,7 @@ just when queues are full and paths are long, so no amount of doubt suited both.
 | keep the offset that the hops gave during a calm | chosen |
 
 **Measured** in the simulator, on worlds of three sites made to provoke it: a site goes dark, and comes back behind links that have fallen to 2 to 8 Mbit/s
-and then grow slower, while calls come and go. `crates/sim/tests/found/back-behind-a-full-link.toml` is one of them.
+and then grow slower, while calls come and go. `crates/testing/sim/tests/found/back-behind-a-full-link.toml` is one of them.
 
 | | seeds | runs with a late packet | oldest, ms |
 |---|---|---|---|
@@ -47,7 +47,7 @@ no relay remembers the link without. No measurement can tell that from a longer 
 stop. A timer set for the packet's deadline catches them all, frozen groups and pre-emption too: its signal spoils the address before the thread
 runs again (`connect/src/outlet.rs`).
 
-With the timer alone, 16 runs of `outside/check.py stopped_while_writing` on an overloaded virtual machine delivered one packet late, at 481 ms. In the nine that
+With the timer alone, 16 runs of `tests/outside/check.py stopped_while_writing` on an overloaded virtual machine delivered one packet late, at 481 ms. In the nine that
 were watched, the stop fell between the look at the clock and the send's return 381 times, and did no harm. The cause of the one is not known. It may have been a timer on a processor that
 the host had taken away, so `SIGCONT` now spoils the address too. Or the thread was pre-empted inside the system call itself, which no program can prevent, and for which only 4 ms are kept.
 

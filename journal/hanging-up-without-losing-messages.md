@@ -7,7 +7,7 @@ them acknowledged. A has gone, so they are never delivered. No store is at fault
 
 **Options.**
 
-1. *Acknowledge whatever is stored.* The property test in `crates/caller/tests/stories/control.rs` plays random
+1. *Acknowledge whatever is stored.* The property test in `crates/core/caller/tests/stories/control.rs` plays random
    restarts, outages and hang-ups. With the fence taken out, it found a lost message in its seventh case.
 2. *Have A linger and poll.* It is right only for outages shorter than the linger, and makes every hang-up on an absent
    party that slow. Not built.

@@ -5,7 +5,7 @@
 **The problem.** A system can keep every admitted call well by refusing nearly all of them. The aim is to admit at least 75% of the most
 that could be admitted and still survive any single failure.
 
-**The ceiling** is a linear programme (`crates/sim/tests/bound/ceiling.rs`, solved by `microlp`) that reads only the scenario. It picks which
+**The ceiling** is a linear programme (`crates/testing/sim/tests/bound/ceiling.rs`, solved by `microlp`) that reads only the scenario. It picks which
 calls to admit, splits them over all paths under 300 ms, fills links and relays to 100%, and routes everything anew after the loss of each
 link and of a relay at each site. Callers attach at their own site. A call costs what it was measured to cost on the wire: 1.725 Mbit/s
 each way, or 0.072 for audio. (The first runs used a floor of 1.678 and 0.058, as if every datagram were full; those shares are marked \*.)

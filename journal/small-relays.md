@@ -24,7 +24,7 @@ Each relay also keeps 3 Mbit/s free, however small it is.
 | an edge counts the calls that wait | in a surge each end lets different calls through, and few win both |
 | **admit by the site, and then level it** | callers move when nothing has failed, so moving must be flawless |
 
-It was not, at first. Levelling failed 107 of the 171, nearly all in the ledgers, and each of these is now a test (`crates/sim/tests/crowded`, `routing/books`).
+It was not, at first. Levelling failed 107 of the 171, nearly all in the ledgers, and each of these is now a test (`crates/testing/sim/tests/crowded`, `routing/books`).
 - A leg that moved was counted at both edges for a second. Now the old edge hands it to the stewards, and the new one claims it 0.6 s later.
 - A claim that a hop had to send again was overtaken by the next, and legs were counted as granted and as claimed. Claims are numbered, and wait for their turn.
 - Edges sent one caller back and forth every 20 ms, each on the other's last word. They now speak at once.

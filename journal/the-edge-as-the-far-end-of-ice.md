@@ -2,7 +2,7 @@
 
 **The problem.** Through TURN, a browser's call ended with its relay, even one that was only restarted. libwebrtc keeps no standby among TURN servers.
 But while no pair is nominated it keeps checking all of a peer's candidates, and sends to whichever last sent it media. So each edge now *is* the peer
-([how it works](../docs/webrtc.md), [the figures](../outside/webrtc/README.md)).
+([how it works](../docs/webrtc.md), [the figures](../tests/outside/webrtc/README.md)).
 
 | option | gap when the relay dies | |
 |---|---|---|

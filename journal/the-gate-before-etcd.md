@@ -6,7 +6,7 @@ C is paused, A and B acknowledge, A dies, B returns with an empty or old disk, C
 as shipped, of 16,000 letters acknowledged during the pause, the cell then denied having **12,429**
 (empty disk) and **12,441** (old disk). The rest were waiting in C's socket buffers, which is why the
 test sends so many: a test with one letter would pass without any gate. Behind the gate it denied none,
-and answered nothing until A was back (`crates/cli/tests/store/forgetful_quorum.rs`).
+and answered nothing until A was back (`crates/runtime/cli/tests/store/forgetful_quorum.rs`).
 
 ## What the design left open
 

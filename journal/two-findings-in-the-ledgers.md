@@ -30,7 +30,7 @@ until other changes shifted its timing, and 51 seeds of 200 still shed.
 
 ## Refused in an empty fleet
 
-`outside/endure.py` saw 7 calls of 3,864 refused for `capacity` just after congestion and a cut. A call is refused if a second
+`tests/outside/endure.py` saw 7 calls of 3,864 refused for `capacity` just after congestion and a cut. A call is refused if a second
 path exists and has no room for its backup. One way round was cut; the other went on shedding, as a link does for seconds after its trouble.
 
 | option | trouble |

@@ -4,7 +4,7 @@
 
 **The problem.** Relays keep no record of a call but at its two edges, and any edge resumes a call from its ticket at
 once. That is what makes failover fast, and it leaves nobody who sees all that one token is doing. We read the code as an
-attacker, wrote each suspicion as a story (`crates/relay/tests/stories/`), and saw it fail before mending it.
+attacker, wrote each suspicion as a story (`crates/core/relay/tests/stories/`), and saw it fail before mending it.
 
 | story | before | the mend |
 |---|---|---|

@@ -1,6 +1,6 @@
 # What the check from outside found
 
-[The list of promises](../outside/README.md) gives the latest verdict on each. This page keeps the earlier runs, and every failure in them. All were release builds.
+[The list of promises](../tests/outside/README.md) gives the latest verdict on each. This page keeps the earlier runs, and every failure in them. All were release builds.
 
 ## On one machine
 
@@ -82,6 +82,6 @@ links that they use under a tenth of. At `e059e12`, 12 of 3,755 were refused, al
 At `92172a7` the same faults gave 7 of 3,864, all in one burst of the first kind, after two congested links and a cut.
 
 **The first kind is mended.** The supposition was right: a link that sheds calls though it carries under a tenth of its capacity now counts as
-down when a new call looks for a backup. `crates/sim/tests/found/refused-after-congestion.toml` plays those faults: of its 16 first seeds, 6 had
+down when a new call looks for a backup. `crates/testing/sim/tests/found/refused-after-congestion.toml` plays those faults: of its 16 first seeds, 6 had
 25 refusals in all at `e64d55a`, and none has any at `8425621`. Four minutes of `endure.py` at that commit refused none of 1,570 calls, but on
 a busy machine, where the calls were fewer and the faults may have fallen otherwise.

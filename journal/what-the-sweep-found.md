@@ -5,7 +5,7 @@ or relays of 10 to 25, which a handful of video calls fill. The generator was le
 
 **Two answers for one call.** A caller that changed edge while it waited could be refused by one edge and admitted
 by the next, after the other party had been told the first answer. Messages were then stored, and acknowledged, for a
-party that had gone: 63 calls in `crates/sim/tests/found/split-decision.toml`. Holding a refusal back until the caller has
+party that had gone: 63 calls in `crates/testing/sim/tests/found/split-decision.toml`. Holding a refusal back until the caller has
 left was the first fix, and uncovered the mirror image (admitted, then refused). So an edge also refuses only
 once the other party's edge has answered it.
 

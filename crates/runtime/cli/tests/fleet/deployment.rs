@@ -1,0 +1,189 @@
+//! A fleet in a temporary folder, whose relays die with the test.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+use std::process::{Child, Command, Output};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use daemon::admin::{Client, Console, Report};
+use daemon::{Config, Listing, secrets};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tempfile::TempDir;
+use wire::Credential;
+
+/// How long to wait for what should take a few seconds. Only a failing test waits it out.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Deployment {
+    pub folder: TempDir,
+    relays: BTreeMap<String, Child>,
+}
+
+/// An address that no other test has: loopback has 16 million.
+pub fn ipv4() -> SocketAddr {
+    let [a, b, c, ..] = secrets::random().0;
+    (Ipv4Addr::new(127, a | 128, b, c.clamp(1, 254)), 7400).into()
+}
+
+/// IPv6 has one loopback address, so these differ by port, below those that the kernel hands out.
+pub fn ipv6() -> SocketAddr {
+    let [a, b, ..] = secrets::random().0;
+    (Ipv6Addr::LOCALHOST, 12_000 + u16::from_be_bytes([a, b]) % 20_000).into()
+}
+
+pub fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !is_so() {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        sleep(Duration::from_millis(25));
+    }
+}
+
+impl Deployment {
+    /// Writes the files for a relay at each of `sites`, and starts nothing.
+    pub fn plan(sites: &[&str], address: fn() -> SocketAddr, options: &str) -> Self {
+        let this = Self { folder: TempDir::new().unwrap(), relays: BTreeMap::new() };
+        let hosts: String = sites.iter().map(|site| format!("{} {site}\n", address())).collect();
+        fs::write(this.folder.path().join("hosts"), hosts).unwrap();
+        this.run(&format!("fleet hosts {options}"));
+        this
+    }
+
+    /// Starts every listed relay that is not running, and waits until all are ready.
+    pub fn start(&mut self) {
+        for name in self.names() {
+            let (config, log) = (self.file(&name, "relay.toml"), self.file(&name, "log"));
+            let log = File::options().create(true).append(true).open(log).unwrap();
+            let mut command = self.command("relay --config");
+            self.relays.entry(name).or_insert_with(|| command.arg(config).stderr(log).spawn().unwrap());
+        }
+        self.wait_until_ready();
+    }
+
+    pub fn wait_until_ready(&self) {
+        self.names()
+            .iter()
+            .for_each(|name| eventually("the relays are ready", || self.admin(name).is_ready()));
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        let directory = self.listing().directory;
+        directory.relays().map(|id| directory.relay_name(id)).collect()
+    }
+
+    pub fn listing(&self) -> Listing {
+        Listing::read(&self.shared("directory.toml")).unwrap()
+    }
+
+    /// A file of the whole fleet.
+    pub fn shared(&self, file: &str) -> PathBuf {
+        self.folder.path().join("fleet").join(file)
+    }
+
+    /// A file on one relay's host.
+    pub fn file(&self, relay: &str, file: &str) -> PathBuf {
+        self.shared(&relay.replace('/', "-")).join(file)
+    }
+
+    pub fn log(&self, relay: &str) -> String {
+        fs::read_to_string(self.file(relay, "log")).unwrap_or_default()
+    }
+
+    pub fn configure(&self, relay: &str, change: impl FnOnce(&mut Config)) {
+        let mut config = Config::read(&self.file(relay, "relay.toml")).unwrap();
+        change(&mut config);
+        config.write(&self.file(relay, "relay.toml")).unwrap();
+    }
+
+    pub fn admin(&self, relay: &str) -> Client {
+        let console = Console::open(&self.shared("directory.toml"), None).unwrap();
+        console.client(console.listing.directory.relay_named(relay).unwrap()).unwrap().with_timeout(PATIENCE)
+    }
+
+    pub fn report(&self, relay: &str) -> Report {
+        self.admin(relay).status().unwrap()
+    }
+
+    /// The most that a relay has had resident.
+    pub fn peak_memory_mb(&self, relay: &str) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.relays[relay].id())).unwrap();
+        status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1).unwrap().parse::<u64>().unwrap()
+            / 1_024
+    }
+
+    pub fn pid(&self, relay: &str) -> u32 {
+        self.relays[relay].id()
+    }
+
+    /// Waits for a relay to exit by itself, and says whether it did so cleanly.
+    pub fn wait(&mut self, relay: &str) -> bool {
+        let process = self.relays.get_mut(relay).unwrap();
+        eventually("the relay exits", || process.try_wait().unwrap().is_some());
+        process.wait().unwrap().success()
+    }
+
+    pub fn signal(&self, relay: &str, signal: Signal) {
+        kill(Pid::from_raw(self.relays[relay].id() as i32), signal).unwrap();
+    }
+
+    /// Signals a relay, waits for its end, and says whether that was a clean one.
+    pub fn stop(&mut self, relay: &str, signal: Signal) -> bool {
+        self.signal(relay, signal);
+        self.relays.remove(relay).unwrap().wait().unwrap().success()
+    }
+
+    /// A new call's credentials.
+    pub fn mint(&self, from: &str, to: &str) -> [Credential; 2] {
+        self.run(&format!("mint --from {from} --to {to} a.json b.json"));
+        self.credentials()
+    }
+
+    /// Those that were written last.
+    pub fn credentials(&self) -> [Credential; 2] {
+        ["a.json", "b.json"].map(|file| sdk::read_credential(self.folder.path().join(file)).unwrap())
+    }
+
+    /// Runs a command that must succeed, and returns what it printed.
+    pub fn run(&self, arguments: &str) -> String {
+        succeed(&mut self.command(arguments))
+    }
+
+    pub fn attempt(&self, arguments: &str) -> Output {
+        self.command(arguments).output().unwrap()
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_meshline"));
+        command.args(arguments.split_whitespace()).current_dir(&self.folder).env_remove("MESHLINE_LOG");
+        command
+    }
+}
+
+impl Drop for Deployment {
+    fn drop(&mut self) {
+        for (name, mut relay) in std::mem::take(&mut self.relays) {
+            relay.kill().and_then(|()| relay.wait()).ok();
+            if std::thread::panicking() {
+                eprintln!("--- {name}\n{}", self.log(&name));
+            }
+        }
+    }
+}
+
+pub fn succeed(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command
+        .output()
+        .unwrap_or_else(|error| panic!("{command:?}: {error}; run scripts/install-test-tools"));
+    let [stdout, stderr] = [stdout, stderr].map(|text| String::from_utf8(text).unwrap());
+    assert!(status.success(), "{command:?} failed:\n{stdout}{stderr}");
+    stdout
+}
+
+/// A file of the repository.
+pub fn repository(path: &str) -> PathBuf {
+    PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../..").join(path)
+}

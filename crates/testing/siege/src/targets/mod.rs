@@ -1,0 +1,27 @@
+//! What the fuzzers attack. Each target takes any bytes, and panics only if Meshline is at fault.
+
+mod files;
+mod hop;
+mod ice;
+mod overlay;
+mod party;
+mod script;
+mod turn;
+
+/// One way in.
+pub type Target = fn(&[u8]);
+
+/// Each under the name of its folder in `tests/fuzz/corpus`.
+pub const TARGETS: [(&str, Target); 11] = [
+    ("datagram", hop::datagram),
+    ("trunk", hop::trunk),
+    ("edge", overlay::edge),
+    ("signals", overlay::signals),
+    ("caller", party::caller),
+    ("turn", turn::turn),
+    ("ice", ice::ice),
+    ("token", files::token),
+    ("config", files::config),
+    ("directory", files::directory),
+    ("scenario", files::scenario),
+];
