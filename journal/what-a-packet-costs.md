@@ -65,7 +65,7 @@ Both were [taken up later](waiting-for-memory.md), for edges with thousands of c
 
 - **That wake-ups were most of the cost.** They were about a quarter.
 - **That frames allocate.** Twelve relays made 10,030 allocations in 10 s with 10,000 frames, and 10,022 with 80,000.
-  They come from chores. `crates/testing/stage/tests/allocation.rs` keeps it so.
+  They come from chores. `crates/testing/emulation/tests/allocation.rs` keeps it so.
 - **That a stand-in for a relay may call every foreign frame wrong.** An overloaded relay takes its neighbour for
   silent and rightly replays to a sibling. The benchmark counts those frames as lost.
 

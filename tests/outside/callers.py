@@ -9,9 +9,9 @@ import resource
 import subprocess
 import traceback
 
-from calls import Call, Crowd
+from calls import Call, LoadGenerator
 from judge import Verdicts
-from stage import Stage
+from testbed import Testbed
 from stories.messages import collect, come_and_go, leave_messages
 from timetable import END_AT, SURGE_AT, SURGE_ENDS_AT
 
@@ -21,7 +21,7 @@ PATIENCE_S = 30  # For an acknowledgement: the timetable takes the store away fo
 
 
 class Fleet:
-    """Stands where the lab does for a crowd on one machine."""
+    """Stands where the lab does for a loadgen on one machine."""
 
     def __init__(self, plan, program, folder):
         self.plan, self.program, self.folder, self.sites = plan, str(program), folder, plan.sites
@@ -31,90 +31,90 @@ class Fleet:
         await asyncio.to_thread(subprocess.run, command, capture_output=True, check=True)
 
 
-async def finish(crowd, call, record):
+async def finish(loadgen, call, record):
     await call.end()
-    crowd.forget(call)
+    loadgen.forget(call)
     record.append(call)
 
 
-async def steady(stage, crowd, plan, _):
+async def steady(testbed, loadgen, plan, _):
     """Calls that live through every fault."""
     for seat in range(plan.calls // 2):
-        await crowd.place("steady", *stage.dice.choices(plan.sites, k=2), video=seat % VIDEO_EVERY == 1)
+        await loadgen.place("steady", *testbed.dice.choices(plan.sites, k=2), video=seat % VIDEO_EVERY == 1)
     await plan.wait_for(END_AT)
 
 
-async def churn(stage, crowd, plan, record):
+async def churn(testbed, loadgen, plan, record):
     """Calls that begin and end in the middle of faults."""
 
     async def sit(seat, dice):
         await asyncio.sleep(dice.uniform(0, 10))
         while plan.now() < END_AT:
-            call = await crowd.place("churn", *dice.choices(plan.sites, k=2), video=seat % VIDEO_EVERY == 1)
+            call = await loadgen.place("churn", *dice.choices(plan.sites, k=2), video=seat % VIDEO_EVERY == 1)
             await asyncio.sleep(min(dice.expovariate(1 / MEAN_LENGTH_S), END_AT - plan.now()) if call.since else 2)
             dice.choice(call.parties).hang_up()
             await asyncio.sleep(dice.uniform(0, 0.3))
-            await finish(crowd, call, record)
+            await finish(loadgen, call, record)
 
-    await asyncio.gather(*(sit(seat, random.Random(stage.dice.random())) for seat in range(plan.calls // 2)))
+    await asyncio.gather(*(sit(seat, random.Random(testbed.dice.random())) for seat in range(plan.calls // 2)))
 
 
-async def letters(stage, crowd, plan, record):
+async def fragments(testbed, loadgen, plan, record):
     """At every moment the store holds the only copy of some messages. A tenth wait there until the end."""
 
     async def leave(at, wait_s):
         await plan.wait_for(at)
-        call = await leave_messages(stage, crowd, PATIENCE_S)
+        call = await leave_messages(testbed, loadgen, PATIENCE_S)
         await plan.wait_for(min(plan.now() + wait_s, END_AT + at / END_AT * 5))
         await collect(call)
-        await finish(crowd, call, record)
+        await finish(loadgen, call, record)
 
-    dice = stage.dice
+    dice = testbed.dice
     moments = [at + dice.uniform(0, 2) for at in range(0, END_AT - 10, 2)]
     await asyncio.gather(*(leave(at, END_AT if dice.random() < 0.1 else dice.uniform(5, 30)) for at in moments))
 
 
-async def restless(stage, crowd, plan, _):
+async def restless(testbed, loadgen, plan, _):
     """Parties that are killed and resume, and parties that are stopped for about as long as a packet may live."""
 
     async def stutter():
-        call = await crowd.place("stutter", *stage.dice.choices(plan.sites, k=2), says_per_s=5)
+        call = await loadgen.place("stutter", *testbed.dice.choices(plan.sites, k=2), says_per_s=5)
         while plan.now() < END_AT - 5:
-            await asyncio.sleep(stage.dice.uniform(1.5, 3))
-            await stage.dice.choice(call.parties).pause(stage.dice.uniform(0.2, 0.6))
+            await asyncio.sleep(testbed.dice.uniform(1.5, 3))
+            await testbed.dice.choice(call.parties).pause(testbed.dice.uniform(0.2, 0.6))
         await asyncio.sleep(2)
 
-    await asyncio.gather(stutter(), *(come_and_go(stage, crowd, lambda: plan.now() > END_AT - 8) for _ in range(2)))
+    await asyncio.gather(stutter(), *(come_and_go(testbed, loadgen, lambda: plan.now() > END_AT - 8) for _ in range(2)))
 
 
-async def surge(stage, crowd, plan, _):
+async def surge(testbed, loadgen, plan, _):
     await plan.wait_for(SURGE_AT - 3)
-    calls = [await crowd.book("surge", *plan.sites[:2], video=True) for _ in range(SURGE // len(plan.having("callers")))]
+    calls = [await loadgen.book("surge", *plan.sites[:2], video=True) for _ in range(SURGE // len(plan.having("callers")))]
     await plan.wait_for(SURGE_AT)
     for call in calls:
         call.a.start(), call.b.start()
     await plan.wait_for(SURGE_ENDS_AT)
     await asyncio.gather(*(call.end() for call in calls))
     await plan.wait_for(SURGE_ENDS_AT + 8)  # A claim lapses in 4.5 s.
-    again = await crowd.place("again", *plan.sites[:2], video=True)
-    stage.verdicts.expect("4 room comes back when calls end", again.since, again.name)
+    again = await loadgen.place("again", *plan.sites[:2], video=True)
+    testbed.verdicts.expect("4 room comes back when calls end", again.since, again.name)
     await asyncio.sleep(3)
 
 
-STORIES = [steady, churn, letters, restless, surge]
+STORIES = [steady, churn, fragments, restless, surge]
 
 
 async def tell(plan, index, program, folder, story):
-    stage, record, errors = Stage(program, folder, random.Random(f"{plan.seed} {index} {story.__name__}"), Verdicts()), [], []
-    crowd = Crowd(Fleet(plan, program, folder), stage.dice)
+    testbed, record, errors = Testbed(program, folder, random.Random(f"{plan.seed} {index} {story.__name__}"), Verdicts()), [], []
+    loadgen = LoadGenerator(Fleet(plan, program, folder), testbed.dice)
     await plan.wait_for(0)
     try:
-        await story(stage, crowd, plan, record)
+        await story(testbed, loadgen, plan, record)
     except Exception:
         errors.append(f"{folder}: {traceback.format_exc()}")
-    await asyncio.gather(*(finish(crowd, call, record) for call in list(crowd.calls)))
-    stage.verdicts.hold("each story ran to its end", errors)
-    return record, crowd.stalls, stage.verdicts
+    await asyncio.gather(*(finish(loadgen, call, record) for call in list(loadgen.calls)))
+    testbed.verdicts.hold("each story ran to its end", errors)
+    return record, loadgen.stalls, testbed.verdicts
 
 
 def run(plan, index, program, data, out, story):

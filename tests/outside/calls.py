@@ -154,7 +154,7 @@ class Call:
             await party.life
 
 
-class Crowd:
+class LoadGenerator:
     """Feeds every call, and times itself, so that its own stalls can be told from the system's."""
 
     def __init__(self, world, random):

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from judge import Verdicts
 from saboteur import sabotage
-from stage import Stage
+from testbed import Testbed
 from stories import commands, details, disks, failures, limits, mayhem, messages, networks, overload
 from stories import power, rates, readers, runbook, shedding, starving, states, strangers, tls, turn
 
@@ -38,15 +38,15 @@ STORIES = {story.__name__: story for story in LONG + MIDDLING + SHORT + [details
 
 
 def tell(name, args):
-    stage, errors = Stage(args.program, args.out / name, random.Random(f"{args.seed} {name}"), Verdicts()), []
+    testbed, errors = Testbed(args.program, args.out / name, random.Random(f"{args.seed} {name}"), Verdicts()), []
     start = time.time()
     try:
-        asyncio.run(STORIES[name](stage))
+        asyncio.run(STORIES[name](testbed))
     except Exception:
         errors.append(f"{name}: {traceback.format_exc()}")
-    stage.verdicts.hold("each story ran to its end", errors)
-    print(f"{name}: {stage.verdicts.failures()} failures, in {time.time() - start:.0f} s", flush=True)
-    return stage.verdicts
+    testbed.verdicts.hold("each story ran to its end", errors)
+    print(f"{name}: {testbed.verdicts.failures()} failures, in {time.time() - start:.0f} s", flush=True)
+    return testbed.verdicts
 
 
 if __name__ == "__main__":

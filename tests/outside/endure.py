@@ -14,7 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from calls import Crowd
+from calls import LoadGenerator
 from judge import AFTERMATH_S, Verdicts, judge
 from world import World, clock
 
@@ -64,21 +64,21 @@ async def harm(world, dice, end, verdicts):
         await asyncio.sleep(AFTERMATH_S + dice.uniform(0, 2))
 
 
-async def churn(crowd, dice, end, length_s, video, verdicts):
-    world = crowd.world
+async def churn(loadgen, dice, end, length_s, video, verdicts):
+    world = loadgen.world
     while time.time() < end:
-        call = await crowd.place("churn", dice.choice(SITES), dice.choice(SITES), video=video)
+        call = await loadgen.place("churn", dice.choice(SITES), dice.choice(SITES), video=video)
         await asyncio.sleep(min(dice.expovariate(1 / length_s), end - time.time()))
         dice.choice(call.parties).hang_up()
         await asyncio.sleep(dice.uniform(0, 0.3))
         await call.end()
-        crowd.forget(call)
+        loadgen.forget(call)
         before = verdicts.failures()
-        judge(call, crowd.stalls, verdicts)
+        judge(call, loadgen.stalls, verdicts)
         if call.refused():
             print("refused:", verdicts.refusals[-1], flush=True)
         if verdicts.failures() > before:
-            crowd.save(call)
+            loadgen.save(call)
         else:
             for file in (world.folder / "calls").glob(f"{call.name}[ab].*"):
                 file.unlink()
@@ -131,14 +131,14 @@ async def endure(args):
     verdicts, seeds = Verdicts(), random.Random(args.seed)
     fork = lambda: random.Random(seeds.random())
     async with World(args.program, args.out / "world", SETTINGS) as world:
-        crowd, end = Crowd(world, fork()), time.time() + args.minutes * 60
+        loadgen, end = LoadGenerator(world, fork()), time.time() + args.minutes * 60
         print(clock(time.time()), f"seed {args.seed}, in {args.out}, until {clock(end + QUIET_S)}", flush=True)
-        callers = [churn(crowd, fork(), end, args.length_s, slot < 2, verdicts) for slot in range(CALLS)]
+        callers = [churn(loadgen, fork(), end, args.length_s, slot < 2, verdicts) for slot in range(CALLS)]
         rows, *_ = await asyncio.gather(watch(world, end, verdicts), harm(world, fork(), end, verdicts), *callers)
         await asyncio.sleep(QUIET_S)
         for relay in world.relays():
             judge_levels(relay, [row for row in rows if row["relay"] == relay], await sample(world, relay), verdicts)
-    verdicts.figures["our own stalls, ms"] = [(end - start) * 1e3 for start, end in crowd.stalls]
+    verdicts.figures["our own stalls, ms"] = [(end - start) * 1e3 for start, end in loadgen.stalls]
     return verdicts.conclude(args.out)
 
 

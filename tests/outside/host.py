@@ -1,4 +1,4 @@
-"""One machine's part in the timetable: it runs its relay or store, strikes it, and keeps a diary of what it did."""
+"""One machine's part in the timetable: it runs its relay or store, strikes it, and keeps a host_record of what it did."""
 
 import asyncio
 import contextlib
@@ -14,13 +14,13 @@ import urllib.request
 
 from timetable import END_AT, timetable
 
-LINGER_S = 90  # After the end, for the last letters to be collected.
+LINGER_S = 90  # After the end, for the last fragments to be collected.
 ETCD_STATUS = "https://127.0.0.1:2379/v3/maintenance/status"
 TABLE, FIRST_RULE = 77, 1000
 SINK = "outside-sink"
 
 
-class Diary:
+class HostRecord:
     def __init__(self, path):
         self.file = open(path, "a", buffering=1)
 
@@ -67,10 +67,10 @@ class Wire:
 class Server:
     """A relay or a store node, in a process group of its own, since a store runs etcd as its child."""
 
-    def __init__(self, plan, host, program, data, out, diary):
+    def __init__(self, plan, host, program, data, out, host_record):
         self.provided, self.disk, self.old = plan.fleet / host.name.replace("/", "-"), data / "disk", data / "old"
         self.command = [program, host.role, "--config", self.disk / f"{host.role}.toml"]
-        self.log, self.diary, self.process = open(out / f"{host.role}.log", "a"), diary, None
+        self.log, self.host_record, self.process = open(out / f"{host.role}.log", "a"), host_record, None
 
     def start(self):
         shutil.copytree(self.provided, self.disk, dirs_exist_ok=True)  # Its configuration and keys count as provisioned.
@@ -83,7 +83,7 @@ class Server:
     async def stop(self, how=signal.SIGKILL, patience_s=0):
         """Says whether it went within `patience_s`."""
         if self.process.poll() is not None:
-            self.diary.note("found dead", status=self.process.returncode)
+            self.host_record.note("found dead", status=self.process.returncode)
         self.send(how)
         await asyncio.sleep(patience_s)
         gone = self.process.poll() is not None
@@ -97,7 +97,7 @@ class Server:
             await (copy(self.disk, self.old) if step.kind == "copy" else asyncio.sleep(step.for_s))
             self.send(signal.SIGCONT)
         elif step.kind == "drain":
-            self.diary.note("drained", in_time=await self.stop(signal.SIGTERM, step.for_s))
+            self.host_record.note("drained", in_time=await self.stop(signal.SIGTERM, step.for_s))
             self.start()
         elif step.kind == "kill":
             await asyncio.gather(self.crash(step.disk), asyncio.sleep(step.for_s))
@@ -116,7 +116,7 @@ class Server:
         while True:
             seat = await asyncio.to_thread(ask_seat, tls)
             if seat != last:
-                self.diary.note("seat", seat=seat)
+                self.host_record.note("seat", seat=seat)
             last = seat
             await asyncio.sleep(0.5)
 
@@ -140,23 +140,23 @@ async def copy(source, target):
 
 async def play(plan, host, program, data, out):
     """Started again after a power cut, it carries on from where the timetable then is."""
-    diary, wire = Diary(out / "diary.jsonl"), Wire()
-    diary.note("boot")
-    server = host.role != "callers" and Server(plan, host, program, data, out, diary)
+    host_record, wire = HostRecord(out / "host_record.jsonl"), Wire()
+    host_record.note("boot")
+    server = host.role != "callers" and Server(plan, host, program, data, out, host_record)
 
     async def perform(number, step):
         await plan.wait_for(step.at)
         start, unreached = time.time(), [far for near, far in step.drops if near == host]
         if unreached:
-            diary.note("step", number=number, start=start, dropped=await wire.cut(number, unreached, step.for_s))
+            host_record.note("step", number=number, start=start, dropped=await wire.cut(number, unreached, step.for_s))
         elif host in step.targets and not step.drops:
             await server.suffer(step)
-            diary.note("step", number=number, start=start)
+            host_record.note("step", number=number, start=start)
 
     await wire.lay()
     try:
         async with asyncio.TaskGroup() as tasks:
-            watchers = [tasks.create_task(diary.keep_pulse())]
+            watchers = [tasks.create_task(host_record.keep_pulse())]
             if server:
                 server.start()
             if host.role == "store":
@@ -165,7 +165,7 @@ async def play(plan, host, program, data, out):
                 if step.at > plan.now() and step.kind != "power":
                     tasks.create_task(perform(number, step))
             await plan.wait_for(END_AT)
-            diary.note("end", running=not server or server.process.poll() is None)
+            host_record.note("end", running=not server or server.process.poll() is None)
             await asyncio.sleep(LINGER_S if server else 0)
             for watcher in watchers:
                 watcher.cancel()

@@ -92,7 +92,7 @@ class Loopback(World):
         with contextlib.suppress(OSError, ValueError):
             reader, writer = await asyncio.open_connection(self.hosts[name][0], 2381, ssl=self.tls)
             with contextlib.closing(writer):
-                return json.loads(await asyncio.wait_for(reader.readline(), 1))["standing"]["serving"]
+                return json.loads(await asyncio.wait_for(reader.readline(), 1))["store_status"]["serving"]
 
     async def serving(self, names, patience_s=30):
         deadline = time.time() + patience_s

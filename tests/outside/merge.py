@@ -23,28 +23,28 @@ PUNCTUAL_S = 0.25  # A step that began later than this was not the step of the t
 FULL_AT = SURGE_AT + 10
 
 
-def entries(diary, did):
-    return [entry for entry in diary if entry["did"] == did]
+def entries(host_record, did):
+    return [entry for entry in host_record if entry["did"] == did]
 
 
-def outage(plan, step, diary):
+def outage(plan, step, host_record):
     """From the last thing that a host wrote until it started again, if that was when it should have lost power."""
-    for last, entry in zip(diary, diary[1:]):
+    for last, entry in zip(host_record, host_record[1:]):
         if entry["did"] == "boot" and abs(last["at"] - plan.start - step.at) < POWER_SLACK_S:
             return last["at"], entry["at"]
 
 
-def faults_done(plan, diaries, verdicts):
+def faults_done(plan, host_records, verdicts):
     """Gives each step with its fault, having made sure that every host played its part."""
     for number, step in enumerate(timetable(plan)):
         start, end = plan.start + step.at, plan.start + step.at + step.for_s
         if step.kind == "power":
-            spans = [outage(plan, step, diaries[host]) for host in step.targets]
+            spans = [outage(plan, step, host_records[host]) for host in step.targets]
             done = all(spans)
             start, end = spans[0] or (start, end)
         else:
             players = {near for near, _ in step.drops} or step.targets
-            notes = [note for host in players for note in entries(diaries[host], "step") if note["number"] == number]
+            notes = [note for host in players for note in entries(host_records[host], "step") if note["number"] == number]
             done = len(notes) == len(players) and all(note["start"] < start + PUNCTUAL_S for note in notes)
             done = done and any(note.get("dropped", 1) for note in notes)
         verdicts.expect("every step of the timetable was carried out", done, f"{step} at {step.at:.0f} s")
@@ -63,15 +63,15 @@ def judge_seat(host, changes, verdicts):
     verdicts.expect("every store node has its vote again at the end", not left, f"{host.name}: {changes[-1]}")
 
 
-def judge_hosts(diaries, verdicts):
-    for host, diary in diaries.items():
-        alive = not entries(diary, "found dead") and [end["running"] for end in entries(diary, "end")] == [True]
+def judge_hosts(host_records, verdicts):
+    for host, host_record in host_records.items():
+        alive = not entries(host_record, "found dead") and [end["running"] for end in entries(host_record, "end")] == [True]
         verdicts.expect("no relay or store ends by itself", alive, host.name)
         if host.role == "store":
-            judge_seat(host, entries(diary, "seat"), verdicts)
-        for drained in entries(diary, "drained"):
+            judge_seat(host, entries(host_record, "seat"), verdicts)
+        for drained in entries(host_record, "drained"):
             verdicts.expect("SIGTERM ends a relay within 5 s", drained["in_time"], host.name)
-        verdicts.figures[f"stalls of {host.role} machines, ms"] += [(s["at"] - s["since"]) * 1e3 for s in entries(diary, "stall")]
+        verdicts.figures[f"stalls of {host.role} machines, ms"] += [(s["at"] - s["since"]) * 1e3 for s in entries(host_record, "stall")]
 
 
 def routes(call, moment):
@@ -137,7 +137,7 @@ def judge_record(path, plan, faults):
                 felt.append((number, longest_gap(call, *window), harm(call, *window, stalls)))
     if path.stem == "steady":
         judge_steady(calls, faults, verdicts)
-    elif path.stem == "letters":
+    elif path.stem == "fragments":
         note_silences(calls, verdicts)
     return verdicts, felt, load
 
@@ -170,10 +170,10 @@ def merge(plan, folder):
     """`folder` holds, at any depth, the folder that each host wrote."""
     verdicts, felt, load = Verdicts(), [], collections.Counter()
     written = {plan.hosts[int(path.read_text())]: path.parent for path in folder.rglob("index")}
-    diaries = {host: [json.loads(line) for line in open(written[host] / "diary.jsonl")] for host in plan.hosts}
+    host_records = {host: [json.loads(line) for line in open(written[host] / "host_record.jsonl")] for host in plan.hosts}
     print(f"seed {plan.seed}; the start was at {clock(plan.start)}")
-    faults = list(faults_done(plan, diaries, verdicts))
-    judge_hosts(diaries, verdicts)
+    faults = list(faults_done(plan, host_records, verdicts))
+    judge_hosts(host_records, verdicts)
     records = [written[host] / f"{story.__name__}.record" for story in STORIES for host in plan.having("callers")]
     verdicts.hold("every story left its record", [path for path in records if not path.exists()], len(records))
     with ProcessPoolExecutor(8) as pool:

@@ -23,22 +23,22 @@ MUST_NOTICE = [
 ]
 
 
-async def sabotage(stage):
+async def sabotage(testbed):
     """One call is sabotaged and one is not; the judge must tell them apart."""
-    verdicts, stage.verdicts = stage.verdicts, Verdicts(loud=False)
-    os.environ["MESHLINE"] = str(stage.program)
-    async with stage.world("--redb", sites=["london", "paris"]) as (_, crowd):
-        sound = await crowd.place("sound", "london", "paris", says_per_s=10)
-        broken = await crowd.book("broken", "london", "paris", says_per_s=10)
+    verdicts, testbed.verdicts = testbed.verdicts, Verdicts(loud=False)
+    os.environ["MESHLINE"] = str(testbed.program)
+    async with testbed.world("--redb", sites=["london", "paris"]) as (_, loadgen):
+        sound = await loadgen.place("sound", "london", "paris", says_per_s=10)
+        broken = await loadgen.book("broken", "london", "paris", says_per_s=10)
         broken.program = __file__
         broken.a.start(), broken.b.start()
         await asyncio.sleep(5)
     for claim in MUST_NOTICE:
-        blamed = {failure.split("-")[0] for failure in stage.verdicts.broken[claim]}
+        blamed = {failure.split("-")[0] for failure in testbed.verdicts.broken[claim]}
         verdicts.expect("the checker notices sabotage", blamed == {"broken"}, f"{claim}: it blamed {blamed}")
-    harmed = [bool(harm(call, call.since, call.until, crowd.stalls)) for call in (sound, broken)]
+    harmed = [bool(harm(call, call.since, call.until, loadgen.stalls)) for call in (sound, broken)]
     verdicts.expect("the checker notices sabotage", harmed == [False, True], f"usable: {harmed}")
-    stage.verdicts = verdicts
+    testbed.verdicts = verdicts
 
 
 def spoil_media(sock, outlet):

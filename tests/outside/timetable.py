@@ -77,7 +77,7 @@ def stores(plan, dice):
     yield Step(90, 2, "kill", tuple(nodes))
     for at, disk, sleeper, forgetter, witness in ((110, "empty", a, b, c), (145, "old", b, c, a), (180, "empty", c, a, b)):
         # Two acknowledge while the third is cut off. Then one of the two forgets, and the other is silent:
-        # the forgetful one and the sleeper are a majority that has never seen these letters.
+        # the forgetful one and the sleeper are a majority that has never seen these fragments.
         yield Step(at - 2, 0, "copy", (forgetter,))
         yield cut_off(plan, "isolate", at, 7.5, sleeper)
         yield Step(at + 7, 0.5, "kill", (forgetter,), disk)

@@ -4,11 +4,11 @@
 
 /**
  * One piece of a message that is not yet acknowledged.
- * @typedef {object} Letter
+ * @typedef {object} MessageFragment
  * @property {number} number
  * @property {string} plain In Base64: its kind, and then its part of the message.
  * @property {string} nonce Kept so that a repeat has the same bytes, as the mailbox demands.
- * @property {number} [seq] On the last letter of one of the app's messages, that message's number.
+ * @property {number} [seq] On the last fragment of one of the app's messages, that message's number.
  */
 
 const fresh = () => ({
@@ -18,11 +18,11 @@ const fresh = () => ({
   peerId: 0,
   /** How often the page has joined. */
   incarnation: 0,
-  /** The last letter that was written. */
+  /** The last fragment that was written. */
   written: 0,
-  /** @type {Letter[]} */
+  /** @type {MessageFragment[]} */
   pending: [],
-  /** The last letter of the last message that was delivered here. */
+  /** The last fragment of the last message that was delivered here. */
   cursor: 0,
   /** Counts of the app's own messages. */
   sent: 0,

@@ -34,7 +34,7 @@ class Page {
   acked = 0;
   hasLostState = false;
   isAway = false;
-  /** Its letters in the mailbox. */
+  /** Its fragments in the mailbox. */
   stored = new Map();
   storage = new Map();
 
@@ -101,11 +101,11 @@ class World {
         own.stored.set(number, body);
         this.#give(own, { type: "stored", number, stamp: Buffer.from(fromBase64(body).slice(-4)).readUInt32LE() });
       } else {
-        const letters = [...other.stored]
+        const fragments = [...other.stored]
           .filter(([number]) => number >= from)
           .sort(([a], [b]) => a - b)
           .slice(0, 32);
-        letters.forEach(([number, body]) =>
+        fragments.forEach(([number, body]) =>
           this.#give(own, { type: "letter", number: number + (this.random() < this.harm / 3), body }),
         );
         this.#give(own, {

@@ -11,10 +11,10 @@ from judge import AFTERMATH_S, harm
 from world import alive, with_children
 
 
-async def commands(stage):
-    expect = stage.verdicts.expect
-    async with stage.world("--redb", sites=["london", "paris", "new-york"], relays_per_site=2) as (world, crowd):
-        call = await crowd.place("steady", "london", "new-york")
+async def commands(testbed):
+    expect = testbed.verdicts.expect
+    async with testbed.world("--redb", sites=["london", "paris", "new-york"], relays_per_site=2) as (world, loadgen):
+        call = await loadgen.place("steady", "london", "new-york")
         route, relays = call.a.route(), world.relays()
         apart = route["edge"] != route["standby"] and not set(route["path"][1:-1]) & set(route["backup"][1:-1])
         expect("a call has a standby edge and a disjoint backup", apart and route["path"] != route["backup"], route)
@@ -34,9 +34,9 @@ async def commands(stage):
             spare.rename(directory)
             await asyncio.sleep(1.5)
             wrong = [relay for relay in relays if (await world.metrics(relay))["meshline_reload_rejected"] != rejected]
-            stage.verdicts.hold("a bad directory is rejected, and a mended one taken", wrong, len(relays))
+            testbed.verdicts.hold("a bad directory is rejected, and a mended one taken", wrong, len(relays))
         await call.end()
-        why = harm(call, call.since, call.until, crowd.stalls)
+        why = harm(call, call.since, call.until, loadgen.stalls)
         expect("a bad directory harms no call", not why, why)
 
         pids = await with_children([entry["pid"] for entry in world.processes().values()])
@@ -45,10 +45,10 @@ async def commands(stage):
         expect("kill -9 of a lab ends all that it started", await until(lambda: not any(map(alive, pids)), 2), pids)
 
 
-async def tokens(stage):
+async def tokens(testbed):
     """A token's expiry is the last moment to join, and nothing to a call that has been admitted."""
-    async with stage.world("--redb", sites=["london", "paris", "new-york"], relays_per_site=2) as (world, crowd):
-        prompt, tardy = calls = [await crowd.book("token", "london", "new-york") for _ in range(2)]
+    async with testbed.world("--redb", sites=["london", "paris", "new-york"], relays_per_site=2) as (world, loadgen):
+        prompt, tardy = calls = [await loadgen.book("token", "london", "new-york") for _ in range(2)]
         for call in calls:
             command = [world.program, "mint", "--directory", world.folder / "directory.toml", "--valid-s", "3"]
             command += ["--issuer", world.folder / "hosts/issuer.key"]
@@ -59,9 +59,9 @@ async def tokens(stage):
         tardy.a.start(), tardy.b.start()
         await until(lambda: tardy.a.saw("ended") and tardy.b.saw("ended"), 5)
         reasons = [refusal["reason"] for party in tardy.parties for refusal in party.saw("refused")]
-        stage.verdicts.expect("an expired token is refused as `expired`", reasons == ["expired"] * 2, reasons)
+        testbed.verdicts.expect("an expired token is refused as `expired`", reasons == ["expired"] * 2, reasons)
         mode = os.stat(f"{prompt.a.path}.state").st_mode & 0o777
-        stage.verdicts.expect("a state file is readable only by its owner", not mode & 0o077, oct(mode))
+        testbed.verdicts.expect("a state file is readable only by its owner", not mode & 0o077, oct(mode))
         await world.fault("crash", 1, target=prompt.b.route()["edge"], disk="empty")
         await asyncio.sleep(1 + AFTERMATH_S)
         await prompt.a.kill()
@@ -69,10 +69,10 @@ async def tokens(stage):
         await asyncio.sleep(2)
 
 
-async def no_state(stage):
+async def no_state(testbed):
     """A party changes edge, and then restarts with no memory of that."""
-    async with stage.world("--redb", sites=["london", "paris", "new-york"], relays_per_site=2) as (world, crowd):
-        call = await crowd.place("moved", "london", "new-york", says_per_s=0)
+    async with testbed.world("--redb", sites=["london", "paris", "new-york"], relays_per_site=2) as (world, loadgen):
+        call = await loadgen.place("moved", "london", "new-york", says_per_s=0)
         await asyncio.sleep(1)
         await world.fault("pause", 1, target=call.a.route()["edge"])
         await asyncio.sleep(2.5)
@@ -81,12 +81,12 @@ async def no_state(stage):
         await asyncio.sleep(5)
 
 
-async def simulator(stage):
+async def simulator(testbed):
     """The README's first scenario. A seed must fix everything that the callers felt."""
     scenario, felt = Path(__file__).parents[3] / "scenarios/first-failures.toml", []
     for run, seed in enumerate("112"):
-        out = stage.folder / str(run)
-        subprocess.run([stage.program, "sim", "run", scenario, "--out", out, "--seed", seed], capture_output=True, check=True)
+        out = testbed.folder / str(run)
+        subprocess.run([testbed.program, "sim", "run", scenario, "--out", out, "--seed", seed], capture_output=True, check=True)
         report = json.loads((out / "report.json").read_text())
         felt.append([report[key] for key in ("calls", "media", "control", "gap_ms", "delay_ms", "faults")])
-    stage.verdicts.expect("a seed fixes a simulated run", felt[0] == felt[1] != felt[2], felt)
+    testbed.verdicts.expect("a seed fixes a simulated run", felt[0] == felt[1] != felt[2], felt)

@@ -11,9 +11,9 @@ from stories.shedding import delivered
 SITES = ["london", "paris", "new-york"]
 
 
-async def costs_and_pace(stage, world, crowd):
-    expect = stage.verdicts.expect
-    call = await crowd.book("pace", "london", "paris", says_per_s=0)
+async def costs_and_pace(testbed, world, loadgen):
+    expect = testbed.verdicts.expect
+    call = await loadgen.book("pace", "london", "paris", says_per_s=0)
     call.a.start(), call.b.start()
     await until(lambda: call.since, 5)
     await asyncio.sleep(1)
@@ -21,7 +21,7 @@ async def costs_and_pace(stage, world, crowd):
     await asyncio.sleep(3)
     stored, fetches = await world.count("mailbox_stored"), await world.count("mailbox_fetches")
     expect("a healthy call costs the store no write", not stored, stored)
-    stage.verdicts.figures["reads that a healthy call cost the store"].append(fetches)
+    testbed.verdicts.figures["reads that a healthy call cost the store"].append(fetches)
     call.says_per_s, start = 0, time.time()
     for _ in range(12):  # More than may be unacknowledged, so `connect` must stop reading.
         call.a.say(16384)
@@ -30,9 +30,9 @@ async def costs_and_pace(stage, world, crowd):
     expect("messages are paced to about 28 kB a second", 20 < pace < 40, pace)
 
 
-async def counts(stage, crowd):
+async def counts(testbed, loadgen):
     """A party is stopped for a second, so that what we send it grows stale at its own port."""
-    call = await crowd.place("counts", "london", "paris")
+    call = await loadgen.place("counts", "london", "paris")
     await asyncio.sleep(1)
     await call.a.pause(1)
     await asyncio.sleep(1)
@@ -41,62 +41,62 @@ async def counts(stage, crowd):
     await call.end()
     [ended], heard = call.a.saw("ended"), len(call.b.streams[AUDIO].numbers)
     right = ended["received"] == heard and 25 <= ended["stale_input"] <= 35 and ended["settled"]
-    stage.verdicts.expect("`ended` counts what was received and what was stale", right, f"{ended}; we heard {heard}")
+    testbed.verdicts.expect("`ended` counts what was received and what was stale", right, f"{ended}; we heard {heard}")
 
 
-async def rejoin(stage, crowd):
-    call = await crowd.place("rejoin", "london", "new-york", says_per_s=0)
+async def rejoin(testbed, loadgen):
+    call = await loadgen.place("rejoin", "london", "new-york", says_per_s=0)
     for party in call.parties:
         await asyncio.sleep(2)
         await party.kill()
         party.revive(state=False)
         start = time.time()
         await until(lambda: len(party.saw("admitted")) == 2, 2)
-        stage.verdicts.figures["time to rejoin without state over a 74 ms round trip, ms"].append((party.saw("admitted")[-1]["at"] - start) * 1e3)
+        testbed.verdicts.figures["time to rejoin without state over a 74 ms round trip, ms"].append((party.saw("admitted")[-1]["at"] - start) * 1e3)
 
 
-async def going_home(stage, world, crowd):
-    call = await crowd.place("home", "paris", "new-york")
+async def going_home(testbed, world, loadgen):
+    call = await loadgen.place("home", "paris", "new-york")
     await asyncio.sleep(1)
     await world.fault("outage", 2, single=False, target="paris")
     await asyncio.sleep(2)
     home = await until(lambda: call.a.route()["edge"].startswith("paris"), 15)
     away_s = time.time() - world.faults[-1].end
-    stage.verdicts.expect("a caller goes home, but not within 5 s", home and away_s >= 5, away_s)
-    stage.verdicts.figures["time from a site's return until its caller is home, ms"].append(away_s * 1e3)
+    testbed.verdicts.expect("a caller goes home, but not within 5 s", home and away_s >= 5, away_s)
+    testbed.verdicts.figures["time from a site's return until its caller is home, ms"].append(away_s * 1e3)
     await call.end()
 
 
-async def details(stage):
-    async with stage.world("--redb", sites=SITES, relays_per_site=2, loss_percent=0) as (world, crowd):
-        await costs_and_pace(stage, world, crowd)
-        await asyncio.gather(counts(stage, crowd), rejoin(stage, crowd))
-        await asyncio.gather(*(call.end() for call in crowd.calls))
-        await going_home(stage, world, crowd)
+async def details(testbed):
+    async with testbed.world("--redb", sites=SITES, relays_per_site=2, loss_percent=0) as (world, loadgen):
+        await costs_and_pace(testbed, world, loadgen)
+        await asyncio.gather(counts(testbed, loadgen), rejoin(testbed, loadgen))
+        await asyncio.gather(*(call.end() for call in loadgen.calls))
+        await going_home(testbed, world, loadgen)
 
 
-async def patience(stage):
+async def patience(testbed):
     """A party waits ten minutes for the other, but not for ever."""
-    async with stage.world("--redb", sites=SITES, relays_per_site=2) as (_, crowd):
-        late, never = [await crowd.book("patient", "london", "paris", says_per_s=0) for _ in range(2)]
-        left = await crowd.place("left", "london", "paris", says_per_s=0)
+    async with testbed.world("--redb", sites=SITES, relays_per_site=2) as (_, loadgen):
+        late, never = [await loadgen.book("patient", "london", "paris", says_per_s=0) for _ in range(2)]
+        left = await loadgen.place("left", "london", "paris", says_per_s=0)
         late.a.start(), never.a.start()
         await left.b.kill()
         await asyncio.sleep(590)
         late.b.start()
-        stage.verdicts.expect("a party waits ten minutes for the other", await until(lambda: late.since, 2), late.a.events)
+        testbed.verdicts.expect("a party waits ten minutes for the other", await until(lambda: late.since, 2), late.a.events)
         await until(never.a.life.done, 60)
         for call in (left, never):
             waited_s = [end["at"] - call.joined for end in call.a.saw("ended") if end["reason"] == "lost"]
-            stage.verdicts.expect("one that waits in vain ends as `lost`, with status 1", waited_s and call.a.exits == [1], call.a.events)
-            stage.verdicts.figures[f"time until a party is `lost` whose other {'vanished' if call is left else 'never came'}, s"] += waited_s
-            await crowd.withdraw(call)
+            testbed.verdicts.expect("one that waits in vain ends as `lost`, with status 1", waited_s and call.a.exits == [1], call.a.events)
+            testbed.verdicts.figures[f"time until a party is `lost` whose other {'vanished' if call is left else 'never came'}, s"] += waited_s
+            await loadgen.withdraw(call)
 
 
-async def only_just(stage):
+async def only_just(testbed):
     """Is the limit on age bought by dropping what would have been in time? Nothing is promised, so these are figures."""
-    async with stage.world("--redb", sites=SITES[::2], relays_per_site=2, loss_percent=0) as (world, crowd):
-        call = await crowd.place("just", "london", "new-york")
+    async with testbed.world("--redb", sites=SITES[::2], relays_per_site=2, loss_percent=0) as (world, loadgen):
+        call = await loadgen.place("just", "london", "new-york")
         await asyncio.sleep(5)
         audio = call.a.streams[AUDIO]
         usual_ms = min(at - audio.sent[number] for number, at in zip(audio.numbers, audio.arrived)) * 1e3
@@ -104,4 +104,4 @@ async def only_just(stage):
             await world.fault("degrade", 6, single=False, target=SITES[::2], add_delay_ms=round(age_ms - usual_ms))
             await asyncio.sleep(6 + AFTERMATH_S)
             share = delivered(call, AUDIO, world.faults[-1].start + 2, world.faults[-1].end - 0.5)
-            stage.verdicts.figures[f"delivered by a path of {age_ms} ms, %"].append(share * 100)
+            testbed.verdicts.figures[f"delivered by a path of {age_ms} ms, %"].append(share * 100)

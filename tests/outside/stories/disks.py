@@ -40,12 +40,12 @@ def garble_database(disk, dice):
     overwrite(database, 8192, dice.randbytes(written(database) - 8192))  # All but its two headers.
 
 
-def rot_letters(disk, _):
+def rot_fragments(disk, _):
     """Flips a bit in the middle of each stored piece of a long message, which is the only thing there that looks random."""
     [database] = disk.rglob("db")
     content = database.read_bytes()
     sealed = [at for at in range(256, len(content), 512) if len(set(content[at - 256 : at + 256])) > 212 and len(set(content[at - 32 : at + 32])) > 54]
-    assert sealed, "no letters were found"
+    assert sealed, "no fragments were found"
     for at in sealed:
         overwrite(database, at, bytes([content[at] ^ 1]))
 
@@ -55,16 +55,16 @@ def lose_database(disk, _):
     database.unlink()
 
 
-async def strike(stage, fleet, crowd, spoil, together):
-    """Spoils the disk of the node that offices ask first, while it is down alone or `together` with the others."""
-    calls = await asyncio.gather(*(leave_messages(stage, crowd) for _ in range(3)))
+async def strike(testbed, fleet, loadgen, spoil, together):
+    """Spoils the disk of the node that proxies ask first, while it is down alone or `together` with the others."""
+    calls = await asyncio.gather(*(leave_messages(testbed, loadgen) for _ in range(3)))
     victim, down = fleet.stores[0], fleet.stores[: 3 if together else 1]
     what = f"{spoil.__name__}, with {len(down)} down"
     for call in calls:
         call.a.name += f" ({what})"
-    await asyncio.sleep(0.3)  # For etcd to write the letters from its log to its database.
+    await asyncio.sleep(0.3)  # For etcd to write the fragments from its log to its database.
     await asyncio.gather(*map(fleet.stop, down))
-    await asyncio.to_thread(spoil, fleet.home(victim) / "data", stage.dice)
+    await asyncio.to_thread(spoil, fleet.home(victim) / "data", testbed.dice)
     fleet.note(Fault(what, time.time(), time.time(), True))
     for name in down:
         fleet.start(name)
@@ -75,42 +75,42 @@ async def strike(stage, fleet, crowd, spoil, together):
         shutil.rmtree(fleet.home(victim) / "data")
         fleet.start(victim)
         back = await fleet.serving(fleet.stores)
-    stage.verdicts.expect("a cell recovers from one bad disk", back, what)
+    testbed.verdicts.expect("a cell recovers from one bad disk", back, what)
     await asyncio.gather(*map(collect, calls))
 
 
 @contextlib.asynccontextmanager
-async def under_load(stage, crowd):
+async def under_load(testbed, loadgen):
     over = False
-    restless = [asyncio.create_task(come_and_go(stage, crowd, lambda: over)) for _ in range(3)]
+    restless = [asyncio.create_task(come_and_go(testbed, loadgen, lambda: over)) for _ in range(3)]
     yield
     over = True
     await asyncio.gather(*restless)
 
 
-async def damaged_disks(stage):
-    async with stage.fleet(stores=3) as (fleet, crowd):
+async def damaged_disks(testbed):
+    async with testbed.fleet(stores=3) as (fleet, loadgen):
         await fleet.start_all()
-        async with under_load(stage, crowd):
+        async with under_load(testbed, loadgen):
             for together in (False, True):
                 for spoil in (garble_log, cut_log, garble_database, lose_database):
-                    await strike(stage, fleet, crowd, spoil, together)
+                    await strike(testbed, fleet, loadgen, spoil, together)
 
 
-async def silent_rot(stage):
+async def silent_rot(testbed):
     """Damage that etcd does not notice, on one disk of three."""
-    async with stage.fleet(stores=3) as (fleet, crowd):
+    async with testbed.fleet(stores=3) as (fleet, loadgen):
         await fleet.start_all()
-        await strike(stage, fleet, crowd, rot_letters, together=True)
+        await strike(testbed, fleet, loadgen, rot_fragments, together=True)
 
 
-async def another_history(stage):
+async def another_history(testbed):
     """A cell loses all three disks and is founded again. Then a backup from before turns up, with a longer log than the new one."""
-    async with stage.fleet(stores=3) as (fleet, crowd):
+    async with testbed.fleet(stores=3) as (fleet, loadgen):
         await fleet.start_all()
         backup = fleet.home(fleet.stores[0]) / "backup"
         for _ in range(4):  # Each round of restarts raises the term.
-            await asyncio.gather(*map(collect, await asyncio.gather(*(leave_messages(stage, crowd) for _ in range(8)))))
+            await asyncio.gather(*map(collect, await asyncio.gather(*(leave_messages(testbed, loadgen) for _ in range(8)))))
             await asyncio.gather(*map(fleet.stop, fleet.stores))
             await copy(fleet.home(fleet.stores[0]) / "data", backup)
             await fleet.start_all()
@@ -120,7 +120,7 @@ async def another_history(stage):
             shutil.rmtree(fleet.home(name) / "data")
             fleet.start(name)
         founded = await fleet.serving(fleet.stores[:1], 5)
-        stage.verdicts.expect("3 a cell that has served does not start again empty by itself", not founded, "it did")
+        testbed.verdicts.expect("3 a cell that has served does not start again empty by itself", not founded, "it did")
         await asyncio.gather(*map(fleet.stop, fleet.stores))
         for name in fleet.stores:
             (fleet.home(name) / "served").unlink()
@@ -130,17 +130,17 @@ async def another_history(stage):
             shutil.rmtree(disk)
             shutil.copytree(backup, disk)
 
-        async with under_load(stage, crowd):
+        async with under_load(testbed, loadgen):
             for together in (False, True):
-                await strike(stage, fleet, crowd, restore_backup, together)
+                await strike(testbed, fleet, loadgen, restore_backup, together)
 
 
-async def restored(stage):
+async def restored(testbed):
     """A cell is put back to backups of all three disks. Then a later backup of the history that it left turns up."""
-    async with stage.fleet(stores=3) as (fleet, crowd):
+    async with testbed.fleet(stores=3) as (fleet, loadgen):
 
         async def back_up(to):
-            await asyncio.gather(*map(collect, await asyncio.gather(*(leave_messages(stage, crowd) for _ in range(8)))))
+            await asyncio.gather(*map(collect, await asyncio.gather(*(leave_messages(testbed, loadgen) for _ in range(8)))))
             await asyncio.gather(*map(fleet.stop, fleet.stores))
             await asyncio.gather(*(copy(fleet.home(name) / "data", fleet.home(name) / to) for name in fleet.stores))
 
@@ -154,4 +154,4 @@ async def restored(stage):
         await asyncio.gather(*(copy(fleet.home(name) / "earlier", fleet.home(name) / "data") for name in fleet.stores))
         await fleet.start_all()
         for together in (True, False):
-            await strike(stage, fleet, crowd, later_backup, together)
+            await strike(testbed, fleet, loadgen, later_backup, together)

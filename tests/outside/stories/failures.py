@@ -34,40 +34,40 @@ def single_faults(call):
     yield dict(kind="congest", target="busiest", load_share=0.2)
 
 
-async def one_at_a_time(stage):
+async def one_at_a_time(testbed):
     """Promise 1. London is big enough for edges that are not gateways, and reaches Toronto best by a third site."""
     layout = dict(site=[dict(name="london", relays=6)], link=[dict(between=["london", "toronto"], rtt_ms=140)])
-    async with stage.world(sites=ATLANTIC, **layout) as (world, crowd):
-        pairs = [("london", "toronto")] * 4 + [stage.dice.choices(ATLANTIC, k=2) for _ in range(20)]
-        calls = await asyncio.gather(*(crowd.place("single", *pair, video=n % 8 == 0) for n, pair in enumerate(pairs)))
+    async with testbed.world(sites=ATLANTIC, **layout) as (world, loadgen):
+        pairs = [("london", "toronto")] * 4 + [testbed.dice.choices(ATLANTIC, k=2) for _ in range(20)]
+        calls = await asyncio.gather(*(loadgen.place("single", *pair, video=n % 8 == 0) for n, pair in enumerate(pairs)))
         await asyncio.sleep(2)
         for fault in single_faults(calls[0]):
             pid = fault["kind"] == "drain" and world.processes()[fault["target"]]["pid"]
             await world.fault(for_s=5 if pid else 1.5, **fault)
             if pid:
-                stage.verdicts.expect("SIGTERM ends a relay within 5 s", await until(lambda: not alive(pid), 5), pid)
+                testbed.verdicts.expect("SIGTERM ends a relay within 5 s", await until(lambda: not alive(pid), 5), pid)
             await asyncio.sleep(world.faults[-1].end + AFTERMATH_S - time.time())
         await world.pause([calls[0].b.route()["edge"]], 0.45)
         await asyncio.sleep(AFTERMATH_S)
         world.kill(calls[0].a.route()["edge"])
         await asyncio.sleep(AFTERMATH_S)
     for fault in world.faults:
-        harms = [why for call in calls if (why := harm(call, fault.start, fault.end + AFTERMATH_S, crowd.stalls))]
-        stage.verdicts.figures[f"calls of {len(calls)} that a single fault made unusable"].append(len(harms))
+        harms = [why for call in calls if (why := harm(call, fault.start, fault.end + AFTERMATH_S, loadgen.stalls))]
+        testbed.verdicts.figures[f"calls of {len(calls)} that a single fault made unusable"].append(len(harms))
         if harms:
             print(f"noticed by {len(harms)}: {fault.what}; {harms[0]}", flush=True)
         if fault.what.startswith(("drain", "clock")):
-            stage.verdicts.hold("neither SIGTERM nor a jump of the clock harms a call", harms, len(calls))
+            testbed.verdicts.hold("neither SIGTERM nor a jump of the clock harms a call", harms, len(calls))
 
 
-async def late_or_twice(stage):
+async def late_or_twice(testbed):
     """Promise 2, where packets wait: in stopped processes, on slow links, in queues and behind partitions."""
-    sites, dice = ["london", "new-york", "singapore"], stage.dice
+    sites, dice = ["london", "new-york", "singapore"], testbed.dice
     links = [[one, other] for one in sites for other in sites if one < other]
-    async with stage.world(sites=sites, relays_per_site=2) as (world, crowd):
+    async with testbed.world(sites=sites, relays_per_site=2) as (world, loadgen):
 
         def place(n):
-            return crowd.place("late", sites[n % 3], sites[n // 3 % 3], video=n % 6 == 1)
+            return loadgen.place("late", sites[n % 3], sites[n // 3 % 3], video=n % 6 == 1)
 
         async def everywhere(kind, for_s, **keys):
             await asyncio.gather(*(world.fault(kind, for_s, single=False, target=link, **keys) for link in links))
@@ -97,18 +97,18 @@ async def late_or_twice(stage):
     outage = world.faults[-1]
     for call in calls:
         heard = all(any(outage.start + 3 < at < outage.end for at in stream.arrived) for stream in call.streams())
-        stage.verdicts.expect("the callers of a dark site carry on at another", heard, call.name)
+        testbed.verdicts.expect("the callers of a dark site carry on at another", heard, call.name)
 
 
-async def thin_and_far(stage):
+async def thin_and_far(testbed):
     """Promise 1 at its hardest: long hops, sites of one relay, and calls struck in the moment of their admission."""
     sites = ["london", "frankfurt", "new-york", "toronto", "singapore", "tokyo", "los-angeles"]
     layout = dict(relays_per_site=1, site=[dict(name=name, relays=2) for name in ("singapore", "tokyo", "los-angeles")])
-    async with stage.world("--redb", sites=sites, loss_percent=1, **layout) as (world, crowd):
+    async with testbed.world("--redb", sites=sites, loss_percent=1, **layout) as (world, loadgen):
         for turn in range(9):
             pair = [("london", "new-york"), ("singapore", "frankfurt"), ("tokyo", "toronto")][turn % 3]
-            call = await crowd.place("young", *pair, video=turn < 2)
-            route = stage.dice.choice(call.parties).route()
+            call = await loadgen.place("young", *pair, video=turn < 2)
+            route = testbed.dice.choice(call.parties).route()
             if turn < 3:
                 await world.pause([route["edge"]], 1.5)
             elif turn < 6:
@@ -118,36 +118,36 @@ async def thin_and_far(stage):
             await asyncio.sleep(world.faults[-1].end + AFTERMATH_S - time.time())
 
 
-async def edge_gone(stage):
+async def edge_gone(testbed):
     """Parties restart from their state files just before or after their edge dies."""
-    async with stage.world("--redb", sites=["london", "paris"], relays_per_site=2) as (world, crowd):
+    async with testbed.world("--redb", sites=["london", "paris"], relays_per_site=2) as (world, loadgen):
 
         async def restart(call):
-            await asyncio.sleep(stage.dice.uniform(0, 0.8))
+            await asyncio.sleep(testbed.dice.uniform(0, 0.8))
             await call.b.kill()
             call.b.revive()
 
-        calls = await asyncio.gather(*(crowd.place("orphan", "london", "paris", state=True) for _ in range(24)))
+        calls = await asyncio.gather(*(loadgen.place("orphan", "london", "paris", state=True) for _ in range(24)))
         for turn in range(4):
             await asyncio.sleep(2)
             await asyncio.gather(world.fault("crash", 1 + turn // 2, target=f"paris/{turn % 2}"), *map(restart, calls), asyncio.sleep(3))
         await asyncio.sleep(2)
 
 
-async def stopped_while_writing(stage):
+async def stopped_while_writing(testbed):
     """Promise 2 at its last step: the receiver is stopped just as it is handing over a backlog."""
-    async with stage.world("--redb", sites=["london", "paris"], relays_per_site=2) as (_, crowd):
+    async with testbed.world("--redb", sites=["london", "paris"], relays_per_site=2) as (_, loadgen):
         end = time.time() + 25
 
         async def stutter():
-            call = await crowd.place("writing", "london", "paris", video=True)
+            call = await loadgen.place("writing", "london", "paris", video=True)
             video = call.a.streams[VIDEO]
             await asyncio.sleep(1)
             while time.time() < end:
                 await call.b.pause(0.2, before_waking=video.hear)
                 select.select([video.outlet], [], [], 0.01)
                 await call.b.pause(0.42)
-                await asyncio.sleep(stage.dice.uniform(0, 0.03))
+                await asyncio.sleep(testbed.dice.uniform(0, 0.03))
             await asyncio.sleep(2)
 
         await asyncio.gather(*(stutter() for _ in range(12)))

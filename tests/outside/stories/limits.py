@@ -9,31 +9,31 @@ from smalldisk import SmallDisk
 from stories.messages import collect, leave_messages
 
 QUOTA, RETENTION_S = 20, 8
-OVERSTAY_S = RETENTION_S / 16 + 4 + 1  # By how much a letter may be kept too long, and a second for etcd to notice.
+OVERSTAY_S = RETENTION_S / 16 + 4 + 1  # By how much a fragment may be kept too long, and a second for etcd to notice.
 
 
-async def ring(crowd, story, sizes):
+async def ring(loadgen, story, sizes):
     """A call whose party A talks before B has joined."""
-    call = await crowd.book(story, "london", "paris", says_per_s=0)
+    call = await loadgen.book(story, "london", "paris", says_per_s=0)
     call.a.start()
     for size in sizes:
         call.a.say(size)
     return call
 
 
-async def over_quota(stage, crowd):
-    call = await ring(crowd, "quota", [0] * (QUOTA + 10))
+async def over_quota(testbed, loadgen):
+    call = await ring(loadgen, "quota", [0] * (QUOTA + 10))
     await asyncio.sleep(3)
     right = 0 < call.a.acked() <= QUOTA and call.a.saw("error")
-    stage.verdicts.expect("3 a full mailbox gives an error, and no acknowledgement", right, f"{call.name}: {call.a.acked()} acknowledged")
+    testbed.verdicts.expect("3 a full mailbox gives an error, and no acknowledgement", right, f"{call.name}: {call.a.acked()} acknowledged")
     call.b.start()
     passed = await until(lambda: call.a.acked() == len(call.a.said), 5)
-    stage.verdicts.expect("3 what the mailbox rejected is still tried directly", passed, call.name)
+    testbed.verdicts.expect("3 what the mailbox rejected is still tried directly", passed, call.name)
 
 
-async def collected_after(stage, crowd, wait_s):
+async def collected_after(testbed, loadgen, wait_s):
     """A's first messages are `wait_s` old when B comes for them, and its last are fresh. A is dead by then."""
-    call = await ring(crowd, "retention", [0] * 3)
+    call = await ring(loadgen, "retention", [0] * 3)
     await until(lambda: call.a.acked() == 3, 5)
     await asyncio.sleep(wait_s)
     call.a.say(), call.a.say()
@@ -43,101 +43,101 @@ async def collected_after(stage, crowd, wait_s):
     await until(lambda: len(call.b.saw("control")) == 5 or call.b.saw("error"), 5)
     await asyncio.sleep(2)
     await call.b.kill()
-    await crowd.withdraw(call)
+    await loadgen.withdraw(call)
     if wait_s < RETENTION_S:
-        stage.verdicts.expect("3 a letter is kept for its retention", len(call.b.saw("control")) == 5, f"{call.name}: {call.b.events}")
-        judge_control(call.a, call.b, stage.verdicts)
+        testbed.verdicts.expect("3 a fragment is kept for its retention", len(call.b.saw("control")) == 5, f"{call.name}: {call.b.events}")
+        judge_control(call.a, call.b, testbed.verdicts)
     else:
         right = call.b.saw("error") and not call.b.saw("control")
-        stage.verdicts.expect("3 an expired letter is reported, and none after it is delivered", right, f"{call.name}: {call.b.events}")
+        testbed.verdicts.expect("3 an expired fragment is reported, and none after it is delivered", right, f"{call.name}: {call.b.events}")
 
 
-async def limits(stage, stores):
-    async with stage.fleet(stores=stores) as (fleet, crowd):
+async def limits(testbed, stores):
+    async with testbed.fleet(stores=stores) as (fleet, loadgen):
         fleet.configure(fleet.hosts, quota=QUOTA, retention_s=RETENTION_S)
         await fleet.start_all()
         waits = RETENTION_S - 1, RETENTION_S + OVERSTAY_S
-        await asyncio.gather(over_quota(stage, crowd), *(collected_after(stage, crowd, wait_s) for wait_s in waits))
+        await asyncio.gather(over_quota(testbed, loadgen), *(collected_after(testbed, loadgen, wait_s) for wait_s in waits))
 
 
-async def limits_of_redb(stage):
-    await limits(stage, stores=0)
+async def limits_of_redb(testbed):
+    await limits(testbed, stores=0)
 
 
-async def limits_of_etcd(stage):
-    await limits(stage, stores=3)
+async def limits_of_etcd(testbed):
+    await limits(testbed, stores=3)
 
 
-async def overfill(crowd):
-    """Parties leave 3 MB of letters, and die unheard. So the store has the only copy of what it took."""
-    calls = [await ring(crowd, "full", [16384] * 12) for _ in range(16)]
+async def overfill(loadgen):
+    """Parties leave 3 MB of fragments, and die unheard. So the store has the only copy of what it took."""
+    calls = [await ring(loadgen, "full", [16384] * 12) for _ in range(16)]
     await asyncio.sleep(9)
     await asyncio.gather(*(call.a.kill() for call in calls))
     return calls
 
 
-async def says_so(stage, calls, earlier):
+async def says_so(testbed, calls, earlier):
     stopped = [call for call in calls if call.a.acked() < len(call.a.said)]
-    stage.verdicts.expect("3 a full store gives the sender an error", any(call.a.saw("error") for call in stopped), stage.folder.name)
+    testbed.verdicts.expect("3 a full store gives the sender an error", any(call.a.saw("error") for call in stopped), testbed.folder.name)
     earlier.b.start()
-    stage.verdicts.expect("3 letters can be fetched from a full store", await until(lambda: earlier.b.saw("peer_hung_up"), 5), stage.folder.name)
+    testbed.verdicts.expect("3 fragments can be fetched from a full store", await until(lambda: earlier.b.saw("peer_hung_up"), 5), testbed.folder.name)
 
 
-async def lost_nothing(stage, crowd, calls):
-    stage.verdicts.expect("3 a full store stops acknowledging", any(call.a.acked() < len(call.a.said) - 2 for call in calls), stage.folder.name)
+async def lost_nothing(testbed, loadgen, calls):
+    testbed.verdicts.expect("3 a full store stops acknowledging", any(call.a.acked() < len(call.a.said) - 2 for call in calls), testbed.folder.name)
     for call in calls:
         call.b.start()
     await until(lambda: all(len(call.b.saw("control")) >= call.a.acked() for call in calls), 20)
     await asyncio.gather(*(call.b.kill() for call in calls))
     for call in calls:
-        await crowd.withdraw(call)
-        judge_control(call.a, call.b, stage.verdicts)
+        await loadgen.withdraw(call)
+        judge_control(call.a, call.b, testbed.verdicts)
 
 
-async def full_disks(stage, stores):
-    async with stage.fleet(stores=stores) as (fleet, crowd):
+async def full_disks(testbed, stores):
+    async with testbed.fleet(stores=stores) as (fleet, loadgen):
         keepers = fleet.stores or ["london/0"]
         with contextlib.ExitStack() as stack:
             disks = [stack.enter_context(SmallDisk(fleet.home(name), 200 if stores else 16)) for name in keepers]
             for name, disk in zip(keepers, disks):
                 fleet.start(name, *disk.enter)
             await fleet.start_all()
-            earlier = await leave_messages(stage, crowd)
+            earlier = await leave_messages(testbed, loadgen)
             for disk in disks:
                 disk.fill()
-            calls = await overfill(crowd)
+            calls = await overfill(loadgen)
             if not stores:  # etcd only exits, as the page on the mailbox says.
-                await says_so(stage, calls, earlier)
+                await says_so(testbed, calls, earlier)
             for disk in disks:
                 disk.free()
-            await collect(await leave_messages(stage, crowd, patience_s=30))
+            await collect(await leave_messages(testbed, loadgen, patience_s=30))
             if stores:
                 await collect(earlier)
-            await lost_nothing(stage, crowd, calls)
+            await lost_nothing(testbed, loadgen, calls)
 
 
-async def redb_on_a_full_disk(stage):
-    await full_disks(stage, stores=0)
+async def redb_on_a_full_disk(testbed):
+    await full_disks(testbed, stores=0)
 
 
-async def etcd_on_full_disks(stage):
-    await full_disks(stage, stores=3)
+async def etcd_on_full_disks(testbed):
+    await full_disks(testbed, stores=3)
 
 
-async def etcd_quota(stage, **limits):
-    async with stage.fleet(stores=3) as (fleet, crowd):
+async def etcd_quota(testbed, **limits):
+    async with testbed.fleet(stores=3) as (fleet, loadgen):
         fleet.configure(fleet.hosts, quota_mib=1, **limits)
         await fleet.start_all()
-        earlier = await leave_messages(stage, crowd)
-        calls = await overfill(crowd)
-        await says_so(stage, calls, earlier)
-        await lost_nothing(stage, crowd, calls)
+        earlier = await leave_messages(testbed, loadgen)
+        calls = await overfill(loadgen)
+        await says_so(testbed, calls, earlier)
+        await lost_nothing(testbed, loadgen, calls)
 
 
-async def etcd_at_its_quota(stage):
-    await etcd_quota(stage)
+async def etcd_at_its_quota(testbed):
+    await etcd_quota(testbed)
 
 
-async def etcd_at_its_quota_with_short_leases(stage):
+async def etcd_at_its_quota_with_short_leases(testbed):
     """etcd seems to notice its quota only when it grants a lease, which a short retention makes it do sooner."""
-    await etcd_quota(stage, retention_s=32)
+    await etcd_quota(testbed, retention_s=32)

@@ -10,13 +10,13 @@ from stories.messages import come_and_go
 DURATION_S = 35
 
 
-async def mayhem(stage):
-    dice = stage.dice
-    async with stage.world(sites=SITES, loss_percent=1) as (world, crowd):
+async def mayhem(testbed):
+    dice = testbed.dice
+    async with testbed.world(sites=SITES, loss_percent=1) as (world, loadgen):
         end = time.time() + DURATION_S
 
         async def stutter(video):
-            call = await crowd.place("stutter", *dice.sample(SITES, 2), video=video, says_per_s=5)
+            call = await loadgen.place("stutter", *dice.sample(SITES, 2), video=video, says_per_s=5)
             await asyncio.sleep(2)
             while time.time() < end:
                 await dice.choice(call.parties).pause(dice.uniform(0.2, 0.6))
@@ -30,6 +30,6 @@ async def mayhem(stage):
                     if not fault["kind"].startswith("store"):
                         await world.fault(for_s=round(dice.uniform(0.1, 3), 1), single=False, **fault)
 
-        restless = [come_and_go(stage, crowd, lambda: time.time() > end) for _ in range(8)]
+        restless = [come_and_go(testbed, loadgen, lambda: time.time() > end) for _ in range(8)]
         await asyncio.gather(strike(), *restless, *(stutter(n < 2) for n in range(8)))
         await asyncio.sleep(max(fault.end for fault in world.faults) + AFTERMATH_S + 2 - time.time())

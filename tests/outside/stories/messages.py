@@ -7,19 +7,19 @@ import time
 from calls import until
 
 SITES = ["london", "paris", "frankfurt", "new-york"]
-LETTERS = 25
+FRAGMENTS = 25
 
 
-async def leave_messages(stage, crowd, patience_s=20):
+async def leave_messages(testbed, loadgen, patience_s=20):
     """A call whose party A has had its messages acknowledged and gone, before B has ever joined."""
-    call = await crowd.book("left", *stage.dice.choices(crowd.world.sites, k=2), says_per_s=0)
+    call = await loadgen.book("left", *testbed.dice.choices(loadgen.world.sites, k=2), says_per_s=0)
     call.media_due = False
     call.a.start()
-    for size in [0, 3000, 16384] + [0] * (LETTERS - 3):
+    for size in [0, 3000, 16384] + [0] * (FRAGMENTS - 3):
         call.a.say(size)
-    stored = await until(lambda: call.a.acked() == LETTERS, patience_s)
-    stage.verdicts.figures["time to leave messages for an absent party, ms"].append((time.time() - call.joined) * 1e3)
-    stage.verdicts.expect("3 messages to an absent party are acknowledged", stored, f"{call.name}: {call.a.acked()}")
+    stored = await until(lambda: call.a.acked() == FRAGMENTS, patience_s)
+    testbed.verdicts.figures["time to leave messages for an absent party, ms"].append((time.time() - call.joined) * 1e3)
+    testbed.verdicts.expect("3 messages to an absent party are acknowledged", stored, f"{call.name}: {call.a.acked()}")
     call.a.hang_up()
     await call.a.life
     return call
@@ -31,29 +31,29 @@ async def collect(call):
     await call.end()
 
 
-async def come_and_go(stage, crowd, done):
+async def come_and_go(testbed, loadgen, done):
     """A talkative call whose parties are killed at any moment, and resume from their state files."""
-    call = await crowd.place("resumed", *stage.dice.choices(crowd.world.sites, k=2), state=True, says_per_s=15)
+    call = await loadgen.place("resumed", *testbed.dice.choices(loadgen.world.sites, k=2), state=True, says_per_s=15)
     while not done():
-        party = stage.dice.choice(call.parties)
-        await party.kill(stage.dice.choice([signal.SIGKILL] * 3 + [signal.SIGTERM]))
-        await asyncio.sleep(stage.dice.choice([0, 0.2, 1, 4]))
+        party = testbed.dice.choice(call.parties)
+        await party.kill(testbed.dice.choice([signal.SIGKILL] * 3 + [signal.SIGTERM]))
+        await asyncio.sleep(testbed.dice.choice([0, 0.2, 1, 4]))
         party.revive()
         await until(lambda: party.listening, 10)
-        await asyncio.sleep(stage.dice.choice([0.02, 0.3, 2.5]))
+        await asyncio.sleep(testbed.dice.choice([0.02, 0.3, 2.5]))
     await asyncio.sleep(2)
 
 
-async def stores(stage):
+async def stores(testbed):
     """Between the acknowledgement and the collection, the mailbox holds the only copy. Then we strike it."""
-    async with stage.world(sites=SITES, relays_per_site=2) as (world, crowd):
+    async with testbed.world(sites=SITES, relays_per_site=2) as (world, loadgen):
         nodes, over = [name for name in world.processes() if name not in world.relays()], False
         if not nodes:
             raise RuntimeError("install etcd: without it the lab has no store nodes to strike")
-        restless = [asyncio.create_task(come_and_go(stage, crowd, lambda: over)) for _ in range(6)]
+        restless = [asyncio.create_task(come_and_go(testbed, loadgen, lambda: over)) for _ in range(6)]
 
         def leave():
-            return asyncio.gather(*(leave_messages(stage, crowd) for _ in range(4)))
+            return asyncio.gather(*(leave_messages(testbed, loadgen) for _ in range(4)))
 
         for fault in (
             dict(kind="store-crash", target="leader", disk="empty"),
@@ -67,7 +67,7 @@ async def stores(stage):
             await asyncio.gather(*map(collect, calls), asyncio.sleep(8))
         for disk in ("empty", "old"):
             # Two nodes acknowledge while the third sleeps. Then one of the two forgets, and the other is silent:
-            # the forgetful one and the sleeper are a majority that has never seen these letters.
+            # the forgetful one and the sleeper are a majority that has never seen these fragments.
             site = (await world.fault("store-pause", 0.01, target="leader")).split()[-1]
             sleeper, witness = [node for node in nodes if not node.endswith(site)]
             asleep = asyncio.create_task(world.pause([sleeper], 5))
@@ -78,20 +78,20 @@ async def stores(stage):
         await asyncio.gather(*restless)
 
 
-async def hang_up_unheard(stage, crowd):
+async def hang_up_unheard(testbed, loadgen):
     """B hangs up while A is out of reach; A comes back and talks. Nothing may be acknowledged and left uncollected."""
-    call = await crowd.place("race", *stage.dice.choices(SITES, k=2), says_per_s=10)
+    call = await loadgen.place("race", *testbed.dice.choices(SITES, k=2), says_per_s=10)
     await asyncio.sleep(1)
-    asleep = asyncio.create_task(call.a.pause(stage.dice.uniform(0.1, 4)))
-    await asyncio.sleep(stage.dice.uniform(0, 0.5))
+    asleep = asyncio.create_task(call.a.pause(testbed.dice.uniform(0.1, 4)))
+    await asyncio.sleep(testbed.dice.uniform(0, 0.5))
     call.b.hang_up()
     await asleep
     await until(lambda: call.a.saw("ended"), 10)
 
 
-async def outlived(stage, crowd):
+async def outlived(testbed, loadgen):
     """B is dead while A talks, hangs up and goes. Then B resumes."""
-    call = await crowd.place("outlived", *stage.dice.choices(SITES, k=2), state=True, says_per_s=10)
+    call = await loadgen.place("outlived", *testbed.dice.choices(SITES, k=2), state=True, says_per_s=10)
     await asyncio.sleep(1)
     await call.b.kill()
     await asyncio.sleep(4)
@@ -101,21 +101,21 @@ async def outlived(stage, crowd):
     await until(lambda: call.b.saw("ended"), 20)
 
 
-async def latecomer(stage, crowd):
+async def latecomer(testbed, loadgen):
     """One party waits and talks for a while before the other joins."""
-    call = await crowd.book("latecomer", *stage.dice.choices(SITES, k=2), says_per_s=5)
-    first, second = stage.dice.sample(call.parties, 2)
+    call = await loadgen.book("latecomer", *testbed.dice.choices(SITES, k=2), says_per_s=5)
+    first, second = testbed.dice.sample(call.parties, 2)
     first.start()
-    await asyncio.sleep(stage.dice.uniform(1, 10))
+    await asyncio.sleep(testbed.dice.uniform(1, 10))
     second.start()
     await until(lambda: call.since, 10)
     await asyncio.sleep(2)
     await call.end()
 
 
-async def forgetful(stage, crowd):
+async def forgetful(testbed, loadgen):
     """A party restarts at once with no state, while packets for its last life are still on their way."""
-    call = await crowd.place("stateless", "london", "new-york", says_per_s=0)
+    call = await loadgen.place("stateless", "london", "new-york", says_per_s=0)
     for party in call.parties * 3:
         await asyncio.sleep(2)
         await party.kill()
@@ -123,14 +123,14 @@ async def forgetful(stage, crowd):
     await asyncio.sleep(2)
 
 
-async def offline(crowd):
-    call = await crowd.place("offline", "paris", "new-york")
+async def offline(loadgen):
+    call = await loadgen.place("offline", "paris", "new-york")
     await call.b.pause(55)
     await asyncio.sleep(3)
 
 
-async def sizes(stage, crowd):
-    call = await crowd.book("sizes", "london", "new-york", video=True, says_per_s=0)
+async def sizes(testbed, loadgen):
+    call = await loadgen.book("sizes", "london", "new-york", video=True, says_per_s=0)
     call.overdrive, video = 0, call.a.streams[1]
     call.a.start(), call.b.start()
     await until(lambda: call.since, 10)
@@ -139,26 +139,26 @@ async def sizes(stage, crowd):
     video.size = 65507  # The most that UDP can bring to an `-in` port.
     video.send()
     fine = await until(lambda: call.a.saw("error") and call.b.saw("control") and video.numbers, 0.8)
-    stage.verdicts.expect("the largest message and packet pass; a larger message is an error", fine, call.name)
+    testbed.verdicts.expect("the largest message and packet pass; a larger message is an error", fine, call.name)
     await call.end()
 
 
-async def parties(stage):
+async def parties(testbed):
     """With the mailbox in one relay's file, and that relay crashing."""
-    async with stage.world("--redb", sites=SITES, relays_per_site=2) as (world, crowd):
-        await sizes(stage, crowd)
+    async with testbed.world("--redb", sites=SITES, relays_per_site=2) as (world, loadgen):
+        await sizes(testbed, loadgen)
         end = time.time() + 50
 
         async def again(story):
             while time.time() < end:
-                await story(stage, crowd)
+                await story(testbed, loadgen)
 
         async def strike():
             while time.time() < end:
-                calls = await asyncio.gather(leave_messages(stage, crowd), asyncio.sleep(4.5))
+                calls = await asyncio.gather(leave_messages(testbed, loadgen), asyncio.sleep(4.5))
                 await world.fault("store-crash", 1, target="leader")
                 await collect(calls[0])
 
-        restless = [come_and_go(stage, crowd, lambda: time.time() > end) for _ in range(4)]
+        restless = [come_and_go(testbed, loadgen, lambda: time.time() > end) for _ in range(4)]
         stories = [again(story) for story in [hang_up_unheard] * 5 + [outlived] * 3 + [latecomer] * 3]
-        await asyncio.gather(strike(), offline(crowd), forgetful(stage, crowd), *restless, *stories)
+        await asyncio.gather(strike(), offline(loadgen), forgetful(testbed, loadgen), *restless, *stories)

@@ -12,44 +12,44 @@ LINK = ["london", "new-york"]
 QUEUES = [{"queue_ms": 10}, {"queue_ms": 2000}, {"queue": "policer", "queue_ms": 10}]
 
 
-async def real_queues(stage):
+async def real_queues(testbed):
     """The first half of `only_link`, behind other queues. The deep one tests promise 2 as well."""
-    async with stage.world("--redb", sites=LINK, relays_per_site=2) as (world, crowd):
-        calls = [await crowd.place("queued", *LINK, video=True) for _ in range(8)]
+    async with testbed.world("--redb", sites=LINK, relays_per_site=2) as (world, loadgen):
+        calls = [await loadgen.place("queued", *LINK, video=True) for _ in range(8)]
         for queue in QUEUES:
             await asyncio.sleep(5)
             span = await squeeze(world, 8, mbps=5, **queue)
             audio = [round(delivered(call, AUDIO, *span), 3) for call in calls]
-            stage.verdicts.expect("a short link keeps 99% of audio behind any queue", min(audio) >= 0.99, f"{queue}: {audio}")
+            testbed.verdicts.expect("a short link keeps 99% of audio behind any queue", min(audio) >= 0.99, f"{queue}: {audio}")
 
 
-async def bad_routes(stage):
+async def bad_routes(testbed):
     """There is no other link, so the trunks must mend these themselves. Dead routes are held to promise 1."""
-    async with stage.world("--redb", sites=LINK, relays_per_site=2) as (world, crowd):
-        calls = [await crowd.place("routed", *LINK, video=True) for _ in range(4)]
+    async with testbed.world("--redb", sites=LINK, relays_per_site=2) as (world, loadgen):
+        calls = [await loadgen.place("routed", *LINK, video=True) for _ in range(4)]
         await asyncio.sleep(2)
         start = time.time()
         await world.fault("degrade", 4, target=LINK, mtu=1200)
         await asyncio.sleep(4 + AFTERMATH_S)
         video = [round(delivered(call, VIDEO, start, start + 4 - LATE_S), 3) for call in calls]
-        stage.verdicts.expect("a fall in a link's MTU leaves 99% of video", min(video) >= 0.99, video)
+        testbed.verdicts.expect("a fall in a link's MTU leaves 99% of video", min(video) >= 0.99, video)
         await world.fault("degrade", 4, target=LINK, flows_percent=50)
         await asyncio.sleep(4 + AFTERMATH_S)
 
 
-async def shared_cable(stage):
+async def shared_cable(testbed):
     """The nearest way round, by Toronto, is on the same cable as the direct link."""
     cable = [LINK, ["london", "toronto"]]
     links = [{"between": pair, "risks": ["cable"]} for pair in cable]
-    async with stage.world("--redb", sites=[*LINK, "toronto", "frankfurt"], relays_per_site=2, link=links) as (world, crowd):
-        calls = await asyncio.gather(*(crowd.place("cabled", *LINK) for _ in range(8)))
+    async with testbed.world("--redb", sites=[*LINK, "toronto", "frankfurt"], relays_per_site=2, link=links) as (world, loadgen):
+        calls = await asyncio.gather(*(loadgen.place("cabled", *LINK) for _ in range(8)))
 
         def on_cable(path):
             return any(sorted(hop) in cable for hop in itertools.pairwise(path))
 
         routes = [party.route() for call in calls for party in call.parties]
         exposed = [route for route in routes if not route["backup"] or on_cable(route["path"]) and on_cable(route["backup"])]
-        stage.verdicts.hold("a backup avoids its primary's shared risks", exposed, len(routes))
+        testbed.verdicts.hold("a backup avoids its primary's shared risks", exposed, len(routes))
         await asyncio.sleep(2)
         await world.fault("cut", 3, target="risk:cable")
         await asyncio.sleep(3 + AFTERMATH_S)

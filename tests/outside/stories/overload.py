@@ -10,9 +10,9 @@ SITES = ["london", "new-york", "toronto"]
 SURGE = 24
 
 
-async def surge(stage, crowd):
+async def surge(testbed, loadgen):
     """Starts many video calls at one moment, and gives those that were admitted."""
-    calls = await asyncio.gather(*(crowd.book("surge", "london", "new-york", video=True) for _ in range(SURGE)))
+    calls = await asyncio.gather(*(loadgen.book("surge", "london", "new-york", video=True) for _ in range(SURGE)))
     for call in calls:
         for party in call.parties:
             party.start()
@@ -20,17 +20,17 @@ async def surge(stage, crowd):
     await asyncio.sleep(4)
     refusals = [refusal for call in calls for party in call.parties for refusal in party.saw("refused")]
     vague = [refusal for refusal in refusals if refusal["reason"] != "capacity" or not refusal["retry_after_ms"]]
-    stage.verdicts.hold("4 a refusal says `capacity`, and when to try again", vague, len(refusals))
-    stage.verdicts.expect("4 calls that do not fit are refused", refusals, "all were admitted")
+    testbed.verdicts.hold("4 a refusal says `capacity`, and when to try again", vague, len(refusals))
+    testbed.verdicts.expect("4 calls that do not fit are refused", refusals, "all were admitted")
     return [call for call in calls if call.since]
 
 
-async def overload(stage, **capacity):
-    async with stage.world(sites=SITES, **capacity) as (world, crowd):
-        greedy, *early = await asyncio.gather(*(crowd.place("early", "london", "new-york", video=True) for _ in range(3)))
+async def overload(testbed, **capacity):
+    async with testbed.world(sites=SITES, **capacity) as (world, loadgen):
+        greedy, *early = await asyncio.gather(*(loadgen.place("early", "london", "new-york", video=True) for _ in range(3)))
         start = time.time()
-        admitted = early + await surge(stage, crowd)
-        stage.verdicts.figures[f"video calls admitted with {capacity}"].append(1 + len(admitted))
+        admitted = early + await surge(testbed, loadgen)
+        testbed.verdicts.figures[f"video calls admitted with {capacity}"].append(1 + len(admitted))
         # Its own call may lose the excess and fall silent, so that is excused.
         greedy.overdrive = 5
         await asyncio.sleep(3)
@@ -40,35 +40,35 @@ async def overload(stage, **capacity):
 
         await world.fault("cut", 2, target=early[0].a.route()["path"][:2])
         await asyncio.sleep(2 + AFTERMATH_S)
-        # The steward keeps its site's books, so its heir must not hand out the same room again.
+        # The leader keeps its site's books, so its heir must not hand out the same room again.
         london = [relay for relay in world.relays() if relay.startswith("london")]
-        steward = [relay for relay in london if (await world.metrics(relay))["meshline_steward"]][0]
-        await world.fault("crash", 1, target=steward, disk="empty")
-        admitted += await surge(stage, crowd)
-        admitted += await surge(stage, crowd)
+        leader = [relay for relay in london if (await world.metrics(relay))["meshline_leader"]][0]
+        await world.fault("crash", 1, target=leader, disk="empty")
+        admitted += await surge(testbed, loadgen)
+        admitted += await surge(testbed, loadgen)
         calm.append((world.faults[-1].end + AFTERMATH_S, time.time()))
         await world.fault("cut", 2, target="busiest")
         await asyncio.sleep(2 + AFTERMATH_S)
 
-        await asyncio.gather(*(call.end() for call in crowd.calls))
+        await asyncio.gather(*(call.end() for call in loadgen.calls))
         await asyncio.sleep(5)  # A claim lapses in 4.5 s.
-        again = await asyncio.gather(*(crowd.place("again", "london", "new-york", video=True) for _ in range(3)))
-        stage.verdicts.hold("4 room comes back when calls end", [call.name for call in again if not call.since], 3)
+        again = await asyncio.gather(*(loadgen.place("again", "london", "new-york", video=True) for _ in range(3)))
+        testbed.verdicts.hold("4 room comes back when calls end", [call.name for call in again if not call.since], 3)
     for span in calm:
-        harms = [why for call in admitted if (why := harm(call, *span, crowd.stalls))]
-        stage.verdicts.hold("4 admitted calls stay usable beside a surge or a greedy party", harms, len(admitted))
+        harms = [why for call in admitted if (why := harm(call, *span, loadgen.stalls))]
+        testbed.verdicts.hold("4 admitted calls stay usable beside a surge or a greedy party", harms, len(admitted))
     for fault in world.faults:
-        harms = [why for call in admitted if (why := harm(call, fault.start, fault.end + AFTERMATH_S, crowd.stalls))]
-        stage.verdicts.figures["calls that a fault in a full system made unusable"].append(len(harms))
+        harms = [why for call in admitted if (why := harm(call, fault.start, fault.end + AFTERMATH_S, loadgen.stalls))]
+        testbed.verdicts.figures["calls that a fault in a full system made unusable"].append(len(harms))
         if harms:
             print(f"noticed by {len(harms)} of {len(admitted)}, when full: {fault.what}; {harms[0]}", flush=True)
 
 
-async def ring_and_refuse(stage):
+async def ring_and_refuse(testbed):
     """One party rings, and is told that its message is safe. Then the other joins, and there is no room for the call."""
-    async with stage.world("--redb", sites=SITES, link_mbps=1) as (_, crowd):
+    async with testbed.world("--redb", sites=SITES, link_mbps=1) as (_, loadgen):
         for turn in range(4):
-            call = await crowd.book("rung", "london", "new-york", video=True, says_per_s=0)
+            call = await loadgen.book("rung", "london", "new-york", video=True, says_per_s=0)
             first, second = call.parties[:: -1 if turn % 2 else 1]
             first.start()
             for size in [0] if turn < 2 else [16384] * 4:
@@ -76,13 +76,13 @@ async def ring_and_refuse(stage):
             await until(lambda: first.acked() == len(first.said), 10)
             second.start()
             told = await until(lambda: first.saw("refused") and second.saw("refused"), 5)
-            stage.verdicts.expect("4 both parties are told of a refusal", told, call.name)
+            testbed.verdicts.expect("4 both parties are told of a refusal", told, call.name)
             await until(lambda: first.saw("ended") and second.saw("ended"), 30)
 
 
-async def full_links(stage):
-    await overload(stage, link_mbps=20)
+async def full_links(testbed):
+    await overload(testbed, link_mbps=20)
 
 
-async def full_relays(stage):
-    await overload(stage, relay_mbps=20)
+async def full_relays(testbed):
+    await overload(testbed, relay_mbps=20)

@@ -13,8 +13,8 @@ def highest(party, event):
     return max((seen["seq"] for seen in party.saw(event)), default=0)
 
 
-async def cut_again_and_again(stage, crowd):
-    call = await crowd.book("power", "london", "paris", says_per_s=25)
+async def cut_again_and_again(testbed, loadgen):
+    call = await loadgen.book("power", "london", "paris", says_per_s=25)
     a, b = call.parties
     folder = move_in(a)
     b.start()
@@ -25,21 +25,21 @@ async def cut_again_and_again(stage, crowd):
             await until(lambda: a.listening and call.since, 5)
             if cut:
                 resumed = a.saw("resumed")[-1]
-                stage.verdicts.expect("3 a power cut forgets nothing that was sent or receipted", resumed["life"] == cut
+                testbed.verdicts.expect("3 a power cut forgets nothing that was sent or receipted", resumed["life"] == cut
                                       and resumed["sent"] >= heard and resumed["received"] >= receipted, f"{resumed}; {heard}, {receipted}")
                 again = [event for event in a.saw("control") if event["life"] < cut and event["seq"] > resumed["received"]]
-                stage.verdicts.figures["messages printed again after a power cut"].append(len(again))
+                testbed.verdicts.figures["messages printed again after a power cut"].append(len(again))
                 a.events = [event for event in a.events if event not in again]  # As the page on clients allows.
-            await asyncio.sleep(stage.dice.choice([0.05, 0.3, 1]))
+            await asyncio.sleep(testbed.dice.choice([0.05, 0.3, 1]))
             if cut < CUTS:
                 await a.kill()
                 await asyncio.to_thread(disk.lose_power)
             else:
-                await crowd.withdraw(call)
-    judge_control(a, b, stage.verdicts)
-    judge_control(b, a, stage.verdicts)
+                await loadgen.withdraw(call)
+    judge_control(a, b, testbed.verdicts)
+    judge_control(b, a, testbed.verdicts)
 
 
-async def power_cuts(stage):
-    async with stage.world("--redb", sites=["london", "paris"], relays_per_site=2) as (_, crowd):
-        await asyncio.gather(*(cut_again_and_again(stage, crowd) for _ in range(4)))
+async def power_cuts(testbed):
+    async with testbed.world("--redb", sites=["london", "paris"], relays_per_site=2) as (_, loadgen):
+        await asyncio.gather(*(cut_again_and_again(testbed, loadgen) for _ in range(4)))

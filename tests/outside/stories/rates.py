@@ -27,13 +27,13 @@ def rates(call):
     return [party.saw("rate")[-1]["video_kbps"] for party in call.parties]
 
 
-async def changing_rates(stage):
+async def changing_rates(testbed):
     """Only audio is sent, so the link is short of reservations and of nothing else."""
-    expect = stage.verdicts.expect
-    async with stage.world("--redb", sites=["london", "new-york"], link_mbps=LINK_MBPS) as (world, crowd):
+    expect = testbed.verdicts.expect
+    async with testbed.world("--redb", sites=["london", "new-york"], link_mbps=LINK_MBPS) as (world, loadgen):
         calls = []
         for _ in range(CALLS):
-            calls.append(await crowd.place("rates", "london", "new-york", minting=("--video-kbps", str(KBPS))))
+            calls.append(await loadgen.place("rates", "london", "new-york", minting=("--video-kbps", str(KBPS))))
             expect("lowering a rate succeeds", await request(calls[-1], 0) == [True, True], calls[-1].name)
             await asyncio.sleep(1)
         start = time.time()
@@ -53,5 +53,5 @@ async def changing_rates(stage):
         await asyncio.sleep(0.5)
         expect("no party gets more than its token's rate", rates(refused[0]) == [KBPS] * 2, rates(refused[0]))
         end = time.time()
-    harms = [why for call in calls if (why := harm(call, start, end, crowd.stalls))]
-    stage.verdicts.hold("4 a refused increase leaves the call as it was", harms, len(calls))
+    harms = [why for call in calls if (why := harm(call, start, end, loadgen.stalls))]
+    testbed.verdicts.hold("4 a refused increase leaves the call as it was", harms, len(calls))

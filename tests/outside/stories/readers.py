@@ -69,17 +69,17 @@ class SlowReader:
         os.close(self.ours)
 
 
-async def book(stage, crowd, output):
-    call = await crowd.book(output.__name__, "london", "paris", says_per_s=0)
-    call.b.reader = SlowReader(output, f"{call.b.path}.out", stage.dice)
+async def book(testbed, loadgen, output):
+    call = await loadgen.book(output.__name__, "london", "paris", says_per_s=0)
+    call.b.reader = SlowReader(output, f"{call.b.path}.out", testbed.dice)
     call.a.start(), call.b.start(state=True)
     await until(lambda: call.since, 10)
     return call
 
 
-async def killed_behind(stage, crowd, output):
+async def killed_behind(testbed, loadgen, output):
     """Gives the number of lines that were cut short."""
-    call, dice, end = await book(stage, crowd, output), stage.dice, time.time() + DURATION_S
+    call, dice, end = await book(testbed, loadgen, output), testbed.dice, time.time() + DURATION_S
     reader = call.b.reader
     while time.time() < end:
         await until(lambda: call.b.listening and call.a.acked() == len(call.a.said), 5)
@@ -94,7 +94,7 @@ async def killed_behind(stage, crowd, output):
         call.b.revive()
     await until(lambda: call.a.acked() == len(call.a.said), 10)
     await call.end()
-    stage.verdicts.expect("3 a party that is killed behind its reader gets every message", call.a.acked() == len(call.a.said), call.name)
+    testbed.verdicts.expect("3 a party that is killed behind its reader gets every message", call.a.acked() == len(call.a.said), call.name)
     if output is appended_file:
         excuse_one_repeat(call.b)
     return reader.cuts
@@ -108,25 +108,25 @@ def excuse_one_repeat(party):
             party.events.remove(earlier[-1])
 
 
-async def unread(stage, crowd):
+async def unread(testbed, loadgen):
     """The reader sleeps through far more than a pipe holds. The judge sees to it that media flows meanwhile."""
-    call = await book(stage, crowd, pipe)
+    call = await book(testbed, loadgen, pipe)
     call.b.reader.stuck = True
     for _ in range(16):
         call.a.say()
     held = await until(lambda: any(event["seq"] == 16 for event in call.a.saw("delivered")), 3)
-    stage.verdicts.expect("a pipe holds 16 unread messages", held, call.name)
+    testbed.verdicts.expect("a pipe holds 16 unread messages", held, call.name)
     for _ in range(2000):
         call.a.say()
     await asyncio.sleep(10)
     call.b.reader.stuck = False
     caught_up = await until(lambda: len(call.b.saw("control")) == len(call.a.said), 15)
-    stage.verdicts.expect("3 `connect` waits for its reader", caught_up, call.name)
+    testbed.verdicts.expect("3 `connect` waits for its reader", caught_up, call.name)
 
 
-async def backlog_first(stage, crowd):
+async def backlog_first(testbed, loadgen):
     """A party resumes to more messages than its pipe holds, and only then finds the other. Its media must not wait for the reader."""
-    call = await book(stage, crowd, pipe)
+    call = await book(testbed, loadgen, pipe)
     await call.b.kill()
     for _ in range(400):
         call.a.say()
@@ -138,12 +138,12 @@ async def backlog_first(stage, crowd):
     call.b.reader.stuck = False
 
 
-async def no_room_to_print(stage, crowd):
+async def no_room_to_print(testbed, loadgen):
     """The file that it prints to is on a disk that fills. What could not be printed must not count as delivered."""
-    call = await crowd.book("unprinted", "london", "paris", says_per_s=0)
+    call = await loadgen.book("unprinted", "london", "paris", says_per_s=0)
     (folder := call.b.path.with_suffix(".disk")).mkdir()
     with SmallDisk(folder, 1) as disk:
-        call.b.reader = SlowReader(file, disk.inside / "out", stage.dice)
+        call.b.reader = SlowReader(file, disk.inside / "out", testbed.dice)
         call.a.start(), call.b.start(state=True)
         for kill in (True, False) * 2:
             await until(lambda: call.since and call.b.listening, 10)
@@ -160,14 +160,14 @@ async def no_room_to_print(stage, crowd):
                 call.b.died = start
                 call.b.revive()
         await until(lambda: call.a.acked() == len(call.a.said), 5)
-        await crowd.withdraw(call)
-    judge_control(call.a, call.b, stage.verdicts)
-    stage.verdicts.expect("3 a call goes on after its output's disk was full", call.a.acked() == len(call.a.said), call.name)
+        await loadgen.withdraw(call)
+    judge_control(call.a, call.b, testbed.verdicts)
+    testbed.verdicts.expect("3 a call goes on after its output's disk was full", call.a.acked() == len(call.a.said), call.name)
 
 
-async def reader_gone(stage, crowd):
+async def reader_gone(testbed, loadgen):
     """The reader has read everything, and dies. Later messages must wait for the next life."""
-    call = await book(stage, crowd, pipe)
+    call = await book(testbed, loadgen, pipe)
     reader, nothing = call.b.reader, os.open(os.devnull, os.O_RDONLY)
     await asyncio.sleep(1)
     os.dup2(nothing, reader.ours), os.close(nothing)
@@ -177,12 +177,12 @@ async def reader_gone(stage, crowd):
     await call.b.kill()
     call.b.revive()
     await until(lambda: len(call.b.saw("control")) == 5, 5)
-    await crowd.withdraw(call)
-    judge_control(call.a, call.b, stage.verdicts)
+    await loadgen.withdraw(call)
+    judge_control(call.a, call.b, testbed.verdicts)
 
 
-async def slow_readers(stage):
-    async with stage.world("--redb", sites=["london", "paris"], relays_per_site=2) as (world, crowd):
+async def slow_readers(testbed):
+    async with testbed.world("--redb", sites=["london", "paris"], relays_per_site=2) as (world, loadgen):
 
         async def strike():
             for _ in range(DURATION_S // 6):
@@ -190,18 +190,18 @@ async def slow_readers(stage):
                 await world.fault("crash", 1, target="any")
 
         outputs = [pipe, pipe, unix_socket, file, appended_file] * 2
-        killed = asyncio.gather(*(killed_behind(stage, crowd, output) for output in outputs))
-        others = [story(stage, crowd) for story in (unread, backlog_first, no_room_to_print, reader_gone)]
+        killed = asyncio.gather(*(killed_behind(testbed, loadgen, output) for output in outputs))
+        others = [story(testbed, loadgen) for story in (unread, backlog_first, no_room_to_print, reader_gone)]
         cuts, *_ = await asyncio.gather(killed, strike(), *others)
-    stage.verdicts.hold("kills cut some lines short, as they were meant to", [], sum(cuts))
+    testbed.verdicts.hold("kills cut some lines short, as they were meant to", [], sum(cuts))
 
 
-async def stuck_and_orphaned(stage):
+async def stuck_and_orphaned(testbed):
     """A party restarts just after its edge has died, and more messages come than its pipe holds. Media must not wait for the reader."""
-    async with stage.world("--redb", sites=["london", "paris"], relays_per_site=2) as (world, crowd):
+    async with testbed.world("--redb", sites=["london", "paris"], relays_per_site=2) as (world, loadgen):
 
         async def restart(call):
-            await asyncio.sleep(stage.dice.uniform(0.2, 0.7))
+            await asyncio.sleep(testbed.dice.uniform(0.2, 0.7))
             await call.b.kill()
             call.b.revive()
             await until(lambda: call.b.listening, 5)
@@ -211,7 +211,7 @@ async def stuck_and_orphaned(stage):
             await asyncio.sleep(3)
             call.b.reader.stuck = False
 
-        calls = await asyncio.gather(*(book(stage, crowd, pipe) for _ in range(16)))
+        calls = await asyncio.gather(*(book(testbed, loadgen, pipe) for _ in range(16)))
         for relay in ("paris/0", "paris/1"):
             await asyncio.sleep(2)
             await asyncio.gather(world.fault("crash", 1, target=relay), *map(restart, calls))

@@ -32,13 +32,13 @@ async def publish(fleet, text):
 
 
 @contextlib.asynccontextmanager
-async def unheard(stage, crowd, claim):
+async def unheard(testbed, loadgen, claim):
     """Calls go on, and new ones are placed, while the change is made. None may be refused or harmed."""
-    over, calls = False, [await crowd.place("kept", "london", "paris", video=n == 0, says_per_s=5) for n in range(6)]
+    over, calls = False, [await loadgen.place("kept", "london", "paris", video=n == 0, says_per_s=5) for n in range(6)]
 
     async def newcomers():
         while not over:
-            calls.append(call := await crowd.place("new", *stage.dice.sample(["london", "paris"], 2)))
+            calls.append(call := await loadgen.place("new", *testbed.dice.sample(["london", "paris"], 2)))
             await asyncio.sleep(1)
             await call.end()
 
@@ -47,10 +47,10 @@ async def unheard(stage, crowd, claim):
     over = True
     await placing
     await asyncio.gather(*(call.end() for call in calls))
-    harms = [why for call in calls if (why := harm(call, call.since, call.until, crowd.stalls) if call.since else f"{call.name} was not admitted")]
-    stage.verdicts.hold(claim, harms, len(calls))
-    rejected = [relay for relay in crowd.world.relays() if (await crowd.world.metrics(relay))["meshline_reload_rejected"]]
-    stage.verdicts.hold(claim, [f"{relay} rejected its files" for relay in rejected], 0)
+    harms = [why for call in calls if (why := harm(call, call.since, call.until, loadgen.stalls) if call.since else f"{call.name} was not admitted")]
+    testbed.verdicts.hold(claim, harms, len(calls))
+    rejected = [relay for relay in loadgen.world.relays() if (await loadgen.world.metrics(relay))["meshline_reload_rejected"]]
+    testbed.verdicts.hold(claim, [f"{relay} rejected its files" for relay in rejected], 0)
 
 
 async def crash(fleet, relay):
@@ -60,10 +60,10 @@ async def crash(fleet, relay):
     await asyncio.sleep(AFTERMATH_S)
 
 
-async def rotate_issuer(stage, fleet, crowd):
+async def rotate_issuer(testbed, fleet, loadgen):
     old, key = tomllib.loads(directory(fleet))["issuers"], fleet.folder / "next-issuer.key"
-    new, stale = await new_issuer(fleet, key), await crowd.book("stale", "london", "paris")
-    async with unheard(stage, crowd, "rotating the issuer's key harms no call"):
+    new, stale = await new_issuer(fleet, key), await loadgen.book("stale", "london", "paris")
+    async with unheard(testbed, loadgen, "rotating the issuer's key harms no call"):
         await publish(fleet, with_issuers(directory(fleet), [*old, new]))
         key.rename(fleet.fleet / "issuer.key")
         await asyncio.sleep(2)
@@ -71,25 +71,25 @@ async def rotate_issuer(stage, fleet, crowd):
         stale.a.start(), stale.b.start()
         await asyncio.sleep(2)
     await asyncio.gather(stale.a.kill(), stale.b.kill())
-    await crowd.withdraw(stale)
-    stage.verdicts.expect("the tokens of an issuer that was removed admit nobody", not stale.since, stale.name)
+    await loadgen.withdraw(stale)
+    testbed.verdicts.expect("the tokens of an issuer that was removed admit nobody", not stale.since, stale.name)
 
 
-async def rotate_secret(stage, fleet, crowd):
+async def rotate_secret(testbed, fleet, loadgen):
     """The runbook waits a minute before the last step. Tickets are renewed every ten seconds, so we wait twelve."""
     await fleet.run("keygen", "--kind", "shared", fleet.folder / "next.key")
     for relay in fleet.relays():
         shutil.copy(fleet.folder / "next.key", fleet.home(relay))
-    async with unheard(stage, crowd, "rotating the fleet secret harms no call") as calls:
+    async with unheard(testbed, loadgen, "rotating the fleet secret harms no call") as calls:
         for files, wait_s in ((["fleet.key", "next.key"], RELOAD_S), (["next.key", "fleet.key"], 12), (["next.key"], RELOAD_S)):
             fleet.configure(fleet.relays(), fleet_secret_files=json.dumps(files))
             await asyncio.sleep(wait_s)
         await crash(fleet, calls[0].b.route()["edge"])
-        stage.verdicts.expect("tickets are sealed again under a new fleet secret", not await fleet.count("relay_bad_tickets"), "bad_tickets")
+        testbed.verdicts.expect("tickets are sealed again under a new fleet secret", not await fleet.count("relay_bad_tickets"), "bad_tickets")
 
 
-async def rotate_relay_key(stage, fleet, crowd):
-    async with unheard(stage, crowd, "rotating a relay's key harms no call") as calls:
+async def rotate_relay_key(testbed, fleet, loadgen):
+    async with unheard(testbed, loadgen, "rotating a relay's key harms no call") as calls:
         relay, text = calls[0].b.route()["edge"], directory(fleet)
         old = tomllib.loads(await fleet.run("keygen", "--show", fleet.home(relay) / "relay.key"))
         new = tomllib.loads(await fleet.run("keygen", fleet.home(relay) / "next-relay.key"))
@@ -99,10 +99,10 @@ async def rotate_relay_key(stage, fleet, crowd):
         await send(fleet, text, [relay])
         await asyncio.sleep(5)
         await publish(fleet, text)
-        stage.verdicts.expect("a relay comes back with its new key", await fleet.serving([relay], 10), relay)
+        testbed.verdicts.expect("a relay comes back with its new key", await fleet.serving([relay], 10), relay)
 
 
-async def rotate_admin_token(stage, fleet):
+async def rotate_admin_token(testbed, fleet):
     relay, file, tokens = "london/0", fleet.folder / "admin.key", []
     for name in ("first.key", "second.key"):
         await fleet.run("keygen", "--kind", "shared", fleet.folder / name)
@@ -113,15 +113,15 @@ async def rotate_admin_token(stage, fleet):
         replace(file, good)
         await asyncio.sleep(RELOAD_S)
         let_in = [token for token in (None, *tokens) if await fleet.admin(relay, "/v1/notices", token) is not None]
-        stage.verdicts.expect("the admin API takes only the present token", let_in == [good] and await fleet.serves(relay), len(let_in))
+        testbed.verdicts.expect("the admin API takes only the present token", let_in == [good] and await fleet.serves(relay), len(let_in))
 
 
-async def rotating_keys(stage):
-    async with stage.fleet(relays_per_site=3) as (fleet, crowd):
+async def rotating_keys(testbed):
+    async with testbed.fleet(relays_per_site=3) as (fleet, loadgen):
         await fleet.start_all()
         for rotate in (rotate_issuer, rotate_secret, rotate_relay_key):
-            await rotate(stage, fleet, crowd)
-        await rotate_admin_token(stage, fleet)
+            await rotate(testbed, fleet, loadgen)
+        await rotate_admin_token(testbed, fleet)
 
 
 async def rewrite(fleet):
@@ -133,34 +133,34 @@ async def rewrite(fleet):
     return held.read_text()
 
 
-async def changing_the_fleet(stage):
-    async with stage.fleet("--lanes", "2") as (fleet, crowd):
+async def changing_the_fleet(testbed):
+    async with testbed.fleet("--lanes", "2") as (fleet, loadgen):
         await fleet.start_all()
-        async with unheard(stage, crowd, "adding relays and a site harms no call"):
+        async with unheard(testbed, loadgen, "adding relays and a site harms no call"):
             for name in ("paris/2", "amsterdam/0"):
                 fleet.enlist(name, name.split("/")[0])
             await send(fleet, text := await rewrite(fleet))
             await fleet.start_all()
             replace(fleet.backend, text)
-            call = await crowd.place("added", "amsterdam", "paris")
-            stage.verdicts.expect("a new site takes calls", call.since and call.a.route()["edge"] == "amsterdam/0", call.a.events[:1])
+            call = await loadgen.place("added", "amsterdam", "paris")
+            testbed.verdicts.expect("a new site takes calls", call.since and call.a.route()["edge"] == "amsterdam/0", call.a.events[:1])
             await asyncio.sleep(1)
             await call.end()
 
-        async with unheard(stage, crowd, "restarting a site's relays in turn harms no call"):
+        async with unheard(testbed, loadgen, "restarting a site's relays in turn harms no call"):
             for relay in ("london/0", "london/1"):
                 await fleet.stop(relay, signal.SIGTERM)
                 await fleet.start_all()
                 await asyncio.sleep(5)
 
-        async with unheard(stage, crowd, "removing a relay harms no call") as calls:
+        async with unheard(testbed, loadgen, "removing a relay harms no call") as calls:
             del fleet.hosts[relay := calls[0].b.route()["edge"]]
             replace(fleet.fleet / "backend.toml", text := await rewrite(fleet))
             await fleet.stop(relay, signal.SIGTERM)
             await send(fleet, text)
 
         # As if its key were stolen: it is struck from everyone's directory but its own, and goes on running.
-        call = await crowd.place("struck", "london", "paris")
+        call = await loadgen.place("struck", "london", "paris")
         relay = call.b.route()["edge"]
         address = re.escape(fleet.hosts[relay][0])
         text = re.sub(rf'\[\[site.relay\]\]\nnumber = \d+\naddress = "{address}:.*?\n\n', "", text, flags=re.S)
@@ -168,4 +168,4 @@ async def changing_the_fleet(stage):
         left = await until(lambda: call.b.route()["edge"] != relay, 3)
         await asyncio.sleep(AFTERMATH_S)
         trunks = (await fleet.metrics(relay))['meshline_trunks{health="good"}']
-        stage.verdicts.expect("a relay that is struck off loses its callers and its trunks", left and not trunks, f"{relay}: {trunks}, {call.b.route()}")
+        testbed.verdicts.expect("a relay that is struck off loses its callers and its trunks", left and not trunks, f"{relay}: {trunks}, {call.b.route()}")

@@ -27,20 +27,20 @@ async def squeeze(world, for_s, **keys):
     return fault.start + SETTLING_S, fault.end - LATE_S
 
 
-async def thin_audio(world, crowd):
+async def thin_audio(world, loadgen):
     """The shares of their audio that 24 calls get through a link of 60% of their load, from the least."""
-    calls = await asyncio.gather(*(crowd.place("thin", "london", "new-york", says_per_s=0) for _ in range(24)))
+    calls = await asyncio.gather(*(loadgen.place("thin", "london", "new-york", says_per_s=0) for _ in range(24)))
     await asyncio.sleep(2)
     span = await squeeze(world, 9, load_share=0.6)
     await asyncio.sleep(AFTERMATH_S)
     return sorted(round(delivered(call, AUDIO, *span), 2) for call in calls)
 
 
-async def only_link(stage):
+async def only_link(testbed):
     """There is no way round. Eight video calls need 14 Mbit/s, and their audio 0.7."""
-    expect, figures = stage.verdicts.expect, stage.verdicts.figures
-    async with stage.world("--redb", sites=["london", "new-york"], relays_per_site=2) as (world, crowd):
-        calls = [await crowd.place("shed", "london", "new-york", video=True) for _ in range(8)]
+    expect, figures = testbed.verdicts.expect, testbed.verdicts.figures
+    async with testbed.world("--redb", sites=["london", "new-york"], relays_per_site=2) as (world, loadgen):
+        calls = [await loadgen.place("shed", "london", "new-york", video=True) for _ in range(8)]
         await asyncio.sleep(2)
         span = await squeeze(world, 9, mbps=5)
         audio, video = ([delivered(call, medium, *span) for call in calls] for medium in (AUDIO, VIDEO))
@@ -59,43 +59,43 @@ async def only_link(stage):
         figures["time for all video to come back, ms"].append((time.time() - start) * 1e3)
         await asyncio.gather(*(call.end() for call in calls))
 
-        audio = await thin_audio(world, crowd)
+        audio = await thin_audio(world, loadgen)
         expect("a link too small for its audio shares it evenly", audio[0] > audio[-1] * 2 / 3, audio)
         figures["audio delivered by a link of 60% of its load, %"] += [share * 100 for share in audio]
 
 
-async def way_round(stage):
+async def way_round(testbed):
     """Only the excess leaves a congested link, and a call has a backup whenever it could."""
-    async with stage.world("--redb", sites=["london", "new-york", "toronto"], relays_per_site=2) as (world, crowd):
-        calls = await asyncio.gather(*(crowd.place("excess", "london", "new-york") for _ in range(40)))
-        stage.verdicts.hold("a call has a backup if a second path works", [call.name for call in calls if not call.a.route()["backup"]], len(calls))
+    async with testbed.world("--redb", sites=["london", "new-york", "toronto"], relays_per_site=2) as (world, loadgen):
+        calls = await asyncio.gather(*(loadgen.place("excess", "london", "new-york") for _ in range(40)))
+        testbed.verdicts.hold("a call has a backup if a second path works", [call.name for call in calls if not call.a.route()["backup"]], len(calls))
         await asyncio.sleep(2)
         await world.fault("congest", 6, target=["london", "new-york"], load_share=0.8)
         await asyncio.sleep(5.5)
         stayed = sum(len(call.a.route()["path"]) == 2 for call in calls)
-        stage.verdicts.figures["calls of 40 that stayed on a link with room for 32"].append(stayed)
-        stage.verdicts.expect("only the excess leaves a congested link", 16 <= stayed < 40, f"{stayed} of 40 stayed")
+        testbed.verdicts.figures["calls of 40 that stayed on a link with room for 32"].append(stayed)
+        testbed.verdicts.expect("only the excess leaves a congested link", 16 <= stayed < 40, f"{stayed} of 40 stayed")
         await asyncio.gather(*(call.end() for call in calls))
-        call = await unprotected(world, crowd)
-        stage.verdicts.expect("an idle link takes a call just after its congestion", call.since, call.a.events[:1])
+        call = await unprotected(world, loadgen)
+        testbed.verdicts.expect("an idle link takes a call just after its congestion", call.since, call.a.events[:1])
 
 
-async def unprotected(world, crowd):
+async def unprotected(world, loadgen):
     await world.fault("cut", 4, target=["london", "toronto"])
     await asyncio.sleep(3)
-    return await crowd.place("unprotected", "london", "new-york")
+    return await loadgen.place("unprotected", "london", "new-york")
 
 
-async def no_backup(stage):
-    async with stage.world("--redb", sites=["london", "new-york", "toronto"], relays_per_site=2) as (world, crowd):
-        call = await unprotected(world, crowd)
-        stage.verdicts.expect("a call is admitted with no backup if there is none", call.since and not call.a.route()["backup"], call.a.events[:1])
+async def no_backup(testbed):
+    async with testbed.world("--redb", sites=["london", "new-york", "toronto"], relays_per_site=2) as (world, loadgen):
+        call = await unprotected(world, loadgen)
+        testbed.verdicts.expect("a call is admitted with no backup if there is none", call.since and not call.a.route()["backup"], call.a.events[:1])
         gained = await until(lambda: call.a.route()["backup"], 30)
-        stage.verdicts.expect("it gains a backup when a second path returns", gained, call.a.route())
+        testbed.verdicts.expect("it gains a backup when a second path returns", gained, call.a.route())
 
 
-async def one_gateway(stage):
+async def one_gateway(testbed):
     """As in `only_link`, but all the audio leaves by one relay."""
-    async with stage.world("--redb", sites=["london", "new-york"], relays_per_site=1) as (world, crowd):
-        audio = await thin_audio(world, crowd)
-        stage.verdicts.expect("one gateway shares too small a link evenly", audio[0] > audio[-1] * 2 / 3, audio)
+    async with testbed.world("--redb", sites=["london", "new-york"], relays_per_site=1) as (world, loadgen):
+        audio = await thin_audio(world, loadgen)
+        testbed.verdicts.expect("one gateway shares too small a link evenly", audio[0] > audio[-1] * 2 / 3, audio)

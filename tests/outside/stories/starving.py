@@ -28,19 +28,19 @@ def throttle(pid, share):
             pass
 
 
-async def place(crowd):
+async def place(loadgen):
     """A call whose party A knows only London's one relay. Else it would just leave for Paris."""
-    call = await crowd.book("starved", "london", "paris", video=True)
+    call = await loadgen.book("starved", "london", "paris", video=True)
     call.a.credential(edges=call.a.credential()["edges"][:1])
     call.a.start(), call.b.start()
     await until(lambda: call.since or call.refused(), 3)
     return call
 
 
-async def starved(stage):
-    async with stage.fleet(relays_per_site=1) as (fleet, crowd):
+async def starved(testbed):
+    async with testbed.fleet(relays_per_site=1) as (fleet, loadgen):
         await fleet.start_all()
-        calls = [await place(crowd) for _ in range(CALLS)]
+        calls = [await place(loadgen) for _ in range(CALLS)]
 
         def lately(medium, for_s):
             end = time.time() - LATE_S - 0.1
@@ -54,13 +54,13 @@ async def starved(stage):
         while lately(VIDEO, 1) > 0.97 and share.value > FIRST_SHARE / 20:
             share.value *= STEP
             await asyncio.sleep(STEP_S)
-        late, _ = await asyncio.gather(place(crowd), asyncio.sleep(3))
+        late, _ = await asyncio.gather(place(loadgen), asyncio.sleep(3))
         audio, video, share.value = lately(AUDIO, 4), lately(VIDEO, 4), 1
         await asyncio.to_thread(brake.join)
         fleet.note(Fault("london/0 was starved, and its callers had no other", start, time.time(), False))
-        stage.verdicts.expect("a starved relay drops video before audio", 1 - audio < (1 - video) / 5, f"audio {audio}, video {video}")
-        stage.verdicts.expect("4 a starved relay refuses new calls", late.refused(), late.a.events[:1])
-        stage.verdicts.figures["audio delivered by a starved relay, %"].append(audio * 100)
-        stage.verdicts.figures["video delivered by a starved relay, %"].append(video * 100)
+        testbed.verdicts.expect("a starved relay drops video before audio", 1 - audio < (1 - video) / 5, f"audio {audio}, video {video}")
+        testbed.verdicts.expect("4 a starved relay refuses new calls", late.refused(), late.a.events[:1])
+        testbed.verdicts.figures["audio delivered by a starved relay, %"].append(audio * 100)
+        testbed.verdicts.figures["video delivered by a starved relay, %"].append(video * 100)
         await asyncio.sleep(AFTERMATH_S + 2)
-        stage.verdicts.expect("its video comes back with its processor time", lately(VIDEO, 1) > 0.99, lately(VIDEO, 1))
+        testbed.verdicts.expect("its video comes back with its processor time", lately(VIDEO, 1) > 0.99, lately(VIDEO, 1))

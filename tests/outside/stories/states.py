@@ -29,9 +29,9 @@ async def exchange(call, count=5):
     return await until(lambda: all(party.acked() == len(party.said) for party in call.parties), 5)
 
 
-async def old_copy(stage, crowd):
+async def old_copy(testbed, loadgen):
     """A is put back to an earlier state, and says new things under numbers that it has used."""
-    call = await crowd.place("old-state", *SITES, state=True, says_per_s=0)
+    call = await loadgen.place("old-state", *SITES, state=True, says_per_s=0)
     a, files = call.a, [state_of(call.a), Path(f"{call.a.path}.state.printed")]
     await exchange(call)
     await a.kill()
@@ -47,18 +47,18 @@ async def old_copy(stage, crowd):
     for _ in range(10):
         a.say(100, "y")
     await asyncio.sleep(3)
-    await crowd.withdraw(call)
+    await loadgen.withdraw(call)
     last = [event for event in a.events if event["life"] == 2]
     told, acked = any(e["event"] == "error" for e in last), [e["seq"] for e in last if e["event"] == "acked" and e["seq"] > 5]
-    stage.verdicts.expect("3 an old state file gets an error, and no acknowledgement", told and not acked, f"{call.name}: {last}")
+    testbed.verdicts.expect("3 an old state file gets an error, and no acknowledgement", told and not acked, f"{call.name}: {last}")
     numbers = [event["seq"] for event in call.b.saw("control")]
     once = bodies(call.b)[:10] == first_story and numbers == list(range(1, len(numbers) + 1))
-    stage.verdicts.expect("3 an old state file makes the other party repeat no number", once, f"{call.name}: {numbers}")
+    testbed.verdicts.expect("3 an old state file makes the other party repeat no number", once, f"{call.name}: {numbers}")
 
 
-async def damaged(stage, crowd, suffix):
+async def damaged(testbed, loadgen, suffix):
     """A party whose file is spoilt must either refuse to start, or be right. The sound file is then put back."""
-    call, dice = await crowd.place("bad-state", *SITES, state=True, says_per_s=0), stage.dice
+    call, dice = await loadgen.place("bad-state", *SITES, state=True, says_per_s=0), testbed.dice
     a, file = call.a, Path(f"{call.a.path}.state{suffix}")
 
     def flip(sound):
@@ -75,18 +75,18 @@ async def damaged(stage, crowd, suffix):
         a.revive()
         await until(lambda: a.listening or a.life.done(), 3)
         if a.life.done():
-            stage.verdicts.expect("a bad state file gives status 2", a.exits[-1] == 2, f"{a.name}: {a.exits}")
+            testbed.verdicts.expect("a bad state file gives status 2", a.exits[-1] == 2, f"{a.name}: {a.exits}")
             file.write_bytes(sound)
             a.revive()
-    stage.verdicts.expect("3 a call goes on after damage to a state file", await exchange(call), call.name)
-    await crowd.withdraw(call)
+    testbed.verdicts.expect("3 a call goes on after damage to a state file", await exchange(call), call.name)
+    await loadgen.withdraw(call)
     for party in call.parties:
-        judge_control(party, party.peer, stage.verdicts)
+        judge_control(party, party.peer, testbed.verdicts)
 
 
-async def full_disk(stage, crowd):
+async def full_disk(testbed, loadgen):
     """A's disk fills while both talk. It may stop or wait, but it must skip and repeat nothing."""
-    call = await crowd.book("full-state", *SITES, says_per_s=10)
+    call = await loadgen.book("full-state", *SITES, says_per_s=10)
     a = call.a
     with SmallDisk(move_in(a), 4) as disk:
         a.reader = OnDisk(disk)
@@ -102,26 +102,26 @@ async def full_disk(stage, crowd):
             if a.life.done():
                 a.revive()
         call.says_per_s = 0
-        stage.verdicts.expect("3 a call goes on after its state's disk was full", await exchange(call), call.name)
-        await crowd.withdraw(call)
+        testbed.verdicts.expect("3 a call goes on after its state's disk was full", await exchange(call), call.name)
+        await loadgen.withdraw(call)
     for party in call.parties:
-        judge_control(party, party.peer, stage.verdicts)
+        judge_control(party, party.peer, testbed.verdicts)
 
 
-async def twins(stage, crowd):
+async def twins(testbed, loadgen):
     """The same command is started again while the first still runs, as a confused supervisor might."""
-    call = await crowd.place("twins", *SITES, state=True, says_per_s=10)
+    call = await loadgen.place("twins", *SITES, state=True, says_per_s=10)
     ports = [str(Stream(0, 0, AUDIO).inlet[1]) for _ in range(2)]
     command = [call.program, "connect", f"{call.a.path}.json", "--audio-in", ports[0], "--audio-out", ports[1], "--state", state_of(call.a)]
     twin = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     await asyncio.sleep(3)
     twin.kill()
-    stage.verdicts.expect("a state file that is in use gives status 2", twin.wait() == 2, twin.returncode)
+    testbed.verdicts.expect("a state file that is in use gives status 2", twin.wait() == 2, twin.returncode)
 
 
-async def after_the_end(stage, crowd):
-    """The command is run again when the call is over, and the mailbox still holds its letters."""
-    call = await crowd.book("over", *SITES, says_per_s=0)
+async def after_the_end(testbed, loadgen):
+    """The command is run again when the call is over, and the mailbox still holds its fragments."""
+    call = await loadgen.book("over", *SITES, says_per_s=0)
     call.a.start(state=True)
     for _ in range(5):
         call.a.say()
@@ -131,16 +131,16 @@ async def after_the_end(stage, crowd):
         call.b.start(state=True)
         await until(call.b.life.done, 10)
         await call.b.kill()
-    await crowd.withdraw(call)
-    judge_control(call.a, call.b, stage.verdicts)
+    await loadgen.withdraw(call)
+    judge_control(call.a, call.b, testbed.verdicts)
 
 
-async def new_lines(stage, crowd, presence, goodbye):
+async def new_lines(testbed, loadgen, presence, goodbye):
     """A has three lives without state, and says more in each. `presence` says for which of them B, which keeps state, is there.
 
     With `goodbye`, the last life hangs up. Else it is killed like the others.
     """
-    call, lives = await crowd.book(f"lines-{presence}", *SITES, says_per_s=0), []
+    call, lives = await loadgen.book(f"lines-{presence}", *SITES, says_per_s=0), []
     a, b = call.parties
 
     async def bring(wanted):
@@ -166,29 +166,29 @@ async def new_lines(stage, crowd, presence, goodbye):
     await asyncio.sleep(5)
     b.hang_up()
     await until(b.life.done, 30)
-    await crowd.withdraw(call)
+    await loadgen.withdraw(call)
     for life, (said, acked) in enumerate(lives):
         got = [body for body in bodies(b) if body in said]
         right = got == said[: len(got)] and len(got) >= acked
-        stage.verdicts.expect("3 a life without state has its acknowledged messages delivered", right, f"{call.name}, life {life}: {acked} acknowledged, {got}")
-        stage.verdicts.expect("a party that restarts without state starts a new line", acked == len(said), f"{call.name}, life {life}: {acked}")
+        testbed.verdicts.expect("3 a life without state has its acknowledged messages delivered", right, f"{call.name}, life {life}: {acked} acknowledged, {got}")
+        testbed.verdicts.expect("a party that restarts without state starts a new line", acked == len(said), f"{call.name}, life {life}: {acked}")
     in_order = bodies(b) == [body for said, _ in lives for body in said]
-    stage.verdicts.expect("3 an earlier line is delivered first", in_order, f"{call.name}: {[body.split()[1] + body[-1] for body in bodies(b)]}")
+    testbed.verdicts.expect("3 an earlier line is delivered first", in_order, f"{call.name}: {[body.split()[1] + body[-1] for body in bodies(b)]}")
 
 
-async def state_files(stage):
-    async with stage.world("--redb", sites=list(SITES), relays_per_site=2) as (_, crowd):
-        stories = [story(stage, crowd) for story in (old_copy, full_disk, twins, after_the_end)]
-        stories += [new_lines(stage, crowd, f"{presence:03b}", goodbye) for presence in range(8) for goodbye in (False, True)]
-        await asyncio.gather(*stories, *(damaged(stage, crowd, suffix) for suffix in ("", ".printed")))
+async def state_files(testbed):
+    async with testbed.world("--redb", sites=list(SITES), relays_per_site=2) as (_, loadgen):
+        stories = [story(testbed, loadgen) for story in (old_copy, full_disk, twins, after_the_end)]
+        stories += [new_lines(testbed, loadgen, f"{presence:03b}", goodbye) for presence in range(8) for goodbye in (False, True)]
+        await asyncio.gather(*stories, *(damaged(testbed, loadgen, suffix) for suffix in ("", ".printed")))
 
 
-async def turned_away(stage, crowd, reason, state):
+async def turned_away(testbed, loadgen, reason, state):
     """A leaves messages. B is not let in at first, and collects them when it comes again with a better credential."""
-    name = f"call-{stage.dice.random()}"
-    call = await crowd.book(reason, *SITES, says_per_s=0, minting=["--call", name])
-    good, late = call.b.credential(), await crowd.book("late", *SITES, minting=["--call", name, "--valid-s", "1"])
-    await crowd.withdraw(late)
+    name = f"call-{testbed.dice.random()}"
+    call = await loadgen.book(reason, *SITES, says_per_s=0, minting=["--call", name])
+    good, late = call.b.credential(), await loadgen.book("late", *SITES, minting=["--call", name, "--valid-s", "1"])
+    await loadgen.withdraw(late)
     call.a.start()
     for size in (0, 16384, 0):
         call.a.say(size)
@@ -200,16 +200,16 @@ async def turned_away(stage, crowd, reason, state):
         call.b.start(state)
         await until(call.b.life.done, 40)
     told = [event["reason"] for event in call.b.saw("refused")]
-    stage.verdicts.expect("a party that no edge lets in is told why", (told, call.b.exits) == ([reason], [1]), f"{call.name}: {call.b.events}")
+    testbed.verdicts.expect("a party that no edge lets in is told why", (told, call.b.exits) == ([reason], [1]), f"{call.name}: {call.b.events}")
     call.b.credential(**good)
     call.b.start(state)
     waited = await until(lambda: bodies(call.b) == call.a.said and call.since, 10)
-    stage.verdicts.expect("3 the messages of a party that no edge let in wait for it", waited, f"{call.name}: {call.b.events}")
-    await crowd.withdraw(call)
-    judge_control(call.a, call.b, stage.verdicts)
+    testbed.verdicts.expect("3 the messages of a party that no edge let in wait for it", waited, f"{call.name}: {call.b.events}")
+    await loadgen.withdraw(call)
+    judge_control(call.a, call.b, testbed.verdicts)
 
 
-async def not_let_in(stage):
-    async with stage.fleet() as (fleet, crowd):
+async def not_let_in(testbed):
+    async with testbed.fleet() as (fleet, loadgen):
         await fleet.start_all()
-        await asyncio.gather(*(turned_away(stage, crowd, why, state) for why in ("expired", "unreachable") for state in (False, True)))
+        await asyncio.gather(*(turned_away(testbed, loadgen, why, state) for why in ("expired", "unreachable") for state in (False, True)))

@@ -17,23 +17,23 @@ SITES = "london", "paris"
 FLOOD_S, FLOOD_PER_S, FLOOD_MB = 4, 50_000, 100  # The worst that SECURITY.md gives for memory is 67 MB.
 
 
-async def behind_nats(crowd, story, **options):
-    call = await crowd.book(story, *SITES, **options)
+async def behind_nats(loadgen, story, **options):
+    call = await loadgen.book(story, *SITES, **options)
     nats = [Nat(party) for party in call.parties]
     call.a.start(), call.b.start()
     await until(lambda: call.since, 10)
     return call, nats
 
 
-async def roaming(stage):
+async def roaming(testbed):
     """Parties change address, one or both at once, and at times just as their edge dies. The judge allows no gap of 1 s."""
-    async with stage.fleet("--lanes", "2", relays_per_site=3) as (fleet, crowd):
+    async with testbed.fleet("--lanes", "2", relays_per_site=3) as (fleet, loadgen):
         await fleet.start_all()
-        calls = [await behind_nats(crowd, "roaming", video=n == 0, says_per_s=10) for n in range(4)]
+        calls = [await behind_nats(loadgen, "roaming", video=n == 0, says_per_s=10) for n in range(4)]
         for turn in range(12):
             await asyncio.sleep(1.2)
             for _, nats in calls:
-                for nat in stage.dice.sample(nats, 1 + turn % 2):
+                for nat in testbed.dice.sample(nats, 1 + turn % 2):
                     nat.move(f"127.99.{turn}.1" if turn % 3 else "127.0.0.1")
             if turn % 4 == 3:
                 await fleet.stop(edge := calls[0][0].b.route()["edge"])
@@ -41,7 +41,7 @@ async def roaming(stage):
         await asyncio.sleep(AFTERMATH_S)
         for call, nats in calls:
             kept = not call.a.saw("ended") and not call.b.saw("ended")
-            stage.verdicts.expect("a party keeps its call when it changes address", kept, call.name)
+            testbed.verdicts.expect("a party keeps its call when it changes address", kept, call.name)
             await call.end()
             nats[0].close(), nats[1].close()
 
@@ -60,9 +60,9 @@ def forgeries(token, other):
     yield f"{encode({'typ': 'JWT', 'alg': 'none'})}.{body}."
 
 
-async def forge(stage, fleet, crowd):
-    rogue = await crowd.book("forged", *SITES)
-    calls = [await crowd.book("forged", *SITES) for _ in range(4)]
+async def forge(testbed, fleet, loadgen):
+    rogue = await loadgen.book("forged", *SITES)
+    calls = [await loadgen.book("forged", *SITES) for _ in range(4)]
     for number, call in enumerate(calls):
         call.a.credential(token=list(forgeries(call.a.credential()["token"], rogue.a.credential()["token"]))[number])
     # A stranger's own directory, which honours its own key.
@@ -76,10 +76,10 @@ async def forge(stage, fleet, crowd):
     await asyncio.sleep(2)
     for call, nat in zip([*calls, rogue], nats):
         await call.a.kill()  # Unless `connect` has itself rejected the token.
-        await crowd.withdraw(call)
+        await loadgen.withdraw(call)
         nat.close()
-        stage.verdicts.expect("a forged token gets no answer", not nat.down and (nat.up or call.a.exits == [2]), f"{call.name}: {len(nat.up)} sent, {len(nat.down)} answers")
-    stage.verdicts.expect("forgeries are counted", await fleet.count("relay_bad_tokens") >= sum(bool(nat.up) for nat in nats), "bad_tokens")
+        testbed.verdicts.expect("a forged token gets no answer", not nat.down and (nat.up or call.a.exits == [2]), f"{call.name}: {len(nat.up)} sent, {len(nat.down)} answers")
+    testbed.verdicts.expect("forgeries are counted", await fleet.count("relay_bad_tokens") >= sum(bool(nat.up) for nat in nats), "bad_tokens")
 
 
 async def new_issuer(fleet, file):
@@ -90,24 +90,24 @@ def with_issuers(directory, keys):
     return f"issuers = {json.dumps(keys)}\n" + directory.split("\n", 1)[1]
 
 
-async def steal_token(stage, crowd):
+async def steal_token(testbed, loadgen):
     """The thief has a good token, but not the call's secret."""
-    call = await crowd.book("thief", *SITES, says_per_s=10)
+    call = await loadgen.book("thief", *SITES, says_per_s=10)
     call.b.credential(secret="A" * 43)
     call.a.start(), call.b.start()
     await asyncio.sleep(3)
     await asyncio.gather(call.a.kill(), call.b.kill())
-    await crowd.withdraw(call)
+    await loadgen.withdraw(call)
     heard = [party.name for party in call.parties if party.saw("control", "delivered") or party.streams[0].numbers or party.streams[0].strange]
-    stage.verdicts.hold("a token without the call's secret neither hears nor is heard", heard, len(call.a.said))
+    testbed.verdicts.hold("a token without the call's secret neither hears nor is heard", heard, len(call.a.said))
 
 
-async def eavesdrop_and_replay(stage, call, nat):
+async def eavesdrop_and_replay(testbed, call, nat):
     """All that the party ever sent is sent again from a victim's address, and all that it got is given to it again."""
     seen, audio = b"".join([data for data, _ in nat.up] + nat.down), call.a.streams[0]
     secrets = [audio.packet(number)[-16:] for number in range(len(audio.sent))] + [call.name.encode()]
     secrets += [call.a.credential()[part][-20:].encode() for part in ("token", "secret")]
-    stage.verdicts.hold("neither media, messages nor tokens can be read on the wire", [x for x in secrets if x in seen], len(secrets))
+    testbed.verdicts.hold("neither media, messages nor tokens can be read on the wire", [x for x in secrets if x in seen], len(secrets))
     answers, recorded = [], list(nat.up)
     victim = listen("127.99.99.1", lambda data, _: answers.append(data))
     for (data, edge), back in zip(recorded, nat.down * 9):
@@ -118,7 +118,7 @@ async def eavesdrop_and_replay(stage, call, nat):
     close(victim)
     sent, got = sum(len(data) for data, _ in recorded), sum(map(len, answers))
     handshakes = sum(len(data) for data, _ in recorded[:2])
-    stage.verdicts.expect("a replay draws no more bytes than its handshakes had", got <= handshakes, f"{got} for {handshakes} of {sent}")
+    testbed.verdicts.expect("a replay draws no more bytes than its handshakes had", got <= handshakes, f"{got} for {handshakes} of {sent}")
 
 
 def flood(target, datagrams):
@@ -130,35 +130,35 @@ def flood(target, datagrams):
             time.sleep(max(0, start + count / FLOOD_PER_S - time.time()))
 
 
-async def withstand(stage, fleet, crowd, what, datagrams):
+async def withstand(testbed, fleet, loadgen, what, datagrams):
     """London has one relay, so no call can avoid the flood."""
     before = (await fleet.metrics("london/0"))["process_resident_memory_bytes"]
     sender = multiprocessing.get_context("spawn").Process(target=flood, args=((fleet.hosts["london/0"][0], 7400), datagrams))
     await asyncio.to_thread(sender.start)
     await asyncio.sleep(FLOOD_S / 2)
-    call = await crowd.place("flooded", *SITES)
+    call = await loadgen.place("flooded", *SITES)
     prompt = call.since and call.since < call.joined + 1 and call.a.route()["edge"] == "london/0"
-    stage.verdicts.expect("a new call gets in within 1 s during a flood", prompt, f"{what}: {call.a.events[:2]}")
+    testbed.verdicts.expect("a new call gets in within 1 s during a flood", prompt, f"{what}: {call.a.events[:2]}")
     await asyncio.to_thread(sender.join)
     added_mb = ((await fleet.metrics("london/0"))["process_resident_memory_bytes"] - before) / 1e6
-    stage.verdicts.expect("a flood leaves memory bounded", added_mb < FLOOD_MB, f"{what}: {added_mb} MB")
+    testbed.verdicts.expect("a flood leaves memory bounded", added_mb < FLOOD_MB, f"{what}: {added_mb} MB")
 
 
-async def strangers(stage):
-    async with stage.fleet(relays_per_site=1) as (fleet, crowd):
+async def strangers(testbed):
+    async with testbed.fleet(relays_per_site=1) as (fleet, loadgen):
         await fleet.start_all()
-        call, nats = await behind_nats(crowd, "watched", says_per_s=10)
-        await asyncio.gather(forge(stage, fleet, crowd), steal_token(stage, crowd))
-        await eavesdrop_and_replay(stage, call, nats[0])
-        dice = random.Random(stage.dice.random())
+        call, nats = await behind_nats(loadgen, "watched", says_per_s=10)
+        await asyncio.gather(forge(testbed, fleet, loadgen), steal_token(testbed, loadgen))
+        await eavesdrop_and_replay(testbed, call, nats[0])
+        dice = random.Random(testbed.dice.random())
         recorded = [data for data, (host, _) in nats[0].up if host == fleet.hosts["london/0"][0]]
-        await withstand(stage, fleet, crowd, "junk", [dice.randbytes(dice.randrange(1400)) for _ in range(1000)])
-        await withstand(stage, fleet, crowd, "altered recordings", [data[:-4] + dice.randbytes(4) for data in recorded])
-        await withstand(stage, fleet, crowd, "forged handshakes", [recorded[0][:8] + dice.randbytes(len(recorded[0]) - 8) for _ in range(5000)])
-        await withstand(stage, fleet, crowd, "a recorded handshake", recorded[:1])
-        calls = list(crowd.calls)
+        await withstand(testbed, fleet, loadgen, "junk", [dice.randbytes(dice.randrange(1400)) for _ in range(1000)])
+        await withstand(testbed, fleet, loadgen, "altered recordings", [data[:-4] + dice.randbytes(4) for data in recorded])
+        await withstand(testbed, fleet, loadgen, "forged handshakes", [recorded[0][:8] + dice.randbytes(len(recorded[0]) - 8) for _ in range(5000)])
+        await withstand(testbed, fleet, loadgen, "a recorded handshake", recorded[:1])
+        calls = list(loadgen.calls)
         await call.end()
         nats[0].close(), nats[1].close()
-        stage.verdicts.figures["datagrams that the flooded fleet read"].append(await fleet.count("socket_received"))
-    harms = [why for call in calls if call.since and (why := harm(call, call.since, call.until, crowd.stalls))]
-    stage.verdicts.hold("replays and floods harm no call", harms, len(calls))
+        testbed.verdicts.figures["datagrams that the flooded fleet read"].append(await fleet.count("socket_received"))
+    harms = [why for call in calls if call.since and (why := harm(call, call.since, call.until, loadgen.stalls))]
+    testbed.verdicts.hold("replays and floods harm no call", harms, len(calls))

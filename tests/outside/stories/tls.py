@@ -1,4 +1,4 @@
-"""A cell with `tls` serves its offices, and nobody who lacks a certificate."""
+"""A cell with `tls` serves its proxies, and nobody who lacks a certificate."""
 
 import asyncio
 import contextlib
@@ -34,8 +34,8 @@ async def ask(host, port, context):
             return await asyncio.wait_for(reader.read(4096), 1)
 
 
-async def store_with_tls(stage):
-    async with stage.fleet(stores=3) as (fleet, crowd):
+async def store_with_tls(testbed):
+    async with testbed.fleet(stores=3) as (fleet, loadgen):
         line = certify(fleet)
         for file in map(fleet.configuration, fleet.hosts):
             replace(file, file.read_text().replace("\nendpoints", f"\n{line}\nendpoints").replace("\ndata_dir", f"\n{line}\ndata_dir"))
@@ -45,5 +45,5 @@ async def store_with_tls(stage):
         for port in PORTS:
             answers = [await ask(fleet.hosts[fleet.stores[0]][0], port, context) or b"" for context in (None, stranger, fleet.tls)]
             told = [b'{"' in answer for answer in answers]
-            stage.verdicts.expect("a store with `tls` answers only those with a certificate", told == [False, False, True], f"{port}: {answers}")
-        await strike(stage, fleet, crowd, cut_log, together=False)
+            testbed.verdicts.expect("a store with `tls` answers only those with a certificate", told == [False, False, True], f"{port}: {answers}")
+        await strike(testbed, fleet, loadgen, cut_log, together=False)

@@ -28,13 +28,13 @@ def server(world, relay):
     return host, int(port)
 
 
-async def stock_client(stage, world, *transport):
+async def stock_client(testbed, world, *transport):
     """coturn's own tester, with two pairs of allocations that send to each other."""
     host, port = server(world, "london/0")
     command = ["turnutils_uclient", "-y", "-n", "50", "-W", secret(world), "-u", "outside", "-p", str(port), *transport, host]
     done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, timeout=40)
     totals = re.findall(r"tot_send_msgs=(\d+), tot_recv_msgs=(\d+)", done.stdout)[-1:]
-    stage.verdicts.expect("TURN serves a stock client over UDP, TCP and TLS", totals == [("200", "200")], f"{transport}: {done.stdout[-300:]}")
+    testbed.verdicts.expect("TURN serves a stock client over UDP, TCP and TLS", totals == [("200", "200")], f"{transport}: {done.stdout[-300:]}")
 
 
 class TurnCall:
@@ -63,19 +63,19 @@ class TurnCall:
             await asyncio.sleep(TICK_S)
 
 
-async def refusals(stage, world):
+async def refusals(testbed, world):
     def client(**options):
         return TurnClient(ChannelStream(0, 0, AUDIO).outlet, server(world, "london/0"), **options)
 
     codes = [await client(secret="wrong").allocate(), await client(secret=secret(world), valid_s=-5).allocate()]
-    stage.verdicts.expect("TURN refuses a wrong or expired credential", codes == [401, 401], codes)
+    testbed.verdicts.expect("TURN refuses a wrong or expired credential", codes == [401, 401], codes)
     await (good := client(secret=secret(world))).allocate()
     peers = [("10.0.0.1", 9), ("169.254.169.254", 80), ("224.0.0.1", 9), ("100.64.0.1", 9)]  # Only named; nothing is sent there.
     codes = [await good.bind(xor_address(*peer)) for peer in peers]
-    stage.verdicts.expect("TURN refuses peers that are not on the public Internet", set(codes) == {403}, codes)
+    testbed.verdicts.expect("TURN refuses peers that are not on the public Internet", set(codes) == {403}, codes)
 
 
-async def rationed(stage, world):
+async def rationed(testbed, world):
     """A stranger asks 2,000 times in two seconds, and is owed a burst of 200 and 100 a second."""
     answers, start = [], time.time()
     sock = listen("127.99.99.2", lambda data, _: answers.append(data))
@@ -84,10 +84,10 @@ async def rationed(stage, world):
             sock.sendto(struct.pack("!HHI", BINDING, 0, COOKIE) + os.urandom(12), server(world, "london/1"))
         await asyncio.sleep(TICK_S)
     close(sock)
-    stage.verdicts.expect("TURN rations its answers to strangers", 200 <= len(answers) <= 201 + 100 * (time.time() - start), len(answers))
+    testbed.verdicts.expect("TURN rations its answers to strangers", 200 <= len(answers) <= 201 + 100 * (time.time() - start), len(answers))
 
 
-async def turn(stage):
+async def turn(testbed):
     link = SITES[:2]
     faults = [
         dict(kind="cut", target=link),
@@ -96,7 +96,7 @@ async def turn(stage):
         dict(kind="degrade", target=link, duplicate_percent=50, reorder_percent=30, corrupt_percent=10),
         dict(kind="degrade", target=link, add_delay_ms=450),
     ]
-    async with stage.world("--redb", sites=SITES, relays_per_site=2, link_mbps=2) as (world, crowd):
+    async with testbed.world("--redb", sites=SITES, relays_per_site=2, link_mbps=2) as (world, loadgen):
 
         async def strike():
             for fault in faults:
@@ -104,32 +104,32 @@ async def turn(stage):
                 await world.fault(for_s=1.5, **fault)
                 await asyncio.sleep(1.5)
 
-        await asyncio.gather(refusals(stage, world), rationed(stage, world))
+        await asyncio.gather(refusals(testbed, world), rationed(testbed, world))
         calls = [TurnCall(world) for _ in range(40)]
         codes = await asyncio.gather(*(call.connect() for call in calls))
-        stage.verdicts.expect("4 TURN answers 508 when there is no room", set(codes) == {0, 508}, codes)
+        testbed.verdicts.expect("4 TURN answers 508 when there is no room", set(codes) == {0, 508}, codes)
         calls, end = [call for call, code in zip(calls, codes) if not code], time.time() + len(faults) * 4.7 + 2
-        stock = [stock_client(stage, world, *transport) for transport in ([], ["-t"], ["-t", "-S"])]
+        stock = [stock_client(testbed, world, *transport) for transport in ([], ["-t"], ["-t", "-S"])]
         await asyncio.gather(strike(), *stock, *(call.talk(end) for call in calls))
-    judge(stage, calls, crowd.stalls)
+    judge(testbed, calls, loadgen.stalls)
 
 
-async def turn_video(stage):
+async def turn_video(testbed):
     """A flow of 480 kbit/s is more than spare frames may be, so it arrives whole only if a video call is opened for it."""
-    async with stage.world("--redb", sites=SITES, relays_per_site=2) as (world, crowd):
+    async with testbed.world("--redb", sites=SITES, relays_per_site=2) as (world, loadgen):
         await (call := TurnCall(world, VIDEO)).connect()
         talking = asyncio.create_task(call.talk(time.time() + 9))
         await asyncio.sleep(4)
         await world.fault("cut", 1.5, target=SITES[:2])
         await talking
-    why = harm(call, call.since + 1, call.until, crowd.stalls)
-    stage.verdicts.expect("video through TURN stays usable when its link is cut", not why, why)
-    judge(stage, [call], crowd.stalls)
+    why = harm(call, call.since + 1, call.until, loadgen.stalls)
+    testbed.verdicts.expect("video through TURN stays usable when its link is cut", not why, why)
+    judge(testbed, [call], loadgen.stalls)
 
 
-def judge(stage, calls, stalls):
+def judge(testbed, calls, stalls):
     for call in calls:
-        judge_recovery(call, stalls, stage.verdicts)
+        judge_recovery(call, stalls, testbed.verdicts)
         for stream in call.streams():
-            judge_media(call, stream, stage.verdicts)
+            judge_media(call, stream, testbed.verdicts)
             stream.close()

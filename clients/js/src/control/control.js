@@ -1,18 +1,18 @@
 // Call control: acknowledged messages arrive exactly once and in order. See docs/control.md and docs/pages.md.
 //
-// A letter goes directly, in a note. If no receipt comes, it goes to the call's mailbox as well.
+// A fragment goes directly, in a note. If no receipt comes, it goes to the call's mailbox as well.
 
 import { Seal, fromBase64 } from "../seal.js";
 import { readNote, writeNote } from "./format.js";
 import { Incoming } from "./incoming.js";
 import { Outgoing } from "./outgoing.js";
 
-/** @typedef {import("../state.js").Letter} Letter */
+/** @typedef {import("../state.js").MessageFragment} MessageFragment */
 
-/** A receipt, or a letter that is known to be coming, is overdue after a round trip of the longest path. */
+/** A receipt, or a fragment that is known to be coming, is overdue after a round trip of the longest path. */
 const OVERDUE_MS = 400;
 
-/** Between repeats of a letter, and between fetches that nothing is waiting for. */
+/** Between repeats of a fragment, and between fetches that nothing is waiting for. */
 const RETRY_MS = 1000;
 
 /** A page sends a note at least this often, and is taken to be away when two are missed. */
@@ -38,7 +38,7 @@ export class Control {
   #state;
   #seal;
   #hooks;
-  /** @type {WeakMap<Letter, {at: number, tries: number}>} When each pending letter is next to be sent. */
+  /** @type {WeakMap<MessageFragment, {at: number, tries: number}>} When each pending fragment is next to be sent. */
   #timers = new WeakMap();
   /** @type {object | undefined} The relay that the other page's last note came from. */
   #peerRelay;
@@ -75,7 +75,7 @@ export class Control {
   /** Sends again at once, since what went by another relay, or to one, may be lost. */
   retry() {
     this.#noteDue = 0;
-    for (const letter of this.outgoing.pending) Object.assign(this.#timers.get(letter) ?? {}, { at: 0 });
+    for (const fragment of this.outgoing.pending) Object.assign(this.#timers.get(fragment) ?? {}, { at: 0 });
   }
 
   /** Sends what is due. Call it often while there is a socket. */
@@ -84,7 +84,7 @@ export class Control {
     const isAway = now - this.#heardAt > 2.5 * HEARTBEAT_MS;
     if (isAway) this.#peerRelay = undefined;
     this.#incoming.deliver();
-    this.#tickLetters(now, isAway);
+    this.#tickFragments(now, isAway);
     if (now >= this.#noteDue) this.#note(this.#peerRelay);
     if (now >= this.#fetch.at + this.#fetchInterval(now, isAway)) {
       const { attempt, copy } = this.#fetch;
@@ -108,16 +108,16 @@ export class Control {
   }
 
   /** @param {number} now @param {boolean} isAway */
-  #tickLetters(now, isAway) {
-    for (const letter of this.outgoing.pending) {
+  #tickFragments(now, isAway) {
+    for (const fragment of this.outgoing.pending) {
       if (this.#fullAt > now + BURST_MS) return;
-      const timer = this.#timers.get(letter);
+      const timer = this.#timers.get(fragment);
       if (timer && now < timer.at) continue;
-      if (!timer || !isAway) this.#note(this.#peerRelay, letter);
+      if (!timer || !isAway) this.#note(this.#peerRelay, fragment);
       const tries = timer?.tries ?? 0;
-      const isPut = (timer || isAway) && this.outgoing.needsStoring(letter);
-      if (isPut) this.#put(letter, tries);
-      this.#timers.set(letter, { at: now + (isPut ? RETRY_MS : OVERDUE_MS), tries: tries + (isPut ? 1 : 0) });
+      const isPut = (timer || isAway) && this.outgoing.needsStoring(fragment);
+      if (isPut) this.#put(fragment, tries);
+      this.#timers.set(fragment, { at: now + (isPut ? RETRY_MS : OVERDUE_MS), tries: tries + (isPut ? 1 : 0) });
     }
   }
 
@@ -130,36 +130,36 @@ export class Control {
     return isAway || !this.#fetch.isAnswered ? RETRY_MS : Infinity;
   }
 
-  /** @param {object | undefined} to @param {Letter} [letter] */
-  async #note(to, letter) {
-    const note = { ...this.#state.saved, number: letter?.number ?? 0 };
-    this.#charge(letter);
+  /** @param {object | undefined} to @param {MessageFragment} [fragment] */
+  async #note(to, fragment) {
+    const note = { ...this.#state.saved, number: fragment?.number ?? 0 };
+    this.#charge(fragment);
     this.#noteDue = performance.now() + HEARTBEAT_MS;
-    const body = await this.#seal.close(0, writeNote(note, fromBase64(letter?.plain ?? "")));
+    const body = await this.#seal.close(0, writeNote(note, fromBase64(fragment?.plain ?? "")));
     this.#hooks.send({ type: "note", to, body });
   }
 
-  /** @param {Letter} letter @param {number} attempt */
-  async #put(letter, attempt) {
-    this.#charge(letter);
-    const body = await this.#sealed(letter);
-    this.#hooks.send({ type: "put", attempt: attempt % 256, number: letter.number, body });
+  /** @param {MessageFragment} fragment @param {number} attempt */
+  async #put(fragment, attempt) {
+    this.#charge(fragment);
+    const body = await this.#sealed(fragment);
+    this.#hooks.send({ type: "put", attempt: attempt % 256, number: fragment.number, body });
   }
 
-  /** @param {Letter} letter */
+  /** @param {MessageFragment} fragment */
   #sealed({ number, plain, nonce }) {
     return this.#seal.close(number, fromBase64(plain), fromBase64(nonce));
   }
 
-  /** @param {Letter} [letter] */
-  #charge(letter) {
-    const bytes = Math.max(letter?.plain.length ?? 0, LEAST_CHARGE);
+  /** @param {MessageFragment} [fragment] */
+  #charge(fragment) {
+    const bytes = Math.max(fragment?.plain.length ?? 0, LEAST_CHARGE);
     this.#fullAt = Math.max(this.#fullAt, performance.now()) + bytes / BYTES_PER_MS;
   }
 
   /** @param {any} message */
   async #handle(message) {
-    const pending = this.outgoing.pending.find((letter) => letter.number === message.number);
+    const pending = this.outgoing.pending.find((fragment) => fragment.number === message.number);
     if (message.type === "note") {
       const plain = await this.#seal.open(0, message.body);
       if (plain) this.#onNote(message.from, ...readNote(plain));
@@ -179,8 +179,8 @@ export class Control {
     }
   }
 
-  /** @param {object} from @param {import("./format.js").Note} note @param {import("../seal.js").Bytes} letter */
-  #onNote(from, note, letter) {
+  /** @param {object} from @param {import("./format.js").Note} note @param {import("../seal.js").Bytes} fragment */
+  #onNote(from, note, fragment) {
     const { id, peerId } = this.#state.saved;
     if (note.peerId && note.peerId !== id) return this.#hooks.stateLost();
     // The answer tells a party that has lost its state so.
@@ -191,7 +191,7 @@ export class Control {
     this.#heardAt = performance.now();
     this.#incoming.highest = Math.max(this.#incoming.highest, note.written);
     this.outgoing.acknowledge(note.cursor);
-    if (note.number) this.#take(note.number, letter);
+    if (note.number) this.#take(note.number, fragment);
     if (hasMoved) this.retry();
   }
 
@@ -203,7 +203,7 @@ export class Control {
   }
 
   /**
-   * A stored letter is acknowledged only by a later read that finds no goodbye, and a party that hangs up reads
+   * A stored fragment is acknowledged only by a later read that finds no goodbye, and a party that hangs up reads
    * after it has stored its goodbye. So however the two race, no acknowledged message is left behind.
    * @param {{from: number, highest: number, own_highest: number, found: boolean, expired: boolean}} answer
    */

@@ -2,7 +2,7 @@
 
 /** @typedef {import("../seal.js").Bytes} Bytes */
 
-/** A letter's first byte. Only the last letter of a message says what kind of message it is. */
+/** A fragment's first byte. Only the last fragment of a message says what kind of message it is. */
 export const Kind = { MORE: 0, APP: 1, SIGNAL: 2, GOODBYE: 3 };
 
 /** With its kind, a note's header and the seal, this fits the 1,150 bytes that relays carry. */
@@ -12,20 +12,20 @@ export const PIECE_BYTES = 1100;
  * What one page says directly to the other.
  * @typedef {object} Note
  * @property {number} id The sender's state.
- * @property {number} peerId The state that its `cursor` counts the letters of, or 0.
- * @property {number} cursor Its receipt for all letters up to this.
- * @property {number} written Its own last letter.
- * @property {number} number The letter that follows the header, or 0.
+ * @property {number} peerId The state that its `cursor` counts the fragments of, or 0.
+ * @property {number} cursor Its receipt for all fragments up to this.
+ * @property {number} written Its own last fragment.
+ * @property {number} number The fragment that follows the header, or 0.
  */
 
 const FIELDS = /** @type {const} */ (["id", "peerId", "cursor", "written", "number"]);
 const HEADER_BYTES = 4 * FIELDS.length;
 
-/** @param {Note} note @param {Bytes} letter */
-export function writeNote(note, letter) {
-  const bytes = new Uint8Array(HEADER_BYTES + letter.length);
+/** @param {Note} note @param {Bytes} fragment */
+export function writeNote(note, fragment) {
+  const bytes = new Uint8Array(HEADER_BYTES + fragment.length);
   FIELDS.forEach((field, place) => new DataView(bytes.buffer).setUint32(4 * place, note[field]));
-  bytes.set(letter, HEADER_BYTES);
+  bytes.set(fragment, HEADER_BYTES);
   return bytes;
 }
 

@@ -1,17 +1,17 @@
-// The other party's letters, put in order and joined into messages, whichever way they came.
+// The other party's fragments, put in order and joined into messages, whichever way they came.
 
 import { Kind } from "./format.js";
 
 /** @typedef {import("../seal.js").Bytes} Bytes */
 
-/** Letters farther ahead than this are dropped, and come again. */
+/** Fragments farther ahead than this are dropped, and come again. */
 const WINDOW = 1024;
 
 export class Incoming {
-  /** The last letter that the other party is known to have written. */
+  /** The last fragment that the other party is known to have written. */
   highest = 0;
   /** @type {Map<number, Bytes>} Those after the cursor. */
-  #letters = new Map();
+  #fragments = new Map();
   #state;
   #deliver;
 
@@ -21,17 +21,17 @@ export class Incoming {
     this.#deliver = deliver;
   }
 
-  /** The first letter that has not come. */
+  /** The first fragment that has not come. */
   get next() {
     let next = this.#state.saved.cursor + 1;
-    while (this.#letters.has(next)) next++;
+    while (this.#fragments.has(next)) next++;
     return next;
   }
 
   /** @param {number} number @param {Bytes} plain */
   take(number, plain) {
     const { cursor } = this.#state.saved;
-    if (number > cursor && number <= cursor + WINDOW) this.#letters.set(number, plain);
+    if (number > cursor && number <= cursor + WINDOW) this.#fragments.set(number, plain);
     this.deliver();
   }
 
@@ -39,13 +39,13 @@ export class Incoming {
   deliver() {
     /** @type {Bytes[]} */
     let pieces = [];
-    for (let number = this.#state.saved.cursor + 1, plain; (plain = this.#letters.get(number)); number++) {
+    for (let number = this.#state.saved.cursor + 1, plain; (plain = this.#fragments.get(number)); number++) {
       const kind = plain[0];
       pieces.push(plain.subarray(1));
       if (kind === Kind.MORE) continue;
       const received = this.#state.saved.received + Number(kind === Kind.APP);
       this.#state.save({ cursor: number, received, hasPeerHungUp: kind === Kind.GOODBYE });
-      pieces.forEach((_, back) => this.#letters.delete(number - back));
+      pieces.forEach((_, back) => this.#fragments.delete(number - back));
       const bytes = Uint8Array.from(pieces.flatMap((piece) => [...piece]));
       pieces = [];
       this.#deliver(kind, new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes));

@@ -46,7 +46,7 @@ pub enum Event {
         /// What was sent.
         payload: Vec<u8>,
         /// The earliest that it can have been sent, by this machine's clock. Whoever queues it must check it again.
-        born: Instant,
+        sent_at: Instant,
     },
     /// How much video this party should now send, and why. It follows [`Event::Admitted`], and each change.
     Rate(AllowedVideo),

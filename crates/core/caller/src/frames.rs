@@ -1,7 +1,7 @@
 //! Drops video at the source when the app sends more than it was told to, in whole frames: part of one shows nobody a picture.
 
 use wire::access::{AllowedVideo, Bottleneck};
-use wire::{Bucket, FrameGate, Instant, Span, VideoRate};
+use wire::{Bucket, FrameDropper, Instant, Span, VideoRate};
 
 /// An app may run this far ahead of its rate: a key frame, and an encoder's inaccuracy.
 const BURST: Span = Span::from_millis(300);
@@ -13,20 +13,20 @@ const REACTION: Span = Span::from_millis(100);
 #[derive(Default)]
 pub struct FramePolicer {
     bucket: Bucket,
-    gate: FrameGate,
+    dropper: FrameDropper,
     /// The rate that it charges at, and when that was last allowed.
     rate: (VideoRate, Instant),
 }
 
 impl FramePolicer {
-    /// Whether to send a packet that was made at `born`. The reservation itself is left to the edge to police.
-    pub fn passes(&mut self, now: Instant, born: Instant, bytes: usize, allowed: AllowedVideo) -> bool {
+    /// Whether to send a packet that was made at `sent_at`. The reservation itself is left to the edge to police.
+    pub fn passes(&mut self, now: Instant, sent_at: Instant, bytes: usize, allowed: AllowedVideo) -> bool {
         if allowed.video >= self.rate.0 || now >= self.rate.1 + REACTION {
             self.rate = (allowed.video, now);
         }
         let is_limited = allowed.reason != Bottleneck::None;
         let is_within_rate = !is_limited || (allowed.video.is_some() && self.bucket.debt(now) < BURST);
-        let passes = self.gate.passes(born, is_within_rate);
+        let passes = self.dropper.passes(sent_at, is_within_rate);
         if passes && is_limited {
             // The limit keeps one large frame at a low rate from stopping the picture for a second.
             self.bucket.charge(now, bytes, self.rate.0.payload(), BURST * 3);

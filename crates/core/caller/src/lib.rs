@@ -25,14 +25,14 @@ mod window;
 
 use std::net::SocketAddr;
 
-use trunk::{Endpoint, Parcels, Peer};
+use trunk::{Endpoint, Payloads, Peer};
 use wire::prefetch::{Pass, Way};
 use wire::{
     CallId, Claims, Credential, Instant, Kind, Leg, MAX_SEALED, Outbox, Secret, Span, Timestamp, VideoRate,
 };
 
-use crate::attachment::{Admission, Attachment, Video};
-pub use crate::control::{Checkpoint, LineId, MAX_MESSAGE};
+use crate::attachment::{AdmissionState, Attachment, Video};
+pub use crate::control::{Checkpoint, MAX_MESSAGE, MessageStreamId};
 use crate::control::{Control, Envelopes, Mailbox, Pace, Post};
 use crate::ending::Phase;
 use crate::event::Events;
@@ -93,7 +93,7 @@ pub struct Caller {
     loss: LossMeter,
     summary: Summary,
     events: Events,
-    parcels: Parcels,
+    payloads: Payloads,
 }
 
 fn leg_of(credential: &Credential) -> Leg {
@@ -107,10 +107,10 @@ impl Caller {
         let root = credential.secret.derive(&[b"meshline call ", credential.call.as_bytes()].concat());
         let drawn = Secret(seed).derive(b"life").0;
         let salt = u64::from_be_bytes(std::array::from_fn(|at| drawn[at]));
-        let life = u32::from_be_bytes(std::array::from_fn(|at| drawn[8 + at]));
+        let incarnation = u32::from_be_bytes(std::array::from_fn(|at| drawn[8 + at]));
 
         let resumed = options.resume.filter(|checkpoint| checkpoint.leg == leg);
-        let checkpoint = resumed.unwrap_or_else(|| Checkpoint::blank(leg, life));
+        let checkpoint = resumed.unwrap_or_else(|| Checkpoint::blank(leg, incarnation));
         let refusal = checkpoint.refusal;
         let claims = Claims::peek(&credential.token);
         let limit = claims.as_ref().map_or(VideoRate::NONE, |claims| claims.video_kbps.min(VideoRate::MOST));
@@ -126,12 +126,12 @@ impl Caller {
                 now,
                 credential,
                 trunks,
-                Admission::new(life, checkpoint.ticket.clone(), Video::new(limit, options.video)),
+                AdmissionState::new(incarnation, checkpoint.ticket.clone(), Video::new(limit, options.video)),
             ),
             seal: Seal::new(root, leg.party, salt),
             arrivals: Arrivals::new(now),
             video_sent: 0,
-            control: Control::new(checkpoint, life, mailbox, options.durable),
+            control: Control::new(checkpoint, incarnation, mailbox, options.durable),
             envelopes: Envelopes { root, party: leg.party },
             pace: Pace::default(),
             phase: Phase::Live,
@@ -145,7 +145,7 @@ impl Caller {
             reception: Default::default(),
             summary: Summary::default(),
             events: Events::new(),
-            parcels: Parcels::default(),
+            payloads: Payloads::default(),
         };
         if let Some(refusal) = refusal {
             caller.close_refused(now, refusal);
@@ -162,19 +162,19 @@ impl Caller {
         if self.phase == Phase::Ended {
             return;
         }
-        let mut parcels = std::mem::take(&mut self.parcels);
-        if let Some(relay) = self.attachment.trunks.handle_datagram(now, from, datagram, &mut parcels) {
-            parcels.iter().for_each(|(born, parcel)| self.handle_parcel(now, relay, born, parcel));
+        let mut payloads = std::mem::take(&mut self.payloads);
+        if let Some(relay) = self.attachment.trunks.handle_datagram(now, from, datagram, &mut payloads) {
+            payloads.iter().for_each(|(sent_at, payload)| self.handle_payload(now, relay, sent_at, payload));
             self.attachment.note_heard(now, self.heard == now);
         }
-        parcels.clear();
-        self.parcels = parcels;
+        payloads.clear();
+        self.payloads = payloads;
         self.attachment.handle_trunk_events(now);
         self.heed_goodbye(now);
     }
 
-    fn handle_parcel(&mut self, now: Instant, relay: Peer, born: Timestamp, parcel: &[u8]) {
-        let Some((kind, body)) = attachment::split(parcel) else { return };
+    fn handle_payload(&mut self, now: Instant, relay: Peer, sent_at: Timestamp, payload: &[u8]) {
+        let Some((kind, body)) = attachment::split(payload) else { return };
         let stream = match kind {
             Kind::Audio => Stream::Audio,
             Kind::Video => Stream::Video,
@@ -195,31 +195,31 @@ impl Caller {
         }
         let (sequence, is_new, late_before) =
             (packet.sequence, packet.seen == Seen::Never, self.summary.late_dropped);
-        let delivery = self.arrivals.judge(now, born, stream, packet, &mut self.summary);
+        let delivery = self.arrivals.judge(now, sent_at, stream, packet, &mut self.summary);
         let is_late = self.summary.late_dropped > late_before;
         match stream {
             Stream::Video if is_new => self.reception.note_video(sequence, !is_late),
             Stream::Audio if is_new => {
-                let is_old = delivery.as_ref().is_some_and(|&(_, born)| now - born > wire::VIDEO_AGE);
+                let is_old = delivery.as_ref().is_some_and(|&(_, sent_at)| now - sent_at > wire::VIDEO_AGE);
                 self.reception.note_audio_age(now, is_late || is_old);
                 self.attachment.admission.set_receivable(now, self.reception.limit(now));
             }
             _ => {}
         }
-        if let Some((payload, born)) = delivery {
-            self.events.push_back(Event::Media { stream, payload, born });
+        if let Some((payload, sent_at)) = delivery {
+            self.events.push_back(Event::Media { stream, payload, sent_at });
         }
     }
 
     fn open(&mut self, now: Instant, kind: Kind, sealed: &[u8]) -> Option<Opened> {
-        let life = self.seal.peer_salt();
+        let incarnation = self.seal.peer_salt();
         let opened = self.seal.open(kind, sealed);
         match &opened {
             None => self.summary.unreadable_dropped += 1,
             Some(packet) if packet.seen == Seen::Never => {
                 self.heard = now;
                 self.control.heard(now);
-                if life != Some(packet.life) {
+                if incarnation != Some(packet.incarnation) {
                     self.control.expect(now);
                 }
             }
@@ -247,14 +247,14 @@ impl Caller {
 
     /// Sends a media packet.
     pub fn send_media(&mut self, now: Instant, stream: Stream, payload: &[u8]) -> Result<(), SendError> {
-        self.send_media_born(now, now, stream, payload)
+        self.send_media_stamped(now, now, stream, payload)
     }
 
-    /// Sends a media packet that has been waiting since `born`, which counts against its lifetime.
-    pub fn send_media_born(
+    /// Sends a media packet that has been waiting since `sent_at`, which counts against its lifetime.
+    pub fn send_media_stamped(
         &mut self,
         now: Instant,
-        born: Instant,
+        sent_at: Instant,
         stream: Stream,
         payload: &[u8],
     ) -> Result<(), SendError> {
@@ -264,11 +264,12 @@ impl Caller {
             return Err(SendError::NotAdmitted);
         } else if payload.len() > MAX_PAYLOAD {
             return Err(SendError::TooLarge);
-        } else if stream == Stream::Video && !self.attachment.admission.admits_video(now, born, payload.len())
+        } else if stream == Stream::Video
+            && !self.attachment.admission.admits_video(now, sent_at, payload.len())
         {
             return Ok(());
         }
-        let (stamp, born) = sender_clock::stamp(born);
+        let (stamp, sent_at) = sender_clock::stamp(sent_at);
         let (kind, mut buffer) = (stream.into(), [0; MAX_SEALED]);
         // Video that waits for the uplink must not be taken for lost.
         if !self.attachment.is_video_waiting() {
@@ -277,7 +278,7 @@ impl Caller {
         let trailer = [reception::trailer(self.video_sent, self.attachment.admission.is_access_limited())];
         let trailer = if stream == Stream::Audio { &trailer[..] } else { &[] };
         let mut send = |piece, parts: &[&[u8]]| {
-            self.attachment.send(now, born, kind, self.seal.seal(kind, piece, parts, &mut buffer));
+            self.attachment.send(now, sent_at, kind, self.seal.seal(kind, piece, parts, &mut buffer));
         };
         if payload.len() <= media::MAX_WHOLE {
             send(false, &[&stamp, payload, trailer]);
@@ -385,7 +386,7 @@ impl Caller {
         self.events.pop_front()
     }
 
-    /// Seals any bytes that fit, as a hostile party can. It gives the parcel that an edge would pass on.
+    /// Seals any bytes that fit, as a hostile party can. It gives the payload that an edge would pass on.
     #[cfg(feature = "forgery")]
     pub fn forge(&mut self, kind: Kind, piece: bool, plain: &[u8]) -> Vec<u8> {
         let plain = &plain[..plain.len().min(seal::MAX_PLAIN)];
@@ -398,7 +399,7 @@ impl Caller {
         self.attachment.prefetch(pass);
         self.seal.prefetch(pass);
         if pass.way == Way::In {
-            self.parcels.prefetch(pass);
+            self.payloads.prefetch(pass);
             pass.fetch_ends(&self.events, 1);
         } else {
             self.control.prefetch(pass);
@@ -425,8 +426,8 @@ impl Caller {
     }
 
     /// The line of the oldest message that was not yet dealt with. Each line numbers its messages from 1.
-    pub fn line_in_hand(&self) -> Option<LineId> {
-        self.control.line_in_hand()
+    pub fn stream_in_hand(&self) -> Option<MessageStreamId> {
+        self.control.stream_in_hand()
     }
 
     /// The oldest message or hang-up that was not yet dealt with has been, and is not to be delivered again.

@@ -68,14 +68,14 @@ impl Arrivals {
                 summary.unreadable_dropped += counts
             }
             Seen::Never => {
-                if self.sender.0 != packet.life {
-                    self.sender = (packet.life, SenderClock::default());
+                if self.sender.0 != packet.incarnation {
+                    self.sender = (packet.incarnation, SenderClock::default());
                 }
-                let born = self.sender.1.earliest(now, hops, stamp) - MARGIN;
+                let sent_at = self.sender.1.earliest(now, hops, stamp) - MARGIN;
                 let payload = if packet.piece { self.join(stream, &packet)? } else { packet.plain };
-                if now - born <= LIFETIME {
+                if now - sent_at <= LIFETIME {
                     summary.received += 1;
-                    return Some((payload, born));
+                    return Some((payload, sent_at));
                 }
                 summary.late_dropped += 1;
             }
@@ -85,7 +85,7 @@ impl Arrivals {
 
     fn join(&mut self, stream: Stream, packet: &Opened) -> Option<Vec<u8>> {
         let (&[index, count], bytes) = packet.plain.split_first_chunk()?;
-        let name = (stream, packet.life, packet.sequence.checked_sub(index.into())?);
+        let name = (stream, packet.incarnation, packet.sequence.checked_sub(index.into())?);
         let at = self.incomplete.iter().position(|other| other.name == name).unwrap_or_else(|| {
             if self.incomplete.len() == MAX_INCOMPLETE {
                 self.incomplete.remove(0);

@@ -41,7 +41,7 @@ pub enum Interruption {
 #[derive(Default)]
 pub(crate) struct LossMeter {
     /// The sender's life, and the highest number seen of each of its streams.
-    life: u64,
+    incarnation: u64,
     highest: [Option<u32>; 2],
     /// Of the present interval: its start, the count of late packets then, and the packets expected and seen.
     since: Instant,
@@ -57,7 +57,7 @@ impl LossMeter {
         if packet.seen != Seen::Never {
             return;
         }
-        if std::mem::replace(&mut self.life, packet.life) != packet.life {
+        if std::mem::replace(&mut self.incarnation, packet.incarnation) != packet.incarnation {
             self.highest = [None; 2];
         }
         if now >= self.since + LOSS_INTERVAL {

@@ -25,15 +25,15 @@ const TAG: usize = 16;
 pub const MAX_PLAIN: usize = MAX_SEALED - 4 - 8 - TAG;
 
 /// Packets of two lives can be in flight together; the third is slack for a crash loop.
-const LIVES_KEPT: usize = 3;
+const INCARNATIONS_KEPT: usize = 3;
 
 /// A hostile party could start a new life with each packet. No honest one restarts this often in one call.
-const MOST_LIVES: usize = 1_024;
+const MOST_INCARNATIONS: usize = 1_024;
 
 /// A packet that the other party really sealed.
 pub struct Opened {
     pub plain: Vec<u8>,
-    pub life: u64,
+    pub incarnation: u64,
     pub sequence: u32,
     /// It is one piece of a larger payload.
     pub piece: bool,
@@ -42,7 +42,7 @@ pub struct Opened {
     pub seen: Seen,
 }
 
-struct PeerLife {
+struct PeerIncarnation {
     salt: u64,
     key: LessSafeKey,
     windows: [Window; 3],
@@ -57,7 +57,7 @@ pub struct Seal {
     key: LessSafeKey,
     next: [u32; 3],
     /// The one that was heard last comes first.
-    lives: Vec<PeerLife>,
+    incarnations: Vec<PeerIncarnation>,
     /// Lives whose windows are gone, so that their packets can never be taken again.
     forgotten: Vec<u64>,
 }
@@ -70,15 +70,15 @@ impl Seal {
 
     pub fn new(root: Secret, party: Party, salt: u64) -> Self {
         let key = key_of(&root, party, salt);
-        Self { root, party, salt, key, next: [0; 3], lives: Vec::new(), forgotten: Vec::new() }
+        Self { root, party, salt, key, next: [0; 3], incarnations: Vec::new(), forgotten: Vec::new() }
     }
 
     pub fn prefetch(&self, pass: Pass) {
-        match (self.lives.first(), pass.way) {
-            (Some(life), Way::In) => pass.fetch(life),
-            (Some(life), Way::Out) => {
-                pass.fetch(&life.salt);
-                pass.fetch(&life.knows_us);
+        match (self.incarnations.first(), pass.way) {
+            (Some(incarnation), Way::In) => pass.fetch(incarnation),
+            (Some(incarnation), Way::Out) => {
+                pass.fetch(&incarnation.salt);
+                pass.fetch(&incarnation.knows_us);
             }
             (None, _) => {}
         }
@@ -86,18 +86,18 @@ impl Seal {
 
     /// The salt of the other party's present life.
     pub fn peer_salt(&self) -> Option<u64> {
-        self.lives.first().map(|life| life.salt)
+        self.incarnations.first().map(|incarnation| incarnation.salt)
     }
 
     /// Whether that life has echoed ours.
     pub fn is_known(&self) -> bool {
-        self.lives.first().is_some_and(|life| life.knows_us)
+        self.incarnations.first().is_some_and(|incarnation| incarnation.knows_us)
     }
 
     /// The life that was just heard says that `salt` is ours.
     pub fn handle_echo(&mut self, salt: Option<u64>) {
-        if let Some(life) = self.lives.first_mut() {
-            life.knows_us |= salt == Some(self.salt);
+        if let Some(incarnation) = self.incarnations.first_mut() {
+            incarnation.knows_us |= salt == Some(self.salt);
         }
     }
 
@@ -153,32 +153,36 @@ impl Seal {
 
         let (index, plain) = match salt {
             Some(salt) if self.forgotten.contains(&salt) => return None,
-            Some(salt) if self.lives.iter().all(|life| life.salt != salt) => {
-                if self.forgotten.len() + self.lives.len() >= MOST_LIVES {
+            Some(salt) if self.incarnations.iter().all(|incarnation| incarnation.salt != salt) => {
+                if self.forgotten.len() + self.incarnations.len() >= MOST_INCARNATIONS {
                     return None;
                 }
                 let key = key_of(&self.root, self.party.other(), salt);
                 let plain = open_with(&key)?;
                 (self.meet(salt, key), plain)
             }
-            _ => self.lives.iter().enumerate().find_map(|(at, life)| Some((at, open_with(&life.key)?)))?,
+            _ => self
+                .incarnations
+                .iter()
+                .enumerate()
+                .find_map(|(at, incarnation)| Some((at, open_with(&incarnation.key)?)))?,
         };
-        let (life, sequence) = (self.lives[index].salt, head & SEQUENCE);
-        let seen = self.lives[index].windows[kind as usize].mark(sequence);
+        let (incarnation, sequence) = (self.incarnations[index].salt, head & SEQUENCE);
+        let seen = self.incarnations[index].windows[kind as usize].mark(sequence);
         // Lives have no order. A straggler from a dead one misleads us only until the living one speaks.
         if seen == Seen::Never {
-            self.lives[..=index].rotate_right(1);
+            self.incarnations[..=index].rotate_right(1);
         }
-        Some(Opened { plain, life, sequence, piece: head & PIECE != 0, bound, seen })
+        Some(Opened { plain, incarnation, sequence, piece: head & PIECE != 0, bound, seen })
     }
 
     fn meet(&mut self, salt: u64, key: LessSafeKey) -> usize {
-        if self.lives.len() == LIVES_KEPT {
-            self.forgotten.extend(self.lives.pop().map(|life| life.salt));
+        if self.incarnations.len() == INCARNATIONS_KEPT {
+            self.forgotten.extend(self.incarnations.pop().map(|incarnation| incarnation.salt));
         }
-        self.lives.reserve_exact(1);
-        self.lives.push(PeerLife { salt, key, windows: Default::default(), knows_us: false });
-        self.lives.len() - 1
+        self.incarnations.reserve_exact(1);
+        self.incarnations.push(PeerIncarnation { salt, key, windows: Default::default(), knows_us: false });
+        self.incarnations.len() - 1
     }
 
     /// Out of numbers, after a month of video: carry on as a new life.
@@ -186,7 +190,7 @@ impl Seal {
         self.salt = mix(self.salt, 0);
         self.key = key_of(&self.root, self.party, self.salt);
         self.next = [0; 3];
-        self.lives.iter_mut().for_each(|life| life.knows_us = false);
+        self.incarnations.iter_mut().for_each(|incarnation| incarnation.knows_us = false);
     }
 }
 
@@ -205,7 +209,7 @@ fn nonce(kind: Kind, head: u32) -> Nonce {
 mod tests {
     use super::*;
 
-    fn life(party: Party, salt: u64) -> Seal {
+    fn incarnation(party: Party, salt: u64) -> Seal {
         Seal::new(Secret([7; 32]), party, salt)
     }
 
@@ -214,7 +218,7 @@ mod tests {
     }
 
     fn acquainted() -> (Seal, Seal) {
-        let (mut a, mut b) = (life(Party::A, 1), life(Party::B, 2));
+        let (mut a, mut b) = (incarnation(Party::A, 1), incarnation(Party::B, 2));
         b.open(Kind::Control, &packet(&mut a, Kind::Control)).unwrap();
         a.open(Kind::Control, &packet(&mut b, Kind::Control)).unwrap();
         a.handle_echo(b.peer_salt());
@@ -232,7 +236,7 @@ mod tests {
 
     #[test]
     fn nothing_altered_reflected_or_foreign_opens() {
-        let (mut a, mut b) = (life(Party::A, 1), life(Party::B, 2));
+        let (mut a, mut b) = (incarnation(Party::A, 1), incarnation(Party::B, 2));
         let sealed = packet(&mut a, Kind::Audio);
         for bit in 0..sealed.len() * 8 {
             let mut altered = sealed.clone();
@@ -249,7 +253,7 @@ mod tests {
     #[test]
     fn a_restarted_receiver_cannot_open_what_was_meant_for_its_last_life() {
         let (mut a, _) = acquainted();
-        let (in_flight, mut reborn) = (packet(&mut a, Kind::Audio), life(Party::B, 3));
+        let (in_flight, mut reborn) = (packet(&mut a, Kind::Audio), incarnation(Party::B, 3));
         reborn.open(Kind::Control, &packet(&mut a, Kind::Control)).unwrap();
         assert!(reborn.open(Kind::Audio, &in_flight).is_none());
 
@@ -259,8 +263,9 @@ mod tests {
 
     #[test]
     fn a_life_that_was_pushed_out_cannot_be_replayed() {
-        let mut b = life(Party::B, 0);
-        let packets: Vec<_> = (1..9).map(|salt| packet(&mut life(Party::A, salt), Kind::Audio)).collect();
+        let mut b = incarnation(Party::B, 0);
+        let packets: Vec<_> =
+            (1..9).map(|salt| packet(&mut incarnation(Party::A, salt), Kind::Audio)).collect();
         let mut fresh =
             |sealed: &&Vec<u8>| b.open(Kind::Audio, sealed).is_some_and(|o| o.seen == Seen::Never);
         assert_eq!(packets.iter().chain(&packets).filter(&mut fresh).count(), packets.len());
@@ -272,7 +277,7 @@ mod tests {
         a.next[Kind::Audio as usize] = SEQUENCE;
         let [last, first] = [(); 2].map(|()| b.open(Kind::Audio, &packet(&mut a, Kind::Audio)).unwrap());
         assert_eq!((last.sequence, first.sequence, first.seen), (SEQUENCE, 0, Seen::Never));
-        assert_ne!(last.life, first.life);
+        assert_ne!(last.incarnation, first.incarnation);
     }
 
     #[test]
@@ -283,6 +288,6 @@ mod tests {
             let packet = Seal::new(root, Party::B, *salt).seal(Kind::Audio, false, &[], &mut buffer).to_vec();
             ours.open(Kind::Audio, &packet).is_some()
         };
-        assert_eq!((0..2_000).filter(&mut is_heard).count(), MOST_LIVES);
+        assert_eq!((0..2_000).filter(&mut is_heard).count(), MOST_INCARNATIONS);
     }
 }

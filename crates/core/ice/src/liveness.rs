@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Address, Instant, RelayId, SiteId, Span};
 
 use crate::Action;
-use crate::election::OFFER_LIFE;
+use crate::election::OFFER_LIFETIME;
 
 /// Between probes of the trunk to a sibling. The trunk's own liveness detection gives the verdict.
 const PROBE_INTERVAL: Span = Span::from_millis(20);
@@ -50,7 +50,7 @@ impl Liveness {
     pub fn watch(&mut self, now: Instant, target: Watched) {
         let watch = Watch { until: now, next: now, missed: -FIRST_ANSWER_PINGS };
         let watch = self.watches.entry(target).or_insert(watch);
-        watch.until = now + OFFER_LIFE;
+        watch.until = now + OFFER_LIFETIME;
         self.deadline = Some(watch.next.min(self.deadline.unwrap_or(Instant::NEVER)));
     }
 

@@ -49,7 +49,7 @@ pub struct Lead {
 impl Lead {
     /// Orders all announcements for one party, so that its candidates agree on the latest.
     pub(crate) fn order(&self) -> impl Ord + use<> {
-        (self.epoch.moves, self.epoch.life, self.edge, self.revision)
+        (self.epoch.moves, self.epoch.incarnation, self.edge, self.revision)
     }
 
     pub(crate) fn is_refused(&self) -> bool {

@@ -7,7 +7,7 @@ use crate::Sighting;
 
 /// What a relay has seen: each call, whether for its own caller, and the site that it went to.
 ///
-/// A busy relay fills it at every frame, so all sorting is left to whoever reads it, on another thread.
+/// A busy relay fills it at every packet, so all sorting is left to whoever reads it, on another thread.
 #[derive(Default)]
 pub struct Census(Option<FxHashSet<(CallId, bool, Option<SiteId>)>>);
 

@@ -1,6 +1,6 @@
 //! Who hears of what: hands each event of a trunk, each signal and each change of link state to the role that it concerns.
 
-use routing::{Change, Standing};
+use routing::{Change, LinkStatus};
 use trunk::{Health, Peer};
 use wire::{Instant, RelayId, SiteId};
 
@@ -21,7 +21,7 @@ impl Relay {
                 Closed(id) => self.edge.on_closed(now, parts, id, Ending::Vanished),
                 Changed(Peer::Relay(relay), health) => {
                     self.on_health(now, relay, health);
-                    self.steward.review(now, &mut self.parts.control());
+                    self.leader.review(now, &mut self.parts.control());
                     self.gateway.report(now, &mut self.parts.control(), Some(relay.site));
                     self.review_siblings(now, relay);
                     self.edge.review_own_loss(now, &mut self.parts);
@@ -74,17 +74,17 @@ impl Relay {
         }
     }
 
-    pub(super) fn review_overwork(&mut self, now: Instant) {
+    pub(super) fn review_cpu_overload(&mut self, now: Instant) {
         let Parts { view, neighbours, links, load, out, .. } = &mut self.parts;
-        let was_on = load.overwork.is_on();
-        let Some(wait) = load.overwork.review(now, &mut neighbours.endpoint) else { return };
+        let was_on = load.cpu_overload.is_on();
+        let Some(wait) = load.cpu_overload.review(now, &mut neighbours.endpoint) else { return };
         if !was_on {
-            out.notice(Notice::Overworked { behind_ms: wait.as_millis_f64() as u32 });
+            out.notice(Notice::CpuOverloaded { behind_ms: wait.as_millis_f64() as u32 });
             // No new call may come in while an admitted one goes without, and the next tick may be late.
             load.measure(now, view, neighbours, out);
             load.report(now, load.own.callers, view, neighbours, links, out);
         }
-        self.edge.on_overload(now, |call| load.overwork.sheds(call));
+        self.edge.on_overload(now, |call| load.cpu_overload.sheds(call));
     }
 
     /// Sends what the roles have said so far, some of it perhaps to each other, and gives the next signal for them.
@@ -118,12 +118,12 @@ impl Relay {
         if from != self.parts.view.me.site {
             return;
         }
-        if was.standing != Standing::Unknown && was.works() != is.works() {
-            self.steward.on_upheaval(now, from, to);
+        if was.link_status != LinkStatus::Unknown && was.works() != is.works() {
+            self.leader.on_topology_change(now, from, to);
         }
-        if self.steward.is_in_office() && (was.standing, was.shed) != (is.standing, is.shed) {
+        if self.leader.is_leading() && (was.link_status, was.shed) != (is.link_status, is.shed) {
             let to = self.parts.view.directory.site_name(to).to_owned();
-            self.parts.out.notice(Notice::Link { to, standing: is.standing, shed: is.shed });
+            self.parts.out.notice(Notice::Link { to, link_status: is.link_status, shed: is.shed });
         }
     }
 
@@ -133,7 +133,7 @@ impl Relay {
         match signal {
             Signal::Leaving => {
                 self.on_leaving(now, from);
-                self.steward.review(now, &mut self.parts.control());
+                self.leader.review(now, &mut self.parts.control());
             }
             Signal::Local(local) if from.site == parts.view.me.site => self.handle_local(now, from, local),
             Signal::Load(report) => {
@@ -142,15 +142,17 @@ impl Relay {
             }
             Signal::StruckOff => parts.neighbours.note_struck_off(now, from),
             Signal::Local(_) => parts.out.counters.bad_link_state += 1,
-            Signal::Edition { row, signature } => {
-                self.sharing.on_edition(now, &mut self.parts.control(), from, &row, &signature)
+            Signal::LsaSeq { lsa, signature } => {
+                self.sharing.on_lsa_seq(now, &mut self.parts.control(), from, &lsa, &signature)
             }
-            Signal::Outdated { edition } => self.steward.on_outdated(now, edition),
+            Signal::Outdated { seq } => self.leader.on_outdated(now, seq),
 
-            Signal::Ask(ask) => self.steward.on_ask(now, &mut self.parts.control(), from, ask),
-            Signal::Answer { ask, short } => self.edge.on_answer(now, parts, from.site, &ask, &short),
-            Signal::Withdraw(ask) => self.steward.on_withdraw(&ask),
-            Signal::Claims(claims) => self.steward.on_claims(now, &self.parts.control(), from, claims),
+            Signal::ReservationRequest(request) => {
+                self.leader.on_request(now, &mut self.parts.control(), from, request)
+            }
+            Signal::Answer { request, short } => self.edge.on_answer(now, parts, from.site, &request, &short),
+            Signal::Withdraw(request) => self.leader.on_withdraw(&request),
+            Signal::Refresh(refresh) => self.leader.on_refresh(now, &self.parts.control(), from, refresh),
 
             Signal::Hello(hello) => self.edge.on_hello(now, parts, hello, true),
             Signal::Seek(hello) => self.meeting.on_seek(now, &mut parts.out, hello),
@@ -177,24 +179,20 @@ impl Relay {
     fn handle_local(&mut self, now: Instant, from: RelayId, local: Local) {
         match local {
             Local::Readings(readings) => {
-                self.steward.on_readings(now, &mut self.parts.control(), from, &readings)
+                self.leader.on_readings(now, &mut self.parts.control(), from, &readings)
             }
             Local::Look(far) => {
                 if let Some(link) = self.parts.links.get(far) {
                     link.probe(now, &mut self.parts.neighbours);
                 }
             }
-            Local::Tight(tight) => self.steward.on_legacy(now, tight),
+            Local::Tight(tight) => self.leader.on_graceful_restart(now, tight),
             Local::Deltas(deltas) => self.sharing.on_deltas(now, &mut self.parts.control(), &deltas),
-            Local::Digest(editions) => self.sharing.on_digest(
-                now,
-                &mut self.parts.control(),
-                from,
-                &editions,
-                self.steward.is_in_office(),
-            ),
-            Local::Row(row) if self.steward.overrules(now, &self.parts.control(), &row) => {}
-            Local::Row(row) => self.sharing.on_row(now, &mut self.parts.control(), &row),
+            Local::Digest(seqs) => {
+                self.sharing.on_digest(now, &mut self.parts.control(), from, &seqs, self.leader.is_leading())
+            }
+            Local::Lsa(lsa) if self.leader.overrules(now, &self.parts.control(), &lsa) => {}
+            Local::Lsa(lsa) => self.sharing.on_lsa(now, &mut self.parts.control(), &lsa),
             Local::Bandwidth(far, report) => {
                 if let Some(bandwidth) = self.parts.links.get_mut(far).and_then(Link::bandwidth) {
                     bandwidth.handle_report(now, from, report);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use wire::mail::{FETCH_LIMIT, MAX_LETTER, Reply, Request};
+use wire::mail::{FETCH_LIMIT, MAX_FRAGMENT, Reply, Request};
 use wire::{Bucket, Instant, Leg, Rate, Span};
 
 /// Twice the rate at which the other party can store messages.
@@ -14,7 +14,7 @@ const RATE: Rate = Rate::from_kbps(512);
 /// 256 kB at that rate: seven full answers, or as many retries while a store is down.
 const BURST: Span = Span::from_secs(4);
 
-const LARGEST_ANSWER: usize = FETCH_LIMIT * MAX_LETTER;
+const LARGEST_ANSWER: usize = FETCH_LIMIT * MAX_FRAGMENT;
 
 /// What even an empty answer costs: its last frame, and a read of the store.
 const EMPTY_ANSWER: usize = 200;
@@ -44,7 +44,7 @@ impl FetchLimit {
     pub fn handle_reply(&mut self, leg: Leg, reply: &Reply) {
         let Some(Account { bucket, answered }) = self.accounts.get_mut(&leg) else { return };
         match reply {
-            Reply::Letter(letter) => *answered += letter.body.len(),
+            Reply::MessageFragment(fragment) => *answered += fragment.body.len(),
             Reply::Fetched { .. } => {
                 bucket.refund(LARGEST_ANSWER.saturating_sub(std::mem::take(answered)), RATE)
             }

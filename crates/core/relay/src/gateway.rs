@@ -1,8 +1,8 @@
-//! A gateway's duty to its steward: to read its links from its trunks, and report.
+//! A gateway's duty to its site leader: to read its links from its trunks, and report.
 
 use std::collections::BTreeMap;
 
-use routing::{Condition, Reading};
+use routing::{LinkMetrics, Reading};
 use trunk::Quality;
 use wire::{Instant, Rate, RelayId, SiteId, Span};
 
@@ -25,7 +25,7 @@ const PAGE: usize = 96;
 
 pub(crate) struct Gateway {
     started: Instant,
-    reported: BTreeMap<SiteId, Condition>,
+    reported: BTreeMap<SiteId, LinkMetrics>,
     reported_to: Option<RelayId>,
     next_report: Instant,
 }
@@ -35,10 +35,10 @@ impl Gateway {
         Self { started: now, reported: BTreeMap::new(), reported_to: None, next_report: now }
     }
 
-    /// Reports what is news of the link to `only`, or of every link; and all, if the steward is new.
+    /// Reports what is news of the link to `only`, or of every link; and all, if the site leader is new.
     pub fn report(&mut self, now: Instant, cx: &mut Control, only: Option<SiteId>) {
-        let steward = cx.neighbours.steward(now);
-        let all = self.reported_to.replace(steward) != Some(steward) || now >= self.next_report;
+        let leader = cx.neighbours.leader(now);
+        let all = self.reported_to.replace(leader) != Some(leader) || now >= self.next_report;
         if all {
             self.next_report = now + REPORT_EVERY;
         }
@@ -49,14 +49,14 @@ impl Gateway {
             .collect();
         readings.retain(|reading| {
             let before = self.reported.entry(reading.far).or_default();
-            let worth_saying = all || Reading::is_news(reading.condition, *before);
+            let worth_saying = all || Reading::is_news(reading.link_metrics, *before);
             if worth_saying {
-                *before = reading.condition;
+                *before = reading.link_metrics;
             }
             worth_saying
         });
         for page in readings.chunks(PAGE) {
-            cx.out.tell(steward, Signal::Local(Local::Readings(page.to_vec())));
+            cx.out.tell(leader, Signal::Local(Local::Readings(page.to_vec())));
         }
     }
 
@@ -67,7 +67,7 @@ impl Gateway {
         let best = trunks().map(|trunk| trunk.health).min().filter(|&best| best < trunk::Health::Silent);
         // A draining relay disowns its links, so that calls leave its site if it was the only gateway.
         let Some(best) = best.filter(|_| !neighbours.is_leaving(now, cx.view.me)) else {
-            let down = Reading { far, condition: Condition::DOWN, sent: Rate::ZERO };
+            let down = Reading { far, link_metrics: LinkMetrics::DOWN, sent: Rate::ZERO };
             return (now >= self.started + GRACE).then_some(down);
         };
         // The delay and loss of a congested link are its queue's. If they were reported, all calls would leave.
@@ -75,17 +75,22 @@ impl Gateway {
         let uncongested = self.reported.get(&far).filter(|before| before.works() && is_congested);
         let bandwidth = link.bandwidth.as_deref();
         let read = |trunk: Quality| {
-            let queue =
-                if cx.view.policy.steering == Steering::Naive { trunk.swelling / 2 } else { Span::ZERO };
+            let queue = if cx.view.policy.steering == Steering::Naive {
+                trunk.queueing_delay / 2
+            } else {
+                Span::ZERO
+            };
             let delay = trunk.rtt / 2 + queue;
             // No queue makes a link quicker, so that much is news even then.
-            let mut condition = match uncongested {
-                Some(before) if delay + QUICKER < before.delay() => Condition::up(delay, before.loss(), 0.0),
+            let mut link_metrics = match uncongested {
+                Some(before) if delay + QUICKER < before.delay() => {
+                    LinkMetrics::up(delay, before.loss(), 0.0)
+                }
                 Some(&before) => before,
-                None => Condition::up(delay, trunk.loss, 0.0),
+                None => LinkMetrics::up(delay, trunk.loss, 0.0),
             };
-            condition.shed = bandwidth.map_or(0, Bandwidth::shed_percent);
-            Reading { far, condition, sent: trunk.sent }
+            link_metrics.shed = bandwidth.map_or(0, Bandwidth::shed_percent);
+            Reading { far, link_metrics, sent: trunk.sent }
         };
         let mut readings: Vec<_> = trunks().filter(|trunk| trunk.health == best).map(read).collect();
         let own = Reading::median(&mut readings)?;

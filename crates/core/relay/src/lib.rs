@@ -5,7 +5,7 @@
 //! chooses its next hop, and a trunk's scheduler queues and sends it. If that hop goes silent, `replay` takes it back.
 //!
 //! Every relay plays every role. As an `edge` it looks after callers, as a `gateway` it measures links, as its site's
-//! `steward` it shares link state and grants room, and as a `meeting` place it introduces edges to each other.
+//! `leader` it shares link state and grants room, and as a `meeting` place it introduces edges to each other.
 //! `parts` holds what they share, and `dispatch` says who hears of what.
 
 mod census;
@@ -13,6 +13,7 @@ mod dispatch;
 mod edge;
 mod fetch_limit;
 mod gateway;
+mod leader;
 mod links;
 mod load;
 mod meeting;
@@ -28,7 +29,6 @@ mod prefetch;
 mod replay;
 mod signal;
 mod status;
-mod steward;
 mod switch;
 mod view;
 mod webrtc;
@@ -36,8 +36,8 @@ mod webrtc;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-pub use routing::Standing;
-use trunk::{Endpoint, Parcels, Peer};
+pub use routing::LinkStatus;
+use trunk::{Endpoint, Payloads, Peer};
 use wire::prefetch::in_batches;
 use wire::{Directory, Identity, Instant, Outbox, RelayId, Secret, Span, WallClock, mail};
 
@@ -45,17 +45,17 @@ pub use self::census::Census;
 use self::edge::Edge;
 use self::fetch_limit::FetchLimit;
 use self::gateway::Gateway;
+use self::leader::{Leader, Sharing};
 pub use self::load::BUSY_EVERY;
 use self::meeting::Meeting;
 pub use self::observe::*;
-pub use self::offload::{Dispatch, Offload, Offloaded, Orders, Passage};
+pub use self::offload::{Dispatch, Forwarding, Offload, Offloaded, Orders};
 pub use self::page::{ForPage, PageRoute, PageStatus};
 use self::parting::Parting;
 use self::parts::Parts;
 pub use self::policy::{Policy, Protection, Steering};
 use self::replay::Replay;
 use self::signal::Signal;
-use self::steward::{Sharing, Steward};
 use self::view::View;
 use self::webrtc::{SocketWait, WebRtc};
 
@@ -67,7 +67,7 @@ pub const READING: Span = Span::from_millis(5);
 const TICK: Span = Span::from_millis(100);
 
 /// After hearing from no relay for this long, this one may have been paused or cut off, and replaced.
-/// It is well under the time for which a new steward grants nothing.
+/// It is well under the time for which a new site leader grants nothing.
 const ABSENCE: Span = Span::from_millis(1_500);
 
 /// A draining relay is done when it has carried no media for this long, or in any case after `LONGEST_DRAIN`.
@@ -99,11 +99,11 @@ pub struct Relay {
     parting: Parting,
     edge: Edge,
     gateway: Gateway,
-    steward: Steward,
+    leader: Leader,
     sharing: Sharing,
     meeting: Meeting,
     fetch_limit: FetchLimit,
-    parcels: Parcels,
+    payloads: Payloads,
     socket_wait: SocketWait,
     started: Instant,
     now: Instant,
@@ -131,11 +131,11 @@ impl Relay {
             parting: Parting::default(),
             edge: Edge::new(now, unix_time, &fleet_secrets, dice),
             gateway: Gateway::new(now),
-            steward: Steward::new(identity),
+            leader: Leader::new(identity),
             sharing: Sharing::default(),
             meeting: Meeting::default(),
             fetch_limit: FetchLimit::default(),
-            parcels: Parcels::default(),
+            payloads: Payloads::default(),
             socket_wait: SocketWait::default(),
             started: now,
             now,
@@ -164,25 +164,25 @@ impl Relay {
             return self.handle_webrtc_datagram(now, from, datagram);
         }
         let was_absent = now >= self.parts.neighbours.endpoint.last_heard() + ABSENCE;
-        self.parcels.clear();
-        let peer = self.parts.neighbours.endpoint.handle_datagram(now, from, datagram, &mut self.parcels);
+        self.payloads.clear();
+        let peer = self.parts.neighbours.endpoint.handle_datagram(now, from, datagram, &mut self.payloads);
         if was_absent && self.parts.neighbours.endpoint.last_heard() >= now {
-            self.steward.start_over(now, &self.parts.control());
+            self.leader.start_over(now, &self.parts.control());
         }
         self.handle_trunk_events(now);
-        let Self { parcels, parts, edge, .. } = self;
+        let Self { payloads, parts, edge, .. } = self;
         match peer {
-            Some(Peer::Relay(via)) => in_batches(parcels.iter(), |batch| {
+            Some(Peer::Relay(via)) => in_batches(payloads.iter(), |batch| {
                 if !parts.ports.is_empty() {
-                    parts.prefetch_receivers(batch.iter().map(|&(_, frame)| frame));
+                    parts.prefetch_receivers(batch.iter().map(|&(_, packet)| packet));
                 }
                 let mut switch = parts.switch();
-                batch.iter().for_each(|&(born, frame)| switch.receive(now, via, born, frame));
+                batch.iter().for_each(|&(sent_at, packet)| switch.receive(now, via, sent_at, packet));
             }),
-            Some(Peer::Access(id)) => parcels.iter().for_each(|(born, parcel)| {
-                edge.on_parcel(now, parts, id, parcel);
+            Some(Peer::Access(id)) => payloads.iter().for_each(|(sent_at, payload)| {
+                edge.on_payload(now, parts, id, payload);
                 parts.send_messages(now);
-                parts.switch().originate(now, born, parcel.get(1..).unwrap_or_default());
+                parts.switch().originate(now, sent_at, payload.get(1..).unwrap_or_default());
             }),
             None => parts.webrtc.agent.handle_stray(now, from, datagram),
         }
@@ -192,7 +192,7 @@ impl Relay {
     /// Notes that the shell has had to leave datagrams unread, so that the wait is not taken for congestion.
     pub fn note_backlog(&mut self, now: Instant) {
         self.parts.neighbours.endpoint.note_backlog(now);
-        self.parts.load.overwork.has_backlog = true;
+        self.parts.load.cpu_overload.has_backlog = true;
         self.socket_wait.note_backlog();
     }
 
@@ -222,9 +222,9 @@ impl Relay {
             self.next_tick = (self.next_tick + TICK).max(now + TICK / 2);
             self.tick(now);
         }
-        self.steward.publish(now, &mut self.parts.control(), &mut self.sharing);
+        self.leader.publish(now, &mut self.parts.control(), &mut self.sharing);
         self.sharing.flush(now, &mut self.parts.control());
-        self.review_overwork(now);
+        self.review_cpu_overload(now);
         self.edge.advance(now, &mut self.parts);
         self.parts.webrtc.agent.advance(now);
         self.parts.send_messages(now);
@@ -247,14 +247,14 @@ impl Relay {
         let own = [
             self.edge.deadline(),
             self.parts.webrtc.agent.deadline(),
-            self.steward.deadline(),
+            self.leader.deadline(),
             self.sharing.deadline(),
             self.next_tick,
         ];
         own.into_iter().fold(self.parts.neighbours.endpoint.deadline().min(self.paced_deadline()), Ord::min)
     }
 
-    /// The deadline of the work that must not wait: what the last advance left over, a replay, frames
+    /// The deadline of the work that must not wait: what the last advance left over, a replay, packets
     /// that wait their turn, and handshakes. All else may be done a millisecond or two late, together with the next input.
     pub fn firm_deadline(&self) -> Instant {
         let paced = self.paced_deadline().min(self.handshake_deadline());
@@ -312,13 +312,13 @@ impl Relay {
             self.on_leaving(now, self.parts.view.me);
             let Parts { neighbours, out, .. } = &mut self.parts;
             neighbours
-                .mates
+                .siblings
                 .iter()
                 .chain(&neighbours.across)
                 .for_each(|&it| out.tell_neighbour(it, Signal::Leaving));
         }
         self.parting.see_off(now, &mut self.parts);
-        self.steward.tick(now, &mut self.parts.control());
+        self.leader.tick(now, &mut self.parts.control());
         // The gateways of any link that is in use may have changed.
         let in_use = self.parts.links.iter().filter(|(_, link)| link.bandwidth.is_some());
         in_use.map(|(far, _)| far).collect::<Vec<_>>().into_iter().for_each(|far| self.review_link(now, far));

@@ -10,7 +10,7 @@ use crate::outputs::Outputs;
 use crate::signal::Signal;
 
 /// A notice outlasts one lost repeat.
-const NOTICE_LIFE: Span = Span::from_millis(2_500);
+const NOTICE_LIFETIME: Span = Span::from_millis(2_500);
 
 #[derive(Default)]
 pub(crate) struct Meeting {
@@ -22,7 +22,7 @@ impl Meeting {
         if self.notices.get(&hello.leg).is_some_and(|(pinned, _)| hello.epoch.is_before(pinned.epoch)) {
             return;
         }
-        self.notices.insert(hello.leg, (hello, now + NOTICE_LIFE));
+        self.notices.insert(hello.leg, (hello, now + NOTICE_LIFETIME));
         if let Some(&(other, _)) = self.notices.get(&hello.leg.other()) {
             out.tell(hello.location.edge, Signal::Introduce(other));
             out.tell(other.location.edge, Signal::Introduce(hello));

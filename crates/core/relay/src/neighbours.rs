@@ -11,8 +11,8 @@ use wire::{Directory, Instant, Rate, RelayId, STALL, Span};
 use crate::links::Links;
 use crate::load::{self, LoadReport};
 
-/// The key for which a site's heaviest relay is its steward.
-pub(crate) const STEWARD: u64 = 0;
+/// The key for which a site's heaviest relay is its site leader.
+pub(crate) const LEADER: u64 = 0;
 
 /// For this long, a relay that has returned is used only if nothing better is left.
 const PROBATION: Span = Span::from_secs(5);
@@ -65,7 +65,7 @@ impl Tier {
 pub(crate) struct Neighbours {
     pub endpoint: Endpoint,
     /// The other relays of this site.
-    pub mates: Vec<RelayId>,
+    pub siblings: Vec<RelayId>,
     /// The far gateways of the links that this relay serves.
     pub across: Vec<RelayId>,
     /// What each last said of its load, and when.
@@ -92,7 +92,7 @@ impl Neighbours {
     pub fn new(me: RelayId, endpoint: Endpoint) -> Self {
         Self {
             endpoint,
-            mates: Vec::new(),
+            siblings: Vec::new(),
             across: Vec::new(),
             loads: BTreeMap::new(),
             me,
@@ -107,7 +107,7 @@ impl Neighbours {
 
     pub fn follow(&mut self, now: Instant, directory: &Directory, links: &Links) {
         let served = || links.iter().map(|(_, link)| link).filter(|link| link.is_served);
-        self.mates = directory.relays_at(self.me.site).filter(|&relay| relay != self.me).collect();
+        self.siblings = directory.relays_at(self.me.site).filter(|&relay| relay != self.me).collect();
         self.across = served().flat_map(|link| link.far.ranked.iter().copied()).collect();
 
         self.probe_siblings(now);
@@ -138,9 +138,13 @@ impl Neighbours {
     }
 
     fn probe_siblings(&mut self, now: Instant) {
-        let usual = probe_interval(self.mates.len(), PROBES_INSIDE_SITE);
-        for &mate in &self.mates {
-            self.endpoint.link(now, mate, if self.watched.contains(&mate) { WITNESS_PROBE } else { usual });
+        let usual = probe_interval(self.siblings.len(), PROBES_INSIDE_SITE);
+        for &sibling in &self.siblings {
+            self.endpoint.link(
+                now,
+                sibling,
+                if self.watched.contains(&sibling) { WITNESS_PROBE } else { usual },
+            );
         }
     }
 
@@ -155,7 +159,7 @@ impl Neighbours {
     /// Whether `sibling` is silent, or lossy. Loss is blamed on it only if no other trunk shares it, since it may be
     /// this relay that loses packets.
     pub fn has_failed(&self, sibling: RelayId) -> bool {
-        let others = if self.mates.len() > 1 { &self.mates } else { &self.across };
+        let others = if self.siblings.len() > 1 { &self.siblings } else { &self.across };
         match self.health(sibling) {
             Health::Good => false,
             Health::Lossy => !others.iter().any(|&it| it != sibling && self.health(it) == Health::Lossy),
@@ -166,7 +170,7 @@ impl Neighbours {
     /// Whether this relay loses packets itself: its trunks are lossy in two directions that share nothing else.
     pub fn is_lossy(&self) -> bool {
         let way = |relay: &RelayId| (relay.site, (relay.site == self.me.site).then_some(relay.index));
-        let trunks = self.mates.iter().chain(&self.across);
+        let trunks = self.siblings.iter().chain(&self.across);
         let mut lossy = trunks.filter(|&&it| self.health(it) == Health::Lossy).map(way);
         lossy.next().is_some_and(|first| lossy.any(|other| other != first))
     }
@@ -208,22 +212,22 @@ impl Neighbours {
         }
     }
 
-    /// This site's steward, as far as this relay can tell.
-    pub fn steward(&self, now: Instant) -> RelayId {
-        self.holder(now, STEWARD)
+    /// This site's leader, as far as this relay can tell.
+    pub fn leader(&self, now: Instant) -> RelayId {
+        self.holder(now, LEADER)
     }
 
     /// The relay of this site that holds the role named by `key`: the heaviest that answers.
     pub fn holder(&self, now: Instant, key: u64) -> RelayId {
-        let patience = if key == STEWARD { LEADER_DEAD_AFTER } else { Span::ZERO };
-        let is_alive = |mate| match self.health(mate) {
-            Health::Silent => self.quality(mate).is_some_and(|trunk| now < trunk.silent_since + patience),
+        let patience = if key == LEADER { LEADER_DEAD_AFTER } else { Span::ZERO };
+        let is_alive = |sibling| match self.health(sibling) {
+            Health::Silent => self.quality(sibling).is_some_and(|trunk| now < trunk.silent_since + patience),
             health => health < Health::Silent,
         };
         let mut best = (!self.is_leaving(now, self.me), self.me.weight(key), self.me);
-        for &mate in &self.mates {
-            let bid = (true, mate.weight(key), mate);
-            if bid > best && is_alive(mate) && !self.is_leaving(now, mate) {
+        for &sibling in &self.siblings {
+            let bid = (true, sibling.weight(key), sibling);
+            if bid > best && is_alive(sibling) && !self.is_leaving(now, sibling) {
                 best = bid;
             }
         }
@@ -231,16 +235,16 @@ impl Neighbours {
     }
 
     /// Whether it is likelier that this relay is cut off, or deaf, than that the others have failed: all its
-    /// mates are silent, and nobody at all has been heard since the last trunk fell silent.
+    /// siblings are silent, and nobody at all has been heard since the last trunk fell silent.
     pub fn is_alone(&self) -> bool {
-        !self.mates.is_empty()
+        !self.siblings.is_empty()
             && self.endpoint.last_heard() < self.last_silence
-            && self.mates.iter().all(|&mate| self.health(mate) >= Health::Silent)
+            && self.siblings.iter().all(|&sibling| self.health(sibling) >= Health::Silent)
     }
 
     /// Whether packets are being lost to every sibling that answers, which may be this relay's own fault.
     pub fn may_be_lossy(&self) -> bool {
-        let mut healths = self.mates.iter().map(|&mate| self.health(mate));
+        let mut healths = self.siblings.iter().map(|&sibling| self.health(sibling));
         healths.clone().all(|health| health != Health::Good) && healths.any(|health| health == Health::Lossy)
     }
 
@@ -261,7 +265,7 @@ impl Neighbours {
     /// Whether most neighbours say that this relay is struck off, or go on saying that they don't know it.
     /// Its callers still reach it, so nothing else would tell them to leave.
     pub fn is_struck_off(&mut self, now: Instant) -> bool {
-        let all = self.mates.iter().chain(&self.across);
+        let all = self.siblings.iter().chain(&self.across);
         self.struck_off_by.retain(|_, said| now < *said + FAREWELL);
         let is_stranger = |&relay: &RelayId| {
             self.struck_off_by.contains_key(&relay) || self.endpoint.has_forgotten(Peer::Relay(relay))

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use routing::Standing;
+use routing::LinkStatus;
 use serde::{Deserialize, Serialize};
 use wire::{CallId, CellId, Leg, Party, RelayId, SiteId, VideoRate, mail};
 
@@ -103,11 +103,11 @@ pub struct CallStatus {
     /// The share of datagrams to the caller that are lost before repair.
     pub access_loss: f32,
     /// Media frames from the caller.
-    pub frames_up: u64,
+    pub packets_up: u64,
     /// Frames to the caller.
-    pub frames_down: u64,
+    pub packets_down: u64,
     /// Frames from the caller that were over its reservation.
-    pub frames_policed: u64,
+    pub packets_policed: u64,
     /// Changes of path.
     pub reroutes: u32,
 }
@@ -120,7 +120,7 @@ pub struct Hop {
     /// The far site.
     pub to: String,
     /// Whether it may be used.
-    pub standing: Standing,
+    pub link_status: LinkStatus,
     /// One way.
     pub delay_ms: f64,
     /// The share of packets lost before repair.
@@ -137,12 +137,12 @@ pub struct Hop {
 #[allow(missing_docs, reason = "the Display text says what each field is")]
 pub enum Notice {
     Trunk { peer: String, health: String },
-    Link { to: String, standing: Standing, shed: u8 },
-    Steward { in_office: bool },
+    Link { to: String, link_status: LinkStatus, shed: u8 },
+    Leader { leading: bool },
     Rerouted { calls: u64 },
     Resumed { calls: u64 },
     Full { bandwidth_percent: u8, processor_percent: u8 },
-    Overworked { behind_ms: u32 },
+    CpuOverloaded { behind_ms: u32 },
     Draining,
 }
 
@@ -150,19 +150,19 @@ impl fmt::Display for Notice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Trunk { peer, health } => write!(f, "the trunk to {peer} is {health}"),
-            Self::Link { to, standing, shed } => {
-                write!(f, "the link to {to} is {}", format!("{standing:?}").to_lowercase())?;
+            Self::Link { to, link_status, shed } => {
+                write!(f, "the link to {to} is {}", format!("{link_status:?}").to_lowercase())?;
                 if *shed > 0 { write!(f, ", and sheds {shed}% of calls") } else { Ok(()) }
             }
-            Self::Steward { in_office: true } => f.write_str("became its site's steward"),
-            Self::Steward { in_office: false } => f.write_str("is no longer its site's steward"),
+            Self::Leader { leading: true } => f.write_str("became its site's leader"),
+            Self::Leader { leading: false } => f.write_str("is no longer its site's leader"),
             Self::Rerouted { calls } => write!(f, "moved {calls} callers to another path"),
             Self::Resumed { calls } => write!(f, "took over {calls} callers from another edge"),
             Self::Full { bandwidth_percent: bandwidth, processor_percent: processor } => write!(
                 f,
                 "takes no new calls: it needs {bandwidth}% of its bandwidth and {processor}% of a core"
             ),
-            Self::Overworked { behind_ms } => write!(f, "drops some video, being {behind_ms} ms behind"),
+            Self::CpuOverloaded { behind_ms } => write!(f, "drops some video, being {behind_ms} ms behind"),
             Self::Draining => f.write_str("is draining"),
         }
     }
@@ -243,8 +243,8 @@ pub struct Status {
     pub ready: bool,
     /// Whether it is on its way out.
     pub draining: bool,
-    /// Whether it is its site's steward.
-    pub steward: bool,
+    /// Whether it is its site's leader.
+    pub leader: bool,
     /// Callers whose edge it is.
     pub callers: u64,
     /// Callers whose standby it is.
@@ -257,7 +257,7 @@ pub struct Status {
     pub ice_counters: ice::Counters,
     /// Its trunks to other relays.
     pub trunks: Vec<TrunkStatus>,
-    /// The ledgers that are not empty, if it is the steward.
+    /// The ledgers that are not empty, if it is the site leader.
     pub ledgers: Vec<Ledger>,
 }
 

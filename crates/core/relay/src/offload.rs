@@ -2,7 +2,7 @@
 //!
 //! The shell vouches for such a caller, so there is no trunk or token. The leg is then found, admitted,
 //! ticketed and rerouted like any other, and no other relay can tell the difference. Whatever carries its
-//! media follows the edge's [`Orders`], and each gateway's [`Passage`].
+//! media follows the edge's [`Orders`], and each gateway's [`Forwarding`].
 
 use wire::access::{Epoch, Refusal, Ticket, VideoRequest, VideoStatus};
 use wire::{Instant, Leg, Path, Rate, RelayId, Route, SiteId, VideoRate};
@@ -60,7 +60,7 @@ pub struct Dispatch {
 
 /// What a gateway is doing with the media for one of its links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Passage {
+pub struct Forwarding {
     /// It is sent over the link.
     pub across: bool,
     /// It is sent round the link.
@@ -82,7 +82,7 @@ pub struct Offload {
     pub share_left: f64,
 }
 
-impl Passage {
+impl Forwarding {
     /// That of a link with nothing wrong.
     pub const CLEAR: Self = Self { across: true, round: false, shed: 0, limit: None };
 }
@@ -106,14 +106,14 @@ impl Relay {
     }
 
     /// What this relay would now do with media for the link to `far`, which it must serve.
-    pub fn passage(&mut self, now: Instant, far: SiteId) -> Passage {
+    pub fn forwarding(&mut self, now: Instant, far: SiteId) -> Forwarding {
         let Parts { view, neighbours, links, .. } = &mut self.parts;
         let link = links.get_mut(far).filter(|link| link.is_served);
-        let Some(link) = link else { return Passage::CLEAR };
+        let Some(link) = link else { return Forwarding::CLEAR };
         link.refresh(now, view.me, neighbours);
         let (trust, detours) = (link.trust(now, neighbours), view.policy.makes_detours());
         let bandwidth = link.bandwidth.as_ref();
-        Passage {
+        Forwarding {
             across: matches!(trust, Trust::Clear | Trust::Doubted) || !detours,
             round: trust != Trust::Clear && detours,
             shed: bandwidth.filter(|_| detours).map_or(0, |it| it.diverted_percent()),

@@ -6,7 +6,7 @@ use trunk::AccessId;
 use wire::access::Down;
 use wire::{Address, Header, Instant, RelayId, SiteId};
 
-use crate::neighbours::STEWARD;
+use crate::neighbours::LEADER;
 use crate::signal::{Envelope, Signal};
 use crate::{Census, Counters, Event, Notice};
 
@@ -49,12 +49,12 @@ impl Outputs {
         self.signal(relay.site, Address::Relay(relay.index), signal);
     }
 
-    pub fn tell_steward(&mut self, site: SiteId, signal: Signal) {
-        self.signal(site, Address::Role(STEWARD), signal);
+    pub fn tell_leader(&mut self, site: SiteId, signal: Signal) {
+        self.signal(site, Address::Role(LEADER), signal);
     }
 
-    pub fn tell_steward_directly(&mut self, site: SiteId, signal: Signal) {
-        self.messages.push_back(Message::Signal(To::Direct(site, Address::Role(STEWARD)), signal));
+    pub fn tell_leader_directly(&mut self, site: SiteId, signal: Signal) {
+        self.messages.push_back(Message::Signal(To::Direct(site, Address::Role(LEADER)), signal));
     }
 
     pub fn tell_neighbour(&mut self, neighbour: RelayId, signal: Signal) {

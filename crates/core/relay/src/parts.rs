@@ -72,6 +72,6 @@ impl Parts {
 
     pub fn switch(&mut self) -> Switch<'_> {
         let Self { view, neighbours, links, ports, webrtc, load, out } = self;
-        Switch { view, neighbours, links, ports, webrtc, overwork: &load.overwork, out }
+        Switch { view, neighbours, links, ports, webrtc, cpu_overload: &load.cpu_overload, out }
     }
 }

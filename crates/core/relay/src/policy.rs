@@ -20,7 +20,7 @@ pub struct Policy {
     pub long_hop_cost_ms: f64,
     /// Whether a long hop sends each call to two far gateways by turns, so that losing one leaves no gap.
     pub braid: bool,
-    /// New calls are refused when a lane would be busy for more than this share of its time after a mate's death.
+    /// New calls are refused when a lane would be busy for more than this share of its time after a sibling's death.
     pub most_busy: f64,
     /// For a scenario's callers: store each control message, instead of only those that get no receipt.
     pub always_store: bool,

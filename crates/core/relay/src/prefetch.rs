@@ -1,4 +1,4 @@
-//! Asking for the memory of the callers that the next few datagrams or frames concern. See [`wire::prefetch`].
+//! Asking for the memory of the callers that the next few datagrams or packets concern. See [`wire::prefetch`].
 
 use wire::prefetch::{BATCH, Pass, Way};
 use wire::{Header, Leg};
@@ -32,9 +32,9 @@ impl Parts {
         self.prefetch_ports(senders.map(|slot| edge.leg_at(slot?).map(Leg::other)));
     }
 
-    /// For the callers here that these `frames` are for.
-    pub fn prefetch_receivers<'a>(&self, frames: impl Iterator<Item = &'a [u8]>) {
-        self.prefetch_ports(frames.map(Header::peek_caller));
+    /// For the callers here that these `packets` are for.
+    pub fn prefetch_receivers<'a>(&self, packets: impl Iterator<Item = &'a [u8]>) {
+        self.prefetch_ports(packets.map(Header::peek_caller));
     }
 
     fn prefetch_ports(&self, legs: impl IntoIterator<Item = Option<Leg>>) {

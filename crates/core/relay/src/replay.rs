@@ -7,16 +7,16 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
-use trunk::{Health, Parcels, Peer, Repair};
+use trunk::{Health, Payloads, Peer, Repair};
 use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span, Timestamp};
 
-use crate::switch::{Frame, SIGNAL_PATIENCE, Switch};
+use crate::switch::{Packet, SIGNAL_PATIENCE, Switch};
 use crate::view::View;
 
 /// The longest that copies wait. With more, a failure would be heard.
 const LONGEST_HOLD: Span = Span::from_millis(70);
 
-/// What was sent in this long before a silence is replayed first. It holds a frame of every video stream.
+/// What was sent in this long before a silence is replayed first. It holds a packet of every video stream.
 const LAST_MOMENT: Span = Span::from_millis(35);
 
 /// The rest waits at least this long, which outlasts most stalls, less the trunk's round trip beyond the second span.
@@ -29,20 +29,20 @@ const COMFORT: Span = Span::from_millis(120);
 /// A replay is spread over this many turns, a millisecond apart: quick enough to be heard in time,
 /// and slow enough not to flood the sibling that has just taken on the live traffic too.
 const TURNS: usize = 40;
-/// Or over as many as its oldest frames can wait, up to these. Then it only doubles what every relay and caller
+/// Or over as many as its oldest packets can wait, up to these. Then it only doubles what every relay and caller
 /// further on must handle, where a quick one more than triples it, and makes a busy sibling look silent too.
 const MOST_TURNS: usize = 120;
-/// A busy relay makes up so many turns that it has missed, or its replay would drag on until the frames were late.
+/// A busy relay makes up so many turns that it has missed, or its replay would drag on until the packets were late.
 const MOST_MADE_UP: u64 = 8;
-/// Frames are of many paths, so that many of the oldest are asked.
+/// Packets are of many paths, so that many of the oldest are asked.
 const SAMPLE: usize = 256;
 const TURN: Span = Span::from_millis(1);
 const LEAST_PER_TURN: usize = 64;
 
-/// Frames waiting to be replayed.
+/// Packets waiting to be replayed.
 #[derive(Default)]
 pub(crate) struct Replay {
-    frames: VecDeque<Unanswered>,
+    packets: VecDeque<Unanswered>,
     /// Silent neighbours for which no copies are being sent yet, and when they will be.
     suspects: Vec<(Instant, RelayId)>,
     /// Silent neighbours, and when the rest of what each was sent is to be replayed.
@@ -52,7 +52,7 @@ pub(crate) struct Replay {
 }
 
 struct Unanswered {
-    born: Timestamp,
+    sent_at: Timestamp,
     bytes: Vec<u8>,
     /// The congested link that it must not be put on again.
     avoids: Option<SiteId>,
@@ -72,7 +72,7 @@ impl Replay {
         } else if health == Health::Down {
             self.reclaim(now, switch, relay, None);
         } else if let Some(link) = switch.links.get(relay.site) {
-            // While no far gateway answered, frames went to those that still don't, too.
+            // While no far gateway answered, packets went to those that still don't, too.
             for sibling in link.far.ranked.clone() {
                 if switch.neighbours.health(sibling) >= Health::Silent
                     && !self.held.iter().any(|it| it.1 == sibling)
@@ -114,32 +114,36 @@ impl Replay {
         since: Instant,
         avoids: Option<SiteId>,
     ) {
-        let mut unsent = Parcels::default();
+        let mut unsent = Payloads::default();
         switch.neighbours.endpoint.recall(now, Peer::Relay(relay), &mut unsent);
-        for (born, bytes) in unsent.iter() {
+        for (sent_at, bytes) in unsent.iter() {
             if let Ok((header, body)) = Header::decode(bytes) {
-                switch.forward(now, Frame { header, born, body, via: switch.view.me });
+                switch.forward(now, Packet { header, sent_at, body, via: switch.view.me });
             }
         }
-        let mut unanswered = Parcels::default();
+        let mut unanswered = Payloads::default();
         switch.neighbours.endpoint.reclaim_since(now, Peer::Relay(relay), since, &mut unanswered);
         if switch.view.policy.repair != Repair::Off {
-            let (Self { frames, per_turn, next_turn, .. }, View { table, me, .. }) = (self, &*switch.view);
+            let (Self { packets, per_turn, next_turn, .. }, View { table, me, .. }) = (self, &*switch.view);
             *next_turn = now.max(*next_turn);
-            frames.extend(unanswered.iter().map(|(born, bytes)| Unanswered {
-                born,
+            packets.extend(unanswered.iter().map(|(sent_at, bytes)| Unanswered {
+                sent_at,
                 bytes: bytes.to_vec(),
                 avoids,
             }));
             // The newest end every call's gap, and are the surest to be lost: of the oldest, often only the answer is.
-            frames.make_contiguous().sort_by_key(|frame| Reverse(frame.born.at));
+            packets.make_contiguous().sort_by_key(|packet| Reverse(packet.sent_at.at));
             let patience =
-                frames.iter().rev().take(SAMPLE).filter_map(|Unanswered { born, bytes, .. }| {
+                packets.iter().rev().take(SAMPLE).filter_map(|Unanswered { sent_at, bytes, .. }| {
                     let (header, body) = Header::decode(bytes).ok()?;
-                    Some(Frame { header, born: *born, body, via: *me }.due(now, table, 0) - COMFORT - now)
+                    Some(
+                        Packet { header, sent_at: *sent_at, body, via: *me }.deadline(now, table, 0)
+                            - COMFORT
+                            - now,
+                    )
                 });
             let turns = (patience.min().unwrap_or_default().0 / TURN.0) as usize;
-            *per_turn = frames.len().max(LEAST_PER_TURN * TURNS) / turns.clamp(TURNS, MOST_TURNS);
+            *per_turn = packets.len().max(LEAST_PER_TURN * TURNS) / turns.clamp(TURNS, MOST_TURNS);
         }
     }
 
@@ -150,14 +154,14 @@ impl Replay {
             let (_, relay) = self.held.swap_remove(at);
             self.reclaim(now, switch, relay, None);
         }
-        if self.frames.is_empty() || now < self.next_turn {
+        if self.packets.is_empty() || now < self.next_turn {
             return;
         }
         let turns = 1 + MOST_MADE_UP.min((now - self.next_turn).0 / TURN.0) as usize;
         self.next_turn = now + TURN;
         for _ in 0..self.per_turn * turns {
-            let Some(frame) = self.frames.pop_front() else { break };
-            frame.send(now, switch);
+            let Some(packet) = self.packets.pop_front() else { break };
+            packet.send(now, switch);
         }
         if self.deadline() == Instant::NEVER {
             *self = Self::default();
@@ -165,8 +169,8 @@ impl Replay {
     }
 
     pub fn deadline(&self) -> Instant {
-        let Self { frames, suspects, held, next_turn, .. } = self;
-        let turn = if frames.is_empty() { Instant::NEVER } else { *next_turn };
+        let Self { packets, suspects, held, next_turn, .. } = self;
+        let turn = if packets.is_empty() { Instant::NEVER } else { *next_turn };
         suspects.iter().chain(held).map(|&(until, _)| until).fold(turn, Ord::min)
     }
 }
@@ -174,8 +178,12 @@ impl Replay {
 impl Unanswered {
     fn send(&self, now: Instant, switch: &mut Switch) {
         let Ok((header, body)) = Header::decode(&self.bytes) else { return };
-        if now - self.born.at < if header.kind.is_media() { LIFETIME } else { SIGNAL_PATIENCE * 2 } {
-            switch.replay(now, Frame { header, born: self.born, body, via: switch.view.me }, self.avoids);
+        if now - self.sent_at.at < if header.kind.is_media() { LIFETIME } else { SIGNAL_PATIENCE * 2 } {
+            switch.replay(
+                now,
+                Packet { header, sent_at: self.sent_at, body, via: switch.view.me },
+                self.avoids,
+            );
         } else {
             switch.out.counters.late += u64::from(header.kind.is_media());
         }

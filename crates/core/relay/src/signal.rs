@@ -1,4 +1,4 @@
-//! What relays say to each other. Signals cross the overlay in frames, as media does.
+//! What relays say to each other. Signals cross the overlay in packets, as media does.
 //!
 //! Hops repair their loss, but any signal may still be lost, repeated or overtaken. So each states a
 //! whole fact, and is said again until it is answered or for as long as it is true.
@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use routing::{Ask, Claims, Delta, Reading, Resource, Row, Shortage};
+use routing::{Delta, Lsa, Reading, Refresh, ReservationRequest, Resource, Shortage};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Leg, RelayId, SiteId, TrafficClass, mail};
 
@@ -27,19 +27,19 @@ pub(crate) enum Signal {
     Leaving,
     /// Link state inside a site. It is believed only if it comes straight from a relay of that site.
     Local(Local),
-    /// Steward to steward: an encoded [`Row`], signed by the author.
-    Edition { row: Vec<u8>, signature: Vec<u8> },
-    /// Steward to steward: "I hold this edition of your row; yours must be later."
-    Outdated { edition: u64 },
+    /// Site leader to site leader: an encoded [`Lsa`], signed by the author.
+    LsaSeq { lsa: Vec<u8>, signature: Vec<u8> },
+    /// Site leader to site leader: "I hold this sequence number of your row; yours must be later."
+    Outdated { seq: u64 },
 
-    /// Edge to steward.
-    Ask(Ask),
-    /// Steward to edge. The ask was granted if nothing is short.
-    Answer { ask: Ask, short: Vec<Shortage> },
-    /// Edge to steward: "I won't use what this was granted."
-    Withdraw(Ask),
-    /// Edge to steward.
-    Claims(Claims),
+    /// Edge to site leader.
+    ReservationRequest(ReservationRequest),
+    /// Site leader to edge. The ask was granted if nothing is short.
+    Answer { request: ReservationRequest, short: Vec<Shortage> },
+    /// Edge to site leader: "I won't use what this was granted."
+    Withdraw(ReservationRequest),
+    /// Edge to site leader.
+    Refresh(Refresh),
 
     /// Edge to the other party's edge and standby.
     Hello(Hello),
@@ -66,17 +66,17 @@ pub(crate) enum Signal {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Local {
-    /// Gateway to steward.
+    /// Gateway to site leader.
     Readings(Vec<Reading>),
-    /// Steward to gateway: "another gateway has bad news of the link to this site; look now."
+    /// Site leader to gateway: "another gateway has bad news of the link to this site; look now."
     Look(SiteId),
-    /// Steward to all.
+    /// Site leader to all.
     Deltas(Vec<Delta>),
-    /// The editions that the author holds, by site. The answer is the rows that it lacks.
+    /// The sequence numbers that the author holds, by site. The answer is the rows that it lacks.
     Digest(Vec<u64>),
     /// In answer to a digest.
-    Row(Row),
-    /// Steward to all: the ledgers that are over half full.
+    Lsa(Lsa),
+    /// Site leader to all: the ledgers that are over half full.
     Tight(BTreeSet<Resource>),
     /// Gateway to the other gateways of the link to this site.
     Bandwidth(SiteId, Report),
@@ -117,7 +117,7 @@ impl Signal {
     }
 
     pub fn is_link_state(&self) -> bool {
-        matches!(self, Self::Local(_) | Self::Edition { .. } | Self::Outdated { .. })
+        matches!(self, Self::Local(_) | Self::LsaSeq { .. } | Self::Outdated { .. })
     }
 }
 
@@ -139,10 +139,10 @@ mod tests {
         }
     }
 
-    /// `siege/src/targets/overlay.rs` writes signals by their numbers.
+    /// `attack/src/targets/overlay.rs` writes signals by their numbers.
     #[test]
     fn the_fuzzer_can_spell_every_signal() {
-        assert_eq!(Signal::Edition { row: vec![], signature: vec![] }.variant(), 2);
+        assert_eq!(Signal::LsaSeq { lsa: vec![], signature: vec![] }.variant(), 2);
         let is_signal = |variant: u8| wire::decode::<Signal>(&wire::encode(&(variant, [0_u8; 32]))).is_ok();
         assert!(is_signal(2) && !(17..32).any(is_signal));
     }

@@ -8,7 +8,7 @@ use crate::parts::Parts;
 use crate::view::View;
 use crate::{CallStatus, Census, Counters, Hop, Relay, Status, TrunkStatus};
 
-/// A relay is not ready until its site's steward can have heard the claims that were made before it.
+/// A relay is not ready until its site's leader can have heard the claims that were made before it.
 const WARM_UP: Span = Span::from_millis(2_800);
 
 /// After this long it no longer waits to hear from every site.
@@ -20,12 +20,12 @@ impl Relay {
         let (uptime, parts) = (self.now - self.started, &self.parts);
         let sites = || parts.view.directory.sites.keys().copied();
         let is_known = |from, to| {
-            parts.view.table.said(from, to).standing != routing::Standing::Unknown
+            parts.view.table.said(from, to).link_status != routing::LinkStatus::Unknown
                 || !parts.view.directory.has_link(from, to)
         };
         self.draining_since.is_none()
             && uptime >= WARM_UP
-            && !self.steward.is_rehearing(self.now)
+            && !self.leader.is_resync(self.now)
             && (uptime >= LONGEST_WARM_UP || sites().all(|from| sites().all(|to| is_known(from, to))))
     }
 
@@ -53,14 +53,14 @@ impl Relay {
             uptime_s: (now - self.started).as_millis_f64() / 1e3,
             ready: self.is_ready(),
             draining: self.draining_since.is_some(),
-            steward: self.steward.is_in_office(),
+            leader: self.leader.is_leading(),
             callers,
             standbys,
             counters: Counters { expired_audio, expired_video, expired_other, ..counters.clone() },
             trunk_counters: neighbours.endpoint.counters().clone(),
             ice_counters: self.parts.webrtc.agent.counters().clone(),
-            trunks: neighbours.mates.iter().chain(&neighbours.across).map(trunk).collect(),
-            ledgers: self.steward.ledgers(view),
+            trunks: neighbours.siblings.iter().chain(&neighbours.across).map(trunk).collect(),
+            ledgers: self.leader.ledgers(view),
         }
     }
 
@@ -75,7 +75,8 @@ impl Relay {
     /// How many links, counting each direction, this relay takes for down.
     pub fn links_down(&self) -> usize {
         let sites = || self.parts.view.directory.sites.keys().copied();
-        let is_down = |from, to| self.parts.view.table.link(from, to).standing == routing::Standing::Down;
+        let is_down =
+            |from, to| self.parts.view.table.link(from, to).link_status == routing::LinkStatus::Down;
         sites().map(|from| sites().filter(|&to| is_down(from, to)).count()).sum()
     }
 
@@ -124,7 +125,7 @@ pub(crate) fn hop(view: &View, from: SiteId, to: SiteId) -> Hop {
     Hop {
         from: name(from),
         to: name(to),
-        standing: link.standing,
+        link_status: link.link_status,
         delay_ms: link.delay().as_millis_f64(),
         loss: link.loss(),
         load: link.load(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use routing::{Planner, SiteTariff, Table, Topology, Tree};
+use routing::{Planner, SiteBandwidthModel, Table, Topology, Tree};
 use wire::{CallId, CellId, Directory, Path, Rate, RelayId, SiteId, Span};
 
 use crate::Policy;
@@ -15,7 +15,7 @@ pub(crate) struct View {
     /// What this relay may send in all.
     pub rate: Rate,
     /// That of this site.
-    pub tariff: SiteTariff,
+    pub bandwidth_model: SiteBandwidthModel,
     topology: Topology,
     signal_paths: Cached,
 }
@@ -34,7 +34,7 @@ impl Cached {
 impl View {
     /// It must then [follow](Self::follow) the same `directory`.
     pub fn new(me: RelayId, directory: Arc<Directory>, policy: Policy) -> Self {
-        let (table, rate, tariff, signal_paths) = Default::default();
+        let (table, rate, bandwidth_model, signal_paths) = Default::default();
         Self {
             me,
             topology: Topology::new(directory.clone()),
@@ -42,7 +42,7 @@ impl View {
             policy,
             table,
             rate,
-            tariff,
+            bandwidth_model,
             signal_paths,
         }
     }
@@ -50,7 +50,7 @@ impl View {
     pub fn follow(&mut self, directory: Arc<Directory>) {
         self.table.grow(directory.sites.last_key_value().map_or(0, |(last, _)| last.index() + 1));
         self.rate = directory.member(self.me).map_or(self.rate, |me| me.rate);
-        self.tariff = SiteTariff::of(&directory, self.me.site);
+        self.bandwidth_model = SiteBandwidthModel::of(&directory, self.me.site);
         if !Arc::ptr_eq(&self.directory, &directory) {
             self.topology = Topology::new(directory.clone());
         }
@@ -75,7 +75,7 @@ impl View {
 
     /// The store proxy of `cell` to ask: the nearest at first, and then each in turn.
     pub fn store_proxy(&mut self, cell: CellId, call: CallId, attempt: u8) -> Option<RelayId> {
-        let mut proxies = self.directory.cells.get(&cell)?.offices.clone();
+        let mut proxies = self.directory.cells.get(&cell)?.proxies.clone();
         let paths = self.signal_paths();
         proxies.retain(|proxy| paths.cost_to(proxy.site).is_some());
         proxies.sort_by_key(|proxy| (paths.cost_to(proxy.site), proxy.weight(call.0)));

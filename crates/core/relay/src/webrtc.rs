@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use ice::{Action, Message, Watched};
 use rustc_hash::FxHashMap;
-use trunk::{AccessId, Endpoint, Health, Parcel, Peer};
+use trunk::{AccessId, Endpoint, Health, Payload, Peer};
 use wire::{IP_UDP_OVERHEAD, Instant, Leg, Outbox, RelayId, SiteId, Span};
 
 use crate::parts::Parts;
@@ -38,7 +38,7 @@ impl WebRtc {
             if let Peer::Access(id) = packet.to
                 && let Some(&leg) = self.legs.get(&id)
             {
-                self.send(now, leg, packet.parcel(), counters);
+                self.send(now, leg, packet.payload(), counters);
             }
         }
         for (to, datagram) in self.agent.outbox().iter() {
@@ -50,8 +50,8 @@ impl WebRtc {
         self.agent.outbox().clear();
     }
 
-    pub fn send(&mut self, now: Instant, leg: Leg, parcel: Parcel, counters: &mut Counters) {
-        let is_in_time = self.agent.send(now, leg, parcel.born.earliest(), parcel.body);
+    pub fn send(&mut self, now: Instant, leg: Leg, payload: Payload, counters: &mut Counters) {
+        let is_in_time = self.agent.send(now, leg, payload.sent_at.earliest(), payload.body);
         *if is_in_time { &mut counters.delivered } else { &mut counters.late } += 1;
     }
 }
@@ -62,7 +62,7 @@ impl WebRtc {
 pub(crate) struct SocketWait {
     /// When the socket was last seen empty, and when the shell was due back.
     emptied: Instant,
-    due: Instant,
+    deadline: Instant,
     /// When it came back from a stall that it has not caught up with.
     woke: Option<Instant>,
     has_backlog: bool,
@@ -75,18 +75,18 @@ impl SocketWait {
 
     pub fn note_advance(&mut self, now: Instant, deadline: Instant) {
         // A stall may have begun after the socket was read, and then nothing has been read since.
-        let is_unread = self.woke.is_none() && now >= self.due + STALLED;
+        let is_unread = self.woke.is_none() && now >= self.deadline + STALLED;
         self.earliest_arrival(now);
         let is_behind = std::mem::take(&mut self.has_backlog) || is_unread;
         self.woke = self.woke.filter(|&woke| is_behind && now < woke + CATCHING_UP);
         if self.woke.is_none() {
             self.emptied = now;
         }
-        self.due = deadline.max(now);
+        self.deadline = deadline.max(now);
     }
 
     fn earliest_arrival(&mut self, now: Instant) -> Instant {
-        if now >= self.due + STALLED {
+        if now >= self.deadline + STALLED {
             self.woke = Some(now);
         }
         if self.woke.is_some() { self.emptied } else { now }
@@ -112,10 +112,10 @@ impl Relay {
     /// Tells the agent which siblings have failed, and the callers too if their edge is the one that has `changed`.
     pub(super) fn review_siblings(&mut self, now: Instant, changed: RelayId) {
         let Parts { neighbours, webrtc, .. } = &mut self.parts;
-        for &sibling in &neighbours.mates {
+        for &sibling in &neighbours.siblings {
             webrtc.agent.handle_sibling(now, sibling, neighbours.has_failed(sibling));
         }
-        if neighbours.mates.contains(&changed) && neighbours.has_failed(changed) {
+        if neighbours.siblings.contains(&changed) && neighbours.has_failed(changed) {
             self.edge.on_sibling_failure(now, &self.parts, changed);
         }
     }

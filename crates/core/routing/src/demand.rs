@@ -13,7 +13,7 @@ pub enum Resource {
 }
 
 impl Resource {
-    /// The site whose steward keeps its ledger.
+    /// The site whose leader keeps its ledger.
     pub fn owner(self) -> SiteId {
         let (Self::Site(site) | Self::Link(site, _)) = self;
         site

@@ -143,7 +143,7 @@ mod tests {
         assert_eq!((near.width, far.width), (14, 14));
         for (rank, relay) in near.ranked.iter().enumerate() {
             let crew = far.clone().facing(rank).ranked;
-            let ranks = crew.iter().map(|mate| far.ranked.iter().position(|it| it == mate).unwrap());
+            let ranks = crew.iter().map(|sibling| far.ranked.iter().position(|it| it == sibling).unwrap());
             assert_eq!(ranks.filter(|&rank| near.clone().facing(rank).ranked.contains(relay)).count(), 2);
         }
     }

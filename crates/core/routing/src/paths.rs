@@ -34,7 +34,7 @@ impl Tree {
         weigh: impl Fn(SiteId, SiteId) -> Option<Span>,
     ) -> Self {
         let unreached = Node { cost: UNREACHED, before: root, sites: 0, done: false };
-        let mut nodes = vec![unreached; table.rows().len().max(root.index() + 1)];
+        let mut nodes = vec![unreached; table.lsas().len().max(root.index() + 1)];
         nodes[root.index()] = Node { cost: Span::ZERO, sites: 1, ..unreached };
 
         let mut nearest = Some(root);
@@ -43,11 +43,11 @@ impl Tree {
             let Node { cost: so_far, sites, .. } = nodes[from.index()];
             let may_go_on = usize::from(sites) < Path::MAX_SITES;
             let mut least = UNREACHED;
-            let row = table.rows().get(from.index()).map_or(&[][..], |row| &row.links);
+            let lsa = table.lsas().get(from.index()).map_or(&[][..], |lsa| &lsa.links);
             let bound = goal.and_then(|goal| nodes.get(goal.index())).map_or(UNREACHED, |goal| goal.cost);
             for (index, node) in nodes.iter_mut().enumerate() {
                 let to = SiteId(index as u8);
-                let floor = so_far + row.get(index).map_or(Span::ZERO, |link| link.delay());
+                let floor = so_far + lsa.get(index).map_or(Span::ZERO, |link| link.delay());
                 if floor < node.cost.min(bound)
                     && may_go_on
                     && let Some(cost) = weigh(from, to).map(|weight| so_far + weight)

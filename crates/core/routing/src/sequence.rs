@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use wire::{Instant, RelayId, Span};
 
-use crate::{Claims, REFRESH};
+use crate::{REFRESH, Refresh};
 
 /// A missing claim is waited for this long: a round trip of the longest link.
 const PATIENCE: Span = Span::from_millis(400);
 
-/// A claim that is further ahead than this follows ones that went to another steward.
+/// A claim that is further ahead than this follows ones that went to another site leader.
 const WINDOW: u32 = 4;
 
 /// An edge that has been quiet this long holds nothing here, and will count from zero again.
@@ -26,12 +26,12 @@ struct FromEdge {
     next: u32,
     /// When a claim was last passed on, or the first of the `early` ones came.
     since: Instant,
-    early: BTreeMap<u32, Claims>,
+    early: BTreeMap<u32, Refresh>,
 }
 
 impl FromEdge {
-    fn pass(&mut self, now: Instant, claims: Claims) -> Vec<Claims> {
-        let mut in_order = vec![claims];
+    fn pass(&mut self, now: Instant, refresh: Refresh) -> Vec<Refresh> {
+        let mut in_order = vec![refresh];
         while let Some(last) = in_order.last()
             && let Some(next) = self.early.remove(&last.number.wrapping_add(1))
         {
@@ -44,29 +44,29 @@ impl FromEdge {
 
 impl Sequence {
     /// Takes a claim, and gives those that can now be recorded.
-    pub fn take(&mut self, now: Instant, edge: RelayId, claims: Claims) -> Vec<Claims> {
+    pub fn take(&mut self, now: Instant, edge: RelayId, refresh: Refresh) -> Vec<Refresh> {
         let from = self.0.entry(edge).or_default();
-        if !(1..=WINDOW).contains(&claims.number.wrapping_sub(from.next))
+        if !(1..=WINDOW).contains(&refresh.number.wrapping_sub(from.next))
             || from.early.len() >= WINDOW as usize
         {
-            return from.pass(now, claims);
+            return from.pass(now, refresh);
         }
         if from.early.is_empty() {
             from.since = now;
         }
-        from.early.insert(claims.number, claims);
+        from.early.insert(refresh.number, refresh);
         Vec::new()
     }
 
     /// Gives the claims that have waited long enough for a missing one.
-    pub fn overdue(&mut self, now: Instant) -> Vec<(RelayId, Claims)> {
+    pub fn overdue(&mut self, now: Instant) -> Vec<(RelayId, Refresh)> {
         self.0.retain(|_, from| now < from.since + MEMORY);
         let mut overdue = Vec::new();
         for (&edge, from) in self.0.iter_mut().filter(|(_, from)| now >= from.since + PATIENCE) {
-            while let Some((_, claims)) = from.early.pop_first() {
+            while let Some((_, refresh)) = from.early.pop_first() {
                 // One that later ones have overtaken meanwhile is of no more use.
-                if claims.number >= from.next {
-                    overdue.extend(from.pass(now, claims).into_iter().map(|claims| (edge, claims)));
+                if refresh.number >= from.next {
+                    overdue.extend(from.pass(now, refresh).into_iter().map(|refresh| (edge, refresh)));
                 }
             }
         }
@@ -84,8 +84,8 @@ mod tests {
     fn a_claim_waits_for_the_one_before_it_but_not_for_long() {
         let (mut sequence, edge) = (Sequence::default(), RelayId { site: SiteId(0), index: 0 });
         let mut take = |number| {
-            let passed = sequence.take(Instant(0), edge, Claims { number, ..Claims::default() });
-            passed.iter().map(|claims| claims.number).collect::<Vec<_>>()
+            let passed = sequence.take(Instant(0), edge, Refresh { number, ..Refresh::default() });
+            passed.iter().map(|refresh| refresh.number).collect::<Vec<_>>()
         };
         assert_eq!([0, 2, 1, 4].map(&mut take), [vec![0], vec![], vec![1, 2], vec![]]);
         assert_eq!([Span::ZERO, PATIENCE].map(|wait| sequence.overdue(Instant(0) + wait).len()), [0, 1]);

@@ -1,14 +1,14 @@
-//! The steward's summary of what its site's gateways measure.
+//! The site leader's summary of what its site's gateways measure.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Rate, RelayId, STALL, SiteId, Span};
 
-use crate::{Condition, Row, Standing};
+use crate::{LinkMetrics, LinkStatus, Lsa};
 
 /// Gateways report each second, so a reading this old comes from one that has gone.
-const READING_LIFE: Span = Span::from_millis(3_500);
+const READING_LIFETIME: Span = Span::from_millis(3_500);
 
 /// How long a link is unsettled after it fails. Each further failure doubles it, until a long calm.
 const FIRST_HOLD: Span = Span::from_secs(5);
@@ -17,7 +17,7 @@ const LONGEST_HOLD: Span = Span::from_secs(80);
 /// Getting this much worse counts as failing.
 const RELAPSE: Span = Span::from_millis(25);
 
-/// A change of this much is published at once. A smaller one waits for the next edition...
+/// A change of this much is published at once. A smaller one waits for the next sequence number...
 const URGENT: Span = Span::from_millis(10);
 /// ...and one under this much is noise, which would only make every relay work out its paths again.
 const NOISE: Span = Span::from_micros(1_250);
@@ -31,7 +31,7 @@ pub struct Reading {
     /// The far site.
     pub far: SiteId,
     /// Its condition, but for load.
-    pub condition: Condition,
+    pub link_metrics: LinkMetrics,
     /// What this gateway sends over it.
     pub sent: Rate,
 }
@@ -39,35 +39,35 @@ pub struct Reading {
 impl Reading {
     /// The reading in the middle by traffic. Busy trunks know best, and one sick relay can't outvote them.
     pub fn median(readings: &mut [Self]) -> Option<Self> {
-        readings.sort_by_key(|reading| reading.condition.badness());
+        readings.sort_by_key(|reading| reading.link_metrics.penalty());
         let weight = |reading: &Self| reading.sent.0.min(1 << 50) + 1;
         let mut half = readings.iter().map(weight).sum::<u64>().div_ceil(2);
         let sent = readings.iter().map(|reading| reading.sent).sum();
-        let shed = readings.iter().map(|reading| reading.condition.shed).max()?;
+        let shed = readings.iter().map(|reading| reading.link_metrics.shed).max()?;
         let mut middle = *readings.iter().find(|reading| {
             half = half.saturating_sub(weight(reading));
             half == 0
         })?;
-        (middle.sent, middle.condition.shed) = (sent, shed);
+        (middle.sent, middle.link_metrics.shed) = (sent, shed);
         Some(middle)
     }
 
     /// Whether news can wait after all, in a world of so many `sites`: it only says that a link has settled.
-    pub(crate) fn can_wait(is: Condition, before: Condition, sites: usize) -> bool {
-        let settled = Condition::settled(before);
+    pub(crate) fn can_wait(is: LinkMetrics, before: LinkMetrics, sites: usize) -> bool {
+        let settled = LinkMetrics::settled(before);
         sites > LARGE_WORLD && before != settled && !Self::is_news(is, settled)
     }
 
     /// Whether others should hear at once that this follows `before`.
-    pub fn is_news(is: Condition, before: Condition) -> bool {
-        is.standing != before.standing || is.shed != before.shed || distance(is, before) >= URGENT
+    pub fn is_news(is: LinkMetrics, before: LinkMetrics) -> bool {
+        is.link_status != before.link_status || is.shed != before.shed || distance(is, before) >= URGENT
     }
 }
 
 #[derive(Debug, Default)]
 struct Link {
     readings: BTreeMap<RelayId, (Reading, Instant)>,
-    published: Condition,
+    published: LinkMetrics,
     /// Since when some gateway has been unable to cross it.
     failing_since: Option<Instant>,
     hold: Span,
@@ -82,14 +82,14 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Carries on from what an earlier steward published.
-    pub fn resume(now: Instant, row: &Row) -> Self {
-        let link = |&published: &Condition| {
-            let hold = if published.standing == Standing::Unsettled { FIRST_HOLD } else { Span::ZERO };
+    /// Carries on from what an earlier site leader published.
+    pub fn resume(now: Instant, lsa: &Lsa) -> Self {
+        let link = |&published: &LinkMetrics| {
+            let hold = if published.link_status == LinkStatus::Unsettled { FIRST_HOLD } else { Span::ZERO };
             Link { published, hold, unsettled_until: now + hold, ..Link::default() }
         };
         Self {
-            links: (0..=u8::MAX).map(SiteId).zip(row.links.iter().map(link)).collect(),
+            links: (0..=u8::MAX).map(SiteId).zip(lsa.links.iter().map(link)).collect(),
             next_verdict: None,
         }
     }
@@ -98,11 +98,13 @@ impl Survey {
     pub fn record(&mut self, now: Instant, gateway: RelayId, reading: Reading) -> Vec<RelayId> {
         let link = self.links.entry(reading.far).or_default();
         let before = link.readings.insert(gateway, (reading, now));
-        if !before.is_some_and(|(before, _)| has_failed(before.condition, reading.condition)) {
+        if !before.is_some_and(|(before, _)| has_failed(before.link_metrics, reading.link_metrics)) {
             return Vec::new();
         }
-        let unaware =
-            link.readings.iter().filter(|(_, (other, _))| has_failed(other.condition, reading.condition));
+        let unaware = link
+            .readings
+            .iter()
+            .filter(|(_, (other, _))| has_failed(other.link_metrics, reading.link_metrics));
         unaware.map(|(&other, _)| other).collect()
     }
 
@@ -112,7 +114,7 @@ impl Survey {
     pub fn update(
         &mut self,
         now: Instant,
-        credit: impl Fn(RelayId, Condition) -> Option<u8>,
+        credit: impl Fn(RelayId, LinkMetrics) -> Option<u8>,
         capacity: impl Fn(SiteId) -> Rate,
     ) -> bool {
         let (mut urgent, sites) = (false, self.links.len());
@@ -120,16 +122,17 @@ impl Survey {
         for (&far, link) in &mut self.links {
             // What a gateway said before it fell silent must not count again when it returns.
             link.readings.retain(|&gateway, (reading, at)| {
-                now - *at < READING_LIFE && credit(gateway, reading.condition).is_some()
+                now - *at < READING_LIFETIME && credit(gateway, reading.link_metrics).is_some()
             });
             let verdict = link.verdict(now);
-            let (before, Some(condition)) = (link.published, link.merge(&credit, capacity(far))) else {
+            let (before, Some(link_metrics)) = (link.published, link.merge(&credit, capacity(far))) else {
                 continue;
             };
-            if before.works() && !condition.works() && now < verdict {
+            if before.works() && !link_metrics.works() && now < verdict {
                 self.next_verdict = Some(self.next_verdict.map_or(verdict, |next| next.min(verdict)));
             } else {
-                urgent |= link.publish(now, condition) && !Reading::can_wait(link.published, before, sites);
+                urgent |=
+                    link.publish(now, link_metrics) && !Reading::can_wait(link.published, before, sites);
             }
         }
         urgent
@@ -141,10 +144,10 @@ impl Survey {
     }
 
     /// The row, by far site.
-    pub fn conditions(&self) -> Vec<Condition> {
+    pub fn all_link_metrics(&self) -> Vec<LinkMetrics> {
         let sites = self.links.last_key_value().map_or(0, |(last, _)| last.index() + 1);
         let published =
-            |far| self.links.get(&SiteId(far)).map_or_else(Condition::default, |link| link.published);
+            |far| self.links.get(&SiteId(far)).map_or_else(LinkMetrics::default, |link| link.published);
         (0..=u8::MAX).take(sites).map(published).collect()
     }
 }
@@ -152,53 +155,58 @@ impl Survey {
 impl Link {
     /// When its trouble will have outlasted a stall. News of a failure moves every call, and can't be taken back.
     fn verdict(&mut self, now: Instant) -> Instant {
-        let is_failing = self.readings.values().any(|(reading, _)| !reading.condition.works());
+        let is_failing = self.readings.values().any(|(reading, _)| !reading.link_metrics.works());
         self.failing_since = is_failing.then(|| self.failing_since.unwrap_or(now));
         self.failing_since.unwrap_or(now) + STALL
     }
 
     /// A link is down only when no gateway can cross it: evict slowly.
-    fn merge(&self, credit: impl Fn(RelayId, Condition) -> Option<u8>, capacity: Rate) -> Option<Condition> {
+    fn merge(
+        &self,
+        credit: impl Fn(RelayId, LinkMetrics) -> Option<u8>,
+        capacity: Rate,
+    ) -> Option<LinkMetrics> {
         let heard = || {
             self.readings
                 .iter()
-                .filter_map(|(&from, (reading, _))| Some((credit(from, reading.condition)?, *reading)))
+                .filter_map(|(&from, (reading, _))| Some((credit(from, reading.link_metrics)?, *reading)))
         };
-        let working = || heard().filter(|(_, reading)| reading.condition.works());
+        let working = || heard().filter(|(_, reading)| reading.link_metrics.works());
         let Some(best) = working().map(|(credit, _)| credit).min() else {
-            return heard().next().map(|_| Condition::DOWN);
+            return heard().next().map(|_| LinkMetrics::DOWN);
         };
         let mut believed: Vec<_> = working().filter(|&(credit, _)| credit == best).map(|(_, r)| r).collect();
-        let Reading { condition, sent, .. } = Reading::median(&mut believed)?;
-        Some(condition.with_load_of(Condition::up(Span::ZERO, 0.0, sent.0 as f32 / capacity.0 as f32)))
+        let Reading { link_metrics, sent, .. } = Reading::median(&mut believed)?;
+        Some(link_metrics.with_load_of(LinkMetrics::up(Span::ZERO, 0.0, sent.0 as f32 / capacity.0 as f32)))
     }
 
-    fn publish(&mut self, now: Instant, mut condition: Condition) -> bool {
+    fn publish(&mut self, now: Instant, mut link_metrics: LinkMetrics) -> bool {
         let before = self.published;
-        if has_failed(before, condition) {
+        if has_failed(before, link_metrics) {
             let calm = self.hold == Span::ZERO || now > self.unsettled_until + LONGEST_HOLD;
             self.hold = if calm { FIRST_HOLD } else { LONGEST_HOLD.min(self.hold * 2) };
             self.unsettled_until = now + self.hold;
-        } else if before.standing == Standing::Down {
+        } else if before.link_status == LinkStatus::Down {
             self.hold = self.hold.max(FIRST_HOLD);
             self.unsettled_until = now + self.hold;
         }
-        if condition.works() && now < self.unsettled_until {
-            condition.standing = Standing::Unsettled;
+        if link_metrics.works() && now < self.unsettled_until {
+            link_metrics.link_status = LinkStatus::Unsettled;
         }
-        let urgent = Reading::is_news(condition, before);
-        let moved = distance(condition, before) >= NOISE || (condition.loss() - before.loss()).abs() > 0.007;
-        self.published = if urgent || moved { condition } else { before.with_load_of(condition) };
+        let urgent = Reading::is_news(link_metrics, before);
+        let moved =
+            distance(link_metrics, before) >= NOISE || (link_metrics.loss() - before.loss()).abs() > 0.007;
+        self.published = if urgent || moved { link_metrics } else { before.with_load_of(link_metrics) };
         urgent
     }
 }
 
-fn has_failed(before: Condition, is: Condition) -> bool {
-    before.works() && (!is.works() || is.badness() > before.badness() + RELAPSE)
+fn has_failed(before: LinkMetrics, is: LinkMetrics) -> bool {
+    before.works() && (!is.works() || is.penalty() > before.penalty() + RELAPSE)
 }
 
-fn distance(a: Condition, b: Condition) -> Span {
-    Span(a.badness().0.abs_diff(b.badness().0))
+fn distance(a: LinkMetrics, b: LinkMetrics) -> Span {
+    Span(a.penalty().0.abs_diff(b.penalty().0))
 }
 
 #[cfg(test)]
@@ -211,21 +219,22 @@ mod tests {
 
     impl Site {
         /// Gateway `index` reads the link at `second`; gives the standing that is then published.
-        fn reads(&mut self, second: u64, index: u8, up: bool) -> Standing {
+        fn reads(&mut self, second: u64, index: u8, up: bool) -> LinkStatus {
             let now = Instant(second * 1_000_000);
-            let standing = self.reads_at(now, index, up);
-            if up { standing } else { self.reads_at(now + STALL, index, up) }
+            let link_status = self.reads_at(now, index, up);
+            if up { link_status } else { self.reads_at(now + STALL, index, up) }
         }
 
-        fn reads_at(&mut self, now: Instant, index: u8, up: bool) -> Standing {
-            let condition = if up { Condition::up(Span::from_millis(30), 0.0, 0.0) } else { Condition::DOWN };
+        fn reads_at(&mut self, now: Instant, index: u8, up: bool) -> LinkStatus {
+            let link_metrics =
+                if up { LinkMetrics::up(Span::from_millis(30), 0.0, 0.0) } else { LinkMetrics::DOWN };
             self.0.record(
                 now,
                 RelayId { site: SiteId(0), index },
-                Reading { far: FAR, condition, sent: Rate(0) },
+                Reading { far: FAR, link_metrics, sent: Rate(0) },
             );
             self.0.update(now, |_, _| Some(0), |_| Rate(1_000));
-            self.0.conditions()[FAR.index()].standing
+            self.0.all_link_metrics()[FAR.index()].link_status
         }
     }
 
@@ -234,15 +243,15 @@ mod tests {
         let mut site = Site(Survey::default());
         site.reads(0, 0, true);
         site.reads(0, 1, true);
-        assert_eq!(site.reads(1, 0, false), Standing::Up);
-        assert_eq!(site.reads(1, 1, false), Standing::Down);
+        assert_eq!(site.reads(1, 0, false), LinkStatus::Up);
+        assert_eq!(site.reads(1, 1, false), LinkStatus::Down);
     }
 
     #[test]
     fn a_silence_no_longer_than_a_stall_is_no_news() {
         let mut site = Site(Survey::default());
         let story = [(0, true), (1_000, false), (1_110, true), (1_200, false), (1_319, false)];
-        assert_eq!(story.map(|(ms, up)| site.reads_at(Instant(ms * 1_000), 0, up)), [Standing::Up; 5]);
+        assert_eq!(story.map(|(ms, up)| site.reads_at(Instant(ms * 1_000), 0, up)), [LinkStatus::Up; 5]);
         assert_eq!(site.0.deadline(), Instant(1_320_000));
     }
 
@@ -260,7 +269,7 @@ mod tests {
             (18, true),
             (19, true),
         ];
-        use Standing::{Down, Unsettled, Up};
+        use LinkStatus::{Down, Unsettled, Up};
         assert_eq!(
             story.map(|(second, up)| site.reads(second, 0, up)),
             [Up, Down, Unsettled, Unsettled, Up, Down, Unsettled, Unsettled, Up]

@@ -3,41 +3,41 @@
 use serde::{Deserialize, Serialize};
 use wire::{Path, RelayId, SiteId, Span};
 
-use crate::{Condition, Reading, Standing};
+use crate::{LinkMetrics, LinkStatus, Reading};
 
 /// What one site says of its links.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Row {
+pub struct Lsa {
     /// Who says so.
     pub site: SiteId,
-    /// Grows with each edition. It is 0 until the site has been heard from.
-    pub edition: u64,
+    /// Grows with each sequence number. It is 0 until the site has been heard from.
+    pub seq: u64,
     /// By the far site's number.
-    pub links: Vec<Condition>,
+    pub links: Vec<LinkMetrics>,
 }
 
-impl Row {
-    /// The edition that `author` writes after `last`. Two relays that both take themselves for the steward
+impl Lsa {
+    /// The sequence number that `author` writes after `last`. Two relays that both take themselves for the site leader
     /// never write the same one, so a difference is never applied to a row that it was not taken from.
-    pub fn edition_after(last: u64, author: RelayId) -> u64 {
+    pub fn seq_after(last: u64, author: RelayId) -> u64 {
         (last | u64::from(u8::MAX)).saturating_add(1 + u64::from(author.index))
     }
 }
 
-/// The difference between two editions of a row, which is how link state travels inside a site.
+/// The difference between two sequence numbers of a row, which is how link state travels inside a site.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delta {
     site: SiteId,
     base: u64,
-    edition: u64,
+    seq: u64,
     /// The links that changed.
-    pub links: Vec<(SiteId, Condition)>,
+    pub links: Vec<(SiteId, LinkMetrics)>,
 }
 
 impl Delta {
-    /// Whether it is the next step for one who holds this `edition` of `site`'s row.
-    pub fn follows(&self, site: SiteId, edition: u64) -> bool {
-        (self.site, self.base) == (site, edition)
+    /// Whether it is the next step for one who holds this `seq` of `site`'s row.
+    pub fn follows(&self, site: SiteId, seq: u64) -> bool {
+        (self.site, self.base) == (site, seq)
     }
 }
 
@@ -47,15 +47,15 @@ pub struct Change {
     /// Its near and far site.
     pub link: (SiteId, SiteId),
     /// What it was.
-    pub was: Condition,
+    pub was: LinkMetrics,
     /// What it is.
-    pub is: Condition,
+    pub is: LinkMetrics,
 }
 
 /// The rows.
 #[derive(Clone, Debug, Default)]
 pub struct Table {
-    rows: Vec<Row>,
+    lsas: Vec<Lsa>,
     version: u64,
     changes: Vec<Change>,
 }
@@ -70,8 +70,8 @@ impl Table {
 
     /// Makes room for new sites.
     pub fn grow(&mut self, sites: usize) {
-        let blank = |site| Row { site: SiteId(site as u8), ..Row::default() };
-        self.rows.extend((self.rows.len()..sites).map(blank));
+        let blank = |site| Lsa { site: SiteId(site as u8), ..Lsa::default() };
+        self.lsas.extend((self.lsas.len()..sites).map(blank));
         self.version += 1;
     }
 
@@ -81,26 +81,26 @@ impl Table {
     }
 
     /// Every row, by site.
-    pub fn rows(&self) -> &[Row] {
-        &self.rows
+    pub fn lsas(&self) -> &[Lsa] {
+        &self.lsas
     }
 
-    /// The edition held of `site`'s row.
-    pub fn edition(&self, site: SiteId) -> u64 {
-        self.rows.get(site.index()).map_or(0, |row| row.edition)
+    /// The sequence number held of `site`'s row.
+    pub fn seq(&self, site: SiteId) -> u64 {
+        self.lsas.get(site.index()).map_or(0, |lsa| lsa.seq)
     }
 
     /// What `from` says of its link to `to`.
-    pub fn said(&self, from: SiteId, to: SiteId) -> Condition {
-        self.rows.get(from.index()).and_then(|row| row.links.get(to.index())).copied().unwrap_or_default()
+    pub fn said(&self, from: SiteId, to: SiteId) -> LinkMetrics {
+        self.lsas.get(from.index()).and_then(|lsa| lsa.links.get(to.index())).copied().unwrap_or_default()
     }
 
     /// The link as media should see it: bad news from either end counts, whichever arrives first.
-    pub fn link(&self, from: SiteId, to: SiteId) -> Condition {
+    pub fn link(&self, from: SiteId, to: SiteId) -> LinkMetrics {
         let mut link = self.said(from, to);
-        match self.said(to, from).standing {
-            Standing::Down => link.standing = Standing::Down,
-            Standing::Unsettled if link.works() => link.standing = Standing::Unsettled,
+        match self.said(to, from).link_status {
+            LinkStatus::Down => link.link_status = LinkStatus::Down,
+            LinkStatus::Unsettled if link.works() => link.link_status = LinkStatus::Unsettled,
             _ => {}
         }
         link
@@ -111,47 +111,47 @@ impl Table {
         path.links().map(|(from, to)| self.said(from, to).delay()).sum()
     }
 
-    /// Whether `row` says anything that can't wait.
-    pub fn is_urgent(&self, row: &Row) -> bool {
-        let mut links = (0..=u8::MAX).map(SiteId).zip(&row.links);
+    /// Whether `lsa` says anything that can't wait.
+    pub fn is_urgent(&self, lsa: &Lsa) -> bool {
+        let mut links = (0..=u8::MAX).map(SiteId).zip(&lsa.links);
         links.any(|(far, &is)| {
-            let before = self.said(row.site, far);
-            Reading::is_news(is, before) && !Reading::can_wait(is, before, self.rows.len())
+            let before = self.said(lsa.site, far);
+            Reading::is_news(is, before) && !Reading::can_wait(is, before, self.lsas.len())
         })
     }
 
     /// Takes a whole row if it is news, and returns the difference that it made.
-    pub fn insert(&mut self, row: &Row) -> Option<Delta> {
-        let held = self.rows.get(row.site.index()).filter(|held| held.edition < row.edition)?;
-        let far_sites = (0..=u8::MAX).map(SiteId).take(row.links.len().max(held.links.len()));
+    pub fn insert(&mut self, lsa: &Lsa) -> Option<Delta> {
+        let held = self.lsas.get(lsa.site.index()).filter(|held| held.seq < lsa.seq)?;
+        let far_sites = (0..=u8::MAX).map(SiteId).take(lsa.links.len().max(held.links.len()));
         let links = far_sites
-            .map(|far| (far, row.links.get(far.index()).copied().unwrap_or_default()))
-            .filter(|&(far, link)| link != self.said(row.site, far))
+            .map(|far| (far, lsa.links.get(far.index()).copied().unwrap_or_default()))
+            .filter(|&(far, link)| link != self.said(lsa.site, far))
             .collect();
-        let delta = Delta { site: row.site, base: held.edition, edition: row.edition, links };
+        let delta = Delta { site: lsa.site, base: held.seq, seq: lsa.seq, links };
         self.apply(&delta);
         Some(delta)
     }
 
     /// Takes a difference. It returns false if an earlier one was missed, and the whole row is needed.
     pub fn apply(&mut self, delta: &Delta) -> bool {
-        let sites = self.rows.len();
-        let Some(row) = self.rows.get_mut(delta.site.index()) else { return true };
-        if row.edition != delta.base {
-            return row.edition >= delta.edition;
+        let sites = self.lsas.len();
+        let Some(lsa) = self.lsas.get_mut(delta.site.index()) else { return true };
+        if lsa.seq != delta.base {
+            return lsa.seq >= delta.seq;
         }
-        row.edition = delta.edition;
+        lsa.seq = delta.seq;
         for &(far, is) in &delta.links {
-            if row.links.len() <= far.index() {
-                row.links.reserve_exact(sites.saturating_sub(row.links.len()));
-                row.links.resize(far.index() + 1, Condition::default());
+            if lsa.links.len() <= far.index() {
+                lsa.links.reserve_exact(sites.saturating_sub(lsa.links.len()));
+                lsa.links.resize(far.index() + 1, LinkMetrics::default());
             }
-            let was = std::mem::replace(&mut row.links[far.index()], is);
-            if (was.standing, was.shed, was.delay(), was.badness())
-                != (is.standing, is.shed, is.delay(), is.badness())
+            let was = std::mem::replace(&mut lsa.links[far.index()], is);
+            if (was.link_status, was.shed, was.delay(), was.penalty())
+                != (is.link_status, is.shed, is.delay(), is.penalty())
             {
                 self.version += 1;
-                if was.standing != Standing::Unknown || !is.works() || is.shed > 0 {
+                if was.link_status != LinkStatus::Unknown || !is.works() || is.shed > 0 {
                     self.changes.push(Change { link: (delta.site, far), was, is });
                 }
             }
@@ -170,7 +170,7 @@ impl Change {
     pub fn is_for_the_worse(&self) -> bool {
         !self.is.works()
             || self.is.shed != self.was.shed
-            || (self.is.badness() > self.was.badness() && Reading::is_news(self.is, self.was))
+            || (self.is.penalty() > self.was.penalty() && Reading::is_news(self.is, self.was))
     }
 }
 
@@ -180,16 +180,16 @@ impl Table {
     pub(crate) fn of(sites: usize, links: &[(u8, u8, u64)]) -> Self {
         let mut table = Self::new(sites);
         for &(a, b, millis) in links {
-            let link = Condition::up(Span::from_millis(millis), 0.0, 0.0);
+            let link = LinkMetrics::up(Span::from_millis(millis), 0.0, 0.0);
             table.set(a, b, link);
             table.set(b, a, link);
         }
         table
     }
 
-    pub(crate) fn set(&mut self, from: u8, to: u8, link: Condition) {
-        let (site, base) = (SiteId(from), self.edition(SiteId(from)));
-        self.apply(&Delta { site, base, edition: base + 1, links: vec![(SiteId(to), link)] });
+    pub(crate) fn set(&mut self, from: u8, to: u8, link: LinkMetrics) {
+        let (site, base) = (SiteId(from), self.seq(SiteId(from)));
+        self.apply(&Delta { site, base, seq: base + 1, links: vec![(SiteId(to), link)] });
     }
 }
 
@@ -197,32 +197,32 @@ impl Table {
 mod tests {
     use super::*;
 
-    fn row(edition: u64, millis: [u64; 2]) -> Row {
-        let links = millis.map(|ms| Condition::up(Span::from_millis(ms), 0.0, 0.0)).to_vec();
-        Row { site: SiteId(2), edition, links }
+    fn lsa(seq: u64, millis: [u64; 2]) -> Lsa {
+        let links = millis.map(|ms| LinkMetrics::up(Span::from_millis(ms), 0.0, 0.0)).to_vec();
+        Lsa { site: SiteId(2), seq, links }
     }
 
     #[test]
     fn a_relay_that_misses_a_delta_knows_that_it_needs_the_row() {
-        let (mut steward, mut member) = (Table::new(3), Table::new(3));
+        let (mut leader, mut member) = (Table::new(3), Table::new(3));
         let [first, second, third] =
-            [row(1, [10, 20]), row(2, [11, 20]), row(5, [11, 25])].map(|row| steward.insert(&row).unwrap());
+            [lsa(1, [10, 20]), lsa(2, [11, 20]), lsa(5, [11, 25])].map(|lsa| leader.insert(&lsa).unwrap());
         assert_eq!(second.links.len(), 1);
 
         assert!(member.apply(&first));
         assert!(!member.apply(&third));
-        assert_eq!(member.rows()[2], row(1, [10, 20]));
+        assert_eq!(member.lsas()[2], lsa(1, [10, 20]));
 
-        member.insert(&steward.rows()[2]);
+        member.insert(&leader.lsas()[2]);
         assert!(member.apply(&second), "an old delta is harmless");
-        assert_eq!(member.rows(), steward.rows());
-        assert_eq!(member.insert(&row(4, [1, 1])), None);
+        assert_eq!(member.lsas(), leader.lsas());
+        assert_eq!(member.insert(&lsa(4, [1, 1])), None);
     }
 
     #[test]
     fn a_link_is_down_when_either_end_says_so() {
         let mut table = Table::of(2, &[(0, 1, 30)]);
-        table.set(1, 0, Condition::DOWN);
+        table.set(1, 0, LinkMetrics::DOWN);
         assert!(table.said(SiteId(0), SiteId(1)).works());
         assert!(!table.link(SiteId(0), SiteId(1)).works());
     }

@@ -1,4 +1,4 @@
-//! What trunks cost without sockets: time for each parcel and handshake, and memory for each trunk.
+//! What trunks cost without sockets: time for each payload and handshake, and memory for each trunk.
 //!
 //! `cargo run --release -p meshline-trunk --example throughput`
 
@@ -8,7 +8,7 @@ mod rig;
 
 use std::time::{Duration, Instant as Stopwatch};
 
-use meshline_trunk::{Endpoint, Event, Health, Parcel, Parcels, Peer, Settings, session_of};
+use meshline_trunk::{Endpoint, Event, Health, Payload, Payloads, Peer, Settings, session_of};
 use rig::*;
 use wire::{Instant, LIFETIME, Outbox, Span};
 
@@ -24,22 +24,22 @@ fn relay(end: usize, now: Instant) -> Endpoint {
     Endpoint::for_relay(now, relay_id(end), &identity(end), directory, Settings::default(), seed)
 }
 
-/// Two relays send each other `batch` parcels every 250 µs. Each parcel is sent once and received once,
+/// Two relays send each other `batch` payloads every 250 µs. Each payload is sent once and received once,
 /// which is the work of passing it through one relay. One datagram in `lose_one_in` is dropped.
 fn transit(name: &str, size: usize, batch: usize, lose_one_in: u64) {
     let mut now = Instant(10_000_000);
     let mut ends = [relay(NEAR, now), relay(FAR, now)];
     ends[NEAR].link(now, relay_id(FAR), ms(1_000));
-    let (mut out, mut parcels, mut buffer) = (Outbox::default(), Parcels::default(), Vec::new());
+    let (mut out, mut payloads, mut buffer) = (Outbox::default(), Payloads::default(), Vec::new());
     let (mut carried, mut datagrams, began) = (0, 0, Stopwatch::now());
     for step in 0..24_000 {
         let (from, to) = (step % 2, 1 - step % 2);
         now += Span(125);
         // With repair by parity alone, as on a hop too long for a resend.
-        let due = now + if lose_one_in > 0 { ms(11) } else { LIFETIME };
-        let parcel = Parcel {
-            born: now.into(),
-            due,
+        let deadline = now + if lose_one_in > 0 { ms(11) } else { LIFETIME };
+        let payload = Payload {
+            sent_at: now.into(),
+            deadline,
             class: wire::TrafficClass::Audio,
             flow: 0,
             link_state: false,
@@ -47,22 +47,22 @@ fn transit(name: &str, size: usize, batch: usize, lose_one_in: u64) {
             body: &[2; 1_300][..size - 24],
         };
         for _ in 0..batch {
-            ends[from].send(now, Peer::Relay(relay_id(to)), parcel);
+            ends[from].send(now, Peer::Relay(relay_id(to)), payload);
         }
         ends[from].advance(now, &mut out);
         for (_, datagram) in out.iter() {
             datagrams += 1;
             if lose_one_in == 0 || !wire::mix(datagrams, 0).is_multiple_of(lose_one_in) {
                 datagram.clone_into(&mut buffer);
-                ends[to].handle_datagram(now, address(from), &mut buffer, &mut parcels);
+                ends[to].handle_datagram(now, address(from), &mut buffer, &mut payloads);
             }
         }
-        carried += parcels.len();
-        parcels.clear();
+        carried += payloads.len();
+        payloads.clear();
         out.clear();
     }
     println!(
-        "transit, {name}: {:.2} million parcels a second",
+        "transit, {name}: {:.2} million payloads a second",
         carried as f64 / began.elapsed().as_secs_f64() / 1e6
     );
 }
@@ -122,11 +122,11 @@ fn edge(count: usize) {
 
 impl Crowd {
     fn exchange(&mut self, callers: std::ops::Range<usize>, speak: bool) {
-        let (now, mut up, mut down, mut parcels) =
-            (self.now, Outbox::default(), Outbox::default(), Parcels::default());
-        let audio = Parcel {
-            born: now.into(),
-            due: now + LIFETIME,
+        let (now, mut up, mut down, mut payloads) =
+            (self.now, Outbox::default(), Outbox::default(), Payloads::default());
+        let audio = Payload {
+            sent_at: now.into(),
+            deadline: now + LIFETIME,
             class: wire::TrafficClass::Audio,
             flow: 0,
             link_state: false,
@@ -146,7 +146,7 @@ impl Crowd {
         let began = Stopwatch::now();
         for datagram in &mut datagrams {
             if let Some(peer) =
-                self.edge.handle_datagram(now, address(NEAR), datagram, &mut parcels).filter(|_| speak)
+                self.edge.handle_datagram(now, address(NEAR), datagram, &mut payloads).filter(|_| speak)
             {
                 self.edge.send(now, peer, audio);
             }
@@ -160,7 +160,7 @@ impl Crowd {
         self.edge_time += began.elapsed();
         for (_, datagram) in down.iter() {
             let (caller, _) = &mut self.callers[self.by_session[&session_of(datagram)]];
-            caller.handle_datagram(now, address(FAR), &mut datagram.to_vec(), &mut parcels);
+            caller.handle_datagram(now, address(FAR), &mut datagram.to_vec(), &mut payloads);
         }
     }
 }

@@ -14,8 +14,8 @@ pub const TAG: usize = 16;
 pub const FRAME: usize = HEADER + 4 + TAG;
 /// The longest bundle: with the frame and the longest list of members, its parity fits in a datagram.
 pub const MAX_BUNDLE: usize = 1_300;
-/// A parcel's length, its time of birth, and the error of that.
-pub const PARCEL_HEADER: usize = 4;
+/// A payload's length, its time of birth, and the error of that.
+pub const PAYLOAD_HEADER: usize = 4;
 /// Birth is given in ticks of 2^6 µs, so sixteen bits reach back 4.2 s.
 const TICK_BITS: u32 = 6;
 /// The length leaves five bits for the error.
@@ -144,7 +144,7 @@ impl Opening {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cargo {
     Nothing,
-    /// Parcels. A bundle is known by the number of the datagram that first carried it, `back` before
+    /// Payloads. A bundle is known by the number of the datagram that first carried it, `back` before
     /// this one. If it is `covered`, parity will follow, so the receiver should keep a copy.
     Bundle {
         back: u64,
@@ -300,14 +300,14 @@ impl<'a> Ack<'a> {
     }
 }
 
-/// What goes before a parcel. Birth is a reading of the sender's clock, not an age, so a bundle's
+/// What goes before a payload. Birth is a reading of the sender's clock, not an age, so a bundle's
 /// bytes stay right however late they are resent or rebuilt. The length is one too high: zero is padding.
 ///
 /// Rounding the error moves the estimate, and not the earliest time, so it costs nothing where it matters.
-pub fn parcel_header(len: usize, born: Timestamp, now: Instant) -> [u8; PARCEL_HEADER] {
-    let below = (born.error.0 / ERROR_UNIT.0).isqrt().min(30);
-    let root = below + u64::from(born.error - error_of(below) > error_of(below + 1) - born.error);
-    let at = (born.earliest() + error_of(root)).clamp(now - HORIZON, now);
+pub fn payload_header(len: usize, sent_at: Timestamp, now: Instant) -> [u8; PAYLOAD_HEADER] {
+    let below = (sent_at.error.0 / ERROR_UNIT.0).isqrt().min(30);
+    let root = below + u64::from(sent_at.error - error_of(below) > error_of(below + 1) - sent_at.error);
+    let at = (sent_at.earliest() + error_of(root)).clamp(now - HORIZON, now);
     (u32::from(len as u16 + 1) | (root as u32) << LENGTH_BITS | ((at.0 >> TICK_BITS) as u32) << 16)
         .to_le_bytes()
 }
@@ -316,17 +316,17 @@ fn error_of(root: u64) -> Span {
     ERROR_UNIT * (root * root)
 }
 
-/// The parcels in a bundle, each with its birth by our clock, given that the sender's read `stamp` when ours read `sent`.
+/// The payloads in a bundle, each with its birth by our clock, given that the sender's read `stamp` when ours read `sent`.
 pub fn unbundle(bundle: &[u8], stamp: u32, sent: Timestamp) -> impl Iterator<Item = (Timestamp, &[u8])> {
     let mut reader = Reader(bundle);
     std::iter::from_fn(move || {
         let header = u32::from_le_bytes(reader.array().ok()?);
         let (len, root) = (header as u16 % (1 << LENGTH_BITS), header as u16 >> LENGTH_BITS);
-        let parcel = reader.take(usize::from(len).checked_sub(1)?).ok()?;
+        let payload = reader.take(usize::from(len).checked_sub(1)?).ok()?;
         let age = stamp.wrapping_sub(header >> 16 << TICK_BITS) % (1 << (16 + TICK_BITS));
         Some((
             Timestamp { at: sent.at - Span(age.into()), error: sent.error + error_of(root.into()) },
-            parcel,
+            payload,
         ))
     })
 }
@@ -344,21 +344,21 @@ mod tests {
 
     #[test]
     fn an_age_is_rounded_up_and_survives_the_wrap_of_the_stamp() {
-        let born = Instant((1 << 32) - 1_001);
-        let bundle = [&parcel_header(2, born.into(), born)[..], b"hi", &[0; 9]].concat();
-        let parcels: Vec<_> = unbundle(&bundle, 5_000, Instant(10_000).into()).collect();
-        assert_eq!(parcels, [(Instant(10_000 - 6_024).into(), &b"hi"[..])]);
+        let sent_at = Instant((1 << 32) - 1_001);
+        let bundle = [&payload_header(2, sent_at.into(), sent_at)[..], b"hi", &[0; 9]].concat();
+        let payloads: Vec<_> = unbundle(&bundle, 5_000, Instant(10_000).into()).collect();
+        assert_eq!(payloads, [(Instant(10_000 - 6_024).into(), &b"hi"[..])]);
     }
 
     #[test]
     fn rounding_an_error_keeps_the_earliest_time_and_nearly_keeps_the_estimate() {
         let now = Instant(90_000_000);
         for error in (0..3_800).map(Span::from_millis) {
-            let born = Timestamp { at: now - Span::from_millis(150), error };
-            let bundle = parcel_header(0, born, now);
+            let sent_at = Timestamp { at: now - Span::from_millis(150), error };
+            let bundle = payload_header(0, sent_at, now);
             let (read, _) = unbundle(&bundle, now.0 as u32, now.into()).next().unwrap();
-            assert!(read.earliest() <= born.earliest() && born.earliest() - read.earliest() < Span(64));
-            assert!(read.at.0.abs_diff(born.at.0) <= 7_000 + error.0 / 5, "{born:?} became {read:?}");
+            assert!(read.earliest() <= sent_at.earliest() && sent_at.earliest() - read.earliest() < Span(64));
+            assert!(read.at.0.abs_diff(sent_at.at.0) <= 7_000 + error.0 / 5, "{sent_at:?} became {read:?}");
         }
     }
 }

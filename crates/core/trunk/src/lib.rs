@@ -1,6 +1,6 @@
 //! One hop of the overlay, between two relays or between a caller and its edge.
 //!
-//! An [`Endpoint`] holds all the trunks of one machine. It shakes hands, encrypts, bundles parcels,
+//! An [`Endpoint`] holds all the trunks of one machine. It shakes hands, encrypts, bundles payloads,
 //! repairs loss, translates times between clocks, schedules what it sends, and says when a peer has gone
 //! silent. Its feedback drives an [`Estimator`] of each link's rate. It has no socket or clock of its own. `docs/trunk.md` gives the formats and rules.
 
@@ -10,8 +10,8 @@ mod estimator;
 mod format;
 mod measure;
 mod noise;
-mod parcels;
 mod path;
+mod payloads;
 mod repair;
 mod scheduler;
 mod session;
@@ -23,7 +23,7 @@ pub use endpoint::Endpoint;
 pub use estimator::{Estimator, Feedback, Load, SharedEstimate};
 pub use format::{ping_and_pong, session_of};
 pub use measure::{ClockFilter, Meter};
-pub use parcels::{Parcel, Parcels};
+pub use payloads::{Payload, Payloads};
 pub use scheduler::{LinkId, LinkLoad, Queued};
 
 /// The far end of a trunk.
@@ -116,7 +116,7 @@ pub struct Quality {
     /// When the newest acknowledged datagram was sent.
     pub confirmed: Instant,
     /// How much longer a round trip takes than it lately did. A queue either way does that, and so does a longer path.
-    pub swelling: Span,
+    pub queueing_delay: Span,
 }
 
 /// What an [`Endpoint`] tells its owner.

@@ -9,21 +9,21 @@ use stun_types::message::TransactionId;
 use wire::{Instant, Span};
 
 use crate::Client;
-use crate::gate::Login;
+use crate::authenticator::Login;
 use crate::message::{Code, Question};
 use crate::overlay::Near;
 use crate::ports::Grant;
 use crate::users::Permit;
 
 /// RFC 8656, sections 9 and 12.
-const PERMISSION_LIFE: Span = Span::from_secs(300);
-const CHANNEL_LIFE: Span = Span::from_secs(600);
+const PERMISSION_LIFETIME: Span = Span::from_secs(300);
+const CHANNEL_LIFETIME: Span = Span::from_secs(600);
 
 /// A channel that has lapsed is not given to another peer for this long (section 12).
 const CHANNEL_REST: Span = Span::from_secs(300);
 
 /// However often it is refreshed. As with a call's token, a credential then buys nothing a day after it expires.
-const LONGEST_LIFE: Span = Span::from_secs(24 * 3_600);
+const LONGEST_LIFETIME: Span = Span::from_secs(24 * 3_600);
 
 /// The most permissions, and channels, for one allocation. ICE checks at most 100 pairs in all, over several.
 pub const MOST_PEERS: usize = 64;
@@ -35,7 +35,7 @@ pub struct Allocation {
     /// The request that made it, whose repeats get the same answer.
     pub made_by: TransactionId,
     /// Tells it from every other owner of its port.
-    life: u64,
+    incarnation: u64,
     pub expires: Instant,
     /// When it was made.
     made_at: Instant,
@@ -70,7 +70,7 @@ impl Allocation {
         login: Login,
         grant: Grant,
         made_by: TransactionId,
-        life: u64,
+        incarnation: u64,
         permit: Permit,
     ) -> Self {
         Self {
@@ -78,7 +78,7 @@ impl Allocation {
             login,
             grant,
             made_by,
-            life,
+            incarnation,
             expires: now,
             made_at: now,
             _permit: permit,
@@ -91,13 +91,13 @@ impl Allocation {
 
     /// Lets it live for `seconds` more, or as many of them as it has left. Returns those.
     pub fn extend(&mut self, now: Instant, seconds: u32) -> u32 {
-        self.expires = (now + Span::from_secs(seconds.into())).min(self.made_at + LONGEST_LIFE);
+        self.expires = (now + Span::from_secs(seconds.into())).min(self.made_at + LONGEST_LIFETIME);
         ((self.expires - now).0 / Span::from_secs(1).0) as u32
     }
 
     /// How the overlay knows it.
     pub fn near(&self) -> Near {
-        Near { port: self.grant.port, life: self.life }
+        Near { port: self.grant.port, incarnation: self.incarnation }
     }
 
     pub fn permits(&self, now: Instant, peer: SocketAddr) -> bool {
@@ -109,7 +109,7 @@ impl Allocation {
         let named: BTreeSet<_> = peers.iter().map(SocketAddr::ip).collect();
         let others =
             self.permissions.iter().copied().filter(|(ip, expires)| now < *expires && !named.contains(ip));
-        let all: Vec<_> = named.iter().map(|&ip| (ip, now + PERMISSION_LIFE)).chain(others).collect();
+        let all: Vec<_> = named.iter().map(|&ip| (ip, now + PERMISSION_LIFETIME)).chain(others).collect();
         if all.len() > MOST_PEERS {
             return Err(ErrorCode::INSUFFICIENT_CAPACITY);
         }
@@ -127,7 +127,7 @@ impl Allocation {
         }
         self.permit(now, &[peer])?;
         self.unbind(number);
-        self.channels.insert(0, Channel { number, peer, expires: now + CHANNEL_LIFE });
+        self.channels.insert(0, Channel { number, peer, expires: now + CHANNEL_LIFETIME });
         Ok(())
     }
 

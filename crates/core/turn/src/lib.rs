@@ -3,16 +3,16 @@
 //! Feed a [`Server`] what arrives from clients, from peers and from relays. Then, and at its deadline,
 //! call [`Server::advance`]. It acts through the [`Sockets`] that it is lent.
 //!
-//! - `gate` lets in those who have a credential, and rations what is said to the rest.
+//! - `authenticator` lets in those who have a credential, and rations what is said to the rest.
 //! - `requests` makes and keeps each `allocation`, on a port from `ports`.
 //! - `relaying` moves data, by whichever way `peers` says that an address is reached.
 //! - `users` holds each user to its quotas, and `direct` shares out the rate for peers outside the fleet.
 //! - `overlay` turns two allocations of the fleet into the two parties of a call.
 
 mod allocation;
+mod authenticator;
 mod counters;
 mod direct;
-mod gate;
 mod message;
 mod overlay;
 mod peers;
@@ -32,10 +32,10 @@ use turn_types::message::SEND;
 use wire::{Instant, Outbox, WallClock};
 
 use crate::allocation::Allocations;
+use crate::authenticator::Authenticator;
+pub use crate::authenticator::password;
 pub use crate::counters::{Counters, Population};
 use crate::direct::DirectLimit;
-use crate::gate::Gate;
-pub use crate::gate::password;
 pub use crate::message::{MAX_PAYLOAD, framed_length};
 use crate::overlay::{News, Overlay};
 use crate::peers::Peers;
@@ -67,7 +67,7 @@ pub trait Sockets {
 /// One relay's TURN server.
 pub struct Server {
     rules: Rules,
-    gate: Gate,
+    authenticator: Authenticator,
     peers: Peers,
     ports: Ports,
     allocations: Allocations,
@@ -87,7 +87,7 @@ impl Server {
         let mut dice = ChaCha20Rng::from_seed(seed);
         let peers = Peers::new(&settings);
         Self {
-            gate: Gate::new(&settings, dice.random()),
+            authenticator: Authenticator::new(&settings, dice.random()),
             ports: Ports::new(settings.rules.ports),
             allocations: Allocations::default(),
             overlay: Overlay::new(&settings, peers.own, dice.random()),
@@ -106,31 +106,31 @@ impl Server {
     /// Takes up reloaded settings, in which this relay's IP address and `ports` must be as before.
     /// Allocations outlive the secret that let them in.
     pub fn follow(&mut self, settings: Settings) {
-        self.gate.follow(&settings);
+        self.authenticator.follow(&settings);
         self.overlay.follow(&settings);
         self.peers = Peers::new(&settings);
         self.rules = settings.rules;
     }
 
     /// Takes a datagram from a client, or one message cut from its stream by [`framed_length`].
-    /// It may have been waiting in a socket since `born`.
+    /// It may have been waiting in a socket since `sent_at`.
     pub fn handle_client(
         &mut self,
         now: Instant,
-        born: Instant,
+        sent_at: Instant,
         client: Client,
         bytes: &[u8],
         sockets: &mut dyn Sockets,
     ) {
         if let Ok(data) = ChannelData::parse(bytes) {
-            return self.handle_channel_data(now, born, client, &data, sockets);
+            return self.handle_channel_data(now, sent_at, client, &data, sockets);
         }
         let whole = bytes.first_chunk().and_then(|&head| framed_length(head)) == Some(bytes.len());
         match whole.then(|| Message::from_bytes(bytes)) {
             Some(Ok(message)) => match message.class() {
                 MessageClass::Request => self.handle_request(now, client, &message, sockets),
                 MessageClass::Indication if message.has_method(SEND) => {
-                    self.handle_send(now, born, client, &message, sockets);
+                    self.handle_send(now, sent_at, client, &message, sockets);
                 }
                 // A binding indication only keeps a NAT open, and this server asks no questions.
                 _ => {}
@@ -161,7 +161,7 @@ impl Server {
             match news {
                 News::Data(payload) => self.deliver(now, port, peer, &payload, sockets),
                 News::Verdict => self.attend(now, port, sockets),
-                News::Knock(knock) => self.knock(now, port, peer, &knock, sockets),
+                News::Hello(hello) => self.hello(now, port, peer, &hello, sockets),
             }
         }
         while let Some(port) = self.ports.next_lapsed(now) {

@@ -20,7 +20,7 @@ pub const BURST: Span = Span::from_millis(500);
 #[derive(Clone, Copy)]
 pub struct Packet<'a> {
     /// The earliest that it may have reached this host, from when its lifetime counts.
-    pub born: Instant,
+    pub sent_at: Instant,
     pub payload: &'a [u8],
 }
 
@@ -28,13 +28,13 @@ impl Server {
     pub(crate) fn handle_channel_data(
         &mut self,
         now: Instant,
-        born: Instant,
+        sent_at: Instant,
         client: Client,
         data: &ChannelData,
         sockets: &mut dyn Sockets,
     ) {
         match self.allocations.of(client).and_then(|allocation| allocation.peer_of(now, data.id())) {
-            Some(peer) => self.forward(now, client, peer, Packet { born, payload: data.data() }, sockets),
+            Some(peer) => self.forward(now, client, peer, Packet { sent_at, payload: data.data() }, sockets),
             None => self.counters.unpermitted += 1,
         }
     }
@@ -42,14 +42,14 @@ impl Server {
     pub(crate) fn handle_send(
         &mut self,
         now: Instant,
-        born: Instant,
+        sent_at: Instant,
         client: Client,
         send: &Message,
         sockets: &mut dyn Sockets,
     ) {
         match (message::peers(send).next(), send.attribute::<Data>(), message::not_understood(send).next()) {
             (Some(Ok(peer)), Ok(data), None) => {
-                self.forward(now, client, peer, Packet { born, payload: data.data() }, sockets)
+                self.forward(now, client, peer, Packet { sent_at, payload: data.data() }, sockets)
             }
             _ => self.counters.malformed += 1,
         }
@@ -102,7 +102,7 @@ impl Server {
         match self.peers.way_to(peer) {
             // Data from the fleet comes only by the overlay, so a forged source address gets nothing in.
             Way::Overlay(site) => {
-                if !self.overlay.handle_knock(now, allocation.near(), Far { address: peer, site }, datagram) {
+                if !self.overlay.handle_hello(now, allocation.near(), Far { address: peer, site }, datagram) {
                     self.counters.unpermitted += 1;
                 }
             }
@@ -139,18 +139,18 @@ impl Server {
     }
 
     /// A host behind a NAT may be unable to send to its own public address, so a local knock stays inside.
-    pub(crate) fn knock(
+    pub(crate) fn hello(
         &mut self,
         now: Instant,
         port: u16,
         peer: SocketAddr,
-        knock: &[u8],
+        hello: &[u8],
         sockets: &mut dyn Sockets,
     ) {
         if peer.ip() == self.peers.own && self.allocations.at(peer.port()).is_some() {
-            self.handle_peer(now, peer.port(), (self.peers.own, port).into(), knock, sockets);
+            self.handle_peer(now, peer.port(), (self.peers.own, port).into(), hello, sockets);
         } else {
-            sockets.send_to_peer(port, peer, knock);
+            sockets.send_to_peer(port, peer, hello);
         }
     }
 

@@ -15,7 +15,7 @@ use turn_types::message::{ALLOCATE, CHANNEL_BIND, CREATE_PERMISSION, REFRESH};
 use wire::{Instant, Rate, Span};
 
 use crate::allocation::{Allocation, Held, MOST_PEERS};
-use crate::gate::{Denial, Login};
+use crate::authenticator::{Denial, Login};
 use crate::message::{self, Answer, Code, Question, optional, required};
 use crate::overlay::{Far, Near, Verdict};
 use crate::peers::Way;
@@ -64,13 +64,13 @@ impl Server {
         }
         let time = (now, self.wall_clock.unix_time(now));
         let held = self.allocations.of(client).map(|allocation| &allocation.login);
-        match self.gate.admit(time, client.address, message, held) {
+        match self.authenticator.admit(time, client.address, message, held) {
             Ok(login) => self.serve(&Request { now, client, login, message, question }, sockets),
             Err(denial) => {
                 self.counters.bad_credentials += u64::from(matches!(denial, Denial::BadCredential));
                 if self.may_answer(now, client) {
                     self.counters.challenges += 1;
-                    let challenge = self.gate.challenge(now, client.address, question, &denial);
+                    let challenge = self.authenticator.challenge(now, client.address, question, &denial);
                     sockets.send_to_client(client, &challenge.finish(None));
                 }
             }
@@ -81,7 +81,7 @@ impl Server {
     fn may_answer(&mut self, now: Instant, client: Client) -> bool {
         let may = client.connection.is_some()
             || self.serves(client)
-            || self.gate.may_answer(now, client.address.ip());
+            || self.authenticator.may_answer(now, client.address.ip());
         self.counters.rationed += u64::from(!may);
         may
     }
@@ -126,9 +126,9 @@ impl Server {
                 .ports
                 .take(now, wish, &mut self.dice, sockets)
                 .ok_or(ErrorCode::INSUFFICIENT_CAPACITY)?;
-            let (login, life) = (login.clone(), self.dice.random());
+            let (login, incarnation) = (login.clone(), self.dice.random());
             let mut allocation =
-                Allocation::new(now, client, login, grant, question.transaction, life, permit);
+                Allocation::new(now, client, login, grant, question.transaction, incarnation, permit);
             allocation.extend(now, lifetime);
             self.allocations.insert(allocation);
             self.counters.allocated += 1;

@@ -1,6 +1,6 @@
 //! What a caller and its edge say to each other.
 //!
-//! The caller's handshake carries its token. After that, each parcel is one byte of [`crate::Kind`] and
+//! The caller's handshake carries its token. After that, each payload is one byte of [`crate::Kind`] and
 //! then either bytes sealed for the other party, or (for `Signal`) an encoded [`Up`] or [`Down`].
 //! Any of these may be lost or repeated, so each states a whole fact, and the caller asks until answered.
 
@@ -35,7 +35,7 @@ pub enum Up {
     Leave,
     /// For the call's mailbox.
     Mail {
-        /// Counts the tries, so that each goes to a different office.
+        /// Counts the tries, so that each goes to a different proxy.
         attempt: u8,
         /// What is asked.
         request: mail::Request,
@@ -65,7 +65,7 @@ pub enum Down {
     /// "This sibling has more room: make it your first choice, and move there." Media is still carried meanwhile.
     Prefer(RelayId),
     /// "When you can't be at home, be at this site: from here, or from your standby's, the other party is too far."
-    Refuge(SiteId),
+    FallbackSite(SiteId),
     /// "You are away from home." So much of the caller's round trip is distance, and no queue.
     Away {
         /// The link between the two sites.
@@ -95,7 +95,7 @@ pub enum State {
         is_late: bool,
         /// The link to the standby's site has no room for all who would flee there, so video should wait for its word.
         #[serde(deserialize_with = "crate::added")]
-        is_refuge_narrow: bool,
+        is_fallback_site_narrow: bool,
         /// From the edge to the other party and back, without queues.
         #[serde(deserialize_with = "crate::added")]
         round_trip: Span,
@@ -169,7 +169,7 @@ pub const LONGEST_CALL_S: u64 = 24 * 3_600;
 
 /// Beyond this round trip to an edge away from home, the move there is heard whatever is done, and any queue on the
 /// way makes packets late. So video waits until there is known to be room for it beside everyone's audio.
-pub const FAR_REFUGE: Span = Span::from_millis(190);
+pub const FAR_FALLBACK_SITE: Span = Span::from_millis(190);
 
 /// How long a [`Down::Failing`] holds. It is repeated in half of that while the trouble lasts.
 pub const FAILING_FOR: Span = Span::from_secs(1);
@@ -199,7 +199,7 @@ pub enum Reason {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
     /// Drawn at random when the caller starts. Counts of different lives can't be compared.
-    pub life: u32,
+    pub incarnation: u32,
     /// The count.
     pub moves: u32,
 }
@@ -207,7 +207,7 @@ pub struct Epoch {
 impl Epoch {
     /// Whether `other` is known to have come later.
     pub fn is_before(self, other: Self) -> bool {
-        self.life == other.life && self.moves < other.moves
+        self.incarnation == other.incarnation && self.moves < other.moves
     }
 }
 
@@ -227,10 +227,10 @@ mod tests {
             backup: None,
             video: VideoStatus::default(),
             is_late: false,
-            is_refuge_narrow: false,
+            is_fallback_site_narrow: false,
             round_trip: Span::ZERO,
         };
-        let status = Down::Status { epoch: Epoch { life: 5, moves: 6 }, revision: 7, state };
+        let status = Down::Status { epoch: Epoch { incarnation: 5, moves: 6 }, revision: 7, state };
         let first_form = [1, 0, 5, 6, 7, 1, 1, 9, 1, 1, b'a', 0, 0, 0, 0, 0, 0];
         assert!(crate::encode(&status).starts_with(&first_form));
         assert_eq!(crate::decode(&first_form), Ok(status));

@@ -8,11 +8,11 @@ pub const MAX_DATAGRAM: usize = 1_400;
 /// The UDP payload that every path must carry: what an MTU of 1,200 leaves in IPv4. IPv6 guarantees more.
 pub const BASE_DATAGRAM: usize = 1_200 - IP_UDP_OVERHEAD;
 
-/// The largest parcel that a trunk carries: what is left of a datagram after its own and repair's headers.
-pub const MAX_PARCEL: usize = 1_290;
+/// The largest payload that a trunk carries: what is left of a datagram after its own and repair's headers.
+pub const MAX_PAYLOAD: usize = 1_290;
 
-/// The most that a caller may put in a parcel after the byte that gives its kind.
-pub const MAX_SEALED: usize = MAX_PARCEL - MAX_HEADER;
+/// The most that a caller may put in a payload after the byte that gives its kind.
+pub const MAX_SEALED: usize = MAX_PAYLOAD - MAX_HEADER;
 
 /// The IPv4 and UDP headers, which every rate counts.
 pub const IP_UDP_OVERHEAD: usize = 28;

@@ -71,7 +71,7 @@ pub struct Member {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cell {
     /// The relays that are connected to it. The others reach it through them, over the overlay.
-    pub offices: Vec<RelayId>,
+    pub proxies: Vec<RelayId>,
 }
 
 impl Site {

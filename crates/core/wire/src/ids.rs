@@ -53,7 +53,7 @@ impl CallId {
     }
 
     /// The call's place, from 0 to 99, in the queue to leave a congested link: the lowest go first.
-    pub fn lot(self) -> u8 {
+    pub fn hash_bucket(self) -> u8 {
         (((self.0 >> 32) * 100) >> 32) as u8
     }
 }

@@ -7,13 +7,13 @@ mod credential;
 mod datagram;
 mod directory;
 mod fallback;
-mod frame;
 pub mod framing;
 mod ice;
 mod ids;
 mod keys;
 pub mod mail;
 mod outbox;
+mod packet;
 mod path;
 pub mod prefetch;
 mod timestamp;
@@ -26,18 +26,18 @@ pub use bucket::Bucket;
 pub use credential::{
     Claims, Credential, EDGES_AT_HOME, EdgeHint, Invitation, Issuer, MAX_TOKEN, TokenError,
 };
-pub use datagram::{BASE_DATAGRAM, IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PARCEL, MAX_SEALED, Purpose};
+pub use datagram::{BASE_DATAGRAM, IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PAYLOAD, MAX_SEALED, Purpose};
 pub use directory::{Cell, Directory, Member, Site};
-pub use frame::{Address, Header, Kind, MAX_HEADER};
 pub use ice::{IceClaims, IceCredential, IceKey};
 pub use ids::{CallId, CellId, Leg, Location, Party, RelayId, SiteId, mix};
 pub use keys::{Identity, PublicKey, Secret};
 pub use outbox::{Outbox, SourcePort};
+pub use packet::{Address, Header, Kind, MAX_HEADER};
 pub use path::{Path, Route};
 pub use timestamp::{BaseRtt, Timestamp};
 pub use traffic::TrafficClass;
 pub use units::{Instant, Rate, Span, WallClock};
-pub use video::{FrameGate, VideoRate};
+pub use video::{FrameDropper, VideoRate};
 
 /// No media packet is delivered later than this after it was sent.
 pub const LIFETIME: Span = Span::from_millis(400);

@@ -1,19 +1,19 @@
-//! The mailbox's protocol. To relays and stores a letter is opaque: callers seal and number them.
+//! The mailbox's protocol. To relays and stores a fragment is opaque: callers seal and number them.
 
 use serde::{Deserialize, Serialize};
 
-/// The largest letter: it crosses the overlay in one frame. Longer messages are sent as several.
-pub const MAX_LETTER: usize = 1_150;
+/// The largest fragment: it crosses the overlay in one frame. Longer messages are sent as several.
+pub const MAX_FRAGMENT: usize = 1_150;
 
-/// The most letters in the answer to one fetch: two messages of the largest size, and a little more.
+/// The most fragments in the answer to one fetch: two messages of the largest size, and a little more.
 pub const FETCH_LIMIT: usize = 32;
 
 /// What a party asks of its call's mailbox. Who asks is known from the token, not from the request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Store one of my letters, unless it is there already.
-    Put(Letter, #[serde(deserialize_with = "crate::added")] Option<Claim>),
-    /// Send me the other party's letters, starting at this number.
+    /// Store one of my fragments, unless it is there already.
+    Put(MessageFragment, #[serde(deserialize_with = "crate::added")] Option<Claim>),
+    /// Send me the other party's fragments, starting at this number.
     Fetch {
         /// The first number wanted.
         from: u64,
@@ -25,8 +25,8 @@ pub enum Request {
 
 impl Request {
     /// A put that claims nothing, as those of an earlier version.
-    pub fn put(letter: Letter) -> Self {
-        Self::Put(letter, None)
+    pub fn put(fragment: MessageFragment) -> Self {
+        Self::Put(fragment, None)
     }
 
     /// A fetch from the nearest copy.
@@ -35,26 +35,26 @@ impl Request {
     }
 }
 
-/// Who puts a letter. A party that restarts without its state may find its last life's puts still on their way.
+/// Who puts a fragment. A party that restarts without its state may find its last life's puts still on their way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     /// The name of its line.
-    pub line: u32,
+    pub stream: u32,
     /// The highest number that it believes earlier lines to have stored. It takes over from them only if that is so.
     pub after: u64,
 }
 
 /// One numbered piece of a party's control messages.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Letter {
-    /// Its place among its sender's stored letters.
+pub struct MessageFragment {
+    /// Its place among its sender's stored fragments.
     pub number: u64,
-    /// Sealed bytes, at most [`MAX_LETTER`].
+    /// Sealed bytes, at most [`MAX_FRAGMENT`].
     pub body: Vec<u8>,
 }
 
-impl Letter {
-    /// The end of its seal. It tells this letter from one that an earlier life of its sender put under the same number.
+impl MessageFragment {
+    /// The end of its seal. It tells this fragment from one that an earlier life of its sender put under the same number.
     pub fn stamp(&self) -> u32 {
         self.body.last_chunk().copied().map_or(0, u32::from_le_bytes)
     }
@@ -68,34 +68,34 @@ impl Letter {
 /// What the mailbox answers. A store that is down answers nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    /// The letter with this number and [`Letter::stamp`] is on a quorum of disks. An earlier version gives no stamp.
+    /// The fragment with this number and [`MessageFragment::stamp`] is on a quorum of disks. An earlier version gives no stamp.
     Stored(u64, #[serde(deserialize_with = "crate::added")] Option<u32>),
     /// It was not stored.
     Rejected(u64, Rejection),
-    /// One of the letters that a fetch found.
-    Letter(Letter),
+    /// One of the fragments that a fetch found.
+    MessageFragment(MessageFragment),
     /// Closes the answer to a fetch.
     Fetched {
         /// The fetch's `from`.
         from: u64,
-        /// The highest number that the other party has stored, or 0. Letters up to it may be yet to fetch.
+        /// The highest number that the other party has stored, or 0. Fragments up to it may be yet to fetch.
         highest: u64,
-        /// The letter `from` was stored, and is gone because its retention ran out.
+        /// The fragment `from` was stored, and is gone because its retention ran out.
         expired: bool,
         /// The highest number that the asker itself has stored, or 0: it may have forgotten.
         #[serde(deserialize_with = "crate::added")]
         own_highest: u64,
-        /// The letter `from` is part of this answer, so if it has not come it was lost on the way.
+        /// The fragment `from` is part of this answer, so if it has not come it was lost on the way.
         #[serde(deserialize_with = "crate::added")]
         found: bool,
     },
 }
 
-/// Why a letter was not stored.
+/// Why a fragment was not stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
-    /// It is over [`MAX_LETTER`].
-    #[error("the letter is too large")]
+    /// It is over [`MAX_FRAGMENT`].
+    #[error("the fragment is too large")]
     TooLarge,
     /// The sender has stored as much as one party may.
     #[error("the call's mailbox is full")]
@@ -103,10 +103,10 @@ pub enum Rejection {
     /// The store has no space.
     #[error("the store's disk is full")]
     DiskFull,
-    /// Another letter with this number is there.
-    #[error("a different letter with this number is stored")]
+    /// Another fragment with this number is there.
+    #[error("a different fragment with this number is stored")]
     Conflict,
     /// Another line has stored more than this claim allows for, so it will never be granted.
-    #[error("another life of this party has stored letters since")]
+    #[error("another life of this party has stored fragments since")]
     Overtaken(Claim),
 }

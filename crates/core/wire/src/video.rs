@@ -76,9 +76,9 @@ impl VideoRate {
 
 /// Applies one decision to all the packets of a video frame, since part of one shows nobody a picture.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct FrameGate(Option<(Instant, bool)>);
+pub struct FrameDropper(Option<(Instant, bool)>);
 
-impl FrameGate {
+impl FrameDropper {
     /// Packets made this close together are of one frame. Frames are at least three times as far apart.
     pub const SAME_FRAME: Span = Span::from_millis(5);
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use daemon::Problem;
 use daemon::admin::Console;
-use relay::{Hop, Standing};
+use relay::{Hop, LinkStatus};
 use wire::SiteId;
 
 use crate::arguments::USUAL_DIRECTORY;
@@ -58,10 +58,10 @@ pub fn print_path(title: &str, path: Option<&[Hop]>) {
     }
     println!("  {title}: {:.1} ms one way", hops.iter().map(|hop| hop.delay_ms).sum::<f64>());
     for hop in hops {
-        let trouble = match (hop.standing, hop.shed) {
-            (Standing::Up, 0) => String::new(),
-            (Standing::Up, shed) => format!("  congested, shedding {shed}%"),
-            (standing, _) => format!("  {standing:?}").to_lowercase(),
+        let trouble = match (hop.link_status, hop.shed) {
+            (LinkStatus::Up, 0) => String::new(),
+            (LinkStatus::Up, shed) => format!("  congested, shedding {shed}%"),
+            (link_status, _) => format!("  {link_status:?}").to_lowercase(),
         };
         let (link, loss, load) = (format!("{} > {}", hop.from, hop.to), hop.loss * 100.0, hop.load * 100.0);
         println!("    {link:<32} {:>6.1} ms  {loss:>4.1}% loss  {load:>3.0}% load{trouble}", hop.delay_ms);

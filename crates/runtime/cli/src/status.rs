@@ -51,7 +51,7 @@ fn print_relay(name: &str, answer: &Result<Report, Problem>) {
     };
     let (state, mbps) = (report.state(), report.mbps());
     let trunks = format!("{}/{}", report.good_trunks(), status.trunks.len());
-    let role = if status.steward { "  steward" } else { "" };
+    let role = if status.leader { "  leader" } else { "" };
     println!(
         "{name:<20} {state:<9} {:>9.0} {:>8} {:>8} {trunks:>8} {mbps:>8.1}{role}",
         status.uptime_s, status.callers, status.standbys

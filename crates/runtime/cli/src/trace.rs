@@ -49,7 +49,7 @@ fn print_leg(leg: &CallStatus) {
         print_path("backup", leg.backup.as_deref());
     }
     println!(
-        "  frames: {} up, {} down, {} over its rate; {} reroutes",
-        leg.frames_up, leg.frames_down, leg.frames_policed, leg.reroutes
+        "  packets: {} up, {} down, {} over its rate; {} reroutes",
+        leg.packets_up, leg.packets_down, leg.packets_policed, leg.reroutes
     );
 }

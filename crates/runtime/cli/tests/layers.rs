@@ -11,7 +11,7 @@ const FLOORS: [&[&str]; 8] = [
     &["ice", "relay", "caller", "turn"],
     &["mailbox", "sdk", "ffi", "connect", "daemon", "dashboard"],
     &["scenario", "check"],
-    &["stage", "siege"],
+    &["emulation", "attack"],
     &["sim", "lab", "bench"],
     &["cli"],
 ];

@@ -17,7 +17,7 @@ use nix::libc;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::mman::{MapFlags, ProtFlags, mmap};
-use sdk::{Call, Error, LineId};
+use sdk::{Call, Error, MessageStreamId};
 
 /// What a pipe holds of lines that are written in the usual way.
 const USUAL_BACKLOG: libc::c_int = 64 << 10;
@@ -37,7 +37,7 @@ struct Slip {
 /// Which message a line of output is. A sender that restarts without its state uses the numbers again.
 #[derive(Clone, Copy, PartialEq)]
 struct Label {
-    origin: Option<LineId>,
+    origin: Option<MessageStreamId>,
     seq: u64,
 }
 
@@ -53,18 +53,18 @@ impl Printer {
     pub fn open(state: &Path, call: &Call) -> Result<Self, Error> {
         let path = state.with_added_extension("printed");
         let slip = map(&path).map_err(|error| Error::State { path, what: error.to_string() })?;
-        let received = |origin: Option<LineId>| {
+        let received = |origin: Option<MessageStreamId>| {
             call.resumed_from().map(|saved| origin.map_or(saved.received(), |line| saved.received_in(line)))
         };
         Ok(Self::after(slip, received))
     }
 
     /// `received` says how far the state file has come in one of the sender's lines, if there was such a file.
-    fn after(slip: &'static Slip, received: impl FnOnce(Option<LineId>) -> Option<u64>) -> Self {
+    fn after(slip: &'static Slip, received: impl FnOnce(Option<MessageStreamId>) -> Option<u64>) -> Self {
         let [seq, fingerprint, len, printed, origin] =
             [&slip.seq, &slip.fingerprint, &slip.len, &slip.printed, &slip.origin]
                 .map(|field| field.load(SeqCst));
-        let origin = origin.checked_sub(1).map(|line| line as LineId);
+        let origin = origin.checked_sub(1).map(|line| line as MessageStreamId);
         let received = received(origin);
         if received.is_none() {
             slip.len.store(0, SeqCst);
@@ -87,7 +87,7 @@ impl Printer {
         seq: u64,
         line: &[u8],
     ) -> io::Result<()> {
-        self.print_once(out, Label { origin: call.line_in_hand(), seq }, line)
+        self.print_once(out, Label { origin: call.stream_in_hand(), seq }, line)
     }
 
     fn print_once(&mut self, out: &mut (impl Write + AsFd), label: Label, line: &[u8]) -> io::Result<()> {
@@ -180,22 +180,23 @@ fn backlog(out: BorrowedFd) -> libc::c_int {
 mod tests {
     use super::*;
 
-    fn label(line: LineId, seq: u64) -> Label {
+    fn label(line: MessageStreamId, seq: u64) -> Label {
         Label { origin: Some(line), seq }
     }
 
     #[test]
     fn the_kernel_itself_records_a_line_and_the_next_life_does_not_print_it_again() {
         let (folder, (reader, mut writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
-        let life = |received| Printer::after(map(&folder.path().join("printed")).unwrap(), |_| received);
-        let mut first = life(None);
+        let incarnation =
+            |received| Printer::after(map(&folder.path().join("printed")).unwrap(), |_| received);
+        let mut first = incarnation(None);
         first.print_once(&mut writer, label(7, 1), b"one\n").unwrap();
         first.slip.printed.store(0, SeqCst);
-        assert_eq!(life(Some(0)).unrecorded(), None);
+        assert_eq!(incarnation(Some(0)).unrecorded(), None);
         first.send(writer.as_fd(), b"ONE\n").unwrap();
-        assert_eq!([Some(0), Some(1)].map(|received| life(received).unrecorded()), [Some(1), None]);
+        assert_eq!([Some(0), Some(1)].map(|received| incarnation(received).unrecorded()), [Some(1), None]);
 
-        let mut second = life(Some(0));
+        let mut second = incarnation(Some(0));
         second.print_once(&mut writer, label(7, 1), b"one\n").unwrap();
         drop(writer);
         assert_eq!(io::read_to_string(reader).unwrap(), "one\nONE\n");

@@ -41,9 +41,9 @@ pub struct Config {
     /// How it routes and repairs. The default is not written out, so that an upgrade can improve it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub policy: relay::Policy,
-    /// The stores of the cells that it is an office of.
+    /// The stores of the cells that it is a proxy of.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub mailbox: Vec<Office>,
+    pub mailbox: Vec<Proxy>,
     /// Where it takes clients that can't use UDP, if it does.
     pub tcp: Option<TcpConfig>,
     /// How it serves STUN and TURN, if it does.
@@ -56,7 +56,7 @@ fn is_default(policy: &relay::Policy) -> bool {
 
 /// Where one cell's control messages are stored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Office {
+pub struct Proxy {
     /// The cell's id in the directory.
     pub cell: CellId,
     /// Its store.
@@ -126,8 +126,8 @@ impl Config {
         paths.extend(self.fleet_secret_files.iter_mut().chain(&mut self.admin.token_file));
         paths.extend(self.tcp.iter_mut().flat_map(TcpConfig::paths));
         paths.extend(self.turn.iter_mut().flat_map(TurnConfig::paths));
-        for office in &mut self.mailbox {
-            match &mut office.store.backend {
+        for proxy in &mut self.mailbox {
+            match &mut proxy.store.backend {
                 Backend::Redb { path } => paths.push(path),
                 Backend::Etcd { tls: Some(Tls { ca, cert, key }), .. } => paths.extend([ca, cert, key]),
                 Backend::Etcd { tls: None, .. } => {}

@@ -24,7 +24,7 @@ mod turn;
 pub mod udp;
 mod web;
 
-pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat, Office};
+pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat, Proxy};
 pub use listing::Listing;
 pub use problem::Problem;
 pub use run::run;

@@ -63,9 +63,9 @@ fn log_quality(CallRecord { status: leg, ending }: &CallRecord) {
         reroutes = leg.reroutes,
         access_rtt_ms = leg.access_rtt_ms,
         access_loss = leg.access_loss,
-        frames_up = leg.frames_up,
-        frames_down = leg.frames_down,
-        frames_policed = leg.frames_policed,
+        packets_up = leg.packets_up,
+        packets_down = leg.packets_down,
+        packets_policed = leg.packets_policed,
         "call ended"
     );
 }

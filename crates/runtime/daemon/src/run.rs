@@ -19,7 +19,7 @@ use crate::lanes::{Lane, Lanes, Services};
 use crate::node::Node;
 use crate::reload::{self, Watch};
 use crate::turn::Turn;
-use crate::{Office, Problem, Settings, admin, log, tcp, tunnel, web};
+use crate::{Problem, Proxy, Settings, admin, log, tcp, tunnel, web};
 
 /// Lanes are drained within 4 s. With [`FLUSH_LIMIT`], a relay that has no TURN allocations exits within 5.
 const DRAIN_LIMIT: Duration = Duration::from_millis(4_300);
@@ -51,14 +51,14 @@ pub fn run(config: &Path) -> Result<(), Problem> {
     outcome
 }
 
-fn open_mailboxes(offices: &[Office]) -> Result<BTreeMap<CellId, Mailbox>, Problem> {
-    let open = |Office { cell, store }: &Office| {
+fn open_mailboxes(proxies: &[Proxy]) -> Result<BTreeMap<CellId, Mailbox>, Problem> {
+    let open = |Proxy { cell, store }: &Proxy| {
         let what = |error| format!("cannot open the mailbox of cell {}: {error}", cell.0);
         let mailbox =
             Mailbox::open(store).map_err(|error| Problem::new(what(error), "check its [[mailbox]] table"))?;
         Ok((*cell, mailbox))
     };
-    offices.iter().map(open).collect()
+    proxies.iter().map(open).collect()
 }
 
 async fn serve(

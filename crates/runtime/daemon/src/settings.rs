@@ -68,7 +68,7 @@ impl Settings {
         };
         settings.check_keys(&document)?;
         settings.check_addresses(&document)?;
-        settings.check_offices(&document)?;
+        settings.check_proxies(&document)?;
         Ok(settings)
     }
 
@@ -120,9 +120,9 @@ impl Settings {
     }
 
     /// A store that the directory does not list yet is fine: that is how a new cell is brought up.
-    fn check_offices(&self, document: &Document) -> Result<(), Problem> {
+    fn check_proxies(&self, document: &Document) -> Result<(), Problem> {
         let mut served = BTreeSet::new();
-        if let Some(twice) = self.config.mailbox.iter().position(|office| !served.insert(office.cell)) {
+        if let Some(twice) = self.config.mailbox.iter().position(|proxy| !served.insert(proxy.cell)) {
             let key = format!("mailbox.{twice}.cell");
             return Err(document.problem(
                 &key,
@@ -131,13 +131,11 @@ impl Settings {
             ));
         }
         let mut cells = self.listing.directory.cells.iter();
-        match cells.find(|(id, cell)| cell.offices.contains(&self.id) && !served.contains(id)) {
+        match cells.find(|(id, cell)| cell.proxies.contains(&self.id) && !served.contains(id)) {
             None => Ok(()),
             Some((cell, _)) => {
-                let what = format!(
-                    "the directory makes this relay an office of cell {}, but it has no store",
-                    cell.0
-                );
+                let what =
+                    format!("the directory makes this relay a proxy of cell {}, but it has no store", cell.0);
                 Err(document.problem("name", what, format!("add a [[mailbox]] with `cell = {}`", cell.0)))
             }
         }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use daemon::admin::Console;
 use relay::Hop;
-use routing::Standing;
+use routing::LinkStatus;
 use serde::Serialize;
 use wire::RelayId;
 
@@ -35,7 +35,7 @@ pub struct Links {
 #[derive(Debug, PartialEq, Serialize)]
 struct Link {
     ends: [String; 2],
-    standing: Standing,
+    link_status: LinkStatus,
     delay_ms: f64,
     loss: f32,
     load: f32,
@@ -71,15 +71,16 @@ impl Links {
 }
 
 fn sees_out_of(site: &str, hops: &[Hop]) -> bool {
-    hops.is_empty() || hops.iter().any(|hop| hop.from == site && hop.standing == Standing::Up)
+    hops.is_empty() || hops.iter().any(|hop| hop.from == site && hop.link_status == LinkStatus::Up)
 }
 
 fn pair_up(hops: Vec<Hop>) -> Vec<Link> {
     let mut links = BTreeMap::new();
-    for Hop { from, to, standing, delay_ms, loss, load, shed } in hops {
+    for Hop { from, to, link_status, delay_ms, loss, load, shed } in hops {
         let ends = if from < to { [from, to] } else { [to, from] };
-        let link = links.entry(ends.clone()).or_insert(Link { ends, standing, delay_ms, loss, load, shed });
-        link.standing = std::cmp::max_by_key(link.standing, standing, gravity);
+        let link =
+            links.entry(ends.clone()).or_insert(Link { ends, link_status, delay_ms, loss, load, shed });
+        link.link_status = std::cmp::max_by_key(link.link_status, link_status, gravity);
         link.delay_ms = link.delay_ms.max(delay_ms);
         link.loss = link.loss.max(loss);
         link.load = link.load.max(load);
@@ -88,12 +89,12 @@ fn pair_up(hops: Vec<Hop>) -> Vec<Link> {
     links.into_values().collect()
 }
 
-fn gravity(standing: &Standing) -> u8 {
-    match standing {
-        Standing::Up => 0,
-        Standing::Unknown => 1,
-        Standing::Unsettled => 2,
-        Standing::Down => 3,
+fn gravity(link_status: &LinkStatus) -> u8 {
+    match link_status {
+        LinkStatus::Up => 0,
+        LinkStatus::Unknown => 1,
+        LinkStatus::Unsettled => 2,
+        LinkStatus::Down => 3,
     }
 }
 
@@ -101,20 +102,21 @@ fn gravity(standing: &Standing) -> u8 {
 mod tests {
     use super::*;
 
-    fn hop(from: &str, to: &str, standing: Standing, loss: f32, load: f32) -> Hop {
-        Hop { from: from.into(), to: to.into(), standing, delay_ms: 9.0, loss, load, shed: 0 }
+    fn hop(from: &str, to: &str, link_status: LinkStatus, loss: f32, load: f32) -> Hop {
+        Hop { from: from.into(), to: to.into(), link_status, delay_ms: 9.0, loss, load, shed: 0 }
     }
 
     #[test]
     fn a_link_is_as_bad_as_its_worse_direction() {
-        let hops = vec![hop("b", "a", Standing::Up, 0.1, 0.2), hop("a", "b", Standing::Unsettled, 0.0, 0.8)];
-        let (ends, standing) = (["a".into(), "b".into()], Standing::Unsettled);
-        assert_eq!(pair_up(hops), [Link { ends, standing, delay_ms: 9.0, loss: 0.1, load: 0.8, shed: 0 }]);
+        let hops =
+            vec![hop("b", "a", LinkStatus::Up, 0.1, 0.2), hop("a", "b", LinkStatus::Unsettled, 0.0, 0.8)];
+        let (ends, link_status) = (["a".into(), "b".into()], LinkStatus::Unsettled);
+        assert_eq!(pair_up(hops), [Link { ends, link_status, delay_ms: 9.0, loss: 0.1, load: 0.8, shed: 0 }]);
     }
 
     #[test]
     fn a_relay_that_is_cut_off_is_no_witness_whatever_it_remembers() {
-        let hops = [hop("a", "b", Standing::Down, 0.0, 0.0), hop("b", "c", Standing::Up, 0.0, 0.0)];
+        let hops = [hop("a", "b", LinkStatus::Down, 0.0, 0.0), hop("b", "c", LinkStatus::Up, 0.0, 0.0)];
         assert!(!sees_out_of("a", &hops) && sees_out_of("b", &hops));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use daemon::admin::Bulletin;
 use relay::Notice;
-use routing::Standing;
+use routing::LinkStatus;
 use serde::Serialize;
 
 /// Enough for a dark site, of which some hundreds of trunks have something to say.
@@ -80,17 +80,17 @@ impl News {
             Notice::Trunk { health, .. } if health == "good" => return,
             Notice::Trunk { peer, health } if health == "lossy" => (Topic::TrunksLossy(peer), 0),
             Notice::Trunk { peer, .. } => (Topic::TrunksSilent(peer), 0),
-            Notice::Link { standing, shed, .. } => match (standing, shed) {
-                (Standing::Unknown, _) => return,
-                (Standing::Down, _) => (Topic::LinksDown, 0),
+            Notice::Link { link_status, shed, .. } => match (link_status, shed) {
+                (LinkStatus::Unknown, _) => return,
+                (LinkStatus::Down, _) => (Topic::LinksDown, 0),
                 (_, 1..) => (Topic::LinksCongested, 0),
-                (Standing::Unsettled, 0) => (Topic::LinksBack, 0),
-                (Standing::Up, 0) => (Topic::LinksWell, 0),
+                (LinkStatus::Unsettled, 0) => (Topic::LinksBack, 0),
+                (LinkStatus::Up, 0) => (Topic::LinksWell, 0),
             },
             Notice::Rerouted { calls } => (Topic::Rerouted, calls),
             Notice::Resumed { calls } => (Topic::Resumed, calls),
             Notice::Draining => (Topic::Draining(teller.into()), 0),
-            Notice::Steward { .. } | Notice::Full { .. } | Notice::Overworked { .. } => return,
+            Notice::Leader { .. } | Notice::Full { .. } | Notice::CpuOverloaded { .. } => return,
         };
         self.keep(Item { unix_ms, teller: teller.into(), lane, topic, link, callers });
     }
@@ -134,7 +134,7 @@ impl News {
 
 /// Whether a link is said to be well without ever having been said to be otherwise.
 fn is_first_sight(bulletin: &Bulletin, earlier: &[Bulletin]) -> bool {
-    let Notice::Link { to, standing: Standing::Up, shed: 0 } = &bulletin.notice else { return false };
+    let Notice::Link { to, link_status: LinkStatus::Up, shed: 0 } = &bulletin.notice else { return false };
     let was_unwell = |notice: &Notice| matches!(notice, Notice::Link { to: same, .. } if same == to);
     !earlier.iter().any(|other| other.lane == bulletin.lane && was_unwell(&other.notice))
 }
@@ -215,9 +215,9 @@ mod tests {
 
     #[test]
     fn what_many_relays_notice_is_told_once() {
-        let down = |to: &str| Notice::Link { to: to.into(), standing: Standing::Down, shed: 0 };
+        let down = |to: &str| Notice::Link { to: to.into(), link_status: LinkStatus::Down, shed: 0 };
         let story = told(&[
-            (10, "rome/0", Notice::Link { to: "oslo".into(), standing: Standing::Up, shed: 0 }),
+            (10, "rome/0", Notice::Link { to: "oslo".into(), link_status: LinkStatus::Up, shed: 0 }),
             (100, "rome/0", trunk("oslo/0", "silent")),
             (120, "oslo/1", trunk("rome/1", "silent")),
             (300, "rome/0", down("oslo")),

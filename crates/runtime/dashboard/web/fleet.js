@@ -11,16 +11,16 @@ const key = (a, b) => (a < b ? `${a} ${b}` : `${b} ${a}`);
 const top = (links, count, score) => links.toSorted((a, b) => score(b) - score(a)).slice(0, count);
 
 export const siteOf = (relay) => relay.slice(0, relay.lastIndexOf("/"));
-export const works = (link) => link.standing === "up" || link.standing === "unsettled";
+export const works = (link) => link.link_status === "up" || link.link_status === "unsettled";
 export const delayOf = (hops) => hops.reduce((sum, hop) => sum + hop.delay_ms, 0);
 export const sitesOf = (leg) => [siteOf(leg.edge), ...leg.path.map((hop) => hop.to)];
 
 /** What is wrong with a link or a hop, if anything. */
 export function trouble(link) {
-  if (link.standing === "down") return { tone: "bad", text: "down" };
+  if (link.link_status === "down") return { tone: "bad", text: "down" };
   if (link.shed) return { tone: "warn", text: `sheds ${link.shed}%` };
   if (link.loss > HARMLESS_LOSS) return { tone: "warn", text: `loses ${Math.round(link.loss * 100)}%` };
-  if (link.standing === "unsettled") return { tone: "move", text: "on trial" };
+  if (link.link_status === "unsettled") return { tone: "move", text: "on trial" };
 }
 
 export class Fleet {
@@ -44,7 +44,7 @@ export class Fleet {
       for (const name of link.ends) this.sites.get(name).links.push(link);
     }
     for (const site of this.sites.values()) {
-      site.isDark = site.links.length > 0 && site.links.every((link) => link.standing === "down");
+      site.isDark = site.links.length > 0 && site.links.every((link) => link.link_status === "down");
     }
   }
 
@@ -78,7 +78,7 @@ export class Fleet {
   /** The links in trouble, worst first. A dark site stands for all of its own. */
   troubled() {
     const isLit = (link) => !link.ends.some((name) => this.sites.get(name).isDark);
-    const gravity = (link) => (link.standing === "down" ? 1000 : link.shed + link.loss * 100);
+    const gravity = (link) => (link.link_status === "down" ? 1000 : link.shed + link.loss * 100);
     return top(
       this.links.filter((link) => trouble(link) && isLit(link)),
       MOST_TROUBLED,

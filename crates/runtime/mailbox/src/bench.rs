@@ -1,7 +1,7 @@
-//! Holds a cell at a rate, reads back every letter, and watches the cell's size.
+//! Holds a cell at a rate, reads back every fragment, and watches the cell's size.
 //!
-//! Senders come and go as calls do. Each stores a few letters, one at a time, through one of three
-//! offices, and its receiver then fetches them through another. Latency counts from when a letter was
+//! Senders come and go as calls do. Each stores a few fragments, one at a time, through one of three
+//! proxies, and its receiver then fetches them through another. Latency counts from when a fragment was
 //! due to be sent, so a stall can't hide by slowing the load.
 
 use std::sync::{Arc, Mutex};
@@ -10,15 +10,15 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
-use wire::mail::{Letter, Reply, Request};
+use wire::mail::{MessageFragment, Reply, Request};
 use wire::{CallId, Leg, Party, mix};
 
 use crate::store::LocalCell;
 use crate::{Config, Error, Limits, Mailbox};
 
 /// The design's 200,000 messages for 17,000 set-ups a second is six for each party. Some never store any.
-const LETTERS_EACH: u64 = 10;
-/// Far enough apart that no two of a sender's letters share a batch, and with it a write of the ledger.
+const FRAGMENTS_EACH: u64 = 10;
+/// Far enough apart that no two of a sender's fragments share a batch, and with it a write of the ledger.
 const SPACING: Duration = Duration::from_millis(500);
 /// A request that gets no answer in this many tries is counted as failed.
 const TRIES: usize = 5;
@@ -26,11 +26,11 @@ const TRIES: usize = 5;
 /// What to ask of the cell.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
-    /// Letters a second.
+    /// Fragments a second.
     pub rate: u64,
     /// For how long, after a ramp of a few seconds.
     pub duration: Duration,
-    /// The size of each letter.
+    /// The size of each fragment.
     pub bytes: usize,
     /// Short enough that expiry reaches its steady state early in the run.
     pub limits: Limits,
@@ -43,7 +43,7 @@ pub struct Load {
 pub struct Sample {
     /// When the stretch ended.
     pub at: Duration,
-    /// Letters acknowledged a second.
+    /// Fragments acknowledged a second.
     pub rate: f64,
     /// The median, 99th percentile and longest wait for an acknowledgement, in milliseconds.
     pub latency_ms: [f64; 3],
@@ -58,11 +58,11 @@ pub struct Sample {
 pub struct Verdict {
     /// The run as one stretch.
     pub whole: Sample,
-    /// Letters that were acknowledged, and read back intact.
+    /// Fragments that were acknowledged, and read back intact.
     pub verified: u64,
-    /// Letters that were acknowledged, and then missing or different within their retention.
+    /// Fragments that were acknowledged, and then missing or different within their retention.
     pub lost: u64,
-    /// Letters that were refused, never answered for, or fetched so late that they had a right to be gone.
+    /// Fragments that were refused, never answered for, or fetched so late that they had a right to be gone.
     pub failed: u64,
     /// The mean of the bytes in use in the last third of the run, over that in the middle third.
     pub growth: f64,
@@ -78,7 +78,7 @@ struct Score {
 /// Puts `load` on `cell`, which must be serving, and shows each sample as it is taken.
 pub fn run(cell: &LocalCell, load: Load, mut show: impl FnMut(&Sample)) -> Result<Verdict, Error> {
     let open = |place| Mailbox::open(&Config { limits: load.limits, ..Config::etcd(cell.endpoints(place)) });
-    let offices = Arc::new([open(0)?, open(1)?, open(2)?]);
+    let proxies = Arc::new([open(0)?, open(1)?, open(2)?]);
     let mut all = Histogram::<u64>::new(3).expect("three figures are allowed");
     let score = Arc::new(Mutex::new(Score { micros: all.clone(), verified: 0, lost: 0, failed: 0 }));
     let take_latencies = || {
@@ -86,21 +86,21 @@ pub fn run(cell: &LocalCell, load: Load, mut show: impl FnMut(&Sample)) -> Resul
         std::mem::replace(micros, Histogram::new_from(micros))
     };
     let sample = |at, span: Duration, micros: &Histogram<u64>| {
-        let standings = [0, 1, 2].map(|place| cell.standing(place));
+        let store_statuses = [0, 1, 2].map(|place| cell.store_status(place));
         Sample {
             at,
             rate: micros.len() as f64 / span.as_secs_f64(),
             latency_ms: [0.5, 0.99, 1.0].map(|quantile| micros.value_at_quantile(quantile) as f64 / 1e3),
-            bytes: standings.iter().map(|standing| standing.bytes).max().unwrap_or(0),
-            used_bytes: standings.iter().map(|standing| standing.used_bytes).max().unwrap_or(0),
+            bytes: store_statuses.iter().map(|store_status| store_status.bytes).max().unwrap_or(0),
+            used_bytes: store_statuses.iter().map(|store_status| store_status.used_bytes).max().unwrap_or(0),
         }
     };
 
-    let (runtime, start, ramp) = (crate::runtime()?, Instant::now(), SPACING * LETTERS_EACH as u32);
+    let (runtime, start, ramp) = (crate::runtime()?, Instant::now(), SPACING * FRAGMENTS_EACH as u32);
     let sleep_to = |at| std::thread::sleep(start + ramp + at - Instant::now());
     let (mut samples, mut at) = (Vec::new(), Duration::ZERO);
     std::thread::scope(|scope| {
-        scope.spawn(|| runtime.block_on(send(&offices, load, start, ramp + load.duration, &score)));
+        scope.spawn(|| runtime.block_on(send(&proxies, load, start, ramp + load.duration, &score)));
         sleep_to(at);
         take_latencies();
         while at < load.duration {
@@ -125,51 +125,51 @@ pub fn run(cell: &LocalCell, load: Load, mut show: impl FnMut(&Sample)) -> Resul
 
 /// Starts senders on schedule for `span`, and waits for the last of them.
 async fn send(
-    offices: &Arc<[Mailbox; 3]>,
+    proxies: &Arc<[Mailbox; 3]>,
     load: Load,
     start: Instant,
     span: Duration,
     score: &Arc<Mutex<Score>>,
 ) {
     let mut senders = JoinSet::new();
-    let offsets = (0..).map(|n| Duration::from_secs_f64((n * LETTERS_EACH) as f64 / load.rate as f64));
+    let offsets = (0..).map(|n| Duration::from_secs_f64((n * FRAGMENTS_EACH) as f64 / load.rate as f64));
     for (n, offset) in offsets.take_while(|&offset| offset < span).enumerate() {
         sleep_until(start + offset).await;
-        senders.spawn(call(offices.clone(), n, load, start + offset, score.clone()));
+        senders.spawn(call(proxies.clone(), n, load, start + offset, score.clone()));
         while senders.try_join_next().is_some() {}
     }
     senders.join_all().await;
 }
 
-async fn call(offices: Arc<[Mailbox; 3]>, n: usize, load: Load, mut due: Instant, score: Arc<Mutex<Score>>) {
+async fn call(proxies: Arc<[Mailbox; 3]>, n: usize, load: Load, mut due: Instant, score: Arc<Mutex<Score>>) {
     let sender = Leg { call: CallId(mix(n as u64, 0)), party: Party::A };
     let mut acknowledged = Vec::new();
-    for number in 1..=LETTERS_EACH {
+    for number in 1..=FRAGMENTS_EACH {
         let body =
             (0..).flat_map(|word| mix(sender.call.0 ^ number, word).to_le_bytes()).take(load.bytes).collect();
-        let letter = Letter { number, body };
+        let fragment = MessageFragment { number, body };
         sleep_until(due).await;
-        let safe_until = Instant::now() + load.limits.letter_life();
-        if insist(&offices[n % 3], sender, Request::put(letter.clone())).await == [letter.stored()] {
+        let safe_until = Instant::now() + load.limits.fragment_lifetime();
+        if insist(&proxies[n % 3], sender, Request::put(fragment.clone())).await == [fragment.stored()] {
             score.lock().expect("nothing panics with the score").micros += due.elapsed().as_micros() as u64;
-            acknowledged.push((Reply::Letter(letter), safe_until));
+            acknowledged.push((Reply::MessageFragment(fragment), safe_until));
         }
         due += SPACING;
     }
-    let fetched = insist(&offices[(n + 1) % 3], sender.other(), Request::fetch(1)).await;
+    let fetched = insist(&proxies[(n + 1) % 3], sender.other(), Request::fetch(1)).await;
     let (found, missing): (Vec<_>, Vec<_>) =
-        acknowledged.iter().partition(|(letter, _)| fetched.contains(letter));
+        acknowledged.iter().partition(|(fragment, _)| fetched.contains(fragment));
     let lost = missing.iter().filter(|(_, safe_until)| !fetched.is_empty() && Instant::now() < *safe_until);
     let (verified, lost) = (found.len() as u64, lost.count() as u64);
     let mut score = score.lock().expect("nothing panics with the score");
     score.verified += verified;
     score.lost += lost;
-    score.failed += LETTERS_EACH - verified - lost;
+    score.failed += FRAGMENTS_EACH - verified - lost;
 }
 
-async fn insist(office: &Mailbox, asker: Leg, request: Request) -> Vec<Reply> {
+async fn insist(proxy: &Mailbox, asker: Leg, request: Request) -> Vec<Reply> {
     for _ in 0..TRIES {
-        let replies = office.answer(asker, request.clone()).await;
+        let replies = proxy.answer(asker, request.clone()).await;
         if !replies.is_empty() {
             return replies;
         }

@@ -1,4 +1,4 @@
-//! How an office is told about its cell.
+//! How a proxy is told about its cell.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -7,31 +7,31 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Tls};
 
-/// One office's settings for one cell.
+/// One proxy's settings for one cell.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Config {
-    /// Where letters are kept.
+    /// Where fragments are kept.
     #[serde(flatten)]
     pub backend: Backend,
-    /// How many, and for how long. All offices of a cell should agree.
+    /// How many, and for how long. All proxies of a cell should agree.
     #[serde(default)]
     pub limits: Limits,
 }
 
-/// Where letters are kept.
+/// Where fragments are kept.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "backend", rename_all = "lowercase", deny_unknown_fields)]
 pub enum Backend {
-    /// In one file, by one office.
+    /// In one file, by one proxy.
     Redb {
         /// The file. It is created if it is not there.
         path: PathBuf,
     },
-    /// In a cell of etcd nodes, by any number of offices.
+    /// In a cell of etcd nodes, by any number of proxies.
     Etcd {
         /// The nodes' client addresses as `host:port`, nearest first.
         endpoints: Vec<String>,
-        /// The office's side of mutual TLS.
+        /// The proxy's side of mutual TLS.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         tls: Option<Tls>,
     },
@@ -41,12 +41,12 @@ pub enum Backend {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// A letter is kept at least this long after it was last acknowledged.
+    /// A fragment is kept at least this long after it was last acknowledged.
     pub retention_s: u64,
-    /// For this long after a sender's last letter expires, a fetch is told which letters are gone.
+    /// For this long after a sender's last fragment expires, a fetch is told which fragments are gone.
     /// It must be no shorter than the life of a token.
     pub memory_s: u64,
-    /// How many letters one sender may have waiting.
+    /// How many fragments one sender may have waiting.
     pub quota: u64,
 }
 
@@ -62,11 +62,11 @@ impl Limits {
     /// Ten years: far inside what etcd's leases and our clocks can count.
     const LONGEST_S: u64 = 10 * 365 * 86_400;
 
-    pub(crate) fn letter_life(self) -> Duration {
+    pub(crate) fn fragment_lifetime(self) -> Duration {
         Duration::from_secs(self.retention_s)
     }
 
-    pub(crate) fn ledger_life(self) -> Duration {
+    pub(crate) fn ledger_lifetime(self) -> Duration {
         Duration::from_secs(self.retention_s + self.memory_s)
     }
 

@@ -9,13 +9,13 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tracing::warn;
 use wire::Leg;
-use wire::mail::{FETCH_LIMIT, Letter, Rejection, Reply, Request};
+use wire::mail::{FETCH_LIMIT, MessageFragment, Rejection, Reply, Request};
 
-use crate::desk::{Job, Posting};
+use crate::frontend::{Job, Posting};
 use crate::rules::{Account, Ledger, receipt};
 use crate::{Error, Limits, keys};
 
-/// A letter's body or a ledger, and the reading of the file's clock at which it expires.
+/// A fragment's body or a ledger, and the reading of the file's clock at which it expires.
 type Entry = (u64, &'static [u8]);
 
 const ENTRIES: TableDefinition<&[u8], Entry> = TableDefinition::new("entries");
@@ -24,14 +24,14 @@ const DUE: TableDefinition<Entry, ()> = TableDefinition::new("due");
 /// The file's clock: the milliseconds for which it has been open, in all.
 const CLOCK: TableDefinition<(), u64> = TableDefinition::new("clock");
 
-/// Requests in one commit: about a megabyte of the largest letters.
+/// Requests in one commit: about a megabyte of the largest fragments.
 const BATCH: usize = 1_024;
 /// Entries expired in one commit. A put adds two at most, so expiry keeps up with any load.
 const SWEEP: usize = 4 * BATCH;
 /// How often an idle file expires its entries and saves its clock.
 const TICK: Duration = Duration::from_secs(1);
 /// Added to every entry's life, because its commit comes between reading the clock and acknowledging.
-const GRACE: Duration = crate::desk::PATIENCE;
+const GRACE: Duration = crate::frontend::PATIENCE;
 
 pub struct Embedded {
     path: PathBuf,
@@ -48,7 +48,7 @@ impl Embedded {
         let open = || -> Result<_, redb::Error> {
             let database = Database::create(path)?;
             let transaction = database.begin_write()?;
-            Shelf::open(&transaction)?;
+            OpenTables::open(&transaction)?;
             let clock = transaction.open_table(CLOCK)?.get(())?.map_or(0, |clock| clock.value());
             transaction.commit()?;
             Ok((database, clock))
@@ -126,29 +126,32 @@ fn commit(
     // Otherwise opening the file after a crash or a full disk would have to read all of it.
     transaction.set_quick_repair(true);
     transaction.open_table(CLOCK)?.insert((), now)?;
-    let mut shelf = Shelf::open(&transaction)?;
-    shelf.expire(now)?;
-    let verdicts = puts.iter().map(|&put| shelf.put(put, limits, now));
+    let mut open_tables = OpenTables::open(&transaction)?;
+    open_tables.expire(now)?;
+    let verdicts = puts.iter().map(|&put| open_tables.put(put, limits, now));
     let verdicts = verdicts.collect::<Result<_, _>>()?;
-    drop(shelf);
+    drop(open_tables);
     transaction.commit()?;
     Ok(verdicts)
 }
 
 fn fetch(database: &Database, sender: Leg, from: u64) -> Result<Vec<Reply>, redb::Error> {
     let entries = database.begin_read()?.open_table(ENTRIES)?;
-    let (first, end) = (keys::letter(sender, from), keys::end(sender));
-    let letters = entries.range(&first[..]..&end[..])?.take(FETCH_LIMIT).map(|entry| {
-        entry.map(|(key, value)| Letter { number: keys::number(key.value()), body: value.value().1.to_vec() })
+    let (first, end) = (keys::fragment(sender, from), keys::end(sender));
+    let fragments = entries.range(&first[..]..&end[..])?.take(FETCH_LIMIT).map(|entry| {
+        entry.map(|(key, value)| MessageFragment {
+            number: keys::number(key.value()),
+            body: value.value().1.to_vec(),
+        })
     });
     let own = ledger(&entries, sender.other())?;
-    Ok(ledger(&entries, sender)?.answer(from, letters.collect::<Result<_, _>>()?, &own))
+    Ok(ledger(&entries, sender)?.answer(from, fragments.collect::<Result<_, _>>()?, &own))
 }
 
-fn holds(database: &Database, (sender, letter, _): Posting) -> Result<bool, redb::Error> {
+fn holds(database: &Database, (sender, fragment, _): Posting) -> Result<bool, redb::Error> {
     let entries = database.begin_read()?.open_table(ENTRIES)?;
-    let present = entries.get(&keys::letter(sender, letter.number)[..])?;
-    Ok(present.is_some_and(|entry| entry.value().1 == letter.body))
+    let present = entries.get(&keys::fragment(sender, fragment.number)[..])?;
+    Ok(present.is_some_and(|entry| entry.value().1 == fragment.body))
 }
 
 fn ledger(entries: &impl ReadableTable<&'static [u8], Entry>, sender: Leg) -> Result<Ledger, redb::Error> {
@@ -157,32 +160,32 @@ fn ledger(entries: &impl ReadableTable<&'static [u8], Entry>, sender: Leg) -> Re
 }
 
 /// The tables, open for writing.
-struct Shelf<'t> {
+struct OpenTables<'t> {
     entries: Table<'t, &'static [u8], Entry>,
     due: Table<'t, Entry, ()>,
 }
 
-impl<'t> Shelf<'t> {
+impl<'t> OpenTables<'t> {
     fn open(transaction: &'t WriteTransaction) -> Result<Self, redb::Error> {
         Ok(Self { entries: transaction.open_table(ENTRIES)?, due: transaction.open_table(DUE)? })
     }
 
     fn put(
         &mut self,
-        (sender, letter, claim): Posting,
+        (sender, fragment, claim): Posting,
         limits: Limits,
         now: u64,
     ) -> Result<Result<(), Rejection>, redb::Error> {
-        let key = keys::letter(sender, letter.number);
+        let key = keys::fragment(sender, fragment.number);
         let waiting =
-            self.entries.range(&keys::letter(sender, 0)[..]..&keys::end(sender)[..])?.count() as u64;
+            self.entries.range(&keys::fragment(sender, 0)[..]..&keys::end(sender)[..])?.count() as u64;
         let mut account = Account { ledger: ledger(&self.entries, sender)?, waiting };
         let present = self.entries.get(&key[..])?.map(|entry| entry.value().1.to_vec());
-        let verdict = account.admit(letter, claim, present.as_deref(), limits.quota);
+        let verdict = account.admit(fragment, claim, present.as_deref(), limits.quota);
         if verdict.is_ok() {
-            let until = |life: Duration| now + (life + GRACE).as_millis() as u64;
-            self.set(&key, &letter.body, until(limits.letter_life()))?;
-            self.set(&keys::ledger(sender), &account.ledger.encode(), until(limits.ledger_life()))?;
+            let until = |lifetime: Duration| now + (lifetime + GRACE).as_millis() as u64;
+            self.set(&key, &fragment.body, until(limits.fragment_lifetime()))?;
+            self.set(&keys::ledger(sender), &account.ledger.encode(), until(limits.ledger_lifetime()))?;
         }
         Ok(verdict)
     }

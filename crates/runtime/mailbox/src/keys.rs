@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! m <call> <party>            the sender's ledger
-//! m <call> <party> <number>   a letter
+//! m <call> <party> <number>   a fragment
 //! q                           empty; in etcd, written with every batch
 //! ```
 //!
@@ -20,16 +20,16 @@ pub fn ledger(sender: Leg) -> Vec<u8> {
     [&[MAIL][..], &sender.call.0.to_be_bytes(), &[sender.party as u8]].concat()
 }
 
-pub fn letter(sender: Leg, number: u64) -> Vec<u8> {
+pub fn fragment(sender: Leg, number: u64) -> Vec<u8> {
     [&ledger(sender)[..], &number.to_be_bytes()].concat()
 }
 
 /// The first key after all of the sender's.
 pub fn end(sender: Leg) -> Vec<u8> {
-    [&letter(sender, u64::MAX)[..], &[0]].concat()
+    [&fragment(sender, u64::MAX)[..], &[0]].concat()
 }
 
-/// The number in a letter's key.
+/// The number in a fragment's key.
 pub fn number(key: &[u8]) -> u64 {
     key.last_chunk().copied().map_or(0, u64::from_be_bytes)
 }

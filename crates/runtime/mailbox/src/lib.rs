@@ -1,14 +1,14 @@
 //! Where control messages wait for a receiver that is away.
 //!
-//! An office opens a [`Mailbox`] on redb or on a cell of etcd nodes. The simulator uses a
+//! A proxy opens a [`Mailbox`] on redb or on a cell of etcd nodes. The simulator uses a
 //! [`MemoryStore`]. All three keep the same rules, which are written once, in `rules`.
 //! Each etcd node runs behind the gate in [`store`].
 
 pub mod bench;
 mod config;
-mod desk;
 mod embedded;
 mod etcd;
+mod frontend;
 mod keys;
 mod memory;
 mod rules;
@@ -19,7 +19,7 @@ use std::io;
 use std::path::PathBuf;
 
 pub use config::{Backend, Config, Limits};
-pub use desk::{Counters, Mailbox};
+pub use frontend::{Counters, Mailbox};
 pub use memory::MemoryStore;
 pub use tls::Tls;
 pub use wire::mail::FETCH_LIMIT;
@@ -48,7 +48,7 @@ impl Error {
     }
 }
 
-/// Neither an office nor a gate needs more than one thread: the work is done by the disks and by etcd.
+/// Neither a proxy nor a gate needs more than one thread: the work is done by the disks and by etcd.
 fn runtime() -> Result<tokio::runtime::Runtime, Error> {
     tokio::runtime::Builder::new_current_thread()
         .enable_all()

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wire::mail::{Claim, FETCH_LIMIT, Letter, Rejection, Reply, Request};
+use wire::mail::{Claim, FETCH_LIMIT, MessageFragment, Rejection, Reply, Request};
 use wire::{Instant, Leg, Span};
 
 use crate::Limits;
@@ -12,48 +12,48 @@ use crate::rules::{Account, Ledger, receipt};
 #[derive(Clone, Debug)]
 pub struct MemoryStore {
     limits: Limits,
-    letters: Expiring<(Leg, u64), Vec<u8>>,
+    fragments: Expiring<(Leg, u64), Vec<u8>>,
     ledgers: Expiring<Leg, Ledger>,
 }
 
 impl MemoryStore {
     /// An empty store.
     pub fn new(limits: Limits) -> Self {
-        Self { limits, letters: Expiring::new(), ledgers: Expiring::new() }
+        Self { limits, fragments: Expiring::new(), ledgers: Expiring::new() }
     }
 
     /// Carries out `asker`'s request at `now`.
     pub fn handle(&mut self, now: Instant, asker: Leg, request: Request) -> Vec<Reply> {
-        self.letters.expire(now);
+        self.fragments.expire(now);
         self.ledgers.expire(now);
         match request {
-            Request::Put(letter, claim) => receipt(&letter, self.put(now, asker, &letter, claim)),
+            Request::Put(fragment, claim) => receipt(&fragment, self.put(now, asker, &fragment, claim)),
             Request::Fetch { from, .. } => {
                 let found = self.waiting(asker.other(), from).take(FETCH_LIMIT);
-                let letters = found.map(|(number, body)| Letter { number, body: body.to_vec() });
-                self.ledger(asker.other()).answer(from, letters.collect(), &self.ledger(asker))
+                let fragments = found.map(|(number, body)| MessageFragment { number, body: body.to_vec() });
+                self.ledger(asker.other()).answer(from, fragments.collect(), &self.ledger(asker))
             }
         }
     }
 
-    /// How many letters it held after the last request.
-    pub fn letters(&self) -> usize {
-        self.letters.entries.len()
+    /// How many fragments it held after the last request.
+    pub fn fragments(&self) -> usize {
+        self.fragments.entries.len()
     }
 
     fn put(
         &mut self,
         now: Instant,
         sender: Leg,
-        letter: &Letter,
+        fragment: &MessageFragment,
         claim: Option<Claim>,
     ) -> Result<(), Rejection> {
-        let key = (sender, letter.number);
+        let key = (sender, fragment.number);
         let waiting = self.waiting(sender, 0).count() as u64;
         let mut account = Account { ledger: self.ledger(sender), waiting };
-        account.admit(letter, claim, self.letters.get(key).map(Vec::as_slice), self.limits.quota)?;
-        self.letters.set(key, letter.body.clone(), now + Span::from(self.limits.letter_life()));
-        self.ledgers.set(sender, account.ledger, now + Span::from(self.limits.ledger_life()));
+        account.admit(fragment, claim, self.fragments.get(key).map(Vec::as_slice), self.limits.quota)?;
+        self.fragments.set(key, fragment.body.clone(), now + Span::from(self.limits.fragment_lifetime()));
+        self.ledgers.set(sender, account.ledger, now + Span::from(self.limits.ledger_lifetime()));
         Ok(())
     }
 
@@ -62,7 +62,7 @@ impl MemoryStore {
     }
 
     fn waiting(&self, sender: Leg, from: u64) -> impl Iterator<Item = (u64, &[u8])> {
-        let range = self.letters.entries.range((sender, from)..=(sender, u64::MAX));
+        let range = self.fragments.entries.range((sender, from)..=(sender, u64::MAX));
         range.map(|(&(_, number), (_, body))| (number, body.as_slice()))
     }
 }

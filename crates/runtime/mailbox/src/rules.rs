@@ -1,19 +1,19 @@
 //! What may be stored and what a fetch is told, whatever holds the bytes.
 
 use serde::{Deserialize, Serialize};
-use wire::mail::{Claim, Letter, MAX_LETTER, Rejection, Reply};
+use wire::mail::{Claim, MAX_FRAGMENT, MessageFragment, Rejection, Reply};
 
 /// Keeps a ledger under 10 KiB even if its sender picks numbers to spite it. Beyond this the oldest
-/// hole is closed: a thousand letters later, it is a letter that went directly, and not one on its way.
+/// hole is closed: a thousand fragments later, it is a fragment that went directly, and not one on its way.
 const MAX_RUNS: usize = 512;
 
-/// Every number that a sender has stored. It outlives the letters, and is how a letter that expired
+/// Every number that a sender has stored. It outlives the fragments, and is how a fragment that expired
 /// is told from one that went directly or has yet to arrive.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ledger {
     /// First and last number of each unbroken run, in order.
     runs: Vec<(u64, u64)>,
-    /// The claim under which the last letter was stored. No other is granted unless it knows how far this one came.
+    /// The claim under which the last fragment was stored. No other is granted unless it knows how far this one came.
     #[serde(deserialize_with = "wire::added")]
     writer: Option<Claim>,
 }
@@ -59,49 +59,49 @@ impl Ledger {
         }
     }
 
-    /// Whether the letter `from` was stored, and yet is not among the first `letters` at or after it.
-    fn misses(&self, from: u64, letters: &[Letter]) -> bool {
-        self.contains(from) && !begins_at(letters, from)
+    /// Whether the fragment `from` was stored, and yet is not among the first `fragments` at or after it.
+    fn misses(&self, from: u64, fragments: &[MessageFragment]) -> bool {
+        self.contains(from) && !begins_at(fragments, from)
     }
 
-    /// Whether it and those `letters` tell one story. They do not if a letter has expired, or either is damaged.
-    pub fn agrees_with(&self, from: u64, letters: &[Letter]) -> bool {
-        !self.misses(from, letters) && letters.iter().all(|letter| self.contains(letter.number))
+    /// Whether it and those `fragments` tell one story. They do not if a fragment has expired, or either is damaged.
+    pub fn agrees_with(&self, from: u64, fragments: &[MessageFragment]) -> bool {
+        !self.misses(from, fragments) && fragments.iter().all(|fragment| self.contains(fragment.number))
     }
 
-    /// The answer to a fetch, given the first `letters` at or after `from` and the asker's `own` ledger,
+    /// The answer to a fetch, given the first `fragments` at or after `from` and the asker's `own` ledger,
     /// all read together with this one.
-    pub fn answer(&self, from: u64, letters: Vec<Letter>, own: &Self) -> Vec<Reply> {
-        let (found, expired) = (begins_at(&letters, from), self.misses(from, &letters));
+    pub fn answer(&self, from: u64, fragments: Vec<MessageFragment>, own: &Self) -> Vec<Reply> {
+        let (found, expired) = (begins_at(&fragments, from), self.misses(from, &fragments));
         let fetched =
             Reply::Fetched { from, highest: self.highest(), expired, own_highest: own.highest(), found };
-        letters.into_iter().map(Reply::Letter).chain([fetched]).collect()
+        fragments.into_iter().map(Reply::MessageFragment).chain([fetched]).collect()
     }
 }
 
-fn begins_at(letters: &[Letter], number: u64) -> bool {
-    letters.first().is_some_and(|letter| letter.number == number)
+fn begins_at(fragments: &[MessageFragment], number: u64) -> bool {
+    fragments.first().is_some_and(|fragment| fragment.number == number)
 }
 
 /// What the store holds for one sender.
 #[derive(Clone, Debug, Default)]
 pub struct Account {
     pub ledger: Ledger,
-    /// Letters that have not expired.
+    /// Fragments that have not expired.
     pub waiting: u64,
 }
 
 impl Account {
-    /// Books `letter`, given the body that is `present` under its number. If this succeeds the letter
+    /// Books `fragment`, given the body that is `present` under its number. If this succeeds the fragment
     /// and the ledger are to be written, even for a repeat: retention counts from the last `Stored`.
     pub fn admit(
         &mut self,
-        letter: &Letter,
+        fragment: &MessageFragment,
         claim: Option<Claim>,
         present: Option<&[u8]>,
         quota: u64,
     ) -> Result<(), Rejection> {
-        check_size(letter)?;
+        check_size(fragment)?;
         if let Some((claim, writer)) = claim.zip(self.ledger.writer)
             && claim != writer
             && claim.after < self.ledger.highest()
@@ -109,24 +109,24 @@ impl Account {
             return Err(Rejection::Overtaken(claim));
         }
         match present {
-            Some(body) if body != letter.body => return Err(Rejection::Conflict),
+            Some(body) if body != fragment.body => return Err(Rejection::Conflict),
             Some(_) => {}
             None if self.waiting >= quota => return Err(Rejection::MailboxFull),
             None => self.waiting += 1,
         }
-        self.ledger.record(letter.number);
+        self.ledger.record(fragment.number);
         self.ledger.writer = claim;
         Ok(())
     }
 }
 
-pub fn check_size(letter: &Letter) -> Result<(), Rejection> {
-    if letter.body.len() > MAX_LETTER { Err(Rejection::TooLarge) } else { Ok(()) }
+pub fn check_size(fragment: &MessageFragment) -> Result<(), Rejection> {
+    if fragment.body.len() > MAX_FRAGMENT { Err(Rejection::TooLarge) } else { Ok(()) }
 }
 
 /// The answer to a put.
-pub fn receipt(letter: &Letter, verdict: Result<(), Rejection>) -> Vec<Reply> {
-    vec![verdict.map_or_else(|why| Reply::Rejected(letter.number, why), |()| letter.stored())]
+pub fn receipt(fragment: &MessageFragment, verdict: Result<(), Rejection>) -> Vec<Reply> {
+    vec![verdict.map_or_else(|why| Reply::Rejected(fragment.number, why), |()| fragment.stored())]
 }
 
 #[cfg(test)]
@@ -151,7 +151,7 @@ mod tests {
 
     #[test]
     fn a_ledger_is_read_with_or_without_its_checksum_but_not_with_a_bit_flipped() {
-        let ledger = Ledger { runs: vec![(1, 25), (300, 301)], writer: Some(Claim { line: 7, after: 25 }) };
+        let ledger = Ledger { runs: vec![(1, 25), (300, 301)], writer: Some(Claim { stream: 7, after: 25 }) };
         assert_eq!(Ledger::decode(&ledger.encode()).as_ref(), Some(&ledger));
         assert_eq!(
             Ledger::decode(&wire::encode(&ledger.runs)),
@@ -165,7 +165,7 @@ mod tests {
     }
 
     #[test]
-    fn a_ledger_stays_small_by_closing_its_oldest_holes_and_forgets_no_letter() {
+    fn a_ledger_stays_small_by_closing_its_oldest_holes_and_forgets_no_fragment() {
         let mut ledger = Ledger::default();
         (1..=2_000).for_each(|n| ledger.record(2 * n));
         assert_eq!(ledger.runs.len(), MAX_RUNS);

@@ -1,4 +1,4 @@
-//! Mutual TLS, for offices to etcd, etcd to etcd, and gate to gate.
+//! Mutual TLS, for proxies to etcd, etcd to etcd, and gate to gate.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -19,7 +19,7 @@ use crate::Error;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tls {
-    /// The authority that signed every certificate of the cell and its offices.
+    /// The authority that signed every certificate of the cell and its proxies.
     pub ca: PathBuf,
     /// This machine's certificate.
     pub cert: PathBuf,

@@ -11,7 +11,7 @@ use meshline_mailbox::{Backend, Config, FETCH_LIMIT, Limits, Mailbox, MemoryStor
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use wire::mail::{Claim, Letter, MAX_LETTER, Rejection, Reply, Request};
+use wire::mail::{Claim, MAX_FRAGMENT, MessageFragment, Rejection, Reply, Request};
 use wire::{Leg, Span};
 
 const ROOMY: Limits = Limits { retention_s: 600, memory_s: 600, quota: 40 };
@@ -38,23 +38,27 @@ impl Subject {
         }
     }
 
-    async fn put(&self, sender: Leg, letter: Letter) -> Result<(), Rejection> {
-        match self.ask(sender, Request::put(letter.clone())).await[..] {
-            [ref reply] if *reply == letter.stored() => Ok(()),
-            [Reply::Rejected(number, why)] if number == letter.number => Err(why),
+    async fn put(&self, sender: Leg, fragment: MessageFragment) -> Result<(), Rejection> {
+        match self.ask(sender, Request::put(fragment.clone())).await[..] {
+            [ref reply] if *reply == fragment.stored() => Ok(()),
+            [Reply::Rejected(number, why)] if number == fragment.number => Err(why),
             ref other => panic!("a put was answered with {other:?}"),
         }
     }
 
-    /// The letters of `sender`, the highest number, and whether `from` has expired.
-    async fn fetch(&self, sender: Leg, from: u64) -> (Vec<Letter>, u64, bool) {
+    /// The fragments of `sender`, the highest number, and whether `from` has expired.
+    async fn fetch(&self, sender: Leg, from: u64) -> (Vec<MessageFragment>, u64, bool) {
         let mut replies = self.ask(sender.other(), Request::fetch(from)).await;
         let Some(Reply::Fetched { from: echo, highest, expired, found, .. }) = replies.pop() else {
             panic!("not closed")
         };
         assert_eq!(echo, from);
-        assert_eq!(found, matches!(replies.first(), Some(Reply::Letter(first)) if first.number == from));
-        let unwrap = |reply| if let Reply::Letter(letter) = reply { letter } else { panic!("{reply:?}") };
+        assert_eq!(
+            found,
+            matches!(replies.first(), Some(Reply::MessageFragment(first)) if first.number == from)
+        );
+        let unwrap =
+            |reply| if let Reply::MessageFragment(fragment) = reply { fragment } else { panic!("{reply:?}") };
         (replies.into_iter().map(unwrap).collect(), highest, expired)
     }
 
@@ -76,7 +80,7 @@ impl Subject {
 async fn keeps_the_rules(roomy: Subject, brief: Subject) {
     tokio::join!(
         a_number_is_written_once(&roomy, sender(1)),
-        each_party_fetches_only_the_others_letters(&roomy, sender(2)),
+        each_party_fetches_only_the_others_fragments(&roomy, sender(2)),
         a_fetch_is_bounded_and_skips_holes(&roomy, sender(3)),
         size_and_quota_are_enforced(&roomy, sender(4)),
         a_line_takes_over_only_if_it_knows_where_the_last_one_ended(&roomy, sender(6)),
@@ -85,26 +89,26 @@ async fn keeps_the_rules(roomy: Subject, brief: Subject) {
 }
 
 async fn a_number_is_written_once(store: &Subject, a: Leg) {
-    assert_eq!(store.put(a, letter(1, "offer")).await, Ok(()));
-    assert_eq!(store.put(a, letter(1, "offer")).await, Ok(()));
-    assert_eq!(store.put(a, letter(1, "forged")).await, Err(Rejection::Conflict));
-    assert_eq!(store.put(a, letter(2, "")).await, Ok(()));
-    assert_eq!(store.put(a, letter(2, "x")).await, Err(Rejection::Conflict));
-    assert_eq!(store.fetch(a, 1).await, (vec![letter(1, "offer"), letter(2, "")], 2, false));
+    assert_eq!(store.put(a, fragment(1, "offer")).await, Ok(()));
+    assert_eq!(store.put(a, fragment(1, "offer")).await, Ok(()));
+    assert_eq!(store.put(a, fragment(1, "forged")).await, Err(Rejection::Conflict));
+    assert_eq!(store.put(a, fragment(2, "")).await, Ok(()));
+    assert_eq!(store.put(a, fragment(2, "x")).await, Err(Rejection::Conflict));
+    assert_eq!(store.fetch(a, 1).await, (vec![fragment(1, "offer"), fragment(2, "")], 2, false));
 }
 
-async fn each_party_fetches_only_the_others_letters(store: &Subject, a: Leg) {
-    assert_eq!(store.put(a, letter(u64::MAX, "from a")).await, Ok(()));
+async fn each_party_fetches_only_the_others_fragments(store: &Subject, a: Leg) {
+    assert_eq!(store.put(a, fragment(u64::MAX, "from a")).await, Ok(()));
     assert_eq!(store.fetch(a.other(), 0).await, (vec![], 0, false));
-    assert_eq!(store.put(a.other(), letter(1, "from b")).await, Ok(()));
-    assert_eq!(store.fetch(a, 0).await, (vec![letter(u64::MAX, "from a")], u64::MAX, false));
-    assert_eq!(store.fetch(a.other(), 1).await, (vec![letter(1, "from b")], 1, false));
+    assert_eq!(store.put(a.other(), fragment(1, "from b")).await, Ok(()));
+    assert_eq!(store.fetch(a, 0).await, (vec![fragment(u64::MAX, "from a")], u64::MAX, false));
+    assert_eq!(store.fetch(a.other(), 1).await, (vec![fragment(1, "from b")], 1, false));
     let both = Reply::Fetched { from: 2, highest: 1, expired: false, own_highest: u64::MAX, found: false };
     assert_eq!(store.ask(a, Request::fetch(2)).await, [both]);
 }
 
 async fn a_line_takes_over_only_if_it_knows_where_the_last_one_ended(store: &Subject, a: Leg) {
-    let [first, hasty, second] = [(7, 0), (8, 0), (8, 5)].map(|(line, after)| Claim { line, after });
+    let [first, hasty, second] = [(7, 0), (8, 0), (8, 5)].map(|(stream, after)| Claim { stream, after });
     for (claim, number, is_stored) in [
         (first, 5, true),
         (hasty, 1, false),
@@ -113,49 +117,49 @@ async fn a_line_takes_over_only_if_it_knows_where_the_last_one_ended(store: &Sub
         (hasty, 2, false),
         (second, 101, true),
     ] {
-        let letter = letter(number, "claimed");
+        let fragment = fragment(number, "claimed");
         let expected =
-            if is_stored { letter.stored() } else { Reply::Rejected(number, Rejection::Overtaken(claim)) };
-        assert_eq!(store.ask(a, Request::Put(letter, Some(claim))).await, [expected]);
+            if is_stored { fragment.stored() } else { Reply::Rejected(number, Rejection::Overtaken(claim)) };
+        assert_eq!(store.ask(a, Request::Put(fragment, Some(claim))).await, [expected]);
     }
 }
 
 async fn a_fetch_is_bounded_and_skips_holes(store: &Subject, a: Leg) {
-    let letters: Vec<_> = (1..=36).map(|n| largest(10 * n)).collect();
-    for letter in letters.iter().rev() {
-        assert_eq!(store.put(a, letter.clone()).await, Ok(()));
+    let fragments: Vec<_> = (1..=36).map(|n| largest(10 * n)).collect();
+    for fragment in fragments.iter().rev() {
+        assert_eq!(store.put(a, fragment.clone()).await, Ok(()));
     }
-    assert_eq!(store.fetch(a, 1).await, (letters[..FETCH_LIMIT].to_vec(), 360, false));
-    assert_eq!(store.fetch(a, 341).await, (letters[34..].to_vec(), 360, false));
+    assert_eq!(store.fetch(a, 1).await, (fragments[..FETCH_LIMIT].to_vec(), 360, false));
+    assert_eq!(store.fetch(a, 341).await, (fragments[34..].to_vec(), 360, false));
     assert_eq!(store.fetch(a, 361).await, (vec![], 360, false));
 }
 
 async fn size_and_quota_are_enforced(store: &Subject, a: Leg) {
-    let oversized = Letter { number: 1, body: vec![0; MAX_LETTER + 1] };
+    let oversized = MessageFragment { number: 1, body: vec![0; MAX_FRAGMENT + 1] };
     assert_eq!(store.put(a, oversized).await, Err(Rejection::TooLarge));
     for number in 1..=ROOMY.quota {
-        assert_eq!(store.put(a, letter(number, "fits")).await, Ok(()));
+        assert_eq!(store.put(a, fragment(number, "fits")).await, Ok(()));
     }
-    assert_eq!(store.put(a, letter(99, "one too many")).await, Err(Rejection::MailboxFull));
-    assert_eq!(store.put(a, letter(1, "fits")).await, Ok(()), "a repeat takes no room");
-    assert_eq!(store.put(a.other(), letter(1, "has its own quota")).await, Ok(()));
+    assert_eq!(store.put(a, fragment(99, "one too many")).await, Err(Rejection::MailboxFull));
+    assert_eq!(store.put(a, fragment(1, "fits")).await, Ok(()), "a repeat takes no room");
+    assert_eq!(store.put(a.other(), fragment(1, "has its own quota")).await, Ok(()));
     assert_eq!(store.fetch(a, 41).await, (vec![], 40, false));
 }
 
 async fn expiry_is_told_and_frees_the_quota(store: &Subject, a: Leg) {
     let began = store.tick().await;
     for number in [1, 2, 4] {
-        assert_eq!(store.put(a, letter(number, "unread")).await, Ok(()));
+        assert_eq!(store.put(a, fragment(number, "unread")).await, Ok(()));
     }
     while store.fetch(a, 1).await != (vec![], 4, true) {
-        assert!(store.tick().await < began + AGES, "letters never expired");
+        assert!(store.tick().await < began + AGES, "fragments never expired");
     }
     assert!(store.tick().await >= began + Duration::from_secs(BRIEF.retention_s));
     assert_eq!(store.fetch(a, 3).await, (vec![], 4, false), "3 was never stored, so it may yet come");
 
     let began = store.tick().await;
-    assert_eq!(store.put(a, letter(5, "later")).await, Ok(()));
-    assert_eq!(store.fetch(a, 4).await, (vec![letter(5, "later")], 5, true));
+    assert_eq!(store.put(a, fragment(5, "later")).await, Ok(()));
+    assert_eq!(store.fetch(a, 4).await, (vec![fragment(5, "later")], 5, true));
     while store.fetch(a, 4).await != (vec![], 0, false) {
         assert!(store.tick().await < began + AGES, "the ledger never expired");
     }
@@ -163,22 +167,22 @@ async fn expiry_is_told_and_frees_the_quota(store: &Subject, a: Leg) {
 }
 
 /// Six rivals for each number, and twice the quota of numbers.
-async fn racing_puts_have_one_winner_and_keep_the_quota(offices: &[Mailbox]) {
-    let rivals = |number| (0..6).map(move |rival| (rival, letter(number, &rival.to_string())));
+async fn racing_puts_have_one_winner_and_keep_the_quota(proxies: &[Mailbox]) {
+    let rivals = |number| (0..6).map(move |rival| (rival, fragment(number, &rival.to_string())));
     let puts: Vec<_> = (1..=2 * ROOMY.quota).flat_map(rivals).collect();
-    let ask = |(rival, letter): &(usize, Letter)| {
-        (offices[rival % offices.len()].clone(), sender(9), Request::put(letter.clone()))
+    let ask = |(rival, fragment): &(usize, MessageFragment)| {
+        (proxies[rival % proxies.len()].clone(), sender(9), Request::put(fragment.clone()))
     };
     let answers = insist_on_all(puts.iter().map(ask)).await;
-    let won = puts.into_iter().zip(answers).filter(|((_, letter), answer)| *answer == [letter.stored()]);
-    let winners: Vec<_> = won.map(|((_, letter), _)| letter).collect();
+    let won = puts.into_iter().zip(answers).filter(|((_, fragment), answer)| *answer == [fragment.stored()]);
+    let winners: Vec<_> = won.map(|((_, fragment), _)| fragment).collect();
     assert_eq!(winners.len() as u64, ROOMY.quota);
-    let reader = Subject::Real(offices[0].clone(), Instant::now());
+    let reader = Subject::Real(proxies[0].clone(), Instant::now());
     assert_eq!(reader.fetch(sender(9), 1).await.0, winners[..FETCH_LIMIT]);
     assert_eq!(reader.fetch(sender(9), winners[FETCH_LIMIT].number).await.0, winners[FETCH_LIMIT..]);
 }
 
-/// Runs the three stores until the set is dropped, and gives an office's configuration.
+/// Runs the three stores until the set is dropped, and gives a proxy's configuration.
 fn start(stores: &[store::Config; 3]) -> (JoinSet<()>, Config) {
     let serve = |store| async { panic!("{}", store::serve(store).await.unwrap_err()) };
     let endpoints = stores[0].nodes.iter().map(|node| node.client.clone()).collect();
@@ -186,8 +190,8 @@ fn start(stores: &[store::Config; 3]) -> (JoinSet<()>, Config) {
     (stores.iter().cloned().map(serve).collect(), Config { backend, limits: ROOMY })
 }
 
-/// An office for each node of the cell that `config` names.
-fn offices(config: &Config) -> Vec<Mailbox> {
+/// A proxy for each node of the cell that `config` names.
+fn proxies(config: &Config) -> Vec<Mailbox> {
     let Backend::Etcd { endpoints, tls } = &config.backend else { panic!("not a cell") };
     let backend = |node: &String| Backend::Etcd { endpoints: vec![node.clone()], tls: tls.clone() };
     endpoints
@@ -229,7 +233,7 @@ async fn redb_keeps_the_rules() {
     let reopened = Mailbox::open(&Config { limits: ROOMY, ..roomy }).unwrap();
     assert_eq!(
         insist(&reopened, sender(1).other(), Request::fetch(1)).await[0],
-        Reply::Letter(letter(1, "offer"))
+        Reply::MessageFragment(fragment(1, "offer"))
     );
     racing_puts_have_one_winner_and_keep_the_quota(&[reopened]).await;
 }
@@ -239,7 +243,7 @@ async fn etcd_keeps_the_rules() {
     let dir = tempfile::tempdir().unwrap();
     let (_cell, config) = start(&store::Config::local(dir.path()));
     keeps_the_rules(Subject::real(&config, ROOMY), Subject::real(&config, BRIEF)).await;
-    racing_puts_have_one_winner_and_keep_the_quota(&offices(&config)).await;
+    racing_puts_have_one_winner_and_keep_the_quota(&proxies(&config)).await;
 }
 
 #[tokio::test]
@@ -249,10 +253,10 @@ async fn a_cell_with_mutual_tls_serves_its_own_and_no_stranger() {
     let [ours, theirs] =
         ["ours", "theirs"].map(|name| certify(dir.path(), name, stores[0].listen.gate.ip().to_string()));
     let (_cell, mut config) = start(&stores.map(|store| store::Config { tls: Some(ours.clone()), ..store }));
-    for office in offices(&config) {
+    for proxy in proxies(&config) {
         assert_eq!(
-            insist(&office, sender(1), Request::put(letter(1, "hello"))).await,
-            [letter(1, "hello").stored()]
+            insist(&proxy, sender(1), Request::put(fragment(1, "hello"))).await,
+            [fragment(1, "hello").stored()]
         );
     }
 
@@ -264,13 +268,13 @@ async fn a_cell_with_mutual_tls_serves_its_own_and_no_stranger() {
 }
 
 #[tokio::test]
-async fn a_full_cell_says_so_keeps_what_it_has_and_reopens_as_letters_expire() {
+async fn a_full_cell_says_so_keeps_what_it_has_and_reopens_as_fragments_expire() {
     let dir = tempfile::tempdir().unwrap();
     let (_cell, config) =
         start(&store::Config::local(dir.path()).map(|store| store::Config { quota_mib: 2, ..store }));
     let (lasting, brief) =
         (Subject::real(&config, ROOMY), Mailbox::open(&Config { limits: BRIEF, ..config }).unwrap());
-    assert_eq!(lasting.put(sender(0), letter(1, "safe")).await, Ok(()));
+    assert_eq!(lasting.put(sender(0), fragment(1, "safe")).await, Ok(()));
 
     let began = lasting.tick().await;
     for wave in 1.. {
@@ -280,11 +284,14 @@ async fn a_full_cell_says_so_keeps_what_it_has_and_reopens_as_letters_expire() {
         }
         assert!(lasting.tick().await < began + AGES, "the cell never filled");
     }
-    assert_eq!(lasting.put(sender(0), letter(1, "safe")).await, Ok(()));
-    while lasting.put(sender(0), letter(2, "after")).await == Err(Rejection::DiskFull) {
+    assert_eq!(lasting.put(sender(0), fragment(1, "safe")).await, Ok(()));
+    while lasting.put(sender(0), fragment(2, "after")).await == Err(Rejection::DiskFull) {
         assert!(lasting.tick().await < began + 2 * AGES, "the cell never reopened");
     }
-    assert_eq!(lasting.fetch(sender(0), 1).await, (vec![letter(1, "safe"), letter(2, "after")], 2, false));
+    assert_eq!(
+        lasting.fetch(sender(0), 1).await,
+        (vec![fragment(1, "safe"), fragment(2, "after")], 2, false)
+    );
 }
 
 #[tokio::test]
@@ -306,16 +313,16 @@ async fn a_cell_stops_at_its_quota_even_while_it_grants_no_lease() {
     let dir = tempfile::tempdir().unwrap();
     let (_cell, config) =
         start(&store::Config::local(dir.path()).map(|store| store::Config { quota_mib: 1, ..store }));
-    let office = Mailbox::open(&config).unwrap();
+    let proxy = Mailbox::open(&config).unwrap();
     // 2.2 MB, in fewer keys than one lease takes.
     let mut stored = 0;
     for number in 1..=38 {
-        let puts = (0..50).map(|call| (office.clone(), sender(call), Request::put(largest(number))));
+        let puts = (0..50).map(|call| (proxy.clone(), sender(call), Request::put(largest(number))));
         stored += insist_on_all(puts).await.iter().filter(|it| it[..] == [largest(number).stored()]).count();
         // etcd measures its file, which it writes every 100 ms.
         sleep(Duration::from_millis(100)).await;
     }
-    assert!((200 << 10..1 << 20).contains(&(stored * MAX_LETTER)), "{stored} letters were stored");
+    assert!((200 << 10..1 << 20).contains(&(stored * MAX_FRAGMENT)), "{stored} fragments were stored");
 }
 
 #[tokio::test]

@@ -28,16 +28,16 @@ async fn a_full_file_says_so_keeps_what_it_has_and_carries_on_when_there_is_spac
             }
         }
     }
-    assert!((100..2_000).contains(&stored.len()), "{} letters fitted", stored.len());
+    assert!((100..2_000).contains(&stored.len()), "{} fragments fitted", stored.len());
     let all_are_there = async || {
         let fetches = stored.iter().map(|sender| (mailbox.clone(), sender.other(), Request::fetch(1)));
-        insist_on_all(fetches).await.iter().all(|answer| answer[0] == Reply::Letter(largest(1)))
+        insist_on_all(fetches).await.iter().all(|answer| answer[0] == Reply::MessageFragment(largest(1)))
     };
     assert!(all_are_there().await);
     assert_eq!(insist(&mailbox, stored[0], Request::put(largest(1))).await, [largest(1).stored()]);
 
     setrlimit(Resource::RLIMIT_FSIZE, usual, most).unwrap();
-    let puts = (0..4_000).map(|call| (mailbox.clone(), sender(call), Request::put(letter(2, "after"))));
-    assert!(insist_on_all(puts).await.iter().all(|answer| *answer == [letter(2, "after").stored()]));
+    let puts = (0..4_000).map(|call| (mailbox.clone(), sender(call), Request::put(fragment(2, "after"))));
+    assert!(insist_on_all(puts).await.iter().all(|answer| *answer == [fragment(2, "after").stored()]));
     assert!(all_are_there().await);
 }

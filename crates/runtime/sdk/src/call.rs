@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use caller::{Caller, LineId, Options};
+use caller::{Caller, MessageStreamId, Options};
 
 use crate::network::Network;
 use crate::saver::Saver;
@@ -99,8 +99,8 @@ impl Call {
     /// Packets of video that were made together are one frame, and are dropped together if it does not fit.
     pub fn send_media_made_at(&self, made: Instant, stream: Stream, payload: &[u8]) -> Result<(), SendError> {
         // In this order, a stop between the two readings can only make it seem older.
-        let born = self.shared.now() - wire::Span::from(made.elapsed());
-        self.shared.feed(|caller, now| caller.send_media_born(now, born, stream, payload))
+        let sent_at = self.shared.now() - wire::Span::from(made.elapsed());
+        self.shared.feed(|caller, now| caller.send_media_stamped(now, sent_at, stream, payload))
     }
 
     /// Asks to raise or lower the video rate that is reserved for this party, up to its token's limit.
@@ -179,8 +179,8 @@ impl Call {
     }
 
     /// The line of the message that was taken last, if there is a state file.
-    pub fn line_in_hand(&self) -> Option<LineId> {
-        self.shared.lock().caller.line_in_hand()
+    pub fn stream_in_hand(&self) -> Option<MessageStreamId> {
+        self.shared.lock().caller.stream_in_hand()
     }
 
     /// Stops sending. Messages are still settled both ways, and then [`Event::Ended`] comes.

@@ -41,7 +41,7 @@ impl Inner {
 
     /// Drops the packets at the front that can no longer be handed over in time.
     fn expire_media(&mut self, now: wire::Instant) {
-        while self.media.pop_front_if(|(born, ..)| now - *born > HANDED_OVER_WITHIN).is_some() {
+        while self.media.pop_front_if(|(sent_at, ..)| now - *sent_at > HANDED_OVER_WITHIN).is_some() {
             self.expired += 1;
         }
     }
@@ -92,8 +92,8 @@ impl Shared {
         // In this order, a stop between the two readings can only make it seem older.
         let (apps_now, now) = (Instant::now(), self.now());
         inner.expire_media(now);
-        let (born, stream, payload) = inner.media.pop_front()?;
-        Some(Packet { stream, payload, sent: apps_now - Duration::from(now - born) })
+        let (sent_at, stream, payload) = inner.media.pop_front()?;
+        Some(Packet { stream, payload, sent: apps_now - Duration::from(now - sent_at) })
     }
 
     /// Gives the machine some input, and has the network thread act on it.
@@ -130,8 +130,8 @@ impl Shared {
     pub fn publish(&self, inner: &mut Inner) {
         let (mut media, mut news) = (false, false);
         while let Some(event) = inner.caller.poll_event() {
-            if let caller::Event::Media { stream, payload, born } = event {
-                inner.media.push_back((born, stream, payload));
+            if let caller::Event::Media { stream, payload, sent_at } = event {
+                inner.media.push_back((sent_at, stream, payload));
                 media = true;
             } else {
                 inner.admitted |= matches!(event, caller::Event::Admitted(_));

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::Result;
 use caller::{Caller, Event, Options, Stream};
 use daemon::secrets;
-use trunk::{AccessId, Endpoint, Health, Parcels, Peer, Settings};
+use trunk::{AccessId, Endpoint, Health, Payloads, Peer, Settings};
 use wire::{Credential, Instant, Invitation, Outbox, SiteId, VideoRate};
 
 use crate::fleet::Fleet;
@@ -64,7 +64,7 @@ impl Phone for Standby {
     fn say(&mut self, _: Instant, _: Media, _: &[u8], _: &mut Outbox) {}
 
     fn receive(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8], _: impl FnMut(&[u8])) {
-        self.trunks.handle_datagram(now, from, datagram, &mut Parcels::default());
+        self.trunks.handle_datagram(now, from, datagram, &mut Payloads::default());
     }
 
     fn advance(&mut self, now: Instant, out: &mut Outbox) -> Instant {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use daemon::udp::{Inbox, Sender, Socket};
-use trunk::{Endpoint, Health, Parcel, Parcels, Peer, Settings};
+use trunk::{Endpoint, Health, Payload, Payloads, Peer, Settings};
 use wire::{
     Address, CallId, Header, Kind, LIFETIME, Leg, Location, MAX_HEADER, Outbox, Party, Path, RelayId, SiteId,
     Span, TrafficClass,
@@ -35,7 +35,7 @@ pub struct Neighbours {
     inbox: Inbox,
     outbox: Outbox,
     sender: Sender,
-    parcels: Parcels,
+    payloads: Payloads,
 }
 
 impl Neighbours {
@@ -55,14 +55,14 @@ impl Neighbours {
             trunks.link(now(), MIDDLE, Span::from_millis(200));
             Ok(StandIn { id, trunks, socket })
         };
-        let (inbox, outbox, sender, parcels) = Default::default();
+        let (inbox, outbox, sender, payloads) = Default::default();
         Ok(Self {
             sides: [stand_in(SIDES[0])?, stand_in(SIDES[1])?],
             calls: 0,
             inbox,
             outbox,
             sender,
-            parcels,
+            payloads,
         })
     }
 
@@ -71,9 +71,9 @@ impl Neighbours {
         while socket.receive(&mut self.inbox) > 0 {
             let now = now();
             for (from, datagram) in self.inbox.datagrams() {
-                self.parcels.clear();
-                trunks.handle_datagram(now, from, datagram, &mut self.parcels);
-                for (_, frame) in self.parcels.iter() {
+                self.payloads.clear();
+                trunks.handle_datagram(now, from, datagram, &mut self.payloads);
+                for (_, packet) in self.payloads.iter() {
                     // What the relay replays or sends to a sibling, once it takes us for silent, counts as lost.
                     if let Ok((
                         Header {
@@ -82,7 +82,7 @@ impl Neighbours {
                             ..
                         },
                         body,
-                    )) = Header::decode(frame)
+                    )) = Header::decode(packet)
                         && at.edge == *id
                     {
                         // The side says which party it reached, whatever the header claims.
@@ -114,25 +114,25 @@ impl Crew for Neighbours {
 
     fn round(&mut self, talk: &mut Talk) {
         (0..2).for_each(|side| self.listen(side, talk));
-        let (born, kind) = (now(), if talk.media == Media::Video { Kind::Video } else { Kind::Audio });
+        let (sent_at, kind) = (now(), if talk.media == Media::Video { Kind::Video } else { Kind::Audio });
         let mut head = [0; MAX_HEADER + SEAL.len()];
-        talk.speak(born, |voice, body| {
+        talk.speak(sent_at, |voice, body| {
             let edge = self.sides[!voice % 2].id;
             let near = &mut self.sides[voice % 2];
             let leg = Leg { call: CallId(voice as u64 / 2), party: [Party::B, Party::A][voice % 2] };
             let path = Path::new([near.id.site, MIDDLE.site, edge.site]).expect("three sites fit");
             let header = Header::new(kind, Address::Caller(leg, Location { edge, standby: None }), path);
             let len = header.encode(head.first_chunk_mut().expect("there is room")).len();
-            let parcel = Parcel {
+            let payload = Payload {
                 class: header.class,
                 flow: 0,
-                born: born.into(),
-                due: born + LIFETIME,
+                sent_at: sent_at.into(),
+                deadline: sent_at + LIFETIME,
                 link_state: false,
                 head: &head[..len + SEAL.len()],
                 body,
             };
-            near.trunks.send(born, Peer::Relay(MIDDLE), parcel);
+            near.trunks.send(sent_at, Peer::Relay(MIDDLE), payload);
         });
         for StandIn { trunks, socket, .. } in &mut self.sides {
             trunks.advance(now(), &mut self.outbox);

@@ -1,6 +1,6 @@
 //! From raw records to a report. It knows nothing of relays or callers, and takes nothing on their word.
 //!
-//! While a run lasts, each party writes a [`Diary`] onto a [`Recorder`], and the shell fills in a [`Run`].
+//! While a run lasts, each party writes a [`PartyRecord`] onto a [`Recorder`], and the shell fills in a [`Run`].
 //! Afterwards [`judge`] turns them into a [`Report`]. docs/reports.md gives the rules.
 
 mod judge;
@@ -10,14 +10,14 @@ mod report;
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use records::diary::{Call, Diary};
 pub use records::folder::{clear, save};
 pub use records::imposed::Cargo;
 pub use records::network::{Meter, Network, Totals, WINDOW};
 pub use records::packets::Stream;
+pub use records::party_record::{Call, PartyRecord};
 pub use records::payload::MIN_PAYLOAD;
+pub use records::recording::{Recorder, Recording};
 pub use records::run::{Mode, Run, Struck, Target};
-pub use records::tape::{Recorder, Tape};
 pub use report::*;
 
 /// Records that can't be read, or a report that can't be written.
@@ -39,14 +39,14 @@ pub enum Error {
 }
 
 /// Judges one machine's records. It touches no file.
-pub fn judge(run: &Run, tapes: &[Tape]) -> Report {
-    judge::report(&[(run, tapes)])
+pub fn judge(run: &Run, recordings: &[Recording]) -> Report {
+    judge::report(&[(run, recordings)])
 }
 
 /// Saves a run's records in `dir`, judges them, and writes the report beside them.
-pub fn conclude(dir: &Path, run: &Run, tapes: &[Tape]) -> Result<Report, Error> {
-    save(dir, run, tapes)?;
-    let report = judge(run, tapes);
+pub fn conclude(dir: &Path, run: &Run, recordings: &[Recording]) -> Result<Report, Error> {
+    save(dir, run, recordings)?;
+    let report = judge(run, recordings);
     report.write(dir)?;
     Ok(report)
 }
@@ -65,6 +65,6 @@ pub fn read_with_faults(dirs: &[impl AsRef<Path>], imposed: Option<&Path>) -> Re
         return Err(Error::AnotherRun(dirs[stray].as_ref().into()));
     }
     records::imposed::add(&mut folders.iter_mut().map(|(run, _)| run).collect::<Vec<_>>(), imposed)?;
-    let machines: Vec<_> = folders.iter().map(|(run, tapes)| (run, tapes.as_slice())).collect();
+    let machines: Vec<_> = folders.iter().map(|(run, recordings)| (run, recordings.as_slice())).collect();
     Ok(judge::report(&machines))
 }

@@ -15,7 +15,7 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::ops::Range;
 use std::sync::Arc;
 
-use stage::StoreNode;
+use emulation::StoreNode;
 use wire::{RelayId, SiteId, SourcePort};
 
 /// Linux gives out ports below this for outgoing connections, so few programs meet a lab up here.
@@ -36,7 +36,7 @@ const SPARES: u16 = 64;
 
 // Second bytes.
 const HOSTS: u8 = 1;
-const GUESTS: u8 = 2;
+const EXTERNALS: u8 = 2;
 const ALIASES: u8 = 3;
 
 /// A block has room for this many lanes.
@@ -50,11 +50,11 @@ pub const MAX_SITES: usize = (u8::MAX - ALIASES) as usize;
 pub enum Service {
     Peer,
     Client,
-    Gate,
+    StartupGate,
 }
 
 impl Service {
-    pub const ALL: [Self; 3] = [Self::Peer, Self::Client, Self::Gate];
+    pub const ALL: [Self; 3] = [Self::Peer, Self::Client, Self::StartupGate];
 }
 
 /// What an address at the emulator's ports stands for.
@@ -62,7 +62,7 @@ impl Service {
 pub enum Name {
     /// A relay, and the home of the callers who know it by this address, if it is an alias.
     Relay(RelayId, Option<SiteId>),
-    Guest(u16),
+    ExternalCaller(u16),
 }
 
 /// One lab's block of ports, which is its own for as long as a copy of this lasts.
@@ -166,7 +166,7 @@ impl Addresses {
 impl Name {
     pub fn of(ip: Ipv4Addr) -> Option<Self> {
         match ip.octets() {
-            [127, GUESTS, high, low] => Some(Self::Guest(u16::from_be_bytes([high, low]))),
+            [127, EXTERNALS, high, low] => Some(Self::ExternalCaller(u16::from_be_bytes([high, low]))),
             [127, kind @ (HOSTS..), site, n @ (1..)] => {
                 let relay = RelayId { site: SiteId(site), index: n - 1 };
                 Some(Self::Relay(relay, kind.checked_sub(ALIASES).map(SiteId)))
@@ -181,8 +181,8 @@ pub fn relay_ip(relay: RelayId, home: Option<SiteId>) -> Ipv4Addr {
     Ipv4Addr::new(127, home.map_or(HOSTS, |home| ALIASES + home.0), relay.site.0, relay.index + 1)
 }
 
-pub fn guest_ip(guest: u16) -> Ipv4Addr {
-    Ipv4Addr::new(127, GUESTS, (guest >> 8) as u8, guest as u8)
+pub fn external_ip(external: u16) -> Ipv4Addr {
+    Ipv4Addr::new(127, EXTERNALS, (external >> 8) as u8, external as u8)
 }
 
 fn store_ip(node: StoreNode, home: Option<SiteId>) -> Ipv4Addr {
@@ -211,7 +211,7 @@ mod tests {
                 assert_eq!(Name::of(relay_ip(relay, home)), Some(Name::Relay(relay, home)));
             }
         }
-        assert_eq!(Name::of(guest_ip(0x1200)), Some(Name::Guest(0x1200)));
+        assert_eq!(Name::of(external_ip(0x1200)), Some(Name::ExternalCaller(0x1200)));
         assert_eq!(Name::of(Ipv4Addr::LOCALHOST), None);
     }
 }

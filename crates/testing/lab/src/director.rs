@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use emulation::{Act, Action, Faults, Script, StoreNode, Unresolved, Witness, Workload};
 use relay::Sighting;
 use scenario::{Disk, Fault, RelayHarm, StoreHarm};
-use stage::{Act, Action, Faults, Script, StoreNode, Unresolved, Witness, Workload};
 use wire::{CellId, Instant, RelayId, Span};
 
-use crate::crowd::{Audience, Crowds};
 use crate::hosts::Hosts;
+use crate::loadgen::{Audience, LoadGenerators};
 use crate::threads::in_parallel;
 use crate::world::{Machinery, World};
 use crate::{Store, time};
@@ -36,7 +36,7 @@ pub struct Director {
     pub faults: Faults,
     pub workload: Workload,
     // Before the machinery, so that the callers stop before their relays do.
-    pub crowds: Crowds,
+    pub loadgens: LoadGenerators,
     pub machinery: Machinery,
     /// When disks are to be copied, latest first.
     copies: Vec<Span>,
@@ -51,25 +51,26 @@ impl Director {
     ) -> Result<Self> {
         let (scenario, zero) = (&world.scenario, time::now());
         world.network.begin(zero);
-        let script = Script::new(scenario, &stage::policy(scenario)?, zero);
-        let crowds = Crowds::start(&world, &script, audience).context("starting the load generator")?;
+        let script = Script::new(scenario, &emulation::policy(scenario)?, zero);
+        let loadgens =
+            LoadGenerators::start(&world, &script, audience).context("starting the load generator")?;
         let (faults, workload) = (Faults::new(scenario, zero), Workload::new(scenario, zero));
         let mut copies: Vec<_> = copies.collect();
         copies.sort_unstable_by(|a, b| b.cmp(a));
-        Ok(Self { world, zero, faults, workload, crowds, machinery, copies })
+        Ok(Self { world, zero, faults, workload, loadgens, machinery, copies })
     }
 
     /// Sleeps until there may be something to do, and does all that was due by the time that it returns.
     pub fn round(&mut self, mut tell: impl FnMut(Mishap)) -> Result<Instant> {
         time::sleep_until(self.faults.deadline().min(time::now() + ROUND));
         ensure!(
-            !self.machinery.switches.any_has_ended() && !self.crowds.have_failed(),
+            !self.machinery.switches.any_has_ended() && !self.loadgens.have_failed(),
             "a thread of the lab panicked"
         );
         let now = time::now();
-        self.crowds.take_news().into_iter().for_each(|news| self.workload.note(now, news));
+        self.loadgens.take_news().into_iter().for_each(|news| self.workload.note(now, news));
         while let Some(call) = self.workload.next_call(now + LOOKAHEAD) {
-            self.crowds.place(call);
+            self.loadgens.place(call);
         }
         while self.faults.deadline() <= now {
             let mut inquiry = Inquiry { world: &self.world, hosts: &self.machinery.hosts };
@@ -93,9 +94,9 @@ impl Director {
             Action::Clock(relay, seconds) => hosts.relay(relay).clock.set(seconds)?,
             Action::Store(..) if self.world.scenario.plain => {}
             Action::Store(node, act) => self.act_on_store(node, act),
-            Action::Offline(legs, offline) => self.crowds.set_offline(&legs, offline),
-            Action::Roam(legs) => self.crowds.roam(&legs),
-            Action::Access(legs) => self.crowds.set_profiles(&legs),
+            Action::Offline(legs, offline) => self.loadgens.set_offline(&legs, offline),
+            Action::Roam(legs) => self.loadgens.roam(&legs),
+            Action::Access(legs) => self.loadgens.set_profiles(&legs),
         }
         Ok(())
     }
@@ -103,10 +104,10 @@ impl Director {
     fn act_on_store(&mut self, node: StoreNode, act: Act) {
         let (at, hosts) = (time::now() - self.zero, &mut self.machinery.hosts);
         let Some(host) = hosts.stores.get_mut(&node) else {
-            // An embedded store lives and dies with its office. Its file is the only copy, and is kept.
-            let office = self.world.fleet.directory.cells[&CellId(node.cell as u16)].offices[0];
+            // An embedded store lives and dies with its proxy. Its file is the only copy, and is kept.
+            let proxy = self.world.fleet.directory.cells[&CellId(node.cell as u16)].proxies[0];
             return hosts
-                .relay(office)
+                .relay(proxy)
                 .act(at, if let Act::Start(_) = act { Act::Start(Disk::Kept) } else { act });
         };
         match act {
@@ -138,7 +139,7 @@ impl Inquiry<'_> {
     fn present_leader(&self, cell: usize) -> Option<usize> {
         let nodes = self.hosts.stores.iter().filter(|(node, host)| node.cell == cell && host.is_awake());
         let mut nodes = nodes.map(|(&node, _)| node);
-        nodes.find(|&node| self.world.standing(node).is_some_and(|is| is.leader)).map(|node| node.node)
+        nodes.find(|&node| self.world.store_status(node).is_some_and(|is| is.leader)).map(|node| node.node)
     }
 }
 

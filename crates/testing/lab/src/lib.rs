@@ -10,11 +10,11 @@
 //! [`run`] plays a scenario and gives its report. [`Lab`] keeps a world up. `docs/lab.md` tells the rest.
 
 mod addresses;
-mod crowd;
 mod demo;
 mod director;
 mod hosts;
 mod load;
+mod loadgen;
 mod memory;
 mod net;
 mod run;

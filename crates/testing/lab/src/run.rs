@@ -2,12 +2,12 @@
 
 use anyhow::{Context, Result, ensure};
 use check::{Mode, Report, Run};
+use emulation::COLLECTION;
 use scenario::Scenario;
-use stage::COLLECTION;
 use wire::{Instant, Span};
 
-use crate::crowd::Audience;
 use crate::director::{Director, Mishap, wants_old_disk};
+use crate::loadgen::Audience;
 use crate::net::Pace;
 use crate::world::World;
 use crate::{Options, Stop, Store, time};
@@ -48,15 +48,15 @@ pub fn run(
     }
     run.cpu.push((time::now(), director.machinery.hosts.cpu()));
     judge_pace(&mut run, "the emulated network", *world.network.switches_pace.lock());
-    judge_pace(&mut run, "the load generator", director.crowds.pace());
-    while round(&mut director, &mut run, stop)? < end + COLLECTION && director.crowds.parties() > 0 {}
+    judge_pace(&mut run, "the load generator", director.loadgens.pace());
+    while round(&mut director, &mut run, stop)? < end + COLLECTION && director.loadgens.parties() > 0 {}
 
-    let Director { crowds, machinery, faults, .. } = director;
-    let tapes = crowds.finish().context("writing the callers' records")?;
+    let Director { loadgens, machinery, faults, .. } = director;
+    let recordings = loadgens.finish().context("writing the callers' records")?;
     drop(machinery);
     run.faults = faults.records(|fault| world.network.sites().find_map(|site| site.fell_to(fault)));
     world.network.sites().for_each(|site| site.report(&mut run.network));
-    Ok(check::conclude(&world.options.dir, &run, &tapes)?)
+    Ok(check::conclude(&world.options.dir, &run, &recordings)?)
 }
 
 fn round(director: &mut Director, run: &mut Run, stop: &Stop) -> Result<Instant> {
@@ -95,7 +95,7 @@ fn remarks(world: &World) -> Vec<String> {
         "Lanes in each relay: {}. Threads for the emulated network: {}, and for the callers: {}.",
         sizing.lanes,
         usize::from(sizing.lanes) * sizing.switches_per_lane,
-        sizing.crowds,
+        sizing.loadgens,
     );
     vec![store.into(), addresses.into(), threads]
 }

@@ -6,9 +6,9 @@ use wire::VideoRate;
 use crate::addresses::MAX_LANES;
 
 /// Callers' packets a second that keep one thread of each kind about half busy; or a lane nearly full, when
-/// it has its share of a dead mate's. With any more it would refuse calls.
+/// it has its share of a dead sibling's. With any more it would refuse calls.
 const PER_LANE: f64 = 80_000.0;
-const PER_CROWD: f64 = 40_000.0;
+const PER_LOADGEN: f64 = 40_000.0;
 
 /// A last mile wakes its party for each datagram, in both directions, where otherwise one wake-up serves a whole frame.
 const LAST_MILE_COST: f64 = 3.0;
@@ -35,7 +35,7 @@ const DRAWS: u32 = 32;
 pub struct Sizing {
     pub lanes: u8,
     pub switches_per_lane: usize,
-    pub crowds: usize,
+    pub loadgens: usize,
     pub shared_addresses: bool,
     /// The bytes that its calls will take.
     pub memory: usize,
@@ -64,8 +64,8 @@ impl Sizing {
         let lanes = threads(busiest_edge, PER_LANE, cores / 4).max(as_transit).min(MAX_LANES.into()) as u8;
         let lanes = world.lanes.unwrap_or(lanes);
         let has_last_miles = world.profiles.len() > 1;
-        let crowds =
-            threads(total * if has_last_miles { LAST_MILE_COST } else { 1.0 }, PER_CROWD, cores * 9 / 16);
+        let loadgens =
+            threads(total * if has_last_miles { LAST_MILE_COST } else { 1.0 }, PER_LOADGEN, cores * 9 / 16);
         // A switch sleeps while it has nothing to carry, and one that falls behind makes every link look slow.
         let most_switches = (cores / 8).max(cores.min(8) / 2);
         let calls: usize = scenario.groups.iter().map(|group| group.count as usize).sum();
@@ -73,7 +73,11 @@ impl Sizing {
             lanes,
             switches_per_lane: threads(total, PER_SWITCH, most_switches).div_ceil(lanes.into()),
             // The same number for each lane, if there are enough to go round.
-            crowds: if crowds > lanes.into() { crowds - crowds % usize::from(lanes) } else { crowds },
+            loadgens: if loadgens > lanes.into() {
+                loadgens - loadgens % usize::from(lanes)
+            } else {
+                loadgens
+            },
             shared_addresses: total > MOST_UNSHARED,
             memory: (calls * MEMORY_PER_CALL).min(cores * MEMORY_PER_CORE),
         }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use daemon::admin::Client;
 use daemon::udp::open_more_files;
+use emulation::{Fleet, StoreNode};
 use scenario::{CELL_NODES, Scenario};
-use stage::{Fleet, StoreNode};
 use wire::{CellId, Credential, RelayId, Secret, SiteId, Span, VideoRate};
 
 use crate::addresses::{Addresses, MAX_LANES, MAX_SITES, Service};
@@ -24,7 +24,7 @@ use crate::{Options, Store, time};
 const START_LIMIT: Span = Span::from_secs(90);
 
 /// Longer than anyone keeps a lab up. An edge whose clock has jumped by more refuses new calls.
-const CREDENTIAL_LIFE: Span = Span::from_secs(30 * 24 * 3_600);
+const CREDENTIAL_LIFETIME: Span = Span::from_secs(30 * 24 * 3_600);
 
 /// The parts of a world that any thread may use.
 pub struct World {
@@ -86,7 +86,7 @@ impl World {
 
     /// That of a credential which is minted now, in seconds since 1970.
     pub fn expiry() -> u64 {
-        Duration::from(time::wall() + CREDENTIAL_LIFE).as_secs()
+        Duration::from(time::wall() + CREDENTIAL_LIFETIME).as_secs()
     }
 
     pub fn admin(&self, relay: RelayId) -> Client {
@@ -94,8 +94,8 @@ impl World {
     }
 
     /// What a store node says of itself, if it answers.
-    pub fn standing(&self, node: StoreNode) -> Option<mailbox::store::Standing> {
-        mailbox::store::inquire(&self.network.addresses.store(node, Service::Gate).to_string()).ok()
+    pub fn store_status(&self, node: StoreNode) -> Option<mailbox::store::StoreStatus> {
+        mailbox::store::inquire(&self.network.addresses.store(node, Service::StartupGate).to_string()).ok()
     }
 
     fn plan(scenario: &Scenario, mut options: Options) -> Result<Self> {
@@ -122,7 +122,7 @@ impl World {
         if options.store == Store::Redb {
             for (cell, sites) in (0..).map(CellId).zip(&scenario.world.stores) {
                 let last = scenario.world.site(sites[0]).relays - 1;
-                fleet = fleet.with_offices(cell, vec![RelayId { site: sites[0], index: last }]);
+                fleet = fleet.with_proxies(cell, vec![RelayId { site: sites[0], index: last }]);
             }
         }
         let network = Arc::new(Network::new(&scenario, addresses));
@@ -142,7 +142,7 @@ impl World {
         let mut stores: Vec<_> = hosts.stores.keys().copied().collect();
         loop {
             while relays.pop_if(|relay| self.is_ready(*relay, hosts)).is_some() {}
-            while stores.pop_if(|node| self.standing(*node).is_some_and(|is| is.serving)).is_some() {}
+            while stores.pop_if(|node| self.store_status(*node).is_some_and(|is| is.serving)).is_some() {}
             let laggard = relays.last().map(|relay| &hosts.relays[relay]);
             let Some(laggard) = laggard.or(stores.last().map(|node| &hosts.stores[node])) else {
                 return Ok(());

@@ -7,8 +7,8 @@
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::ops::Range;
 
+use emulation::{Dice, Use};
 use scenario::Scenario;
-use stage::{Dice, Use};
 use wire::{RelayId, SiteId, SourcePort};
 
 use crate::engine::Ferry;
@@ -16,22 +16,22 @@ use crate::{Sample, cell};
 
 /// A crowd sends about as much as this many parties with audio alone. Smaller crowds would gain nothing,
 /// because their site carries all of its crowds and is the slower island.
-const CROWD_LOAD: f64 = 500.0;
+const LOADGEN_LOAD: f64 = 500.0;
 
 /// A party with video sends about four times the packets.
 const VIDEO_LOAD: f64 = 4.0;
 
 /// More crowds for one site would outnumber the cores.
-const MOST_CROWDS: usize = 32;
+const MOST_LOADGENS: usize = 32;
 
 /// Enough draws to find a site's share of a group's calls to within a few percent of the whole.
 const DRAWS: u32 = 1_000;
 
 /// The first bytes of addresses. A caller's is that of the first crowd, plus the number of its own.
-const THRONGS: u8 = 8;
+const FLUID_MODELS: u8 = 8;
 const CELLS: u8 = 9;
 const RELAYS: u8 = 10;
-const CROWDS: u8 = 128;
+const LOADGENS: u8 = 128;
 
 const RELAY_PORT: u16 = 7_400;
 
@@ -43,18 +43,18 @@ pub enum Address {
     /// A store cell, by index.
     Cell(usize),
     /// A caller.
-    Caller(Seat),
+    Caller(Placement),
     /// The calls at a site that are not in the sample.
-    Throng(SiteId),
+    FluidModel(SiteId),
 }
 
 /// Where a caller sits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Seat {
+pub struct Placement {
     /// Its home.
     pub site: SiteId,
     /// Which of that site's crowds.
-    pub crowd: u8,
+    pub loadgen: u8,
     /// Its place in the crowd.
     pub number: u16,
     /// Differs for each caller that has had the place, so that none gets another's datagrams.
@@ -65,9 +65,14 @@ impl From<Address> for SocketAddrV4 {
     fn from(address: Address) -> Self {
         let (first, second, rest, port) = match address {
             Address::Relay(relay) => (RELAYS, relay.site.0, [relay.index, 1], RELAY_PORT),
-            Address::Throng(site) => (THRONGS, site.0, [0; 2], 0),
+            Address::FluidModel(site) => (FLUID_MODELS, site.0, [0; 2], 0),
             Address::Cell(cell) => (CELLS, 0, (cell as u16).to_be_bytes(), 0),
-            Address::Caller(seat) => (CROWDS + seat.crowd, seat.site.0, seat.number.to_be_bytes(), seat.port),
+            Address::Caller(placement) => (
+                LOADGENS + placement.loadgen,
+                placement.site.0,
+                placement.number.to_be_bytes(),
+                placement.port,
+            ),
         };
         Self::new(Ipv4Addr::new(first, second, rest[0], rest[1]), port)
     }
@@ -79,9 +84,9 @@ impl From<SocketAddrV4> for Address {
         let (site, number) = (SiteId(second), u16::from_be_bytes([high, low]));
         match first {
             RELAYS => Self::Relay(RelayId { site, index: high }),
-            THRONGS => Self::Throng(site),
+            FLUID_MODELS => Self::FluidModel(site),
             CELLS => Self::Cell(number.into()),
-            _ => Self::Caller(Seat { site, crowd: first - CROWDS, number, port: address.port() }),
+            _ => Self::Caller(Placement { site, loadgen: first - LOADGENS, number, port: address.port() }),
         }
     }
 }
@@ -102,7 +107,7 @@ pub fn v4(address: SocketAddr) -> SocketAddrV4 {
 /// The numbers of the islands: the sites, then the cells, then each site's crowds.
 #[derive(Debug)]
 pub struct Layout {
-    crowds: Vec<Range<usize>>,
+    loadgens: Vec<Range<usize>>,
 }
 
 impl Layout {
@@ -121,12 +126,12 @@ impl Layout {
             }
         }
         let mut next = world.sites.len() + world.stores.len();
-        let crowds = |load: f64| {
-            let count = ((load / CROWD_LOAD).ceil() as usize).clamp(1, MOST_CROWDS);
+        let loadgens = |load: f64| {
+            let count = ((load / LOADGEN_LOAD).ceil() as usize).clamp(1, MOST_LOADGENS);
             next += count;
             next - count..next
         };
-        Self { crowds: loads.into_iter().map(crowds).collect() }
+        Self { loadgens: loads.into_iter().map(loadgens).collect() }
     }
 
     /// The island of a site's relays.
@@ -136,18 +141,18 @@ impl Layout {
 
     /// The island of a cell.
     pub fn cell(&self, cell: usize) -> usize {
-        self.crowds.len() + cell
+        self.loadgens.len() + cell
     }
 
     /// The islands of a site's callers.
-    pub fn crowds(&self, site: SiteId) -> Range<usize> {
-        self.crowds[site.index()].clone()
+    pub fn loadgens(&self, site: SiteId) -> Range<usize> {
+        self.loadgens[site.index()].clone()
     }
 
     /// The island where the call with this number has a party whose home is `site`.
-    pub fn crowd_of(&self, site: SiteId, call: u32) -> usize {
-        let crowds = self.crowds(site);
-        crowds.start + call as usize % crowds.len()
+    pub fn loadgen_of(&self, site: SiteId, call: u32) -> usize {
+        let loadgens = self.loadgens(site);
+        loadgens.start + call as usize % loadgens.len()
     }
 
     /// Every way between two islands.
@@ -160,8 +165,8 @@ impl Layout {
             for other in world.ids().filter(|&other| other < site) {
                 join(Self::site(site), Self::site(other), world.link(site, other).delay);
             }
-            for crowd in self.crowds(site) {
-                join(Self::site(site), crowd, world.shortest_access());
+            for loadgen in self.loadgens(site) {
+                join(Self::site(site), loadgen, world.shortest_access());
             }
             for (cell, _) in world.stores.iter().enumerate().filter(|(_, sites)| sites.contains(&site)) {
                 join(Self::site(site), self.cell(cell), cell::HALF_SERVICE);

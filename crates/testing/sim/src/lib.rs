@@ -3,9 +3,10 @@
 //! The same scenario and seed give the same records, byte for byte, on any number of threads.
 
 mod cell;
-mod crowd;
 mod engine;
+mod fluid_model;
 mod layout;
+mod loadgen;
 mod machine;
 mod sample;
 pub mod scale;
@@ -13,10 +14,9 @@ mod simulation;
 mod site;
 mod stalls;
 pub mod sweep;
-mod throng;
 mod world;
 
-use check::{Run, Tape};
+use check::{Recording, Run};
 use machine::Costs;
 use relay::Policy;
 pub use sample::Sample;
@@ -30,7 +30,7 @@ pub fn run(
     policy: Policy,
     threads: usize,
     watcher: &mut dyn Watcher,
-) -> (Run, Vec<Tape>) {
+) -> (Run, Vec<Recording>) {
     run_sampled(scenario, Sample::of(scenario, None), policy, threads, watcher)
 }
 
@@ -41,7 +41,7 @@ pub fn run_sampled(
     policy: Policy,
     threads: usize,
     watcher: &mut dyn Watcher,
-) -> (Run, Vec<Tape>) {
+) -> (Run, Vec<Recording>) {
     let costs = match scenario.world.core_share {
         Some(share) => Costs::starved(share),
         None if sample.is_all() => Costs::default(),

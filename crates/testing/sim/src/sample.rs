@@ -1,7 +1,7 @@
 //! Which calls send every packet.
 
+use emulation::Call;
 use scenario::{Action, Group, Scenario};
-use stage::Call;
 
 /// Up to this many calls at once, all of them do. It is about what the lab can run.
 const ALL_UP_TO: u64 = 50_000;

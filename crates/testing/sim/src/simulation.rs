@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use check::{Mode, Run, Tape};
+use check::{Mode, Recording, Run};
+use emulation::{Action, CENSUS, COLLECTION, Faults, Script, Workload};
 use relay::{Notice, Policy};
 use scenario::Scenario;
-use stage::{Action, CENSUS, COLLECTION, Faults, Script, Workload};
 use wire::{Instant, RelayId, Span, mix};
 
 use crate::machine::Costs;
@@ -99,7 +99,7 @@ impl<'a> Simulation<'a> {
         let zero = world.now() + CENSUS;
         world.sites().for_each(|site| site.net.begin(zero));
         let mut run = Run::new(scenario.clone(), Mode::Sim, zero);
-        world.throngs().for_each(|throng| throng.extras.end = zero + scenario.duration);
+        world.fluid_models().for_each(|fluid_model| fluid_model.extras.end = zero + scenario.duration);
         let whole = if scenario.world.core_share.is_some() { &STARVED } else { &WHOLE };
         let whole = if scenario.plain { &PLAIN } else { whole };
         let calls = if sample.is_all() { &whole[..] } else { &SAMPLED };
@@ -127,9 +127,10 @@ impl<'a> Simulation<'a> {
                 Err(unresolved) => self.run.invalid.push(unresolved.to_string()),
             }
         }
-        if now >= end + COLLECTION || (now >= end && self.world.crowds().all(|crowd| crowd.is_empty())) {
-            self.world.crowds().for_each(|crowd| crowd.finish(now));
-            self.world.throngs().for_each(|throng| throng.extras.finish());
+        if now >= end + COLLECTION || (now >= end && self.world.loadgens().all(|loadgen| loadgen.is_empty()))
+        {
+            self.world.loadgens().for_each(|loadgen| loadgen.finish(now));
+            self.world.fluid_models().for_each(|fluid_model| fluid_model.extras.finish());
             return false;
         }
         let until = (now + STRETCH).min(self.faults.deadline()).min(end + COLLECTION);
@@ -156,16 +157,16 @@ impl<'a> Simulation<'a> {
         let lacking = STRATUM.saturating_sub((hit.len() as f64 * self.sample.least_share()) as usize);
         let share = (STRATUM as f64 / hit.len().max(STRATUM) as f64).max(self.sample.least_share());
         if !hit.is_empty() {
-            self.world.throngs().for_each(|throng| throng.currents.share_of_hit = share);
+            self.world.fluid_models().for_each(|fluid_model| fluid_model.currents.share_of_hit = share);
         }
         let spread = RECRUITING.min((start - now) / 2).max(Span(1));
-        let lot = |number: u32| mix(self.run.scenario.seed, number.into());
-        hit.sort_by_cached_key(|&number| lot(number));
+        let hash_bucket = |number: u32| mix(self.run.scenario.seed, number.into());
+        hit.sort_by_cached_key(|&number| hash_bucket(number));
         let replace =
-            |&number: &u32| self.workload.replace(number, now + Span(lot(number) % spread.0), start);
+            |&number: &u32| self.workload.replace(number, now + Span(hash_bucket(number) % spread.0), start);
         let mut recruits: Vec<_> = hit.into_iter().filter(replace).take(lacking).collect();
         recruits.sort_unstable();
-        self.world.throngs().for_each(|throng| throng.extras.dismiss(&recruits));
+        self.world.fluid_models().for_each(|fluid_model| fluid_model.extras.dismiss(&recruits));
     }
 
     /// Lets time pass, with no new calls or faults.
@@ -180,7 +181,7 @@ impl<'a> Simulation<'a> {
     }
 
     /// What the checker needs.
-    pub fn records(&mut self) -> (Run, Vec<Tape>) {
+    pub fn records(&mut self) -> (Run, Vec<Recording>) {
         let mut run = self.run.clone();
         let nets: Vec<_> = self.world.sites().map(|site| &site.net).collect();
         nets.iter().for_each(|net| net.report(&mut run.network));

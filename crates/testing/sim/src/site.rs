@@ -2,19 +2,19 @@
 
 use std::sync::Arc;
 
+use emulation::{Fleet, Host, SiteNet};
 use rayon::prelude::*;
 use relay::{Notice, Policy};
 use scenario::{Scenario, Stalled};
-use stage::{Fleet, Host, SiteNet};
 use wire::{Instant, Outbox, RelayId, SiteId, SourcePort};
 
 use crate::Sample;
 use crate::cell::HALF_SERVICE;
 use crate::engine::{Alarms, Envelope, Island, Post, Sack, Tick};
-use crate::layout::{Address, Layout, Seat, source, v4};
+use crate::fluid_model::{FluidModel, Ground};
+use crate::layout::{Address, Layout, Placement, source, v4};
 use crate::machine::{Costs, Machine};
 use crate::stalls::Stalls;
-use crate::throng::{Ground, Throng};
 
 /// Real relays are not started in the same instant, so their timers should not beat as one here.
 const START_SPREAD_TICKS: u64 = 1_000;
@@ -43,7 +43,7 @@ pub struct Site {
     /// What its relays have noticed since this was last emptied.
     pub notices: Vec<(Instant, RelayId, Notice)>,
     /// Its calls that are not in the sample, unless all are.
-    pub throng: Option<Throng>,
+    pub fluid_model: Option<FluidModel>,
     id: SiteId,
     layout: Arc<Layout>,
     alarms: Alarms,
@@ -68,7 +68,8 @@ impl Site {
         sample: &Sample,
         shares_work: bool,
     ) -> Self {
-        let throng = (!sample.is_all()).then(|| Throng::new(scenario, id, fleet, sample.least_share()));
+        let fluid_model =
+            (!sample.is_all()).then(|| FluidModel::new(scenario, id, fleet, sample.least_share()));
         let mut alarms = Alarms::default();
         let machine = |relay: RelayId| {
             alarms.set(relay.index.into(), Tick(relay.weight(scenario.seed) % START_SPREAD_TICKS));
@@ -82,7 +83,7 @@ impl Site {
             net,
             machines,
             notices,
-            throng,
+            fluid_model,
             id,
             layout,
             alarms,
@@ -105,12 +106,12 @@ impl Site {
     fn send(&mut self, now: Tick, from: Host, envelope: Envelope, datagram: &mut [u8], post: &mut Post) {
         let to = match envelope.to.into() {
             Address::Relay(relay) => Host::Relay(relay),
-            Address::Caller(seat) => Host::Caller(seat.site),
+            Address::Caller(placement) => Host::Caller(placement.site),
             Address::Cell(cell) => {
                 let at = Tick::nearest(now.time() + HALF_SERVICE);
                 return post.send(self.layout.cell(cell), Envelope { at, ..envelope }, datagram);
             }
-            Address::Throng(_) => unreachable!("only throngs know of each other"),
+            Address::FluidModel(_) => unreachable!("only fluid models know of each other"),
         };
         for arrival in self.net.send(now.time(), from, to, [envelope.from, envelope.to], datagram) {
             let is_between_relays = matches!((from, to), (Host::Relay(_), Host::Relay(_)));
@@ -134,15 +135,15 @@ impl Site {
                 self.landed += 1;
                 self.touch(relay).deliver(envelope, datagram);
             }
-            Address::Caller(Seat { site, crowd, .. }) => {
+            Address::Caller(Placement { site, loadgen, .. }) => {
                 let at = Tick::nearest(now + self.net.access());
                 post.send(
-                    self.layout.crowds(site).start + usize::from(crowd),
+                    self.layout.loadgens(site).start + usize::from(loadgen),
                     Envelope { at, ..envelope },
                     datagram,
                 );
             }
-            Address::Cell(_) | Address::Throng(_) => unreachable!("neither is reached by a link"),
+            Address::Cell(_) | Address::FluidModel(_) => unreachable!("neither is reached by a link"),
         }
     }
 
@@ -172,11 +173,11 @@ impl Site {
             let envelope = Envelope { at: now, from: source(relay, port), to: v4(to) };
             self.send(now, Host::Relay(relay), envelope, &mut copy, post);
         }
-        self.with_throng(now, post, |throng, ground| {
+        self.with_fluid_model(now, post, |fluid_model, ground| {
             if !turn.notices.is_empty() {
-                throng.currents.watch_gateway(ground.now, relay.index);
+                fluid_model.currents.watch_gateway(ground.now, relay.index);
             }
-            throng.obey(ground, index);
+            fluid_model.obey(ground, index);
         });
         self.notices.extend(turn.notices.drain(..).map(|notice| (now.time(), relay, notice)));
         if turn.outbox.len() > USUAL_OUTPUT {
@@ -186,9 +187,14 @@ impl Site {
         (self.turns[index], self.copy) = (turn, copy);
     }
 
-    fn with_throng(&mut self, now: Tick, post: &mut Post, act: impl FnOnce(&mut Throng, &mut Ground)) {
-        if let Self { throng: Some(throng), machines, alarms, net, id, .. } = self {
-            act(throng, &mut Ground { now: now.time(), site: *id, machines, alarms, net, post });
+    fn with_fluid_model(
+        &mut self,
+        now: Tick,
+        post: &mut Post,
+        act: impl FnOnce(&mut FluidModel, &mut Ground),
+    ) {
+        if let Self { fluid_model: Some(fluid_model), machines, alarms, net, id, .. } = self {
+            act(fluid_model, &mut Ground { now: now.time(), site: *id, machines, alarms, net, post });
         }
     }
 }
@@ -196,15 +202,15 @@ impl Site {
 impl Island for Site {
     fn tick(&mut self, now: Tick, arrivals: &mut Sack, post: &mut Post) {
         arrivals.drain(|envelope, datagram| match envelope.from.into() {
-            Address::Caller(seat) if seat.site == self.id => {
+            Address::Caller(placement) if placement.site == self.id => {
                 self.send(now, Host::Caller(self.id), envelope, datagram, post);
             }
-            Address::Throng(from) => {
-                self.with_throng(now, post, |it, ground| it.hear(ground, from, datagram))
+            Address::FluidModel(from) => {
+                self.with_fluid_model(now, post, |it, ground| it.hear(ground, from, datagram))
             }
             _ => self.land(envelope, datagram, post),
         });
-        self.with_throng(now, post, |throng, ground| throng.tick(ground, now));
+        self.with_fluid_model(now, post, |fluid_model, ground| fluid_model.tick(ground, now));
         let mut due = std::mem::take(&mut self.due);
         due.extend(std::iter::from_fn(|| self.alarms.pop(now)));
         self.advance(now, &due);

@@ -1,7 +1,7 @@
 //! When a relay, a crowd or a site's network is held up by its host. None of them is told.
 
+use emulation::{Dice, Use};
 use scenario::{Scenario, Stall, Stalled};
-use stage::{Dice, Use};
 use wire::{Instant, Span, mix};
 
 /// Stalls are between the longest and this share of it, and each doubling is as likely as the last.

@@ -3,20 +3,20 @@
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
+use emulation::{Action, Call, Fleet, Log, Script, Trail, Witness};
 use rayon::prelude::*;
 use relay::{Policy, Relay, Sighting};
 use scenario::Scenario;
-use stage::{Action, Call, Fleet, Log, Script, Trail, Witness};
 use wire::{Instant, Party, RelayId, Secret, SiteId};
 
 use crate::Sample;
 use crate::cell::Cell;
-use crate::crowd::Crowd;
 use crate::engine::{Engine, Island, Post, Sack, Tick};
+use crate::fluid_model::{self, FluidModel};
 use crate::layout::{Address, Layout};
+use crate::loadgen::LoadGenerator;
 use crate::machine::Costs;
 use crate::site::Site;
-use crate::throng::{self, Throng};
 
 /// A site with so many relays may be too much for one thread.
 const LARGE_SITE: u8 = 8;
@@ -28,7 +28,7 @@ const MANY_RELAYS: usize = 200;
 enum Part {
     Site(Box<Site>),
     Cell(Box<Cell>),
-    Crowd(Box<Crowd>),
+    LoadGenerator(Box<LoadGenerator>),
 }
 
 impl Island for Part {
@@ -36,7 +36,7 @@ impl Island for Part {
         match self {
             Self::Site(site) => site.tick(now, arrivals, post),
             Self::Cell(cell) => cell.tick(now, arrivals, post),
-            Self::Crowd(crowd) => crowd.tick(now, arrivals, post),
+            Self::LoadGenerator(loadgen) => loadgen.tick(now, arrivals, post),
         }
     }
 }
@@ -72,8 +72,10 @@ impl World {
         let mut parts: Vec<_> = world.ids().map(site).collect();
         parts.extend((0..world.stores.len()).map(|cell| Part::Cell(Box::new(Cell::new(scenario, cell)))));
         for site in world.ids() {
-            let crowd = |number| Crowd::new(scenario, fleet.clone(), site, number as u8);
-            parts.extend((0..layout.crowds(site).len()).map(|number| Part::Crowd(Box::new(crowd(number)))));
+            let loadgen = |number| LoadGenerator::new(scenario, fleet.clone(), site, number as u8);
+            parts.extend(
+                (0..layout.loadgens(site).len()).map(|number| Part::LoadGenerator(Box::new(loadgen(number)))),
+            );
         }
         Self { engine: Engine::new(parts, &layout.ferries(scenario), threads, share_work), layout }
     }
@@ -97,23 +99,22 @@ impl World {
     }
 
     /// Every crowd.
-    pub fn crowds(&mut self) -> impl Iterator<Item = &mut Crowd> {
-        self.engine
-            .islands
-            .iter_mut()
-            .filter_map(|part| if let Part::Crowd(crowd) = part { Some(&mut **crowd) } else { None })
+    pub fn loadgens(&mut self) -> impl Iterator<Item = &mut LoadGenerator> {
+        self.engine.islands.iter_mut().filter_map(|part| {
+            if let Part::LoadGenerator(loadgen) = part { Some(&mut **loadgen) } else { None }
+        })
     }
 
     /// Every site's calls that are not in the sample.
-    pub fn throngs(&mut self) -> impl Iterator<Item = &mut Throng> {
-        self.sites().filter_map(|site| site.throng.as_mut())
+    pub fn fluid_models(&mut self) -> impl Iterator<Item = &mut FluidModel> {
+        self.sites().filter_map(|site| site.fluid_model.as_mut())
     }
 
     /// Wherever parties write.
     pub fn logs(&mut self) -> impl Iterator<Item = &mut Log> {
         self.engine.islands.iter_mut().filter_map(|part| match part {
-            Part::Crowd(crowd) => Some(&mut crowd.log),
-            Part::Site(site) => site.throng.as_mut().map(|throng| &mut throng.extras.log),
+            Part::LoadGenerator(loadgen) => Some(&mut loadgen.log),
+            Part::Site(site) => site.fluid_model.as_mut().map(|fluid_model| &mut fluid_model.extras.log),
             Part::Cell(_) => None,
         })
     }
@@ -130,8 +131,8 @@ impl World {
     /// Has both parties of `call` join when it says.
     pub fn place(&mut self, call: Call, script: &Arc<Script>) {
         for (party, home) in [Party::A, Party::B].into_iter().zip(call.homes) {
-            match &mut self.engine.islands[self.layout.crowd_of(home, call.number)] {
-                Part::Crowd(crowd) => crowd.expect(call, party, script),
+            match &mut self.engine.islands[self.layout.loadgen_of(home, call.number)] {
+                Part::LoadGenerator(loadgen) => loadgen.expect(call, party, script),
                 _ => unreachable!("the layout names a crowd"),
             }
         }
@@ -140,32 +141,36 @@ impl World {
     /// The same, for a call that is not in the sample.
     pub fn place_extras(&mut self, call: Call) {
         for (party, home) in [Party::A, Party::B].into_iter().zip(call.homes) {
-            self.site(home).throng.iter_mut().for_each(|throng| throng.extras.expect(call, party));
+            self.site(home)
+                .fluid_model
+                .iter_mut()
+                .for_each(|fluid_model| fluid_model.extras.expect(call, party));
         }
     }
 
     /// Does what a fault asks, in a run whose time 0 is `zero`.
     pub fn act(&mut self, zero: Instant, action: &Action) {
         let now = self.now();
-        self.throngs().for_each(|throng| throng.is_shaken = true);
+        self.fluid_models().for_each(|fluid_model| fluid_model.is_shaken = true);
         match *action {
             Action::Network(ref change) => self.engine.islands.iter_mut().for_each(|part| match part {
                 Part::Site(site) => site.net.apply(now, change),
                 Part::Cell(cell) => cell.apply(now, change),
-                Part::Crowd(_) => {}
+                Part::LoadGenerator(_) => {}
             }),
             Action::Relay(relay, act) => self.site(relay.site).touch(relay).act(act),
             Action::Clock(relay, offset) => self.site(relay.site).touch(relay).wall_clock_offset = offset,
             Action::Store(at, act) => self.cell(at.cell).act(now, zero, at.node, act),
             Action::Offline(ref parties, offline) => {
-                self.crowds()
-                    .for_each(|crowd| parties.iter().for_each(|&who| crowd.set_offline(now, who, offline)));
+                self.loadgens().for_each(|loadgen| {
+                    parties.iter().for_each(|&who| loadgen.set_offline(now, who, offline))
+                });
             }
-            Action::Access(ref parties) => self.crowds().for_each(|crowd| {
-                parties.iter().for_each(|&(who, profile)| crowd.set_profile(now, who, profile));
+            Action::Access(ref parties) => self.loadgens().for_each(|loadgen| {
+                parties.iter().for_each(|&(who, profile)| loadgen.set_profile(now, who, profile));
             }),
             Action::Roam(ref parties) => {
-                self.crowds().for_each(|crowd| parties.iter().for_each(|&who| crowd.roam(now, who)));
+                self.loadgens().for_each(|loadgen| parties.iter().for_each(|&who| loadgen.roam(now, who)));
             }
         }
     }
@@ -204,7 +209,7 @@ impl Witness for World {
     }
 
     fn trails(&mut self) -> Vec<Trail> {
-        throng::trails(&self.throngs().map(|throng| &*throng).collect::<Vec<_>>())
+        fluid_model::trails(&self.fluid_models().map(|fluid_model| &*fluid_model).collect::<Vec<_>>())
     }
 
     fn leader(&mut self, cell: usize) -> Option<usize> {

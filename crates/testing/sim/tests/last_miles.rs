@@ -28,8 +28,8 @@ link_mbps = 100
 
 fn run(text: &str, threads: usize) -> Report {
     let scenario = Scenario::parse(text, Path::new("test"), Atlas::built_in()).unwrap();
-    let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), threads, &mut ());
-    check::judge(&run, &tapes)
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), threads, &mut ());
+    check::judge(&run, &recordings)
 }
 
 #[test]

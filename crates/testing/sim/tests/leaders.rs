@@ -25,8 +25,8 @@ struct Leaders {
 
 impl Watcher for Leaders {
     fn happened(&mut self, since_zero: Option<Span>, what: Happening<'_>) {
-        let Happening::Notice(relay, &Notice::Steward { in_office }) = what else { return };
-        match (since_zero, in_office) {
+        let Happening::Notice(relay, &Notice::Leader { leading }) = what else { return };
+        match (since_zero, leading) {
             (None, true) => self.first.push(relay),
             (None, false) => self.first.retain(|&other| other != relay),
             // The runner restarts dead relays when the scenario is over.

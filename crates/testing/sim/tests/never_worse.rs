@@ -59,8 +59,8 @@ fn run(path: &Path, access: &str, call_keys: &str, plain: bool) -> Report {
         APPS.map(group).join(", ")
     );
     let scenario = Scenario { plain, ..Scenario::parse(&text, path, Atlas::built_in()).unwrap() };
-    let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
-    check::judge(&run, &tapes)
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
+    check::judge(&run, &recordings)
 }
 
 /// Prints a line of the journal's table for each app, and checks it.

@@ -17,9 +17,9 @@ fn run(fault: &str) -> Report {
         fault = [{fault}]"
     );
     let scenario = Scenario::parse(&text, Path::new("plain"), Atlas::built_in()).unwrap();
-    let (run, tapes) =
+    let (run, recordings) =
         meshline_sim::run(&Scenario { plain: true, ..scenario }, Policy::default(), 2, &mut ());
-    check::judge(&run, &tapes)
+    check::judge(&run, &recordings)
 }
 
 #[test]

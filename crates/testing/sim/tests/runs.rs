@@ -36,8 +36,8 @@ link = [{ between = ["london", "paris"], rtt_ms = 1 }]
 fn run(text: &str, seed: Option<u64>, threads: usize) -> Report {
     let mut scenario = Scenario::parse(text, Path::new("test"), Atlas::built_in()).unwrap();
     scenario.seed = seed.unwrap_or(scenario.seed);
-    let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), threads, &mut ());
-    check::judge(&run, &tapes)
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), threads, &mut ());
+    check::judge(&run, &recordings)
 }
 
 #[test]
@@ -69,7 +69,7 @@ fn a_small_sweep_breaks_no_promise() {
 }
 
 /// A link that is full, but for a sample of a tenth, of calls that send no packets.
-const THRONG: &str = r#"
+const FLUID_MODEL: &str = r#"
 duration_s = 12
 calls = [{ name = "all", count = 6000, from = "london", to = "new-york", video_share = 0.02, ramp_s = 2 }]
 fault = [
@@ -86,10 +86,10 @@ link = [{ between = ["london", "new-york"], rtt_ms = 50 }]
 
 #[test]
 fn calls_outside_the_sample_fill_the_same_queues_and_are_moved_by_the_same_code() {
-    let scenario = Scenario::parse(THRONG, Path::new("test"), Atlas::built_in()).unwrap();
+    let scenario = Scenario::parse(FLUID_MODEL, Path::new("test"), Atlas::built_in()).unwrap();
     let sample = Sample::of(&scenario, Some(600));
-    let (run, tapes) = meshline_sim::run_sampled(&scenario, sample, Policy::default(), 2, &mut ());
-    let report = check::judge(&run, &tapes);
+    let (run, recordings) = meshline_sim::run_sampled(&scenario, sample, Policy::default(), 2, &mut ());
+    let report = check::judge(&run, &recordings);
     let figure = |key: &str| report.get(key).unwrap().as_f64().unwrap();
     assert_eq!((report.exit_status(), figure("calls.peak_concurrent")), (0, 6000.0), "{report}");
     assert!((0.6..0.8).contains(&figure("links.peak_utilisation")), "{report}");
@@ -137,8 +137,8 @@ ramp_s = 1
 fn calls_outside_the_sample_ask_for_video_and_are_answered_like_the_others() {
     let scenario = Scenario::parse(CAMERAS, Path::new("test"), Atlas::built_in()).unwrap();
     let sample = Sample::of(&scenario, Some(600));
-    let (run, tapes) = meshline_sim::run_sampled(&scenario, sample, Policy::default(), 2, &mut ());
-    let report = check::judge(&run, &tapes);
+    let (run, recordings) = meshline_sim::run_sampled(&scenario, sample, Policy::default(), 2, &mut ());
+    let report = check::judge(&run, &recordings);
     let calls = report.all.calls;
     assert_eq!((calls.admitted, calls.measured, calls.usable_share), (1_200, 600, Some(1.0)), "{report}");
     assert!((35..=40).contains(&calls.upgrades_admitted), "{report}");

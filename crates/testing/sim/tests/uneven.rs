@@ -20,8 +20,8 @@ fn two_hubs(mbps: f64, fault: &str) -> Report {
         links.join(", "),
     );
     let scenario = Scenario::parse(&text, Path::new("two-hubs"), Atlas::built_in()).unwrap();
-    let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
-    check::judge(&run, &tapes)
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
+    check::judge(&run, &recordings)
 }
 
 /// Recovery is judged by its figures, since the verdict on an outage is always "not exercised".

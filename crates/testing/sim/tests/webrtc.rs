@@ -25,8 +25,8 @@ fn run(far: &str, fault: &str) -> Report {
 
 fn judge(text: &str) -> Report {
     let scenario = Scenario::parse(text, Path::new("test"), Atlas::built_in()).unwrap();
-    let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
-    check::judge(&run, &tapes)
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
+    check::judge(&run, &recordings)
 }
 
 fn figure(report: &Report, key: &str) -> f64 {

@@ -25,7 +25,7 @@ const SECOND_OPINION: Span = Span::from_secs(2);
 pub const RETRY_AFTER: Span = Span::from_secs(5);
 
 /// Where the call stands with the edge.
-pub struct Admission {
+pub struct AdmissionState {
     pub epoch: Epoch,
     pub ticket: Option<Ticket>,
     pub hung_up: bool,
@@ -40,7 +40,7 @@ pub struct Admission {
     ask: Backoff,
     pub video: Video,
     /// As the edge last said.
-    pub is_refuge_narrow: bool,
+    pub is_fallback_site_narrow: bool,
     pub round_trip_beyond_edge: Span,
     /// The way to the edge is so long or so narrow that video waits for its word.
     pub holds_video: bool,
@@ -53,10 +53,10 @@ pub struct Admission {
     policer: FramePolicer,
 }
 
-impl Admission {
-    pub fn new(life: u32, ticket: Option<Ticket>, video: Video) -> Self {
+impl AdmissionState {
+    pub fn new(incarnation: u32, ticket: Option<Ticket>, video: Video) -> Self {
         Self {
-            epoch: Epoch { life, moves: 0 },
+            epoch: Epoch { incarnation, moves: 0 },
             ticket,
             hung_up: false,
             refusal: None,
@@ -66,7 +66,7 @@ impl Admission {
             answer: None,
             ask: Backoff::default(),
             video,
-            is_refuge_narrow: false,
+            is_fallback_site_narrow: false,
             round_trip_beyond_edge: Span::ZERO,
             holds_video: false,
             is_path_too_long: false,
@@ -99,9 +99,9 @@ impl Admission {
     }
 
     /// Whether a packet of video may be sent. If not, the app will be told.
-    pub fn admits_video(&mut self, now: Instant, born: Instant, bytes: usize) -> bool {
+    pub fn admits_video(&mut self, now: Instant, sent_at: Instant, bytes: usize) -> bool {
         let allowed = self.allowed_video().unwrap_or_default();
-        let passes = self.policer.passes(now, born, bytes, allowed);
+        let passes = self.policer.passes(now, sent_at, bytes, allowed);
         self.video.note_over_rate((!passes).into());
         passes
     }
@@ -190,7 +190,7 @@ impl Attachment {
     ) {
         let admission = &mut self.admission;
         let order = Some((epoch.moves, revision));
-        if epoch.life != admission.epoch.life
+        if epoch.incarnation != admission.epoch.incarnation
             || epoch.moves < admission.edge_since
             || order < admission.latest
         {
@@ -206,11 +206,11 @@ impl Attachment {
             admission.answer = Some(is_final);
         }
         match state {
-            State::Admitted { ticket, path, backup, video, is_late, is_refuge_narrow, round_trip }
+            State::Admitted { ticket, path, backup, video, is_late, is_fallback_site_narrow, round_trip }
                 if !admission.hung_up =>
             {
                 (admission.ticket, admission.round_trip_beyond_edge) = (Some(ticket), round_trip);
-                (admission.is_late, admission.is_refuge_narrow) = (is_late, is_refuge_narrow);
+                (admission.is_late, admission.is_fallback_site_narrow) = (is_late, is_fallback_site_narrow);
                 let name = |at: usize| self.edges[at].hint.name.clone();
                 let placement = Placement { edge: name(at), standby: self.standby.map(name), path, backup };
                 match admission.placement.replace(placement.clone()) {

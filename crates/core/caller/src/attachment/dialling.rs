@@ -5,7 +5,7 @@ use wire::access::Up;
 use wire::{Instant, Span};
 
 use super::Attachment;
-use super::edges::{Edge, Merit, Session, Standing};
+use super::edges::{Edge, EdgeRank, Merit, Session};
 use crate::backoff::Backoff;
 
 /// Pauses between rounds of dials. They grow while none is answered, because relays that are only slow would
@@ -56,15 +56,15 @@ impl Attachment {
     /// Dials, and hangs up, as the present need demands.
     pub(super) fn tend_sessions(&mut self, now: Instant) {
         let spare = self.runner_up(now).map(|at| &self.edges[at]).filter(|it| !it.is_dismissed());
-        let reach = spare.map_or(NOWHERE, |it| match it.standing(now) {
-            Standing::Fit => it.merit(),
-            Standing::Poor | Standing::Dead => (it.distance + 1, 0),
+        let reach = spare.map_or(NOWHERE, |it| match it.edge_rank(now) {
+            EdgeRank::Fit => it.merit(),
+            EdgeRank::Poor | EdgeRank::Dead => (it.distance + 1, 0),
         });
         let need = self.need(now, reach);
         if need > self.need {
             let [least, most] = STANDBY_DELAY;
             let urgent = need >= Need::Successor;
-            let first = if urgent { now } else { now + least + (most - least).scaled(self.lot) };
+            let first = if urgent { now } else { now + least + (most - least).scaled(self.hash_bucket) };
             self.rounds = Backoff::starting(first);
             // A trunk that keeps falling silent for a moment must not start a fresh burst of dials each time.
             if need == Need::Anything {
@@ -110,10 +110,10 @@ impl Attachment {
             return if self.runner_up(now).is_some() { Need::Standby } else { Need::Anything };
         };
         let mut others = self.edges.iter().filter(|other| other.hint.id != edge.hint.id);
-        match edge.standing(now) {
-            Standing::Dead if self.edge.is_some_and(|at| self.awaits_witness(now, at)) => self.need,
-            Standing::Dead => Need::Anything,
-            Standing::Poor if reach.0 > edge.distance => Need::Successor,
+        match edge.edge_rank(now) {
+            EdgeRank::Dead if self.edge.is_some_and(|at| self.awaits_witness(now, at)) => self.need,
+            EdgeRank::Dead => Need::Anything,
+            EdgeRank::Poor if reach.0 > edge.distance => Need::Successor,
             _ if self.admission.is_late && edge.distance > 0 => Need::Successor,
             _ if !others.any(|other| other.merit() < reach) => Need::Nothing,
             _ if reach == NOWHERE => Need::Standby,
@@ -148,7 +148,7 @@ impl Attachment {
 
     /// Puts off the next round of dials.
     pub(super) fn dialled(&mut self, now: Instant) {
-        self.rounds.tried(now, [BETWEEN_ROUNDS[0], BETWEEN_ROUNDS[1].scaled(1.0 - self.lot / 8.0)]);
+        self.rounds.tried(now, [BETWEEN_ROUNDS[0], BETWEEN_ROUNDS[1].scaled(1.0 - self.hash_bucket / 8.0)]);
     }
 
     /// Dials the most promising of the relays that are `wanted` and have no trunk.
@@ -167,14 +167,14 @@ impl Attachment {
         let has_role = [self.edge, self.standby].contains(&Some(at)) || self.is_kept_as_fallback(now, at);
         let unsettled = self.need == Need::Anything || !self.admission.is_attached();
         let edge = &mut self.edges[at];
-        let (standing, merit) = (edge.standing(now), edge.merit());
+        let (edge_rank, merit) = (edge.edge_rank(now), edge.merit());
         let Some(session) = &mut edge.session else { return };
         if has_role || unsettled {
             session.needed = now;
         }
         if session.connected.is_some() {
             if now - session.needed >= LINGER {
-                self.drop_session(now, at, standing != Standing::Fit);
+                self.drop_session(now, at, edge_rank != EdgeRank::Fit);
             }
         } else if self.need == Need::Anything {
             // Our own network may be at fault, so it is not blamed, and rings on until another takes its turn.
@@ -199,7 +199,7 @@ impl Attachment {
             edge.redial = Backoff::default();
         }
         if to_blame {
-            edge.redial.tried(now, REDIAL.map(|pause| pause.scaled(1.0 + self.lot / 2.0)));
+            edge.redial.tried(now, REDIAL.map(|pause| pause.scaled(1.0 + self.hash_bucket / 2.0)));
         }
         if self.edge == Some(at) {
             self.edge = None;

@@ -8,7 +8,7 @@ use crate::backoff::Backoff;
 
 /// How good an edge would be to send through, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Standing {
+pub enum EdgeRank {
     Fit,
     /// It works, but loses packets or has asked to be left.
     Poor,
@@ -89,14 +89,14 @@ impl Edge {
         hints.iter().enumerate().map(edge).collect()
     }
 
-    pub fn standing(&self, now: Instant) -> Standing {
+    pub fn edge_rank(&self, now: Instant) -> EdgeRank {
         match &self.session {
             Some(session) if session.health == Health::Good => match session.dismissed {
-                None if now >= session.doubted_until => Standing::Fit,
-                _ => Standing::Poor,
+                None if now >= session.doubted_until => EdgeRank::Fit,
+                _ => EdgeRank::Poor,
             },
-            Some(session) if session.health == Health::Lossy => Standing::Poor,
-            _ => Standing::Dead,
+            Some(session) if session.health == Health::Lossy => EdgeRank::Poor,
+            _ => EdgeRank::Dead,
         }
     }
 

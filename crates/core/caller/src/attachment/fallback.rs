@@ -6,7 +6,7 @@
 use wire::Instant;
 
 use super::Attachment;
-use super::edges::Standing;
+use super::edges::EdgeRank;
 
 impl Attachment {
     /// The relay that [`wire::Directory::fallback_relay`] names, while neither edge nor standby is away from home.
@@ -19,7 +19,7 @@ impl Attachment {
     /// Whether the session at `at` is the fallback's, and still worth having.
     pub(super) fn is_kept_as_fallback(&self, now: Instant, at: usize) -> bool {
         let edge = &self.edges[at];
-        self.fallback() == Some(at) && (edge.standing(now) < Standing::Dead || edge.is_ringing())
+        self.fallback() == Some(at) && (edge.edge_rank(now) < EdgeRank::Dead || edge.is_ringing())
     }
 
     /// Dials the fallback if it has no session.

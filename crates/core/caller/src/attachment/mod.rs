@@ -11,19 +11,19 @@ mod moving;
 mod rate;
 mod witness;
 
-use trunk::{AccessId, Endpoint, Health, Parcel, Peer};
+use trunk::{AccessId, Endpoint, Health, Payload, Peer};
 use wire::access::{Down, Reason, Up};
 use wire::prefetch::Pass;
 use wire::{BaseRtt, Credential, Instant, Kind, Span, TrafficClass, mail};
 
-pub use self::admission::{Admission, RETRY_AFTER};
+pub use self::admission::{AdmissionState, RETRY_AFTER};
 use self::dialling::Need;
-use self::edges::{Edge, Session, Standing};
+use self::edges::{Edge, EdgeRank, Session};
 pub use self::rate::Video;
 use crate::backoff::Backoff;
 use crate::event::Events;
 
-/// A parcel is worth repairing or replaying until it is this old: the rest of its way takes time too.
+/// A payload is worth repairing or replaying until it is this old: the rest of its way takes time too.
 const USEFUL_FOR: Span = Span::from_millis(370);
 
 /// How often the roles are looked at again while they are not as they should be. Failover does not wait for it.
@@ -33,16 +33,16 @@ const REVIEW: Span = Span::from_millis(50);
 const QUICK_REVIEW: Span = Span::from_millis(5);
 const CALM_REVIEW: Span = Span::from_secs(1);
 
-/// Splits a parcel into its kind and its body.
-pub fn split(parcel: &[u8]) -> Option<(Kind, &[u8])> {
-    let (&kind, body) = parcel.split_first()?;
+/// Splits a payload into its kind and its body.
+pub fn split(payload: &[u8]) -> Option<(Kind, &[u8])> {
+    let (&kind, body) = payload.split_first()?;
     Some((Kind::from_byte(kind)?, body))
 }
 
 /// A caller's trunks and their roles.
 pub struct Attachment {
     pub trunks: Endpoint,
-    pub admission: Admission,
+    pub admission: AdmissionState,
     token: Vec<u8>,
     edges: Vec<Edge>,
     /// These two index `edges`, at relays that have a session.
@@ -59,7 +59,7 @@ pub struct Attachment {
     /// The relay that the edge has asked to be left for.
     recommended: Option<usize>,
     /// This caller's place, from 0 to 1, in any crowd that has to be spread over time.
-    lot: f64,
+    hash_bucket: f64,
     /// The round trip to the last edge at home.
     last_mile: Option<BaseRtt>,
     /// The packets of video for which the uplink has had no room.
@@ -75,10 +75,10 @@ pub struct Attachment {
 
 impl Attachment {
     /// Dials the credential's first two edges.
-    pub fn new(now: Instant, credential: &Credential, trunks: Endpoint, admission: Admission) -> Self {
+    pub fn new(now: Instant, credential: &Credential, trunks: Endpoint, admission: AdmissionState) -> Self {
         let mut attachment = Self {
             trunks,
-            lot: f64::from(admission.epoch.life) / f64::from(u32::MAX),
+            hash_bucket: f64::from(admission.epoch.incarnation) / f64::from(u32::MAX),
             admission,
             token: credential.token.clone().into_bytes(),
             edges: Edge::all(&credential.edges),
@@ -127,10 +127,10 @@ impl Attachment {
         }
     }
 
-    /// Sends a parcel through the edge. Without one it is lost, like any other packet.
-    pub fn send(&mut self, now: Instant, born: Instant, kind: Kind, body: &[u8]) {
+    /// Sends a payload through the edge. Without one it is lost, like any other packet.
+    pub fn send(&mut self, now: Instant, sent_at: Instant, kind: Kind, body: &[u8]) {
         if let Some(at) = self.edge {
-            self.send_to(now, at, born, kind, body);
+            self.send_to(now, at, sent_at, kind, body);
         }
     }
 
@@ -173,7 +173,7 @@ impl Attachment {
             Down::Detached => {}
             Down::Elsewhere => self.dismiss(now, at, Reason::Capacity),
             Down::Prefer(sibling) if from_edge => self.prefer(now, sibling),
-            Down::Refuge(site) if from_edge => self.take_refuge_at(now, site),
+            Down::FallbackSite(site) if from_edge => self.fall_back_to(now, site),
             Down::Away { link } => {
                 self.session_mut(at).link = Some(link);
                 self.describe_path(now, at);
@@ -181,7 +181,7 @@ impl Attachment {
             Down::Failing(relay) if self.edge.is_some_and(|at| self.edges[at].hint.id == relay) => {
                 self.handle_report(now);
             }
-            Down::Prefer(_) | Down::Refuge(_) | Down::Failing(_) => {}
+            Down::Prefer(_) | Down::FallbackSite(_) | Down::Failing(_) => {}
         }
         self.review_at = now;
         None
@@ -285,7 +285,7 @@ impl Attachment {
         let calm = self.need == Need::Nothing
             && self.edge.is_some_and(|at| self.edges[at].merit() == (0, 0))
             && connected.clone().count() == roles
-            && connected.all(|edge| edge.standing(now) == Standing::Fit);
+            && connected.all(|edge| edge.edge_rank(now) == EdgeRank::Fit);
         if calm { CALM_REVIEW } else { REVIEW }
     }
 
@@ -295,17 +295,17 @@ impl Attachment {
         }
     }
 
-    fn send_to(&mut self, now: Instant, at: usize, born: Instant, kind: Kind, body: &[u8]) {
-        let parcel = Parcel {
-            born: born.into(),
-            due: born + USEFUL_FOR,
+    fn send_to(&mut self, now: Instant, at: usize, sent_at: Instant, kind: Kind, body: &[u8]) {
+        let payload = Payload {
+            sent_at: sent_at.into(),
+            deadline: sent_at + USEFUL_FOR,
             class: kind.class(),
             flow: 0,
             link_state: false,
             head: &[kind as u8],
             body,
         };
-        self.trunks.send(now, Peer::Access(self.session(at).id), parcel);
+        self.trunks.send(now, Peer::Access(self.session(at).id), payload);
     }
 
     fn index_of(&self, id: AccessId) -> Option<usize> {

@@ -1,11 +1,11 @@
 //! Which edge to send through, and which to name as the standby.
 
-use trunk::{Health, Parcels, Peer};
-use wire::access::{FAR_REFUGE, Up};
+use trunk::{Health, Payloads, Peer};
+use wire::access::{FAR_FALLBACK_SITE, Up};
 use wire::{Instant, Kind, RelayId, SiteId, Span};
 
 use super::Attachment;
-use super::edges::Standing;
+use super::edges::EdgeRank;
 
 /// With only new trunks, the wait for a nearer site than the one that answered: time for another hello.
 const WAIT_FOR_NEARER: Span = Span::from_millis(550);
@@ -51,10 +51,10 @@ impl Attachment {
     /// its losses in less time than it takes to reach another site.
     pub(super) fn runner_up(&self, now: Instant) -> Option<usize> {
         let others = (0..self.edges.len()).filter(|&at| Some(at) != self.edge);
-        let working = others.filter(|&at| self.edges[at].standing(now) < Standing::Dead);
+        let working = others.filter(|&at| self.edges[at].edge_rank(now) < EdgeRank::Dead);
         working.min_by_key(|&at| {
             let edge = &self.edges[at];
-            (edge.is_dismissed(), edge.distance, edge.standing(now), edge.merit(), Some(at) != self.standby)
+            (edge.is_dismissed(), edge.distance, edge.edge_rank(now), edge.merit(), Some(at) != self.standby)
         })
     }
 
@@ -88,7 +88,7 @@ impl Attachment {
     }
 
     /// From now on `site` counts as the nearest to home, so the standby will be there.
-    pub(super) fn take_refuge_at(&mut self, now: Instant, site: SiteId) {
+    pub(super) fn fall_back_to(&mut self, now: Instant, site: SiteId) {
         let distance = self.edges.iter().find(|edge| edge.hint.id.site == site).map(|edge| edge.distance);
         let Some(distance @ 2..) = distance else { return };
         for edge in self.edges.iter_mut().filter(|edge| (1..=distance).contains(&edge.distance)) {
@@ -130,9 +130,9 @@ impl Attachment {
         let (edge, session) = (&self.edges[at], self.session(at));
         let as_near = candidate.distance <= edge.distance;
         let waited = now - session.dismissed.unwrap_or(session.since) >= WAIT_BEFORE_FARTHER;
-        match (edge.standing(now), candidate.standing(now)) {
+        match (edge.edge_rank(now), candidate.edge_rank(now)) {
             _ if self.has_edge_failed(now, at, next) => true,
-            (Standing::Dead, _) => as_near && self.is_edge_reported(now) && now >= self.patient_until,
+            (EdgeRank::Dead, _) => as_near && self.is_edge_reported(now) && now >= self.patient_until,
             _ if edge.is_dismissed() => !candidate.is_dismissed() && (as_near || waited),
             // There is nothing to lose, so a nearer relay is taken however badly it has behaved.
             _ if self.admission.is_late
@@ -141,7 +141,7 @@ impl Attachment {
             {
                 true
             }
-            (Standing::Poor, Standing::Fit) => {
+            (EdgeRank::Poor, EdgeRank::Fit) => {
                 let is_close = self.round_trip(next) < self.round_trip(at) + WORTH_A_DETOUR;
                 // A policer drops video, so then it takes a while to rule that out.
                 let sends_video = self.admission.video.request.video.is_some();
@@ -149,21 +149,21 @@ impl Attachment {
                 let is_to_blame = self.is_edge_reported(now) || !is_policed;
                 is_to_blame && self.next_free_move.is_due(now) && (as_near || waited && is_close)
             }
-            (Standing::Fit, Standing::Poor) => {
+            (EdgeRank::Fit, EdgeRank::Poor) => {
                 let has_healed = self.session(next).health == Health::Good && !candidate.is_dismissed();
                 has_healed
                     && now - since >= HOME_READY
                     && self.round_trip(at) > self.round_trip(next) + WORTH_A_DETOUR
             }
-            (Standing::Fit, Standing::Fit) if self.recommended == Some(next) => true,
-            (Standing::Fit, Standing::Fit) => {
+            (EdgeRank::Fit, EdgeRank::Fit) if self.recommended == Some(next) => true,
+            (EdgeRank::Fit, EdgeRank::Fit) => {
                 let is_suffering = edge.distance > 0
                     && (self.admission.is_video_shed()
                         || self.round_trip(at) > self.round_trip(next) + WORTH_A_DETOUR);
                 let wait = if is_suffering {
-                    HOME_READY.scaled(1.0 + self.lot)
+                    HOME_READY.scaled(1.0 + self.hash_bucket)
                 } else {
-                    HOME_STEADY + HOME_SPREAD.scaled(self.lot)
+                    HOME_STEADY + HOME_SPREAD.scaled(self.hash_bucket)
                 };
                 // A better rank among siblings is not worth more loss.
                 let is_no_worse = candidate.distance < edge.distance || self.loss(next) <= self.loss(at);
@@ -184,7 +184,7 @@ impl Attachment {
     /// Attaches to `next`, and replays there whatever the old edge has not acknowledged.
     fn move_to(&mut self, now: Instant, next: usize) {
         let old = self.edge.replace(next);
-        let has_failed = old.is_some_and(|old| self.edges[old].standing(now) != Standing::Fit)
+        let has_failed = old.is_some_and(|old| self.edges[old].edge_rank(now) != EdgeRank::Fit)
             || self.is_edge_reported(now);
         (self.recommended, self.reported, self.overtaken) = (None, Instant::default(), None);
         if let Some(home) = old.filter(|&old| self.edges[old].distance == 0) {
@@ -194,10 +194,10 @@ impl Attachment {
         self.session_mut(next).attached = true;
         self.admission.moved(now, true);
         let is_away = self.edges[next].distance > 0;
-        let is_far = is_away && self.round_trip(next) > FAR_REFUGE;
+        let is_far = is_away && self.round_trip(next) > FAR_FALLBACK_SITE;
         // A silence is often a false alarm, and the word of an edge so far away comes too late to undo it.
-        let is_late = is_far && old.is_some_and(|old| self.edges[old].standing(now) == Standing::Dead);
-        let holds_video = is_far || (is_away && self.admission.is_refuge_narrow);
+        let is_late = is_far && old.is_some_and(|old| self.edges[old].edge_rank(now) == EdgeRank::Dead);
+        let holds_video = is_far || (is_away && self.admission.is_fallback_site_narrow);
         (self.admission.is_late, self.admission.holds_video) = (is_late, holds_video);
         let is_worth_replaying = |kind| match kind {
             // They were meant for the old edge.
@@ -207,7 +207,7 @@ impl Attachment {
             Kind::Audio => !is_far,
             Kind::Control => true,
         };
-        let mut unacknowledged = Parcels::default();
+        let mut unacknowledged = Payloads::default();
         if let Some(old) = old {
             let id = self.session(old).id;
             if has_failed {
@@ -228,9 +228,9 @@ impl Attachment {
         self.standby = None;
         self.standby = self.choose_standby(now);
         self.ask(now);
-        for (born, parcel) in unacknowledged.iter() {
-            if let Some((kind, body)) = super::split(parcel).filter(|&(kind, _)| is_worth_replaying(kind)) {
-                self.send(now, born.at, kind, body);
+        for (sent_at, payload) in unacknowledged.iter() {
+            if let Some((kind, body)) = super::split(payload).filter(|&(kind, _)| is_worth_replaying(kind)) {
+                self.send(now, sent_at.at, kind, body);
             }
         }
     }

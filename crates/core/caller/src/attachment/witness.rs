@@ -96,7 +96,7 @@ impl Attachment {
         let is_clean = edge.loss == 0.0 && now >= self.session(next).since + LONGEST_STALL;
         // An opinion from another site takes so long that the failure would be heard, so a cable gets the benefit of the doubt.
         let is_far = self.edges[next].hint.id.site != self.edges[at].hint.id.site;
-        let is_flawless = is_clean && self.is_cable(&edge) && edge.swelling < FLAWLESS;
+        let is_flawless = is_clean && self.is_cable(&edge) && edge.queueing_delay < FLAWLESS;
         let confirmation = match self.session(next).watches {
             _ if is_clean && !self.has_stalled => Span::ZERO,
             // A witness that answers, and reports nothing, speaks for the edge.
@@ -116,7 +116,7 @@ impl Attachment {
     }
 
     fn is_cable(&self, edge: &Quality) -> bool {
-        edge.loss == 0.0 && edge.swelling < STEADY && !self.has_stalled
+        edge.loss == 0.0 && edge.queueing_delay < STEADY && !self.has_stalled
     }
 
     /// Whether there is such an opinion that only has to stand a little longer.

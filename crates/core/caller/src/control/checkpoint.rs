@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wire::access::{Refusal, Ticket};
 use wire::{Credential, Leg};
 
-use super::letter::{Cursor, Letter, LineId};
+use super::fragment::{Cursor, MessageFragment, MessageStreamId};
 use super::slot::{self, Base};
 
 /// All that a party needs to resume. It holds the text of undelivered messages, but no key.
@@ -30,14 +30,14 @@ pub struct Sent {
     pub written: Cursor,
     pub acked: Cursor,
     pub delivered: Cursor,
-    pub letters: Vec<Letter>,
+    pub fragments: Vec<MessageFragment>,
 }
 
 impl Checkpoint {
     /// That of a party which has done nothing yet.
-    pub(crate) fn blank(leg: Leg, line: LineId) -> Self {
-        let start = Cursor::start(line);
-        let sent = Sent { written: start, acked: start, delivered: start, letters: Vec::new() };
+    pub(crate) fn blank(leg: Leg, stream: MessageStreamId) -> Self {
+        let start = Cursor::start(stream);
+        let sent = Sent { written: start, acked: start, delivered: start, fragments: Vec::new() };
         Self { leg, ticket: None, sent, received: Vec::new(), refusal: None, base: None, bases: Vec::new() }
     }
 
@@ -61,9 +61,9 @@ impl Checkpoint {
         self.received.last().map_or(0, |cursor| cursor.seq)
     }
 
-    /// The same, among the messages of one `line`.
-    pub fn received_in(&self, line: LineId) -> u64 {
-        self.received.iter().find(|cursor| cursor.line == line).map_or(0, |cursor| cursor.seq)
+    /// The same, among the messages of one `stream`.
+    pub fn received_in(&self, stream: MessageStreamId) -> u64 {
+        self.received.iter().find(|cursor| cursor.stream == stream).map_or(0, |cursor| cursor.seq)
     }
 }
 

@@ -1,4 +1,4 @@
-//! When to look in the mailbox: on joining, while the other party is silent, and when a letter is missing.
+//! When to look in the mailbox: on joining, while the other party is silent, and when a fragment is missing.
 
 use wire::mail::Request;
 use wire::{Instant, Span};
@@ -8,14 +8,14 @@ use super::{MAIL_RETRY, Post};
 use crate::backoff::Backoff;
 use crate::event::{ControlError, Event, Events};
 
-/// A sender that is present resends a missing letter by itself, in about this long.
+/// A sender that is present resends a missing fragment by itself, in about this long.
 const WAIT_FOR_RESEND: Span = Span::from_millis(800);
 
-/// The letters that answer one fetch arrive within about this of each other.
+/// The fragments that answer one fetch arrive within about this of each other.
 const BATCH: Span = Span::from_millis(40);
 
-/// A letter that this many answers have not found is not there, so none after it was acknowledged. One is not
-/// enough: it may have been on its way since before the letter was stored.
+/// A fragment that this many answers have not found is not there, so none after it was acknowledged. One is not
+/// enough: it may have been on its way since before the fragment was stored.
 const FRUITLESS_ANSWERS: u8 = 6;
 
 /// By then each of a cell's three copies has been tried.
@@ -32,9 +32,9 @@ pub struct Collecting {
     turn: usize,
     /// Which of the store's copies is asked for.
     copy: u8,
-    /// Answers in a row in which the letter that was wanted did not open.
+    /// Answers in a row in which the fragment that was wanted did not open.
     damaged: u8,
-    /// The slot of a letter that has expired, and that message's number.
+    /// The slot of a fragment that has expired, and that message's number.
     expired: Option<(u64, u64)>,
 }
 
@@ -71,7 +71,7 @@ impl Collecting {
         self.fruitless >= FRUITLESS_ANSWERS
     }
 
-    /// Whether a letter expired before it was collected, and has not come from its sender since.
+    /// Whether a fragment expired before it was collected, and has not come from its sender since.
     pub fn has_missed(&self, incoming: &Incoming) -> bool {
         self.expired.is_some_and(|(at, _)| incoming.awaiting(at, false).is_some())
     }
@@ -87,7 +87,7 @@ impl Collecting {
         self.timer = Some(Backoff::starting(now + BATCH));
     }
 
-    /// Takes in the end of the answer to a fetch. A letter that was `found` is waited for, however often it fails to come.
+    /// Takes in the end of the answer to a fetch. A fragment that was `found` is waited for, however often it fails to come.
     pub fn handle_fetched(&mut self, now: Instant, from: u64, found: bool, incoming: &mut Incoming) {
         self.owed.take_if(|owed| *owed == from);
         let was_fruitless = std::mem::take(&mut self.unanswered) && !found;
@@ -97,7 +97,7 @@ impl Collecting {
         }
     }
 
-    /// The letter in the slot `at` did not open. If it is wanted, the next fetch goes to another office and another copy.
+    /// The fragment in the slot `at` did not open. If it is wanted, the next fetch goes to another office and another copy.
     pub fn handle_damage(&mut self, at: u64, incoming: &Incoming, events: &mut Events) {
         if incoming.lacks_stored() != Some(at) {
             return;
@@ -109,7 +109,7 @@ impl Collecting {
         }
     }
 
-    /// The letter in the slot `at` will not come from the mailbox. If it is awaited the owner is told, once.
+    /// The fragment in the slot `at` will not come from the mailbox. If it is awaited the owner is told, once.
     pub fn handle_expiry(&mut self, at: u64, present: bool, incoming: &mut Incoming, events: &mut Events) {
         incoming.handle_expiry(at);
         let Some(seq) = incoming.awaiting(at, present) else { return };

@@ -1,8 +1,8 @@
-//! Sending letters straight to the other party, and noticing when that does not work.
+//! Sending fragments straight to the other party, and noticing when that does not work.
 
 use wire::{Instant, Span};
 
-use super::letter::{Letter, MAX_TEXT};
+use super::fragment::{MAX_TEXT, MessageFragment};
 use super::outgoing::Outgoing;
 use crate::backoff::Backoff;
 
@@ -19,19 +19,19 @@ const SLACK: Span = Span::from_millis(60);
 const LONGEST_PAUSE: Span = Span::from_secs(2);
 
 /// Enough to draw a receipt if the way is open again, and few enough to leave the pace to the mailbox.
-const LETTERS_WHILE_STALLED: u64 = 4;
+const FRAGMENTS_WHILE_STALLED: u64 = 4;
 
 /// Go-back-N. Each hop repairs its own losses, so what is lost from end to end is lost in long runs.
 pub struct Direct {
-    /// Letters up to this one are on their way.
+    /// Fragments up to this one are on their way.
     position: u64,
-    /// The receiver says that letters up to this one have arrived.
+    /// The receiver says that fragments up to this one have arrived.
     arrived: u64,
     round_trip: Option<Span>,
-    /// The letter that is being timed, and when it left.
+    /// The fragment that is being timed, and when it left.
     timed: Option<(u64, Instant)>,
     overdue: Backoff,
-    /// While a receipt is overdue: the last letter to be tried meanwhile.
+    /// While a receipt is overdue: the last fragment to be tried meanwhile.
     stalled: Option<u64>,
 }
 
@@ -46,7 +46,7 @@ impl Direct {
         self.stalled.is_some()
     }
 
-    /// The last letter that may be sent.
+    /// The last fragment that may be sent.
     pub fn limit(&self) -> u64 {
         self.stalled.unwrap_or(u64::MAX)
     }
@@ -55,32 +55,32 @@ impl Direct {
         self.overdue.at
     }
 
-    /// Whether any letter up to `limit` is waiting to leave.
-    pub fn has_letters(&self, line: &Outgoing, limit: u64) -> bool {
-        self.position.max(line.first() - 1) < limit
+    /// Whether any fragment up to `limit` is waiting to leave.
+    pub fn has_fragments(&self, stream: &Outgoing, limit: u64) -> bool {
+        self.position.max(stream.first() - 1) < limit
     }
 
     /// As many of those as fit in one note.
-    pub fn take_letters(&mut self, now: Instant, line: &Outgoing, limit: u64) -> Vec<Letter> {
-        let mut letters: Vec<Letter> = Vec::new();
+    pub fn take_fragments(&mut self, now: Instant, stream: &Outgoing, limit: u64) -> Vec<MessageFragment> {
+        let mut fragments: Vec<MessageFragment> = Vec::new();
         let mut size = 0;
-        for letter in line.after(self.position).map(|pending| &pending.letter) {
-            size += letter.size();
-            if letter.number > limit || size > MAX_TEXT && !letters.is_empty() {
+        for fragment in stream.after(self.position).map(|pending| &pending.fragment) {
+            size += fragment.size();
+            if fragment.number > limit || size > MAX_TEXT && !fragments.is_empty() {
                 break;
             }
-            self.position = letter.number;
-            letters.push(letter.clone());
+            self.position = fragment.number;
+            fragments.push(fragment.clone());
         }
-        if self.overdue.at == Instant::NEVER && !letters.is_empty() {
+        if self.overdue.at == Instant::NEVER && !fragments.is_empty() {
             self.timed = Some((self.position, now));
             self.overdue = Backoff::starting(now + self.patience());
         }
-        letters
+        fragments
     }
 
-    /// The receiver says how far letters have `arrived`; `delivered` is whether its receipt was news.
-    pub fn handle_progress(&mut self, now: Instant, line: &Outgoing, arrived: u64, delivered: bool) {
+    /// The receiver says how far fragments have `arrived`; `delivered` is whether its receipt was news.
+    pub fn handle_progress(&mut self, now: Instant, stream: &Outgoing, arrived: u64, delivered: bool) {
         if let Some((_, sent)) = self.timed.take_if(|&mut (number, _)| arrived >= number) {
             let sample = (now - sent).min(LONGEST_ROUND_TRIP);
             self.round_trip = Some(self.round_trip.map_or(sample, |mean| (mean * 3 + sample) / 4));
@@ -89,7 +89,7 @@ impl Direct {
         let advanced = std::mem::replace(&mut self.arrived, arrived) < arrived;
         if advanced || delivered {
             self.position = self.position.max(arrived);
-            let waiting = self.position > line.delivered.number;
+            let waiting = self.position > stream.delivered.number;
             self.overdue = Backoff::starting(if waiting { now + self.patience() } else { Instant::NEVER });
             self.stalled = None;
         }
@@ -101,12 +101,12 @@ impl Direct {
     }
 
     /// Runs the timer.
-    pub fn advance(&mut self, now: Instant, line: &Outgoing) {
+    pub fn advance(&mut self, now: Instant, stream: &Outgoing) {
         if self.overdue.is_due(now) {
             self.overdue.tried(now, [self.patience(), LONGEST_PAUSE]);
-            // If all have arrived it is the receipt that was lost, and one letter will draw another.
-            self.position = self.arrived.min(line.saved.saturating_sub(1));
-            self.stalled = Some(self.position.max(line.first() - 1) + LETTERS_WHILE_STALLED);
+            // If all have arrived it is the receipt that was lost, and one fragment will draw another.
+            self.position = self.arrived.min(stream.saved.saturating_sub(1));
+            self.stalled = Some(self.position.max(stream.first() - 1) + FRAGMENTS_WHILE_STALLED);
         }
     }
 

@@ -7,21 +7,21 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use wire::access::Refusal;
 use wire::prefetch::Pass;
 
-use super::letter::{Cursor, Letter, LineId, Note, Receipt, Role};
-use super::line::Line;
-use super::outgoing::WINDOW_LETTERS;
+use super::fragment::{Cursor, MessageFragment, MessageStreamId, Note, Receipt, Role};
+use super::outgoing::WINDOW_FRAGMENTS;
 use super::slot::{self, Base};
+use super::stream::MessageStream;
 use crate::event::{ControlError, Event, Events};
 
-/// Letters further ahead of the saved cursor than this are dropped, to be sent or fetched again.
-const HELD_LETTERS: u64 = 2 * WINDOW_LETTERS;
+/// Fragments further ahead of the saved cursor than this are dropped, to be sent or fetched again.
+const HELD_FRAGMENTS: u64 = 2 * WINDOW_FRAGMENTS;
 
 /// A hostile party could start lines without end, and fill each. An honest one starts a line when it restarts
-/// without its state, and leaves few letters stuck in the last.
-const MOST_LINES: usize = 1_024;
-const MOST_HELD: usize = 8 * HELD_LETTERS as usize;
+/// without its state, and leaves few fragments stuck in the last.
+const MOST_STREAMS: usize = 1_024;
+const MOST_HELD: usize = 8 * HELD_FRAGMENTS as usize;
 
-/// Letters that the mailbox has on one shelf, and that have not arrived.
+/// Fragments that the mailbox has on one shelf, and that have not arrived.
 struct Shortfall {
     /// The last slot that is in use there.
     end: u64,
@@ -30,14 +30,14 @@ struct Shortfall {
 }
 
 pub struct Incoming {
-    lines: Vec<Line>,
+    streams: Vec<MessageStream>,
     /// The line of its latest note.
-    present: Option<LineId>,
+    present: Option<MessageStreamId>,
     /// The highest slot that it is known to have filled.
     highest: u64,
     /// What is missing up to this slot can't be had, so later lines no longer wait for it.
     forsaken: u64,
-    /// A line has appeared, and the mailbox has yet to say whether an earlier one left letters there.
+    /// A line has appeared, and the mailbox has yet to say whether an earlier one left fragments there.
     pub unsure: bool,
     /// The cursors after the events that a durable owner has yet to deal with.
     unhandled: Option<VecDeque<Cursor>>,
@@ -47,9 +47,9 @@ impl Incoming {
     pub fn new(saved: &[Cursor], bases: &[Base], durable: bool) -> Self {
         // An earlier version saved no bases, and had no other than this.
         let bases = bases.iter().copied().chain(std::iter::repeat(Base::Seen(0)));
-        let lines = saved.iter().zip(bases).map(|(&at, base)| Line::new(at, base)).collect();
+        let streams = saved.iter().zip(bases).map(|(&at, base)| MessageStream::new(at, base)).collect();
         Self {
-            lines,
+            streams,
             present: None,
             highest: 0,
             forsaken: 0,
@@ -59,20 +59,20 @@ impl Incoming {
     }
 
     pub fn snapshot(&self) -> (Vec<Cursor>, Vec<Base>) {
-        self.lines.iter().map(|line| (line.handled, line.base)).unzip()
+        self.streams.iter().map(|stream| (stream.handled, stream.base)).unzip()
     }
 
-    pub fn knows(&self, id: LineId) -> bool {
-        self.lines.iter().any(|line| line.read.line == id)
+    pub fn knows(&self, id: MessageStreamId) -> bool {
+        self.streams.iter().any(|stream| stream.read.stream == id)
     }
 
     /// The line `id`, which is started if it is new and there is room.
-    fn line(&mut self, id: LineId) -> Option<&mut Line> {
-        if !self.knows(id) && self.lines.len() < MOST_LINES {
-            self.lines.reserve_exact(1);
-            self.lines.push(Line::new(Cursor::start(id), Base::Unknown));
+    fn stream(&mut self, id: MessageStreamId) -> Option<&mut MessageStream> {
+        if !self.knows(id) && self.streams.len() < MOST_STREAMS {
+            self.streams.reserve_exact(1);
+            self.streams.push(MessageStream::new(Cursor::start(id), Base::Unknown));
         }
-        self.lines.iter_mut().find(|line| line.read.line == id)
+        self.streams.iter_mut().find(|stream| stream.read.stream == id)
     }
 
     /// Takes in what a note says of its sender's line.
@@ -80,131 +80,136 @@ impl Incoming {
         if delivered.number.max(delivered.seq).max(base.unwrap_or(0)) > slot::LAST {
             return;
         }
-        let Some(line) = self.line(delivered.line) else { return };
-        line.base.learn(base.map_or(Base::Unknown, Base::Told));
-        line.offered = line.offered.max(holds);
-        if delivered.number > line.read.number {
+        let Some(stream) = self.stream(delivered.stream) else { return };
+        stream.base.learn(base.map_or(Base::Unknown, Base::Told));
+        stream.offered = stream.offered.max(holds);
+        if delivered.number > stream.read.number {
             // Only an earlier life of ours can have given that receipt.
-            let later = line.held.split_off(&(delivered.number + 1));
-            *line = Line { offered: holds, ..Line::new(delivered, line.base) };
-            line.hold(later.into_values());
+            let later = stream.held.split_off(&(delivered.number + 1));
+            *stream = MessageStream { offered: holds, ..MessageStream::new(delivered, stream.base) };
+            stream.hold(later.into_values());
             events.push_back(Event::ControlFailed(ControlError::AlreadyDelivered { seq: delivered.seq }));
             events.extend(delivered.closed.then_some(Event::PeerHungUp));
         }
-        self.present = Some(delivered.line);
+        self.present = Some(delivered.stream);
     }
 
-    /// Takes in a letter, from wherever it came, and says whether it was the next one.
-    pub fn handle_letter(&mut self, id: LineId, letter: Letter) -> bool {
-        let held: usize = self.lines.iter().map(|line| line.held.len()).sum();
-        if held >= MOST_HELD || letter.seq > slot::LAST {
+    /// Takes in a fragment, from wherever it came, and says whether it was the next one.
+    pub fn handle_fragment(&mut self, id: MessageStreamId, fragment: MessageFragment) -> bool {
+        let held: usize = self.streams.iter().map(|stream| stream.held.len()).sum();
+        if held >= MOST_HELD || fragment.seq > slot::LAST {
             return false;
         }
-        let Some(line) = self.line(id) else { return false };
-        let next = letter.number == line.arrived + 1;
-        if !(line.arrived + 1..=line.saved.number + HELD_LETTERS).contains(&letter.number) {
+        let Some(stream) = self.stream(id) else { return false };
+        let next = fragment.number == stream.arrived + 1;
+        if !(stream.arrived + 1..=stream.saved.number + HELD_FRAGMENTS).contains(&fragment.number) {
             return false;
         }
-        line.hold([letter]);
+        stream.hold([fragment]);
         next
     }
 
-    /// Takes in a letter that was stored in the slot `at`, and says whether that was news.
-    pub fn handle_stored(&mut self, at: u64, id: LineId, letter: Letter) -> bool {
-        let Some(base) = at.checked_sub(letter.number).filter(|_| at <= slot::LAST) else { return false };
-        self.line(id).is_some_and(|line| line.base.learn(Base::Seen(base))) | self.handle_letter(id, letter)
+    /// Takes in a fragment that was stored in the slot `at`, and says whether that was news.
+    pub fn handle_stored(&mut self, at: u64, id: MessageStreamId, fragment: MessageFragment) -> bool {
+        let Some(base) = at.checked_sub(fragment.number).filter(|_| at <= slot::LAST) else { return false };
+        self.stream(id).is_some_and(|stream| stream.base.learn(Base::Seen(base)))
+            | self.handle_fragment(id, fragment)
     }
 
-    /// Takes in the mailbox's highest slot, and says whether it was news of letters to fetch.
+    /// Takes in the mailbox's highest slot, and says whether it was news of fragments to fetch.
     pub fn handle_highest(&mut self, highest: u64) -> bool {
         let before = self.highest;
         self.highest = before.max(highest);
         highest > before && self.lacks_stored().is_some()
     }
 
-    /// The letter in the slot `at` has expired, so it can't show whose it was. It is put down to the last line that fits.
+    /// The fragment in the slot `at` has expired, so it can't show whose it was. It is put down to the last line that fits.
     pub fn handle_expiry(&mut self, at: u64) {
-        let on_shelf = self.lines.iter_mut().filter(|line| line.shelf() == slot::shelf(at));
-        if let Some(line) = on_shelf.max_by_key(|line| line.is_in_mailbox()) {
-            line.base = Base::Seen(line.slot(0));
+        let on_seq_range = self.streams.iter_mut().filter(|stream| stream.seq_range() == slot::seq_range(at));
+        if let Some(stream) = on_seq_range.max_by_key(|stream| stream.is_in_mailbox()) {
+            stream.base = Base::Seen(stream.slot(0));
         }
     }
 
     /// Turns into events the messages that are whole, and that nothing must come before.
     pub fn deliver(&mut self, events: &mut Events) {
         let awaited = self.shortfalls().into_iter().map(|it| it.end).find(|&end| end > self.forsaken);
-        let must_wait = |line: &Line| {
-            awaited.is_some_and(|end| line.age() >= end) || self.unsure && line.base == Base::Unknown
+        let must_wait = |stream: &MessageStream| {
+            awaited.is_some_and(|end| stream.age() >= end) || self.unsure && stream.base == Base::Unknown
         };
-        self.lines.sort_by_key(Line::age);
-        for line in self.lines.iter_mut().take_while(|line| !must_wait(line)) {
-            while let Some(event) = line.read() {
+        self.streams.sort_by_key(MessageStream::age);
+        for stream in self.streams.iter_mut().take_while(|stream| !must_wait(stream)) {
+            while let Some(event) = stream.read() {
                 events.push_back(event);
                 match &mut self.unhandled {
-                    Some(unhandled) => unhandled.push_back(line.read),
-                    None => (line.handled, line.saved) = (line.read, line.read),
+                    Some(unhandled) => unhandled.push_back(stream.read),
+                    None => (stream.handled, stream.saved) = (stream.read, stream.read),
                 }
             }
         }
     }
 
     /// The line of the oldest message that a durable owner has not dealt with.
-    pub fn line_in_hand(&self) -> Option<LineId> {
-        Some(self.unhandled.as_ref()?.front()?.line)
+    pub fn stream_in_hand(&self) -> Option<MessageStreamId> {
+        Some(self.unhandled.as_ref()?.front()?.stream)
     }
 
     /// The owner has dealt with the oldest message that it had not dealt with.
     pub fn handled(&mut self) {
         if let Some(cursor) = self.unhandled.as_mut().and_then(VecDeque::pop_front)
-            && let Some(line) = self.line(cursor.line)
+            && let Some(stream) = self.stream(cursor.stream)
         {
-            advance(&mut line.handled, cursor);
+            advance(&mut stream.handled, cursor);
         }
     }
 
     /// These cursors are on disk. Says whether that is news.
     pub fn saved(&mut self, cursors: &[Cursor]) -> bool {
-        let is_news =
-            |&&cursor: &&Cursor| self.line(cursor.line).is_some_and(|line| advance(&mut line.saved, cursor));
+        let is_news = |&&cursor: &&Cursor| {
+            self.stream(cursor.stream).is_some_and(|stream| advance(&mut stream.saved, cursor))
+        };
         cursors.iter().filter(is_news).count() > 0
     }
 
     pub fn receipt(&self) -> Option<Receipt> {
-        let line = self.lines.iter().find(|line| Some(line.read.line) == self.present)?;
-        Some(Receipt { cursor: line.saved, arrived: line.arrived })
+        let stream = self.streams.iter().find(|stream| Some(stream.read.stream) == self.present)?;
+        Some(Receipt { cursor: stream.saved, arrived: stream.arrived })
     }
 
-    /// The slot of the next letter of each line.
+    /// The slot of the next fragment of each line.
     pub fn wanted(&self) -> impl ExactSizeIterator<Item = u64> {
-        self.lines.iter().map(Line::wanted)
+        self.streams.iter().map(MessageStream::wanted)
     }
 
-    /// Whether a letter that the sender has offered is missing.
+    /// Whether a fragment that the sender has offered is missing.
     pub fn lacks_offered(&self) -> bool {
-        self.lines.iter().any(|line| Some(line.read.line) == self.present && line.offered.1 > line.arrived)
+        self.streams
+            .iter()
+            .any(|stream| Some(stream.read.stream) == self.present && stream.offered.1 > stream.arrived)
     }
 
     /// What the mailbox is known to have and we have not, from the oldest shelf.
     fn shortfalls(&self) -> Vec<Shortfall> {
-        let ends = self.lines.iter().map(|line| slot::end_before(line.slot(0))).chain([self.highest]);
+        let ends = self.streams.iter().map(|stream| slot::end_before(stream.slot(0))).chain([self.highest]);
         let ends: BTreeSet<_> = ends.filter(|&end| end > 0).collect();
-        let mut shelves = BTreeMap::<_, Vec<_>>::new();
-        for line in self.lines.iter().filter(|line| line.is_in_mailbox()) {
-            shelves.entry(line.shelf()).or_default().push(line);
+        let mut seq_ranges = BTreeMap::<_, Vec<_>>::new();
+        for stream in self.streams.iter().filter(|stream| stream.is_in_mailbox()) {
+            seq_ranges.entry(stream.seq_range()).or_default().push(stream);
         }
         let shortfall = |end| {
-            // Its last letter will show whose shelf it is. Only an earlier version lets lines share one.
-            let Some(lines) = shelves.get(&slot::shelf(end)) else {
+            // Its last fragment will show whose shelf it is. Only an earlier version lets lines share one.
+            let Some(streams) = seq_ranges.get(&slot::seq_range(end)) else {
                 return Some(Shortfall { end, from: end });
             };
-            let reaches_end = lines.iter().any(|line| line.wanted() > end);
-            let short = lines.iter().filter(|line| line.wanted() <= end && (!reaches_end || line.has_gap()));
-            Some(Shortfall { end, from: short.map(|line| line.wanted()).min()? })
+            let reaches_end = streams.iter().any(|stream| stream.wanted() > end);
+            let short =
+                streams.iter().filter(|stream| stream.wanted() <= end && (!reaches_end || stream.has_gap()));
+            Some(Shortfall { end, from: short.map(|stream| stream.wanted()).min()? })
         };
         ends.into_iter().filter_map(shortfall).collect()
     }
 
-    /// The slot to fetch from, if letters are known to be missing. The latest shelf may still fill, so it is never passed over.
+    /// The slot to fetch from, if fragments are known to be missing. The latest shelf may still fill, so it is never passed over.
     pub fn lacks_stored(&self) -> Option<u64> {
         self.shortfalls().iter().find(|it| it.end > self.forsaken || it.end == self.highest).map(|it| it.from)
     }
@@ -217,41 +222,43 @@ impl Incoming {
         ends.len() > 1
     }
 
-    /// The message whose letter in the slot `at` is awaited, unless the sender is `present` and can send it again.
+    /// The message whose fragment in the slot `at` is awaited, unless the sender is `present` and can send it again.
     pub fn awaiting(&self, at: u64, present: bool) -> Option<u64> {
-        let is_offered = |line: &Line| (line.offered.0..=line.offered.1).contains(&(line.arrived + 1));
-        match self.lines.iter().find(|line| line.wanted() == at) {
-            Some(line) if present && Some(line.read.line) == self.present && is_offered(line) => None,
-            Some(line) => Some(line.read.seq + 1),
-            None => self.lines.iter().all(|line| line.shelf() != slot::shelf(at)).then_some(1),
+        let is_offered =
+            |stream: &MessageStream| (stream.offered.0..=stream.offered.1).contains(&(stream.arrived + 1));
+        match self.streams.iter().find(|stream| stream.wanted() == at) {
+            Some(stream) if present && Some(stream.read.stream) == self.present && is_offered(stream) => None,
+            Some(stream) => Some(stream.read.seq + 1),
+            None => self.streams.iter().all(|stream| stream.seq_range() != slot::seq_range(at)).then_some(1),
         }
     }
 
     /// Whether the mailbox is known to hold no goodbye, given that its highest slot is `highest`.
     pub fn is_open(&self, highest: u64) -> bool {
-        let parting =
-            |line: &Line| line.held.last_key_value().is_some_and(|(_, it)| it.role == Role::Goodbye);
-        let is_seen = highest == 0 || self.lines.iter().any(|line| line.has(highest));
-        is_seen && !self.is_closed() && !self.lines.iter().any(parting)
+        let parting = |stream: &MessageStream| {
+            stream.held.last_key_value().is_some_and(|(_, it)| it.role == Role::Goodbye)
+        };
+        let is_seen = highest == 0 || self.streams.iter().any(|stream| stream.has(highest));
+        is_seen && !self.is_closed() && !self.streams.iter().any(parting)
     }
 
     /// Whether the goodbye was read.
     pub fn is_closed(&self) -> bool {
-        self.lines.iter().any(|line| line.read.closed)
+        self.streams.iter().any(|stream| stream.read.closed)
     }
 
     /// The refusal that the other party left on, if it did.
     pub fn refusal(&self) -> Option<Refusal> {
-        self.lines.iter().find_map(|line| line.refusal)
+        self.streams.iter().find_map(|stream| stream.refusal)
     }
 
     pub fn prefetch(&self, pass: Pass) {
-        self.lines.iter().for_each(|line| pass.fetch(line));
+        self.streams.iter().for_each(|stream| pass.fetch(stream));
     }
 
     /// Whether all that was read has been dealt with and saved.
     pub fn is_saved(&self) -> bool {
-        self.lines.iter().all(|line| line.saved == line.read)
+        self.streams.iter().all(|stream| stream.saved == stream.read)
     }
 }
 
@@ -268,17 +275,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_hostile_party_can_not_start_lines_or_leave_letters_without_end() {
-        for (lines, letters) in [(2_000, 1), (20, 2_000)] {
+    fn a_hostile_party_can_not_start_lines_or_leave_fragments_without_end() {
+        for (streams, fragments) in [(2_000, 1), (20, 2_000)] {
             let mut incoming = Incoming::new(&[], &[], false);
-            for (line, number) in
-                (0..lines).flat_map(|line| (2..letters + 2).map(move |number| (line, number)))
+            for (stream, number) in
+                (0..streams).flat_map(|stream| (2..fragments + 2).map(move |number| (stream, number)))
             {
-                let letter = Letter { number, seq: 1, mark: 0, role: Role::Continues, text: Vec::new() };
-                incoming.handle_letter(line, letter);
+                let fragment =
+                    MessageFragment { number, seq: 1, mark: 0, role: Role::Continues, text: Vec::new() };
+                incoming.handle_fragment(stream, fragment);
             }
-            let held: usize = incoming.lines.iter().map(|line| line.held.len()).sum();
-            assert!(incoming.lines.len() <= MOST_LINES && held <= MOST_HELD);
+            let held: usize = incoming.streams.iter().map(|stream| stream.held.len()).sum();
+            assert!(incoming.streams.len() <= MOST_STREAMS && held <= MOST_HELD);
         }
     }
 }

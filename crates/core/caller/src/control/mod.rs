@@ -1,18 +1,18 @@
 //! Call control: each party's messages reach the other exactly once and in order.
 //!
-//! A message is cut into `letter`s. They wait in `outgoing`, and leave by `direct` or else by `storing`.
-//! At the far end `incoming` puts them in their `line`, whether they came in a note or through `collecting`.
+//! A message is cut into `fragment`s. They wait in `outgoing`, and leave by `direct` or else by `storing`.
+//! At the far end `incoming` puts them in their `stream`, whether they came in a note or through `collecting`.
 
 mod checkpoint;
 mod collecting;
 mod direct;
+mod fragment;
 mod incoming;
-mod letter;
-mod line;
 mod outgoing;
 mod post;
 mod slot;
 mod storing;
+mod stream;
 
 use wire::access::{Refusal, Ticket};
 use wire::mail::{self, Rejection, Reply};
@@ -23,9 +23,9 @@ pub use self::checkpoint::Checkpoint;
 use self::checkpoint::Sent;
 use self::collecting::Collecting;
 use self::direct::Direct;
+use self::fragment::Note;
+pub use self::fragment::{Envelopes, MAX_MESSAGE, MessageStreamId};
 use self::incoming::Incoming;
-use self::letter::Note;
-pub use self::letter::{Envelopes, LineId, MAX_MESSAGE};
 use self::outgoing::Outgoing;
 pub use self::post::{Pace, Post};
 use self::storing::Fence;
@@ -55,7 +55,7 @@ const BENEFIT_OF_DOUBT: Span = Span::from_millis(400);
 /// taken to be down, and the call goes on without it.
 const WAIT_FOR_MAILBOX: Span = Span::from_secs(2);
 
-/// Whether, and when, letters go to the mailbox.
+/// Whether, and when, fragments go to the mailbox.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mailbox {
     /// The call has none.
@@ -81,7 +81,7 @@ pub struct Control {
     spoke: Instant,
     greeting: Backoff,
     owes_note: bool,
-    due: Instant,
+    deadline: Instant,
 }
 
 impl Control {
@@ -102,7 +102,7 @@ impl Control {
             spoke: Instant::default(),
             greeting: Backoff::default(),
             owes_note: false,
-            due: Instant::default(),
+            deadline: Instant::default(),
         }
     }
 
@@ -122,7 +122,7 @@ impl Control {
         if self.durable {
             events.push_back(Event::Save);
         } else {
-            (self.outgoing.saved, self.due) = (self.outgoing.written.number, now);
+            (self.outgoing.saved, self.deadline) = (self.outgoing.written.number, now);
             self.outgoing.saved_base = self.outgoing.base;
         }
     }
@@ -139,7 +139,7 @@ impl Control {
         self.incoming.refusal()
     }
 
-    /// A number that grows whenever a letter gets anywhere.
+    /// A number that grows whenever a fragment gets anywhere.
     pub fn progress(&self) -> u64 {
         self.outgoing.acked.number + self.incoming.wanted().sum::<u64>()
     }
@@ -157,8 +157,8 @@ impl Control {
         }
     }
 
-    pub fn line_in_hand(&self) -> Option<LineId> {
-        self.incoming.line_in_hand()
+    pub fn stream_in_hand(&self) -> Option<MessageStreamId> {
+        self.incoming.stream_in_hand()
     }
 
     pub fn handled(&mut self) {
@@ -171,7 +171,7 @@ impl Control {
             self.outgoing.saved_base = checkpoint.base;
         }
         self.owes_note |= self.incoming.saved(&checkpoint.received);
-        self.due = now;
+        self.deadline = now;
     }
 
     /// Media went to the other party, which is as good as a heartbeat.
@@ -191,7 +191,7 @@ impl Control {
     pub fn expect(&mut self, now: Instant) {
         self.present_until = self.present_until.max(now + BENEFIT_OF_DOUBT);
         self.direct.restart();
-        (self.greeting, self.due) = (Backoff::starting(now), now);
+        (self.greeting, self.deadline) = (Backoff::starting(now), now);
     }
 
     /// There is an edge again, and whatever was sent to the last may be lost.
@@ -203,26 +203,26 @@ impl Control {
 
     /// Makes the next [`Self::advance`] send a note.
     pub fn owe_note(&mut self, now: Instant) {
-        (self.owes_note, self.due) = (true, now);
+        (self.owes_note, self.deadline) = (true, now);
     }
 
     pub fn handle_note(&mut self, now: Instant, plain: &[u8], seal: &mut Seal, events: &mut Events) {
         let Ok(note) = wire::decode::<Note>(plain) else { return };
         seal.handle_echo(note.echo);
-        self.owes_note |= note.wants_echo || !note.letters.is_empty();
-        self.due = now;
+        self.owes_note |= note.wants_echo || !note.fragments.is_empty();
+        self.deadline = now;
 
-        if !self.incoming.knows(note.delivered.line) {
-            self.meet_line(now, note.base);
+        if !self.incoming.knows(note.delivered.stream) {
+            self.meet_stream(now, note.base);
         }
         self.incoming.handle_offer(&note, events);
-        for letter in note.letters {
-            if self.incoming.handle_letter(note.delivered.line, letter) {
+        for fragment in note.fragments {
+            if self.incoming.handle_fragment(note.delivered.stream, fragment) {
                 self.collecting.reset();
             }
         }
         self.deliver(now, events);
-        if let Some(receipt) = note.receipt.filter(|it| it.cursor.line == self.outgoing.written.line) {
+        if let Some(receipt) = note.receipt.filter(|it| it.cursor.stream == self.outgoing.written.stream) {
             let before = self.outgoing.delivered;
             self.outgoing.handle_receipt(receipt.cursor, events);
             self.direct.handle_progress(
@@ -235,7 +235,7 @@ impl Control {
     }
 
     /// A note has come from a line that is new to us. The end of the one before may be in the mailbox.
-    fn meet_line(&mut self, now: Instant, base: Option<u64>) {
+    fn meet_stream(&mut self, now: Instant, base: Option<u64>) {
         if let Some(from) = self.incoming.wanted().last() {
             self.collecting.owe(from);
         } else if base.is_none() && !self.collecting.is_owing() {
@@ -254,7 +254,7 @@ impl Control {
     }
 
     pub fn handle_mail(&mut self, now: Instant, reply: Reply, envelopes: &Envelopes, events: &mut Events) {
-        self.due = now;
+        self.deadline = now;
         match reply {
             Reply::Stored(at, stamp) => storing::handle_stored(&mut self.outgoing, at, stamp),
             // It was meant for an earlier life, or an earlier try.
@@ -264,7 +264,7 @@ impl Control {
                 self.collecting.owe(self.incoming.wanted().last().unwrap_or(1));
             }
             Reply::Rejected(at, why) => storing::handle_rejection(now, &mut self.outgoing, at, why, events),
-            Reply::Letter(envelope) => self.handle_envelope(now, envelope, envelopes, events),
+            Reply::MessageFragment(envelope) => self.handle_envelope(now, envelope, envelopes, events),
             Reply::Fetched { from, highest, expired, own_highest, found } => {
                 if self.outgoing.base.is_none() {
                     self.outgoing.base = Some(slot::base_after(own_highest));
@@ -287,15 +287,15 @@ impl Control {
     fn handle_envelope(
         &mut self,
         now: Instant,
-        envelope: mail::Letter,
+        envelope: mail::MessageFragment,
         envelopes: &Envelopes,
         events: &mut Events,
     ) {
         let at = envelope.number;
-        let Some((line, letter)) = envelopes.open(envelope) else {
+        let Some((stream, fragment)) = envelopes.open(envelope) else {
             return self.collecting.handle_damage(at, &self.incoming, events);
         };
-        if self.incoming.handle_stored(at, line, letter) {
+        if self.incoming.handle_stored(at, stream, fragment) {
             self.collecting.handle_news(now);
             self.owes_note = true;
         }
@@ -313,7 +313,7 @@ impl Control {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.due
+        self.deadline
     }
 
     pub fn prefetch(&self, pass: Pass) {
@@ -328,12 +328,12 @@ impl Control {
         }
         self.direct.advance(now, &self.outgoing);
         let notes_due = self.send_notes(now, present, post);
-        self.due = notes_due.min(self.use_mailbox(now, present, post, events));
+        self.deadline = notes_due.min(self.use_mailbox(now, present, post, events));
         if self.incoming.unsure {
-            self.due = self.due.min(self.unsure_until);
+            self.deadline = self.deadline.min(self.unsure_until);
         }
         if present {
-            self.due = self.due.min(self.present_until).min(self.direct.deadline());
+            self.deadline = self.deadline.min(self.present_until).min(self.direct.deadline());
         }
     }
 
@@ -345,21 +345,21 @@ impl Control {
         if !self.uses_mailbox() {
             return Instant::NEVER;
         }
-        let mut due = self.collecting.fetch(now, &self.incoming, present, post);
+        let mut deadline = self.collecting.fetch(now, &self.incoming, present, post);
         if self.outgoing.stale {
-            return due;
+            return deadline;
         }
         if self.mailbox == Mailbox::Always || !present || self.direct.is_stalled() {
-            due = due.min(storing::put(now, &mut self.outgoing, post));
+            deadline = deadline.min(storing::put(now, &mut self.outgoing, post));
         }
         if self.incoming.is_open(self.fence.latest.theirs) {
             self.outgoing.ack_through(self.fence.latest.ours, events);
         }
         let safe = self.outgoing.safe();
         if safe > self.outgoing.acked.number || self.outgoing.acked.closed && !present {
-            due = due.min(self.fence.ask(now, self.outgoing.written.line, safe, post));
+            deadline = deadline.min(self.fence.ask(now, self.outgoing.written.stream, safe, post));
         }
-        due
+        deadline
     }
 
     fn send_notes(&mut self, now: Instant, present: bool, post: &mut Post) -> Instant {
@@ -369,9 +369,9 @@ impl Control {
             _ => self.outgoing.saved,
         };
         let limit = limit.min(self.direct.limit());
-        while self.direct.has_letters(&self.outgoing, limit) && post.opens_at(now) <= now {
-            let letters = self.direct.take_letters(now, &self.outgoing, limit);
-            self.send_note(now, letters, post);
+        while self.direct.has_fragments(&self.outgoing, limit) && post.opens_at(now) <= now {
+            let fragments = self.direct.take_fragments(now, &self.outgoing, limit);
+            self.send_note(now, fragments, post);
         }
         let next_note = |this: &Self, post: &Post| match post.seal.is_known() {
             true => this.spoke + HEARTBEAT,
@@ -381,18 +381,18 @@ impl Control {
         if self.owes_note && post.opens_at(now) <= now {
             self.send_note(now, Vec::new(), post);
         }
-        let waiting = self.owes_note || self.direct.has_letters(&self.outgoing, limit);
+        let waiting = self.owes_note || self.direct.has_fragments(&self.outgoing, limit);
         if waiting { post.opens_at(now) } else { next_note(self, post) }
     }
 
-    fn send_note(&mut self, now: Instant, letters: Vec<letter::Letter>, post: &mut Post) {
+    fn send_note(&mut self, now: Instant, fragments: Vec<fragment::MessageFragment>, post: &mut Post) {
         let note = Note {
             echo: post.seal.peer_salt(),
             wants_echo: !post.seal.is_known(),
             delivered: self.outgoing.delivered,
             holds: (self.outgoing.first(), self.outgoing.saved),
             receipt: self.incoming.receipt(),
-            letters,
+            fragments,
             base: self.outgoing.base,
         };
         post.note(now, &note);

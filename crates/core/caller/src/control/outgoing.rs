@@ -1,10 +1,10 @@
-//! This party's letters, and how far each has come: written, saved, acknowledged, delivered.
+//! This party's fragments, and how far each has come: written, saved, acknowledged, delivered.
 
 use std::collections::VecDeque;
 
 use wire::mail::Claim;
 
-use super::letter::{Cursor, Letter, MAX_MESSAGE, MAX_TEXT, Role};
+use super::fragment::{Cursor, MAX_MESSAGE, MAX_TEXT, MessageFragment, Role};
 use super::slot;
 use crate::backoff::Backoff;
 use crate::event::{ControlError, Event, Events, SendError};
@@ -12,15 +12,15 @@ use crate::event::{ControlError, Event, Events, SendError};
 /// Unacknowledged bytes before the sender is pushed back: about four seconds at the rate that edges allow.
 const WINDOW_BYTES: usize = 128 * 1_024;
 
-/// The same in letters.
-pub const WINDOW_LETTERS: u64 = 1_024;
+/// The same in fragments.
+pub const WINDOW_FRAGMENTS: u64 = 1_024;
 
-/// Acknowledged letters are kept, up to this many bytes, in case the store is down when the receiver returns.
+/// Acknowledged fragments are kept, up to this many bytes, in case the store is down when the receiver returns.
 const KEPT_BYTES: usize = 2 * WINDOW_BYTES;
 
-/// A letter that has had no receipt.
+/// A fragment that has had no receipt.
 pub struct Pending {
-    pub letter: Letter,
+    pub fragment: MessageFragment,
     /// That of its envelope, once it has been put.
     pub stamp: Option<u32>,
     pub stored: bool,
@@ -34,27 +34,27 @@ pub struct Outgoing {
     pending: VecDeque<Pending>,
     bytes: usize,
     mark: u32,
-    /// Where its letters go in the mailbox. The first answer from there tells it.
+    /// Where its fragments go in the mailbox. The first answer from there tells it.
     pub base: Option<u64>,
     /// None is stored before the base is saved, or a restart would choose another.
     pub saved_base: Option<u64>,
-    /// A letter is stored under that base, or may have been by an earlier life, so it can no longer change.
+    /// A fragment is stored under that base, or may have been by an earlier life, so it can no longer change.
     pub is_base_fixed: bool,
     pub written: Cursor,
-    /// A letter may leave only once it is saved, or a restart could give its number to another.
+    /// A fragment may leave only once it is saved, or a restart could give its number to another.
     pub saved: u64,
     pub acked: Cursor,
     pub delivered: Cursor,
-    /// The other party has letters that this life knows nothing of.
+    /// The other party has fragments that this life knows nothing of.
     pub stale: bool,
 }
 
 impl Outgoing {
     /// Takes up a line where `saved` left it.
     pub fn new(mark: u32, base: Option<u64>, saved: super::Sent) -> Self {
-        let super::Sent { written, acked, delivered, letters } = saved;
+        let super::Sent { written, acked, delivered, fragments } = saved;
         let pending = VecDeque::new();
-        let mut line = Self {
+        let mut stream = Self {
             pending,
             bytes: 0,
             mark,
@@ -67,23 +67,23 @@ impl Outgoing {
             delivered,
             stale: false,
         };
-        letters.into_iter().for_each(|letter| line.keep(letter));
-        line
+        fragments.into_iter().for_each(|fragment| stream.keep(fragment));
+        stream
     }
 
     pub fn snapshot(&self) -> super::Sent {
-        let letters = self.pending.iter().map(|pending| pending.letter.clone()).collect();
-        super::Sent { written: self.written, acked: self.acked, delivered: self.delivered, letters }
+        let fragments = self.pending.iter().map(|pending| pending.fragment.clone()).collect();
+        super::Sent { written: self.written, acked: self.acked, delivered: self.delivered, fragments }
     }
 
-    /// Cuts a message into letters, and returns its number.
+    /// Cuts a message into fragments, and returns its number.
     pub fn write(&mut self, body: &[u8]) -> Result<u64, SendError> {
-        let unacked = || self.after(self.acked.number).map(|pending| pending.letter.size()).sum::<usize>();
+        let unacked = || self.after(self.acked.number).map(|pending| pending.fragment.size()).sum::<usize>();
         if body.len() > MAX_MESSAGE {
             return Err(SendError::TooLarge);
         } else if self.stale {
             return Err(SendError::StaleState);
-        } else if self.written.number - self.acked.number >= WINDOW_LETTERS
+        } else if self.written.number - self.acked.number >= WINDOW_FRAGMENTS
             || self.bytes >= WINDOW_BYTES && unacked() >= WINDOW_BYTES
         {
             return Err(SendError::Full);
@@ -106,16 +106,21 @@ impl Outgoing {
     }
 
     fn append(&mut self, seq: u64, role: Role, text: &[u8]) {
-        let letter =
-            Letter { number: self.written.number + 1, seq, mark: self.mark, role, text: text.to_vec() };
-        self.written = self.written.after(&letter);
-        self.keep(letter);
+        let fragment = MessageFragment {
+            number: self.written.number + 1,
+            seq,
+            mark: self.mark,
+            role,
+            text: text.to_vec(),
+        };
+        self.written = self.written.after(&fragment);
+        self.keep(fragment);
     }
 
-    fn keep(&mut self, letter: Letter) {
-        self.bytes += letter.size();
+    fn keep(&mut self, fragment: MessageFragment) {
+        self.bytes += fragment.size();
         self.pending.push_back(Pending {
-            letter,
+            fragment,
             stamp: None,
             stored: false,
             rejected: false,
@@ -123,7 +128,7 @@ impl Outgoing {
         });
     }
 
-    /// The number of the oldest letter that is still here.
+    /// The number of the oldest fragment that is still here.
     pub fn first(&self) -> u64 {
         self.written.number + 1 - self.pending.len() as u64
     }
@@ -132,7 +137,7 @@ impl Outgoing {
         (number.saturating_sub(self.first() - 1) as usize).min(self.pending.len())
     }
 
-    /// The letters with higher numbers than this one.
+    /// The fragments with higher numbers than this one.
     pub fn after(&self, number: u64) -> impl Iterator<Item = &Pending> {
         self.pending.range(self.index_after(number)..)
     }
@@ -146,14 +151,14 @@ impl Outgoing {
         self.pending.get_mut(number.checked_sub(self.first())? as usize)
     }
 
-    /// The letter that goes in the slot `at`.
+    /// The fragment that goes in the slot `at`.
     pub fn in_slot(&mut self, at: u64) -> Option<&mut Pending> {
         self.get_mut(at.checked_sub(self.saved_base?)?)
     }
 
-    /// What it puts its letters under.
+    /// What it puts its fragments under.
     pub fn claim(&self) -> Option<Claim> {
-        Some(Claim { line: self.written.line, after: slot::end_before(self.saved_base?) })
+        Some(Claim { stream: self.written.stream, after: slot::end_before(self.saved_base?) })
     }
 
     /// An earlier line has stored more than we had heard, so the base is to be asked for again.
@@ -162,17 +167,17 @@ impl Outgoing {
         self.unacked_mut().for_each(|pending| (pending.stamp, pending.put) = Default::default());
     }
 
-    /// The number up to which every letter is acknowledged or stored.
+    /// The number up to which every fragment is acknowledged or stored.
     pub fn safe(&self) -> u64 {
         self.acked.number + self.after(self.acked.number).take_while(|pending| pending.stored).count() as u64
     }
 
-    /// Acknowledges the whole messages up to the letter `number`.
+    /// Acknowledges the whole messages up to the fragment `number`.
     pub fn ack_through(&mut self, number: u64, events: &mut Events) {
-        let letters = self.after(self.acked.number).map(|pending| &pending.letter);
+        let fragments = self.after(self.acked.number).map(|pending| &pending.fragment);
         let last =
-            letters.take_while(|it| it.number <= number).filter(|it| it.role != Role::Continues).last();
-        if let Some(cursor) = last.map(|letter| self.acked.after(letter)) {
+            fragments.take_while(|it| it.number <= number).filter(|it| it.role != Role::Continues).last();
+        if let Some(cursor) = last.map(|fragment| self.acked.after(fragment)) {
             self.ack(cursor, events);
         }
     }
@@ -182,7 +187,7 @@ impl Outgoing {
         if self.stale || cursor.number <= self.delivered.number {
             return;
         }
-        let ours = self.get_mut(cursor.number).map(|pending| pending.letter.mark);
+        let ours = self.get_mut(cursor.number).map(|pending| pending.fragment.mark);
         if cursor.number > self.saved || ours.is_some_and(|mark| mark != cursor.mark) {
             self.stale = true;
             return events.push_back(Event::ControlFailed(ControlError::StaleState));
@@ -200,7 +205,7 @@ impl Outgoing {
         while self.first() <= self.delivered.number
             || self.bytes > KEPT_BYTES && self.first() <= cursor.number
         {
-            self.bytes -= self.pending.pop_front().map_or(0, |pending| pending.letter.size());
+            self.bytes -= self.pending.pop_front().map_or(0, |pending| pending.fragment.size());
         }
     }
 }

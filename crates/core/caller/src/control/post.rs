@@ -5,7 +5,7 @@ use wire::mail::Request;
 use wire::{Bucket, Instant, Kind, MAX_SEALED, Rate, Span};
 
 use super::MAIL_RETRY;
-use super::letter::{Envelopes, Note};
+use super::fragment::{Envelopes, Note};
 use crate::attachment::Attachment;
 use crate::seal::Seal;
 
@@ -15,7 +15,7 @@ const RATE: Rate = Rate::from_kbps(224);
 /// 42 kB at that rate, of the edges' 64 KiB: the largest message can go both ways at once.
 const BURST: Span = Span::from_millis(1_500);
 
-/// Edges count each parcel as at least this many bytes.
+/// Edges count each payload as at least this many bytes.
 const LEAST_COST: usize = 200;
 
 /// What the post remembers between uses.
@@ -36,7 +36,7 @@ pub struct Post<'a> {
 }
 
 impl Post<'_> {
-    /// When the next note or letter may leave. Fetches are few, and never wait.
+    /// When the next note or fragment may leave. Fetches are few, and never wait.
     pub fn opens_at(&self, now: Instant) -> Instant {
         now + (self.pace.bucket.debt(now) - BURST)
     }

@@ -1,28 +1,28 @@
-//! Where letters lie in the mailbox, which has one run of numbers for all of a party's lines.
+//! Where fragments lie in the mailbox, which has one run of numbers for all of a party's lines.
 //!
-//! A letter's *slot* is its number plus its line's *base*. The first line to store anything has the base 0. A later one
+//! A fragment's *slot* is its number plus its line's *base*. The first line to store anything has the base 0. A later one
 //! starts a *shelf* beyond the highest slot in use. So no two lines meet, and each base says where the line before ended.
 
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// At the policed rate, a line needs years to fill this many slots.
-const SHELF: u64 = 1 << 32;
+const SEQ_RANGE: u64 = 1 << 32;
 
 /// No honest number, slot or base gets near this, and sums of those below it don't overflow.
 pub const LAST: u64 = 1 << 48;
 
 /// The base for a line that begins when the party's highest slot in use is `end`.
 pub fn base_after(end: u64) -> u64 {
-    if end == 0 { 0 } else { end.min(LAST) + SHELF }
+    if end == 0 { 0 } else { end.min(LAST) + SEQ_RANGE }
 }
 
 /// The inverse of [`base_after`].
 pub fn end_before(base: u64) -> u64 {
-    base.saturating_sub(SHELF)
+    base.saturating_sub(SEQ_RANGE)
 }
 
-pub fn shelf(slot: u64) -> u64 {
-    slot / SHELF
+pub fn seq_range(slot: u64) -> u64 {
+    slot / SEQ_RANGE
 }
 
 /// Reads a base from the end of a note or a checkpoint. An earlier version wrote none, and its bases were all 0.
@@ -36,7 +36,7 @@ pub enum Base {
     Unknown,
     /// Its sender said so. A line that stores nothing has the same base as the next.
     Told(u64),
-    /// The mailbox has shown a letter of this line there.
+    /// The mailbox has shown a fragment of this line there.
     Seen(u64),
 }
 

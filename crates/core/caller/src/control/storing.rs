@@ -1,37 +1,37 @@
-//! Putting letters in the mailbox, and the fence that makes a stored letter safe.
+//! Putting fragments in the mailbox, and the fence that makes a stored fragment safe.
 //!
-//! A stored letter is of no use to a party that has hung up and will never look. So each side writes, then
-//! reads: a sender acknowledges a stored letter only if the other's goodbye was not in the mailbox *after*
+//! A stored fragment is of no use to a party that has hung up and will never look. So each side writes, then
+//! reads: a sender acknowledges a stored fragment only if the other's goodbye was not in the mailbox *after*
 //! it was stored, and a party leaves only when it has read what was there *after* its goodbye was stored.
 //! Whichever way they race, one of them sees the other.
 
 use wire::mail::{Rejection, Request};
 use wire::{Instant, Span};
 
-use super::letter::LineId;
+use super::fragment::MessageStreamId;
 use super::outgoing::{Outgoing, Pending};
 use super::{MAIL_RETRY, Post};
 use crate::backoff::Backoff;
 use crate::event::{ControlError, Event, Events};
 
-/// Letters awaiting the store's answer at once: two of the largest messages.
+/// Fragments awaiting the store's answer at once: two of the largest messages.
 const PUTS_IN_FLIGHT: usize = 32;
 
 /// The pause after a rejection. A full disk may be emptied, but not in a moment.
 const AFTER_REJECTION: Span = Span::from_secs(5);
 
-/// A fence is a fetch from beyond every letter, so that it learns only the other's highest number. The low
+/// A fence is a fetch from beyond every fragment, so that it learns only the other's highest number. The low
 /// bits say what was stored before it was asked, so that even a late answer means exactly what it says.
 const FENCE: u64 = 1 << 62;
 
-fn fence_base(line: LineId) -> u64 {
-    FENCE | u64::from(line >> 2) << 32
+fn fence_base(stream: MessageStreamId) -> u64 {
+    FENCE | u64::from(stream >> 2) << 32
 }
 
 /// The answer to a fence.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Fenced {
-    /// Our letters up to this one were safe before it was asked.
+    /// Our fragments up to this one were safe before it was asked.
     pub ours: u64,
     /// The other party had stored none beyond this one.
     pub theirs: u64,
@@ -45,46 +45,46 @@ pub struct Fence {
 }
 
 impl Fence {
-    /// Asks for a fence after the letter `safe` unless there is one, and returns when to ask again.
-    pub fn ask(&mut self, now: Instant, line: LineId, safe: u64, post: &mut Post) -> Instant {
+    /// Asks for a fence after the fragment `safe` unless there is one, and returns when to ask again.
+    pub fn ask(&mut self, now: Instant, stream: MessageStreamId, safe: u64, post: &mut Post) -> Instant {
         if safe <= self.latest.ours {
             return Instant::NEVER;
         }
         if self.asking.is_due(now) {
-            post.mail(now, Request::fetch(fence_base(line) + safe), self.asking.was_tried());
+            post.mail(now, Request::fetch(fence_base(stream) + safe), self.asking.was_tried());
             self.asking.tried(now, MAIL_RETRY);
         }
         self.asking.at
     }
 
     /// Takes in the end of a fetch, and says whether it was a fence.
-    pub fn handle_fetched(&mut self, line: &Outgoing, from: u64, highest: u64) -> bool {
-        let ours = from.wrapping_sub(fence_base(line.written.line));
-        if (self.latest.ours + 1..=line.safe()).contains(&ours) {
+    pub fn handle_fetched(&mut self, stream: &Outgoing, from: u64, highest: u64) -> bool {
+        let ours = from.wrapping_sub(fence_base(stream.written.stream));
+        if (self.latest.ours + 1..=stream.safe()).contains(&ours) {
             (self.latest, self.asking) = (Fenced { ours, theirs: highest }, Backoff::default());
         }
         from >= FENCE
     }
 
     /// The mailbox can be reached again.
-    pub fn hurry(&mut self, line: &mut Outgoing) {
+    pub fn hurry(&mut self, stream: &mut Outgoing) {
         self.asking = Backoff::default();
-        line.unacked_mut().for_each(|pending| pending.put = Backoff::default());
+        stream.unacked_mut().for_each(|pending| pending.put = Backoff::default());
     }
 }
 
-/// Puts the letters that are due, and returns when more will be.
-pub fn put(now: Instant, line: &mut Outgoing, post: &mut Post) -> Instant {
-    let Some(base) = line.saved_base else { return Instant::NEVER };
-    let (id, saved, mut next) = (line.written.line, line.saved, Instant::NEVER);
-    let claim = line.claim();
-    let ready = line.unacked_mut().take_while(|pending| pending.letter.number <= saved);
+/// Puts the fragments that are due, and returns when more will be.
+pub fn put(now: Instant, stream: &mut Outgoing, post: &mut Post) -> Instant {
+    let Some(base) = stream.saved_base else { return Instant::NEVER };
+    let (id, saved, mut next) = (stream.written.stream, stream.saved, Instant::NEVER);
+    let claim = stream.claim();
+    let ready = stream.unacked_mut().take_while(|pending| pending.fragment.number <= saved);
     for pending in ready.filter(|pending| !pending.stored).take(PUTS_IN_FLIGHT) {
         if pending.put.is_due(now) {
             if post.opens_at(now) > now {
                 return post.opens_at(now);
             }
-            let envelope = post.envelopes.seal(id, base, &pending.letter);
+            let envelope = post.envelopes.seal(id, base, &pending.fragment);
             pending.stamp = Some(envelope.stamp());
             post.mail(now, Request::Put(envelope, claim), pending.put.was_tried() && !pending.rejected);
             pending.put.tried(now, MAIL_RETRY);
@@ -94,23 +94,23 @@ pub fn put(now: Instant, line: &mut Outgoing, post: &mut Post) -> Instant {
     next
 }
 
-/// Takes the store's word for a letter, unless that was meant for an earlier life.
-pub fn handle_stored(line: &mut Outgoing, slot: u64, stamp: Option<u32>) {
+/// Takes the store's word for a fragment, unless that was meant for an earlier life.
+pub fn handle_stored(stream: &mut Outgoing, slot: u64, stamp: Option<u32>) {
     let is_ours =
         |pending: &&mut Pending| pending.stamp.is_some_and(|ours| stamp.is_none_or(|stamp| stamp == ours));
-    if let Some(pending) = line.in_slot(slot).filter(is_ours) {
+    if let Some(pending) = stream.in_slot(slot).filter(is_ours) {
         pending.stored = true;
-        line.is_base_fixed = true;
+        stream.is_base_fixed = true;
     }
 }
 
 /// Tells the sender of a rejection, once for each message.
-pub fn handle_rejection(now: Instant, line: &mut Outgoing, slot: u64, why: Rejection, events: &mut Events) {
-    let Some(pending) = line.in_slot(slot) else { return };
+pub fn handle_rejection(now: Instant, stream: &mut Outgoing, slot: u64, why: Rejection, events: &mut Events) {
+    let Some(pending) = stream.in_slot(slot) else { return };
     pending.put.at = now + AFTER_REJECTION;
-    let (seq, known) = (pending.letter.seq, pending.rejected);
-    line.unacked_mut().filter(|it| it.letter.seq == seq).for_each(|it| it.rejected = true);
-    if !known && seq > line.acked.seq {
+    let (seq, known) = (pending.fragment.seq, pending.rejected);
+    stream.unacked_mut().filter(|it| it.fragment.seq == seq).for_each(|it| it.rejected = true);
+    if !known && seq > stream.acked.seq {
         events.push_back(Event::ControlFailed(ControlError::Rejected { seq, why }));
     }
 }

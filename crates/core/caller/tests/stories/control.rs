@@ -94,7 +94,7 @@ fn a_receiver_that_comes_after_retention_is_told_and_given_no_hole() {
     [b"1", b"2", b"3"].iter().for_each(|body| world.send(A, *body));
     world.run(ms(1_000));
     world.apps[A].caller = None;
-    world.store.letters[A].insert(2, Vec::new());
+    world.store.fragments[A].insert(2, Vec::new());
     world.join(B);
     world.run(ms(3_000));
     assert_eq!(world.apps[B].messages(), [b"1"]);
@@ -116,7 +116,7 @@ fn left_in_mailbox() -> World {
 }
 
 #[test]
-fn a_letter_that_is_damaged_in_one_copy_is_read_from_another() {
+fn a_fragment_that_is_damaged_in_one_copy_is_read_from_another() {
     let mut world = left_in_mailbox();
     world.store.damaged = vec![(0, 2), (1, 3)];
     world.join(B);
@@ -126,7 +126,7 @@ fn a_letter_that_is_damaged_in_one_copy_is_read_from_another() {
 }
 
 #[test]
-fn a_letter_that_is_damaged_in_every_copy_is_reported_and_leaves_the_call_unsettled() {
+fn a_fragment_that_is_damaged_in_every_copy_is_reported_and_leaves_the_call_unsettled() {
     let mut world = left_in_mailbox();
     world.store.damaged = vec![(0, 2), (1, 2), (2, 2)];
     world.join(B);
@@ -139,13 +139,13 @@ fn a_letter_that_is_damaged_in_every_copy_is_reported_and_leaves_the_call_unsett
 }
 
 #[test]
-fn a_letter_that_keeps_being_lost_on_the_way_is_not_taken_for_a_hole() {
+fn a_fragment_that_keeps_being_lost_on_the_way_is_not_taken_for_a_hole() {
     let mut world = left_in_mailbox();
-    world.store.drops_letters = true;
+    world.store.drops_fragments = true;
     world.join(B);
     world.hang_up(B);
     world.run(ms(20_000));
-    world.store.drops_letters = false;
+    world.store.drops_fragments = false;
     world.run(ms(4_000));
     assert_eq!(world.apps[B].messages(), [b"1", b"2", b"3"]);
     assert!(world.apps[B].ended().is_some_and(|summary| summary.settled));
@@ -204,7 +204,7 @@ fn a_call_can_store_every_message() {
     let mut world = world.joined();
     world.send(A, b"kept");
     world.run(ms(300));
-    assert_eq!((world.store.letters[A].len(), world.apps[A].acked()), (1, 1));
+    assert_eq!((world.store.fragments[A].len(), world.apps[A].acked()), (1, 1));
     assert_eq!(world.apps[B].messages(), [b"kept"]);
 }
 

@@ -4,21 +4,21 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use trunk::{AccessId, Endpoint, Health, Parcel, Parcels, Peer};
+use trunk::{AccessId, Endpoint, Health, Payload, Payloads, Peer};
 use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up, VideoStatus};
-use wire::mail::{Claim, Letter, Rejection, Reply, Request};
+use wire::mail::{Claim, MessageFragment, Rejection, Reply, Request};
 use wire::{Claims, Directory, Identity, Instant, Kind, LIFETIME, Party, RelayId, Secret, Span, Timestamp};
 
 pub fn identity(id: RelayId) -> Identity {
     Identity::new(&Secret([id.site.0 * 16 + id.index; 32]))
 }
 
-/// A parcel on its way across the overlay.
+/// A payload on its way across the overlay.
 #[derive(Clone)]
-pub struct Frame {
+pub struct Packet {
     pub to: Party,
-    pub born: Timestamp,
-    pub parcel: Vec<u8>,
+    pub sent_at: Timestamp,
+    pub payload: Vec<u8>,
 }
 
 /// What all edges know at once, since there is no overlay here to spread it.
@@ -27,36 +27,36 @@ pub struct Fleet {
     /// Each party's edge and standby.
     pub locations: [Option<(RelayId, Option<RelayId>)>; 2],
     pub hung_up: [bool; 2],
-    pub frames: Vec<Frame>,
+    pub packets: Vec<Packet>,
     pub requests: Vec<(Party, Request)>,
 }
 
-/// Each party's letters. A letter with no body has expired.
+/// Each party's fragments. A fragment with no body has expired.
 #[derive(Default)]
 pub struct Store {
-    pub letters: [BTreeMap<u64, Vec<u8>>; 2],
+    pub fragments: [BTreeMap<u64, Vec<u8>>; 2],
     writers: [Option<Claim>; 2],
-    /// Letters that have a bit flipped, each in one of the three copies.
+    /// Fragments that have a bit flipped, each in one of the three copies.
     pub damaged: Vec<(u8, u64)>,
     /// Only the ends of its answers get through.
-    pub drops_letters: bool,
+    pub drops_fragments: bool,
     pub down: bool,
     pub rejects: Option<Rejection>,
     pub requests: usize,
 }
 
 impl Store {
-    fn put(&mut self, party: Party, letter: &Letter, claim: Claim) -> Result<(), Rejection> {
-        let (letters, writer) = (&mut self.letters[party as usize], &mut self.writers[party as usize]);
+    fn put(&mut self, party: Party, fragment: &MessageFragment, claim: Claim) -> Result<(), Rejection> {
+        let (fragments, writer) = (&mut self.fragments[party as usize], &mut self.writers[party as usize]);
         if let Some(why) = self.rejects {
             return Err(why);
         } else if *writer != Some(claim)
-            && letters.keys().last().is_some_and(|&highest| highest > claim.after)
+            && fragments.keys().last().is_some_and(|&highest| highest > claim.after)
         {
             return Err(Rejection::Overtaken(claim));
         }
         *writer = Some(claim);
-        let is_same = *letters.entry(letter.number).or_insert(letter.body.clone()) == letter.body;
+        let is_same = *fragments.entry(fragment.number).or_insert(fragment.body.clone()) == fragment.body;
         is_same.then_some(()).ok_or(Rejection::Conflict)
     }
 
@@ -64,25 +64,27 @@ impl Store {
         self.requests += 1;
         match request {
             _ if self.down => Vec::new(),
-            Request::Put(letter, claim) => {
-                let verdict = self.put(party, &letter, claim.expect("callers make claims"));
-                vec![verdict.map_or_else(|why| Reply::Rejected(letter.number, why), |()| letter.stored())]
+            Request::Put(fragment, claim) => {
+                let verdict = self.put(party, &fragment, claim.expect("callers make claims"));
+                vec![verdict.map_or_else(|why| Reply::Rejected(fragment.number, why), |()| fragment.stored())]
             }
             Request::Fetch { from, copy } => {
-                let letters = &self.letters[party.other() as usize];
+                let fragments = &self.fragments[party.other() as usize];
                 let [highest, own_highest] = [party.other(), party]
-                    .map(|it| self.letters[it as usize].keys().last().copied().unwrap_or(0));
-                let expired = letters.get(&from).is_some_and(Vec::is_empty);
-                let found = letters.contains_key(&from) && !expired;
+                    .map(|it| self.fragments[it as usize].keys().last().copied().unwrap_or(0));
+                let expired = fragments.get(&from).is_some_and(Vec::is_empty);
+                let found = fragments.contains_key(&from) && !expired;
                 let end = Reply::Fetched { from, highest, expired, own_highest, found };
-                let found =
-                    letters.range(from..).filter(|(_, body)| !body.is_empty() && !self.drops_letters).take(8);
-                let letter = |(&number, body): (_, &Vec<u8>)| {
+                let found = fragments
+                    .range(from..)
+                    .filter(|(_, body)| !body.is_empty() && !self.drops_fragments)
+                    .take(8);
+                let fragment = |(&number, body): (_, &Vec<u8>)| {
                     let mut body = body.clone();
                     body[0] ^= u8::from(self.damaged.contains(&(copy % 3, number)));
-                    Reply::Letter(Letter { number, body })
+                    Reply::MessageFragment(MessageFragment { number, body })
                 };
-                found.map(letter).chain([end]).collect()
+                found.map(fragment).chain([end]).collect()
             }
         }
     }
@@ -99,7 +101,7 @@ pub enum Mood {
     Undecided,
 }
 
-struct Guest {
+struct ClientSession {
     party: Party,
     /// Present while this is its edge.
     epoch: Option<Epoch>,
@@ -111,18 +113,18 @@ pub struct Edge {
     pub id: RelayId,
     pub trunks: Endpoint,
     pub mood: Mood,
-    guests: BTreeMap<AccessId, Guest>,
+    clients: BTreeMap<AccessId, ClientSession>,
     revision: u32,
 }
 
 impl Edge {
     pub fn new(now: Instant, id: RelayId, directory: Arc<Directory>, seed: [u8; 32]) -> Self {
         let trunks = Endpoint::for_relay(now, id, &identity(id), directory, Default::default(), seed);
-        Self { id, trunks, mood: Mood::Willing, guests: BTreeMap::new(), revision: 0 }
+        Self { id, trunks, mood: Mood::Willing, clients: BTreeMap::new(), revision: 0 }
     }
 
-    pub fn guests(&self) -> usize {
-        self.guests.len()
+    pub fn clients(&self) -> usize {
+        self.clients.len()
     }
 
     pub fn handle_datagram(
@@ -132,18 +134,18 @@ impl Edge {
         datagram: &mut [u8],
         fleet: &mut Fleet,
     ) {
-        let mut parcels = Parcels::default();
-        let peer = self.trunks.handle_datagram(now, from, datagram, &mut parcels);
+        let mut payloads = Payloads::default();
+        let peer = self.trunks.handle_datagram(now, from, datagram, &mut payloads);
         self.handle_events(now);
         let Some(Peer::Access(id)) = peer else { return };
-        for (born, parcel) in parcels.iter() {
-            let Some(guest) = self.guests.get(&id) else { return };
-            if parcel[0] == Kind::Signal as u8 {
-                self.handle_signal(now, id, wire::decode(&parcel[1..]).unwrap(), fleet);
-            } else if guest.epoch.is_none() {
+        for (sent_at, payload) in payloads.iter() {
+            let Some(client) = self.clients.get(&id) else { return };
+            if payload[0] == Kind::Signal as u8 {
+                self.handle_signal(now, id, wire::decode(&payload[1..]).unwrap(), fleet);
+            } else if client.epoch.is_none() {
                 self.tell(now, id, &Down::Detached);
-            } else if guest.admitted || parcel[0] == Kind::Control as u8 {
-                fleet.frames.push(Frame { to: guest.party.other(), born, parcel: parcel.to_vec() });
+            } else if client.admitted || payload[0] == Kind::Control as u8 {
+                fleet.packets.push(Packet { to: client.party.other(), sent_at, payload: payload.to_vec() });
             }
         }
     }
@@ -153,51 +155,52 @@ impl Edge {
             match event {
                 trunk::Event::Greeted { id, greeting } => {
                     let party = Claims::peek(str::from_utf8(&greeting).unwrap()).unwrap().party;
-                    self.guests.insert(id, Guest { party, epoch: None, admitted: false, dismissed: false });
+                    self.clients
+                        .insert(id, ClientSession { party, epoch: None, admitted: false, dismissed: false });
                     self.trunks.accept(now, id);
                 }
-                trunk::Event::Closed(id) => drop(self.guests.remove(&id)),
+                trunk::Event::Closed(id) => drop(self.clients.remove(&id)),
                 _ => {}
             }
         }
     }
 
     fn handle_signal(&mut self, now: Instant, id: AccessId, up: Up, fleet: &mut Fleet) {
-        let guest = self.guests.get_mut(&id).unwrap();
+        let client = self.clients.get_mut(&id).unwrap();
         match up {
             Up::Attach { epoch, .. } | Up::StandBy { epoch }
-                if guest.epoch.is_some_and(|it| epoch.is_before(it)) => {}
-            Up::Attach { .. } if self.mood == Mood::Elsewhere && !guest.admitted => {
+                if client.epoch.is_some_and(|it| epoch.is_before(it)) => {}
+            Up::Attach { .. } if self.mood == Mood::Elsewhere && !client.admitted => {
                 self.tell(now, id, &Down::Elsewhere)
             }
             Up::Attach { epoch, standby, ticket, hung_up, .. } => {
-                (guest.epoch, guest.admitted) = (Some(epoch), guest.admitted || ticket.is_some());
-                fleet.locations[guest.party as usize] = Some((self.id, standby));
-                fleet.hung_up[guest.party as usize] = hung_up;
+                (client.epoch, client.admitted) = (Some(epoch), client.admitted || ticket.is_some());
+                fleet.locations[client.party as usize] = Some((self.id, standby));
+                fleet.hung_up[client.party as usize] = hung_up;
                 self.tell_status(now, id, fleet);
             }
-            Up::StandBy { .. } => guest.epoch = None,
+            Up::StandBy { .. } => client.epoch = None,
             // It is no witness, so callers must manage by their own probes.
             Up::Watch(_) => {}
             Up::Leave => {
-                self.guests.remove(&id);
+                self.clients.remove(&id);
                 self.trunks.close(id);
             }
-            Up::Mail { request, .. } => fleet.requests.push((guest.party, request)),
+            Up::Mail { request, .. } => fleet.requests.push((client.party, request)),
         }
     }
 
     /// Tells the guests what they have not asked about.
     pub fn volunteer(&mut self, now: Instant, fleet: &Fleet) {
         self.handle_events(now);
-        for id in self.guests.keys().copied().collect::<Vec<_>>() {
+        for id in self.clients.keys().copied().collect::<Vec<_>>() {
             let connected = self.trunks.health(Peer::Access(id)) < Health::Down;
-            let guest = self.guests.get_mut(&id).unwrap();
-            if self.mood == Mood::Elsewhere && connected && !std::mem::replace(&mut guest.dismissed, true) {
+            let client = self.clients.get_mut(&id).unwrap();
+            if self.mood == Mood::Elsewhere && connected && !std::mem::replace(&mut client.dismissed, true) {
                 self.tell(now, id, &Down::Elsewhere);
             } else if self.mood == Mood::Willing
-                && guest.epoch.is_some()
-                && !guest.admitted
+                && client.epoch.is_some()
+                && !client.admitted
                 && fleet.can_admit()
             {
                 self.tell_status(now, id, fleet);
@@ -206,11 +209,11 @@ impl Edge {
     }
 
     fn tell_status(&mut self, now: Instant, id: AccessId, fleet: &Fleet) {
-        let guest = self.guests.get_mut(&id).unwrap();
-        guest.admitted |= self.mood == Mood::Willing && fleet.can_admit();
+        let client = self.clients.get_mut(&id).unwrap();
+        client.admitted |= self.mood == Mood::Willing && fleet.can_admit();
         let state = match self.mood {
             Mood::Refusing(reason) => State::Refused(Refusal { reason, retry_after: Span::from_secs(3) }),
-            _ if !guest.admitted || fleet.hung_up[guest.party as usize] => State::Waiting,
+            _ if !client.admitted || fleet.hung_up[client.party as usize] => State::Waiting,
             _ => {
                 let path = vec![format!("site{}", self.id.site.0)];
                 State::Admitted {
@@ -219,13 +222,13 @@ impl Edge {
                     backup: None,
                     video: VideoStatus { answered: Some(0), ..VideoStatus::default() },
                     is_late: false,
-                    is_refuge_narrow: false,
+                    is_fallback_site_narrow: false,
                     round_trip: Span::from_millis(80),
                 }
             }
         };
         self.revision += 1;
-        let status = Down::Status { epoch: guest.epoch.unwrap(), revision: self.revision, state };
+        let status = Down::Status { epoch: client.epoch.unwrap(), revision: self.revision, state };
         self.tell(now, id, &status);
     }
 
@@ -234,24 +237,24 @@ impl Edge {
     }
 
     /// Hands a frame to its party, if that is a guest here.
-    pub fn deliver(&mut self, now: Instant, frame: &Frame) -> bool {
+    pub fn deliver(&mut self, now: Instant, packet: &Packet) -> bool {
         let heard = |id: &AccessId| self.trunks.quality(Peer::Access(*id)).map(|quality| quality.heard);
-        let sessions = self.guests.iter().filter(|(_, guest)| guest.party == frame.to).map(|(&id, _)| id);
-        sessions.max_by_key(heard).is_some_and(|id| self.send(now, id, frame.born, &frame.parcel))
+        let sessions = self.clients.iter().filter(|(_, client)| client.party == packet.to).map(|(&id, _)| id);
+        sessions.max_by_key(heard).is_some_and(|id| self.send(now, id, packet.sent_at, &packet.payload))
     }
 
-    fn send(&mut self, now: Instant, id: AccessId, born: Timestamp, body: &[u8]) -> bool {
+    fn send(&mut self, now: Instant, id: AccessId, sent_at: Timestamp, body: &[u8]) -> bool {
         // Unlike a relay it passes on what is late, to see what the caller does.
-        let parcel = Parcel {
-            born,
-            due: now + LIFETIME / 2,
+        let payload = Payload {
+            sent_at,
+            deadline: now + LIFETIME / 2,
             class: wire::TrafficClass::Audio,
             flow: 0,
             link_state: false,
             head: &[],
             body,
         };
-        self.trunks.send(now, Peer::Access(id), parcel)
+        self.trunks.send(now, Peer::Access(id), payload)
     }
 }
 

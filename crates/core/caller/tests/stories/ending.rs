@@ -24,7 +24,7 @@ fn an_ordinary_hang_up_takes_two_round_trips_with_or_without_a_mailbox() {
         assert_eq!((world.apps[B].messages(), world.apps[B].acked()), (vec![b"bye".to_vec()], 1));
         assert_eq!(world.apps[B].ended().unwrap().received, world.apps[A].spoken);
         assert_eq!(world.store.requests, requests);
-        assert!(world.edges.values().all(|edge| edge.guests() == 0));
+        assert!(world.edges.values().all(|edge| edge.clients() == 0));
         let now = world.now;
         assert_eq!(world.caller(B).send_control(now, b"hello?"), Err(SendError::Ended));
     }

@@ -85,7 +85,7 @@ fn a_rolling_restart_loses_nothing_either_way() {
         for &id in all.iter().chain(&all) {
             world.relay(id).mood = Mood::Elsewhere;
             let began = world.now;
-            while world.relay(id).guests() > 0 {
+            while world.relay(id).clients() > 0 {
                 assert!(world.now - began < ms(4_000), "{id:?} of {relays} is not left");
                 world.run(ms(100));
             }

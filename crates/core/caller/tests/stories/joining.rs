@@ -17,7 +17,7 @@ fn the_first_two_edges_become_edge_and_standby_and_no_first_packet_is_lost() {
     assert_eq!(world.apps[A].placements().len(), 1);
     assert_eq!([world.apps[A].missed(), world.apps[B].missed()], [0, 0]);
     assert_eq!(
-        world.edges.values().map(|edge| edge.guests()).sum::<usize>(),
+        world.edges.values().map(|edge| edge.clients()).sum::<usize>(),
         6,
         "two at home and a fallback, each"
     );
@@ -72,7 +72,7 @@ fn a_refusal_ends_the_call_and_frees_its_edges() {
     assert_eq!(refusals(&world), [Reason::Capacity]);
     // A refusal is settled like a hang-up, which takes 570 ms more here.
     world.run(ms(600));
-    assert!(world.edges.values().all(|edge| edge.guests() == 0));
+    assert!(world.edges.values().all(|edge| edge.clients() == 0));
 }
 
 #[test]

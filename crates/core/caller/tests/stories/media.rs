@@ -60,7 +60,7 @@ fn a_queue_that_never_drains_makes_no_late_packet_seem_in_time() {
 fn time_that_a_packet_waited_at_its_sender_counts() {
     let mut world = World::talking(2);
     let now = world.now;
-    world.caller(A).send_media_born(now, now - ms(350), Stream::Video, b"stale").unwrap();
+    world.caller(A).send_media_stamped(now, now - ms(350), Stream::Video, b"stale").unwrap();
     world.run(ms(200));
     assert_eq!(world.caller(B).summary().late_dropped, 1);
 }

@@ -15,7 +15,7 @@ use wire::{
 };
 
 use crate::app::App;
-use crate::edge::{Edge, Fleet, Frame, Store, identity, signal};
+use crate::edge::{Edge, Fleet, Packet, Store, identity, signal};
 
 pub const A: usize = 0;
 pub const B: usize = 1;
@@ -26,7 +26,7 @@ pub fn ms(millis: u64) -> Span {
 
 enum InFlight {
     Datagram { from: SocketAddr, to: SocketAddr, bytes: Vec<u8> },
-    Frame(Frame),
+    Packet(Packet),
     Request(Party, Request),
 }
 
@@ -75,7 +75,7 @@ fn directory(relays_per_site: u8, has_mailbox: bool) -> Directory {
         let site = Site::new(format!("site{number}"), (0..relays_per_site).map(member).collect());
         (SiteId(number), Site { neighbours: vec![SiteId(2)], ..site })
     };
-    let cells = has_mailbox.then(|| (CellId(0), Cell { offices: Vec::new() })).into_iter().collect();
+    let cells = has_mailbox.then(|| (CellId(0), Cell { proxies: Vec::new() })).into_iter().collect();
     Directory { cells, ..Directory::new((0..3).map(site).collect(), rate) }
 }
 
@@ -186,11 +186,11 @@ impl World {
         while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= now) {
             match entry.remove() {
                 InFlight::Datagram { from, to, mut bytes } => self.arrive(from, to, &mut bytes),
-                InFlight::Frame(frame) => self.deliver(&frame),
+                InFlight::Packet(packet) => self.deliver(&packet),
                 InFlight::Request(to, request) => {
                     for reply in self.store.answer(to, request) {
-                        let frame = Frame { to, born: now.into(), parcel: signal(&Down::Mail(reply)) };
-                        self.cross_overlay(|| InFlight::Frame(frame.clone()));
+                        let packet = Packet { to, sent_at: now.into(), payload: signal(&Down::Mail(reply)) };
+                        self.cross_overlay(|| InFlight::Packet(packet.clone()));
                     }
                 }
             }
@@ -210,8 +210,8 @@ impl World {
             edge.trunks.advance(now, &mut out);
             self.transmit(address(id), &mut out);
         }
-        for frame in std::mem::take(&mut self.fleet.frames) {
-            self.cross_overlay(|| InFlight::Frame(frame.clone()));
+        for packet in std::mem::take(&mut self.fleet.packets) {
+            self.cross_overlay(|| InFlight::Packet(packet.clone()));
         }
         for (party, request) in std::mem::take(&mut self.fleet.requests) {
             self.cross_overlay(|| InFlight::Request(party, request.clone()));
@@ -265,10 +265,10 @@ impl World {
         }
     }
 
-    fn deliver(&mut self, frame: &Frame) {
-        let Some((edge, standby)) = self.fleet.locations[frame.to as usize] else { return };
+    fn deliver(&mut self, packet: &Packet) {
+        let Some((edge, standby)) = self.fleet.locations[packet.to as usize] else { return };
         for id in [edge].into_iter().chain(standby) {
-            if self.edges.get_mut(&id).is_some_and(|edge| edge.deliver(self.now, frame)) {
+            if self.edges.get_mut(&id).is_some_and(|edge| edge.deliver(self.now, packet)) {
                 return;
             }
         }

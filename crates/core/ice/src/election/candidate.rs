@@ -18,7 +18,7 @@ const REMEMBERED: Span = Span::from_secs(15);
 
 /// A bid is repeated this often, and given up after the second span.
 const BID_INTERVAL: Span = Span::from_millis(40);
-const BID_LIFE: Span = Span::from_secs(1);
+const BID_LIFETIME: Span = Span::from_secs(1);
 
 /// A former edge carries the party's media for a round trip and this long, by when the party has moved.
 const LINGER: Span = Span::from_millis(300);
@@ -150,14 +150,14 @@ impl Session {
     pub(super) fn confirm_suspicion(&mut self, now: Instant) {
         if let Some(Suspicion { since, confirmed: confirmed @ None }) = &mut self.election.suspicion {
             let lateness = now - *since - self.paths.round_trip(now).unwrap_or_default();
-            *confirmed = Some(now + lateness.min(BID_LIFE) + PING_INTERVAL);
+            *confirmed = Some(now + lateness.min(BID_LIFETIME) + PING_INTERVAL);
         }
     }
 
     /// Starts to draw the party here. A relay that is itself cut off gets no answer, and so changes nothing.
     pub(super) fn bid(&mut self, now: Instant, shared: &mut Shared) {
         if self.election.is_edge || self.is_able(now) {
-            self.election.bids_until = now + BID_LIFE;
+            self.election.bids_until = now + BID_LIFETIME;
             self.repeat_bid(now, shared);
         }
     }

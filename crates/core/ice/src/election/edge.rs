@@ -6,7 +6,7 @@ use rand::Rng;
 use wire::access::{Epoch, State, Up};
 use wire::{Instant, RelayId, Span};
 
-use super::{NUDGE, OFFER_LIFE, Offer, RANKS, Timer};
+use super::{NUDGE, OFFER_LIFETIME, Offer, RANKS, Timer};
 use crate::path::{AWAY_INTERVAL, CHECK_INTERVAL};
 use crate::session::{Session, Shared};
 use crate::{Action, Admission, Lead, Watched};
@@ -30,7 +30,7 @@ impl Session {
         }
         let before = self.election.lead.take().unwrap_or_else(|| Lead {
             edge: shared.me,
-            epoch: Epoch { life: shared.random.random(), moves: 0 },
+            epoch: Epoch { incarnation: shared.random.random(), moves: 0 },
             revision: 0,
             successors: Vec::new(),
             admission: Admission::Waiting,
@@ -136,7 +136,7 @@ impl Session {
 
     /// The candidates that have offered and still answer: siblings first, and otherwise in the credential's order.
     fn successors(&mut self, now: Instant, shared: &Shared) -> Vec<RelayId> {
-        self.election.offers.retain(|offer| now < offer.latest + OFFER_LIFE);
+        self.election.offers.retain(|offer| now < offer.latest + OFFER_LIFETIME);
         let offered = self.election.offers.iter().map(|offer| offer.from);
         let mut successors: Vec<_> =
             offered.filter(|&it| !shared.liveness.has_failed(Watched::Sibling(it))).collect();

@@ -21,7 +21,7 @@ use crate::{Action, Delivery, Message};
 
 /// A candidate repeats its offer this often, and the edge believes it for more than twice as long.
 const OFFER_INTERVAL: Span = Span::from_secs(8);
-pub const OFFER_LIFE: Span = Span::from_secs(20);
+pub const OFFER_LIFETIME: Span = Span::from_secs(20);
 
 /// An unanswered offer is repeated after this long, and each successor waits this much longer than the one before
 /// it. It is time for a candidate at the next site to answer, or for a sibling to take over and say so.
@@ -31,7 +31,7 @@ const TURN: Span = Span::from_millis(150);
 const NUDGE: [u8; 4] = [15; 4];
 
 /// A refusal stands for as long as a caller is told to wait before it tries again.
-const REFUSAL_LIFE: Span = Span::from_secs(5);
+const REFUSAL_LIFETIME: Span = Span::from_secs(5);
 
 /// Places in the credential's list of candidates. Those that it does not list share the last.
 const RANKS: u32 = 8;
@@ -157,8 +157,10 @@ impl Session {
         }
         match &self.election.lead {
             Some(own) if lead.order() < own.order() && lead.epoch != own.epoch => {
-                self.election.rival =
-                    self.election.rival.or((lead.epoch.life != own.epoch.life).then_some(lead.edge));
+                self.election.rival = self
+                    .election
+                    .rival
+                    .or((lead.epoch.incarnation != own.epoch.incarnation).then_some(lead.edge));
                 self.send_lead(shared, from, false);
             }
             Some(own) if lead.order() < own.order() || (self.election.is_edge && lead == *own) => {}
@@ -262,7 +264,7 @@ impl Session {
 
     fn note_refusal(&mut self, now: Instant, shared: &mut Shared) {
         (self.election.is_edge, self.election.timers) = (false, Default::default());
-        self.election.set(Timer::Refusal, Some(now + REFUSAL_LIFE));
+        self.election.set(Timer::Refusal, Some(now + REFUSAL_LIFETIME));
         if std::mem::take(&mut self.is_announced) {
             shared.actions.push_back(Action::Signal(self.leg(), Up::Leave));
         }

@@ -1,26 +1,26 @@
-//! Asking for room. A call is admitted when the steward of every site on its primary and its backup
+//! Asking for room. A call is admitted when the site leader of every site on its primary and its backup
 //! has granted it; a shortage sends it to the next best route, and it is refused when none is left.
 
-use routing::{Ask, Claimant, Reservation, Resource, Role, Shortage, Stream, Trip};
+use routing::{Requester, Reservation, ReservationRequest, Resource, Role, Shortage, Stream, Trip};
 use rustc_hash::FxHashMap;
 use wire::access::{Reason, Refusal};
 use wire::{Instant, Party, Path, Route, SiteId, Span, VideoRate};
 
-use super::escort::Escort;
-use super::host::Stage;
-use super::steering::Course;
-use super::{Context, Host};
+use super::call_leg::Stage;
+use super::startup_copies::StartupCopies;
+use super::steering::RouteState;
+use super::{CallLeg, Context};
 use crate::Steering;
 use crate::signal::Signal;
 
-/// What a steward said was full is not asked for again for this long.
-const SHORTAGE_LIFE: Span = Span::from_millis(700);
+/// What a site leader said was full is not asked for again for this long.
+const SHORTAGE_LIFETIME: Span = Span::from_millis(700);
 
 /// An ask is given its route's round trip and this much more, which grows with each silence.
 const ANSWER_SLACK: Span = Span::from_millis(120);
 const LONGEST_WAIT: Span = Span::from_millis(1_200);
 
-/// A call waits this long for paths and answers: enough for two stewards in a row to take office.
+/// A call waits this long for paths and answers: enough for two site leaders in a row to take office.
 pub(super) const PATIENCE: Span = Span::from_secs(6);
 
 /// A call is refused after this many routes were short, so that a refusal is prompt.
@@ -32,18 +32,18 @@ const NO_PATH_RETRY: Span = Span::from_millis(250);
 /// By then, calls that have ended have given their room back.
 const RETRY_AFTER: Span = Span::from_secs(5);
 
-/// What stewards have lately said is full, and for what rate. One call's answer saves the others a round trip.
+/// What site leaders have lately said is full, and for what rate. One call's answer saves the others a round trip.
 /// Audio has entries of its own, so that its refusals and video's do not overwrite each other.
 #[derive(Default)]
 pub(super) struct Shortages(FxHashMap<(Resource, bool, Option<Path>), (VideoRate, Instant)>);
 
 impl Shortages {
-    pub fn note(&mut self, now: Instant, ask: &Ask, short: &[Shortage]) {
-        let (video, until) = (ask.video(), now + SHORTAGE_LIFE);
+    pub fn note(&mut self, now: Instant, request: &ReservationRequest, short: &[Shortage]) {
+        let (video, until) = (request.video(), now + SHORTAGE_LIFETIME);
         for &Shortage { resource, role } in short {
             self.0.insert((resource, video.is_some(), None), (video, until));
             if role == Role::Backup {
-                self.0.insert((resource, video.is_some(), Some(ask.route.primary)), (video, until));
+                self.0.insert((resource, video.is_some(), Some(request.route.primary)), (video, until));
             }
         }
     }
@@ -61,7 +61,7 @@ impl Shortages {
     }
 }
 
-/// A leg's dealings with the stewards.
+/// A leg's dealings with the site leaders.
 pub(super) struct Asking {
     open: Option<Box<Open>>,
     turn: Turn,
@@ -74,7 +74,7 @@ pub(super) struct Asking {
 }
 
 struct Open {
-    ask: Ask,
+    request: ReservationRequest,
     unanswered: Vec<SiteId>,
     sent: Instant,
     until: Instant,
@@ -84,7 +84,7 @@ struct Open {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Turn {
     Unwanted,
-    Queued(Claimant),
+    Queued(Requester),
     Now,
 }
 
@@ -115,7 +115,7 @@ impl Asking {
     pub fn is_idle(&mut self, cx: &mut Context) -> bool {
         if self.open.as_ref().is_some_and(|open| cx.now >= open.until) {
             self.silences = self.silences.saturating_add(1);
-            cx.desk.window.on_congestion();
+            cx.edge_state.window.on_congestion();
             self.abandon(cx);
         }
         self.open.is_none()
@@ -135,21 +135,21 @@ impl Asking {
     }
 
     pub fn abandon(&mut self, cx: &mut Context) {
-        if let Some(ask) = self.close(cx) {
-            ask.sites().into_iter().for_each(|site| cx.out.tell_steward(site, Signal::Withdraw(ask)));
+        if let Some(request) = self.close(cx) {
+            request.sites().into_iter().for_each(|site| cx.out.tell_leader(site, Signal::Withdraw(request)));
         }
     }
 
-    fn close(&mut self, cx: &mut Context) -> Option<Ask> {
+    fn close(&mut self, cx: &mut Context) -> Option<ReservationRequest> {
         let open = self.open.take()?;
-        if open.ask.claimant != Claimant::New {
-            cx.desk.window.on_closed();
+        if open.request.requester != Requester::New {
+            cx.edge_state.window.on_closed();
         }
-        Some(open.ask)
+        Some(open.request)
     }
 }
 
-impl Host {
+impl CallLeg {
     /// Party A's edge asks for both directions, and party B's takes its word.
     pub fn seek_admission(&mut self, cx: &mut Context) {
         let Some(peer) = self.contact.peer else { return };
@@ -174,7 +174,7 @@ impl Host {
         let (video, far) = (self.video(), self.rates.far);
         let route = match cx.view.policy.steering {
             Steering::Reserved if self.asking.denials >= MOST_ROUTES => Err(Reason::Capacity),
-            Steering::Reserved => cx.view.planner().route(trip, cx.desk.shortages.of(video.max(far))),
+            Steering::Reserved => cx.view.planner().route(trip, cx.edge_state.shortages.of(video.max(far))),
             Steering::Naive | Steering::Direct => {
                 return super::steering::unreserved_route(cx, trip)
                     .into_iter()
@@ -187,14 +187,18 @@ impl Host {
             Err(_) => self.asking.not_before = cx.now + NO_PATH_RETRY,
             Ok(route) => {
                 let [stream, back] = [video, far].map(|video| Stream { video, held: None });
-                self.ask_as_new(cx, route, stream, Some(back));
+                self.request_as_new(cx, route, stream, Some(back));
             }
         }
     }
 
     /// Until it is admitted, a leg plans for both directions.
     pub fn trip(&self, cx: &Context, to: SiteId) -> Trip {
-        self.trip_at(cx, to, self.course.map_or(self.video().max(self.rates.far), |course| course.video))
+        self.trip_at(
+            cx,
+            to,
+            self.route_state.map_or(self.video().max(self.rates.far), |route_state| route_state.video),
+        )
     }
 
     pub fn trip_at(&self, cx: &Context, to: SiteId, video: VideoRate) -> Trip {
@@ -203,7 +207,7 @@ impl Host {
             call: self.pass.leg.call,
             from: cx.view.me.site,
             to,
-            admitted: self.course.is_some(),
+            admitted: self.route_state.is_some(),
             access,
             // A key frame, and half of another that happens to be ahead of it.
             burst_bits: video.key_frame_bits() * 3 / 2,
@@ -212,14 +216,16 @@ impl Host {
     }
 
     /// Asks to move an admitted leg from the route that is `held` to `route`, at the same rate.
-    pub fn ask(&mut self, cx: &mut Context, route: Route, held: Route) {
-        let Some(Course { video, is_reserved, .. }) = self.course else { return };
-        let claimant = if is_reserved { Claimant::Settled } else { Claimant::Stranded };
-        let turn = std::mem::replace(&mut self.asking.turn, Turn::Queued(claimant));
-        if turn == Turn::Now || (turn != Turn::Queued(claimant) && cx.desk.window.admit(self.id, claimant)) {
+    pub fn request(&mut self, cx: &mut Context, route: Route, held: Route) {
+        let Some(RouteState { video, is_reserved, .. }) = self.route_state else { return };
+        let requester = if is_reserved { Requester::Settled } else { Requester::Stranded };
+        let turn = std::mem::replace(&mut self.asking.turn, Turn::Queued(requester));
+        if turn == Turn::Now
+            || (turn != Turn::Queued(requester) && cx.edge_state.window.admit(self.id, requester))
+        {
             self.asking.turn = Turn::Unwanted;
             let stream = Stream { video, held: Some(Reservation { route: held, video }) };
-            self.send_ask(cx, route, stream, None, claimant);
+            self.send_request(cx, route, stream, None, requester);
         }
     }
 
@@ -233,41 +239,54 @@ impl Host {
     }
 
     /// Asks for what the call never had, and so must give way to all that is admitted.
-    pub fn ask_as_new(&mut self, cx: &mut Context, route: Route, stream: Stream, back: Option<Stream>) {
-        self.send_ask(cx, route, stream, back, Claimant::New);
+    pub fn request_as_new(&mut self, cx: &mut Context, route: Route, stream: Stream, back: Option<Stream>) {
+        self.send_request(cx, route, stream, back, Requester::New);
     }
 
-    fn send_ask(
+    fn send_request(
         &mut self,
         cx: &mut Context,
         route: Route,
         stream: Stream,
         back: Option<Stream>,
-        claimant: Claimant,
+        requester: Requester,
     ) {
         let asking = &mut self.asking;
         asking.attempt = asking.attempt.wrapping_add(1);
-        let ask = Ask { leg: self.pass.leg, attempt: asking.attempt, route, stream, back, claimant };
-        let unanswered = ask.sites();
+        let request = ReservationRequest {
+            leg: self.pass.leg,
+            attempt: asking.attempt,
+            route,
+            stream,
+            back,
+            requester,
+        };
+        let unanswered = request.sites();
         if unanswered.is_empty() {
-            return self.on_grant(cx, &ask);
+            return self.on_grant(cx, &request);
         }
         let paths: Vec<_> = unanswered.iter().map(|&site| cx.view.path_to(site)).collect();
         let farthest = paths.iter().map(|path| cx.view.table.delay(path)).max().unwrap_or_default();
         let wait = LONGEST_WAIT.min(farthest * 2 + ANSWER_SLACK * (u64::from(asking.silences) + 1));
-        unanswered.iter().for_each(|&site| cx.out.tell_steward(site, Signal::Ask(ask)));
-        asking.open = Some(Box::new(Open { ask, unanswered, sent: cx.now, until: cx.now + wait }));
-        if claimant != Claimant::New {
-            cx.desk.window.on_sent();
+        unanswered.iter().for_each(|&site| cx.out.tell_leader(site, Signal::ReservationRequest(request)));
+        asking.open = Some(Box::new(Open { request, unanswered, sent: cx.now, until: cx.now + wait }));
+        if requester != Requester::New {
+            cx.edge_state.window.on_sent();
         }
     }
 
-    pub fn on_answer(&mut self, cx: &mut Context, from: SiteId, ask: &Ask, is_granted: bool) {
-        self.on_lodging_answer(cx, ask, is_granted);
-        let Some(open) = self.asking.open.as_mut().filter(|open| open.ask == *ask) else { return };
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Context,
+        from: SiteId,
+        request: &ReservationRequest,
+        is_granted: bool,
+    ) {
+        self.on_remote_access_answer(cx, request, is_granted);
+        let Some(open) = self.asking.open.as_mut().filter(|open| open.request == *request) else { return };
         open.unanswered.retain(|&site| site != from);
         let path = cx.view.path_to(from);
-        cx.desk
+        cx.edge_state
             .window
             .on_answer(cx.now - open.sent - cx.view.table.delay(&path) * 2, open.unanswered.is_empty());
         if !is_granted {
@@ -275,23 +294,23 @@ impl Host {
             self.asking.abandon(cx);
         } else if open.unanswered.is_empty() {
             // The answers took a round trip, and the route may have come to grief meanwhile.
-            if ask.claimant == Claimant::New && !cx.view.planner().welcomes(&ask.route.primary) {
+            if request.requester == Requester::New && !cx.view.planner().welcomes(&request.route.primary) {
                 return self.asking.abandon(cx);
             }
             self.asking.close(cx);
-            self.on_grant(cx, ask);
+            self.on_grant(cx, request);
         }
     }
 
-    fn on_grant(&mut self, cx: &mut Context, ask: &Ask) {
+    fn on_grant(&mut self, cx: &mut Context, request: &ReservationRequest) {
         (self.asking.silences, self.asking.denials) = (0, 0);
-        if self.course.is_none() {
-            ask.back.inspect(|back| self.rates.far = back.video);
-            return self.admit(cx, ask.reservation());
+        if self.route_state.is_none() {
+            request.back.inspect(|back| self.rates.far = back.video);
+            return self.admit(cx, request.reservation());
         }
-        self.take_granted(cx, ask.reservation());
-        if ask.claimant == Claimant::New {
-            self.on_increase_granted(cx, ask.route, ask.back);
+        self.take_granted(cx, request.reservation());
+        if request.requester == Requester::New {
+            self.on_increase_granted(cx, request.route, request.back);
         }
     }
 
@@ -303,7 +322,7 @@ impl Host {
         self.enter(cx, Stage::Admitted(granted.route));
         self.set_out(cx, granted);
         if let Some(backup) = &granted.route.backup {
-            self.escort = Escort::begin(cx, granted.video, backup);
+            self.startup_copies = StartupCopies::begin(cx, granted.video, backup);
         }
     }
 

@@ -19,7 +19,7 @@ const MINIMUM_VIDEO_BURST: Span = Span::from_millis(300);
 const EXCESS: Rate = Rate::from_kbps(384);
 
 /// What a frame costs a link beyond its body, as reservations count it.
-const FRAME_OVERHEAD: usize = 85;
+const PACKET_OVERHEAD: usize = 85;
 
 /// What a caller may send besides media. The burst holds several of the largest control messages.
 const CONTROL: Rate = Rate::from_kbps(256);
@@ -52,7 +52,7 @@ impl Allowance {
         kind: Kind,
         bytes: usize,
     ) -> Option<TrafficClass> {
-        let (bytes, has_claim) = (bytes + FRAME_OVERHEAD, kind == Kind::Audio || video.is_some());
+        let (bytes, has_claim) = (bytes + PACKET_OVERHEAD, kind == Kind::Audio || video.is_some());
         if !(has_claim && self.reserved.take(now, bytes, video.wire_rate(), depth(kind))) {
             return None;
         }
@@ -66,17 +66,17 @@ impl Allowance {
 
     /// Whether a packet that is beyond the reservation may go as best effort.
     pub fn tolerates(&mut self, now: Instant, kind: Kind, bytes: usize) -> bool {
-        self.excess.take(now, bytes + FRAME_OVERHEAD, EXCESS, depth(kind))
+        self.excess.take(now, bytes + PACKET_OVERHEAD, EXCESS, depth(kind))
     }
 
-    /// Whether a parcel that is not media is heeded at all.
+    /// Whether a payload that is not media is heeded at all.
     pub fn heeds(&mut self, now: Instant, bytes: usize) -> bool {
         self.control.take(now, bytes.max(SIGNAL_BYTES), CONTROL, CONTROL_BURST)
     }
 
     /// Whether a control frame has the same right of way as admitted media.
     pub fn assures(&mut self, now: Instant, bytes: usize) -> bool {
-        self.sure_control.take(now, bytes + FRAME_OVERHEAD, SURE_CONTROL, SURE_CONTROL_BURST)
+        self.sure_control.take(now, bytes + PACKET_OVERHEAD, SURE_CONTROL, SURE_CONTROL_BURST)
     }
 
     /// Whether a new one would allow more.

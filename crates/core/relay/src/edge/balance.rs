@@ -14,7 +14,7 @@ use routing::Load;
 use wire::access::Down;
 use wire::{EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span, VideoRate};
 
-use super::{Context, Host};
+use super::{CallLeg, Context};
 use crate::Steering;
 use crate::load::LOAD_STEP;
 use crate::neighbours::Tier;
@@ -25,7 +25,7 @@ use crate::signal::Signal;
 const SETTLING: Span = Span::from_millis(1_600);
 
 /// A caller that did not move is left alone for this long, so that others are asked instead.
-const ASK_AGAIN: Span = Span::from_secs(6);
+const REQUEST_AGAIN: Span = Span::from_secs(6);
 
 /// The bandwidth that is reserved for all of an edge's callers.
 #[derive(Default)]
@@ -72,13 +72,13 @@ impl LegLoad {
 /// Whether this edge can't take a call with this much `video`, whatever capacity its site has.
 pub(super) fn is_full(cx: &Context, video: VideoRate) -> bool {
     // One that does not quite fit can be sent to a sibling, if they are all ready to take it.
-    let fits = cx.desk.load.staying() + price(cx, video) * 2 <= cx.view.tariff.each;
-    let can_move = || cx.neighbours.mates.iter().all(|&mate| is_ready(cx, mate));
+    let fits = cx.edge_state.load.staying() + price(cx, video) * 2 <= cx.view.bandwidth_model.each;
+    let can_move = || cx.neighbours.siblings.iter().all(|&sibling| is_ready(cx, sibling));
     cx.view.policy.steering == Steering::Reserved && (cx.load.own.is_full() || !(fits || can_move()))
 }
 
 fn price(cx: &Context, video: VideoRate) -> Rate {
-    cx.view.tariff.site.price(Load::of(video))
+    cx.view.bandwidth_model.site.price(Load::of(video))
 }
 
 fn is_ready(cx: &Context, sibling: RelayId) -> bool {
@@ -87,21 +87,21 @@ fn is_ready(cx: &Context, sibling: RelayId) -> bool {
         && neighbours.quality(sibling).is_some_and(|trunk| cx.now >= trunk.since + SETTLING)
 }
 
-impl Host {
+impl CallLeg {
     /// Counts what the leg takes now, and asks its caller to move if that would balance the site.
     pub fn balance(&mut self, cx: &mut Context) {
         self.count_load(cx);
         cx.report_load();
         // A move is a small risk, so only a newcomer is asked, or a caller for which there is no capacity.
-        if self.course.is_some()
+        if self.route_state.is_some()
             && self.pass.offloaded.is_none()
             && cx.view.policy.steering == Steering::Reserved
             && (self.load.is_surplus || cx.now < self.load.since + SETTLING)
-            && self.load.asked.is_none_or(|(_, at)| cx.now >= at + ASK_AGAIN)
+            && self.load.asked.is_none_or(|(_, at)| cx.now >= at + REQUEST_AGAIN)
             && let Some((sibling, moved)) = self.better_edge(cx)
         {
             (self.load.asked, self.load.leaving) = (Some((sibling, cx.now)), moved);
-            *cx.desk.load.leaving.entry(sibling).or_default() += moved;
+            *cx.edge_state.load.leaving.entry(sibling).or_default() += moved;
             cx.out.tell_caller(self.id, Down::Prefer(sibling));
         }
         self.throttle(cx);
@@ -110,14 +110,15 @@ impl Host {
     /// Holds the leg's video to the minimum, for as long as the edge lacks the bandwidth or the processor time for it.
     fn throttle(&mut self, cx: &mut Context) {
         let saving = self.load.reserved - self.reserved_at_most(cx, VideoRate::LEAST);
-        let (leg, edge) = (&mut self.load, &mut cx.desk.load);
+        let (leg, edge) = (&mut self.load, &mut cx.edge_state.load);
         let before = leg.withheld.take();
         edge.withheld -= before.unwrap_or_default();
         // A call that was admitted here has a sibling to move to, and one that has just been asked to will be gone
         // before it could slow down.
         let stays = before.is_some() || (leg.has_fled && leg.leaving == Rate::ZERO);
-        let is_short = leg.is_surplus && stays && edge.reserved - edge.withheld > cx.view.tariff.each;
-        if saving > Rate::ZERO && (is_short || cx.load.overwork.sheds(self.pass.leg.call)) {
+        let is_short =
+            leg.is_surplus && stays && edge.reserved - edge.withheld > cx.view.bandwidth_model.each;
+        if saving > Rate::ZERO && (is_short || cx.load.cpu_overload.sheds(self.pass.leg.call)) {
             leg.withheld = Some(saving);
             edge.withheld += saving;
         }
@@ -146,25 +147,26 @@ impl Host {
     fn reserved_at_most(&self, cx: &Context, limit: VideoRate) -> Rate {
         let [up, down] = [self.video(), self.rates.far].map(|video| price(cx, video.min(limit)));
         // Two parties at one site share an edge, which then sends each stream only once.
-        self.course.map_or(Rate::ZERO, |_| if self.local_far_edge(cx).is_some() { down } else { up + down })
+        self.route_state
+            .map_or(Rate::ZERO, |_| if self.local_far_edge(cx).is_some() { down } else { up + down })
     }
 
     fn count_load(&mut self, cx: &mut Context) {
         let reserved = self.reserved_at_most(cx, VideoRate::MOST);
-        let (leg, edge) = (&mut self.load, &mut cx.desk.load);
+        let (leg, edge) = (&mut self.load, &mut cx.edge_state.load);
         let before = std::mem::replace(&mut leg.reserved, reserved);
         edge.reserved = edge.reserved + reserved - before;
         if reserved > before {
             leg.since = cx.now;
         }
         if let Some((sibling, _)) =
-            leg.asked.filter(|&(_, at)| self.course.is_none() || cx.now >= at + SETTLING)
+            leg.asked.filter(|&(_, at)| self.route_state.is_none() || cx.now >= at + SETTLING)
         {
             *edge.leaving.entry(sibling).or_default() -= std::mem::take(&mut leg.leaving);
         }
         leg.is_surplus = (before == Rate::ZERO || leg.is_surplus)
-            && self.course.is_some()
-            && edge.reserved > cx.view.tariff.each;
+            && self.route_state.is_some()
+            && edge.reserved > cx.view.bandwidth_model.each;
         if let Some(port) = cx.ports.get_mut(&self.pass.leg) {
             port.is_surplus = leg.is_surplus;
         }
@@ -182,8 +184,8 @@ impl Host {
 
     /// A sibling that the caller knows, and that would still have less than this edge has now if it took `more`.
     fn lighter_sibling(&self, cx: &Context, more: Rate) -> Option<RelayId> {
-        let (edge, tariff, me) = (&cx.desk.load, cx.view.tariff, cx.view.me);
-        if edge.staying() <= tariff.even_share() || self.pass.is_away(cx) {
+        let (edge, bandwidth_model, me) = (&cx.edge_state.load, cx.view.bandwidth_model, cx.view.me);
+        if edge.staying() <= bandwidth_model.even_share() || self.pass.is_away(cx) {
             return None;
         }
         let mut known: Vec<_> = cx.view.directory.relays_at(me.site).collect();
@@ -195,7 +197,9 @@ impl Host {
         let siblings = known.into_iter().take(EDGES_AT_HOME).filter(|&sibling| sibling != me);
         siblings
             .filter(|&sibling| is_ready(cx, sibling) && !is_deserted(sibling) && !report(sibling).is_full())
-            .filter(|&sibling| theirs(sibling) + more + tariff.each.scaled(LOAD_STEP) < edge.staying())
+            .filter(|&sibling| {
+                theirs(sibling) + more + bandwidth_model.each.scaled(LOAD_STEP) < edge.staying()
+            })
             .min_by_key(|&sibling| (Some(sibling) != self.location.standby, theirs(sibling)))
     }
 }

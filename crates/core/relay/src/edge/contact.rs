@@ -8,9 +8,9 @@ use trunk::{Peer, Quality};
 use wire::access::{AllowedVideo, Epoch};
 use wire::{Address, Instant, Leg, Location, RelayId, STALL, SiteId, Span, VideoRate, mix};
 
-use super::host::Stage;
+use super::call_leg::Stage;
 use super::rate::{Proposal, Verdict};
-use super::{Context, Host};
+use super::{CallLeg, Context};
 use crate::signal::Signal;
 
 /// The first wait for an answer is a little over the longest usual round trip; later ones are longer.
@@ -83,7 +83,7 @@ impl Contact {
     }
 }
 
-impl Host {
+impl CallLeg {
     pub fn on_hello(&mut self, cx: &mut Context, hello: Hello, first_hand: bool) {
         let known = self.contact.peer;
         if known.is_some_and(|known| hello.epoch.is_before(known.epoch)) {
@@ -110,10 +110,10 @@ impl Host {
         contact.owes_answer |= first_hand && hello.wants_answer;
         // A party that has restarted without its ticket says what it wants, which is not yet what it holds.
         let is_reserved = matches!(hello.stage, Stage::Admitted(_));
-        let far = if is_reserved || self.course.is_none() { hello.video } else { self.rates.far };
+        let far = if is_reserved || self.route_state.is_none() { hello.video } else { self.rates.far };
         let has_new_rate = std::mem::replace(&mut self.rates.far, far) != far
             || known.is_some_and(|known| known.receivable != hello.receivable);
-        self.has_news |= (has_moved || has_new_rate) && self.course.is_some();
+        self.has_news |= (has_moved || has_new_rate) && self.route_state.is_some();
     }
 
     /// Sends what is due to the other edge and the meeting places, and returns when more will be.
@@ -220,10 +220,10 @@ impl Host {
     }
 
     fn is_starved(&self, cx: &Context) -> bool {
-        let expects_frames = self.course.is_some() || self.stage == Stage::HungUp;
-        expects_frames
+        let expects_packets = self.route_state.is_some() || self.stage == Stage::HungUp;
+        expects_packets
             && self.pass.offloaded.is_none()
-            && cx.ports.get(&self.pass.leg).is_some_and(|port| cx.now >= port.last_frame + STARVED)
+            && cx.ports.get(&self.pass.leg).is_some_and(|port| cx.now >= port.last_packet + STARVED)
     }
 
     fn is_present(&self, cx: &Context) -> bool {

@@ -1,17 +1,17 @@
 //! The relay as callers see it. All that is kept for each call is kept here, at its two ends.
 //!
-//! - `guest`: a caller with a session; it is a standby's guest until it attaches
-//! - `host`: an attached caller's leg, and its media
-//! - `desk`: what all legs share
+//! - `client`: a caller with a session; it is a standby's guest until it attaches
+//! - `call_leg`: an attached caller's leg, and its media
+//! - `edge_state`: what all legs share
 //! - `allowance`: what a leg may send
 //! - `contact`: keeping in touch with the other party's edge
-//! - `admission`: asking the stewards for room
+//! - `admission`: asking the site leaders for room
 //! - `window`: flow control for the requests of calls that are under way
 //! - `rate`: raising and lowering a leg's video rate
-//! - `escort`: copies of a new leg's media, on its backup
+//! - `startup_copies`: copies of a new leg's media, on its backup
 //! - `balance`: sending callers to a sibling that has less load
-//! - `lodging`: room for a caller whose own site is dark
-//! - `refuge`: where a caller should go if its site goes dark
+//! - `remote_access`: room for a caller whose own site is dark
+//! - `fallback_site`: where a caller should go if its site goes dark
 //! - `steering`: leaving a bad path at once, and coming back slowly
 //! - `offloaded`: legs whose media is carried by other means
 //! - `webrtc`: legs of stock WebRTC clients
@@ -21,15 +21,15 @@
 mod admission;
 mod allowance;
 mod balance;
+mod call_leg;
+mod client;
 mod contact;
-mod desk;
-mod escort;
-mod guest;
-mod host;
-mod lodging;
+mod edge_state;
+mod fallback_site;
 mod offloaded;
 mod rate;
-mod refuge;
+mod remote_access;
+mod startup_copies;
 mod steering;
 mod ticket;
 mod webrtc;
@@ -39,15 +39,15 @@ mod witness;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 
-use routing::{Ask, Change, Shortage};
+use routing::{Change, ReservationRequest, Shortage};
 use trunk::AccessId;
 use wire::prefetch::Pass;
 use wire::{CallId, Instant, Leg, Party, Secret, Span, WallClock, mail};
 
+use self::call_leg::CallLeg;
+use self::client::ClientSession;
 pub(crate) use self::contact::Hello;
-use self::desk::{Context, Desk};
-use self::guest::Guest;
-use self::host::Host;
+use self::edge_state::{Context, EdgeState};
 use crate::parts::Parts;
 use crate::signal::Signal;
 use crate::switch::Port;
@@ -61,11 +61,11 @@ const VOID_STAY: Span = Span::from_secs(4);
 
 pub(crate) struct Edge {
     /// By the slot of their trunk.
-    guests: Vec<Option<Guest>>,
+    clients: Vec<Option<ClientSession>>,
     alarms: BinaryHeap<Reverse<(Instant, AccessId)>>,
     /// Guests with void tokens, and when they must go. They unseat no earlier session, so they could pile up.
     overstayers: VecDeque<(Instant, AccessId)>,
-    desk: Desk,
+    edge_state: EdgeState,
     ticks: u64,
     /// When it last told its callers that it is lossy.
     reported: Instant,
@@ -76,10 +76,10 @@ pub(crate) struct Edge {
 impl Edge {
     pub fn new(now: Instant, unix_time: u64, fleet_secrets: &[Secret], dice: u64) -> Self {
         Self {
-            guests: Vec::new(),
+            clients: Vec::new(),
             alarms: BinaryHeap::new(),
             overstayers: VecDeque::new(),
-            desk: Desk::new(now, WallClock::read(now, unix_time), fleet_secrets, dice),
+            edge_state: EdgeState::new(now, WallClock::read(now, unix_time), fleet_secrets, dice),
             ticks: dice >> 8,
             reported: Instant::default(),
             noticed: (0, 0),
@@ -88,76 +88,76 @@ impl Edge {
 
     /// Each caller gets a fresh ticket at its next review, so that an old secret can soon be retired.
     pub fn set_fleet_secrets(&mut self, secrets: &[Secret]) {
-        self.desk.set_fleet_secrets(secrets);
-        for host in self.guests.iter_mut().flatten().filter_map(|guest| guest.host.as_mut()) {
-            host.has_news = true;
+        self.edge_state.set_fleet_secrets(secrets);
+        for call_leg in self.clients.iter_mut().flatten().filter_map(|client| client.call_leg.as_mut()) {
+            call_leg.has_news = true;
         }
     }
 
     /// A caller has shown its token.
     pub fn on_greeting(&mut self, now: Instant, parts: &mut Parts, id: AccessId, token: &[u8]) {
-        let guest = Guest::greet(parts, id, token, &self.desk.fleet_issuers);
-        let Some(guest) = guest.filter(|_| !self.desk.is_draining) else {
+        let client = ClientSession::greet(parts, id, token, &self.edge_state.fleet_issuers);
+        let Some(client) = client.filter(|_| !self.edge_state.is_draining) else {
             return parts.neighbours.endpoint.close(id);
         };
-        if guest.is_void(&Context::new(now, parts, &mut self.desk)) {
+        if client.is_void(&Context::new(now, parts, &mut self.edge_state)) {
             self.overstayers.push_back((now + VOID_STAY, id));
         }
         parts.neighbours.endpoint.accept(now, id);
-        self.seat(now, parts, guest);
+        self.register(now, parts, client);
     }
 
-    fn seat(&mut self, now: Instant, parts: &mut Parts, guest: Guest) {
-        let id = guest.id;
-        if self.guests.len() <= id.slot() {
+    fn register(&mut self, now: Instant, parts: &mut Parts, client: ClientSession) {
+        let id = client.id;
+        if self.clients.len() <= id.slot() {
             // Doubling would leave a third of a large table unused.
-            if self.guests.capacity() <= id.slot() {
-                self.guests.reserve_exact(id.slot() * 9 / 8 + 8 - self.guests.len());
+            if self.clients.capacity() <= id.slot() {
+                self.clients.reserve_exact(id.slot() * 9 / 8 + 8 - self.clients.len());
             }
-            self.guests.resize_with(id.slot() + 1, || None);
+            self.clients.resize_with(id.slot() + 1, || None);
         }
-        if let Some(earlier) = self.guests[id.slot()].replace(guest) {
-            earlier.depart(&mut Context::new(now, parts, &mut self.desk), Ending::Vanished);
+        if let Some(earlier) = self.clients[id.slot()].replace(client) {
+            earlier.depart(&mut Context::new(now, parts, &mut self.edge_state), Ending::Vanished);
         }
     }
 
     /// A caller has proved its address and keys, so frames may go to it. Any earlier session of its leg is over.
     pub fn on_proof(&mut self, now: Instant, parts: &mut Parts, id: AccessId) {
-        let earlier = self.with(now, parts, id, |guest, cx| guest.open_port(cx)).flatten();
+        let earlier = self.with(now, parts, id, |client, cx| client.open_port(cx)).flatten();
         if let Some(earlier) = earlier {
             self.on_closed(now, parts, earlier, Ending::Moved);
         }
-        self.with(now, parts, id, |guest, cx| guest.inherit(cx));
+        self.with(now, parts, id, |client, cx| client.inherit(cx));
     }
 
     pub fn on_closed(&mut self, now: Instant, parts: &mut Parts, id: AccessId, ending: Ending) {
-        if let Some(guest) =
-            self.guests.get_mut(id.slot()).and_then(|slot| slot.take_if(|guest| guest.id == id))
+        if let Some(client) =
+            self.clients.get_mut(id.slot()).and_then(|slot| slot.take_if(|client| client.id == id))
         {
-            guest.depart(&mut Context::new(now, parts, &mut self.desk), ending);
+            client.depart(&mut Context::new(now, parts, &mut self.edge_state), ending);
         }
     }
 
-    pub fn on_parcel(&mut self, now: Instant, parts: &mut Parts, id: AccessId, parcel: &[u8]) {
-        if self.with(now, parts, id, |guest, cx| guest.on_parcel(cx, parcel)) == Some(guest::Stay::No) {
+    pub fn on_payload(&mut self, now: Instant, parts: &mut Parts, id: AccessId, payload: &[u8]) {
+        if self.with(now, parts, id, |client, cx| client.on_payload(cx, payload)) == Some(client::Stay::No) {
             self.on_closed(now, parts, id, Ending::Left);
         }
     }
 
     pub fn on_hello(&mut self, now: Instant, parts: &mut Parts, hello: Hello, first_hand: bool) {
         if let Some(&Port { id, .. }) = parts.ports.get(&hello.leg.other()) {
-            self.with(now, parts, id, |guest, cx| guest.on_hello(cx, hello, first_hand));
+            self.with(now, parts, id, |client, cx| client.on_hello(cx, hello, first_hand));
         }
     }
 
     /// What the caller's downlink can carry has changed.
     pub fn on_video_limit(&mut self, now: Instant, parts: &mut Parts, id: AccessId) {
-        self.with_host(now, parts, id, |_, _| {});
+        self.with_call_leg(now, parts, id, |_, _| {});
     }
 
     pub fn on_mail(&mut self, now: Instant, parts: &mut Parts, leg: Leg, reply: mail::Reply) {
         if let Some(&Port { id, .. }) = parts.ports.get(&leg) {
-            self.with(now, parts, id, |guest, cx| guest.on_mail(cx, reply));
+            self.with(now, parts, id, |client, cx| client.on_mail(cx, reply));
         }
     }
 
@@ -166,12 +166,14 @@ impl Edge {
         now: Instant,
         parts: &mut Parts,
         from: wire::SiteId,
-        ask: &Ask,
+        request: &ReservationRequest,
         short: &[Shortage],
     ) {
-        self.desk.shortages.note(now, ask, short);
-        if let Some(&Port { id, .. }) = parts.ports.get(&ask.leg) {
-            self.with_host(now, parts, id, |host, cx| host.on_answer(cx, from, ask, short.is_empty()));
+        self.edge_state.shortages.note(now, request, short);
+        if let Some(&Port { id, .. }) = parts.ports.get(&request.leg) {
+            self.with_call_leg(now, parts, id, |call_leg, cx| {
+                call_leg.on_answer(cx, from, request, short.is_empty())
+            });
         }
     }
 
@@ -180,37 +182,37 @@ impl Edge {
         let worse = changes.iter().filter(|change| change.is_for_the_worse());
         let links: BTreeSet<_> = worse.flat_map(|Change { link: (a, b), .. }| [(*a, *b), (*b, *a)]).collect();
         if !links.is_empty() {
-            self.wake(now, |host| host.crosses(|link| links.contains(&link)));
+            self.wake(now, |call_leg| call_leg.crosses(|link| links.contains(&link)));
         }
     }
 
     /// Wakes the legs whose video must now fall to the minimum, for lack of processor time.
     pub fn on_overload(&mut self, now: Instant, sheds: impl Fn(CallId) -> bool) {
-        self.wake(now, |host| host.has_full_video() && sheds(host.pass.leg.call));
+        self.wake(now, |call_leg| call_leg.has_full_video() && sheds(call_leg.pass.leg.call));
     }
 
-    fn wake(&mut self, now: Instant, is_concerned: impl Fn(&Host) -> bool) {
-        for guest in self.guests.iter_mut().flatten() {
-            if guest.alarm > now && guest.host.as_deref().is_some_and(&is_concerned) {
-                guest.alarm = now;
-                self.alarms.push(Reverse((now, guest.id)));
+    fn wake(&mut self, now: Instant, is_concerned: impl Fn(&CallLeg) -> bool) {
+        for client in self.clients.iter_mut().flatten() {
+            if client.alarm > now && client.call_leg.as_deref().is_some_and(&is_concerned) {
+                client.alarm = now;
+                self.alarms.push(Reverse((now, client.id)));
             }
         }
     }
 
     pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
-        let guest = self.guests.get(slot)?;
-        pass.follow(guest)?.fetch(guest.as_ref()?.host.as_deref()?);
+        let client = self.clients.get(slot)?;
+        pass.follow(client)?.fetch(client.as_ref()?.call_leg.as_deref()?);
         Some(())
     }
 
     /// The leg of the caller in `slot`, if this is its edge.
     pub fn leg_at(&self, slot: usize) -> Option<Leg> {
-        Some(self.guests.get(slot)?.as_ref()?.host.as_ref()?.pass.leg)
+        Some(self.clients.get(slot)?.as_ref()?.call_leg.as_ref()?.pass.leg)
     }
 
     pub fn deadline(&self) -> Instant {
-        if self.desk.window.is_ready() {
+        if self.edge_state.window.is_ready() {
             return Instant(0);
         }
         self.alarms.peek().map_or(Instant::NEVER, |Reverse((at, _))| *at)
@@ -219,18 +221,18 @@ impl Edge {
     /// Attends to some of the legs whose time has come.
     pub fn advance(&mut self, now: Instant, parts: &mut Parts) {
         for _ in 0..BATCH {
-            let Some(id) = self.desk.window.poll_turn() else { break };
-            self.with_host(now, parts, id, Host::take_turn);
+            let Some(id) = self.edge_state.window.poll_turn() else { break };
+            self.with_call_leg(now, parts, id, CallLeg::take_turn);
         }
         for _ in 0..BATCH {
             let Some(&Reverse((at, id))) = self.alarms.peek().filter(|Reverse((at, _))| *at <= now) else {
                 return;
             };
             self.alarms.pop();
-            self.with(now, parts, id, |guest, cx| {
-                if guest.alarm == at {
-                    guest.alarm = Instant::NEVER;
-                    guest.attend(cx);
+            self.with(now, parts, id, |client, cx| {
+                if client.alarm == at {
+                    client.alarm = Instant::NEVER;
+                    client.attend(cx);
                 }
             });
         }
@@ -241,23 +243,25 @@ impl Edge {
         let phases = routing::REFRESH.0 / TICK.0;
         self.ticks += 1;
         let phase = self.ticks % phases;
-        for site in self.desk.holdings.sites_to_tell(|site| u64::from(site.0) % phases == phase) {
-            for claims in self.desk.holdings.claims(site) {
-                parts.out.tell_steward(site, Signal::Claims(claims));
+        for site in
+            self.edge_state.local_reservations.sites_to_tell(|site| u64::from(site.0) % phases == phase)
+        {
+            for refresh in self.edge_state.local_reservations.refreshes(site) {
+                parts.out.tell_leader(site, Signal::Refresh(refresh));
             }
         }
         self.review_own_loss(now, parts);
-        Context::new(now, parts, &mut self.desk).report_load();
-        self.desk.shortages.forget(now);
-        self.desk.window.follow(&parts.view.directory);
-        self.desk.orders.shrink_to_fit();
-        self.desk.debts.retain(|_, allowance| allowance.is_in_debt(now));
+        Context::new(now, parts, &mut self.edge_state).report_load();
+        self.edge_state.shortages.forget(now);
+        self.edge_state.window.follow(&parts.view.directory);
+        self.edge_state.orders.shrink_to_fit();
+        self.edge_state.debts.retain(|_, allowance| allowance.is_in_debt(now));
         while let Some((_, id)) = self.overstayers.pop_front_if(|(until, _)| now >= *until) {
             self.on_closed(now, parts, id, Ending::Vanished);
         }
         if parts.neighbours.is_struck_off(now) {
             self.send_away(now, parts, |_| true);
-        } else if self.desk.is_draining {
+        } else if self.edge_state.is_draining {
             let turn = self.ticks % 4;
             self.send_away(now, parts, |slot| slot as u64 % 4 == turn);
         }
@@ -268,19 +272,20 @@ impl Edge {
     }
 
     pub fn drain(&mut self) {
-        self.desk.is_draining = true;
+        self.edge_state.is_draining = true;
     }
 
     /// How many callers it is the edge of, and how many the standby.
     pub fn population(&self) -> (u64, u64) {
-        let count =
-            |hosted| self.guests.iter().flatten().filter(|guest| guest.host.is_some() == hosted).count();
+        let count = |hosted| {
+            self.clients.iter().flatten().filter(|client| client.call_leg.is_some() == hosted).count()
+        };
         (count(true) as u64, count(false) as u64)
     }
 
     pub fn describe_all(&self, now: Instant, parts: &Parts) -> impl Iterator<Item = CallStatus> {
-        self.guests.iter().flatten().filter_map(move |guest| {
-            Some(guest.host.as_ref()?.describe(
+        self.clients.iter().flatten().filter_map(move |client| {
+            Some(client.call_leg.as_ref()?.describe(
                 now,
                 &parts.view,
                 &parts.neighbours,
@@ -293,15 +298,18 @@ impl Edge {
     pub fn describe(&self, now: Instant, parts: &Parts, call: CallId) -> Vec<CallStatus> {
         let ports =
             [Party::A, Party::B].into_iter().filter_map(|party| parts.ports.get(&Leg { call, party }));
-        let hosts = ports.filter_map(|port| self.guests.get(port.id.slot())?.as_ref()?.host.as_ref());
-        hosts
-            .map(|host| host.describe(now, &parts.view, &parts.neighbours, &parts.ports, &parts.webrtc))
+        let call_legs =
+            ports.filter_map(|port| self.clients.get(port.id.slot())?.as_ref()?.call_leg.as_ref());
+        call_legs
+            .map(|call_leg| {
+                call_leg.describe(now, &parts.view, &parts.neighbours, &parts.ports, &parts.webrtc)
+            })
             .collect()
     }
 
     fn send_away(&mut self, now: Instant, parts: &mut Parts, is_due: impl Fn(usize) -> bool) {
-        for guest in self.guests.iter_mut().flatten().filter(|guest| is_due(guest.id.slot())) {
-            guest.send_away(&mut Context::new(now, parts, &mut self.desk));
+        for client in self.clients.iter_mut().flatten().filter(|client| is_due(client.id.slot())) {
+            client.send_away(&mut Context::new(now, parts, &mut self.edge_state));
         }
     }
 
@@ -316,17 +324,17 @@ impl Edge {
         }
     }
 
-    fn with_host(
+    fn with_call_leg(
         &mut self,
         now: Instant,
         parts: &mut Parts,
         id: AccessId,
-        act: impl FnOnce(&mut Host, &mut Context),
+        act: impl FnOnce(&mut CallLeg, &mut Context),
     ) {
-        self.with(now, parts, id, |guest, cx| {
-            if let Some(host) = &mut guest.host {
-                act(host, cx);
-                guest.attend(cx);
+        self.with(now, parts, id, |client, cx| {
+            if let Some(call_leg) = &mut client.call_leg {
+                act(call_leg, cx);
+                client.attend(cx);
             }
         });
     }
@@ -337,13 +345,13 @@ impl Edge {
         now: Instant,
         parts: &mut Parts,
         id: AccessId,
-        act: impl FnOnce(&mut Guest, &mut Context) -> T,
+        act: impl FnOnce(&mut ClientSession, &mut Context) -> T,
     ) -> Option<T> {
-        let guest = self.guests.get_mut(id.slot())?.as_mut().filter(|guest| guest.id == id)?;
-        let alarm = guest.alarm;
-        let outcome = act(guest, &mut Context::new(now, parts, &mut self.desk));
-        if guest.alarm != alarm && guest.alarm != Instant::NEVER {
-            self.alarms.push(Reverse((guest.alarm, id)));
+        let client = self.clients.get_mut(id.slot())?.as_mut().filter(|client| client.id == id)?;
+        let alarm = client.alarm;
+        let outcome = act(client, &mut Context::new(now, parts, &mut self.edge_state));
+        if client.alarm != alarm && client.alarm != Instant::NEVER {
+            self.alarms.push(Reverse((client.alarm, id)));
         }
         Some(outcome)
     }

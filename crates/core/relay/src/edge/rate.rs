@@ -12,11 +12,11 @@ use wire::access::{AllowedVideo, Bottleneck};
 use wire::{Instant, Party, Route, VideoRate};
 
 use super::admission::{MOST_ROUTES, PATIENCE};
-use super::steering::Course;
-use super::{Context, Host};
+use super::steering::RouteState;
+use super::{CallLeg, Context};
 use crate::Steering;
 
-/// What a leg knows of its call's rates, apart from its own reservation, which is in its [`Course`].
+/// What a leg knows of its call's rates, apart from its own reservation, which is in its [`RouteState`].
 #[derive(Default)]
 pub(super) struct Rates {
     /// The rate that the party wants and does not have yet.
@@ -55,11 +55,12 @@ pub(crate) struct Verdict {
     route: Option<Route>,
 }
 
-impl Host {
+impl CallLeg {
     /// The video that the party may send now, and what holds it there.
     pub fn allowed_video(&self) -> AllowedVideo {
-        let reserved = self.course.map_or(VideoRate::NONE, |course| course.video);
-        let is_shed = self.load.is_throttled() || self.course.is_some_and(|course| course.is_video_shed);
+        let reserved = self.route_state.map_or(VideoRate::NONE, |route_state| route_state.video);
+        let is_shed =
+            self.load.is_throttled() || self.route_state.is_some_and(|route_state| route_state.is_video_shed);
         let overlay = if is_shed { VideoRate::LEAST } else { VideoRate::MOST };
         let allowed = AllowedVideo::all_of(reserved).at_most(overlay, Bottleneck::Overlay);
         let receivable = self.contact.peer.and_then(|peer| peer.receivable);
@@ -69,7 +70,7 @@ impl Host {
     /// Tells the other party's edge if what this party can receive has changed.
     pub fn review_receivable(&mut self, cx: &Context) {
         let limit = match cx.neighbours.endpoint.video_limit(self.id) {
-            _ if self.is_lodging_denied() || self.load.is_throttled() => {
+            _ if self.is_remote_access_denied() || self.load.is_throttled() => {
                 Some((VideoRate::LEAST, Bottleneck::Overlay))
             }
             // Video that arrives broken behind a limited downlink most likely broke there.
@@ -91,8 +92,10 @@ impl Host {
         }
         self.asking.abandon(cx);
         self.end_increase(cx);
-        match self.course {
-            Some(course) if video <= course.video => self.set_course(cx, Some(course.at(video))),
+        match self.route_state {
+            Some(route_state) if video <= route_state.video => {
+                self.set_route_state(cx, Some(route_state.at(video)))
+            }
             _ => self.rates.increase = Some(Increase { id: cx.roll() as u32, video, is_joint, until: None }),
         }
     }
@@ -105,26 +108,28 @@ impl Host {
     /// What is reserved for the leg or, until it is admitted, what it asks for.
     pub fn video(&self) -> VideoRate {
         let wanted = self.rates.increase.map(|increase| increase.video);
-        self.course.map(|course| course.video).or(wanted).unwrap_or_default()
+        self.route_state.map(|route_state| route_state.video).or(wanted).unwrap_or_default()
     }
 
     /// What the other party's edge must know of a joint increase.
     pub fn proposal(&self, cx: &Context) -> Option<Proposal> {
         let Increase { id, video, .. } = self.rates.increase.filter(|increase| increase.is_joint)?;
-        let stream = Stream { video, held: Some(self.course?.reservation()) };
+        let stream = Stream { video, held: Some(self.route_state?.reservation()) };
         Some(Proposal { id, stream, is_feasible: self.can_carry(cx, video) })
     }
 
     /// Takes the next step towards the increase that the party wants, if any.
     pub fn seek_increase(&mut self, cx: &mut Context) {
-        let (Some(course), Some(increase)) = (self.course, &mut self.rates.increase) else { return };
+        let (Some(route_state), Some(increase)) = (self.route_state, &mut self.rates.increase) else {
+            return;
+        };
         let until = *increase.until.get_or_insert(cx.now + PATIENCE);
         let Increase { id, video, is_joint, .. } = *increase;
         let verdict = self.contact.peer.and_then(|peer| peer.verdict).filter(|verdict| verdict.id == id);
         let proposal = self.far_proposal().filter(|_| is_joint);
 
-        if video <= course.video || cx.view.policy.steering != Steering::Reserved {
-            self.set_course(cx, Some(course.at(video)));
+        if video <= route_state.video || cx.view.policy.steering != Steering::Reserved {
+            self.set_route_state(cx, Some(route_state.at(video)));
             self.end_increase(cx);
         } else if let Some(Verdict { route, .. }) = verdict {
             self.asking.abandon(cx);
@@ -135,10 +140,10 @@ impl Host {
         } else if self.asking.is_idle(cx) {
             match proposal {
                 Some(proposal) if self.pass.leg.party == Party::A => {
-                    self.ask_for_increase(cx, course, video, Some(proposal));
+                    self.request_increase(cx, route_state, video, Some(proposal));
                 }
                 None if !is_joint || self.rates.far >= video => {
-                    self.ask_for_increase(cx, course, video, None)
+                    self.request_increase(cx, route_state, video, None)
                 }
                 _ => {}
             }
@@ -154,29 +159,29 @@ impl Host {
         self.end_increase(cx);
     }
 
-    fn ask_for_increase(
+    fn request_increase(
         &mut self,
         cx: &mut Context,
-        course: Course,
+        route_state: RouteState,
         video: VideoRate,
         far: Option<Proposal>,
     ) {
         let back = far.map(|proposal| proposal.stream);
         let is_feasible = self.can_carry(cx, video) && far.is_none_or(|proposal| proposal.is_feasible);
         let greater = video.max(back.map_or(VideoRate::NONE, |back| back.video));
-        match self.route_for_increase(cx, course, greater).filter(|_| is_feasible) {
+        match self.route_for_increase(cx, route_state, greater).filter(|_| is_feasible) {
             Some(route) => {
-                self.ask_as_new(cx, route, Stream { video, held: Some(course.reservation()) }, back)
+                self.request_as_new(cx, route, Stream { video, held: Some(route_state.reservation()) }, back)
             }
             None => self.refuse_increase(cx),
         }
     }
 
     /// The present route, unless that is known to be full or has lost its backup. Otherwise a new call's route.
-    fn route_for_increase(&self, cx: &Context, course: Course, video: VideoRate) -> Option<Route> {
+    fn route_for_increase(&self, cx: &Context, route_state: RouteState, video: VideoRate) -> Option<Route> {
         let to = self.contact.peer.filter(|_| self.asking.denials() < MOST_ROUTES)?.location.edge.site;
-        let (planner, is_full) = (cx.view.planner(), cx.desk.shortages.of(video));
-        let Route { primary, backup } = course.route;
+        let (planner, is_full) = (cx.view.planner(), cx.edge_state.shortages.of(video));
+        let Route { primary, backup } = route_state.route;
         let trip = Trip { admitted: false, ..self.trip_at(cx, to, video) };
         let fits = backup.is_some_and(|backup| {
             planner.welcomes(&primary)
@@ -184,13 +189,13 @@ impl Host {
                 && !routing::resources(&primary).any(|resource| is_full(resource, None))
                 && !routing::resources(&backup).any(|resource| is_full(resource, Some(&primary)))
         });
-        let route = if fits { course.route } else { planner.route(trip, is_full).ok()? };
+        let route = if fits { route_state.route } else { planner.route(trip, is_full).ok()? };
         planner.may_step(&primary, &route.primary).then_some(route)
     }
 
     /// A leg that has lost its reservation must get that back before it may have more.
     fn can_carry(&self, cx: &Context, video: VideoRate) -> bool {
-        self.course.is_some_and(|course| course.is_reserved && !course.is_video_shed)
+        self.route_state.is_some_and(|route_state| route_state.is_reserved && !route_state.is_video_shed)
             && !super::balance::is_full(cx, video)
     }
 

@@ -7,7 +7,7 @@ use routing::{Planner, Reservation, Resource, Trip};
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Path, Route, SiteId, Span, VideoRate};
 
-use super::{Context, Host};
+use super::{CallLeg, Context};
 use crate::{Protection, Steering};
 
 /// A primary is left for its backup when it has got this much worse, and the backup is clearly better.
@@ -40,7 +40,7 @@ const UNHEARD: Span = Span::from_millis(130);
 
 /// How a leg's media crosses the overlay. It travels in the ticket, but for what each edge works out afresh.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Course {
+pub(super) struct RouteState {
     pub route: Route,
     /// The video that is reserved on it.
     pub video: VideoRate,
@@ -53,7 +53,7 @@ pub(super) struct Course {
     pub is_late: bool,
     /// If its caller has to leave home, its video waits until there is known to be room on the way.
     #[serde(skip)]
-    pub is_refuge_narrow: bool,
+    pub is_fallback_site_narrow: bool,
     /// What the primary cost when it was taken, and the backup likewise.
     costs: (Span, Span),
     /// The primary that a failure drove it from, until it returns or finds a better.
@@ -63,7 +63,7 @@ pub(super) struct Course {
     stay_until: Instant,
 }
 
-impl Course {
+impl RouteState {
     pub fn at(self, video: VideoRate) -> Self {
         Self { video, ..self }
     }
@@ -102,29 +102,32 @@ pub(super) fn unreserved_route(cx: &Context, trip: Trip) -> Option<Route> {
     primary.map(|primary| Route { primary, backup: None })
 }
 
-impl Host {
+impl CallLeg {
     /// Starts a newly admitted leg on what it was granted.
     pub fn set_out(&mut self, cx: &mut Context, Reservation { route, video }: Reservation) {
-        let course = Course {
+        let route_state = RouteState {
             route,
             video,
             is_reserved: true,
             is_video_shed: false,
             is_audio_doubled: false,
             is_late: false,
-            is_refuge_narrow: false,
+            is_fallback_site_narrow: false,
             costs: (self.cost(cx, Some(route.primary)), self.cost(cx, route.backup)),
             home: None,
             displacements: 0,
             stay_until: cx.now,
         };
-        self.resume(cx, course);
+        self.resume(cx, route_state);
     }
 
     /// Carries on with a course that was set here or at another edge.
-    pub fn resume(&mut self, cx: &mut Context, course: Course) {
-        let is_reserved = course.is_reserved && !self.pass.is_stray;
-        self.set_course(cx, Some(Course { is_reserved, stay_until: cx.now + course.stay(), ..course }));
+    pub fn resume(&mut self, cx: &mut Context, route_state: RouteState) {
+        let is_reserved = route_state.is_reserved && !self.pass.is_stray;
+        self.set_route_state(
+            cx,
+            Some(RouteState { is_reserved, stay_until: cx.now + route_state.stay(), ..route_state }),
+        );
         self.asking.not_before = cx.in_about(REPROTECT).max(self.claim_from);
         self.escape(cx);
     }
@@ -136,66 +139,71 @@ impl Host {
         if cx.view.policy.steering == Steering::Reserved
             && !self.pass.is_stray
             && self.asking.is_free(cx)
-            && let Some((course, trip)) = self.bearings(cx)
+            && let Some((route_state, trip)) = self.bearings(cx)
         {
-            self.improve(cx, course, trip);
+            self.improve(cx, route_state, trip);
         }
     }
 
-    /// The stewards have granted a new route or rate to a leg that is under way.
+    /// The site leaders have granted a new route or rate to a leg that is under way.
     pub fn take_granted(&mut self, cx: &mut Context, Reservation { route, video }: Reservation) {
-        let Some(course) = self.course else { return };
+        let Some(route_state) = self.route_state else { return };
         // Each route that is claimed settles one grant, and the handover has left one too.
         self.claim_from = cx.now;
         self.claim(cx);
-        let home = course.home.filter(|_| route.primary == course.route.primary);
-        self.follow(cx, Course { is_reserved: true, video, home, ..course }, route);
+        let home = route_state.home.filter(|_| route.primary == route_state.route.primary);
+        self.follow(cx, RouteState { is_reserved: true, video, home, ..route_state }, route);
     }
 
     /// The one place where a course changes, so that the holdings always match.
-    pub fn set_course(&mut self, cx: &mut Context, mut course: Option<Course>) {
-        if let Some(course) = &mut course {
-            course.is_audio_doubled = doubles_audio(cx, &course.route);
-            course.is_refuge_narrow = course.video.max(self.rates.far).is_some() && self.is_refuge_narrow(cx);
+    pub fn set_route_state(&mut self, cx: &mut Context, mut route_state: Option<RouteState>) {
+        if let Some(route_state) = &mut route_state {
+            route_state.is_audio_doubled = doubles_audio(cx, &route_state.route);
+            route_state.is_fallback_site_narrow =
+                route_state.video.max(self.rates.far).is_some() && self.is_fallback_site_narrow(cx);
             let trip = self.contact.peer.map(|peer| self.trip(cx, peer.location.edge.site));
-            let (planner, primary) = (cx.view.planner(), &course.route.primary);
+            let (planner, primary) = (cx.view.planner(), &route_state.route.primary);
             // A caller that is away from home may be able to get round a broken path by changing site.
-            course.is_late = (self.pass.is_away(cx) && planner.is_broken(primary))
+            route_state.is_late = (self.pass.is_away(cx) && planner.is_broken(primary))
                 || trip.is_some_and(|trip| planner.is_late(trip, primary));
-            course.is_video_shed |= course.video.is_some()
+            route_state.is_video_shed |= route_state.video.is_some()
                 && trip.is_some_and(|trip| planner.is_too_late_for_video(trip, primary));
         }
-        let before = std::mem::replace(&mut self.course, course);
+        let before = std::mem::replace(&mut self.route_state, route_state);
         self.claim(cx);
-        if before.zip(course).is_some_and(|(before, after)| before.route.primary != after.route.primary) {
+        if before.zip(route_state).is_some_and(|(before, after)| before.route.primary != after.route.primary)
+        {
             self.reroutes += 1;
             cx.out.counters.reroutes += 1;
         }
-        self.has_news |= before != course;
+        self.has_news |= before != route_state;
     }
 
     /// Has the edge claim the room that the course holds, unless its last edge may still be claiming that.
     pub fn claim(&mut self, cx: &mut Context) {
-        let held = self.course.filter(|course| course.is_reserved && cx.now >= self.claim_from);
-        let held = held.map(|course| course.reservation());
+        let held =
+            self.route_state.filter(|route_state| route_state.is_reserved && cx.now >= self.claim_from);
+        let held = held.map(|route_state| route_state.reservation());
         if held != self.claimed {
-            self.claimed.inspect(|&held| cx.desk.holdings.release(held));
-            self.claimed = held.inspect(|&held| cx.desk.holdings.hold(self.pass.leg, held));
+            self.claimed.inspect(|&held| cx.edge_state.local_reservations.release(held));
+            self.claimed = held.inspect(|&held| cx.edge_state.local_reservations.hold(self.pass.leg, held));
         }
     }
 
-    fn bearings(&self, cx: &Context) -> Option<(Course, Trip)> {
-        Some((self.course?, self.trip(cx, self.contact.peer?.location.edge.site)))
+    fn bearings(&self, cx: &Context) -> Option<(RouteState, Trip)> {
+        Some((self.route_state?, self.trip(cx, self.contact.peer?.location.edge.site)))
     }
 
     /// Makes the moves that can't wait for anyone's answer.
     fn escape(&mut self, cx: &mut Context) {
-        let Some((course, trip)) = self.bearings(cx) else { return };
+        let Some((route_state, trip)) = self.bearings(cx) else { return };
         if cx.view.policy.steering != Steering::Reserved {
-            return unreserved_route(cx, trip).into_iter().for_each(|route| self.follow(cx, course, route));
+            return unreserved_route(cx, trip)
+                .into_iter()
+                .for_each(|route| self.follow(cx, route_state, route));
         }
         let planner = cx.view.planner();
-        let Route { primary, backup } = course.route;
+        let Route { primary, backup } = route_state.route;
         let cost = |path: &Path| planner.cost_of_staying(path, trip.call);
         let (staying, leaving) = (cost(&primary), backup.as_ref().and_then(cost));
         // A path that delivers little in time is as bad as a broken one, and an ask would cost a second more.
@@ -207,7 +215,7 @@ impl Host {
             Some(_) if planner.is_needlessly_late(trip, &backup) => false,
             Some(staying) => {
                 let bearable = if planner.is_usable(trip, &primary) { MUCH_WORSE } else { WORSENED };
-                staying > course.costs.0 + bearable && leaving + CLEARLY_BETTER < staying
+                staying > route_state.costs.0 + bearable && leaving + CLEARLY_BETTER < staying
             }
             None => {
                 planner.is_broken(&primary)
@@ -215,84 +223,90 @@ impl Host {
             }
         });
 
-        if let Some(backup) = backup.filter(|_| backup_is_better && course.suits(trip)) {
-            self.displace(cx, course, backup);
-        } else if !course.suits(trip) || is_lost {
+        if let Some(backup) = backup.filter(|_| backup_is_better && route_state.suits(trip)) {
+            self.displace(cx, route_state, backup);
+        } else if !route_state.suits(trip) || is_lost {
             // With no path at all, one that ends in the right place still lets gateways try detours.
-            let direct = || Path::new([trip.from, trip.to]).filter(|_| !course.suits(trip));
+            let direct = || Path::new([trip.from, trip.to]).filter(|_| !route_state.suits(trip));
             match planner.any_path(trip).or_else(direct) {
-                Some(path) => self.displace(cx, Course { is_reserved: false, ..course }, path),
-                None => self.set_course(cx, Some(course)),
+                Some(path) => self.displace(cx, RouteState { is_reserved: false, ..route_state }, path),
+                None => self.set_route_state(cx, Some(route_state)),
             }
         } else {
             let route = Route { primary, backup: backup.filter(|backup| !planner.is_broken(backup)) };
-            let has_no_room = self.is_lodging_denied() || (!course.is_reserved && self.is_full(cx, &primary));
+            let has_no_room =
+                self.is_remote_access_denied() || (!route_state.is_reserved && self.is_full(cx, &primary));
             let is_video_shed =
-                course.video.is_some() && (has_no_room || planner.sheds_video(&primary, trip.call));
-            self.set_course(cx, Some(Course { route, is_video_shed, ..course }));
+                route_state.video.is_some() && (has_no_room || planner.sheds_video(&primary, trip.call));
+            self.set_route_state(cx, Some(RouteState { route, is_video_shed, ..route_state }));
         }
     }
 
-    fn displace(&mut self, cx: &mut Context, mut course: Course, primary: Path) {
+    fn displace(&mut self, cx: &mut Context, mut route_state: RouteState, primary: Path) {
         self.asking.abandon(cx);
         self.asking.not_before = cx.in_about(REPROTECT);
-        course.home = course.home.or(Some(course.route.primary));
-        course.displacements = course.displacements.saturating_add(1);
-        course.stay_until = cx.in_about(STAY[0]) + (course.stay() - STAY[0]);
-        self.follow(cx, course, Route { primary, backup: None });
+        route_state.home = route_state.home.or(Some(route_state.route.primary));
+        route_state.displacements = route_state.displacements.saturating_add(1);
+        route_state.stay_until = cx.in_about(STAY[0]) + (route_state.stay() - STAY[0]);
+        self.follow(cx, route_state, Route { primary, backup: None });
     }
 
-    fn follow(&mut self, cx: &mut Context, course: Course, route: Route) {
-        let is_same = route.primary == course.route.primary;
-        let primary_cost = if is_same { course.costs.0 } else { self.cost(cx, Some(route.primary)) };
+    fn follow(&mut self, cx: &mut Context, route_state: RouteState, route: Route) {
+        let is_same = route.primary == route_state.route.primary;
+        let primary_cost = if is_same { route_state.costs.0 } else { self.cost(cx, Some(route.primary)) };
         let costs = (primary_cost, self.cost(cx, route.backup));
-        self.set_course(
+        self.set_route_state(
             cx,
-            Some(Course { route, costs, is_video_shed: course.is_video_shed && is_same, ..course }),
+            Some(RouteState {
+                route,
+                costs,
+                is_video_shed: route_state.is_video_shed && is_same,
+                ..route_state
+            }),
         );
     }
 
     /// Asks for whatever the leg lacks: room where it is, a better primary, or a backup.
-    fn improve(&mut self, cx: &mut Context, course: Course, trip: Trip) {
-        let Route { primary, backup } = course.route;
+    fn improve(&mut self, cx: &mut Context, route_state: RouteState, trip: Trip) {
+        let Route { primary, backup } = route_state.route;
         let here = Route { primary, backup: None };
         let nothing = Route { primary: Path::at(trip.from), backup: None };
-        let held = if course.is_reserved { course.route } else { nothing };
-        if !course.is_reserved && !self.is_full(cx, &primary) {
-            return self.ask(cx, here, held);
+        let held = if route_state.is_reserved { route_state.route } else { nothing };
+        if !route_state.is_reserved && !self.is_full(cx, &primary) {
+            return self.request(cx, here, held);
         }
-        if let Some(route) = self.better_route(cx, course, trip) {
-            return self.ask(cx, route, held);
+        if let Some(route) = self.better_route(cx, route_state, trip) {
+            return self.request(cx, route, held);
         }
 
         let planner = cx.view.planner();
         let cost = |path: Path| planner.cost_of_staying(&path, trip.call);
-        let is_protected = backup.and_then(cost).is_some_and(|cost| cost <= course.costs.1 + WORSENED);
+        let is_protected = backup.and_then(cost).is_some_and(|cost| cost <= route_state.costs.1 + WORSENED);
         if is_protected || trip.from == trip.to {
             return;
         }
-        match planner.backup(trip, &primary, cx.desk.shortages.of(self.video())) {
-            Ok(Some(other)) if Some(other) == backup => self.follow(cx, course, course.route),
-            Ok(Some(other)) => self.ask(cx, Route { backup: Some(other), ..here }, held),
+        match planner.backup(trip, &primary, cx.edge_state.shortages.of(self.video())) {
+            Ok(Some(other)) if Some(other) == backup => self.follow(cx, route_state, route_state.route),
+            Ok(Some(other)) => self.request(cx, Route { backup: Some(other), ..here }, held),
             Ok(None) | Err(_) => self.asking.not_before = cx.in_about(LOOK_AGAIN),
         }
     }
 
-    fn better_route(&mut self, cx: &mut Context, course: Course, trip: Trip) -> Option<Route> {
-        let (planner, primary) = (cx.view.planner(), course.route.primary);
-        let staying = planner.cost_of_staying(&primary, trip.call).filter(|_| course.is_reserved);
+    fn better_route(&mut self, cx: &mut Context, route_state: RouteState, trip: Trip) -> Option<Route> {
+        let (planner, primary) = (cx.view.planner(), route_state.route.primary);
+        let staying = planner.cost_of_staying(&primary, trip.call).filter(|_| route_state.is_reserved);
         let staying = staying.filter(|_| !planner.is_needlessly_slow(trip, &primary));
         let pays = |cost: Span, is_home: bool| {
             let worth = if is_home { WORTH_RETURNING } else { WORTH_MOVING };
-            let worth = if cx.now < course.stay_until { CAN_NOT_WAIT } else { worth };
+            let worth = if cx.now < route_state.stay_until { CAN_NOT_WAIT } else { worth };
             staying.is_none_or(|staying| cost + worth <= staying)
         };
-        let best = cx.desk.best_paths.get(planner.table, || planner.best(trip.from));
-        best.cost_to(trip.to).filter(|&cost| pays(cost, course.home.is_some()))?;
+        let best = cx.edge_state.best_paths.get(planner.table, || planner.best(trip.from));
+        best.cost_to(trip.to).filter(|&cost| pays(cost, route_state.home.is_some()))?;
 
         // What is full for a new call need not be for this one, if it is where its own room is.
         let is_own = |resource| {
-            [primary, course.route.backup.unwrap_or_default()]
+            [primary, route_state.route.backup.unwrap_or_default()]
                 .iter()
                 .flat_map(routing::resources)
                 .any(|own| own == resource)
@@ -301,22 +315,22 @@ impl Host {
         // A lot says which of a congested link's own calls may stay, or come back. It invites no others.
         let is_closed = |resource| {
             matches!(resource, Resource::Link(from, to) if planner.is_congested(from, to))
-                && ![primary, course.home.unwrap_or_default()]
+                && ![primary, route_state.home.unwrap_or_default()]
                     .iter()
                     .flat_map(routing::resources)
                     .any(|it| it == resource)
         };
         let is_full = |resource, backup_of: Option<&Path>| {
-            (cx.desk.shortages.of(self.video())(resource, backup_of) && !is_own(resource))
+            (cx.edge_state.shortages.of(self.video())(resource, backup_of) && !is_own(resource))
                 || (backup_of.is_none() && is_closed(resource))
         };
         let route = planner.route(trip, is_full).ok();
         let route = route.filter(|route| {
             route.primary != primary
-                && (!course.is_reserved || planner.may_step(&primary, &route.primary))
+                && (!route_state.is_reserved || planner.may_step(&primary, &route.primary))
                 && planner
                     .cost_of_moving(&route.primary)
-                    .is_some_and(|cost| pays(cost, course.home == Some(route.primary)))
+                    .is_some_and(|cost| pays(cost, route_state.home == Some(route.primary)))
         });
         let Some(mut route) = route else {
             self.asking.forgive();
@@ -324,7 +338,7 @@ impl Host {
             return None;
         };
         // The path being left makes a good backup, since its room is held already.
-        let is_sound = staying.is_some_and(|cost| cost <= course.costs.0 + WORSENED);
+        let is_sound = staying.is_some_and(|cost| cost <= route_state.costs.0 + WORSENED);
         if is_sound && planner.are_disjoint(&route.primary, &primary) {
             route.backup = Some(primary);
         }
@@ -332,7 +346,7 @@ impl Host {
     }
 
     fn is_full(&self, cx: &Context, path: &Path) -> bool {
-        routing::resources(path).any(|resource| cx.desk.shortages.of(self.video())(resource, None))
+        routing::resources(path).any(|resource| cx.edge_state.shortages.of(self.video())(resource, None))
     }
 
     fn cost(&self, cx: &Context, path: Option<Path>) -> Span {

@@ -9,13 +9,13 @@ use wire::access::Ticket;
 use wire::{Leg, RelayId, Secret};
 
 use super::Hello;
-use super::steering::Course;
+use super::steering::RouteState;
 
 /// All that an edge needs in order to carry on where another left off.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Admission {
+pub(super) struct TicketContents {
     pub leg: Leg,
-    pub course: Course,
+    pub route_state: RouteState,
     pub peer: Option<Hello>,
     /// When, in seconds since 1970.
     pub written: u64,
@@ -24,33 +24,33 @@ pub(super) struct Admission {
     pub edge: Option<RelayId>,
     /// As that edge found, which was the one to know.
     #[serde(deserialize_with = "wire::added")]
-    pub is_refuge_narrow: bool,
+    pub is_fallback_site_narrow: bool,
 }
 
 /// A caller gets a new ticket every ten seconds, and its room is kept for thirty. The rest is for clocks
 /// that disagree. Without a limit, tickets could be hoarded while there is room and spent when there is none.
 const FRESH_FOR_S: u64 = 300;
 
-impl Admission {
+impl TicketContents {
     pub fn is_stale(&self, unix_time: u64) -> bool {
         unix_time.saturating_sub(self.written) > FRESH_FOR_S
     }
 }
 
 /// The first key seals and any of them opens, so that a fleet can change its secret gradually.
-pub(super) struct Seal(Vec<hmac::Key>);
+pub(super) struct TicketSealer(Vec<hmac::Key>);
 
 /// The length of an HMAC-SHA-256.
 const TAG: usize = 32;
 
-impl Seal {
+impl TicketSealer {
     pub fn new(fleet_secrets: &[Secret]) -> Self {
         assert!(!fleet_secrets.is_empty(), "a relay needs a fleet secret");
         let key = |secret: &Secret| hmac::Key::new(hmac::HMAC_SHA256, &secret.derive(b"meshline ticket").0);
         Self(fleet_secrets.iter().map(key).collect())
     }
 
-    pub fn close(&self, admission: &Admission) -> Ticket {
+    pub fn close(&self, admission: &TicketContents) -> Ticket {
         let mut bytes = wire::encode(admission);
         let tag = hmac::sign(&self.0[0], &bytes);
         bytes.extend_from_slice(tag.as_ref());
@@ -58,10 +58,10 @@ impl Seal {
     }
 
     /// What `ticket` says, if a relay of this fleet wrote it for `leg`.
-    pub fn open(&self, ticket: &Ticket, leg: Leg) -> Option<Admission> {
+    pub fn open(&self, ticket: &Ticket, leg: Leg) -> Option<TicketContents> {
         let (body, tag) = ticket.0.split_last_chunk::<TAG>()?;
         self.0.iter().find(|key| hmac::verify(key, body, tag).is_ok())?;
-        wire::decode(body).ok().filter(|admission: &Admission| admission.leg == leg)
+        wire::decode(body).ok().filter(|admission: &TicketContents| admission.leg == leg)
     }
 }
 
@@ -69,13 +69,13 @@ impl Seal {
 mod tests {
     use super::*;
 
-    /// A restart moves calls to mates that may be of an earlier or a later version.
+    /// A restart moves calls to siblings that may be of an earlier or a later version.
     #[test]
     fn a_ticket_keeps_its_first_form_and_only_grows_at_the_end() {
         let (leg, route, flags, costs, home) = ([42, 1], [2, 3, 4, 0, 0], [1, 0, 1], [50, 60], [0, 2]);
         let first_form = [&[1][..], &leg, &route, &flags, &costs, &home, &[0, 99]].concat();
-        let admission: Admission = wire::decode(&first_form).unwrap();
-        assert_eq!((admission.course.is_audio_doubled, admission.written), (true, 99));
+        let admission: TicketContents = wire::decode(&first_form).unwrap();
+        assert_eq!((admission.route_state.is_audio_doubled, admission.written), (true, 99));
         assert!(wire::encode(&admission).starts_with(&first_form));
     }
 }

@@ -4,8 +4,8 @@ use trunk::AccessId;
 use wire::access::Up;
 use wire::{IceClaims, Instant, Leg, MAX_SEALED};
 
-use super::guest::Stay;
-use super::{Edge, Guest};
+use super::client::Stay;
+use super::{ClientSession, Edge};
 use crate::Ending;
 use crate::parts::Parts;
 
@@ -13,13 +13,13 @@ impl Edge {
     pub fn on_webrtc_arrival(&mut self, now: Instant, parts: &mut Parts, claims: IceClaims) {
         let id = parts.neighbours.endpoint.reserve();
         parts.webrtc.legs.insert(id, claims.leg);
-        self.seat(now, parts, Guest::of_webrtc(parts, id, claims));
+        self.register(now, parts, ClientSession::of_webrtc(parts, id, claims));
         self.on_proof(now, parts, id);
     }
 
     pub fn on_webrtc_signal(&mut self, now: Instant, parts: &mut Parts, leg: Leg, signal: Up) {
         let Some(id) = session_of(parts, leg) else { return };
-        if self.with(now, parts, id, |guest, cx| guest.on_message(cx, signal)) == Some(Stay::No) {
+        if self.with(now, parts, id, |client, cx| client.on_message(cx, signal)) == Some(Stay::No) {
             self.on_closed(now, parts, id, Ending::Left);
         }
     }
@@ -28,7 +28,7 @@ impl Edge {
         if packet.len() > MAX_SEALED {
             parts.out.counters.malformed += 1;
         } else if let Some(id) = session_of(parts, media.leg) {
-            self.with(now, parts, id, |guest, cx| guest.on_packet(cx, media.kind, packet));
+            self.with(now, parts, id, |client, cx| client.on_packet(cx, media.kind, packet));
         }
     }
 

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use routing::Claimant;
+use routing::Requester;
 use trunk::AccessId;
 use wire::{Directory, Span};
 
@@ -34,7 +34,7 @@ pub(super) struct RequestWindow {
     initial: usize,
     /// The requests that were answered promptly, less what congestion has cancelled.
     prompt: usize,
-    waiting: VecDeque<(AccessId, Claimant)>,
+    waiting: VecDeque<(AccessId, Requester)>,
 }
 
 impl RequestWindow {
@@ -45,18 +45,18 @@ impl RequestWindow {
     }
 
     /// Whether `leg` may send a request now. If not it is queued, and one that has no reservation goes first.
-    pub fn admit(&mut self, leg: AccessId, claimant: Claimant) -> bool {
-        match claimant {
-            _ if self.has_space(claimant) && self.waiting.is_empty() => return true,
-            Claimant::Stranded => self.waiting.push_front((leg, claimant)),
-            Claimant::Settled | Claimant::New => self.waiting.push_back((leg, claimant)),
+    pub fn admit(&mut self, leg: AccessId, requester: Requester) -> bool {
+        match requester {
+            _ if self.has_space(requester) && self.waiting.is_empty() => return true,
+            Requester::Stranded => self.waiting.push_front((leg, requester)),
+            Requester::Settled | Requester::New => self.waiting.push_back((leg, requester)),
         }
         false
     }
 
     /// Whether [`Self::poll_turn`] has a leg to give.
     pub fn is_ready(&self) -> bool {
-        self.waiting.front().is_some_and(|&(_, claimant)| self.has_space(claimant))
+        self.waiting.front().is_some_and(|&(_, requester)| self.has_space(requester))
     }
 
     /// The next queued leg that may send its request.
@@ -88,8 +88,8 @@ impl RequestWindow {
         self.prompt /= 2;
     }
 
-    fn has_space(&self, claimant: Claimant) -> bool {
-        let windows = if claimant == Claimant::Stranded { STRANDED_WINDOWS } else { 1 };
+    fn has_space(&self, requester: Requester) -> bool {
+        let windows = if requester == Requester::Stranded { STRANDED_WINDOWS } else { 1 };
         self.open < self.initial.max(LEAST_WINDOW) * windows + self.prompt / ANSWERS_TO_GROW
     }
 }
@@ -107,7 +107,7 @@ mod tests {
     fn it_grows_while_answers_are_prompt_and_falls_back_when_they_are_late() {
         let leg: AccessId = wire::decode(&wire::encode(&(0_u32, 0_u32))).unwrap();
         let mut window =
-            RequestWindow { waiting: [(leg, Claimant::Settled); 100].into(), ..Default::default() };
+            RequestWindow { waiting: [(leg, Requester::Settled); 100].into(), ..Default::default() };
         window.initial = 8;
         let sizes = [10, 10, 10, 80, 10].map(|queued| {
             let sent = fill(&mut window);

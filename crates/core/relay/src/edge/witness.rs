@@ -9,7 +9,7 @@ use trunk::Peer;
 use wire::access::{Down, FAILING_FOR};
 use wire::{Instant, RelayId, Span};
 
-use super::{Context, Edge, Guest};
+use super::{ClientSession, Context, Edge};
 use crate::parts::Parts;
 
 /// A report waits this long, less the caller's round trip, in case the edge's host has only stalled.
@@ -21,10 +21,10 @@ const REPEAT: Span = Span(FAILING_FOR.0 / 2);
 impl Edge {
     /// The trunk to `sibling` has become silent or lossy.
     pub fn on_sibling_failure(&mut self, now: Instant, parts: &Parts, sibling: RelayId) {
-        for guest in self.guests.iter_mut().flatten().filter(|guest| guest.watched() == Some(sibling)) {
-            let access = parts.neighbours.endpoint.quality(Peer::Access(guest.id));
-            guest.alarm = now + (PATIENCE - access.map_or(Span::ZERO, |trunk| trunk.rtt));
-            self.alarms.push(Reverse((guest.alarm, guest.id)));
+        for client in self.clients.iter_mut().flatten().filter(|client| client.watched() == Some(sibling)) {
+            let access = parts.neighbours.endpoint.quality(Peer::Access(client.id));
+            client.alarm = now + (PATIENCE - access.map_or(Span::ZERO, |trunk| trunk.rtt));
+            self.alarms.push(Reverse((client.alarm, client.id)));
         }
     }
 
@@ -35,31 +35,34 @@ impl Edge {
         }
         self.reported = now;
         parts.neighbours.endpoint.excuse_loss(now + FAILING_FOR);
-        for guest in
-            self.guests.iter_mut().flatten().filter(|guest| guest.host.is_some() && !guest.is_offloaded())
+        for client in self
+            .clients
+            .iter_mut()
+            .flatten()
+            .filter(|client| client.call_leg.is_some() && !client.is_offloaded())
         {
-            (guest.alarm, guest.owes_report) = (now, true);
-            self.alarms.push(Reverse((now, guest.id)));
+            (client.alarm, client.owes_report) = (now, true);
+            self.alarms.push(Reverse((now, client.id)));
         }
     }
 
     /// Stops probing the siblings that no caller wants watched any more.
     pub(super) fn review_watches(&self, now: Instant, parts: &mut Parts) {
-        parts.neighbours.watch_only(now, self.guests.iter().flatten().filter_map(Guest::watched));
+        parts.neighbours.watch_only(now, self.clients.iter().flatten().filter_map(ClientSession::watched));
     }
 }
 
-impl Guest {
+impl ClientSession {
     /// The caller names its `edge`, and asks to be told if that fails.
     pub(super) fn watch(&mut self, cx: &mut Context, edge: RelayId) {
-        if cx.neighbours.mates.contains(&edge) {
+        if cx.neighbours.siblings.contains(&edge) {
             self.watches = Some(edge);
             cx.neighbours.watch(cx.now, edge);
         }
     }
 
     fn watched(&self) -> Option<RelayId> {
-        self.watches.filter(|_| self.host.is_none())
+        self.watches.filter(|_| self.call_leg.is_none())
     }
 
     /// Tells the caller if its edge is failing, whether that is this relay or one that it watches.

@@ -23,7 +23,7 @@ const REPORT_SPACING: Span = Span::from_millis(5);
 
 /// While a link is limited and nothing changes, they are this far apart. One that is older than the second span is stale.
 const REPORT_INTERVAL: Span = Span::from_millis(100);
-const REPORT_LIFE: Span = Span::from_millis(500);
+const REPORT_LIFETIME: Span = Span::from_millis(500);
 
 /// A limit is forgotten once the link has carried so many times what its calls need, and room for a few more.
 const HEADROOM: f64 = 1.15;
@@ -32,7 +32,7 @@ const LEAST_HEADROOM: Rate = Rate::from_kbps(2_000);
 /// A link whose rate falls below this share of its load has been dropping or delaying too much to repair by itself.
 const OVERFLOW: f64 = 0.75;
 
-/// What a packet costs on a trunk beyond its body: its own header and the parcel's.
+/// What a packet costs on a trunk beyond its body: its own header and the payload's.
 const PACKET_HEADERS: usize = 24;
 
 /// What a gateway tells the others of its link.
@@ -296,5 +296,5 @@ impl Bandwidth {
 }
 
 fn fresh(heard: &[(RelayId, Instant, Report)], now: Instant) -> impl Iterator<Item = &Report> + Clone {
-    heard.iter().filter(move |(_, at, _)| now < *at + REPORT_LIFE).map(|(.., report)| report)
+    heard.iter().filter(move |(_, at, _)| now < *at + REPORT_LIFETIME).map(|(.., report)| report)
 }

@@ -4,21 +4,21 @@ use routing::Gateways;
 use wire::{Address, Header, Instant, RelayId, Span};
 
 use super::Link;
-use super::dealer::Dealer;
+use super::round_robin::RoundRobin;
 use crate::neighbours::{Neighbours, Tier};
-use crate::switch::Frame;
+use crate::switch::Packet;
 
 /// Choices are made again at every change of health, and this often for the sake of probation.
-const CHOICE_LIFE: Span = Span::from_millis(250);
+const CHOICE_LIFETIME: Span = Span::from_millis(250);
 
 /// Beyond this round trip, the death of a far gateway would be heard: 200 ms, less 33 between video
-/// frames, less about 50 to detect it on a thin trunk.
+/// packets, less about 50 to detect it on a thin trunk.
 const LONG_HOP: Span = Span::from_millis(115);
 
 /// A braid changes strand with each audio packet.
 const STRAND: Span = Span::from_millis(20);
 
-/// The gateways in use, so that a frame needs no look at any trunk.
+/// The gateways in use, so that a packet needs no look at any trunk.
 #[derive(Default)]
 pub(super) struct Choice {
     until: Instant,
@@ -29,7 +29,7 @@ pub(super) struct Choice {
     pub far_tier: Tier,
     /// The hop is long, and the far gateways have room for the strands that they must pass to each other.
     is_braided: bool,
-    dealer: Dealer,
+    round_robin: RoundRobin,
     /// When the last far gateway was, or will be, given up.
     pub cut_at: Option<Instant>,
     /// The other gateways at this end, but for those that have been given up.
@@ -48,7 +48,7 @@ impl Link {
             return;
         }
         let choice = &mut self.choice;
-        choice.until = now + CHOICE_LIFE;
+        choice.until = now + CHOICE_LIFETIME;
         best_of(&self.near, now, neighbours, &mut choice.near);
         if !self.is_served {
             return;
@@ -56,9 +56,9 @@ impl Link {
         choice.far_tier = best_of(&self.far, now, neighbours, &mut choice.far);
         choice.sound.clear();
         choice.sound.extend(self.far.ranked.iter().filter(|&&far| neighbours.tier(now, far).is_sound()));
-        choice.dealer.reset(now, &choice.far, self.far_room, neighbours);
+        choice.round_robin.reset(now, &choice.far, self.far_room, neighbours);
         let is_full = |&far: &RelayId| neighbours.load_of(now, far).is_nearly_full();
-        let is_short_handed = choice.dealer.is_dealing() && choice.sound.len() < self.far.ranked.len();
+        let is_short_handed = choice.round_robin.is_dealing() && choice.sound.len() < self.far.ranked.len();
         choice.is_braided = neighbours.quality(choice.far[0]).is_some_and(|trunk| trunk.rtt > LONG_HOP)
             && !(is_short_handed || choice.far.iter().any(is_full));
         let paired = !self.far.whole_site && choice.near.len() >= choice.far.len();
@@ -89,19 +89,19 @@ impl Link {
         self.choice.far.get(usize::from(me.index).checked_rem(self.choice.far.len())?).copied()
     }
 
-    /// The far gateway for a frame. In a small site it is the very relay that the frame is for, which
-    /// saves a hop; if that is a caller's edge and is unfit, the frame is turned to the standby.
-    pub fn far_gateway(&mut self, frame: &mut Frame, braid: bool) -> RelayId {
-        let Choice { far, sound, partner, is_braided, dealer, .. } = &mut self.choice;
-        let place = partner.unwrap_or(frame.flow() as usize);
-        let is_media = frame.header.kind.is_media();
-        let addressee = (self.far.whole_site && frame.header.path.sites().len() == 2)
-            .then(|| addressee(&mut frame.header, sound))
+    /// The far gateway for a packet. In a small site it is the very relay that the packet is for, which
+    /// saves a hop; if that is a caller's edge and is unfit, the packet is turned to the standby.
+    pub fn far_gateway(&mut self, packet: &mut Packet, braid: bool) -> RelayId {
+        let Choice { far, sound, partner, is_braided, round_robin, .. } = &mut self.choice;
+        let place = partner.unwrap_or(packet.flow() as usize);
+        let is_media = packet.header.kind.is_media();
+        let addressee = (self.far.whole_site && packet.header.path.sites().len() == 2)
+            .then(|| addressee(&mut packet.header, sound))
             .flatten();
-        let second_strand = braid && *is_braided && is_media && frame.born.at.0 / STRAND.0 % 2 == 1;
+        let second_strand = braid && *is_braided && is_media && packet.sent_at.at.0 / STRAND.0 % 2 == 1;
         if is_media
             && (addressee.is_none() || second_strand)
-            && let Some(dealt) = dealer.deal(frame.body.len(), addressee)
+            && let Some(dealt) = round_robin.deal(packet.body.len(), addressee)
         {
             return dealt;
         }

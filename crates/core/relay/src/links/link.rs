@@ -1,6 +1,6 @@
 //! One link out of this site, as one relay sees it.
 
-use routing::{Gateways, SiteTariff};
+use routing::{Gateways, SiteBandwidthModel};
 use trunk::Quality;
 use wire::{Directory, Instant, Rate, RelayId, SiteId};
 
@@ -36,7 +36,7 @@ impl Link {
             self.far = Gateways::of(directory, far, me.site).facing(rank.unwrap_or(0));
             self.capacity = directory.capacity(me.site, far);
             if self.far.whole_site {
-                self.far_room = SiteTariff::of(directory, far).each;
+                self.far_room = SiteBandwidthModel::of(directory, far).each;
             }
             self.is_served = rank.is_some() && !self.far.ranked.is_empty();
             self.bandwidth.take_if(|_| !self.is_served);

@@ -1,15 +1,15 @@
 //! The links out of this site, as one relay sees them.
 //!
 //! - `link`: one of them
-//! - `choice`, `dealer`: which gateways to use at each end
+//! - `choice`, `round_robin`: which gateways to use at each end
 //! - `trust`: whether it has failed, or only stalled
 //! - `bandwidth`: how much it can carry, and which calls must leave it
 //! - `shares`: how its gateways divide that
 
 mod bandwidth;
 mod choice;
-mod dealer;
 mod link;
+mod round_robin;
 mod shares;
 mod trust;
 
@@ -30,7 +30,7 @@ use crate::view::View;
 /// How often a link is reviewed while it is limited, or has packets waiting.
 const REVIEW_INTERVAL: Span = Span::from_millis(2);
 
-/// A call is better off on a congested link than on a path where frames are older than this at the far site.
+/// A call is better off on a congested link than on a path where packets are older than this at the far site.
 pub(crate) const USABLE_AGE: Span = Span::from_millis(285);
 
 #[derive(Default)]
@@ -45,8 +45,8 @@ pub(crate) struct Links {
 
 impl Links {
     pub fn follow(&mut self, view: &View) {
-        // It never shrinks: frames may still be waiting for the link to a site that has been removed.
-        self.by_site.resize_with(view.table.rows().len().max(self.by_site.len()), Link::default);
+        // It never shrinks: packets may still be waiting for the link to a site that has been removed.
+        self.by_site.resize_with(view.table.lsas().len().max(self.by_site.len()), Link::default);
         for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut self.by_site) {
             link.follow(&view.directory, view.me, far);
         }
@@ -77,7 +77,7 @@ impl Links {
         let Some(link) = self.get_mut(far).filter(|link| link.is_served) else { return };
         link.doubt(now, relay, neighbours);
         // With no quick way round the link, only the ingress edges can mend its failure. They hear of that once every
-        // gateway has tried it, so the others begin now, and not a round trip later when the steward asks.
+        // gateway has tried it, so the others begin now, and not a round trip later when the site leader asks.
         if !link.is_cut() && !link.siblings().is_empty() && !self.has_way_round(view, far) {
             self[far]
                 .siblings()

@@ -6,12 +6,12 @@
 //!
 //! A busy relay reports its load to its siblings, and to the far gateways that choose among them. Others say nothing.
 
-mod overwork;
+mod cpu_overload;
 
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Rate, SiteId, Span};
 
-pub(crate) use self::overwork::Overwork;
+pub(crate) use self::cpu_overload::CpuOverload;
 use crate::Notice;
 use crate::links::Links;
 use crate::neighbours::Neighbours;
@@ -73,7 +73,7 @@ impl LoadReport {
 #[derive(Default)]
 pub(crate) struct Load {
     pub own: LoadReport,
-    pub overwork: Overwork,
+    pub cpu_overload: CpuOverload,
     reported: (LoadReport, Instant),
     /// The bytes sent by the last tick, when that was, and the rate over about the last four.
     sent: (u64, Instant),
@@ -108,11 +108,11 @@ impl Load {
 
     /// The share of its time that this relay would need if a sibling died, and left each of the others an equal part.
     fn processor_needed(&self, now: Instant, neighbours: &Neighbours) -> f64 {
-        if self.overwork.is_on() {
+        if self.cpu_overload.is_on() {
             return f64::MAX;
         }
         let busy = self.processor.into_iter().fold(f64::MAX, f64::min);
-        match neighbours.mates.iter().filter(|&&mate| neighbours.tier(now, mate).answers()).count() {
+        match neighbours.siblings.iter().filter(|&&sibling| neighbours.tier(now, sibling).answers()).count() {
             0 => busy,
             siblings => busy + (busy - WAKING).max(0.0) / siblings as f64,
         }
@@ -128,18 +128,19 @@ impl Load {
         links: &Links,
         out: &mut Outputs,
     ) {
-        self.own = LoadReport { load: self.measured.max(share(callers, view.tariff.each)), callers };
+        self.own = LoadReport { load: self.measured.max(share(callers, view.bandwidth_model.each)), callers };
         let (report, (last, at)) = (self.own, self.reported);
         let level = |it: LoadReport| (it.is_nearly_full(), it.is_full());
-        let has_moved = share(Rate(last.callers.0.abs_diff(callers.0)), view.tariff.each) >= LOAD_STEP;
+        let has_moved =
+            share(Rate(last.callers.0.abs_diff(callers.0)), view.bandwidth_model.each) >= LOAD_STEP;
         let is_due = level(report) != level(last) || has_moved || now >= at + REPEAT;
-        if !is_due || !(report.is_busy() || last.is_busy()) || neighbours.mates.is_empty() {
+        if !is_due || !(report.is_busy() || last.is_busy()) || neighbours.siblings.is_empty() {
             return;
         }
         self.reported = (report, now);
         let choosers =
             links.iter().filter(|(_, link)| link.near.whole_site).flat_map(|(_, link)| &link.far.ranked);
-        for &neighbour in choosers.chain(&neighbours.mates) {
+        for &neighbour in choosers.chain(&neighbours.siblings) {
             out.tell_neighbour(neighbour, Signal::Load(report));
         }
     }

@@ -6,89 +6,91 @@ use trunk::LinkId;
 use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, Path, SiteId, Span, TrafficClass};
 
 use super::fate::Fate;
-use super::{Frame, Switch};
+use super::{Packet, Switch};
 use crate::links::{DETOURS, Link, USABLE_AGE};
 
 /// The most that a failure's replays may add to a link's queue of admitted video.
 const LONG_QUEUE: Span = Span::from_millis(90);
 
 impl Switch<'_> {
-    /// Sends a frame round the link to `next`: on its own backup, where room is held for it, or else
+    /// Sends a packet round the link to `next`: on its own backup, where room is held for it, or else
     /// in a protection class on one of the quickest other paths.
-    pub(super) fn detour(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        if frame.header.kind.is_media() && !self.view.policy.makes_detours() {
+    pub(super) fn detour(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
+        if packet.header.kind.is_media() && !self.view.policy.makes_detours() {
             return Fate::Stranded;
         }
-        let turned = match frame.header.to {
-            Address::Caller(leg, at) if at.edge.site == next => self.copy_elsewhere(now, frame, leg, at),
+        let turned = match packet.header.to {
+            Address::Caller(leg, at) if at.edge.site == next => self.copy_elsewhere(now, packet, leg, at),
             _ => Fate::Stranded,
         };
-        turned.max(self.go_round(now, frame, next, frame.born.at + LIFETIME))
+        turned.max(self.go_round(now, packet, next, packet.sent_at.at + LIFETIME))
     }
 
     /// The link to a caller's site is silent, which may mean that the site is dark. The caller can then be
     /// reached at its standby, if that is at another site, or else at its fallback relay. The fallback gets a
-    /// copy only of a frame that has been turned away before, since one silent link is most likely a cut.
-    fn copy_elsewhere(&mut self, now: Instant, frame: Frame, leg: Leg, at: Location) -> Fate {
+    /// copy only of a packet that has been turned away before, since one silent link is most likely a cut.
+    fn copy_elsewhere(&mut self, now: Instant, packet: Packet, leg: Leg, at: Location) -> Fate {
         let site = at.edge.site;
         let fallback =
             || Some(Location { edge: self.view.directory.fallback_relay(site, leg.call)?, standby: None });
         let elsewhere = match at.turned().filter(|turned| turned.edge.site != site) {
-            None if frame.header.detours > 0 => fallback(),
+            None if packet.header.detours > 0 => fallback(),
             turned => turned,
         };
-        let (Some(elsewhere), Some(mut frame)) = (elsewhere, frame.diverted()) else { return Fate::Stranded };
+        let (Some(elsewhere), Some(mut packet)) = (elsewhere, packet.diverted()) else {
+            return Fate::Stranded;
+        };
         let Some(path) = self.links.way_round(self.view, elsewhere.edge.site, site, 0) else {
             return Fate::Stranded;
         };
         let to = Address::Caller(leg, elsewhere);
-        (frame.header, frame.via) = (Header { to, path, backup: None, ..frame.header }, self.view.me);
-        self.step(now, frame)
+        (packet.header, packet.via) = (Header { to, path, backup: None, ..packet.header }, self.view.me);
+        self.step(now, packet)
     }
 
-    /// Sends a frame round a link that is only congested, if that is sure to be better than crossing it.
-    pub(super) fn relieve(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
+    /// Sends a packet round a link that is only congested, if that is sure to be better than crossing it.
+    pub(super) fn relieve(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         // Video that stays gets only what others leave. Audio keeps its priority, which is no help if no call should
         // stay, or if there is too much audio.
-        let is_doomed = frame.header.class == TrafficClass::Video
+        let is_doomed = packet.header.class == TrafficClass::Video
             || self.links[next].diverts(99)
             || self.neighbours.endpoint.has_waiting(LinkId::to_site(next), TrafficClass::Audio);
-        let backup = frame.header.backup.filter(|backup| self.is_open(&frame.header, backup));
+        let backup = packet.header.backup.filter(|backup| self.is_open(&packet.header, backup));
         let backup =
-            backup.filter(|backup| is_doomed || self.view.planner().may_step(&frame.header.path, backup));
-        let by = frame.born.at + USABLE_AGE;
-        match (backup, frame.diverted().filter(|_| self.view.policy.makes_detours())) {
-            (Some(backup), Some(frame)) => self.send_round(now, frame, backup, by),
+            backup.filter(|backup| is_doomed || self.view.planner().may_step(&packet.header.path, backup));
+        let by = packet.sent_at.at + USABLE_AGE;
+        match (backup, packet.diverted().filter(|_| self.view.policy.makes_detours())) {
+            (Some(backup), Some(packet)) => self.send_round(now, packet, backup, by),
             // Without a reservation it may be dropped further on, which is a gain only for one that would be dropped here.
-            (None, Some(_)) if is_doomed => self.go_round(now, frame, next, by),
+            (None, Some(_)) if is_doomed => self.go_round(now, packet, next, by),
             _ => Fate::Stranded,
         }
     }
 
     /// Media goes only if it would reach the far site `by` then.
-    fn go_round(&mut self, now: Instant, frame: Frame, next: SiteId, by: Instant) -> Fate {
-        let Some(frame) = frame.diverted() else { return Fate::Stranded };
-        let own = frame.header.backup.filter(|backup| self.is_open(&frame.header, backup));
+    fn go_round(&mut self, now: Instant, packet: Packet, next: SiteId, by: Instant) -> Fate {
+        let Some(packet) = packet.diverted() else { return Fate::Stranded };
+        let own = packet.header.backup.filter(|backup| self.is_open(&packet.header, backup));
         let mut last_resort =
-            own.filter(|own| frame.header.class > TrafficClass::Video && self.starts_backlogged(own));
+            own.filter(|own| packet.header.class > TrafficClass::Video && self.starts_backlogged(own));
         let mut fate = match own.filter(|_| last_resort.is_none()) {
-            Some(backup) => self.send_round(now, frame, backup, by),
+            Some(backup) => self.send_round(now, packet, backup, by),
             None => Fate::Stranded,
         };
-        let frame = frame.demoted();
-        let to = frame.header.path.sites().last().copied().unwrap_or(next);
-        let first = frame.flow() as usize / 7 % 2;
+        let packet = packet.demoted();
+        let to = packet.header.path.sites().last().copied().unwrap_or(next);
+        let first = packet.flow() as usize / 7 % 2;
         for variant in [first, 1 - first].into_iter().chain(2..DETOURS) {
             fate = fate.or_else(|| match self.links.way_round(self.view, to, next, variant) {
-                Some(path) if frame.header.kind == Kind::Video && self.starts_backlogged(&path) => {
+                Some(path) if packet.header.kind == Kind::Video && self.starts_backlogged(&path) => {
                     last_resort.get_or_insert(path);
                     Fate::Stranded
                 }
-                Some(path) => self.send_round(now, frame, path, by),
+                Some(path) => self.send_round(now, packet, path, by),
                 None => Fate::Stranded,
             });
         }
-        fate.or_else(|| last_resort.map_or(Fate::Stranded, |path| self.send_round(now, frame, path, by)))
+        fate.or_else(|| last_resort.map_or(Fate::Stranded, |path| self.send_round(now, packet, path, by)))
     }
 
     /// The class in which a packet waits for the link to `next`.
@@ -110,19 +112,19 @@ impl Switch<'_> {
         path.sites().get(1).is_some_and(|&next| self.is_backlogged(next))
     }
 
-    fn send_round(&mut self, now: Instant, mut frame: Frame, path: Path, by: Instant) -> Fate {
-        if frame.header.kind.is_media() && now + self.view.table.delay(&path) >= by {
+    fn send_round(&mut self, now: Instant, mut packet: Packet, path: Path, by: Instant) -> Fate {
+        if packet.header.kind.is_media() && now + self.view.table.delay(&path) >= by {
             return Fate::Late;
         }
-        (frame.header.path, frame.header.backup, frame.via) = (path, None, self.view.me);
-        let fate = self.step(now, frame);
+        (packet.header.path, packet.header.backup, packet.via) = (path, None, self.view.me);
+        let fate = self.step(now, packet);
         self.out.counters.detoured += u64::from(fate.is_sent());
         fate
     }
 
-    /// Sends a frame to its caller's standby instead of its edge.
-    pub(super) fn turn(&mut self, now: Instant, frame: Frame) -> Fate {
-        let (Address::Caller(leg, location), Some(mut frame)) = (frame.header.to, frame.diverted()) else {
+    /// Sends a packet to its caller's standby instead of its edge.
+    pub(super) fn turn(&mut self, now: Instant, packet: Packet) -> Fate {
+        let (Address::Caller(leg, location), Some(mut packet)) = (packet.header.to, packet.diverted()) else {
             return Fate::Stranded;
         };
         let Some(location) = location.turned() else { return Fate::Stranded };
@@ -131,9 +133,9 @@ impl Switch<'_> {
         } else {
             self.view.path_to(location.edge.site)
         };
-        frame.header = Header { to: Address::Caller(leg, location), path, backup: None, ..frame.header };
-        frame.via = self.view.me;
-        self.step(now, frame)
+        packet.header = Header { to: Address::Caller(leg, location), path, backup: None, ..packet.header };
+        packet.via = self.view.me;
+        self.step(now, packet)
     }
 
     /// Whether `backup` starts here, and would carry this packet as it is.
@@ -141,7 +143,7 @@ impl Switch<'_> {
         let Address::Caller(leg, _) = header.to else { return false };
         let is_shed_further_on =
             header.class == TrafficClass::Video && self.view.planner().sheds_video(backup, leg.call);
-        let is_usable = |link: &Link| !link.is_cut() && !link.diverts(leg.call.lot());
+        let is_usable = |link: &Link| !link.is_cut() && !link.diverts(leg.call.hash_bucket());
         !is_shed_further_on
             && backup.links().next().is_some_and(|(from, to)| {
                 from == self.view.me.site && self.links.get(to).is_some_and(is_usable)

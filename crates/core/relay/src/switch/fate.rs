@@ -1,4 +1,4 @@
-//! What became of a frame. Each step returns it, and it is counted once, when every way has been tried.
+//! What became of a packet. Each step returns it, and it is counted once, when every way has been tried.
 
 use super::Switch;
 
@@ -17,7 +17,7 @@ pub(super) enum Fate {
 }
 
 impl Fate {
-    /// That of a frame which was given to a trunk, if there was one.
+    /// That of a packet which was given to a trunk, if there was one.
     pub fn of(was_taken: bool) -> Self {
         if was_taken { Self::Sent } else { Self::Stranded }
     }

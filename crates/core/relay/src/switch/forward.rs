@@ -1,7 +1,7 @@
-//! The next step for one frame.
+//! The next step for one packet.
 
 use routing::Table;
-use trunk::{Health, Parcel, Peer};
+use trunk::{Health, Payload, Peer};
 use wire::{
     Address, Header, Instant, Kind, LIFETIME, Leg, Location, MAX_HEADER, RelayId, SiteId, Span, Timestamp,
     TrafficClass,
@@ -18,23 +18,23 @@ const ACCESS_DELAY: Span = Span::from_millis(15);
 /// The estimate of an age may be too high. The receiver may know better, and has the last word.
 const SURELY_LATE: Span = Span(LIFETIME.0 + Span::from_millis(100).0);
 
-/// A frame on its way through this relay.
+/// A packet on its way through this relay.
 #[derive(Clone, Copy)]
-pub(crate) struct Frame<'a> {
+pub(crate) struct Packet<'a> {
     pub header: Header,
     /// When its caller sent it, by this relay's clock.
-    pub born: Timestamp,
+    pub sent_at: Timestamp,
     pub body: &'a [u8],
     /// The relay that handed it over, or this one.
     pub via: RelayId,
 }
 
-impl Frame<'_> {
-    /// The same for all frames of a call, so that they keep to the same gateways.
+impl Packet<'_> {
+    /// The same for all packets of a call, so that they keep to the same gateways.
     pub fn flow(&self) -> u64 {
         let key = match self.header.to {
             Address::Caller(leg, _) => leg.call.0,
-            Address::Relay(_) | Address::Role(_) => self.born.at.0,
+            Address::Relay(_) | Address::Role(_) => self.sent_at.at.0,
         };
         routing::flow(key, self.header.path.sites()[0])
     }
@@ -61,15 +61,15 @@ impl Frame<'_> {
     }
 
     /// The last moment at which it is any use at the site `ahead` places along its path.
-    pub fn due(&self, now: Instant, table: &Table, ahead: usize) -> Instant {
+    pub fn deadline(&self, now: Instant, table: &Table, ahead: usize) -> Instant {
         if !self.header.kind.is_media() {
             return now + SIGNAL_PATIENCE;
         }
         let beyond = self.header.path.links().skip(ahead).map(|(from, to)| table.said(from, to).delay());
-        self.born.at + LIFETIME - ACCESS_DELAY - beyond.sum::<Span>()
+        self.sent_at.at + LIFETIME - ACCESS_DELAY - beyond.sum::<Span>()
     }
 
-    /// This frame after one more departure from its plan, unless it has had too many.
+    /// This packet after one more departure from its plan, unless it has had too many.
     pub(super) fn diverted(mut self) -> Option<Self> {
         self.header.detours += 1;
         (self.header.detours <= Header::MAX_DETOURS).then_some(self)
@@ -77,8 +77,8 @@ impl Frame<'_> {
 }
 
 impl Switch<'_> {
-    /// Takes a frame off the trunk from `via`.
-    pub fn receive(&mut self, now: Instant, via: RelayId, born: Timestamp, bytes: &[u8]) {
+    /// Takes a packet off the trunk from `via`.
+    pub fn receive(&mut self, now: Instant, via: RelayId, sent_at: Timestamp, bytes: &[u8]) {
         let Ok((mut header, body)) = Header::decode(bytes) else {
             self.out.counters.malformed += 1;
             return;
@@ -87,145 +87,151 @@ impl Switch<'_> {
             self.out.counters.bad_link_state += 1;
             return;
         }
-        // The receiver strikes off the site behind, so that the sender can replay a frame just as it was.
+        // The receiver strikes off the site behind, so that the sender can replay a packet just as it was.
         if via.site != self.view.me.site {
             (header.path, header.backup) = (header.path.rest(), None);
         }
         if header.path.sites().first() == Some(&self.view.me.site) {
-            self.forward(now, Frame { header, born, body, via });
+            self.forward(now, Packet { header, sent_at, body, via });
         } else {
             self.out.counters.malformed += 1;
         }
     }
 
-    /// Sends a frame, whose path starts at this site, one step on.
-    pub fn forward(&mut self, now: Instant, frame: Frame) {
-        let fate = self.step(now, frame);
+    /// Sends a packet, whose path starts at this site, one step on.
+    pub fn forward(&mut self, now: Instant, packet: Packet) {
+        let fate = self.step(now, packet);
         self.count(fate);
     }
 
-    /// Sends again a frame that may have been lost, as protection. It goes round the link that it `avoids`.
-    pub fn replay(&mut self, now: Instant, frame: Frame, avoids: Option<SiteId>) {
+    /// Sends again a packet that may have been lost, as protection. It goes round the link that it `avoids`.
+    pub fn replay(&mut self, now: Instant, packet: Packet, avoids: Option<SiteId>) {
         let fate = match avoids {
-            Some(far) => self.detour(now, frame.demoted(), far),
-            None => self.step(now, frame.demoted()),
+            Some(far) => self.detour(now, packet.demoted(), far),
+            None => self.step(now, packet.demoted()),
         };
         self.out.counters.replayed += u64::from(fate.is_sent());
         self.count(fate);
     }
 
-    pub(super) fn step(&mut self, now: Instant, frame: Frame) -> Fate {
-        if frame.header.kind.is_media() {
+    pub(super) fn step(&mut self, now: Instant, packet: Packet) -> Fate {
+        if packet.header.kind.is_media() {
             self.out.last_media = now;
-            if now - frame.born.at >= SURELY_LATE {
+            if now - packet.sent_at.at >= SURELY_LATE {
                 return Fate::Late;
             }
-            if self.overwork.drops(&frame, self.view.me) {
+            if self.cpu_overload.drops(&packet, self.view.me) {
                 return Fate::Overloaded;
             }
         }
-        match (frame.header.path.sites().get(1), frame.header.to) {
-            (Some(&next), _) => self.cross(now, frame, next),
-            (None, Address::Caller(leg, location)) => self.reach_caller(now, frame, leg, location),
-            (None, Address::Relay(index)) => self.reach_relay(now, frame, RelayId { index, ..self.view.me }),
-            (None, Address::Role(key)) => match frame.diverted() {
-                Some(frame) => self.reach_relay(now, frame, self.neighbours.holder(now, key)),
-                None => self.reach_relay(now, frame, self.view.me),
+        match (packet.header.path.sites().get(1), packet.header.to) {
+            (Some(&next), _) => self.cross(now, packet, next),
+            (None, Address::Caller(leg, location)) => self.reach_caller(now, packet, leg, location),
+            (None, Address::Relay(index)) => self.reach_relay(now, packet, RelayId { index, ..self.view.me }),
+            (None, Address::Role(key)) => match packet.diverted() {
+                Some(packet) => self.reach_relay(now, packet, self.neighbours.holder(now, key)),
+                None => self.reach_relay(now, packet, self.view.me),
             },
         }
     }
 
-    fn cross(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
+    fn cross(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         let Some(link) = self.links.get_mut(next).filter(|link| !link.far.ranked.is_empty()) else {
-            return self.detour(now, frame, next);
+            return self.detour(now, packet, next);
         };
         link.refresh(now, self.view.me, self.neighbours);
         if !link.is_served {
-            return self.pass_to_gateway(now, frame, next).or_else(|| self.detour(now, frame, next));
+            return self.pass_to_gateway(now, packet, next).or_else(|| self.detour(now, packet, next));
         }
         let is_cut_off = link.is_unconnected() && self.view.table.said(self.view.me.site, next).works();
-        if is_cut_off && self.pass_to_gateway(now, frame, next).is_sent() {
+        if is_cut_off && self.pass_to_gateway(now, packet, next).is_sent() {
             return Fate::Sent;
         }
-        let (Header { to, class, .. }, bytes) = (frame.header, frame.body.len());
-        let Address::Caller(leg, _) = to else { return self.across_or_round(now, frame, next) };
+        let (Header { to, class, .. }, bytes) = (packet.header, packet.body.len());
+        let Address::Caller(leg, _) = to else { return self.across_or_round(now, packet, next) };
         let link = &mut self.links[next];
         let is_new = link.bandwidth.is_none();
         let is_shed = class.is_admitted()
-            && link.bandwidth().is_some_and(|it| it.offer(now, leg.call.lot(), class, bytes));
+            && link.bandwidth().is_some_and(|it| it.offer(now, leg.call.hash_bucket(), class, bytes));
         if is_new {
             self.links.review(now, next, self.view, self.neighbours, self.out);
         }
         if !is_shed {
-            self.across_or_round(now, frame, next)
-        } else if self.relieve(now, frame, next).is_sent() {
+            self.across_or_round(now, packet, next)
+        } else if self.relieve(now, packet, next).is_sent() {
             Fate::Sent
         } else if class == TrafficClass::Video {
-            self.across_or_round(now, frame.demoted(), next)
+            self.across_or_round(now, packet.demoted(), next)
         } else {
             self.links[next].bandwidth.iter_mut().for_each(|it| it.note_stuck(now, bytes));
-            self.across_or_round(now, frame, next)
+            self.across_or_round(now, packet, next)
         }
     }
 
     /// A gateway's choice between its link and a detour, or both.
-    fn across_or_round(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
+    fn across_or_round(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         match self.links[next].trust(now, self.neighbours) {
-            Trust::Clear => self.send_across(now, frame, next),
+            Trust::Clear => self.send_across(now, packet, next),
             // Either the sibling or the detour will do, and waiting to learn which costs a round trip.
-            Trust::Doubted => self.across_and_round(now, frame, next),
+            Trust::Doubted => self.across_and_round(now, packet, next),
             // If it is the far site that has died, its callers need the link to reach this one.
             Trust::Cut => {
-                self.detour(now, frame, next).or_else(|| self.send_across(now, frame.demoted(), next))
+                self.detour(now, packet, next).or_else(|| self.send_across(now, packet.demoted(), next))
             }
         }
     }
 
-    fn across_and_round(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        match self.detour(now, frame, next) {
-            Fate::Sent if frame.header.class > TrafficClass::Video => Fate::Sent,
+    fn across_and_round(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
+        match self.detour(now, packet, next) {
+            Fate::Sent if packet.header.class > TrafficClass::Video => Fate::Sent,
             // With another on its way, this one is not worth resending or replaying.
-            Fate::Sent => self.send_across_until(now, frame, next, now).max(Fate::Sent),
-            fate => fate.max(self.send_across(now, frame, next)),
+            Fate::Sent => self.send_across_until(now, packet, next, now).max(Fate::Sent),
+            fate => fate.max(self.send_across(now, packet, next)),
         }
     }
 
-    fn send_across(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        self.send_across_until(now, frame, next, frame.due(now, &self.view.table, 1))
+    fn send_across(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
+        self.send_across_until(now, packet, next, packet.deadline(now, &self.view.table, 1))
     }
 
-    fn send_across_until(&mut self, now: Instant, mut frame: Frame, next: SiteId, due: Instant) -> Fate {
-        let far = self.links[next].far_gateway(&mut frame, self.view.policy.braid);
-        self.pass(now, far, frame, due)
+    fn send_across_until(
+        &mut self,
+        now: Instant,
+        mut packet: Packet,
+        next: SiteId,
+        deadline: Instant,
+    ) -> Fate {
+        let far = self.links[next].far_gateway(&mut packet, self.view.policy.braid);
+        self.pass(now, far, packet, deadline)
     }
 
-    fn pass_to_gateway(&mut self, now: Instant, frame: Frame, next: SiteId) -> Fate {
-        let gateway = self.links[next].near_gateway(frame.flow(), self.view.me);
+    fn pass_to_gateway(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
+        let gateway = self.links[next].near_gateway(packet.flow(), self.view.me);
         // Relays can disagree on who the gateways are while a new directory spreads.
-        let frame = if frame.is_second_hand(self.view.me) { frame.diverted() } else { Some(frame) };
-        match (gateway.filter(|&gateway| self.neighbours.health(gateway) < Health::Down), frame) {
-            (Some(gateway), Some(frame)) => {
-                self.pass(now, gateway, frame, frame.due(now, &self.view.table, 0))
+        let packet = if packet.is_second_hand(self.view.me) { packet.diverted() } else { Some(packet) };
+        match (gateway.filter(|&gateway| self.neighbours.health(gateway) < Health::Down), packet) {
+            (Some(gateway), Some(packet)) => {
+                self.pass(now, gateway, packet, packet.deadline(now, &self.view.table, 0))
             }
             _ => Fate::Stranded,
         }
     }
 
-    /// Puts a frame on the trunk to a neighbour.
-    pub(super) fn pass(&mut self, now: Instant, to: RelayId, frame: Frame, due: Instant) -> Fate {
-        let Frame { header, born, body, .. } = frame;
+    /// Puts a packet on the trunk to a neighbour.
+    pub(super) fn pass(&mut self, now: Instant, to: RelayId, packet: Packet, deadline: Instant) -> Fate {
+        let Packet { header, sent_at, body, .. } = packet;
         let (mut buffer, class, link_state) =
             ([0; MAX_HEADER], self.class_on_link(&header, to.site), header.link_state);
-        let parcel = Parcel {
-            born,
-            due,
+        let payload = Payload {
+            sent_at,
+            deadline,
             class,
-            flow: frame.stream(),
+            flow: packet.stream(),
             link_state,
             head: header.encode(&mut buffer),
             body,
         };
-        if !self.neighbours.endpoint.send(now, Peer::Relay(to), parcel) {
+        if !self.neighbours.endpoint.send(now, Peer::Relay(to), payload) {
             return Fate::Stranded;
         }
         self.out.counters.forwarded += 1;
@@ -233,28 +239,28 @@ impl Switch<'_> {
         Fate::Sent
     }
 
-    fn reach_caller(&mut self, now: Instant, frame: Frame, leg: Leg, location: Location) -> Fate {
+    fn reach_caller(&mut self, now: Instant, packet: Packet, leg: Leg, location: Location) -> Fate {
         let Location { edge, standby } = location;
         if edge == self.view.me {
-            return self.deliver(now, frame, leg).or_else(|| self.turn(now, frame));
+            return self.deliver(now, packet, leg).or_else(|| self.turn(now, packet));
         }
         let health = |relay: RelayId| self.neighbours.health(relay);
         let standby_is_fitter = standby.is_some_and(|standby| {
             let elsewhere = standby.site != self.view.me.site;
             if elsewhere { health(edge) >= Health::Silent } else { health(standby) < health(edge) }
         });
-        if standby_is_fitter && self.turn(now, frame).is_sent() {
+        if standby_is_fitter && self.turn(now, packet).is_sent() {
             return Fate::Sent;
         }
-        self.pass(now, edge, frame, frame.due(now, &self.view.table, 0))
+        self.pass(now, edge, packet, packet.deadline(now, &self.view.table, 0))
     }
 
-    fn deliver(&mut self, now: Instant, frame: Frame, leg: Leg) -> Fate {
-        let Frame { header, born, body, .. } = frame;
+    fn deliver(&mut self, now: Instant, packet: Packet, leg: Leg) -> Fate {
+        let Packet { header, sent_at, body, .. } = packet;
         let Some(port) = self.ports.get_mut(&leg).filter(|_| header.kind != Kind::Signal) else {
             return Fate::Stranded;
         };
-        (port.last_frame, port.frames) = (now, port.frames + 1);
+        (port.last_packet, port.packets) = (now, port.packets + 1);
         // A best-effort copy may yet be dropped, so it does not stand for the packet.
         let counts = header.class != TrafficClass::BestEffort;
         if (header.kind == Kind::Video || header.kind == Kind::Audio && !counts) && !port.is_webrtc {
@@ -270,24 +276,25 @@ impl Switch<'_> {
         let is_demoted = is_unreserved && header.class == TrafficClass::Video;
         let (to, class) =
             (Peer::Access(port.id), if is_demoted { header.class.protection() } else { header.class });
-        let due = if header.kind.is_media() { born.at + LIFETIME } else { now + SIGNAL_PATIENCE };
+        let deadline = if header.kind.is_media() { sent_at.at + LIFETIME } else { now + SIGNAL_PATIENCE };
         let head = &[header.kind as u8];
-        let parcel = Parcel { born, due, class, flow: frame.stream(), link_state: false, head, body };
+        let payload =
+            Payload { sent_at, deadline, class, flow: packet.stream(), link_state: false, head, body };
         if port.is_webrtc {
-            return self.deliver_to_webrtc(now, frame, leg, parcel);
+            return self.deliver_to_webrtc(now, packet, leg, payload);
         }
         self.out.census.saw(&header, true, None);
-        let is_sent = self.neighbours.endpoint.send(now, to, parcel);
+        let is_sent = self.neighbours.endpoint.send(now, to, payload);
         self.out.counters.delivered += u64::from(is_sent);
         Fate::of(is_sent)
     }
 
-    fn reach_relay(&mut self, now: Instant, frame: Frame, relay: RelayId) -> Fate {
+    fn reach_relay(&mut self, now: Instant, packet: Packet, relay: RelayId) -> Fate {
         if relay != self.view.me {
-            return self.pass(now, relay, frame, frame.due(now, &self.view.table, 0));
+            return self.pass(now, relay, packet, packet.deadline(now, &self.view.table, 0));
         }
-        match wire::decode(frame.body) {
-            Ok(envelope) if frame.header.kind == Kind::Signal => self.out.inbox.push_back(envelope),
+        match wire::decode(packet.body) {
+            Ok(envelope) if packet.header.kind == Kind::Signal => self.out.inbox.push_back(envelope),
             _ => self.out.counters.malformed += 1,
         }
         Fate::Sent

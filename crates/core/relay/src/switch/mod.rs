@@ -2,7 +2,7 @@
 //!
 //! It is given packets by the trunks, the edge and the replay, and hands each to a trunk's scheduler.
 //!
-//! - `forward`, `fate`: the next step for one frame, and what became of it
+//! - `forward`, `fate`: the next step for one packet, and what became of it
 //! - `detour`: the way round a link that can't be trusted
 //! - `repeats`: keeping second copies off the way to a caller
 //! - `webrtc`: the last step to a stock WebRTC client
@@ -13,35 +13,35 @@ mod forward;
 mod repeats;
 mod webrtc;
 
-use routing::Standing;
+use routing::LinkStatus;
 use rustc_hash::FxHashMap;
-use trunk::{AccessId, Parcel, Peer};
+use trunk::{AccessId, Payload, Peer};
 use wire::access::Down;
 use wire::{Address, Header, Instant, Kind, Leg, Path, SiteId, Span, Timestamp, TrafficClass};
 
-pub(crate) use self::forward::Frame;
+pub(crate) use self::forward::Packet;
 pub(crate) use self::repeats::Repeats;
 use crate::links::Links;
-use crate::load::Overwork;
+use crate::load::CpuOverload;
 use crate::neighbours::Neighbours;
 use crate::outputs::{Outputs, To};
 use crate::signal::{Envelope, Signal};
 use crate::view::View;
 use crate::webrtc::WebRtc;
 
-/// How long a hop goes on repairing a frame that has no lifetime of its own: two tries on the longest link.
+/// How long a hop goes on repairing a packet that has no lifetime of its own: two tries on the longest link.
 pub(crate) const SIGNAL_PATIENCE: Span = Span::from_millis(900);
 
 pub(crate) type Ports = FxHashMap<Leg, Port>;
 
-/// A caller that frames can be delivered to.
+/// A caller that packets can be delivered to.
 #[derive(Debug)]
 pub(crate) struct Port {
     pub id: AccessId,
     /// It is reached through the ICE agent, and has no trunk.
     pub is_webrtc: bool,
-    pub last_frame: Instant,
-    pub frames: u64,
+    pub last_packet: Instant,
+    pub packets: u64,
     /// Kept while it is sent video or copies, or if the way to it crosses a link.
     pub repeats: Option<Box<Repeats>>,
     /// That link has no capacity for its video, but at the minimum rate.
@@ -57,15 +57,15 @@ pub(crate) struct Switch<'a> {
     pub links: &'a mut Links,
     pub ports: &'a mut Ports,
     pub webrtc: &'a mut WebRtc,
-    pub overwork: &'a Overwork,
+    pub cpu_overload: &'a CpuOverload,
     pub out: &'a mut Outputs,
 }
 
 impl Switch<'_> {
     /// Sends a caller's packet, once for each header that the edge has written.
-    pub fn originate(&mut self, now: Instant, born: Timestamp, body: &[u8]) {
+    pub fn originate(&mut self, now: Instant, sent_at: Timestamp, body: &[u8]) {
         for index in 0..self.out.headers.len() {
-            self.forward(now, Frame { header: self.out.headers[index], born, body, via: self.view.me });
+            self.forward(now, Packet { header: self.out.headers[index], sent_at, body, via: self.view.me });
         }
         self.out.headers.clear();
     }
@@ -78,10 +78,10 @@ impl Switch<'_> {
             (header.link_state, header.class) = (signal.is_link_state(), signal.class());
         }
         let body = wire::encode(&Envelope { from: me, signal });
-        let frame = Frame { header, born: now.into(), body: &body, via: me };
+        let packet = Packet { header, sent_at: now.into(), body: &body, via: me };
         let fate = match to {
-            To::Neighbour(neighbour) => self.pass(now, neighbour, frame, now),
-            To::Routed(..) | To::Direct(..) => self.step(now, frame),
+            To::Neighbour(neighbour) => self.pass(now, neighbour, packet, now),
+            To::Routed(..) | To::Direct(..) => self.step(now, packet),
         };
         self.count(fate);
     }
@@ -93,16 +93,16 @@ impl Switch<'_> {
         let class =
             if matches!(message, Down::Mail(_)) { TrafficClass::BestEffort } else { TrafficClass::Control };
         let (head, body) = (&[Kind::Signal as u8], &wire::encode(message));
-        let parcel = Parcel {
-            born: now.into(),
-            due: now + SIGNAL_PATIENCE,
+        let payload = Payload {
+            sent_at: now.into(),
+            deadline: now + SIGNAL_PATIENCE,
             class,
             flow: id.slot() as u32,
             link_state: false,
             head,
             body,
         };
-        self.neighbours.endpoint.send(now, Peer::Access(id), parcel);
+        self.neighbours.endpoint.send(now, Peer::Access(id), payload);
     }
 
     fn route(&mut self, to: To) -> (Address, Path) {
@@ -112,7 +112,7 @@ impl Switch<'_> {
         };
         let is_sound = |site: SiteId| {
             let link = self.view.table.link(here, site);
-            link.standing == Standing::Up && link.shed == 0 && link.badness() == link.delay()
+            link.link_status == LinkStatus::Up && link.shed == 0 && link.penalty() == link.delay()
         };
         match to {
             To::Neighbour(relay) => (Address::Relay(relay.index), direct(relay.site)),

@@ -1,8 +1,8 @@
 //! A small mailbox fetch draws up to 32 messages across the overlay. These try to use that as an amplifier.
 
-use siege::{World, address, directory, relay};
+use attack::{World, address, directory, relay};
 use wire::access::{Down, Up};
-use wire::mail::{Letter, MAX_LETTER, Reply, Request};
+use wire::mail::{MAX_FRAGMENT, MessageFragment, Reply, Request};
 use wire::{CallId, Cell, CellId, Directory, RelayId, Span, VideoRate};
 
 use crate::ms;
@@ -12,18 +12,19 @@ const FETCH: Up = Up::Mail { attempt: 0, request: Request::Fetch { from: 1, copy
 
 fn fleet() -> Directory {
     let mut fleet = directory(&[6, 1, 2], 1_000.0);
-    fleet.cells.insert(CellId(0), Cell { offices: vec![PROXY] });
+    fleet.cells.insert(CellId(0), Cell { proxies: vec![PROXY] });
     fleet
 }
 
 /// Answers each waiting fetch with `count` messages of the largest size.
 fn answer(world: &mut World, count: u64) {
     for (_, job) in std::mem::take(&mut world.mail) {
-        let letters = (1..=count).map(|number| Reply::Letter(Letter { number, body: vec![0; MAX_LETTER] }));
+        let fragments = (1..=count)
+            .map(|number| Reply::MessageFragment(MessageFragment { number, body: vec![0; MAX_FRAGMENT] }));
         let end =
             Reply::Fetched { from: 1, highest: count, expired: false, own_highest: 0, found: count > 0 };
         let now = world.now;
-        letters.chain([end]).for_each(|reply| world.relay(PROXY).handle_mail(now, job.reply_to, reply));
+        fragments.chain([end]).for_each(|reply| world.relay(PROXY).handle_mail(now, job.reply_to, reply));
     }
 }
 

@@ -1,8 +1,8 @@
 //! What the holder of a good token can take: its class, and no more.
 
-use siege::{Handle, World, directory, relay};
+use attack::{Handle, World, directory, relay};
 use wire::access::{Down, Up};
-use wire::mail::{Letter, MAX_LETTER, Reply, Request};
+use wire::mail::{MAX_FRAGMENT, MessageFragment, Reply, Request};
 use wire::{Cell, CellId, Kind, Span, VideoRate};
 
 use crate::{Plot, attach, ms, streams_held, three_sites};
@@ -38,7 +38,7 @@ fn flood(
         (0..60).for_each(|_| world.rogue(sender).say(kind, &[0; 1_000]));
         world.run(until - world.now);
     }
-    world.rogue(plot.parties[1]).parcels(kind).count() * 8 / 3
+    world.rogue(plot.parties[1]).payloads(kind).count() * 8 / 3
 }
 
 #[test]
@@ -97,7 +97,10 @@ fn a_call_that_has_to_move_to_an_edge_outside_its_circle_is_still_carried() {
     world.run(ms(100));
     world.rogue(plot.parties[1]).say(Kind::Audio, b"and back");
     world.run(ms(100));
-    assert_eq!([plot.parties[1], moved].map(|party| world.rogue(party).parcels(Kind::Audio).count()), [1, 1]);
+    assert_eq!(
+        [plot.parties[1], moved].map(|party| world.rogue(party).payloads(Kind::Audio).count()),
+        [1, 1]
+    );
 }
 
 #[test]
@@ -120,22 +123,24 @@ fn a_bogus_standby_is_ignored_or_costs_a_few_hops() {
 }
 
 #[test]
-fn small_fetches_can_not_draw_a_flood_of_letters_across_the_overlay() {
-    let (mut fleet, office) = (directory(&[1, 1], 100.0), relay(1, 0));
-    fleet.cells.insert(CellId(0), Cell { offices: vec![office] });
+fn small_fetches_can_not_draw_a_flood_of_fragments_across_the_overlay() {
+    let (mut fleet, proxy) = (directory(&[1, 1], 100.0), relay(1, 0));
+    fleet.cells.insert(CellId(0), Cell { proxies: vec![proxy] });
     let mut world = World::new(fleet);
     let greedy = Plot::hatch(&mut world, VideoRate::NONE, [0, 1]).parties[0];
     for _ in 0..1_000 {
         world.rogue(greedy).tell(&Up::Mail { attempt: 0, request: Request::fetch(1) });
         world.run(ms(10));
         for (_, job) in std::mem::take(&mut world.mail) {
-            let (now, letter) = (world.now, |number| Letter { number, body: vec![0; MAX_LETTER] });
-            (1..=32)
-                .for_each(|n| world.relay(office).handle_mail(now, job.reply_to, Reply::Letter(letter(n))));
+            let (now, fragment) =
+                (world.now, |number| MessageFragment { number, body: vec![0; MAX_FRAGMENT] });
+            (1..=32).for_each(|n| {
+                world.relay(proxy).handle_mail(now, job.reply_to, Reply::MessageFragment(fragment(n)))
+            });
         }
     }
-    let letters = world.rogue(greedy).messages().filter(|down| matches!(down, Down::Mail(_))).count();
-    let kbps = letters * MAX_LETTER * 8 / 10_000;
+    let fragments = world.rogue(greedy).messages().filter(|down| matches!(down, Down::Mail(_))).count();
+    let kbps = fragments * MAX_FRAGMENT * 8 / 10_000;
     assert!((400..900).contains(&kbps), "{kbps} kbit/s");
 }
 

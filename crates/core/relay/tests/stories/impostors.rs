@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use routing::{Condition, Row, Standing};
-use siege::{World, address, directory, identity, relay};
+use attack::{World, address, directory, identity, relay};
+use routing::{LinkMetrics, LinkStatus, Lsa};
 use wire::{Address, Header, Kind, Path, Purpose, RelayId, SiteId, Span, VideoRate};
 
 use crate::{ms, three_sites};
 
 /// Their places among the relays' signals, which the wire fixes for good.
 const LOCAL: u8 = 1;
-const EDITION: u8 = 2;
-const LOCAL_ROW: u8 = 4;
+const SEQ: u8 = 2;
+const LOCAL_LSA: u8 = 4;
 
 fn refusals(world: &World) -> [u64; 2] {
     [world.total(|it| it.trunk_counters.strangers), world.total(|it| it.trunk_counters.forged)]
@@ -57,13 +57,13 @@ fn link_state_that_is_forged_for_another_site_is_counted_and_not_believed() {
     let (mut world, forger, parisian) = (three_sites(100.0), relay(2, 1), relay(1, 0));
     let rogue = world.pose(forger, &identity(forger));
     world.run(ms(500));
-    let row = Row { site: parisian.site, edition: 1_000, links: vec![Condition::DOWN; 3] };
-    let (bytes, signature) = (wire::encode(&row), identity(forger).sign(&wire::encode(&row)));
+    let lsa = Lsa { site: parisian.site, seq: 1_000, links: vec![LinkMetrics::DOWN; 3] };
+    let (bytes, signature) = (wire::encode(&lsa), identity(forger).sign(&wire::encode(&lsa)));
     let lies = [
-        wire::encode(&(forger, EDITION, &bytes, &signature)),
-        wire::encode(&(parisian, EDITION, &bytes, &signature)),
-        wire::encode(&(forger, LOCAL, LOCAL_ROW, &row)),
-        wire::encode(&(relay(0, 1), LOCAL, LOCAL_ROW, &row)),
+        wire::encode(&(forger, SEQ, &bytes, &signature)),
+        wire::encode(&(parisian, SEQ, &bytes, &signature)),
+        wire::encode(&(forger, LOCAL, LOCAL_LSA, &lsa)),
+        wire::encode(&(relay(0, 1), LOCAL, LOCAL_LSA, &lsa)),
     ];
     let header = Header::new(Kind::Signal, Address::Relay(0), Path::new([SiteId(2), SiteId(0)]).unwrap());
     // A lie that is passed on by a sibling must not count as the sibling's own word.
@@ -72,7 +72,7 @@ fn link_state_that_is_forged_for_another_site_is_counted_and_not_believed() {
         world.rogue(rogue).pass(relay(0, first_hop), header, lie);
         world.run(ms(50));
         assert_eq!(world.total(|status| status.counters.bad_link_state), before + 1);
-        assert_eq!(world.relay(relay(0, 0)).link(SiteId(1), SiteId(0)).standing, Standing::Up);
+        assert_eq!(world.relay(relay(0, 0)).link(SiteId(1), SiteId(0)).link_status, LinkStatus::Up);
     }
 }
 
@@ -82,7 +82,7 @@ fn a_relay_that_restarts_with_the_same_files_repeats_no_nonce_and_takes_no_old_d
     let (mut world, phoenix) = (World::empty(directory(&[2], 100.0)), relay(0, 0));
     world.start(relay(0, 1));
     let (mut sent, mut old) = (BTreeMap::new(), Vec::new());
-    for life in 0..5 {
+    for incarnation in 0..5 {
         world.start(phoenix);
         world.tap = Some(Vec::new());
         // The replayed hellos are answered, with keys that their sender can't have.
@@ -105,10 +105,10 @@ fn a_relay_that_restarts_with_the_same_files_repeats_no_nonce_and_takes_no_old_d
                 Purpose::Handshake => datagram[datagram.len() - 48..][..32].to_vec(),
                 _ => datagram[1..9].to_vec(),
             };
-            let first = sent.entry(name).or_insert((life, datagram.clone()));
+            let first = sent.entry(name).or_insert((incarnation, datagram.clone()));
             assert_eq!(
                 *first,
-                (life, datagram),
+                (incarnation, datagram),
                 "only a handshake is repeated, as it was and in the same life"
             );
         }

@@ -1,5 +1,6 @@
 //! Stories of a few relays in virtual time, most of them with a villain. `SECURITY.md` is their index.
 
+mod cpu_load;
 mod fetches;
 mod greed;
 mod impostors;
@@ -9,11 +10,10 @@ mod reloads;
 mod restarts;
 mod room;
 mod routing;
-mod strain;
 mod tokens;
 mod webrtc;
 
-use siege::{Handle, World, directory};
+use attack::{Handle, World, directory};
 use wire::access::Ticket;
 use wire::{Credential, RelayId, Span, VideoRate};
 

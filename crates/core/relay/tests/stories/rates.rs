@@ -1,7 +1,7 @@
 //! A call raises and lowers its video rate, and no other call notices.
 
+use attack::{Handle, World, address, directory};
 use caller::{Event, Options, SendError};
-use siege::{Handle, World, address, directory};
 use wire::{Claims, Issuer, Span, VideoRate};
 
 use crate::{ms, streams_held, three_sites};
@@ -124,7 +124,7 @@ fn each_party_is_held_to_the_limit_in_its_own_token() {
     let mut world = World::new(directory(&[2, 2], 100.0));
     let [mut for_a, for_b] = world.mint(USUAL, [0, 1]);
     let claims = Claims { video_kbps: VideoRate(750), ..Claims::peek(&for_a.token).unwrap() };
-    for_a.token = Issuer::new(&siege::APP_KEY).sign(&claims);
+    for_a.token = Issuer::new(&attack::APP_KEY).sign(&claims);
     let [a, b] = [&for_a, &for_b].map(|it| world.join(it, NONE));
     assert_eq!(videos_held(&mut world, 1), 1.5);
     assert_eq!([a, b].map(|party| news(&mut world, party).1), [VideoRate(750), USUAL]);

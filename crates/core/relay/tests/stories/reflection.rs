@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use siege::{World, address, relay};
+use attack::{World, address, relay};
 use wire::{Span, VideoRate};
 
 use crate::{ms, three_sites};
@@ -24,7 +24,7 @@ fn traffic(world: &World, address: SocketAddr) -> (usize, usize) {
 
 #[test]
 fn no_datagram_that_was_ever_sent_draws_a_larger_reply_from_a_relay_that_has_forgotten_it() {
-    let mut world = World::empty(siege::directory(&[2], 100.0));
+    let mut world = World::empty(attack::directory(&[2], 100.0));
     world.tap = Some(Vec::new());
     (0..2).for_each(|index| world.start(relay(0, index)));
     world.run(Span::from_secs(3));

@@ -1,6 +1,6 @@
 //! The fleet changes under its calls.
 
-use siege::{Handle, World, address, directory, relay};
+use attack::{Handle, World, address, directory, relay};
 use wire::{SiteId, Span, VideoRate};
 
 fn path(world: &mut World, [a, _]: [Handle; 2]) -> Vec<String> {

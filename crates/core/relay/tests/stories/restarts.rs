@@ -1,6 +1,6 @@
 //! A party dies, and comes back remembering nothing, or what is no longer true.
 
-use siege::{Handle, World, address, directory};
+use attack::{Handle, World, address, directory};
 use wire::{SiteId, Span, VideoRate};
 
 use crate::ms;

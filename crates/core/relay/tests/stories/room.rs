@@ -1,26 +1,26 @@
 //! Room comes back when its holder has gone, and is never given out twice.
 
-use siege::{World, address, directory, relay};
+use attack::{World, address, directory, relay};
 use wire::{RelayId, SiteId, Span, VideoRate};
 
 use crate::{ms, streams_held, three_sites};
 
-fn steward(world: &mut World, site: u8) -> RelayId {
+fn leader(world: &mut World, site: u8) -> RelayId {
     let relays: Vec<_> = world.directory.relays_at(SiteId(site)).collect();
-    relays.into_iter().find(|&id| world.status(id).steward).unwrap()
+    relays.into_iter().find(|&id| world.status(id).leader).unwrap()
 }
 
 fn has_empty_ledgers(world: &World) -> bool {
     world.total(|status| status.ledgers.len()) == 0
 }
 
-/// It finds every link silent, and its editions would still get out.
+/// It finds every link silent, and its sequence numbers would still get out.
 #[test]
-fn a_steward_that_goes_deaf_does_not_tell_the_world_that_its_links_are_down() {
+fn a_leader_that_goes_deaf_does_not_tell_the_world_that_its_links_are_down() {
     let mut world = World::new(directory(&[3, 2, 2], 100.0));
     let calls = [1, 2, 1, 2, 1, 2, 1, 2].map(|far| world.call(VideoRate::USUAL, [0, far]));
     world.run(Span::from_secs(6));
-    let deaf = address(steward(&mut world, 0));
+    let deaf = address(leader(&mut world, 0));
     world.deafen(deaf);
     world.run(Span::from_secs(1));
     world.wake(deaf);
@@ -69,14 +69,14 @@ fn room_is_counted_once_after_an_edge_vanishes() {
     assert!(has_empty_ledgers(&world));
 }
 
-/// The link has room for one video call. A steward that had forgotten it would admit a second.
+/// The link has room for one video call. A site leader that had forgotten it would admit a second.
 #[test]
-fn a_steward_that_restarts_grants_nothing_until_it_has_heard_the_claims_again() {
+fn a_leader_that_restarts_grants_nothing_until_it_has_heard_the_claims_again() {
     for wait in (0..3_000).step_by(250) {
         let mut world = World::new(directory(&[2, 2], 3.0));
         let first = world.call(VideoRate::USUAL, [0, 1]);
-        let stewards = [0, 1].map(|site| steward(&mut world, site));
-        stewards.iter().for_each(|&id| world.start(id));
+        let leaders = [0, 1].map(|site| leader(&mut world, site));
+        leaders.iter().for_each(|&id| world.start(id));
         world.run(ms(wait));
         let second = world.call(VideoRate::USUAL, [0, 1]);
         world.run(Span::from_secs(7));
@@ -88,10 +88,10 @@ fn a_steward_that_restarts_grants_nothing_until_it_has_heard_the_claims_again() 
 
 /// Its books are empty when it falls asleep, and its successor fills the link meanwhile.
 #[test]
-fn a_steward_that_was_paused_grants_nothing_until_it_has_heard_the_claims_again() {
+fn a_leader_that_was_paused_grants_nothing_until_it_has_heard_the_claims_again() {
     for wait in (0..3_000).step_by(250) {
         let mut world = World::new(directory(&[2, 2], 3.0));
-        let sleepers = [0, 1].map(|site| address(steward(&mut world, site)));
+        let sleepers = [0, 1].map(|site| address(leader(&mut world, site)));
         sleepers.iter().for_each(|&sleeper| world.pause(sleeper));
         world.run(Span::from_secs(4));
         let first = world.call(VideoRate::USUAL, [0, 1]);
@@ -120,10 +120,10 @@ fn a_caller_that_is_refused_away_from_home_and_lingers_leaves_no_room_held() {
 }
 
 #[test]
-fn calls_are_admitted_promptly_while_a_steward_dies_and_while_it_returns() {
+fn calls_are_admitted_promptly_while_a_leader_dies_and_while_it_returns() {
     let mut world = three_sites(100.0);
     world.run(Span::from_secs(3));
-    let dead = steward(&mut world, 1);
+    let dead = leader(&mut world, 1);
     world.kill(address(dead));
     let during = world.call(VideoRate::USUAL, [0, 2]);
     assert!(during.iter().all(|&party| world.phone(party).placement.is_some()));
@@ -133,12 +133,12 @@ fn calls_are_admitted_promptly_while_a_steward_dies_and_while_it_returns() {
     world.run(ms(300));
     let after = world.call(VideoRate::USUAL, [0, 2]);
     assert!(after.iter().all(|&party| world.phone(party).placement.is_some()));
-    assert_eq!(steward(&mut world, 1), dead);
+    assert_eq!(leader(&mut world, 1), dead);
 }
 
 /// The link has room for ten video calls. The successor has heard of none when the next ten ask.
 #[test]
-fn a_steward_that_dies_as_a_link_fills_leaves_no_room_to_be_given_out_twice() {
+fn a_leader_that_dies_as_a_link_fills_leaves_no_room_to_be_given_out_twice() {
     for (early, wait) in [(0, 0), (4, 0), (4, 40), (5, 1_000), (6, 25), (10, 25), (10, 40), (10, 70)] {
         let mut world = World::new(directory(&[2, 2], 20.0));
         let mut parties = Vec::new();
@@ -152,7 +152,7 @@ fn a_steward_that_dies_as_a_link_fills_leaves_no_room_to_be_given_out_twice() {
         place(&mut world, early);
         world.run(ms(wait));
         for site in [0, 1] {
-            let dead = steward(&mut world, site);
+            let dead = leader(&mut world, site);
             world.kill(address(dead));
         }
         place(&mut world, 10);

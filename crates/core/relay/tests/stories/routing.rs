@@ -1,13 +1,13 @@
 //! Site leaders, missing links and dark sites.
 
-use siege::{World, address, directory, relay};
+use attack::{World, address, directory, relay};
 use wire::{Rate, RelayId, SiteId, Span, VideoRate};
 
 use crate::ms;
 
 fn leaders(world: &mut World, site: u8) -> Vec<RelayId> {
     let relays: Vec<_> = world.directory.relays_at(SiteId(site)).collect();
-    relays.into_iter().filter(|&id| world.status(id).steward).collect()
+    relays.into_iter().filter(|&id| world.status(id).leader).collect()
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Tokens, tickets and packets that are forged, stale, or somebody else's.
 
-use siege::{APP_KEY, FLEET_SECRET, UNIX_START, address, relay};
+use attack::{APP_KEY, FLEET_SECRET, UNIX_START, address, relay};
 use wire::access::{Reason, Refusal, State, Ticket};
 use wire::{Claims, Issuer, Kind, Secret, Span, VideoRate};
 
@@ -98,7 +98,7 @@ fn a_ticket_that_is_forged_or_is_another_legs_admits_nobody() {
 
 #[test]
 fn tickets_that_were_hoarded_do_not_get_a_call_onto_a_full_link() {
-    let mut world = siege::World::new(siege::directory(&[2, 2], 3.0));
+    let mut world = attack::World::new(attack::directory(&[2, 2], 3.0));
     let hoarded = Plot::hatch(&mut world, VideoRate::USUAL, [0, 1]);
     hoarded.parties.iter().for_each(|&party| world.kill(party));
     world.run(Span::from_secs(310));
@@ -136,7 +136,7 @@ fn a_packet_of_one_call_that_is_put_into_another_is_dropped_and_counted() {
     let [spy, mole] = [spy, mole].map(|it| attach(&mut world, it.edges[0].id, &it.token, None));
     world.run(ms(1_000));
 
-    let stolen: Vec<_> = world.rogue(spy).parcels(Kind::Audio).take(20).map(<[u8]>::to_vec).collect();
+    let stolen: Vec<_> = world.rogue(spy).payloads(Kind::Audio).take(20).map(<[u8]>::to_vec).collect();
     stolen.iter().for_each(|packet| world.rogue(mole).say(Kind::Audio, packet));
     world.run(ms(100));
     let summary = world.phone(listener).caller.summary();
@@ -149,7 +149,7 @@ fn a_flood_of_handshakes_from_one_host_delays_no_other_caller() {
     let (mut world, edge) = (three_sites(100.0), relay(0, 0));
     let [honest, _] = world.mint(VideoRate::NONE, [0, 1]);
     let mut sessions = 0_u32..;
-    let mut flood = |world: &mut siege::World| {
+    let mut flood = |world: &mut attack::World| {
         for session in sessions.by_ref().take(1_000) {
             let hello = [&[2 << 2], &session.to_le_bytes()[..], &[1], &[9; 48]].concat();
             world.inject(address(relay(0, 99)), address(edge), &hello);

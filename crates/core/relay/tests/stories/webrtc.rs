@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 
-use siege::{FLEET_SECRET, Handle, World, address, directory};
-use stage::Signer;
+use attack::{FLEET_SECRET, Handle, World, address, directory};
+use emulation::Signer;
 use wire::{
     CallId, Credential, IP_UDP_OVERHEAD, IceClaims, IceCredential, IceKey, Party, RelayId, Secret, Span,
     VideoRate,

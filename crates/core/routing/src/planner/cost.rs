@@ -3,7 +3,7 @@
 use wire::{CallId, Path, SiteId, Span, mix};
 
 use super::Planner;
-use crate::{Condition, Standing};
+use crate::{LinkMetrics, LinkStatus};
 
 /// What crossing a site costs: up to a millisecond of bundling, and one more thing that can fail.
 pub(super) const TRANSIT: Span = Span::from_micros(1_500);
@@ -34,7 +34,8 @@ impl Planner<'_> {
     pub fn cost_of_staying(&self, path: &Path, call: CallId) -> Option<Span> {
         let cost = |(from, to)| {
             let link = self.table.link(from, to);
-            (link.standing != Standing::Down && link.shed <= call.lot()).then(|| self.cost(from, to))
+            (link.link_status != LinkStatus::Down && link.shed <= call.hash_bucket())
+                .then(|| self.cost(from, to))
         };
         path.links().map(cost).sum()
     }
@@ -46,7 +47,7 @@ impl Planner<'_> {
 
     pub(super) fn cost_of_joining(&self, from: SiteId, to: SiteId) -> Option<Span> {
         let link = self.table.link(from, to);
-        link.works().then(|| self.cost(from, to) + wariness(link))
+        link.works().then(|| self.cost(from, to) + flap_penalty(link))
     }
 
     pub(super) fn cost(&self, from: SiteId, to: SiteId) -> Span {
@@ -54,7 +55,7 @@ impl Planner<'_> {
         let fading =
             |[from, to]: [Span; 2]| self.long_hop_cost * (link.delay().min(to) - from).0 / (to - from).0;
         let length = fading(LONG_HOP) + fading(VERY_LONG_HOP) * 3 / 2;
-        link.badness() + TRANSIT + length + self.narrow_cost(from, to, 0) + self.topology.price(from, to)
+        link.penalty() + TRANSIT + length + self.narrow_cost(from, to, 0) + self.topology.price(from, to)
     }
 
     /// What a link's narrowness costs. Each step of `caution` makes it seem twice as narrow.
@@ -63,11 +64,11 @@ impl Planner<'_> {
     }
 }
 
-pub(super) fn wariness(link: Condition) -> Span {
-    if link.standing == Standing::Unsettled { UNSETTLED } else { Span::ZERO }
+pub(super) fn flap_penalty(link: LinkMetrics) -> Span {
+    if link.link_status == LinkStatus::Unsettled { UNSETTLED } else { Span::ZERO }
 }
 
 /// A call's own dislike of a site, which is what spreads backups.
-pub(super) fn taste(salt: u64, site: SiteId) -> Span {
+pub(super) fn hash_jitter(salt: u64, site: SiteId) -> Span {
     Span(mix(salt, site.0.into()) % SPREAD.0)
 }

@@ -1,15 +1,15 @@
 //! An edge's questions about paths, and the search that answers them all.
 
 mod cost;
-mod refuge;
+mod fallback_site;
 mod review;
 mod route;
 mod trees;
 
 use wire::{CallId, MAX_AGE, Path, SiteId, Span};
 
-use self::cost::{TRANSIT, taste, wariness};
-pub use self::refuge::Refuge;
+use self::cost::{TRANSIT, flap_penalty, hash_jitter};
+pub use self::fallback_site::FallbackSite;
 use crate::{Table, Topology, Tree};
 
 /// From caller to caller: 300 ms, less some jitter. A slower path is no use to a new call.
@@ -79,13 +79,14 @@ impl Planner<'_> {
         salt: Option<u64>,
         open: impl Fn(SiteId, SiteId) -> bool,
     ) -> Option<Path> {
-        let taste = |to| salt.filter(|_| to != trip.to).map_or(Span::ZERO, |salt| taste(salt, to));
+        let hash_jitter =
+            |to| salt.filter(|_| to != trip.to).map_or(Span::ZERO, |salt| hash_jitter(salt, to));
         let in_time = |path: &Path| self.journey(trip, path) <= limit;
         // A denial shows that the narrow links on the way are full, and there are too many of them to try each.
         let caution = |from, to| self.narrow_cost(from, to, trip.denials) - self.narrow_cost(from, to, 0);
         let cost = |from, to| {
             let link = self.table.link(from, to);
-            self.cost(from, to) + wariness(link) + caution(from, to) + taste(to)
+            self.cost(from, to) + flap_penalty(link) + caution(from, to) + hash_jitter(to)
         };
         let delay = |from, to| {
             let burst = self.topology.time_to_send(trip.burst_bits, from, to);

@@ -3,7 +3,7 @@
 use wire::{CallId, LIFETIME, Path, SiteId, Span, VIDEO_AGE};
 
 use super::{LONGEST_STEP, Planner, QUICKER, Trip, USABLE};
-use crate::Standing;
+use crate::LinkStatus;
 
 /// Beyond this, one queue or one hop's doubt about its clock makes packets late.
 const TIMELY: Span = Span::from_millis(350);
@@ -14,7 +14,7 @@ const BEYOND_REPAIR: f32 = 0.3;
 impl Planner<'_> {
     /// Whether `call` must cut its video to the minimum if it stays on `path`.
     pub fn sheds_video(&self, path: &Path, call: CallId) -> bool {
-        path.links().any(|(from, to)| call.lot() < self.table.said(from, to).shed)
+        path.links().any(|(from, to)| call.hash_bucket() < self.table.said(from, to).shed)
     }
 
     /// Whether a call should leave a path that works for another. A step up in delay is heard as a gap, so a
@@ -65,7 +65,7 @@ impl Planner<'_> {
 
     /// Whether some link of `path` is down.
     pub fn is_broken(&self, path: &Path) -> bool {
-        path.links().any(|(from, to)| self.table.link(from, to).standing == Standing::Down)
+        path.links().any(|(from, to)| self.table.link(from, to).link_status == LinkStatus::Down)
     }
 
     /// Whether `path` works, and sheds no calls either way.

@@ -114,7 +114,7 @@ impl Planner<'_> {
 
     fn has_room(&self, trip: Trip, from: SiteId, to: SiteId, full: impl Fn(Resource) -> bool) -> bool {
         let uncongested = if trip.admitted {
-            self.table.said(from, to).shed <= trip.call.lot()
+            self.table.said(from, to).shed <= trip.call.hash_bucket()
         } else {
             !self.is_congested(from, to)
         };
@@ -129,7 +129,7 @@ mod tests {
     use wire::{CallId, Directory, Rate, mix};
 
     use super::*;
-    use crate::{Condition, Table, Topology};
+    use crate::{LinkMetrics, Table, Topology};
 
     fn path(sites: &[u8]) -> Path {
         Path::new(sites.iter().copied().map(SiteId)).unwrap()
@@ -155,9 +155,9 @@ mod tests {
         Planner { table, topology, long_hop_cost: Span::from_millis(20) }.route(trip(call), full)
     }
 
-    /// What `ask` gets from a planner of the ocean, once `change` has been made to its directory.
-    fn on_ocean<T>(change: impl FnOnce(&mut Directory), ask: impl FnOnce(Planner) -> T) -> T {
-        ask(Planner { table: &ocean(), topology: &Topology::of(5, change), long_hop_cost: Span::ZERO })
+    /// What `request` gets from a planner of the ocean, once `change` has been made to its directory.
+    fn on_ocean<T>(change: impl FnOnce(&mut Directory), request: impl FnOnce(Planner) -> T) -> T {
+        request(Planner { table: &ocean(), topology: &Topology::of(5, change), long_hop_cost: Span::ZERO })
     }
 
     fn link(a: u8, b: u8) -> (SiteId, SiteId) {
@@ -249,7 +249,7 @@ mod tests {
     fn a_second_path_that_sheds_calls_is_full_if_it_is_busy_and_else_as_good_as_down() {
         let plan_at = |load| {
             let mut table = Table::of(3, &[(0, 1, 30), (0, 2, 20), (2, 1, 20)]);
-            let mut link = Condition::up(Span::from_millis(20), 0.0, load);
+            let mut link = LinkMetrics::up(Span::from_millis(20), 0.0, load);
             link.shed = 50;
             table.set(2, 1, link);
             plan(&table, 1, &[])

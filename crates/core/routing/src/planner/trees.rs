@@ -3,8 +3,8 @@
 use wire::{Path, SiteId, Span};
 
 use super::Planner;
-use super::cost::{MOST_CAUTION, TRANSIT, taste, wariness};
-use crate::{Standing, Tree};
+use super::cost::{MOST_CAUTION, TRANSIT, flap_penalty, hash_jitter};
+use crate::{LinkStatus, Tree};
 
 /// A detour avoids the whole site beyond the silent link if that costs less than this.
 const SUSPECT_SITE: Span = Span::from_millis(40);
@@ -26,10 +26,10 @@ impl Planner<'_> {
     pub fn for_signals(&self, root: SiteId) -> Tree {
         Tree::grow(self.table, root, None, |from, to| {
             let link = self.table.said(from, to);
-            let cost = match link.standing {
-                Standing::Down => None,
-                Standing::Unknown => self.topology.has_link(from, to).then_some(UNKNOWN_LINK),
-                _ => Some(link.badness() + TRANSIT + wariness(link) / 4),
+            let cost = match link.link_status {
+                LinkStatus::Down => None,
+                LinkStatus::Unknown => self.topology.has_link(from, to).then_some(UNKNOWN_LINK),
+                _ => Some(link.penalty() + TRANSIT + flap_penalty(link) / 4),
             };
             cost.map(|cost| cost + self.narrow_cost(from, to, 0))
         })
@@ -53,8 +53,8 @@ impl Planner<'_> {
             open.then(|| {
                 let site = if to == beyond { SUSPECT_SITE } else { Span::ZERO };
                 let risk = if shares_risk(from, to) { SHARED_RISK } else { Span::ZERO };
-                let doubts = site + risk + wariness(link) / 4 + self.narrow_cost(from, to, MOST_CAUTION);
-                link.badness() + TRANSIT + doubts + taste(variant, from) * variant
+                let doubts = site + risk + flap_penalty(link) / 4 + self.narrow_cost(from, to, MOST_CAUTION);
+                link.penalty() + TRANSIT + doubts + hash_jitter(variant, from) * variant
             })
         })
     }

@@ -68,7 +68,7 @@ impl Endpoint {
     pub fn accept(&mut self, now: Instant, id: AccessId) {
         self.now = now;
         if let Some(session) = self.trunk(Peer::Access(id)).and_then(|trunk| trunk.offer) {
-            self.door.accept(now, session);
+            self.responder.accept(now, session);
         }
     }
 

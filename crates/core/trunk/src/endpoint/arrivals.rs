@@ -7,17 +7,17 @@ use wire::{Instant, MAX_DATAGRAM, Purpose};
 use super::Endpoint;
 use crate::format::{FRAME, Opening, session_of};
 use crate::session::{Rejected, Session, Side};
-use crate::{Event, Parcels, Peer};
+use crate::{Event, Payloads, Peer};
 
 impl Endpoint {
-    /// Takes a datagram, and appends the parcels that it brings, each at most once. Says who sent
+    /// Takes a datagram, and appends the payloads that it brings, each at most once. Says who sent
     /// them, if the datagram was an authentic one within a session.
     pub fn handle_datagram(
         &mut self,
         now: Instant,
         from: SocketAddr,
         datagram: &mut [u8],
-        into: &mut Parcels,
+        into: &mut Payloads,
     ) -> Option<Peer> {
         self.tick(now);
         let is_opening = Purpose::of(datagram) == Purpose::Handshake;
@@ -35,7 +35,7 @@ impl Endpoint {
                 },
                 Ok((Opening::Welcome, message)) => self.handle_welcome(now, id, message),
                 Ok((Opening::Unknown(number), _)) => self.handle_unknown(now, id, number),
-                Ok((Opening::Ping, _)) if self.relay.is_some() => self.door.answer_ping(now, from, id),
+                Ok((Opening::Ping, _)) if self.relay.is_some() => self.responder.answer_ping(now, from, id),
                 Ok((Opening::Ping | Opening::Pong, _)) | Err(_) => self.shared.counters.malformed += 1,
             },
             None => self.shared.counters.malformed += 1,
@@ -49,19 +49,21 @@ impl Endpoint {
         from: SocketAddr,
         id: u32,
         datagram: &mut [u8],
-        into: &mut Parcels,
+        into: &mut Payloads,
     ) -> Option<Peer> {
         let slot = self.sessions.get(&id).copied();
         let session = match slot {
             Some(slot) => self.trunks[slot].session.as_mut().filter(|session| session.id == id),
-            None if self.offer_stands(id) => self.door.offers.get_mut(&id).map(|offer| &mut offer.session),
+            None if self.offer_stands(id) => {
+                self.responder.offers.get_mut(&id).map(|offer| &mut offer.session)
+            }
             None => None,
         };
         let Some(session) = session else {
             self.shared.counters.strangers += 1;
             if self.relay.is_some() {
                 let number = datagram[5..9].try_into().expect("the length was checked");
-                self.door.disown(now, from, id, u32::from_le_bytes(number));
+                self.responder.disown(now, from, id, u32::from_le_bytes(number));
             }
             return None;
         };
@@ -116,8 +118,8 @@ impl Endpoint {
 
     /// Makes an offered session the trunk's own, now that the peer has used it.
     fn take_up_offer(&mut self, now: Instant, id: u32) -> Option<u32> {
-        let offer = self.door.offers.remove(&id)?;
-        self.door.lobby.forgive();
+        let offer = self.responder.offers.remove(&id)?;
+        self.responder.accept_queue.forgive();
         let slot = match offer.peer {
             Peer::Relay(relay) => self.trunk_to(now, relay)?,
             Peer::Access(access) => access.slot,

@@ -70,19 +70,20 @@ impl Endpoint {
         let Some((address, key)) = trunk.target.filter(|_| trunk.wants_dial(now)) else {
             return self.end_dial(slot);
         };
-        let (longest_wait, life) = pace(trunk.side, if trunk.linked { trunk.idle_probe } else { Span::ZERO });
+        let (longest_wait, lifetime) =
+            pace(trunk.side, if trunk.linked { trunk.idle_probe } else { Span::ZERO });
         if now < trunk.dial.get_or_insert_default().next {
             return;
         }
         let relay = if let Peer::Relay(relay) = trunk.peer { Some(relay) } else { None };
         let base_rtt = self.base_rtt_message(relay);
         let dial = self.trunks[slot].dial.get_or_insert_default();
-        if let Some(stale) = dial.attempt.take_if(|attempt| now - attempt.began >= life) {
+        if let Some(stale) = dial.attempt.take_if(|attempt| now - attempt.began >= lifetime) {
             self.sessions.remove(&stale.session);
         }
         if dial.attempt.is_none() {
             let session = std::iter::repeat_with(|| u32::from_le_bytes(self.dice.bytes()))
-                .find(|id| !self.sessions.contains_key(id) && !self.door.has_offered(*id))
+                .find(|id| !self.sessions.contains_key(id) && !self.responder.has_offered(*id))
                 .expect("the search is endless");
             let terms = Terms {
                 session,

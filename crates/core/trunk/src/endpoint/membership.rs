@@ -55,7 +55,7 @@ impl Endpoint {
     pub fn set_directory(&mut self, now: Instant, directory: Arc<Directory>) {
         let Some(own) = &mut self.relay else { return };
         let old = std::mem::replace(&mut own.directory, directory.clone());
-        self.door.offers.retain(|_, offer| match offer.peer {
+        self.responder.offers.retain(|_, offer| match offer.peer {
             Peer::Relay(id) => old.member(id) == directory.member(id),
             Peer::Access(_) => true,
         });

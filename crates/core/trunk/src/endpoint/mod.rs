@@ -1,13 +1,13 @@
 //! All the trunks of one machine.
 
+mod accept_queue;
 mod access;
 mod arrivals;
 mod base_rtt;
 mod cookies;
 mod dial;
-mod door;
-mod lobby;
 mod membership;
+mod responder;
 mod sending;
 mod table;
 mod timers;
@@ -17,10 +17,10 @@ mod turns;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use door::Door;
 use membership::Membership;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
+use responder::Responder;
 use rustc_hash::FxSeededState;
 use table::Table;
 use timers::Timers;
@@ -29,7 +29,7 @@ use wire::prefetch::{Pass, Way};
 use wire::{Directory, Identity, Instant, RelayId, Secret, Span};
 
 use crate::session::{Session, Shared};
-use crate::{Counters, Event, Health, LinkId, Parcels, Peer, Quality, Settings};
+use crate::{Counters, Event, Health, LinkId, Payloads, Peer, Quality, Settings};
 
 /// Peers choose the keys of such a map, so its hash has a secret seed.
 type BySession<T> = HashMap<u32, T, FxSeededState>;
@@ -47,14 +47,14 @@ impl Dice {
 
 /// All the trunks of one relay or one caller.
 ///
-/// Feed it datagrams and parcels, then call [`Self::advance`], and again at [`Self::deadline`]. Times
+/// Feed it datagrams and payloads, then call [`Self::advance`], and again at [`Self::deadline`]. Times
 /// of birth can't go below zero, so the shell's clock should start at some seconds.
 pub struct Endpoint {
     relay: Option<Membership>,
     trunks: Table,
     /// The slot of each session, and of each hello that awaits its welcome.
     sessions: BySession<u32>,
-    door: Door,
+    responder: Responder,
     timers: Timers,
     /// Trunks to run at the next advance, which spares the timers most of the packet path.
     ready: Vec<u32>,
@@ -94,7 +94,7 @@ impl Endpoint {
             relay: None,
             trunks: Table::default(),
             sessions: HashMap::with_hasher(hasher.clone()),
-            door: Door::new(HashMap::with_hasher(hasher), Secret(seed).derive(b"cookies")),
+            responder: Responder::new(HashMap::with_hasher(hasher), Secret(seed).derive(b"cookies")),
             timers: Timers::default(),
             ready: Vec::new(),
             padded: Vec::new(),
@@ -119,14 +119,14 @@ impl Endpoint {
         }
     }
 
-    /// Hands back, oldest first and only once, what `peer` has not acknowledged. Parcels are kept by
+    /// Hands back, oldest first and only once, what `peer` has not acknowledged. Payloads are kept by
     /// the datagram, so one that is past its time comes back too if another beside it is not.
-    pub fn reclaim(&mut self, now: Instant, peer: Peer, into: &mut Parcels) {
+    pub fn reclaim(&mut self, now: Instant, peer: Peer, into: &mut Payloads) {
         self.reclaim_since(now, peer, Instant(0), into);
     }
 
     /// The same, of what was sent `since` then.
-    pub fn reclaim_since(&mut self, now: Instant, peer: Peer, since: Instant, into: &mut Parcels) {
+    pub fn reclaim_since(&mut self, now: Instant, peer: Peer, since: Instant, into: &mut Payloads) {
         let Some(slot) = self.trunks.find(peer) else { return };
         let trunk = &mut self.trunks[slot];
         if let Some(mut stranded) = trunk.stranded.take() {

@@ -1,9 +1,9 @@
-//! A parcel's way out, through the [scheduler](crate::scheduler) to its trunk, and the owner's controls over that.
+//! A payload's way out, through the [scheduler](crate::scheduler) to its trunk, and the owner's controls over that.
 
-use wire::{Instant, MAX_PARCEL, Outbox, Rate, Span, TrafficClass};
+use wire::{Instant, MAX_PAYLOAD, Outbox, Rate, Span, TrafficClass};
 
 use super::Endpoint;
-use crate::{AccessId, LinkId, LinkLoad, Parcel, Parcels, Peer, Queued};
+use crate::{AccessId, LinkId, LinkLoad, Payload, Payloads, Peer, Queued};
 
 /// How often a link that is being probed is topped up with padding.
 const PADDING_INTERVAL: Span = Span::from_millis(1);
@@ -16,31 +16,31 @@ const PADDING_BYTES: (u64, u64) = (100, 1_100);
 const MOST_PADDING: usize = 256;
 
 impl Endpoint {
-    /// Takes a parcel, unless it is too long or there is no session. A silent trunk still sends.
-    pub fn send(&mut self, now: Instant, to: Peer, parcel: Parcel) -> bool {
-        let fits = parcel.head.len() + parcel.body.len() <= MAX_PARCEL;
+    /// Takes a payload, unless it is too long or there is no session. A silent trunk still sends.
+    pub fn send(&mut self, now: Instant, to: Peer, payload: Payload) -> bool {
+        let fits = payload.head.len() + payload.body.len() <= MAX_PAYLOAD;
         let Some(slot) = self.trunks.find(to).filter(|_| fits) else { return false };
         let Some(session) = self.trunks[slot].open_session(now) else { return false };
-        if self.shared.scheduler.submit(now, session.link, to, &parcel) && session.send(now, to, &parcel) {
+        if self.shared.scheduler.submit(now, session.link, to, &payload) && session.send(now, to, &payload) {
             self.now = now;
             self.make_ready(slot);
         }
         true
     }
 
-    /// Schedules a parcel that the owner sends itself, to a caller whose `id` was [reserved](Self::reserve).
+    /// Schedules a payload that the owner sends itself, to a caller whose `id` was [reserved](Self::reserve).
     /// Says whether it may go now. If not, [`Self::poll_plain`] gives it back in its turn.
-    pub fn schedule_plain(&mut self, now: Instant, id: AccessId, link: LinkId, parcel: &Parcel) -> bool {
-        self.shared.scheduler.submit(now, link, Peer::Access(id), parcel)
+    pub fn schedule_plain(&mut self, now: Instant, id: AccessId, link: LinkId, payload: &Payload) -> bool {
+        self.shared.scheduler.submit(now, link, Peer::Access(id), payload)
     }
 
-    /// The next such parcel whose turn has come.
+    /// The next such payload whose turn has come.
     pub fn poll_plain(&mut self) -> Option<Queued> {
         self.plain.pop_front()
     }
 
-    /// Takes back the parcels for `peer` that are still waiting for their turn.
-    pub fn recall(&mut self, now: Instant, peer: Peer, into: &mut Parcels) {
+    /// Takes back the payloads for `peer` that are still waiting for their turn.
+    pub fn recall(&mut self, now: Instant, peer: Peer, into: &mut Payloads) {
         self.shared.scheduler.recall(now, peer, into);
     }
 
@@ -118,8 +118,9 @@ impl Endpoint {
         shared.scheduler.serve(now, |packet| {
             let Some(slot) = trunks.find(packet.to) else { return plain.push_back(packet) };
             let trunk = &mut trunks[slot];
-            let has_work =
-                trunk.open_session(now).is_some_and(|session| session.send(now, packet.to, &packet.parcel()));
+            let has_work = trunk
+                .open_session(now)
+                .is_some_and(|session| session.send(now, packet.to, &packet.payload()));
             if has_work && !std::mem::replace(&mut trunk.ready, true) {
                 ready.push(slot);
             }

@@ -74,7 +74,7 @@ impl Trunk {
         }
     }
 
-    /// The session, if parcels may be sent in it.
+    /// The session, if payloads may be sent in it.
     pub fn open_session(&mut self, now: Instant) -> Option<&mut Session> {
         let maybe_offline = self.side == Side::Edge && self.health == Health::Down;
         self.session.as_mut().filter(|session| !maybe_offline || now - session.heard < OFFLINE_AFTER)

@@ -9,7 +9,7 @@ impl Endpoint {
     /// Runs the timers that are due, and writes out the datagrams that are.
     pub fn advance(&mut self, now: Instant, out: &mut Outbox) {
         self.answer_hellos(now);
-        self.door.send_replies(out);
+        self.responder.send_replies(out);
         self.serve_queues(now);
         let mut ready = std::mem::take(&mut self.ready);
         for slot in ready.drain(..) {
@@ -27,7 +27,7 @@ impl Endpoint {
     /// When [`Self::advance`] is next needed.
     pub fn deadline(&self) -> Instant {
         if self.ready.is_empty() {
-            self.timers.deadline().min(self.door.deadline(self.now)).min(self.scheduler_deadline())
+            self.timers.deadline().min(self.responder.deadline(self.now)).min(self.scheduler_deadline())
         } else {
             self.now
         }
@@ -35,12 +35,12 @@ impl Endpoint {
 
     /// When the next waiting handshake may be answered. Their pace is lost, not made up, if this is missed.
     pub fn handshake_deadline(&self) -> Instant {
-        self.door.deadline(self.now)
+        self.responder.deadline(self.now)
     }
 
     /// Lets hellos wait `until` then, since calls that were admitted need the processor.
     pub fn defer_hellos(&mut self, until: Instant) {
-        self.door.lobby.defer(until);
+        self.responder.accept_queue.defer(until);
     }
 
     pub(super) fn tick(&mut self, now: Instant) {
@@ -61,7 +61,7 @@ impl Endpoint {
         let health = trunk.health;
         trunk.report_health(now, &mut self.events);
         trunk.stranded.take_if(|_| now - trunk.began > crate::session::HORIZON);
-        // One that has just fallen silent lasts another turn, in which the owner can reclaim its parcels.
+        // One that has just fallen silent lasts another turn, in which the owner can reclaim its payloads.
         if now >= trunk.expiry() && health == trunk.health {
             if let Peer::Access(id) = self.remove(slot).peer {
                 self.events.push_back(Event::Closed(id));
@@ -101,7 +101,7 @@ impl Endpoint {
             self.sessions.remove(&session.id);
         }
         if let Some(session) = trunk.offer {
-            self.door.offers.remove(&session);
+            self.responder.offers.remove(&session);
         }
         trunk
     }

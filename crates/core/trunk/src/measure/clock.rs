@@ -26,7 +26,7 @@ impl Hop {
 }
 
 /// Routes change for good, so a base round trip is forgotten when none has come near it for longer than any queue stands.
-const BASE_RTT_LIFE: Span = Span::from_secs(86_400);
+const BASE_RTT_LIFETIME: Span = Span::from_secs(86_400);
 
 pub struct Clock {
     /// The peer's latest stamp, with the bits that the wire leaves out.
@@ -82,7 +82,7 @@ impl Clock {
 
     /// Takes a measurement of the path, by this session or another.
     pub fn learn(&mut self, now: Instant, new: BaseRtt) {
-        let (known, met) = self.base.filter(|&(_, met)| now - met < BASE_RTT_LIFE).unwrap_or((new, now));
+        let (known, met) = self.base.filter(|&(_, met)| now - met < BASE_RTT_LIFETIME).unwrap_or((new, now));
         self.base = Some((known.merge(new), if new.shortest <= known.shortest + STEADY { now } else { met }));
     }
 

@@ -74,7 +74,7 @@ impl RoundTrip {
         timely
     }
 
-    pub fn swelling(&self) -> Span {
+    pub fn queueing_delay(&self) -> Span {
         self.usual - self.floor.0
     }
 

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use reed_solomon_erasure::galois_8;
 use wire::{Instant, Span};
 
-use super::{MAX_MEMBERS, MAX_ROWS, Need, coefficient};
+use super::{MAX_MEMBERS, MAX_ROWS, ParityNeed, coefficient};
 use crate::format::put_varint;
 use crate::session::{Bundle, Store};
 
@@ -71,7 +71,7 @@ impl Encoder {
     pub const REACH: Span = Span::from_millis(240);
 
     /// Covers a bundle that has just been sent in the datagram with this `number`.
-    pub fn add(&mut self, now: Instant, number: u64, index: u32, bundle: &Bundle, need: Need) {
+    pub fn add(&mut self, now: Instant, number: u64, index: u32, bundle: &Bundle, need: ParityNeed) {
         if self.gathered.is_empty() {
             let gather = if need.in_bursts { GATHER_IN_BURSTS } else { GATHER };
             (self.opened, self.closes, self.residual) = (now, now + gather, 1.0);

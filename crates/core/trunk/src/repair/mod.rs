@@ -37,7 +37,7 @@ fn coefficient(row: u8, member: usize) -> u8 {
 
 /// What a bundle needs of parity.
 #[derive(Clone, Copy, Debug)]
-pub struct Need {
+pub struct ParityNeed {
     /// The chance of loss that may be left after it.
     pub residual: f32,
     /// How much later than the bundle it may be sent.
@@ -46,7 +46,7 @@ pub struct Need {
     pub in_bursts: bool,
 }
 
-impl Need {
+impl ParityNeed {
     /// For a bundle that will arrive with `spare` time left, if it is not lost, where each resend
     /// takes a further `round`. It is `None` if resends are enough, or nothing can help.
     pub fn of(loss: f32, in_bursts: bool, spare: Span, round: Option<Span>) -> Option<Self> {

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use wire::{FrameGate, Instant, TrafficClass};
+use wire::{FrameDropper, Instant, TrafficClass};
 
 use super::Queued;
 
@@ -95,6 +95,6 @@ fn quantum(class: TrafficClass) -> i32 {
 
 /// A sender that was stalled sends several frames at once. Each still ends with a shorter packet.
 fn is_same_frame(one: &Queued, next: &Queued) -> bool {
-    one.born.earliest().0.abs_diff(next.born.earliest().0) <= FrameGate::SAME_FRAME.0
+    one.sent_at.earliest().0.abs_diff(next.sent_at.earliest().0) <= FrameDropper::SAME_FRAME.0
         && one.payload.len() + EVEN_SPLIT >= next.payload.len()
 }

@@ -4,12 +4,12 @@
 //! paced only while the estimator has found a limit, and it stops while acknowledgements are overdue, as with a
 //! congestion window. Probing is done by the video itself, since padding would cost the caller money.
 
-use wire::{FrameGate, Instant, Rate, Span, TrafficClass, VideoRate};
+use wire::{FrameDropper, Instant, Rate, Span, TrafficClass, VideoRate};
 
 use super::link::Link;
 use super::{BULK, Queued, URGENT};
 use crate::measure::Meter;
-use crate::{Estimator, Feedback, Load, Parcel, Parcels, Peer};
+use crate::{Estimator, Feedback, Load, Payload, Payloads, Peer};
 
 /// The last mile limits nothing if it carries this multiple of what it is offered.
 const HEADROOM: f64 = 1.2;
@@ -52,7 +52,7 @@ const BASE_DELAY_PACE: u64 = 8;
 pub struct LastMile {
     estimator: Estimator,
     link: Link,
-    gate: FrameGate,
+    dropper: FrameDropper,
     offered: Meter<500>,
     /// The recent peak of that, with its headroom.
     demand: Rate,
@@ -75,17 +75,17 @@ impl LastMile {
         Box::new(Self { estimator: Estimator::for_one_call(), last_feedback: now, ..Self::default() })
     }
 
-    /// Says whether `parcel` may go at once. If not it is queued, and [`Self::poll`] will give it back.
-    pub fn submit(&mut self, now: Instant, to: Peer, parcel: &Parcel, is_window_open: bool) -> bool {
+    /// Says whether `payload` may go at once. If not it is queued, and [`Self::poll`] will give it back.
+    pub fn submit(&mut self, now: Instant, to: Peer, payload: &Payload, is_window_open: bool) -> bool {
         let is_clear = is_window_open
             && !self.is_limited()
             && self.link.first_waiting().is_none()
             && now >= self.next_turn();
         if is_clear {
-            self.note_sent(now, parcel.head.len() + parcel.body.len());
+            self.note_sent(now, payload.head.len() + payload.body.len());
         } else {
-            self.offered.add(now, parcel.head.len() + parcel.body.len());
-            self.link.queue(parcel.class).push(Queued::new(to, parcel, now + LONGEST_WAIT));
+            self.offered.add(now, payload.head.len() + payload.body.len());
+            self.link.queue(payload.class).push(Queued::new(to, payload, now + LONGEST_WAIT));
         }
         is_clear
     }
@@ -95,7 +95,7 @@ impl LastMile {
         loop {
             let class = self.link.first_waiting().filter(|_| now >= self.next_turn())?;
             let packet = self.link.queue(class).pop(now)?;
-            if class != TrafficClass::Video || self.gate.passes(packet.born.at, now <= packet.expires) {
+            if class != TrafficClass::Video || self.dropper.passes(packet.sent_at.at, now <= packet.expires) {
                 self.note_sent(now, packet.payload.len());
                 return Some(packet);
             }
@@ -167,9 +167,9 @@ impl LastMile {
     }
 
     /// Takes back the packets that wait.
-    pub fn reclaim(&mut self, now: Instant, into: &mut Parcels) {
+    pub fn reclaim(&mut self, now: Instant, into: &mut Payloads) {
         while let Some(packet) = self.link.first_waiting().and_then(|class| self.link.queue(class).pop(now)) {
-            into.push(packet.born, &packet.payload);
+            into.push(packet.sent_at, &packet.payload);
         }
     }
 
@@ -180,8 +180,8 @@ impl LastMile {
         }
         for class in TrafficClass::ALL {
             self.link.queue(class).retain(|packet| {
-                dropped[class as usize] += u64::from(now > packet.due);
-                now <= packet.due
+                dropped[class as usize] += u64::from(now > packet.deadline);
+                now <= packet.deadline
             });
         }
     }

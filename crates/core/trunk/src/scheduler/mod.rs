@@ -17,8 +17,8 @@ pub use self::last_mile::LastMile;
 use self::link::Link;
 pub use self::link::LinkLoad;
 use self::shaper::Shaper;
-use crate::format::PARCEL_HEADER;
-use crate::{Parcel, Parcels, Peer};
+use crate::format::PAYLOAD_HEADER;
+use crate::{Payload, Payloads, Peer};
 
 /// How often waiting packets are served.
 const SERVICE_INTERVAL: Span = Span::from_millis(1);
@@ -65,22 +65,31 @@ pub struct Queued {
     flow: u32,
     class: TrafficClass,
     link_state: bool,
-    born: Timestamp,
-    due: Instant,
+    sent_at: Timestamp,
+    deadline: Instant,
     expires: Instant,
     payload: Box<[u8]>,
 }
 
 impl Queued {
-    fn new(to: Peer, parcel: &Parcel, expires: Instant) -> Self {
-        let &Parcel { born, due, class, flow, link_state, head, body } = parcel;
-        Self { to, flow, class, link_state, born, due, expires, payload: [head, body].concat().into() }
+    fn new(to: Peer, payload: &Payload, expires: Instant) -> Self {
+        let &Payload { sent_at, deadline, class, flow, link_state, head, body } = payload;
+        Self {
+            to,
+            flow,
+            class,
+            link_state,
+            sent_at,
+            deadline,
+            expires,
+            payload: [head, body].concat().into(),
+        }
     }
 
     /// The packet, with its head and its body as one.
-    pub fn parcel(&self) -> Parcel<'_> {
-        let Self { born, due, class, flow, link_state, .. } = *self;
-        Parcel { born, due, class, flow, link_state, head: &[], body: &self.payload }
+    pub fn payload(&self) -> Payload<'_> {
+        let Self { sent_at, deadline, class, flow, link_state, .. } = *self;
+        Payload { sent_at, deadline, class, flow, link_state, head: &[], body: &self.payload }
     }
 }
 
@@ -113,20 +122,23 @@ impl Scheduler {
         self.link(link).space_probes(rate);
     }
 
-    /// Says whether `parcel` may go to its trunk at once. If not it is queued, and [`Self::serve`] will give it back.
-    pub fn submit(&mut self, now: Instant, id: LinkId, to: Peer, parcel: &Parcel) -> bool {
-        let size = PARCEL_HEADER + parcel.head.len() + parcel.body.len();
-        let class = self.existing(id).map_or(parcel.class, |link| link.offer(now, parcel.class, size));
+    /// Says whether `payload` may go to its trunk at once. If not it is queued, and [`Self::serve`] will give it back.
+    pub fn submit(&mut self, now: Instant, id: LinkId, to: Peer, payload: &Payload) -> bool {
+        let size = PAYLOAD_HEADER + payload.head.len() + payload.body.len();
+        let class = self.existing(id).map_or(payload.class, |link| link.offer(now, payload.class, size));
         let is_ahead = |waiting: TrafficClass| waiting <= class;
         if self.has_room(now, id, allowance(class), is_ahead) {
             self.charge_payload(now, id, size);
             return true;
         }
-        let expires =
-            if class == TrafficClass::Audio { now + AUDIO_WAIT } else { parcel.due.max(now + AUDIO_WAIT) };
+        let expires = if class == TrafficClass::Audio {
+            now + AUDIO_WAIT
+        } else {
+            payload.deadline.max(now + AUDIO_WAIT)
+        };
         let link = self.link(id);
         let was_idle = link.first_waiting().is_none();
-        link.queue(class).push(Queued { class, ..Queued::new(to, parcel, expires) });
+        link.queue(class).push(Queued { class, ..Queued::new(to, payload, expires) });
         if was_idle && !self.waiting.contains(&id) {
             self.waiting.push(id);
         }
@@ -179,7 +191,7 @@ impl Scheduler {
             match has_room.then(|| link.queue(class).pop(now)).flatten() {
                 Some(packet) if now > packet.expires => self.expired[class as usize] += 1,
                 Some(packet) => {
-                    self.charge_payload(now, id, PARCEL_HEADER + packet.payload.len());
+                    self.charge_payload(now, id, PAYLOAD_HEADER + packet.payload.len());
                     send(packet);
                 }
                 None => {}
@@ -239,12 +251,12 @@ impl Scheduler {
     }
 
     /// Takes back the packets that wait for `peer` and are not due yet.
-    pub fn recall(&mut self, now: Instant, peer: Peer, into: &mut Parcels) {
+    pub fn recall(&mut self, now: Instant, peer: Peer, into: &mut Payloads) {
         self.retain(|packet| {
-            if packet.to == peer && now < packet.due {
-                into.push(packet.born, &packet.payload);
+            if packet.to == peer && now < packet.deadline {
+                into.push(packet.sent_at, &packet.payload);
             }
-            packet.to != peer || now >= packet.due
+            packet.to != peer || now >= packet.deadline
         });
     }
 

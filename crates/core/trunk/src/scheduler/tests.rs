@@ -24,16 +24,20 @@ fn scheduler() -> Scheduler {
 fn run<const N: usize>(scheduler: &mut Scheduler, streams: [Stream; N]) -> [(usize, Span); N] {
     let mut sent = [(0, Span::ZERO); N];
     for now in (0..10_000).map(at) {
-        let mut count = |parcel: &Parcel| {
-            let (bytes, wait) = &mut sent[parcel.flow as usize];
-            (*bytes, *wait) = (*bytes + PARCEL_HEADER + parcel.body.len(), (now - parcel.born.at).max(*wait));
+        let mut count = |payload: &Payload| {
+            let (bytes, wait) = &mut sent[payload.flow as usize];
+            (*bytes, *wait) =
+                (*bytes + PAYLOAD_HEADER + payload.body.len(), (now - payload.sent_at.at).max(*wait));
         };
         for (flow, (link, class, size, packets)) in (0..).zip(streams) {
-            let (due, body) = (now + Span::from_millis(300), &[0; 1_000][..size - PARCEL_HEADER]);
-            let parcel = Parcel { born: now.into(), due, class, flow, link_state: false, head: &[], body };
-            (0..packets).filter(|_| scheduler.submit(now, link, PEER, &parcel)).for_each(|_| count(&parcel));
+            let (deadline, body) = (now + Span::from_millis(300), &[0; 1_000][..size - PAYLOAD_HEADER]);
+            let payload =
+                Payload { sent_at: now.into(), deadline, class, flow, link_state: false, head: &[], body };
+            (0..packets)
+                .filter(|_| scheduler.submit(now, link, PEER, &payload))
+                .for_each(|_| count(&payload));
         }
-        scheduler.serve(now, |packet| count(&packet.parcel()));
+        scheduler.serve(now, |packet| count(&packet.payload()));
     }
     sent.map(|(bytes, wait)| ((bytes + 50_000) / 100_000 * 10, wait))
 }
@@ -81,17 +85,17 @@ fn streams_take_turns_even_when_most_of_their_packets_expire() {
     scheduler.set_link_rate(at(0), LINK, Rate::from_kbps(60));
     let mut last_sent = [at(0); 8];
     for (millis, now) in (0..10_000).map(|millis| (millis, at(millis))) {
-        let (flow, due) = (millis as u32 % 20, now + Span::from_millis(300));
-        let parcel = Parcel {
-            born: now.into(),
-            due,
+        let (flow, deadline) = (millis as u32 % 20, now + Span::from_millis(300));
+        let payload = Payload {
+            sent_at: now.into(),
+            deadline,
             class: Audio,
             flow,
             link_state: false,
             head: &[],
             body: &[0; 130],
         };
-        if flow < 8 && scheduler.submit(now, LINK, PEER, &parcel) {
+        if flow < 8 && scheduler.submit(now, LINK, PEER, &payload) {
             last_sent[flow as usize] = now;
         }
         scheduler.serve(now, |packet| last_sent[packet.flow as usize] = now);

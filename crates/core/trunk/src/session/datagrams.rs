@@ -80,7 +80,7 @@ impl Session {
         true
     }
 
-    /// Charges the scheduler for the datagram with this `number`, but for fresh parcels, which paid when they were let through.
+    /// Charges the scheduler for the datagram with this `number`, but for fresh payloads, which paid when they were let through.
     fn charge(&self, now: Instant, load: Load, number: u64, size: usize, shared: &mut Shared) {
         let (scheduler, link) = (&mut shared.scheduler, self.link);
         if self.side == Side::Edge && link != LinkId::LOCAL {

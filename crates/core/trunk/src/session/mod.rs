@@ -28,9 +28,9 @@ use crate::noise::Keys;
 use crate::path::{Mtu, Ports, Reassembly};
 use crate::repair::{Budget, Decoder, Encoder};
 use crate::scheduler::{LastMile, Scheduler};
-use crate::{Counters, Health, LinkId, Parcel, Peer, Quality, Settings};
+use crate::{Counters, Health, LinkId, Payload, Peer, Quality, Settings};
 
-/// With no parcel either way for this long, a session gives up its buffers.
+/// With no payload either way for this long, a session gives up its buffers.
 const REST_AFTER: Span = Span::from_secs(3);
 
 /// A new session makes this many round trips back to back, since the first may have met a pause.
@@ -58,7 +58,7 @@ impl Side {
         Span::from_millis(if self.is_relay() { 5 } else { 24 })
     }
 
-    /// The least time between two datagrams that are not full. A parcel on a thin trunk never waits.
+    /// The least time between two datagrams that are not full. A payload on a thin trunk never waits.
     fn bundling(self) -> Span {
         Span::from_millis(self.is_relay().into())
     }
@@ -98,7 +98,7 @@ impl Shared {
     }
 }
 
-/// What only a session that sends parcels needs.
+/// What only a session that sends payloads needs.
 struct Outflow {
     store: Store,
     /// When a bundle that was not full last left.
@@ -147,7 +147,7 @@ pub struct Session {
     meter: Meter<200>,
     /// For the owner, who wants the load without the ripple of key frames that happen to meet.
     steady_meter: Meter<500>,
-    /// When a parcel last passed, either way.
+    /// When a payload last passed, either way.
     worked: Option<Instant>,
     /// When media was last sent.
     spoke: Instant,
@@ -209,18 +209,18 @@ impl Session {
         }
     }
 
-    /// Takes a parcel. Says whether that may have brought the deadline forward.
-    pub fn send(&mut self, now: Instant, to: Peer, parcel: &Parcel) -> bool {
-        if parcel.class.is_admitted() {
+    /// Takes a payload. Says whether that may have brought the deadline forward.
+    pub fn send(&mut self, now: Instant, to: Peer, payload: &Payload) -> bool {
+        if payload.class.is_admitted() {
             self.spoke = now;
         }
-        !self.submit(now, to, parcel) || self.store_parcel(now, parcel)
+        !self.submit(now, to, payload) || self.store_payload(now, payload)
     }
 
-    fn store_parcel(&mut self, now: Instant, parcel: &Parcel) -> bool {
+    fn store_payload(&mut self, now: Instant, payload: &Payload) -> bool {
         let outflow = self.open_outflow(now);
         let apart = outflow.encoder.as_ref().is_some_and(|encoder| encoder.favours_speech(now));
-        outflow.store.push(now, parcel, apart) | self.hurry(now, parcel.due)
+        outflow.store.push(now, payload, apart) | self.hurry(now, payload.deadline)
     }
 
     fn is_muted(&self, now: Instant) -> bool {
@@ -333,7 +333,7 @@ impl Session {
             rtt: self.rtt.path,
             loss: self.loss.proven(),
             sent: self.steady_meter.rate(now),
-            swelling: self.rtt.swelling(),
+            queueing_delay: self.rtt.queueing_delay(),
             heard: self.heard,
             confirmed: self.flight.confirmed,
         }

@@ -4,7 +4,7 @@ use wire::{Instant, Outbox, Span, TrafficClass};
 
 use super::{Session, Shared};
 use crate::scheduler::LastMile;
-use crate::{Parcel, Peer};
+use crate::{Payload, Peer};
 
 /// Video and repair stop while the queue in the network seems this long: more than a radio's jitter, or the queue of a key frame.
 const WINDOW: Span = Span::from_millis(100);
@@ -32,11 +32,11 @@ impl Session {
         self.open_outflow(now).last_mile = Some(last_mile);
     }
 
-    /// Says whether `parcel` may be sent at once. If not, it waits for [`Self::send_paced`].
-    pub(super) fn submit(&mut self, now: Instant, to: Peer, parcel: &Parcel) -> bool {
-        let is_video = matches!(parcel.class, TrafficClass::Video | TrafficClass::VideoProtection);
-        let must_wait = is_video || (parcel.class == TrafficClass::BestEffort && self.last_mile().is_some());
-        if let Some(last_mile) = self.last_mile_mut().filter(|_| parcel.class == TrafficClass::Audio) {
+    /// Says whether `payload` may be sent at once. If not, it waits for [`Self::send_paced`].
+    pub(super) fn submit(&mut self, now: Instant, to: Peer, payload: &Payload) -> bool {
+        let is_video = matches!(payload.class, TrafficClass::Video | TrafficClass::VideoProtection);
+        let must_wait = is_video || (payload.class == TrafficClass::BestEffort && self.last_mile().is_some());
+        if let Some(last_mile) = self.last_mile_mut().filter(|_| payload.class == TrafficClass::Audio) {
             last_mile.note_audio();
         }
         if self.side.is_relay() || !must_wait {
@@ -44,7 +44,7 @@ impl Session {
         }
         let is_window_open = self.is_window_open(now);
         let last_mile = self.open_outflow(now).last_mile.get_or_insert_with(|| LastMile::new(now));
-        last_mile.submit(now, to, parcel, is_window_open)
+        last_mile.submit(now, to, payload, is_window_open)
     }
 
     /// Sends the packets whose turn has come.
@@ -57,7 +57,7 @@ impl Session {
             .filter(|_| may_send)
             .and_then(|it| it.poll(now, &mut shared.scheduler.expired))
         {
-            self.store_parcel(now, &packet.parcel());
+            self.store_payload(now, &packet.payload());
             self.send_bundles(now, true, out, shared);
         }
     }

@@ -6,7 +6,7 @@ use super::{LAZY_ACK_DELAY, Session, Shared, Side, outlook};
 use crate::format::{Ack, Cargo, HEADER, Label, Reader, unbundle, widen};
 use crate::path::Half;
 use crate::repair::Decoder;
-use crate::{Feedback, LinkId, Parcels};
+use crate::{Feedback, LinkId, Payloads};
 
 /// A path that loses less than this share is not one that loses in bursts.
 const CLEAN: f32 = 0.005;
@@ -44,7 +44,7 @@ impl Session {
         &mut self,
         now: Instant,
         datagram: &mut [u8],
-        into: &mut Parcels,
+        into: &mut Payloads,
         shared: &mut Shared,
     ) -> Result<Arrival, Rejected> {
         let [first, _, _, _, _, low @ ..] = Reader(datagram).array::<HEADER>()?;
@@ -63,7 +63,7 @@ impl Session {
         let is_routine = number == newest + 1 && self.clock.held_up(now, stamp) < NOTABLE_QUEUE;
         self.note_requests(now, &label, is_routine);
 
-        // The acknowledgement goes first, since it may be what sets the clock for these very parcels.
+        // The acknowledgement goes first, since it may be what sets the clock for these very payloads.
         let (ack, answered) = (Ack::read(&mut Reader(label.ack)).ok(), self.flight.unanswered().start);
         self.has_missed |= number != newest + 1;
         let feedback = ack.and_then(|ack| self.take_ack(now, &ack, stamp, shared));
@@ -75,7 +75,7 @@ impl Session {
         self.watch.note_held_up(now, held_up, &outlook);
         let sent = self.clock.local(now, stamp);
         let deliver = |bundle: &[u8]| {
-            unbundle(bundle, label.stamp, sent).for_each(|(born, parcel)| into.push(born, parcel));
+            unbundle(bundle, label.stamp, sent).for_each(|(sent_at, payload)| into.push(sent_at, payload));
         };
         if let Cargo::Half(half) = label.cargo {
             self.take_half(number, half, cargo, deliver, shared)?;
@@ -240,7 +240,7 @@ mod tests {
     use wire::{LIFETIME, Outbox, Secret};
 
     use super::*;
-    use crate::Parcel;
+    use crate::Payload;
     use crate::cipher::Cipher;
     use crate::noise::Keys;
 
@@ -262,11 +262,11 @@ mod tests {
             let mut session = Session::new(now, 0, Side::Relay { leads: true }, ([0; 4], 0).into(), keys, Span(0));
             for (first, number, plain, wait) in datagrams {
                 now += Span(wait);
-                session.store_parcel(now, &Parcel { born: now.into(), due: now + LIFETIME, class: wire::TrafficClass::Audio, flow: 0, link_state: false, head: &[], body: &plain });
+                session.store_payload(now, &Payload { sent_at: now.into(), deadline: now + LIFETIME, class: wire::TrafficClass::Audio, flow: 0, link_state: false, head: &[], body: &plain });
                 session.advance(now, false, &mut Outbox::default(), &mut shared);
                 let mut datagram = [&[first, 0, 0, 0, 0], &number.to_le_bytes()[..], &plain].concat();
                 Cipher::new(key).seal(widen(number, session.receipts.newest()), &mut datagram, 0);
-                let outcome = session.receive(now, &mut datagram, &mut Parcels::default(), &mut shared);
+                let outcome = session.receive(now, &mut datagram, &mut Payloads::default(), &mut shared);
                 prop_assert!(!matches!(outcome, Err(Rejected::Forged)));
             }
         }

@@ -1,33 +1,33 @@
-//! Parcels packed into bundles, from when they are handed over until they are acknowledged or useless.
+//! Payloads packed into bundles, from when they are handed over until they are acknowledged or useless.
 
 use std::collections::VecDeque;
 
 use wire::prefetch::{Pass, USUAL_PACKET, Way};
 use wire::{Instant, Span, TrafficClass};
 
-use crate::format::{MAX_BUNDLE, PARCEL_HEADER, parcel_header, unbundle};
-use crate::{Parcel, Parcels};
+use crate::format::{MAX_BUNDLE, PAYLOAD_HEADER, payload_header, unbundle};
+use crate::{Payload, Payloads};
 
-/// No parcel is said to be older than this, or kept for longer: together they stay within the 4.2 s
+/// No payload is said to be older than this, or kept for longer: together they stay within the 4.2 s
 /// that the wire can express.
 pub const HORIZON: Span = Span::from_secs(2);
 
 /// A packet of audio with its headers is no longer than this, and few of video are as short.
 const LONGEST_SPEECH: usize = 256;
 
-/// The parcels of one datagram.
+/// The payloads of one datagram.
 pub struct Bundle {
     start: u64,
     begun: Instant,
     pub len: u16,
-    /// When its most pressing parcel is due, and its least.
-    pub first_due: Instant,
-    pub last_due: Instant,
+    /// When its most pressing payload is due, and its least.
+    pub first_deadline: Instant,
+    pub last_deadline: Instant,
     /// The datagram that first carried it.
     pub number: u64,
     /// Parity may read it until then.
     pub covered_until: Option<Instant>,
-    /// The highest class among its parcels.
+    /// The highest class among its payloads.
     pub class: TrafficClass,
     pub only_link_state: bool,
     pub only_speech: bool,
@@ -42,19 +42,19 @@ pub struct Store {
     bytes_dropped: u64,
     bundles: VecDeque<Bundle>,
     first: u32,
-    /// So many of the last bundles have not been sent. The very last is open to more parcels.
+    /// So many of the last bundles have not been sent. The very last is open to more payloads.
     unsent: usize,
 }
 
 impl Store {
-    /// Adds a parcel, and says whether it began a new bundle. Speech may be kept `apart` from the rest.
-    pub fn push(&mut self, now: Instant, parcel: &Parcel, apart: bool) -> bool {
-        let len = parcel.head.len() + parcel.body.len();
-        let due = parcel.due.min(now + HORIZON);
+    /// Adds a payload, and says whether it began a new bundle. Speech may be kept `apart` from the rest.
+    pub fn push(&mut self, now: Instant, payload: &Payload, apart: bool) -> bool {
+        let len = payload.head.len() + payload.body.len();
+        let deadline = payload.deadline.min(now + HORIZON);
         let is_speech = len <= LONGEST_SPEECH;
         let fits = |open: &Bundle| {
             !open.settled
-                && usize::from(open.len) + PARCEL_HEADER + len <= MAX_BUNDLE
+                && usize::from(open.len) + PAYLOAD_HEADER + len <= MAX_BUNDLE
                 && (!apart || open.only_speech == is_speech)
         };
         let begins = self.unsent == 0 || !self.bundles.back().is_some_and(fits);
@@ -64,24 +64,24 @@ impl Store {
                 start: self.bytes_dropped + self.bytes.len() as u64,
                 begun: now,
                 len: 0,
-                first_due: due,
-                last_due: due,
+                first_deadline: deadline,
+                last_deadline: deadline,
                 number: 0,
                 covered_until: None,
-                class: parcel.class,
+                class: payload.class,
                 only_link_state: true,
                 only_speech: true,
                 settled: false,
             });
         }
         let open = self.bundles.back_mut().expect("there is an open bundle");
-        open.len += (PARCEL_HEADER + len) as u16;
-        (open.first_due, open.last_due) =
-            (open.first_due.min(due), open.last_due.max(due).min(open.begun + HORIZON));
-        open.class = open.class.min(parcel.class);
-        open.only_link_state &= parcel.link_state;
+        open.len += (PAYLOAD_HEADER + len) as u16;
+        (open.first_deadline, open.last_deadline) =
+            (open.first_deadline.min(deadline), open.last_deadline.max(deadline).min(open.begun + HORIZON));
+        open.class = open.class.min(payload.class);
+        open.only_link_state &= payload.link_state;
         open.only_speech &= is_speech;
-        for part in [&parcel_header(len, parcel.born, now), parcel.head, parcel.body] {
+        for part in [&payload_header(len, payload.sent_at, now), payload.head, payload.body] {
             self.bytes.extend(part);
         }
         begins
@@ -131,18 +131,19 @@ impl Store {
         [&front[start.min(split)..end.min(split)], &back[start.max(split) - split..end.max(split) - split]]
     }
 
-    /// Hands back the parcels of every bundle that was begun `since` then, and is unsettled and not yet due. Those that are unsent still go: the
+    /// Hands back the payloads of every bundle that was begun `since` then, and is unsettled and not yet due. Those that are unsent still go: the
     /// peer may only have stalled, and the owner may have no room for a second try.
-    pub fn reclaim(&mut self, now: Instant, since: Instant, into: &mut Parcels) {
+    pub fn reclaim(&mut self, now: Instant, since: Instant, into: &mut Payloads) {
         let mut joined = Vec::new();
         for bundle in self
             .bundles
             .iter()
-            .filter(|bundle| bundle.begun >= since && !bundle.settled && now <= bundle.last_due)
+            .filter(|bundle| bundle.begun >= since && !bundle.settled && now <= bundle.last_deadline)
         {
             joined.clear();
             self.bytes(bundle).iter().for_each(|part| joined.extend_from_slice(part));
-            unbundle(&joined, now.0 as u32, now.into()).for_each(|(born, parcel)| into.push(born, parcel));
+            unbundle(&joined, now.0 as u32, now.into())
+                .for_each(|(sent_at, payload)| into.push(sent_at, payload));
         }
         self.bundles.iter_mut().for_each(|bundle| bundle.settled |= bundle.begun >= since);
     }
@@ -159,8 +160,11 @@ impl Store {
         while let Some(oldest) = self.bundles.front() {
             let is_sent = self.bundles.len() > self.unsent;
             // Even one that is overdue gets its first sending, unless its age can no longer be told.
-            let done =
-                if is_sent { oldest.settled || now > oldest.last_due } else { now > oldest.begun + HORIZON };
+            let done = if is_sent {
+                oldest.settled || now > oldest.last_deadline
+            } else {
+                now > oldest.begun + HORIZON
+            };
             if !done || oldest.covered_until.is_some_and(|until| now < until) {
                 break;
             }

@@ -4,7 +4,7 @@ use wire::{Instant, MAX_DATAGRAM, Outbox, Rate, Span, TrafficClass};
 
 use super::{Challenge, Outflow, REST_AFTER, Session, Shared, Side, outlook};
 use crate::format::{FRAME, MAX_BUNDLE};
-use crate::repair::{Encoder, Need};
+use crate::repair::{Encoder, ParityNeed};
 use crate::{Counters, Repair};
 
 /// The least time between acknowledgements that merely ride along.
@@ -22,7 +22,7 @@ const MOST_PADDING_IF_LONG: usize = 200;
 /// Probes to prove a link's base round trip are this far apart, until the session has sent several windows' worth.
 const PROVING_SPACING: Span = Span::from_millis(50);
 const PROVING_DATAGRAMS: u64 = 100;
-/// When a parcel is due is known only this well: it rests on a guess at the far caller's access leg.
+/// When a payload is due is known only this well: it rests on a guess at the far caller's access leg.
 const ROUGHLY: Span = Span::from_millis(20);
 /// How often repair that waits for the budget, or for the scheduler, is looked at again.
 const BUDGET_RETRY: Span = Span::from_millis(5);
@@ -46,7 +46,7 @@ pub(super) enum Load {
 }
 
 impl Session {
-    /// Runs what is due. When `closing`, nothing waits for more parcels.
+    /// Runs what is due. When `closing`, nothing waits for more payloads.
     pub fn advance(&mut self, now: Instant, closing: bool, out: &mut Outbox, shared: &mut Shared) {
         self.probe_spacing = shared.scheduler.probe_spacing(self.link);
         self.review(now, shared);
@@ -132,10 +132,11 @@ impl Session {
         self.challenge.is_none()
     }
 
-    /// Has the open bundle leave at once, if the wait for more could make a parcel that is `due` then late.
-    pub(super) fn hurry(&mut self, now: Instant, due: Instant) -> bool {
+    /// Has the open bundle leave at once, if the wait for more could make a payload that is due at `deadline` then late.
+    pub(super) fn hurry(&mut self, now: Instant, deadline: Instant) -> bool {
         let (arrival, wait) = (now + self.one_way(), self.side.bundling());
-        let is_pressing = wait > Span::ZERO && arrival < due + ROUGHLY && due < arrival + wait + ROUGHLY;
+        let is_pressing =
+            wait > Span::ZERO && arrival < deadline + ROUGHLY && deadline < arrival + wait + ROUGHLY;
         let outflow = self.outflow.as_mut().filter(|_| is_pressing);
         outflow.map(|outflow| outflow.flushed = Instant(0)).is_some()
     }
@@ -197,7 +198,7 @@ impl Session {
             && has_room
             && !bundle.only_link_state
             && self.watch.silent_since.is_none()
-            && let Some(need) = Need::of(loss, bursts, bundle.first_due - arrival, round)
+            && let Some(need) = ParityNeed::of(loss, bursts, bundle.first_deadline - arrival, round)
         {
             bundle.covered_until = Some(now + Encoder::REACH);
             outflow.encoder.get_or_insert_default().add(now, number, index, bundle, need);
@@ -222,7 +223,7 @@ impl Session {
                 (self.may_send() && self.has_room_for_resend(now), &mut self.outflow)
         {
             let wanted =
-                outflow.store.get(index).filter(|bundle| !bundle.settled && arrival <= bundle.last_due);
+                outflow.store.get(index).filter(|bundle| !bundle.settled && arrival <= bundle.last_deadline);
             let Some(bundle) = wanted else {
                 outflow.lost.remove(next);
                 continue;
@@ -264,7 +265,7 @@ impl Session {
     fn emit(&mut self, now: Instant, load: Load, has_room: bool, out: &mut Outbox, shared: &mut Shared) {
         let is_bare = matches!(load, Load::Nothing);
         let purpose = self.receipts.purpose();
-        // The peer of a new session may need the acknowledgement to tell its parcels' ages.
+        // The peer of a new session may need the acknowledgement to tell its payloads' ages.
         let must_ack = is_bare || (self.is_new() && !matches!(load, Load::Parity));
 
         shared.ack.clear();

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use meshline_trunk::{Counters, Endpoint, Event, Parcels, Settings};
+use meshline_trunk::{Counters, Endpoint, Event, Payloads, Settings};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -28,7 +28,7 @@ fn overheard(access: bool) -> (Rig, Vec<Vec<u8>>) {
 
 fn inject(rig: &mut Rig, end: usize, from: SocketAddr, datagram: &[u8]) {
     let (endpoint, now) = rig.at(end);
-    endpoint.handle_datagram(now, from, &mut datagram.to_vec(), &mut Parcels::default());
+    endpoint.handle_datagram(now, from, &mut datagram.to_vec(), &mut Payloads::default());
 }
 
 fn bytes_to(rig: &Rig, victim: SocketAddr) -> usize {

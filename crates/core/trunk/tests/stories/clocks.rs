@@ -1,4 +1,4 @@
-//! A parcel's age is told truly, or else too high. The rig fails any story in which it is too low.
+//! A payload's age is told truly, or else too high. The rig fails any story in which it is too low.
 
 use wire::{Instant, Span};
 
@@ -7,7 +7,7 @@ use crate::seeds;
 
 /// The most by which anything sent from `since` on was said to be older than it was.
 fn worst_excess(rig: &Rig, since: Instant) -> Span {
-    let ages = rig.packets.iter().filter(|packet| packet.born >= since).filter_map(|packet| packet.ages);
+    let ages = rig.packets.iter().filter(|packet| packet.sent_at >= since).filter_map(|packet| packet.ages);
     ages.map(|(age, told)| told - age).max().expect("something arrived")
 }
 
@@ -38,7 +38,7 @@ fn a_delay_in_one_direction_moves_the_clocks_no_further_than_they_can_drift() {
         rig.ends[NEAR].wire.conditions.delay += ms(300);
         rig.run(ms(30_000));
         for packet in &rig.packets[before..] {
-            let drift = if packet.from == NEAR { Span::ZERO } else { (packet.born - since) / 10_000 };
+            let drift = if packet.from == NEAR { Span::ZERO } else { (packet.sent_at - since) / 10_000 };
             assert!(
                 packet.ages.is_none_or(|(age, told)| told < age + drift + ms(1) / 4),
                 "{:?}",
@@ -48,7 +48,7 @@ fn a_delay_in_one_direction_moves_the_clocks_no_further_than_they_can_drift() {
     }
 }
 
-/// Sends one parcel each way, at each of so many steps.
+/// Sends one payload each way, at each of so many steps.
 fn murmur(rig: &mut Rig, steps: u64, step: Span) {
     for _ in 0..steps {
         rig.send(NEAR, 100);
@@ -108,7 +108,7 @@ fn a_pause_at_any_point_of_the_handshake_flatters_nothing_and_is_soon_forgotten(
 }
 
 #[test]
-fn the_very_first_parcels_of_a_long_trunk_are_in_time() {
+fn the_very_first_payloads_of_a_long_trunk_are_in_time() {
     let mut rig = Rig::strangers(path(290), Default::default(), 1);
     rig.link(NEAR);
     rig.run_until(|rig| rig.health(NEAR) == meshline_trunk::Health::Good);
@@ -119,7 +119,7 @@ fn the_very_first_parcels_of_a_long_trunk_are_in_time() {
 
 /// Relays drop what seems 500 ms old, so counting the whole round trip would silence this link for two of them.
 #[test]
-fn the_first_parcels_after_a_restart_count_on_what_is_remembered_of_a_very_long_path() {
+fn the_first_payloads_after_a_restart_count_on_what_is_remembered_of_a_very_long_path() {
     for restarted in [NEAR, FAR] {
         let mut rig = Rig::relays(path(650), 1);
         rig.restart(restarted);
@@ -251,7 +251,8 @@ fn a_full_uplink_does_not_make_what_comes_down_seem_old() {
     rig.run(ms(1_000));
     rig.ends[NEAR].wire.conditions = queued(path(40), 1_500);
     rig.run(Span::from_secs(60));
-    let down = rig.packets.iter().filter(|packet| packet.from == FAR && packet.born > Instant(0) + ms(1_000));
+    let down =
+        rig.packets.iter().filter(|packet| packet.from == FAR && packet.sent_at > Instant(0) + ms(1_000));
     let excess: Vec<_> = down.filter_map(|packet| packet.ages).map(|(age, told)| told - age).collect();
     // The clocks may have drifted by 6 ms.
     assert!(excess.len() > 2_900 && excess.iter().all(|&excess| excess < ms(7)));

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
 
-use meshline_trunk::{Endpoint, Event, Health, Parcels, Settings, session_of};
+use meshline_trunk::{Endpoint, Event, Health, Payloads, Settings, session_of};
 use wire::{Instant, Outbox, Span, mix};
 
 use crate::rig::{FAR, GREETING, address, directory, identity, ms, relay_id};
@@ -19,7 +19,7 @@ enum Flooder {
 }
 
 /// An edge, a flooder beside it, and honest callers who each have an address of their own.
-struct Siege {
+struct Attack {
     now: Instant,
     edge: Endpoint,
     callers: Endpoint,
@@ -37,7 +37,7 @@ fn forged_hello(session: u32) -> Vec<u8> {
     [&[2 << 2], &session.to_le_bytes()[..], &[1], &[9; 48]].concat()
 }
 
-impl Siege {
+impl Attack {
     /// The flood has gone on for two seconds.
     fn new(flooder: Flooder) -> Self {
         let (now, settings) = (Instant(0) + Span::from_secs(60), Settings::default());
@@ -70,13 +70,13 @@ impl Siege {
                 true => (&mut self.edge, host(10, session_of(&datagram).unwrap())),
                 false => (&mut self.callers, address(FAR)),
             };
-            end.handle_datagram(now, from, &mut datagram, &mut Parcels::default());
+            end.handle_datagram(now, from, &mut datagram, &mut Payloads::default());
         }
         for _ in 0..20 {
             self.flooded += 1;
             let forged = mix(self.flooded.into(), 0) as u32;
             let from = host(66, if self.flooder == Flooder::ForgedAddresses { forged } else { 0 });
-            self.edge.handle_datagram(now, from, &mut forged_hello(self.flooded), &mut Parcels::default());
+            self.edge.handle_datagram(now, from, &mut forged_hello(self.flooded), &mut Payloads::default());
         }
         self.callers.advance(now, &mut out);
         self.in_flight.extend(out.iter().map(|(_, datagram)| (now + ONE_WAY, true, datagram.to_vec())));
@@ -97,7 +97,7 @@ impl Siege {
                 self.in_flight.push_back((now + ONE_WAY, false, reply.to_vec()));
             } else if self.flooder == Flooder::OneCleverHost {
                 let mut again = [&[6 << 2], &reply[1..], &forged_hello(session)].concat();
-                self.edge.handle_datagram(now, to, &mut again, &mut Parcels::default());
+                self.edge.handle_datagram(now, to, &mut again, &mut Payloads::default());
             } else {
                 assert!(reply.len() <= forged_hello(session).len());
             }
@@ -108,28 +108,28 @@ impl Siege {
 #[test]
 fn a_flood_gets_500_key_exchanges_a_second_while_a_crowd_gets_the_full_pace() {
     for flooder in [Flooder::OneHost, Flooder::OneCleverHost, Flooder::ForgedAddresses] {
-        let mut siege = Siege::new(flooder);
-        let before = siege.edge.counters().forged;
-        (0..1_000).for_each(|_| siege.step());
-        assert!(siege.edge.counters().forged - before <= 500, "{flooder:?}");
+        let mut attack = Attack::new(flooder);
+        let before = attack.edge.counters().forged;
+        (0..1_000).for_each(|_| attack.step());
+        assert!(attack.edge.counters().forged - before <= 500, "{flooder:?}");
 
         // One round trip for the handshake, and one for a cookie, if that is needed.
         let trips = if flooder == Flooder::OneHost { 1 } else { 2 };
-        let took = siege.let_in(1);
+        let took = attack.let_in(1);
         assert!(took < (ONE_WAY * 2 + ms(5)) * trips, "{flooder:?}: {took:?}");
 
         // The pace adds 600 ms for so many.
-        let took = siege.let_in(2_400);
+        let took = attack.let_in(2_400);
         assert!(took < (ONE_WAY * 2 + ms(5)) * trips + ms(600), "{flooder:?}: {took:?}");
     }
 }
 
 #[test]
 fn a_cookie_is_good_only_from_the_address_that_it_was_sent_to() {
-    let Siege { now, mut edge, .. } = Siege::new(Flooder::OneHost);
+    let Attack { now, mut edge, .. } = Attack::new(Flooder::OneHost);
     let mut reply_to = |from: SocketAddr, mut datagram: Vec<u8>| {
         let mut out = Outbox::default();
-        edge.handle_datagram(now, from, &mut datagram, &mut Parcels::default());
+        edge.handle_datagram(now, from, &mut datagram, &mut Payloads::default());
         edge.advance(now, &mut out);
         out.iter().find(|&(to, _)| to == from).map(|(_, reply)| reply.to_vec())
     };

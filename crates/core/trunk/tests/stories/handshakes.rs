@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use meshline_trunk::{Endpoint, Event, Health, Parcels, Peer, Settings, session_of};
+use meshline_trunk::{Endpoint, Event, Health, Payloads, Peer, Settings, session_of};
 use wire::{Outbox, Span};
 
 use crate::rig::*;
@@ -49,10 +49,10 @@ fn a_restarted_relay_is_back_in_two_round_trips_and_what_it_missed_can_be_reclai
         assert!(
             rig.run_until(|rig| has(rig, other, |event| matches!(event, Event::Restarted(_)))) < ms(2 * 72)
         );
-        let mut parcels = Parcels::default();
+        let mut payloads = Payloads::default();
         let (endpoint, now) = rig.at(other);
-        endpoint.reclaim(now, Peer::Relay(relay_id(restarted)), &mut parcels);
-        assert!(parcels.len() > 50);
+        endpoint.reclaim(now, Peer::Relay(relay_id(restarted)), &mut payloads);
+        assert!(payloads.len() > 50);
         rig.run(ms(40));
         assert_carries(&mut rig);
     }
@@ -165,7 +165,7 @@ fn a_crowd_of_callers_on_one_socket_is_let_in_at_a_steady_pace_and_a_relay_goes_
     }
     for (_, hello) in out.iter() {
         sessions.insert(session_of(hello));
-        edge.handle_datagram(began, address(7), &mut hello.to_vec(), &mut Parcels::default());
+        edge.handle_datagram(began, address(7), &mut hello.to_vec(), &mut Payloads::default());
     }
     rig.ends[FAR].wire.tap = Some(Vec::new());
     rig.link(NEAR);

@@ -1,7 +1,7 @@
 //! Paths that drop long datagrams, and paths with a dead route among parallel ones.
 
 use meshline_trunk::{Counters, Event, Health, Repair, Settings};
-use wire::{MAX_PARCEL, MAX_TOKEN, Span};
+use wire::{MAX_PAYLOAD, MAX_TOKEN, Span};
 
 use crate::rig::*;
 use crate::seeds;
@@ -53,10 +53,10 @@ fn a_call_that_begins_in_a_tunnel_needs_no_resend() {
 }
 
 #[test]
-fn the_longest_parcel_crosses_the_narrowest_path_with_nothing_else_to_show_the_way() {
+fn the_longest_payload_crosses_the_narrowest_path_with_nothing_else_to_show_the_way() {
     for seed in seeds() {
         let mut rig = Rig::relays(narrow(40, 1_200), seed);
-        assert!(rig.send(NEAR, MAX_PARCEL - 40));
+        assert!(rig.send(NEAR, MAX_PAYLOAD - 40));
         rig.run(ms(400));
         assert!(rig.packets[0].ages.is_some());
     }

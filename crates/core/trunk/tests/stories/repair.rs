@@ -104,7 +104,7 @@ fn an_audio_call_costs_its_edge_no_datagram_but_its_own() {
         assert!(end.wire.datagrams - datagrams <= 6_000 + 2);
         assert!(end.wire.by_purpose[Purpose::Probe as usize] - probes <= 1);
     }
-    // The payload, the layers above, the parcel's header, the trunk's with its acknowledgement, and UDP's.
+    // The payload, the layers above, the payload's header, the trunk's with its acknowledgement, and UDP's.
     assert!(ratio <= f64::from(100 + 40 + 4 + 42 + 28) / 100.0, "{ratio}");
 }
 

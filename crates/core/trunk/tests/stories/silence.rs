@@ -1,6 +1,6 @@
 //! A failure is noticed fast, and nothing else is taken for one.
 
-use meshline_trunk::{Event, Health, Parcels};
+use meshline_trunk::{Event, Health, Payloads};
 use wire::{Purpose, Rate, Span};
 
 use crate::rig::*;
@@ -224,13 +224,13 @@ fn all_that_a_dead_peer_missed_can_be_reclaimed_once_and_in_order() {
     let mut rig = busy(path(20), 40, 1);
     rig.pause(FAR, ms(9_000));
     rig.run_until(|rig| rig.health(NEAR) == Health::Silent);
-    let (peer, mut parcels) = (rig.ends[NEAR].peer.unwrap(), Parcels::default());
+    let (peer, mut payloads) = (rig.ends[NEAR].peer.unwrap(), Payloads::default());
     let (endpoint, now) = rig.at(NEAR);
-    endpoint.reclaim(now, peer, &mut parcels);
-    endpoint.reclaim(now, peer, &mut parcels);
-    let reclaimed: Vec<_> = parcels
+    endpoint.reclaim(now, peer, &mut payloads);
+    endpoint.reclaim(now, peer, &mut payloads);
+    let reclaimed: Vec<_> = payloads
         .iter()
-        .map(|(_, parcel)| u64::from_le_bytes(*parcel.first_chunk().unwrap()) as usize)
+        .map(|(_, payload)| u64::from_le_bytes(*payload.first_chunk().unwrap()) as usize)
         .collect();
     assert!(reclaimed.is_sorted_by(|a, b| a < b));
     let missed =

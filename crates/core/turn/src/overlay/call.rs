@@ -37,13 +37,13 @@ pub struct Call {
 impl Call {
     /// None if the server has all the calls that it may.
     pub fn open(cx: &mut Context, pair: PairId, credential: &Credential) -> Option<Box<Self>> {
-        if cx.desk.calls >= cx.desk.most_calls {
+        if cx.shared_state.calls >= cx.shared_state.most_calls {
             return None;
         }
-        cx.desk.calls += 1;
-        let options = Options { trunk: cx.desk.papers.trunk, linger: LINGER, ..Options::default() };
+        cx.shared_state.calls += 1;
+        let options = Options { trunk: cx.shared_state.papers.trunk, linger: LINGER, ..Options::default() };
         Some(Box::new(Self {
-            caller: Caller::new(cx.now, credential, options, cx.desk.dice.random()),
+            caller: Caller::new(cx.now, credential, options, cx.shared_state.dice.random()),
             stage: Stage::Opening { until: cx.now + PATIENCE },
             pair,
             sessions: VecDeque::new(),
@@ -65,12 +65,12 @@ impl Call {
     pub fn send(
         &mut self,
         now: Instant,
-        born: Instant,
+        sent_at: Instant,
         stream: Stream,
         payload: &[u8],
         counters: &mut Counters,
     ) {
-        match self.caller.send_media_born(now, born, stream, payload) {
+        match self.caller.send_media_stamped(now, sent_at, stream, payload) {
             Ok(()) => counters.sent_overlay += 1,
             Err(_) => counters.unadmitted += 1,
         }
@@ -93,7 +93,7 @@ impl Call {
         for session in cx.out.since(before).filter_map(|(_, datagram)| trunk::session_of(datagram)) {
             if let Some(at) = self.sessions.iter().position(|&known| known == session) {
                 self.sessions.remove(at);
-            } else if *cx.desk.sessions.entry(session).or_insert(self.pair) != self.pair {
+            } else if *cx.shared_state.sessions.entry(session).or_insert(self.pair) != self.pair {
                 // Two drew the same number. The later gets no answer, and soon dials with another.
                 continue;
             }
@@ -116,7 +116,7 @@ impl Call {
                 self.stage = Stage::Ended;
                 cx.counters.late_dropped += summary.late_dropped;
                 cx.counters.duplicates_dropped += summary.duplicates_dropped;
-                cx.desk.calls -= 1;
+                cx.shared_state.calls -= 1;
                 self.forget_sessions(cx, 0);
             }
             _ => {}
@@ -133,7 +133,7 @@ impl Call {
 
     fn forget_sessions(&mut self, cx: &mut Context, keep: usize) {
         for session in self.sessions.drain(keep.min(self.sessions.len())..) {
-            cx.desk.sessions.remove(&session);
+            cx.shared_state.sessions.remove(&session);
         }
     }
 }

@@ -41,7 +41,7 @@ const CALLS_PER_ALLOCATION: usize = 4;
 pub struct Near {
     pub port: u16,
     /// Tells it from every other owner of its port.
-    pub life: u64,
+    pub incarnation: u64,
 }
 
 /// An allocation anywhere in the fleet.
@@ -74,7 +74,7 @@ pub enum News {
     /// Its [`Verdict`] has changed.
     Verdict,
     /// A datagram to send from the relayed port to the far one.
-    Knock(Vec<u8>),
+    Hello(Vec<u8>),
 }
 
 pub struct Overlay {
@@ -82,11 +82,11 @@ pub struct Overlay {
     alarms: BTreeSet<(Instant, PairId)>,
     /// The pairs that have had input since they were last advanced.
     stirred: Vec<PairId>,
-    desk: Desk,
+    shared_state: SharedState,
 }
 
 /// What all pairs share.
-struct Desk {
+struct SharedState {
     papers: Papers,
     /// Whose datagrams bear each trunk session's number.
     sessions: FxHashMap<u32, PairId>,
@@ -100,14 +100,14 @@ struct Desk {
 struct Context<'a> {
     now: Instant,
     unix_time: u64,
-    desk: &'a mut Desk,
+    shared_state: &'a mut SharedState,
     out: &'a mut Outbox,
     counters: &'a mut Counters,
 }
 
 impl Overlay {
     pub fn new(settings: &Settings, own: IpAddr, seed: [u8; 32]) -> Self {
-        let desk = Desk {
+        let shared_state = SharedState {
             papers: Papers::new(settings, own),
             sessions: FxHashMap::default(),
             news: VecDeque::new(),
@@ -115,16 +115,16 @@ impl Overlay {
             most_calls: most_calls(settings),
             dice: ChaCha20Rng::from_seed(seed),
         };
-        Self { pairs: FxHashMap::default(), alarms: BTreeSet::new(), stirred: Vec::new(), desk }
+        Self { pairs: FxHashMap::default(), alarms: BTreeSet::new(), stirred: Vec::new(), shared_state }
     }
 
     pub fn follow(&mut self, settings: &Settings) {
-        self.desk.papers = Papers::new(settings, self.desk.papers.own);
-        self.desk.most_calls = most_calls(settings);
+        self.shared_state.papers = Papers::new(settings, self.shared_state.papers.own);
+        self.shared_state.most_calls = most_calls(settings);
     }
 
     pub fn calls(&self) -> usize {
-        self.desk.calls
+        self.shared_state.calls
     }
 
     /// The client has named `far` in a request, so traffic is likely to follow.
@@ -155,17 +155,17 @@ impl Overlay {
     }
 
     /// Joins the call that `far` has opened. False if `datagram` is no knock for this very allocation.
-    pub fn handle_knock(&mut self, now: Instant, near: Near, far: Far, datagram: &[u8]) -> bool {
-        let is_knock = self.desk.papers.is_knock(near, far.address, datagram);
-        if is_knock && let Some(pair) = self.stir_or_make(near, far, MOST_KNOCKED) {
+    pub fn handle_hello(&mut self, now: Instant, near: Near, far: Far, datagram: &[u8]) -> bool {
+        let is_hello = self.shared_state.papers.is_hello(near, far.address, datagram);
+        if is_hello && let Some(pair) = self.stir_or_make(near, far, MOST_KNOCKED) {
             pair.want(now);
         }
-        is_knock
+        is_hello
     }
 
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
         let Some(session) = trunk::session_of(datagram) else { return };
-        if let Some(pair) = self.desk.sessions.get(&session).copied().and_then(|id| self.stir(id)) {
+        if let Some(pair) = self.shared_state.sessions.get(&session).copied().and_then(|id| self.stir(id)) {
             pair.handle_datagram(now, session, from, datagram);
         }
     }
@@ -182,7 +182,7 @@ impl Overlay {
         self.stirred.extend(self.alarms.iter().take_while(|(at, _)| *at <= now).map(|&(_, id)| id));
         self.stirred.sort_unstable();
         self.stirred.dedup();
-        let mut cx = Context { now, unix_time, desk: &mut self.desk, out, counters };
+        let mut cx = Context { now, unix_time, shared_state: &mut self.shared_state, out, counters };
         for id in self.stirred.drain(..) {
             let Some(pairs) = self.pairs.get_mut(&id.port) else { continue };
             let Some(at) = pairs.iter().position(|pair| pair.id() == id) else { continue };
@@ -206,7 +206,7 @@ impl Overlay {
     }
 
     pub fn poll_news(&mut self) -> Option<(u16, SocketAddr, News)> {
-        self.desk.news.pop_front()
+        self.shared_state.news.pop_front()
     }
 
     /// Finds a pair, and has it advanced at the next turn.

@@ -23,7 +23,7 @@ use crate::users::CallQuotas;
 const IDLE: Span = Span::from_secs(60);
 
 /// Between knocks, one of which may be lost.
-const KNOCK_EVERY: Span = Span::from_millis(250);
+const HELLO_EVERY: Span = Span::from_millis(250);
 
 /// What may wait for admission: no more than an edge then takes in one burst.
 const MOST_WAITING_BYTES: usize = 24_000;
@@ -33,7 +33,7 @@ const MOST_WAITING: usize = 64;
 #[derive(Serialize, Deserialize)]
 enum Note {
     /// "This is the life of my allocation."
-    Life(u64),
+    Incarnation(u64),
     /// "Join the video call of this number." If both ask at once, the higher wins.
     Video(u64),
 }
@@ -51,7 +51,7 @@ pub struct Pair {
     replaced: Vec<Call>,
     waiting: VecDeque<(Instant, Stream, Vec<u8>)>,
     sorter: Sorter,
-    knock_at: Instant,
+    hello_at: Instant,
     was_admitted: bool,
     is_released: bool,
     pub alarm: Instant,
@@ -69,7 +69,7 @@ impl Pair {
             replaced: Vec::new(),
             waiting: VecDeque::new(),
             sorter: Sorter::default(),
-            knock_at: Instant::NEVER,
+            hello_at: Instant::NEVER,
             was_admitted: false,
             is_released: false,
             alarm: Instant::NEVER,
@@ -120,11 +120,11 @@ impl Pair {
     pub fn send(
         &mut self,
         now: Instant,
-        Packet { born, payload }: Packet,
+        Packet { sent_at, payload }: Packet,
         quotas: CallQuotas,
         counters: &mut Counters,
     ) {
-        if now - born >= MAX_AGE {
+        if now - sent_at >= MAX_AGE {
             counters.late_dropped += 1;
             return;
         }
@@ -136,12 +136,12 @@ impl Pair {
             return;
         }
         if let Some(call) = self.call_for(stream) {
-            return call.send(now, born, stream, payload, counters);
+            return call.send(now, sent_at, stream, payload, counters);
         } else if self.audio.admitted().is_some() {
             counters.unadmitted += 1;
             return;
         }
-        self.waiting.push_back((born, stream, payload.to_vec()));
+        self.waiting.push_back((sent_at, stream, payload.to_vec()));
         while self.waiting.len() > MOST_WAITING
             || self.waiting.iter().map(|(_, _, payload)| payload.len()).sum::<usize>() > MOST_WAITING_BYTES
         {
@@ -170,7 +170,7 @@ impl Pair {
         self.take_events(cx);
         self.open_calls(cx);
         self.send_waiting(cx);
-        self.knock(cx);
+        self.hello(cx);
         self.audio.advance(cx, IDLE);
         self.video.advance(cx, sorter::MEMORY);
         self.replaced.iter_mut().for_each(|call| call.advance(cx));
@@ -179,8 +179,8 @@ impl Pair {
             self.tell(cx, News::Verdict);
         }
         let calls = self.audio.call.iter().chain(&self.video.call).map(Box::as_ref).chain(&self.replaced);
-        let stale_at = self.waiting.front().map_or(Instant::NEVER, |(born, ..)| *born + MAX_AGE);
-        let timers = [self.knock_at, stale_at, self.audio.idle_at(IDLE), self.video.idle_at(sorter::MEMORY)];
+        let stale_at = self.waiting.front().map_or(Instant::NEVER, |(sent_at, ..)| *sent_at + MAX_AGE);
+        let timers = [self.hello_at, stale_at, self.audio.idle_at(IDLE), self.video.idle_at(sorter::MEMORY)];
         self.alarm = calls.map(|call| call.deadline()).chain(timers).fold(Instant::NEVER, Instant::min);
     }
 
@@ -188,8 +188,8 @@ impl Pair {
         if self.audio.is_wanted {
             let call = self.open(cx, None);
             self.audio.fill(cx.now, call);
-            self.knock_at = cx.now;
-            self.say(cx.now, &Note::Life(self.near.life));
+            self.hello_at = cx.now;
+            self.say(cx.now, &Note::Incarnation(self.near.incarnation));
         }
         if self.video.is_wanted && self.audio.admitted().is_some() {
             // By the clock, so that it is higher than any that the far end remembers and this one has forgotten.
@@ -209,27 +209,27 @@ impl Pair {
     }
 
     fn open(&self, cx: &mut Context, video: Option<u64>) -> Option<Box<Call>> {
-        let credential = cx.desk.papers.credential(cx.unix_time, self.near.port, self.far, video);
+        let credential = cx.shared_state.papers.credential(cx.unix_time, self.near.port, self.far, video);
         Call::open(cx, self.id(), &credential)
     }
 
     fn send_waiting(&mut self, cx: &mut Context) {
-        while let Some((born, stream, payload)) = self.waiting.pop_front() {
+        while let Some((sent_at, stream, payload)) = self.waiting.pop_front() {
             match self.call_for(stream) {
-                _ if cx.now >= born + MAX_AGE => cx.counters.unadmitted += 1,
-                Some(call) => call.send(cx.now, born, stream, &payload, cx.counters),
-                None => return self.waiting.push_front((born, stream, payload)),
+                _ if cx.now >= sent_at + MAX_AGE => cx.counters.unadmitted += 1,
+                Some(call) => call.send(cx.now, sent_at, stream, &payload, cx.counters),
+                None => return self.waiting.push_front((sent_at, stream, payload)),
             }
         }
     }
 
-    fn knock(&mut self, cx: &mut Context) {
+    fn hello(&mut self, cx: &mut Context) {
         if !self.audio.call.as_ref().is_some_and(|call| call.is_opening()) {
-            self.knock_at = Instant::NEVER;
-        } else if cx.now >= self.knock_at {
-            self.knock_at = cx.now + KNOCK_EVERY;
-            let knock = cx.desk.papers.knock(self.near.port, self.far.address, self.met);
-            self.tell(cx, News::Knock(knock));
+            self.hello_at = Instant::NEVER;
+        } else if cx.now >= self.hello_at {
+            self.hello_at = cx.now + HELLO_EVERY;
+            let hello = cx.shared_state.papers.hello(self.near.port, self.far.address, self.met);
+            self.tell(cx, News::Hello(hello));
         }
     }
 
@@ -243,7 +243,7 @@ impl Pair {
             match event {
                 Event::Admitted(_) => self.was_admitted = true,
                 // After a stall, a long backlog is read before any of it is handed over.
-                Event::Media { born, .. } if cx.now - born > MAX_AGE => cx.counters.late_dropped += 1,
+                Event::Media { sent_at, .. } if cx.now - sent_at > MAX_AGE => cx.counters.late_dropped += 1,
                 Event::Media { stream, payload, .. } => {
                     self.audio.used = cx.now;
                     if stream == Stream::Video {
@@ -252,7 +252,7 @@ impl Pair {
                     self.tell(cx, News::Data(payload));
                 }
                 Event::Control { body, .. } => match wire::decode(&body) {
-                    Ok(Note::Life(life)) => self.met = Some(life),
+                    Ok(Note::Incarnation(incarnation)) => self.met = Some(incarnation),
                     Ok(Note::Video(number)) if number > self.video_number && !self.is_released => {
                         self.join_video(cx, number);
                     }
@@ -273,7 +273,7 @@ impl Pair {
 
     fn tell(&self, cx: &mut Context, news: News) {
         if !self.is_released {
-            cx.desk.news.push_back((self.near.port, self.far.address, news));
+            cx.shared_state.news.push_back((self.near.port, self.far.address, news));
         }
     }
 }

@@ -11,7 +11,7 @@ use super::{Far, Near};
 use crate::Settings;
 
 /// The token never leaves the fleet. It is made to last an hour so that no clock is wrong by enough to matter.
-const TOKEN_LIFE_S: u64 = 3_600;
+const TOKEN_LIFETIME_S: u64 = 3_600;
 
 /// Every such call has this for its secret. Keys are drawn from the secret *and the name*, so no packet opens
 /// in another call; hiding media from relays is beyond a server that is itself a relay, and is DTLS-SRTP's job.
@@ -25,7 +25,7 @@ pub struct Papers {
     own_edge: SocketAddr,
     directory: Arc<Directory>,
     issuer: Issuer,
-    knock_secrets: Vec<Secret>,
+    hello_secrets: Vec<Secret>,
 }
 
 impl Papers {
@@ -38,7 +38,7 @@ impl Papers {
             own_edge: settings.own_edge,
             directory: settings.directory.clone(),
             issuer: Issuer::of_fleet(fleet_secrets.first().expect("a relay has a fleet secret")),
-            knock_secrets: fleet_secrets.iter().map(|secret| secret.derive(b"meshline turn knock")).collect(),
+            hello_secrets: fleet_secrets.iter().map(|secret| secret.derive(b"meshline turn knock")).collect(),
         }
     }
 
@@ -57,7 +57,7 @@ impl Papers {
             None => (pair, VideoRate::NONE),
             Some(number) => (format!("{pair}/{number}"), VideoRate::USUAL),
         };
-        let (exp, home) = (unix_time + TOKEN_LIFE_S, self.relay.site);
+        let (exp, home) = (unix_time + TOKEN_LIFETIME_S, self.relay.site);
         let token = self.issuer.sign(&Claims {
             call: call.clone(),
             party,
@@ -90,13 +90,14 @@ impl Papers {
     }
 
     /// "Join our call", for the allocation at `peer` that has the life `meant`, or for whichever is there.
-    pub fn knock(&self, port: u16, peer: SocketAddr, meant: Option<u64>) -> Vec<u8> {
-        tag(&self.knock_secrets[0], SocketAddr::new(self.own, port), peer, meant).to_vec()
+    pub fn hello(&self, port: u16, peer: SocketAddr, meant: Option<u64>) -> Vec<u8> {
+        tag(&self.hello_secrets[0], SocketAddr::new(self.own, port), peer, meant).to_vec()
     }
 
-    pub fn is_knock(&self, Near { port, life }: Near, peer: SocketAddr, datagram: &[u8]) -> bool {
+    pub fn is_hello(&self, Near { port, incarnation }: Near, peer: SocketAddr, datagram: &[u8]) -> bool {
         let near = SocketAddr::new(self.own, port);
-        let mut ways = self.knock_secrets.iter().flat_map(|secret| [(secret, None), (secret, Some(life))]);
+        let mut ways =
+            self.hello_secrets.iter().flat_map(|secret| [(secret, None), (secret, Some(incarnation))]);
         datagram.len() == size_of::<Secret>()
             && ways.any(|(secret, meant)| {
                 constant_time::verify_slices_are_equal(&tag(secret, peer, near, meant), datagram).is_ok()

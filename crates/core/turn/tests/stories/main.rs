@@ -1,7 +1,7 @@
 //! TURN servers and real relays on a network in virtual time, as their clients find them.
 
+mod authenticator;
 mod client;
-mod gate;
 mod overlay;
 mod protocol;
 mod quotas;

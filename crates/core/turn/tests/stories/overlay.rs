@@ -67,10 +67,10 @@ impl Conversation {
                 let mut awaited: Vec<_> = sent.iter().filter(|it| it.0 == flow.ssrc).map(|it| it.1).collect();
                 let mut last = None;
                 for packet in packets.iter().filter(|packet| packet.payload[11] == flow.ssrc) {
-                    let born = Instant(u64::from_be_bytes(packet.payload[12..20].try_into().unwrap()));
-                    awaited.remove(awaited.binary_search(&born).expect("each packet comes once"));
-                    assert!(packet.at - born < wire::LIFETIME);
-                    fate.fastest_ms = fate.fastest_ms.min((packet.at - born).0 / 1_000);
+                    let sent_at = Instant(u64::from_be_bytes(packet.payload[12..20].try_into().unwrap()));
+                    awaited.remove(awaited.binary_search(&sent_at).expect("each packet comes once"));
+                    assert!(packet.at - sent_at < wire::LIFETIME);
+                    fate.fastest_ms = fate.fastest_ms.min((packet.at - sent_at).0 / 1_000);
                     let gap = packet.at - last.replace(packet.at).unwrap_or(packet.at);
                     fate.longest_gap_ms = fate.longest_gap_ms.max(gap.0 / 1_000);
                 }

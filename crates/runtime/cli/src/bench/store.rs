@@ -7,7 +7,7 @@ use clap::value_parser;
 use mailbox::Limits;
 use mailbox::bench::{self, Load, Sample};
 use mailbox::store::{Config, LocalCell};
-use wire::mail::MAX_LETTER;
+use wire::mail::MAX_FRAGMENT;
 
 use crate::{Exit, Outcome};
 
@@ -27,7 +27,7 @@ pub struct Args {
     #[arg(long, default_value_t = 600, value_parser = value_parser!(u64).range(3..))]
     duration: u64,
     /// Bytes in each message
-    #[arg(long, default_value_t = 200, value_parser = value_parser!(u64).range(..=MAX_LETTER as u64))]
+    #[arg(long, default_value_t = 200, value_parser = value_parser!(u64).range(..=MAX_FRAGMENT as u64))]
     bytes: u64,
     /// Seconds for which a message is kept, and then remembered as expired
     #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(10..))]

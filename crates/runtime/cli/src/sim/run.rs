@@ -48,9 +48,10 @@ impl Args {
             Err("--plain sends every packet of every call, and can't take a sample: use fewer calls"
                 .to_owned())?;
         }
-        let (run, tapes) = sim::run_sampled(&scenario, sample, policy, self.common.threads(), &mut screen);
+        let (run, recordings) =
+            sim::run_sampled(&scenario, sample, policy, self.common.threads(), &mut screen);
         screen.bar.set_message("judging the records");
-        let report = check::conclude(&self.out, &run, &tapes);
+        let report = check::conclude(&self.out, &run, &recordings);
         screen.bar.finish_and_clear();
 
         Ok(Exit::with_summary(&report?, &self.out))

@@ -53,7 +53,7 @@ fn a_call_can_be_followed_while_it_lasts_and_leaves_a_record() {
     eventually("the record is logged", || fleet.log("london/0").contains("call ended"));
     let record = fleet.log("london/0").lines().map(json).find(|line| line["target"] == "call").unwrap();
     assert_eq!([&record["call"], &record["ending"]], [&id.to_string(), "hung-up"]);
-    assert!(record["frames_up"].as_u64().unwrap() > 0);
+    assert!(record["packets_up"].as_u64().unwrap() > 0);
 
     fleet.stop("toronto/0", SIGKILL);
     assert_eq!(fleet.attempt("status").status.code(), Some(1));
@@ -74,7 +74,7 @@ fn promtool_accepts_the_metrics_and_the_alerts_which_name_only_real_ones() {
     succeed(Command::new("promtool").args(["check", "rules"]).arg(repository("deploy/alerts.yml")));
     let alerts = fs::read_to_string(repository("deploy/alerts.yml")).unwrap();
     let runbook = fs::read_to_string(repository("docs/runbook.md")).unwrap();
-    for word in alerts.split(|letter: char| !letter.is_alphanumeric() && letter != '_') {
+    for word in alerts.split(|fragment: char| !fragment.is_alphanumeric() && fragment != '_') {
         assert!(
             !word.starts_with("meshline_") || metrics.contains(&format!("# TYPE {word} ")),
             "no metric {word}"

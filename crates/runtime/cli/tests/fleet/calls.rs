@@ -75,7 +75,7 @@ fn a_call_outlives_a_killed_edge_and_then_a_paused_one() {
 }
 
 #[test]
-fn a_message_waits_in_the_mailbox_while_its_office_is_killed() {
+fn a_message_waits_in_the_mailbox_while_its_proxy_is_killed() {
     let mut fleet = Deployment::plan(&["paris", "london"], ipv4, "--lanes 2");
     fleet.start();
     let [a, b] = fleet.mint("london", "london");

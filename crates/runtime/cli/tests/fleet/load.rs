@@ -74,7 +74,9 @@ fn hosts_that_never_confer_make_one_run_which_is_judged_with_the_faults_imposed_
     assert!(fs::read_to_string(file("b/relays.csv")).unwrap().contains("\nlondon/1,"));
 
     assert!(judge("a b c")["invalid"].to_string().contains("--faults"));
-    assert!(judge("a c --faults imposed.toml")["invalid"].to_string().contains("lack one party's diary"));
+    assert!(
+        judge("a c --faults imposed.toml")["invalid"].to_string().contains("lack one party's party record")
+    );
     let vague = fleet.attempt("check a b c --faults scenario.toml");
     assert!(String::from_utf8_lossy(&vague.stderr).contains("name its real target"));
 }

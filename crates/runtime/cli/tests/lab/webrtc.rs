@@ -30,7 +30,7 @@ fn assert_outlives_its_edges_as_the_model_does(stack: &str) {
     }
 
     // The model checks every candidate, at this pace, and never nominates. A busy machine can only slow a real one.
-    let (checks, spacing) = (lines.last().unwrap(), stage::CHECK_SPACING.as_millis_f64());
+    let (checks, spacing) = (lines.last().unwrap(), emulation::CHECK_SPACING.as_millis_f64());
     assert_eq!((&checks["candidates_checked"], &checks["nominations"]), (&checks["candidates"], &0.into()));
     assert!((0.95 * spacing..2.0 * spacing).contains(&checks["between_ms"].as_f64().unwrap()), "{checks}");
 }

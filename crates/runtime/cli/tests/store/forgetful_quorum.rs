@@ -1,5 +1,5 @@
 //! C is paused, A and B acknowledge, A dies, B returns with an empty or old disk, and C resumes.
-//! B and C are now a majority, and neither has the letters.
+//! B and C are now a majority, and neither has the fragments.
 
 use serde_json::json;
 
@@ -9,19 +9,19 @@ const A: usize = 0;
 const B: usize = 1;
 const C: usize = 2;
 
-/// Plays the case up to C's resuming, and gives the letters that were acknowledged meanwhile.
-fn play(rig: &mut Rig, disk: Disk) -> Letters {
-    store(&rig.office(C, 1), &[(0, 1)].into());
+/// Plays the case up to C's resuming, and gives the fragments that were acknowledged meanwhile.
+fn play(rig: &mut Rig, disk: Disk) -> Fragments {
+    store(&rig.proxy(C, 1), &[(0, 1)].into());
     rig.back_up(B);
     rig.cell.pause(C);
-    // More than C's socket buffers hold, or it would find the letters there on waking.
-    let letters = (1..=16_000).map(|call| (call, 1)).collect();
-    store(&rig.office(A, 2), &letters);
+    // More than C's socket buffers hold, or it would find the fragments there on waking.
+    let fragments = (1..=16_000).map(|call| (call, 1)).collect();
+    store(&rig.proxy(A, 2), &fragments);
     rig.crash(A, Disk::Kept);
     rig.crash(B, disk);
     rig.start(B);
     rig.cell.resume(C);
-    letters
+    fragments
 }
 
 fn lost_without_the_gate(disk: Disk) -> usize {
@@ -43,36 +43,36 @@ fn lost_without_the_gate(disk: Disk) -> usize {
     // As behind the gate, C starts last and so is not the leader.
     rig.start(A);
     rig.start(B);
-    store(&rig.office(B, 1), &[(0, 1)].into());
+    store(&rig.proxy(B, 1), &[(0, 1)].into());
     rig.start(C);
     configure(rig.cell.config(B), "existing");
 
-    let letters = play(&mut rig, disk);
-    let lost = count_lost(&rig.office(B, 2), &letters);
-    println!("{disk:?} disk, no gate: lost {lost} of {}", letters.len());
+    let fragments = play(&mut rig, disk);
+    let lost = count_lost(&rig.proxy(B, 2), &fragments);
+    println!("{disk:?} disk, no gate: lost {lost} of {}", fragments.len());
     lost
 }
 
 fn lost_with_the_gate(disk: Disk) -> usize {
     let mut rig = Rig::serving(|config| config);
-    let letters = play(&mut rig, disk);
+    let fragments = play(&mut rig, disk);
     // Long enough for several elections. Without A, no answer could be the right one.
-    let (office, last) = (rig.office(B, 2), letters.last().copied().into_iter().collect());
+    let (proxy, last) = (rig.proxy(B, 2), fragments.last().copied().into_iter().collect());
     for _ in 0..2 {
-        assert_eq!(fetch(&office, &last), Default::default());
+        assert_eq!(fetch(&proxy, &last), Default::default());
     }
     rig.start(A);
     rig.settle();
-    (0..3).map(|place| count_lost(&rig.office(place, 1), &letters)).sum()
+    (0..3).map(|place| count_lost(&rig.proxy(place, 1), &fragments)).sum()
 }
 
 #[test]
-fn an_empty_disk_loses_letters_without_the_gate() {
+fn an_empty_disk_loses_fragments_without_the_gate() {
     assert_ne!(lost_without_the_gate(Disk::Empty), 0);
 }
 
 #[test]
-fn an_old_disk_loses_letters_without_the_gate() {
+fn an_old_disk_loses_fragments_without_the_gate() {
     assert_ne!(lost_without_the_gate(Disk::Old), 0);
 }
 

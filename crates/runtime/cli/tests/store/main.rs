@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use mailbox::Mailbox;
 use mailbox::store::{Config, LocalCell};
 use tempfile::TempDir;
-use wire::mail::{Letter, Reply, Request};
+use wire::mail::{MessageFragment, Reply, Request};
 use wire::{CallId, Leg, Party, mix};
 
 /// No step of a test takes this long, even on a busy machine.
@@ -62,8 +62,8 @@ impl Rig {
         self.cell.settle(AGES).unwrap_or_else(|error| panic!("{error}"))
     }
 
-    /// An office that knows the first `nodes` stores, counted from `place`.
-    fn office(&self, place: usize, nodes: usize) -> Mailbox {
+    /// A proxy that knows the first `nodes` stores, counted from `place`.
+    fn proxy(&self, place: usize, nodes: usize) -> Mailbox {
         Mailbox::open(&mailbox::Config::etcd(self.cell.endpoints(place)[..nodes].to_vec())).unwrap()
     }
 
@@ -125,52 +125,52 @@ fn sender(call: u64) -> Leg {
     Leg { call: CallId(call), party: Party::A }
 }
 
-/// The letter that `call` sends under `number`.
-fn letter(call: u64, number: u64) -> Letter {
-    Letter { number, body: mix(call, number).to_le_bytes().repeat(128) }
+/// The fragment that `call` sends under `number`.
+fn fragment(call: u64, number: u64) -> MessageFragment {
+    MessageFragment { number, body: mix(call, number).to_le_bytes().repeat(128) }
 }
 
 /// Asks everything at once, and gives the answers in order.
-fn ask_all(office: &Mailbox, requests: impl IntoIterator<Item = (Leg, Request)>) -> Vec<Vec<Reply>> {
+fn ask_all(proxy: &Mailbox, requests: impl IntoIterator<Item = (Leg, Request)>) -> Vec<Vec<Reply>> {
     let ask = |(asker, request)| {
         let (sender, answer) = mpsc::channel();
-        office.ask(asker, request, move |replies| _ = sender.send(replies));
+        proxy.ask(asker, request, move |replies| _ = sender.send(replies));
         answer
     };
     let pending: Vec<_> = requests.into_iter().map(ask).collect();
     pending.into_iter().map(|answer| answer.recv().unwrap()).collect()
 }
 
-/// Letters, as call and number.
-type Letters = BTreeSet<(u64, u64)>;
+/// Fragments, as call and number.
+type Fragments = BTreeSet<(u64, u64)>;
 
-/// Tries to store `letters`, and gives those that were acknowledged.
-fn put(office: &Mailbox, letters: &Letters) -> Letters {
-    let puts = letters.iter().map(|&(call, number)| (sender(call), Request::put(letter(call, number))));
-    let answered = letters.iter().zip(ask_all(office, puts)).filter(|(_, replies)| !replies.is_empty());
+/// Tries to store `fragments`, and gives those that were acknowledged.
+fn put(proxy: &Mailbox, fragments: &Fragments) -> Fragments {
+    let puts = fragments.iter().map(|&(call, number)| (sender(call), Request::put(fragment(call, number))));
+    let answered = fragments.iter().zip(ask_all(proxy, puts)).filter(|(_, replies)| !replies.is_empty());
     answered
-        .inspect(|((call, number), replies)| assert_eq!(*replies, [letter(*call, *number).stored()]))
+        .inspect(|((call, number), replies)| assert_eq!(*replies, [fragment(*call, *number).stored()]))
         .map(|(&key, _)| key)
         .collect()
 }
 
-/// Fetches each of `letters`, and gives those that were found intact and those that were denied.
+/// Fetches each of `fragments`, and gives those that were found intact and those that were denied.
 /// The rest got no answer.
-fn fetch(office: &Mailbox, letters: &Letters) -> (Letters, Letters) {
-    let fetches = letters.iter().map(|&(call, from)| (sender(call).other(), Request::fetch(from)));
-    let (mut found, mut denied) = (Letters::new(), Letters::new());
-    for (&(call, number), replies) in letters.iter().zip(ask_all(office, fetches)) {
+fn fetch(proxy: &Mailbox, fragments: &Fragments) -> (Fragments, Fragments) {
+    let fetches = fragments.iter().map(|&(call, from)| (sender(call).other(), Request::fetch(from)));
+    let (mut found, mut denied) = (Fragments::new(), Fragments::new());
+    for (&(call, number), replies) in fragments.iter().zip(ask_all(proxy, fetches)) {
         if let Some(first) = replies.first() {
-            let is_intact = *first == Reply::Letter(letter(call, number));
+            let is_intact = *first == Reply::MessageFragment(fragment(call, number));
             if is_intact { &mut found } else { &mut denied }.insert((call, number));
         }
     }
     (found, denied)
 }
 
-/// Calls `attempt` on `letters` in portions, until it has returned each one as dealt with.
-fn work_through(letters: &Letters, mut attempt: impl FnMut(&Letters) -> Letters) {
-    let (mut left, mut last_progress) = (letters.clone(), Instant::now());
+/// Calls `attempt` on `fragments` in portions, until it has returned each one as dealt with.
+fn work_through(fragments: &Fragments, mut attempt: impl FnMut(&Fragments) -> Fragments) {
+    let (mut left, mut last_progress) = (fragments.clone(), Instant::now());
     while !left.is_empty() {
         for done in attempt(&left.iter().copied().take(200).collect()) {
             left.remove(&done);
@@ -180,15 +180,15 @@ fn work_through(letters: &Letters, mut attempt: impl FnMut(&Letters) -> Letters)
     }
 }
 
-fn store(office: &Mailbox, letters: &Letters) {
-    work_through(letters, |some| put(office, some));
+fn store(proxy: &Mailbox, fragments: &Fragments) {
+    work_through(fragments, |some| put(proxy, some));
 }
 
-/// How many of `letters` the cell denies having.
-fn count_lost(office: &Mailbox, letters: &Letters) -> usize {
+/// How many of `fragments` the cell denies having.
+fn count_lost(proxy: &Mailbox, fragments: &Fragments) -> usize {
     let mut lost = 0;
-    work_through(letters, |some| {
-        let (found, denied) = fetch(office, some);
+    work_through(fragments, |some| {
+        let (found, denied) = fetch(proxy, some);
         lost += denied.len();
         &found | &denied
     });

@@ -45,17 +45,17 @@ fn ask_version(etcd: SocketAddr) -> std::io::Result<()> {
 /// A learner never stands for election, so it goes on naming a leader that is long dead.
 #[test]
 fn a_learner_whose_leader_died_comes_to_the_gate() {
-    let (mut rig, letters) = (rig(500, |config| config), [(1, 1)].into());
+    let (mut rig, fragments) = (rig(500, |config| config), [(1, 1)].into());
     let leader = rig.settle();
     let learner = (leader + 1) % 3;
-    store(&rig.office(leader, 1), &letters);
+    store(&rig.proxy(leader, 1), &fragments);
     hold_as_learner(&mut rig, learner);
     wait_until("the learner to answer", || ask_version(rig.cell.config(learner).listen.client).is_ok());
     rig.crash(leader, Disk::Kept);
     rig.cell.resume(learner);
     rig.start(leader);
     rig.settle();
-    assert_eq!(count_lost(&rig.office(0, 3), &letters), 0);
+    assert_eq!(count_lost(&rig.proxy(0, 3), &fragments), 0);
 }
 
 /// A host that has just started names the members of its last snapshot, until it has replayed its log.
@@ -71,15 +71,15 @@ fn a_blank_guest_finds_its_seat_in_the_log_that_it_copied() {
 }
 
 fn lose_a_disk_that_had_changed_seats(mut rig: Rig, count: u64) {
-    let letters = (0..count).map(|call| (call, 1)).collect();
+    let fragments = (0..count).map(|call| (call, 1)).collect();
     let host = rig.settle();
     let [guest, learner] = [(host + 1) % 3, (host + 2) % 3];
-    store(&rig.office(host, 1), &letters);
+    store(&rig.proxy(host, 1), &fragments);
     rig.crash(guest, Disk::Kept);
     rig.start(guest);
     rig.settle();
     hold_as_learner(&mut rig, learner);
     (0..3).for_each(|place| rig.crash(place, if place == guest { Disk::Empty } else { Disk::Kept }));
     (0..3).for_each(|place| rig.start(place));
-    assert_eq!(count_lost(&rig.office(0, 3), &letters), 0);
+    assert_eq!(count_lost(&rig.proxy(0, 3), &fragments), 0);
 }

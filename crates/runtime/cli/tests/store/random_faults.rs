@@ -1,5 +1,5 @@
-//! Crashes, pauses and bad disks under load. Every acknowledged letter is fetched through another
-//! office at once, and again at the end.
+//! Crashes, pauses and bad disks under load. Every acknowledged fragment is fetched through another
+//! proxy at once, and again at the end.
 //!
 //! `STORE_SEED` and `STORE_ROUNDS` pick another run, or a longer one.
 
@@ -72,16 +72,16 @@ fn inflict(rig: &mut Rig, fault: Fault, disk: Disk, mut draw: impl FnMut(u64) ->
     bounce(second, disk, down);
 }
 
-/// Stores letters through one office until `stop`, and checks each through the next.
+/// Stores fragments through one proxy until `stop`, and checks each through the next.
 /// Gives those that were acknowledged, and when.
-fn write(offices: &[Mailbox; 3], writer: u64, stop: &AtomicBool) -> (Letters, Vec<Instant>) {
-    let [own, next] = [writer, writer + 1].map(|place| &offices[place as usize % 3]);
-    let (mut acknowledged, mut times) = (Letters::new(), Vec::new());
+fn write(proxies: &[Mailbox; 3], writer: u64, stop: &AtomicBool) -> (Fragments, Vec<Instant>) {
+    let [own, next] = [writer, writer + 1].map(|place| &proxies[place as usize % 3]);
+    let (mut acknowledged, mut times) = (Fragments::new(), Vec::new());
     for wave in (0..).take_while(|_| !stop.load(Relaxed)) {
         let wave = (0..20).map(|call| (mix(writer, wave / 4 * 20 + call), wave % 4 + 1)).collect();
         let stored = put(own, &wave);
         times.extend(stored.first().map(|_| Instant::now()));
-        assert_eq!(fetch(next, &stored).1, Letters::new(), "a fetch missed acknowledged letters");
+        assert_eq!(fetch(next, &stored).1, Fragments::new(), "a fetch missed acknowledged fragments");
         acknowledged.extend(stored);
     }
     (acknowledged, times)
@@ -97,7 +97,7 @@ impl Drop for Stop<'_> {
 }
 
 #[test]
-fn no_acknowledged_letter_is_ever_missing() {
+fn no_acknowledged_fragment_is_ever_missing() {
     let setting = |name, usual| std::env::var(name).map_or(usual, |value| value.parse().unwrap());
     let (seed, rounds) = (setting("STORE_SEED", 1), setting("STORE_ROUNDS", FAULTS.len() as u64));
     let mut state = seed;
@@ -110,12 +110,12 @@ fn no_acknowledged_letter_is_ever_missing() {
     let open = |place| {
         Mailbox::open(&mailbox::Config { limits, ..mailbox::Config::etcd(rig.cell.endpoints(place)) })
     };
-    let (offices, stop) = (&[0, 1, 2].map(|place| open(place).unwrap()), &AtomicBool::new(false));
+    let (proxies, stop) = (&[0, 1, 2].map(|place| open(place).unwrap()), &AtomicBool::new(false));
     (0..3).for_each(|place| rig.back_up(place));
 
     let mut history = Vec::new();
     let written = scope(|scope| {
-        let writers = [0, 1, 2].map(|writer| scope.spawn(move || write(offices, writer, stop)));
+        let writers = [0, 1, 2].map(|writer| scope.spawn(move || write(proxies, writer, stop)));
         let stop = Stop(stop);
         for fault in FAULTS.into_iter().cycle().take(rounds as usize) {
             let (began, disk) = (Instant::now(), [Disk::Kept, Disk::Empty, Disk::Old][draw(3) as usize]);
@@ -141,19 +141,19 @@ fn no_acknowledged_letter_is_ever_missing() {
             "{fault:?} {disk:?}: lasted {lasted:.2?}, longest silence {gap:.2?}, whole {healing:.2?} after"
         );
     }
-    let acknowledged: Letters = written.into_iter().flat_map(|(letters, _)| letters).collect();
-    println!("seed {seed}: {} letters were acknowledged", acknowledged.len());
+    let acknowledged: Fragments = written.into_iter().flat_map(|(fragments, _)| fragments).collect();
+    println!("seed {seed}: {} fragments were acknowledged", acknowledged.len());
     assert!(acknowledged.len() as u64 > 100 * rounds, "there was hardly any load");
-    assert_eq!(count_lost(&offices[0], &acknowledged), 0);
+    assert_eq!(count_lost(&proxies[0], &acknowledged), 0);
 }
 
 #[test]
-fn letters_are_stored_while_the_leader_is_paused() {
+fn fragments_are_stored_while_the_leader_is_paused() {
     let rig = Rig::serving(|config| config);
     let leader = rig.settle();
-    let office = rig.office(leader, 3);
-    store(&office, &[(1, 1)].into());
+    let proxy = rig.proxy(leader, 3);
+    store(&proxy, &[(1, 1)].into());
     rig.cell.pause(leader);
-    store(&office, &[(1, 2)].into());
-    assert_eq!(count_lost(&office, &[(1, 1), (1, 2)].into()), 0);
+    store(&proxy, &[(1, 2)].into());
+    assert_eq!(count_lost(&proxy, &[(1, 1), (1, 2)].into()), 0);
 }

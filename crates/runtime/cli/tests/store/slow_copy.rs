@@ -49,7 +49,7 @@ impl Paths {
 /// Who copies the log to a node that lacks it.
 #[derive(Clone, Copy)]
 enum Copier {
-    Gate,
+    StartupGate,
     Etcd,
     /// As for a log that no longer goes back to its first entry: etcd must begin, and a gate can go on.
     EtcdThenGate,
@@ -86,7 +86,7 @@ fn rig(copier: Copier) -> (Rig, Arc<Paths>) {
     let rig = Rig::serving(|mut config| {
         divert(&mut config.listen.peer);
         match copier {
-            Copier::Gate => divert(&mut config.listen.gate),
+            Copier::StartupGate => divert(&mut config.listen.gate),
             Copier::Etcd => config = mid_rejoin::lending_nothing(config),
             Copier::EtcdThenGate => config = lending_no_whole_log(config),
         }
@@ -97,7 +97,7 @@ fn rig(copier: Copier) -> (Rig, Arc<Paths>) {
 
 #[test]
 fn a_host_waits_for_a_guest_that_is_still_copying() {
-    wait_for_a_guest(Copier::Gate);
+    wait_for_a_guest(Copier::StartupGate);
 }
 
 #[test]
@@ -107,8 +107,8 @@ fn a_host_waits_for_a_guest_that_etcd_is_still_copying_to() {
 
 fn wait_for_a_guest(copier: Copier) {
     let (mut rig, paths) = rig(copier);
-    let (host, letters) = (rig.settle(), (0..1_000).map(|call| (call, 1)).collect());
-    store(&rig.office(host, 1), &letters);
+    let (host, fragments) = (rig.settle(), (0..1_000).map(|call| (call, 1)).collect());
+    store(&rig.proxy(host, 1), &fragments);
     (0..3).for_each(|place| rig.crash(place, if place == host { Disk::Kept } else { Disk::Empty }));
     paths.are_slow.store(true, Relaxed);
     (0..3).for_each(|place| rig.start(place));
@@ -121,12 +121,12 @@ fn wait_for_a_guest(copier: Copier) {
     let meanwhile = log()[before..].split("serving").next().unwrap().to_owned();
     assert!(!meanwhile.contains("at the gate"), "the host gave up:\n{meanwhile}");
     paths.are_slow.store(false, Relaxed);
-    assert_eq!(count_lost(&rig.office(host, 3), &letters), 0);
+    assert_eq!(count_lost(&rig.proxy(host, 3), &fragments), 0);
 }
 
 #[test]
 fn a_node_that_rejoins_over_a_slow_path_becomes_a_real_spare() {
-    become_a_spare(Copier::Gate);
+    become_a_spare(Copier::StartupGate);
 }
 
 /// Its disk is not kept, so the whole log crosses the path.
@@ -139,61 +139,61 @@ fn become_a_spare(copier: Copier) {
     let (mut rig, paths) = rig(copier);
     let leader = rig.settle();
     let [far, near] = [(leader + 1) % 3, (leader + 2) % 3];
-    store(&rig.office(leader, 1), &(0..1_500).map(|call| (call, 1)).collect());
+    store(&rig.proxy(leader, 1), &(0..1_500).map(|call| (call, 1)).collect());
     rig.crash(far, Disk::Kept);
     paths.are_slow.store(true, Relaxed);
     rig.start(far);
-    wait_until("it to serve", || rig.cell.standing(far).serving);
+    wait_until("it to serve", || rig.cell.store_status(far).serving);
     rig.crash(near, Disk::Kept);
-    store(&rig.office(leader, 1), &[(0, 2)].into());
+    store(&rig.proxy(leader, 1), &[(0, 2)].into());
 }
 
 #[test]
 fn a_node_that_etcd_stops_catching_up_borrows_the_rest() {
     let (mut rig, paths) = rig(Copier::EtcdThenGate);
-    let (leader, letters) = (rig.settle(), (0..3_000).map(|call| (call, 1)).collect());
+    let (leader, fragments) = (rig.settle(), (0..3_000).map(|call| (call, 1)).collect());
     let [far, near] = [(leader + 1) % 3, (leader + 2) % 3];
-    store(&rig.office(leader, 1), &letters);
+    store(&rig.proxy(leader, 1), &fragments);
     rig.crash(far, Disk::Empty);
     let log = rig.cell.config(far).data_dir.with_extension("log");
     std::fs::remove_file(&log).unwrap();
     paths.are_slow.store(true, Relaxed);
     rig.start(far);
-    wait_until("it to serve", || rig.cell.standing(far).serving);
+    wait_until("it to serve", || rig.cell.store_status(far).serving);
 
     let log = std::fs::read_to_string(log).unwrap();
     let has_borrowed = |(_, since): (_, &str)| since.contains("copied what the log lacked");
     assert!(log.split_once("stopped catching up").is_some_and(has_borrowed), "{log}");
     paths.are_slow.store(false, Relaxed);
     rig.crash(near, Disk::Kept);
-    store(&rig.office(leader, 1), &[(0, 2)].into());
+    store(&rig.proxy(leader, 1), &[(0, 2)].into());
     // Its log must be good enough to start the cell from.
     [leader, far]
         .into_iter()
         .for_each(|place| rig.crash(place, if place == far { Disk::Kept } else { Disk::Empty }));
     (0..3).for_each(|place| rig.start(place));
-    assert_eq!(count_lost(&rig.office(far, 1), &(&letters | &[(0, 2)].into())), 0);
+    assert_eq!(count_lost(&rig.proxy(far, 1), &(&fragments | &[(0, 2)].into())), 0);
 }
 
 /// The bytes that cross until a follower, back with `disk`, stands in for the other. It had 1.5 MB, and missed 0.5.
 fn cost_of_rejoining(disk: Disk) -> usize {
-    let (mut rig, paths) = rig(Copier::Gate);
+    let (mut rig, paths) = rig(Copier::StartupGate);
     let leader = rig.settle();
-    let (office, [far, near]) = (rig.office(leader, 1), [(leader + 1) % 3, (leader + 2) % 3]);
-    store(&office, &(0..1_400).map(|call| (call, 1)).collect());
-    store(&rig.office(far, 1), &[(0, 2)].into());
+    let (proxy, [far, near]) = (rig.proxy(leader, 1), [(leader + 1) % 3, (leader + 2) % 3]);
+    store(&proxy, &(0..1_400).map(|call| (call, 1)).collect());
+    store(&rig.proxy(far, 1), &[(0, 2)].into());
     rig.back_up(far);
     rig.crash(far, disk);
-    store(&office, &(0..450).map(|call| (call, 3)).collect());
+    store(&proxy, &(0..450).map(|call| (call, 3)).collect());
     paths.are_slow.store(true, Relaxed);
     rig.start(far);
-    wait_until("it to serve", || rig.cell.standing(far).serving);
+    wait_until("it to serve", || rig.cell.store_status(far).serving);
     rig.crash(near, Disk::Kept);
-    store(&office, &[(0, 4)].into());
+    store(&proxy, &[(0, 4)].into());
     let crossed = paths.crossed.load(Relaxed);
     println!("{disk:?} disk: {crossed} bytes");
     assert_eq!(
-        count_lost(&rig.office(far, 1), &(0..450).flat_map(|call| [(call, 1), (call, 3)]).collect()),
+        count_lost(&rig.proxy(far, 1), &(0..450).flat_map(|call| [(call, 1), (call, 3)]).collect()),
         0
     );
     crossed
@@ -205,6 +205,6 @@ fn a_node_with_an_old_disk_copies_only_what_it_lacks() {
 }
 
 #[test]
-fn a_node_with_an_empty_disk_copies_each_letter_once() {
+fn a_node_with_an_empty_disk_copies_each_fragment_once() {
     assert!(cost_of_rejoining(Disk::Empty) < 2_500_000);
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use prometheus::process_collector::ProcessCollector;
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, TextEncoder};
-use relay::{Hop, Ledger, Standing};
+use relay::{Hop, Ledger, LinkStatus};
 
 use super::Report;
 use super::report::{HEALTHS, counts};
@@ -50,7 +50,7 @@ impl Page {
         self.gauge("lanes", "How many lanes the relay runs.", report.lanes.into());
         self.gauge("ready", "Whether calls can be placed here.", status.ready.into());
         self.gauge("draining", "Whether it is sending its calls away.", status.draining.into());
-        self.gauge("steward", "Whether it keeps its site's ledgers.", status.steward.into());
+        self.gauge("leader", "Whether it keeps its site's ledgers.", status.leader.into());
         self.gauge("callers", "Callers whose edge it is.", status.callers as f64);
         self.gauge("standbys", "Callers whose standby it is.", status.standbys as f64);
         self.gauge(
@@ -69,7 +69,7 @@ impl Page {
             self.gauges(name, help, "to", links.iter().map(|link| (link.to.as_str(), value(link))));
         };
         each_link("link_up", "Whether the link from this site works.", |link| {
-            matches!(link.standing, Standing::Up | Standing::Unsettled).into()
+            matches!(link.link_status, LinkStatus::Up | LinkStatus::Unsettled).into()
         });
         each_link("link_delay_seconds", "Its delay, one way.", |link| link.delay_ms / 1e3);
         each_link("link_loss_ratio", "Its loss before repair.", |link| link.loss.into());

@@ -113,7 +113,7 @@ pub(super) fn merge(lanes: Vec<Status>) -> Status {
 fn add(mut all: Status, lane: Status) -> Status {
     all.ready &= lane.ready;
     all.draining |= lane.draining;
-    all.steward |= lane.steward;
+    all.leader |= lane.leader;
     all.callers += lane.callers;
     all.standbys += lane.standbys;
     all.counters = sum(&all.counters, &lane.counters);
@@ -122,8 +122,8 @@ fn add(mut all: Status, lane: Status) -> Status {
     for trunk in lane.trunks {
         match all.trunks.iter_mut().find(|known| known.peer == trunk.peer) {
             Some(known) => {
-                let badness = |health: &String| HEALTHS.iter().position(|named| named == health);
-                known.health = std::cmp::max_by_key(known.health.clone(), trunk.health, badness);
+                let severity = |health: &String| HEALTHS.iter().position(|named| named == health);
+                known.health = std::cmp::max_by_key(known.health.clone(), trunk.health, severity);
                 known.rtt_ms = known.rtt_ms.max(trunk.rtt_ms);
                 known.loss = known.loss.max(trunk.loss);
                 known.mbps += trunk.mbps;

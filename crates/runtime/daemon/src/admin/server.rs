@@ -102,9 +102,9 @@ async fn status(State(node): Shared) -> Answer<Json<Report>> {
 
 async fn scrape(State(node): Shared) -> Answer<impl IntoResponse> {
     let Json(report) = status(State(node.clone())).await?;
-    // Only the steward tells of its site's links: from every relay they would be 3 million series.
+    // Only the site leader tells of its site's links: from every relay they would be 3 million series.
     let links =
-        if report.status.steward { links_from(&node, node.settings().id.site).await? } else { Vec::new() };
+        if report.status.leader { links_from(&node, node.settings().id.site).await? } else { Vec::new() };
     let turn = match &node.turn {
         Some(turn) => turn.figures().await,
         None => None,

@@ -19,8 +19,8 @@ use crate::document::Document;
 /// etcd's usual port for clients. Its peers use the next, and the gate the one after.
 const CLIENT_PORT: u16 = 2379;
 
-/// With two offices at each of its sites, a cell is still reached there after one relay dies.
-const OFFICES_PER_SITE: usize = 2;
+/// With two proxies at each of its sites, a cell is still reached there after one relay dies.
+const PROXIES_PER_SITE: usize = 2;
 
 /// A cell that this run adds.
 pub(super) struct NewCell<'a> {
@@ -30,7 +30,7 @@ pub(super) struct NewCell<'a> {
     authority: Option<Authority>,
 }
 
-/// Adds to `directory` the cells of `stores` that it lacks. Their offices are among the `new_relays`, since
+/// Adds to `directory` the cells of `stores` that it lacks. Their proxies are among the `new_relays`, since
 /// the configuration of an older relay is its operator's.
 pub(super) fn found<'a>(
     list: &Document,
@@ -57,18 +57,18 @@ pub(super) fn found<'a>(
             }
             return Err(problem("is already somewhere else", "give the new cell another number"));
         }
-        let offices = cell.offices(directory, new_relays);
-        if offices.is_empty() {
-            return Err(problem("has no relay to be its office", "list a new relay at one of its sites"));
+        let proxies = cell.proxies(directory, new_relays);
+        if proxies.is_empty() {
+            return Err(problem("has no relay to be its proxy", "list a new relay at one of its sites"));
         }
-        directory.cells.insert(id, Cell { offices });
+        directory.cells.insert(id, Cell { proxies });
         cells.push(cell);
     }
     Ok(cells)
 }
 
 impl NewCell<'_> {
-    /// The settings of the office `name` at `site`. Its certificate is written into its `folder`.
+    /// The settings of the proxy `name` at `site`. Its certificate is written into its `folder`.
     pub fn admit(&self, name: &str, site: &str, folder: &Path) -> Result<mailbox::Config, Problem> {
         let mut nodes = self.nodes;
         nodes.sort_by_key(|host| host.site != site);
@@ -104,16 +104,16 @@ impl NewCell<'_> {
     }
 
     /// One relay from each site comes before any site's second, so that a retry goes to another site.
-    fn offices(&self, directory: &Directory, relays: &[RelayId]) -> Vec<RelayId> {
+    fn proxies(&self, directory: &Directory, relays: &[RelayId]) -> Vec<RelayId> {
         let nth_at =
             |host: &Host, n| relays.iter().filter(|id| directory.site_name(id.site) == host.site).nth(n);
-        let mut offices = Vec::new();
-        for &office in (0..OFFICES_PER_SITE).flat_map(|n| self.nodes.map(|host| nth_at(host, n))).flatten() {
-            if !offices.contains(&office) {
-                offices.push(office);
+        let mut proxies = Vec::new();
+        for &proxy in (0..PROXIES_PER_SITE).flat_map(|n| self.nodes.map(|host| nth_at(host, n))).flatten() {
+            if !proxies.contains(&proxy) {
+                proxies.push(proxy);
             }
         }
-        offices
+        proxies
     }
 
     fn name(&self, node: usize) -> String {

@@ -8,7 +8,7 @@ use wire::Directory;
 use super::cells::NewCell;
 use super::hosts::{Host, RELAY_PORT};
 use super::{Newcomer, Options, folder, make_folder, shared_secret};
-use crate::{ADMIN_PORT, Certificate, Config, Office, Problem, TcpConfig, TurnConfig, secrets};
+use crate::{ADMIN_PORT, Certificate, Config, Problem, Proxy, TcpConfig, TurnConfig, secrets};
 
 /// The one that clients assume (RFC 8656, section 5).
 const TURN_PORT: u16 = 3478;
@@ -44,13 +44,13 @@ pub(super) fn furnish(
         secrets::write(&folder.join("turn.secret"), &shared_secret(out, "turn.secret")?)?;
         config.turn = Some(TurnConfig::new((config.listen.ip(), TURN_PORT).into(), "turn.secret"));
     }
-    let cells = directory.cells.iter().filter(|(_, cell)| cell.offices.contains(&id));
+    let cells = directory.cells.iter().filter(|(_, cell)| cell.proxies.contains(&id));
     let store = |cell| match new_cells.iter().find(|new| new.id == cell) {
         Some(new) => new.admit(&config.name, &host.site, &folder),
         None => Ok(mailbox::Config::redb("mail.redb")),
     };
     config.mailbox =
-        cells.map(|(&cell, _)| store(cell).map(|store| Office { cell, store })).collect::<Result<_, _>>()?;
+        cells.map(|(&cell, _)| store(cell).map(|store| Proxy { cell, store })).collect::<Result<_, _>>()?;
     config.write(&folder.join("relay.toml"))
 }
 

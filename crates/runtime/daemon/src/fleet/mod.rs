@@ -77,7 +77,7 @@ pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, 
     let new_relays: Vec<_> = newcomers.iter().map(|newcomer| newcomer.id).collect();
     let cells = cells::found(&list, &stores, &new_relays, &mut listing.directory, out)?;
     if is_first && cells.is_empty() {
-        listing.directory.cells.insert(CellId(0), Cell { offices: vec![newcomers[0].id] });
+        listing.directory.cells.insert(CellId(0), Cell { proxies: vec![newcomers[0].id] });
     }
     forget_leavers(&mut listing, &old, &path)?;
     listing.check()?;
@@ -164,17 +164,16 @@ fn member(host: &Host, key: &Secret) -> Member {
     Member::new(host.address, &Identity::new(key), DEFAULT_RATE)
 }
 
-/// A cell that lost its last office would strand its letters, so that is left to a person.
+/// A cell that lost its last proxy would strand its fragments, so that is left to a person.
 fn forget_leavers(listing: &mut Listing, old: &Listing, path: &Path) -> Result<(), Problem> {
     let mut cells = std::mem::take(&mut listing.directory.cells);
     let directory = &mut listing.directory;
     for (id, cell) in &mut cells {
-        let first = old.directory.relay_name(cell.offices[0]);
-        cell.offices.retain(|&office| directory.member(office).is_some());
-        if cell.offices.is_empty() {
-            let remedy =
-                format!("keep its host, or first give the cell another office in {}", path.display());
-            return Err(Problem::new(format!("{first} is the last office of cell {}", id.0), remedy));
+        let first = old.directory.relay_name(cell.proxies[0]);
+        cell.proxies.retain(|&proxy| directory.member(proxy).is_some());
+        if cell.proxies.is_empty() {
+            let remedy = format!("keep its host, or first give the cell another proxy in {}", path.display());
+            return Err(Problem::new(format!("{first} is the last proxy of cell {}", id.0), remedy));
         }
     }
     directory.cells = cells;

@@ -59,7 +59,7 @@ fn a_wrong_list_is_explained_and_changes_nothing() {
         (format!("{THREE}192.0.2.4 rome mbps=fast"), "hosts:5: cannot make sense of `mbps=fast`"),
         (format!("{THREE}192.0.2.1 rome"), "hosts:5: this host is listed twice"),
         (format!("{THREE}192.0.2.1:7401 rome"), "london/0 has port 7401"),
-        (THREE.replace("192.0.2.1", "192.0.2.4"), "london/0 is the last office of cell 0"),
+        (THREE.replace("192.0.2.1", "192.0.2.4"), "london/0 is the last proxy of cell 0"),
     ];
     for (hosts, expected) in mistakes {
         let said = run(&folder, &hosts).unwrap_err().to_string();
@@ -69,7 +69,7 @@ fn a_wrong_list_is_explained_and_changes_nothing() {
 }
 
 #[test]
-fn three_store_hosts_make_a_cell_whose_offices_ask_their_own_site_first() {
+fn three_store_hosts_make_a_cell_whose_proxies_ask_their_own_site_first() {
     let folder = TempDir::new().unwrap();
     let stores = "192.0.2.1 london store=0\n192.0.2.5 paris store=0\n";
     let said = run(&folder, &format!("{THREE}{stores}")).unwrap_err().to_string();
@@ -77,15 +77,15 @@ fn three_store_hosts_make_a_cell_whose_offices_ask_their_own_site_first() {
 
     let hosts = format!("{THREE}{stores}192.0.2.6:3000 tokyo store=0\n");
     let listing = run(&folder, &hosts).unwrap();
-    let offices = listing.directory.cells[&CellId(0)].offices.iter();
-    let offices: Vec<_> = offices.map(|&office| listing.directory.relay_name(office)).collect();
-    assert_eq!(offices, ["london/0", "tokyo/0", "london/1"]);
+    let proxies = listing.directory.cells[&CellId(0)].proxies.iter();
+    let proxies: Vec<_> = proxies.map(|&proxy| listing.directory.relay_name(proxy)).collect();
+    assert_eq!(proxies, ["london/0", "tokyo/0", "london/1"]);
     let endpoints = ["192.0.2.6:3000", "192.0.2.1:2379", "192.0.2.5:2379"].map(String::from);
-    let office = Config::read(&folder.path().join("out/tokyo-0/relay.toml")).unwrap();
-    let Backend::Etcd { tls, .. } = office.mailbox[0].store.backend.clone() else { panic!("not a cell") };
+    let proxy = Config::read(&folder.path().join("out/tokyo-0/relay.toml")).unwrap();
+    let Backend::Etcd { tls, .. } = proxy.mailbox[0].store.backend.clone() else { panic!("not a cell") };
     let backend = Backend::Etcd { endpoints: endpoints.clone().into(), tls };
     assert_eq!(
-        office.mailbox[0].store,
+        proxy.mailbox[0].store,
         mailbox::Config { backend, ..mailbox::Config::etcd(endpoints.into()) }
     );
     let node = store::Config::read(&folder.path().join("out/store-0-2/store.toml")).unwrap();
@@ -94,7 +94,7 @@ fn three_store_hosts_make_a_cell_whose_offices_ask_their_own_site_first() {
 }
 
 #[tokio::test]
-async fn a_cell_beyond_loopback_serves_its_offices_and_no_stranger() {
+async fn a_cell_beyond_loopback_serves_its_proxies_and_no_stranger() {
     let folder = TempDir::new().unwrap();
     let stores = "192.0.2.1 london store=0\n192.0.2.5 london store=0\n192.0.2.6 london store=0\n";
     run(&folder, &format!("{THREE}{stores}")).unwrap();
@@ -115,14 +115,14 @@ async fn a_cell_beyond_loopback_serves_its_offices_and_no_stranger() {
     }
     let relay = Settings::load(&folder.path().join("out/london-0/relay.toml")).unwrap().config;
     let Backend::Etcd { tls, .. } = relay.mailbox[0].store.backend.clone() else { panic!("not a cell") };
-    let [office, stranger] = [tls, None].map(|tls| {
+    let [proxy, stranger] = [tls, None].map(|tls| {
         let backend = Backend::Etcd { endpoints: endpoints.clone(), tls };
         Mailbox::open(&mailbox::Config { backend, ..relay.mailbox[0].store }).unwrap()
     });
 
     let (leg, began) = (Leg { call: CallId(1), party: Party::A }, Instant::now());
-    while office.answer(leg, Request::fetch(1)).await.is_empty() {
-        assert!(began.elapsed().as_secs() < 60, "the cell never served its office");
+    while proxy.answer(leg, Request::fetch(1)).await.is_empty() {
+        assert!(began.elapsed().as_secs() < 60, "the cell never served its proxy");
     }
     assert_eq!(stranger.answer(leg, Request::fetch(1)).await, []);
 }

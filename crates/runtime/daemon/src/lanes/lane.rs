@@ -6,7 +6,7 @@ use relay::{Event, MailJob, READING, Relay, Setup};
 use wire::{Instant, Outbox, Span};
 
 use super::busy::{Busy, thread_time};
-use super::{Door, Plan, Services, Spares, Traffic};
+use super::{LaneHandle, Plan, Services, Spares, Traffic};
 use crate::secrets;
 use crate::tunnel::{Port, is_tunnelled};
 use crate::udp::{Inbox, Sender, Socket};
@@ -33,7 +33,7 @@ pub(crate) struct Lane {
     spares: Arc<Spares>,
     tunnel: Port,
     traffic: Traffic,
-    door: Door,
+    lane_handle: LaneHandle,
     services: Services,
     plan: Plan,
     course: Course,
@@ -51,7 +51,7 @@ impl Lane {
         socket: Arc<Socket>,
         spares: Arc<Spares>,
         tunnel: Port,
-        door: Door,
+        lane_handle: LaneHandle,
         services: Services,
         plan: Plan,
     ) -> Self {
@@ -62,7 +62,7 @@ impl Lane {
             spares,
             tunnel,
             traffic: Traffic::default(),
-            door,
+            lane_handle,
             services,
             plan,
             course: Course::Serving,
@@ -85,7 +85,7 @@ impl Lane {
                 Event::Page(leg, message) => self.services.pages.deliver(leg, message),
                 news => {
                     self.traffic.unlogged +=
-                        u64::from(self.services.news.try_send((self.door.number, news)).is_err())
+                        u64::from(self.services.news.try_send((self.lane_handle.number, news)).is_err())
                 }
             }
         }
@@ -148,9 +148,9 @@ impl Lane {
     /// Mail that goes unanswered, for want of a store or of room in a queue, is asked again by its caller.
     fn post(&self, MailJob { cell, leg, request, reply_to }: MailJob) {
         let Some(mailbox) = self.services.mailboxes.get(&cell) else { return };
-        let door = self.door.clone();
+        let lane_handle = self.lane_handle.clone();
         mailbox.ask(leg, request, move |replies| {
-            door.offer(move |lane, now| {
+            lane_handle.offer(move |lane, now| {
                 replies.into_iter().for_each(|reply| lane.relay.handle_mail(now, reply_to, reply))
             });
         });

@@ -31,7 +31,7 @@ use crate::udp::{BUFFER_BYTES, Bell, Socket};
 use crate::web::Pages;
 use crate::{Problem, Settings};
 
-/// Orders that may wait for one lane: the mailbox answers a whole commit's letters at once.
+/// Orders that may wait for one lane: the mailbox answers a whole commit's fragments at once.
 const WAITING_ORDERS: usize = 8_192;
 
 type Order = Box<dyn FnOnce(&mut Lane, Instant) + Send>;
@@ -91,14 +91,14 @@ impl Plan {
 
 /// The way to one lane.
 #[derive(Clone)]
-pub(crate) struct Door {
+pub(crate) struct LaneHandle {
     number: u8,
     orders: mpsc::Sender<Order>,
     bell: Arc<Bell>,
     tunnel: Entrance,
 }
 
-impl Door {
+impl LaneHandle {
     /// Runs `question` on the lane's thread. `None` if that thread has died.
     pub async fn ask<T: Send + 'static>(
         &self,
@@ -119,7 +119,7 @@ impl Door {
 }
 
 /// All of a relay's lanes.
-pub(crate) struct Lanes(Vec<Door>);
+pub(crate) struct Lanes(Vec<LaneHandle>);
 
 impl Lanes {
     /// Opens the sockets and starts the threads.
@@ -130,17 +130,23 @@ impl Lanes {
         let worker =
             |_| Ok(Worker { lanes: Vec::new(), bell: Arc::new(Bell::new()?), clock: services.clock });
         let workers: std::io::Result<Vec<_>> = (0..cores.min(sockets.len())).map(worker).collect();
-        let (mut workers, mut doors) = (workers.map_err(Problem::exhausted)?, Vec::new());
+        let (mut workers, mut lane_handles) = (workers.map_err(Problem::exhausted)?, Vec::new());
         for ((socket, number), turn) in sockets.into_iter().zip(0..).zip((0..workers.len()).cycle()) {
             let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
             let bell = workers[turn].bell.clone();
             let (port, tunnel) = Port::new(bell.clone());
-            let door = Door { number, orders, bell, tunnel };
+            let lane_handle = LaneHandle { number, orders, bell, tunnel };
             let plan = Plan::new(settings, number);
-            let lane =
-                Lane::new(Arc::new(socket), spares.clone(), port, door.clone(), services.clone(), plan);
+            let lane = Lane::new(
+                Arc::new(socket),
+                spares.clone(),
+                port,
+                lane_handle.clone(),
+                services.clone(),
+                plan,
+            );
             workers[turn].lanes.push((lane, waiting));
-            doors.push(door);
+            lane_handles.push(lane_handle);
         }
         for (number, worker) in workers.into_iter().enumerate() {
             thread::Builder::new()
@@ -148,21 +154,21 @@ impl Lanes {
                 .spawn(|| worker.run())
                 .map_err(Problem::exhausted)?;
         }
-        Ok(Self(doors))
+        Ok(Self(lane_handles))
     }
 
     /// The lane that carries `call`.
-    pub fn of(&self, call: wire::CallId) -> &Door {
+    pub fn of(&self, call: wire::CallId) -> &LaneHandle {
         &self.0[usize::from(call.lane(self.0.len() as u8))]
     }
 
     /// For each lane in order, the way in for datagrams that come over TCP.
     pub fn entrances(&self) -> Vec<Entrance> {
-        self.0.iter().map(|door| door.tunnel.clone()).collect()
+        self.0.iter().map(|lane_handle| lane_handle.tunnel.clone()).collect()
     }
 
     /// The lane to ask about the world, which they all measure alike.
-    pub fn first(&self) -> &Door {
+    pub fn first(&self) -> &LaneHandle {
         &self.0[0]
     }
 
@@ -171,20 +177,20 @@ impl Lanes {
         &self,
         question: impl FnOnce(&mut Lane, Instant) -> T + Copy + Send + 'static,
     ) -> Option<Vec<T>> {
-        join_all(self.0.iter().map(|door| door.ask(question))).await.into_iter().collect()
+        join_all(self.0.iter().map(|lane_handle| lane_handle.ask(question))).await.into_iter().collect()
     }
 
     /// Hands each lane its share of reloaded settings.
     pub async fn follow(&self, settings: &Settings) {
-        for door in &self.0 {
-            let plan = Plan::new(settings, door.number);
-            door.ask(|lane, now| lane.follow(now, plan)).await;
+        for lane_handle in &self.0 {
+            let plan = Plan::new(settings, lane_handle.number);
+            lane_handle.ask(|lane, now| lane.follow(now, plan)).await;
         }
     }
 
     /// Returns if a lane's thread panics.
     pub async fn died(&self) {
-        select_all(self.0.iter().map(|door| Box::pin(door.orders.closed()))).await;
+        select_all(self.0.iter().map(|lane_handle| Box::pin(lane_handle.orders.closed()))).await;
     }
 }
 

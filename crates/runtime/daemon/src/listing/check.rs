@@ -217,21 +217,21 @@ impl Reader<'_> {
     }
 
     fn add_cell(&mut self, key: &str, cell: &format::Cell) -> Result<(), Problem> {
-        let offices = each(&format!("{key}.offices"), &cell.offices, |key, name| {
+        let proxies = each(&format!("{key}.proxies"), &cell.proxies, |key, name| {
             let unknown = || {
                 self.document.problem(key, format!("there is no relay `{name}`"), "name one as SITE/NUMBER")
             };
             self.directory.relay_named(name).ok_or_else(unknown)
         })?;
-        if offices.is_empty() {
+        if proxies.is_empty() {
             return self.refuse(
                 key,
-                "offices",
+                "proxies",
                 "nothing can reach this cell",
                 "list the relays that have its [[mailbox]]",
             );
         }
-        if self.directory.cells.insert(cell.id, Cell { offices }).is_some() {
+        if self.directory.cells.insert(cell.id, Cell { proxies }).is_some() {
             return self.refuse(key, "id", "another cell has this id", "give each cell its own id");
         }
         Ok(())

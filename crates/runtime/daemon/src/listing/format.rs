@@ -64,7 +64,7 @@ pub struct Link {
 #[serde(deny_unknown_fields)]
 pub struct Cell {
     pub id: CellId,
-    pub offices: Vec<String>,
+    pub proxies: Vec<String>,
 }
 
 impl From<&Listing> for File {
@@ -104,7 +104,7 @@ impl From<&Listing> for File {
         });
         let cells = directory.cells.iter().map(|(&id, cell)| Cell {
             id,
-            offices: cell.offices.iter().map(|&office| directory.relay_name(office)).collect(),
+            proxies: cell.proxies.iter().map(|&proxy| directory.relay_name(proxy)).collect(),
         });
         Self {
             issuers: directory.issuers.clone(),

@@ -32,7 +32,7 @@ between = ["london", "paris"]
 mbps = 200
 [[cell]]
 id = 0
-offices = ["paris/3"]
+proxies = ["paris/3"]
 "#;
 
 fn parse(text: &str) -> Result<Listing, Problem> {

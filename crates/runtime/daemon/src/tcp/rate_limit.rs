@@ -6,7 +6,7 @@ use wire::{Bucket, Instant, Rate, Span};
 
 use super::Source;
 
-/// 100 connections a second after a burst of 200, as from a large office behind one NAT. Each is charged as one
+/// 100 connections a second after a burst of 200, as from a large proxy behind one NAT. Each is charged as one
 /// byte. Their TLS handshakes take about a twentieth of a core.
 const RATE: Rate = Rate(100 * 8);
 const BURST: Span = Span::from_secs(2);

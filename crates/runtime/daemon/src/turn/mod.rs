@@ -34,12 +34,12 @@ type Order = Box<dyn FnOnce(&mut Worker, Instant) + Send>;
 
 /// The way to the worker's thread.
 #[derive(Clone)]
-struct Door {
+struct WorkerHandle {
     orders: mpsc::Sender<Order>,
     bell: Arc<Bell>,
 }
 
-impl Door {
+impl WorkerHandle {
     async fn tell(&self, order: impl FnOnce(&mut Worker, Instant) + Send + 'static) {
         self.orders.send(Box::new(order)).await.ok();
         self.bell.ring();
@@ -48,7 +48,7 @@ impl Door {
 
 /// A running TURN server.
 pub(crate) struct Turn {
-    door: Door,
+    worker_handle: WorkerHandle,
     tls: watch::Sender<Tls>,
     /// For connections that come by the port that all services share.
     pub service: Service,
@@ -61,15 +61,22 @@ impl Turn {
         // Without that it only makes fewer allocations.
         open_more_files().ok();
         let (orders, to_obey) = mpsc::channel(WAITING_ORDERS);
-        let door = Door { orders, bell: Arc::new(Bell::new().map_err(Problem::exhausted)?) };
+        let worker_handle = WorkerHandle { orders, bell: Arc::new(Bell::new().map_err(Problem::exhausted)?) };
         let (tls, certificates) = watch::channel(keys.tls.clone());
 
         let sockets = Sockets::bind(config.listen, settings.member().address.ip())?;
         let plan = plan(settings, config, keys);
         let server = Server::new(clock.now(), clock.unix().as_secs(), plan, secrets::random().0);
-        Worker::start(server, sockets, settings.config.listen.ip(), clock, door.bell.clone(), to_obey)?;
-        let service = streams::start(config, door.clone(), certificates)?;
-        Ok(Some(Self { door, tls, service }))
+        Worker::start(
+            server,
+            sockets,
+            settings.config.listen.ip(),
+            clock,
+            worker_handle.bell.clone(),
+            to_obey,
+        )?;
+        let service = streams::start(config, worker_handle.clone(), certificates)?;
+        Ok(Some(Self { worker_handle, tls, service }))
     }
 
     /// Takes up reloaded files. Connections keep the certificate that they began with.
@@ -77,12 +84,12 @@ impl Turn {
         let Some((config, keys)) = settings.turn() else { return };
         self.tls.send_replace(keys.tls.clone());
         let plan = plan(settings, config, keys);
-        self.door.tell(|worker, _| worker.server.follow(plan)).await;
+        self.worker_handle.tell(|worker, _| worker.server.follow(plan)).await;
     }
 
     /// Makes no more allocations, and returns when those that it has have ended.
     pub async fn drain(&self) {
-        self.door.tell(|worker, _| worker.server.drain()).await;
+        self.worker_handle.tell(|worker, _| worker.server.drain()).await;
         while self.figures().await.is_some_and(|(_, population)| population.allocations > 0) {
             tokio::time::sleep(DRAIN_POLL).await;
         }
@@ -90,7 +97,7 @@ impl Turn {
 
     pub async fn figures(&self) -> Option<(Counters, Population)> {
         let (reply, answer) = oneshot::channel();
-        self.door
+        self.worker_handle
             .tell(|worker, _| _ = reply.send((worker.server.counters(), worker.server.population())))
             .await;
         answer.await.ok()
@@ -98,7 +105,7 @@ impl Turn {
 
     /// Returns if its thread panics.
     pub async fn died(&self) {
-        self.door.orders.closed().await;
+        self.worker_handle.orders.closed().await;
     }
 }
 

@@ -6,7 +6,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::{mpsc, oneshot, watch};
 use turn::Client;
 
-use super::{Door, TurnConfig};
+use super::{TurnConfig, WorkerHandle};
 use crate::Problem;
 use crate::tcp::{self, Accepted, Acceptor, Protocol, Service, Tls};
 
@@ -30,7 +30,11 @@ impl Connection {
 }
 
 /// Listens, and serves the connections on a new thread.
-pub(super) fn start(config: &TurnConfig, door: Door, tls: watch::Receiver<Tls>) -> Result<Service, Problem> {
+pub(super) fn start(
+    config: &TurnConfig,
+    worker_handle: WorkerHandle,
+    tls: watch::Receiver<Tls>,
+) -> Result<Service, Problem> {
     let others = config.also_listen.iter().map(|&address| tcp::bind("turn.also_listen", address));
     let listeners = [tcp::bind("turn.listen", config.listen)].into_iter().chain(others);
     let (acceptor, service) = Acceptor::new(Protocol::Turn);
@@ -38,23 +42,26 @@ pub(super) fn start(config: &TurnConfig, door: Door, tls: watch::Receiver<Tls>) 
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Problem::exhausted)?;
     let thread = std::thread::Builder::new().name("turn-streams".into());
-    thread.spawn(move || runtime.block_on(serve(acceptor, door))).map(|_| service).map_err(Problem::exhausted)
+    thread
+        .spawn(move || runtime.block_on(serve(acceptor, worker_handle)))
+        .map(|_| service)
+        .map_err(Problem::exhausted)
 }
 
-async fn serve(mut acceptor: Acceptor, door: Door) {
+async fn serve(mut acceptor: Acceptor, worker_handle: WorkerHandle) {
     for number in 0.. {
         let Some(Accepted { from, stream }) = acceptor.next().await else { return };
         let client = Client { address: from, connection: Some(number) };
         let ((messages, to_write), (hold, let_go)) = (mpsc::channel(WAITING_MESSAGES), oneshot::channel());
         let connection = Connection { messages, _hold: hold, was_idle: false };
-        door.tell(move |worker, _| worker.connect(client, connection)).await;
-        let door = door.clone();
+        worker_handle.tell(move |worker, _| worker.connect(client, connection)).await;
+        let worker_handle = worker_handle.clone();
         tokio::spawn(async move {
             tokio::select! {
-                _ = converse(stream, client, &door, to_write) => {}
+                _ = converse(stream, client, &worker_handle, to_write) => {}
                 _ = let_go => {}
             }
-            door.tell(move |worker, now| worker.disconnect(now, client)).await;
+            worker_handle.tell(move |worker, now| worker.disconnect(now, client)).await;
         });
     }
 }
@@ -62,7 +69,7 @@ async fn serve(mut acceptor: Acceptor, door: Door) {
 async fn converse(
     stream: impl AsyncRead + AsyncWrite,
     client: Client,
-    door: &Door,
+    worker_handle: &WorkerHandle,
     mut to_write: mpsc::Receiver<Vec<u8>>,
 ) -> io::Result<()> {
     let (reader, mut writer) = tokio::io::split(stream);
@@ -74,21 +81,26 @@ async fn converse(
         Ok(())
     };
     tokio::select! {
-        ended = read(BufReader::new(reader), client, door) => ended,
+        ended = read(BufReader::new(reader), client, worker_handle) => ended,
         ended = write => ended,
     }
 }
 
-async fn read(mut reader: impl AsyncRead + Unpin, client: Client, door: &Door) -> io::Result<()> {
+async fn read(
+    mut reader: impl AsyncRead + Unpin,
+    client: Client,
+    worker_handle: &WorkerHandle,
+) -> io::Result<()> {
     loop {
         let mut head = [0; 4];
         reader.read_exact(&mut head).await?;
         let mut message = head.to_vec();
         message.resize(turn::framed_length(head).ok_or(io::ErrorKind::InvalidData)?, 0);
         reader.read_exact(&mut message[head.len()..]).await?;
-        door.tell(move |worker, now| {
-            worker.server.handle_client(now, now, client, &message, &mut worker.sockets)
-        })
-        .await;
+        worker_handle
+            .tell(move |worker, now| {
+                worker.server.handle_client(now, now, client, &message, &mut worker.sockets)
+            })
+            .await;
     }
 }

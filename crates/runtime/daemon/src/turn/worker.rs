@@ -126,9 +126,9 @@ impl Worker {
     fn read_clients(&mut self, listener: &Socket, inbox: &mut Inbox, due: Instant) {
         let began = self.clock.now();
         self.read(listener, inbox, |worker, now, address, datagram| {
-            let born = if worker.is_behind || now > due + STALL { worker.caught_up } else { now };
+            let sent_at = if worker.is_behind || now > due + STALL { worker.caught_up } else { now };
             let client = Client { address, connection: None };
-            worker.server.handle_client(now, born, client, datagram, &mut worker.sockets);
+            worker.server.handle_client(now, sent_at, client, datagram, &mut worker.sockets);
         });
         self.is_behind = inbox.is_full();
         if !self.is_behind {

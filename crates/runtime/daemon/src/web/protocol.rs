@@ -5,7 +5,7 @@ use relay::{ForPage, PageRoute, PageStatus};
 use serde::{Deserialize, Serialize};
 use wire::RelayId;
 use wire::access::Reason;
-use wire::mail::{Letter, MAX_LETTER, Reply};
+use wire::mail::{MAX_FRAGMENT, MessageFragment, Reply};
 
 /// From a page. Any may be lost on its way through the overlay, so a page asks until it is answered.
 #[derive(Deserialize)]
@@ -15,9 +15,9 @@ pub(super) enum Up {
     Status { stand_by: bool },
     /// For the other party's page, which is thought to be at the relay `to`.
     Note { to: Option<RelayId>, body: Sealed },
-    /// Stores a letter in the call's mailbox.
+    /// Stores a fragment in the call's mailbox.
     Put { attempt: u8, number: u64, body: Sealed },
-    /// Asks for the other party's letters, from a number on.
+    /// Asks for the other party's fragments, from a number on.
     Fetch { attempt: u8, from: u64, copy: u8 },
 }
 
@@ -44,7 +44,8 @@ pub(super) enum Down {
         number: u64,
         reason: String,
     },
-    Letter {
+    #[serde(rename = "letter")]
+    MessageFragment {
         number: u64,
         body: Sealed,
     },
@@ -80,8 +81,8 @@ impl From<ForPage> for Down {
             ForPage::Note(from, body) => Self::Note { from, body: Sealed(body) },
             ForPage::Mail(Reply::Stored(number, stamp)) => Self::Stored { number, stamp },
             ForPage::Mail(Reply::Rejected(number, why)) => Self::Rejected { number, reason: why.to_string() },
-            ForPage::Mail(Reply::Letter(Letter { number, body })) => {
-                Self::Letter { number, body: Sealed(body) }
+            ForPage::Mail(Reply::MessageFragment(MessageFragment { number, body })) => {
+                Self::MessageFragment { number, body: Sealed(body) }
             }
             ForPage::Mail(Reply::Fetched { from, highest, expired, own_highest, found }) => {
                 Self::Fetched { from, highest, own_highest, found, expired }
@@ -98,7 +99,7 @@ pub(super) struct Sealed(pub Vec<u8>);
 impl TryFrom<String> for Sealed {
     type Error = &'static str;
     fn try_from(text: String) -> Result<Self, Self::Error> {
-        let bytes = BASE64_STANDARD.decode(text).ok().filter(|bytes| bytes.len() <= MAX_LETTER);
+        let bytes = BASE64_STANDARD.decode(text).ok().filter(|bytes| bytes.len() <= MAX_FRAGMENT);
         bytes.map(Self).ok_or("this is not Base64, or is too long")
     }
 }

@@ -10,7 +10,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, WebSocketConfig};
 use tokio_tungstenite::{WebSocketStream, accept_async_with_config};
 use wire::access::LONGEST_CALL_S;
-use wire::mail::{Letter, Request};
+use wire::mail::{MessageFragment, Request};
 use wire::{Bucket, Claims, Rate, Span};
 
 use super::pages::Inbox;
@@ -18,7 +18,7 @@ use super::protocol::{Down, Up};
 use crate::node::Node;
 use crate::tcp::Stream;
 
-/// A token, or a letter in Base64 with its JSON around it.
+/// A token, or a fragment in Base64 with its JSON around it.
 const LONGEST_MESSAGE: usize = 2_048;
 
 /// For the HTTP upgrade and the token: two round trips, and time for TCP to resend.
@@ -118,7 +118,9 @@ impl Socket {
         let Message::Text(text) = message else { return (!message.is_binary()).then_some(()) };
         let (page, lane) = (self.claims.clone(), self.node.lanes.of(self.claims.leg().call));
         let (attempt, request) = match serde_json::from_str(&text).ok()? {
-            Up::Put { attempt, number, body } => (attempt, Request::put(Letter { number, body: body.0 })),
+            Up::Put { attempt, number, body } => {
+                (attempt, Request::put(MessageFragment { number, body: body.0 }))
+            }
             Up::Fetch { attempt, from, copy } => (attempt, Request::Fetch { from, copy }),
             Up::Note { to, body } => {
                 return lane.ask(move |lane, now| lane.relay.handle_page_note(now, &page, to, &body.0)).await;

@@ -119,7 +119,7 @@ export class WorldMap {
       const figures = `${millis(link.delay_ms)} · ${percent(link.loss)} loss · ${percent(link.load)} load`;
       return {
         href: address("link", ...link.ends),
-        text: `${link.ends.join(" – ")}\n${works(link) ? figures : link.standing}`,
+        text: `${link.ends.join(" – ")}\n${works(link) ? figures : link.link_status}`,
       };
     }
   }

@@ -34,7 +34,7 @@ export function callPanel({ fleet, call, legs, leg }) {
     tiles({
       "one way": millis(access + delayOf(leg.path)),
       reroutes: count(leg.reroutes),
-      frames: count(leg.frames_up + leg.frames_down),
+      packets: count(leg.packets_up + leg.packets_down),
     }),
     section("Path", millis(delayOf(leg.path)), h("div.way", primary)),
     section("Backup", backup ? millis(delayOf(leg.backup)) : "", backup || h("p", "It has none.")),

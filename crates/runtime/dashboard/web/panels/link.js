@@ -12,7 +12,7 @@ export function linkPanel({ fleet, link }) {
   return [
     title(target.join(" – "), [
       "Link, by its worse direction: ",
-      h(`span.${wrong?.tone ?? "good"}`, wrong?.text ?? link.standing),
+      h(`span.${wrong?.tone ?? "good"}`, wrong?.text ?? link.link_status),
     ]),
     tiles(Object.fromEntries(Object.entries(METRICS).map(figure))),
     fleet.isLab &&

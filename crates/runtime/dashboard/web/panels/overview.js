@@ -25,7 +25,7 @@ export function totals({ fleet }) {
       total("seen"),
       unseen ? `relays ready, ${count(unseen)} not yet asked` : "relays ready",
     ),
-    part(fleet.links.filter((link) => link.standing !== "down").length, fleet.links.length, "links up"),
+    part(fleet.links.filter((link) => link.link_status !== "down").length, fleet.links.length, "links up"),
     figure(count(calls), calls === 1 ? "call" : "calls"),
     figure(rate(total("mbps")), "between relays"),
   ];

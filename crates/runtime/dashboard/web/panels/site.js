@@ -40,7 +40,7 @@ function relayRow(fleet, relay) {
     "div.row",
     { title: relay.problem ?? `${rate(relay.mbps)}; standby for ${count(relay.standbys)} callers` },
     h(`span.dot.${TONES[relay.state]}`),
-    h("span.wide", relay.name, " ", relay.steward && h("span.tag", "steward")),
+    h("span.wide", relay.name, " ", relay.leader && h("span.tag", "leader")),
     relay.state !== "ready" && h(`span.${TONES[relay.state]}`, isSilent ? "no answer" : relay.state),
     !isSilent && [
       relay.problem && h("span.warn", "bad reload"),

@@ -71,8 +71,8 @@ impl Client {
         self.call("/etcdserverpb.KV/Compact", Compact { revision, physical: true }).await
     }
 
-    pub async fn grant(&self, life: Duration) -> Result<i64, Status> {
-        let grant = Grant { ttl_s: life.as_secs_f64().ceil() as i64 };
+    pub async fn grant(&self, lifetime: Duration) -> Result<i64, Status> {
+        let grant = Grant { ttl_s: lifetime.as_secs_f64().ceil() as i64 };
         self.call("/etcdserverpb.Lease/LeaseGrant", grant).await.map(|granted: Granted| granted.lease)
     }
 

@@ -1,4 +1,4 @@
-//! Which of a cell's nodes an office talks to.
+//! Which of a cell's nodes a proxy talks to.
 //!
 //! A request to a paused node, or one passed on to a paused leader, is never answered and never refused.
 //! So every node is asked how it is, all the time, and work starts over as soon as the choice of node

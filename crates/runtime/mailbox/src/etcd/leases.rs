@@ -11,17 +11,17 @@ use tonic::Status;
 
 use super::Client;
 use crate::Limits;
-use crate::desk::PATIENCE;
+use crate::frontend::PATIENCE;
 
 /// etcd deletes a lease's keys in one step, and takes no writes meanwhile: 300,000 stall it for 3 s.
 const MAX_KEYS: usize = 2_000;
 
 /// A lease takes keys for this fraction of their life, which is how much too long they may be kept.
-const WINDOWS_IN_A_LIFE: u32 = 16;
+const WINDOWS_IN_A_LIFETIME: u32 = 16;
 
 /// Hands out leases for keys that must live for one given time.
 pub struct Leases {
-    life: Duration,
+    lifetime: Duration,
     window: Duration,
     open: Mutex<Option<(Lease, usize)>>,
 }
@@ -34,22 +34,26 @@ pub struct Lease {
 }
 
 impl Lease {
-    /// Whether a key acknowledged now gets its full life. It doesn't if the office stalled meanwhile.
+    /// Whether a key acknowledged now gets its full life. It doesn't if the proxy stalled meanwhile.
     pub fn is_fresh(self) -> bool {
         Instant::now() < self.closes + PATIENCE
     }
 }
 
 impl Leases {
-    pub fn for_letters(limits: Limits) -> Self {
-        let life = limits.letter_life();
-        Self { life, window: (life / WINDOWS_IN_A_LIFE).max(Duration::from_secs(1)), open: Mutex::default() }
+    pub fn for_fragments(limits: Limits) -> Self {
+        let lifetime = limits.fragment_lifetime();
+        Self {
+            lifetime,
+            window: (lifetime / WINDOWS_IN_A_LIFETIME).max(Duration::from_secs(1)),
+            open: Mutex::default(),
+        }
     }
 
-    /// A letter can outstay its life by a window, and its ledger must outlast it all the same.
+    /// A fragment can outstay its life by a window, and its ledger must outlast it all the same.
     pub fn for_ledgers(limits: Limits) -> Self {
-        let letters = Self::for_letters(limits);
-        Self { life: limits.ledger_life() + letters.window, ..letters }
+        let fragments = Self::for_fragments(limits);
+        Self { lifetime: limits.ledger_lifetime() + fragments.window, ..fragments }
     }
 
     /// A lease with room for `keys`.
@@ -63,7 +67,7 @@ impl Leases {
             return Ok(*lease);
         }
         let closes = Instant::now() + self.window;
-        let lease = Lease { id: client.grant(self.life + self.window + PATIENCE).await?, closes };
+        let lease = Lease { id: client.grant(self.lifetime + self.window + PATIENCE).await?, closes };
         *open = Some((lease, keys));
         Ok(lease)
     }

@@ -1,7 +1,7 @@
-//! The mailbox in a cell of etcd nodes, which several offices write to at once.
+//! The mailbox in a cell of etcd nodes, which several proxies write to at once.
 //!
 //! A batch of puts takes two requests. The first reads each sender's account from the nearest node.
-//! The second writes each sender's letters and ledger, if that ledger is still the one that was read.
+//! The second writes each sender's fragments and ledger, if that ledger is still the one that was read.
 //! Every put rewrites the ledger, so this one test covers write-if-absent, the quota and stale reads.
 //!
 //! etcd does not notice when a bit of its database flips. So whatever looks wrong on one node is read from the next.
@@ -25,13 +25,13 @@ use tonic::transport::Endpoint;
 use tonic::{Code, Status};
 use tracing::{debug, warn};
 use wire::Leg;
-use wire::mail::{FETCH_LIMIT, Letter, Rejection, Request};
+use wire::mail::{FETCH_LIMIT, MessageFragment, Rejection, Request};
 
-use crate::desk::Job;
+use crate::frontend::Job;
 use crate::rules::{Account, Ledger, receipt};
 use crate::{Limits, keys};
 
-/// Batches in flight from one office. With 60 ms to commit, that is 8,000 letters a second.
+/// Batches in flight from one proxy. With 60 ms to commit, that is 8,000 fragments a second.
 pub const CLERKS: usize = 8;
 /// Requests in a batch. A put takes two operations, and etcd allows 128 in a transaction.
 const BATCH: usize = 60;
@@ -45,20 +45,20 @@ const FAIR_CHANCE: Duration = Duration::from_secs(1);
 
 /// Works through `queues`, with one clerk for each.
 pub async fn serve(endpoints: Vec<Endpoint>, limits: Limits, queues: Vec<mpsc::Receiver<Job>>) {
-    let office = Arc::new(Office {
+    let proxy = Arc::new(Proxy {
         contact: Contact::new(&endpoints),
-        letter_leases: Leases::for_letters(limits),
+        fragment_leases: Leases::for_fragments(limits),
         ledger_leases: Leases::for_ledgers(limits),
         quota: limits.quota,
     });
     for queue in queues {
-        tokio::spawn(office.clone().clerk(queue));
+        tokio::spawn(proxy.clone().clerk(queue));
     }
 }
 
-struct Office {
+struct Proxy {
     contact: Contact,
-    letter_leases: Leases,
+    fragment_leases: Leases,
     ledger_leases: Leases,
     quota: u64,
 }
@@ -68,12 +68,12 @@ struct Draft {
     account: Account,
     /// When the ledger was last written, or 0.
     revision: i64,
-    letters: BTreeMap<u64, Vec<u8>>,
-    /// The jobs that wait for it, by their place in the batch, and whether each letter was there before.
+    fragments: BTreeMap<u64, Vec<u8>>,
+    /// The jobs that wait for it, by their place in the batch, and whether each fragment was there before.
     jobs: Vec<(usize, bool)>,
 }
 
-impl Office {
+impl Proxy {
     async fn clerk(self: Arc<Self>, mut queue: mpsc::Receiver<Job>) {
         let mut batch = Vec::new();
         while queue.recv_many(&mut batch, BATCH).await > 0 {
@@ -106,7 +106,7 @@ impl Office {
                 debug!(%status, "etcd refused a batch");
                 doubts += usize::from(status.code() == Code::DataLoss);
                 if status.code() == Code::NotFound {
-                    self.letter_leases.forget().await;
+                    self.fragment_leases.forget().await;
                     self.ledger_leases.forget().await;
                 }
                 sleep(PACE).await;
@@ -114,14 +114,14 @@ impl Office {
         }
     }
 
-    /// Leaves open the jobs of any sender whose ledger another office wrote in between.
+    /// Leaves open the jobs of any sender whose ledger another proxy wrote in between.
     async fn store(&self, client: &Client, jobs: &mut [Job]) -> Result<(), Status> {
         let drafts = self.draft(client, jobs).await?;
         if drafts.is_empty() {
             return Ok(());
         }
         let mut settle = |job: usize, verdict| {
-            let replies = jobs[job].put().map(|(_, letter, _)| receipt(letter, verdict));
+            let replies = jobs[job].put().map(|(_, fragment, _)| receipt(fragment, verdict));
             jobs[job].finish(replies.unwrap_or_default());
         };
         match self.write(client, &drafts).await {
@@ -141,25 +141,29 @@ impl Office {
 
     /// Reads the senders' accounts, answers the puts that the rules refuse, and drafts the others.
     async fn draft(&self, client: &Client, jobs: &mut [Job]) -> Result<BTreeMap<Leg, Draft>, Status> {
-        let ranges = jobs.iter().filter_map(Job::put).map(|(sender, letter, _)| {
+        let ranges = jobs.iter().filter_map(Job::put).map(|(sender, fragment, _)| {
             let account =
                 Range { key: keys::ledger(sender), end: keys::end(sender), limit: 1, serializable: true };
             [
                 account,
-                Range { key: keys::letter(sender, letter.number), serializable: true, ..Range::default() },
+                Range {
+                    key: keys::fragment(sender, fragment.number),
+                    serializable: true,
+                    ..Range::default()
+                },
             ]
         });
         let found = read(client, ranges.collect()).await?;
         let mut drafts = BTreeMap::new();
         for (place, (job, [account, stored])) in jobs.iter_mut().zip(found).enumerate() {
-            let Some((sender, letter, claim)) = job.put() else { continue };
+            let Some((sender, fragment, claim)) = job.put() else { continue };
             let draft = drafts.entry(sender).or_insert(Draft::new(sender, &account)?);
             let stored = stored.found.first().map(|entry| &entry.value);
-            let present = stored.or(draft.letters.get(&letter.number)).map(Vec::as_slice);
-            if let Err(why) = draft.account.admit(letter, claim, present, self.quota) {
-                job.finish(receipt(letter, Err(why)));
+            let present = stored.or(draft.fragments.get(&fragment.number)).map(Vec::as_slice);
+            if let Err(why) = draft.account.admit(fragment, claim, present, self.quota) {
+                job.finish(receipt(fragment, Err(why)));
             } else {
-                draft.letters.insert(letter.number, letter.body.clone());
+                draft.fragments.insert(fragment.number, fragment.body.clone());
                 draft.jobs.push((place, stored.is_some()));
             }
         }
@@ -169,9 +173,9 @@ impl Office {
 
     /// Says for each draft whether it is now on a quorum of disks.
     async fn write(&self, client: &Client, drafts: &BTreeMap<Leg, Draft>) -> Result<Vec<bool>, Status> {
-        let letters = drafts.values().map(|draft| draft.letters.len()).sum();
+        let fragments = drafts.values().map(|draft| draft.fragments.len()).sum();
         let (short, long) = tokio::try_join!(
-            self.letter_leases.take(client, letters),
+            self.fragment_leases.take(client, fragments),
             self.ledger_leases.take(client, drafts.len())
         )?;
         let steps =
@@ -196,25 +200,25 @@ impl Draft {
         Ok(Self {
             account: Account { ledger, waiting },
             revision,
-            letters: BTreeMap::new(),
+            fragments: BTreeMap::new(),
             jobs: Vec::new(),
         })
     }
 
-    fn txn(&self, sender: Leg, letter_lease: i64, ledger_lease: i64) -> Txn {
+    fn txn(&self, sender: Leg, fragment_lease: i64, ledger_lease: i64) -> Txn {
         let ledger =
             Put { key: keys::ledger(sender), value: self.account.ledger.encode(), lease: ledger_lease };
-        let letters = self.letters.iter().map(|(&number, body)| Put {
-            key: keys::letter(sender, number),
+        let fragments = self.fragments.iter().map(|(&number, body)| Put {
+            key: keys::fragment(sender, number),
             value: body.clone(),
-            lease: letter_lease,
+            lease: fragment_lease,
         });
         let unchanged = Compare::unchanged(keys::ledger(sender), self.revision);
-        Txn::new(Some(unchanged), letters.chain([ledger]).map(Operation::Put))
+        Txn::new(Some(unchanged), fragments.chain([ledger]).map(Operation::Put))
     }
 }
 
-/// One linearizable read serves many of `jobs`, so each ledger and its letters are of the same moment.
+/// One linearizable read serves many of `jobs`, so each ledger and its fragments are of the same moment.
 ///
 /// What lies under a damaged key looks as if it had expired, so that is believed only as a `second_opinion`.
 async fn fetch(client: &Client, jobs: &mut [Job], second_opinion: bool) -> Result<(), Status> {
@@ -223,21 +227,22 @@ async fn fetch(client: &Client, jobs: &mut [Job], second_opinion: bool) -> Resul
         Request::Put(..) => unreachable!("puts and fetches are batched apart"),
     };
     let ranges = jobs.iter().take(FETCHES_AT_ONCE).map(wanted).map(|(sender, from)| {
-        let (key, end, limit) = (keys::letter(sender, from), keys::end(sender), FETCH_LIMIT as i64);
+        let (key, end, limit) = (keys::fragment(sender, from), keys::end(sender), FETCH_LIMIT as i64);
         let [account, own] =
             [sender, sender.other()].map(|leg| Range { key: keys::ledger(leg), ..Range::default() });
         [account, own, Range { key, end, limit, serializable: false }]
     });
     let found = read(client, ranges.collect()).await?;
-    let answer = |job: &Job, [account, own, letters]: [Ranged; 3]| {
+    let answer = |job: &Job, [account, own, fragments]: [Ranged; 3]| {
         let (sender, from) = wanted(job);
-        let letter = |entry: KeyValue| Letter { number: keys::number(&entry.key), body: entry.value };
-        let letters: Vec<_> = letters.found.into_iter().map(letter).collect();
+        let fragment =
+            |entry: KeyValue| MessageFragment { number: keys::number(&entry.key), body: entry.value };
+        let fragments: Vec<_> = fragments.found.into_iter().map(fragment).collect();
         let (account, own) = (ledger(sender, &account)?.0, ledger(job.asker, &own)?.0);
-        if !account.agrees_with(from, &letters) && !second_opinion {
-            return Err(Status::data_loss("a ledger and its letters disagree"));
+        if !account.agrees_with(from, &fragments) && !second_opinion {
+            return Err(Status::data_loss("a ledger and its fragments disagree"));
         }
-        Ok(account.answer(from, letters, &own))
+        Ok(account.answer(from, fragments, &own))
     };
     let mut outcome = Ok(());
     for (job, found) in jobs.iter_mut().zip(found) {

@@ -24,7 +24,7 @@ pub struct Config {
     /// How long a silent leader is waited for. At least five times the cell's longest round trip.
     #[serde(default = "default_election_ms")]
     pub election_ms: u64,
-    /// The size at which the cell refuses letters. The disk needs twice this, and 1 GiB for the log.
+    /// The size at which the cell refuses fragments. The disk needs twice this, and 1 GiB for the log.
     #[serde(default = "default_quota_mib")]
     pub quota_mib: u64,
     /// A file on another disk, written once the cell has served. While any of the three has one,
@@ -49,7 +49,7 @@ pub struct Config {
 pub struct Listen {
     /// For the other nodes' etcd.
     pub peer: SocketAddr,
-    /// For offices, and for a gate that rejoins.
+    /// For proxies, and for a gate that rejoins.
     pub client: SocketAddr,
     /// For the other nodes' gates.
     pub gate: SocketAddr,

@@ -1,4 +1,4 @@
-//! Keeps a cell's size level, and reopens one that was full once letters have expired.
+//! Keeps a cell's size level, and reopens one that was full once fragments have expired.
 
 use std::time::Duration;
 

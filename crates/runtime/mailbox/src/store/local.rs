@@ -12,7 +12,7 @@ use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 
-use super::{Config, Listen, Node, Standing, inquire};
+use super::{Config, Listen, Node, StoreStatus, inquire};
 
 /// Three `meshline store` processes. They die with this value, or with the thread that started them.
 pub struct LocalCell {
@@ -55,7 +55,7 @@ impl LocalCell {
         &self.configs[place]
     }
 
-    /// What the office beside the store at `place` connects to, nearest first.
+    /// What the proxy beside the store at `place` connects to, nearest first.
     pub fn endpoints(&self, place: usize) -> Vec<String> {
         (0..3).map(|step| self.configs[place].nodes[(place + step) % 3].client.clone()).collect()
     }
@@ -95,7 +95,7 @@ impl LocalCell {
     }
 
     /// How the store at `place` is doing. One that doesn't answer is not serving.
-    pub fn standing(&self, place: usize) -> Standing {
+    pub fn store_status(&self, place: usize) -> StoreStatus {
         inquire(&self.configs[place].listen.gate.to_string()).unwrap_or_default()
     }
 
@@ -103,9 +103,9 @@ impl LocalCell {
     pub fn settle(&self, patience: Duration) -> io::Result<usize> {
         let deadline = Instant::now() + patience;
         while Instant::now() < deadline {
-            let standings = [0, 1, 2].map(|place| self.standing(place));
-            if standings.iter().all(|standing| standing.serving)
-                && let Some(leader) = standings.iter().position(|standing| standing.leader)
+            let store_statuses = [0, 1, 2].map(|place| self.store_status(place));
+            if store_statuses.iter().all(|store_status| store_status.serving)
+                && let Some(leader) = store_statuses.iter().position(|store_status| store_status.leader)
             {
                 return Ok(leader);
             }

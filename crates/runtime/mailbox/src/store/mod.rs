@@ -28,7 +28,7 @@ use std::io;
 
 pub use config::{Config, Listen, Node};
 pub use local::LocalCell;
-pub use report::Standing;
+pub use report::StoreStatus;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::Error;
@@ -39,7 +39,7 @@ pub fn run(config: Config) -> Result<(), Error> {
         let catch = |kind| signal(kind).map_err(Error::system("catch signals"));
         let (mut terminate, mut interrupt) =
             (catch(SignalKind::terminate())?, catch(SignalKind::interrupt())?);
-        let mut gate = gate::Gate::open(config).await?;
+        let mut gate = gate::StartupGate::open(config).await?;
         tokio::select! {
             Err(error) = gate.keep() => return Err(error),
             _ = terminate.recv() => {}
@@ -52,14 +52,14 @@ pub fn run(config: Config) -> Result<(), Error> {
 
 /// Runs the store until the future is dropped. etcd also dies with the thread that polls it.
 pub async fn serve(config: Config) -> Result<Infallible, Error> {
-    gate::Gate::open(config).await?.keep().await
+    gate::StartupGate::open(config).await?.keep().await
 }
 
 /// Asks the gate at `address`, which must not use TLS, how its node is. Blocks for 3 s at most.
-pub fn inquire(address: &str) -> io::Result<Standing> {
+pub fn inquire(address: &str) -> io::Result<StoreStatus> {
     let ask = || {
-        let standing = async { Ok(port::ask(address, None).await?.0.standing) };
-        crate::runtime().map_err(io::Error::other)?.block_on(standing)
+        let store_status = async { Ok(port::ask(address, None).await?.0.store_status) };
+        crate::runtime().map_err(io::Error::other)?.block_on(store_status)
     };
     // On a thread of its own, since a runtime can't be started inside the caller's.
     std::thread::scope(|scope| scope.spawn(ask).join().expect("asking doesn't panic"))

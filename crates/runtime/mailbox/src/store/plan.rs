@@ -12,10 +12,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use super::node::Start;
-use super::wal::{Log, NO_SEAT};
+use super::wal::{Log, NO_MEMBERSHIP};
 
-/// Three founders, a leader's first entry, a node's address and a lease come before any letter.
-const LAST_INDEX_WITHOUT_LETTERS: u64 = 6;
+/// Three founders, a leader's first entry, a node's address and a lease come before any fragment.
+const LAST_INDEX_WITHOUT_FRAGMENTS: u64 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Plan {
@@ -30,7 +30,7 @@ pub struct Plan {
 /// The plan for these three disks, after `failures` that came to nothing. The host depends on the
 /// disks alone, so all three gates agree on it. If there is no plan, the error tells the operator what to do.
 pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Result<Plan, &'static str> {
-    if !logs.iter().flatten().any(|log| may_hold_letters(log)) {
+    if !logs.iter().flatten().any(|log| may_hold_fragments(log)) {
         let start = Start::Found(rand::random());
         return Ok(Plan { host: 0, host_start: start, guest: 1, guest_start: start });
     }
@@ -59,8 +59,8 @@ pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Res
     Ok(Plan { host, host_start: Start::Resume, guest, guest_start })
 }
 
-fn may_hold_letters(log: &Log) -> bool {
-    log.index > LAST_INDEX_WITHOUT_LETTERS
+fn may_hold_fragments(log: &Log) -> bool {
+    log.index > LAST_INDEX_WITHOUT_FRAGMENTS
 }
 
 fn rank(logs: [Option<&Log>; 3], place: usize) -> impl Ord {
@@ -80,10 +80,12 @@ fn of_one_history(mut logs: [Option<&Log>; 3]) -> Result<[Option<&Log>; 3], &'st
         let host = highest(logs)?;
         let strangers = &logs[host].expect("the host has a log").strangers;
         // A copy that has no seat yet only repeats its lender, so it has no say.
-        let has_a_say = |log: &&Log| may_hold_letters(log) && log.member != NO_SEAT;
+        let has_a_say = |log: &&Log| may_hold_fragments(log) && log.member != NO_MEMBERSHIP;
         let others = [(host + 1) % 3, (host + 2) % 3];
         let is_foreign = others.map(|place| {
-            logs[place].filter(has_a_say).map(|log| log.seats().any(|seat| strangers.contains(&seat)))
+            logs[place]
+                .filter(has_a_say)
+                .map(|log| log.memberships().any(|membership| strangers.contains(&membership)))
         });
         let outvoted = match is_foreign {
             [None | Some(false), None | Some(false)] => return Ok(logs),
@@ -138,7 +140,7 @@ mod tests {
         let former = Log { strangers: [3].into(), ..log(4, (9, 900), &[1, 2, 4], &[]) };
         assert_eq!(first_plan([Some(&former), Some(&a), Some(&b)]), (1, 2, Start::Resume));
 
-        let its_copy = Log { member: NO_SEAT, ..former.clone() };
+        let its_copy = Log { member: NO_MEMBERSHIP, ..former.clone() };
         for third in [None, Some(&its_copy)] {
             assert!(plan([Some(&former), Some(&a), third], [false; 3], 0).is_err());
         }
@@ -158,7 +160,7 @@ mod tests {
     }
 
     #[test]
-    fn a_cell_is_founded_only_if_no_disk_can_hold_a_letter() {
+    fn a_cell_is_founded_only_if_no_disk_can_hold_a_fragment() {
         let [barely, used] = [6, 7].map(|index| log(3, (2, index), &[1, 2, 3], &[]));
         assert!(matches!(first_plan([None, None, None]), (0, 1, Start::Found(_))));
         assert!(matches!(first_plan([None, None, Some(&barely)]), (0, 1, Start::Found(_))));

@@ -21,7 +21,7 @@ pub struct Report {
     #[serde(default)]
     pub copying: bool,
     pub phase: Phase,
-    pub standing: Standing,
+    pub store_status: StoreStatus,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ pub struct Invitation {
 
 /// How a store is doing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct StoreStatus {
     /// It is a voter, and knows a leader.
     pub serving: bool,
     /// It is the leader.

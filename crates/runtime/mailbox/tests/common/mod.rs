@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use meshline_mailbox::Mailbox;
-use wire::mail::{Letter, MAX_LETTER, Reply, Request};
+use wire::mail::{MAX_FRAGMENT, MessageFragment, Reply, Request};
 use wire::{CallId, Leg, Party};
 
 /// No step of a test takes this long, even on a busy machine.
@@ -13,12 +13,12 @@ pub fn sender(call: u64) -> Leg {
     Leg { call: CallId(call), party: Party::A }
 }
 
-pub fn letter(number: u64, body: &str) -> Letter {
-    Letter { number, body: body.into() }
+pub fn fragment(number: u64, body: &str) -> MessageFragment {
+    MessageFragment { number, body: body.into() }
 }
 
-pub fn largest(number: u64) -> Letter {
-    Letter { number, body: vec![number as u8; MAX_LETTER] }
+pub fn largest(number: u64) -> MessageFragment {
+    MessageFragment { number, body: vec![number as u8; MAX_FRAGMENT] }
 }
 
 /// Asks until there is an answer, as a caller would.

@@ -7,7 +7,7 @@ use scenario::Scenario;
 use wire::VideoRate;
 
 use super::faults::Faults;
-use super::shelf::Dossier;
+use super::record_index::Dossier;
 use super::stats::{ONE, Weight};
 use super::story::Story;
 use super::time::{Period, Time};
@@ -19,7 +19,7 @@ pub struct Head<'a> {
     pub call: Call,
     pub joined: Time,
     /// If it was admitted.
-    pub life: Option<Period>,
+    pub incarnation: Option<Period>,
     pub refused: bool,
     pub dropped: Option<Time>,
     pub reroutes: Option<u64>,
@@ -46,7 +46,7 @@ pub fn take<'a>(
             dossier,
             call: story.call,
             joined: story.joined(),
-            life: story.life(),
+            incarnation: story.incarnation(),
             refused: story.refused(),
             dropped: story.dropped(),
             reroutes: story.reroutes(),
@@ -58,7 +58,7 @@ pub fn take<'a>(
     let mut heads: Vec<_> = dossiers.par_iter().filter_map(head).collect();
     if heads.len() < dossiers.len() {
         let count = dossiers.len() - heads.len();
-        invalid.push(format!("the records of {count} calls are damaged, or lack one party's diary"));
+        invalid.push(format!("the records of {count} calls are damaged, or lack one party's party record"));
     }
     weigh(&mut heads, faults);
     heads
@@ -68,7 +68,10 @@ pub fn take<'a>(
 /// true number. A sample can then favour the calls that were hit without bending any total.
 fn weigh(heads: &mut [Head], faults: &Faults) {
     let stratum = |head: &Head| -> (Kind, Vec<usize>) {
-        ((head.call.group, head.call.video, head.life.is_some()), faults.hitting(head.call.number).collect())
+        (
+            (head.call.group, head.call.video, head.incarnation.is_some()),
+            faults.hitting(head.call.number).collect(),
+        )
     };
     let mut strata = BTreeMap::<_, (f64, f64)>::new();
     for head in heads.iter() {
@@ -95,8 +98,9 @@ fn weigh(heads: &mut [Head], faults: &Faults) {
 pub struct Concurrency(Vec<(Time, i64)>);
 
 impl Concurrency {
-    pub fn of(lives: impl Iterator<Item = Period>) -> Self {
-        let mut steps: Vec<_> = lives.flat_map(|life| [(life.start, 1), (life.end, -1)]).collect();
+    pub fn of(incarnations: impl Iterator<Item = Period>) -> Self {
+        let mut steps: Vec<_> =
+            incarnations.flat_map(|incarnation| [(incarnation.start, 1), (incarnation.end, -1)]).collect();
         steps.par_sort_unstable();
         let mut up = 0;
         for (_, step) in &mut steps {

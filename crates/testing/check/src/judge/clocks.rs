@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 
-use super::shelf::{Dossier, Machine, Shelf};
+use super::record_index::{Dossier, Machine, RecordIndex};
 use super::story::PARTIES;
 use super::stream::Trace;
 use super::time::{Time, millis, time};
@@ -29,8 +29,8 @@ struct Offset {
 }
 
 /// Moves each machine's time 0 to match the first's, and says how far off the result can be.
-pub fn align(shelf: &mut Shelf, machines: &[Machine]) -> Clocks {
-    let quickest = quickest_packets(shelf);
+pub fn align(record_index: &mut RecordIndex, machines: &[Machine]) -> Clocks {
+    let quickest = quickest_packets(record_index);
     let measured = quickest.iter().filter_map(|(&[from, to], there)| {
         let back = quickest.get(&[to, from])?;
         Some(Comparison {
@@ -52,7 +52,7 @@ pub fn align(shelf: &mut Shelf, machines: &[Machine]) -> Clocks {
         spread_from_known(&comparisons, &mut known);
     }
     let offsets: Vec<Offset> = known.into_iter().flatten().collect();
-    shelf.zeros.iter_mut().zip(&offsets).for_each(|(zero, offset)| *zero += offset.by);
+    record_index.zeros.iter_mut().zip(&offsets).for_each(|(zero, offset)| *zero += offset.by);
 
     // Each pair of machines has its own opinion. How far they differ shows how uneven the two ways really are.
     let disagreement = |it: Comparison| (offsets[it.to].by - offsets[it.from].by - it.ahead.by).abs();
@@ -83,7 +83,7 @@ fn spread_from_known(comparisons: &[Comparison], known: &mut [Option<Offset>]) {
 }
 
 /// The least delay, by the uncorrected clocks, of any packet from each machine to each other.
-fn quickest_packets(shelf: &Shelf) -> BTreeMap<[usize; 2], Time> {
+fn quickest_packets(record_index: &RecordIndex) -> BTreeMap<[usize; 2], Time> {
     let of_call = |&dossier: &Dossier| {
         let [a, b] = PARTIES.map(|party| dossier.machine(party));
         let (a, b) = a.zip(b).filter(|(a, b)| a != b)?;
@@ -94,7 +94,7 @@ fn quickest_packets(shelf: &Shelf) -> BTreeMap<[usize; 2], Time> {
         };
         Some([([a, b], quickest(&at_a, &at_b)), ([b, a], quickest(&at_b, &at_a))])
     };
-    let found: Vec<_> = shelf.dossiers().par_iter().filter_map(of_call).flatten_iter().collect();
+    let found: Vec<_> = record_index.dossiers().par_iter().filter_map(of_call).flatten_iter().collect();
     let mut quickest = BTreeMap::new();
     for (pair, delay) in found.into_iter().filter_map(|(pair, delay)| Some((pair, delay?))) {
         quickest.entry(pair).and_modify(|least| *least = delay.min(*least)).or_insert(delay);

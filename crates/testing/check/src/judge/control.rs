@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::story::Side;
 use super::time::Time;
-use crate::records::diary::Entry;
+use crate::records::party_record::Entry;
 
 /// The messages of one call.
 #[derive(Default)]

@@ -4,7 +4,7 @@ use scenario::{Action, Buffer, CallerHarm, LinkHarm, Scenario, StoreTarget, Worl
 use serde_json::{Value, json};
 use wire::{Rate, SiteId};
 
-use super::shelf::Machine;
+use super::record_index::Machine;
 use super::time::{MS, Period, SECOND, Time, time};
 use crate::{Struck, Target};
 

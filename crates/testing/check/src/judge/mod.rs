@@ -15,7 +15,7 @@ mod outcome;
 mod paths;
 mod promises;
 mod queues;
-mod shelf;
+mod record_index;
 mod stats;
 mod story;
 mod stream;
@@ -36,7 +36,7 @@ use faults::Faults;
 use outcome::{Delays, Outcome, Tally};
 use paths::Paths;
 use queues::{Place, Queue};
-use shelf::{Machine, Shelf};
+use record_index::{Machine, RecordIndex};
 use time::{Periods, Time, millis, time};
 
 /// Calls examined by one thread in one go: enough to make merging their tally a small part of the work.
@@ -61,9 +61,9 @@ pub fn report(machines: &[Machine]) -> Report {
     let (curtain, windows) = (time(scenario.duration), scenario.duration.0.div_ceil(WINDOW.0) as usize);
     let mut invalid = remarks(machines, |run| &run.invalid);
 
-    let mut shelf = Shelf::new(machines, &mut invalid);
-    let clocks = (machines.len() > 1).then(|| clocks::align(&mut shelf, machines));
-    let faults = Faults::new(machines, &shelf.zeros, scenario);
+    let mut record_index = RecordIndex::new(machines, &mut invalid);
+    let clocks = (machines.len() > 1).then(|| clocks::align(&mut record_index, machines));
+    let faults = Faults::new(machines, &record_index.zeros, scenario);
     let network = merged_network(machines);
     let queues = queues::all(&network, world, &faults, windows);
     let overfilled = queues.par_iter().map(|queue| (queue.place, queue.overfilled()));
@@ -72,11 +72,11 @@ pub fn report(machines: &[Machine]) -> Report {
         (Paths::new(world, &faults, curtain), run.mode != Mode::Machines && !scenario.plain);
     let setting = Setting { can_blame_relays, scenario, curtain, paths, faults, overfilled };
 
-    let heads = census::take(&shelf.dossiers(), scenario, &setting.faults, &mut invalid);
+    let heads = census::take(&record_index.dossiers(), scenario, &setting.faults, &mut invalid);
     let (outcomes, tally) = examine(&heads, &setting);
     let (promises, broken) = promises::judge(&setting, &heads, &outcomes);
     let outcomes: Vec<_> = outcomes.iter().collect();
-    let up = Concurrency::of(heads.iter().filter_map(|head| head.life));
+    let up = Concurrency::of(heads.iter().filter_map(|head| head.incarnation));
     let mut delays = Delays::default();
     tally.delays.iter().for_each(|group| delays.merge(group));
     let (links, relays) = queues::figures(&queues, world);
@@ -101,7 +101,7 @@ pub fn report(machines: &[Machine]) -> Report {
         access: figures::access(&outcomes),
         links,
         relays,
-        cpu: figures::cpu(machines, &shelf.zeros, &up),
+        cpu: figures::cpu(machines, &record_index.zeros, &up),
         left_out: figures::left_out(&outcomes),
         faults: (0..setting.faults.strikes.len())
             .map(|i| figures::of_fault(&setting, i, &outcomes))
@@ -156,7 +156,7 @@ fn groups(
     let figures = |index: usize| {
         let heads: Vec<_> = heads.iter().filter(|head| head.call.group == index).collect();
         let outcomes: Vec<_> = outcomes.iter().copied().filter(|o| o.head.call.group == index).collect();
-        let up = Concurrency::of(heads.iter().filter_map(|head| head.life));
+        let up = Concurrency::of(heads.iter().filter_map(|head| head.incarnation));
         figures::of_calls(&heads, &outcomes, &tally.delays[index], &up)
     };
     scenario.groups.iter().enumerate().map(|(index, group)| (group.name.clone(), figures(index))).collect()

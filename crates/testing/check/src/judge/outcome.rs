@@ -105,26 +105,26 @@ impl Tally {
 impl<'a> Outcome<'a> {
     pub fn of(head: &'a Head, setting: &Setting, tally: &mut Tally) -> Self {
         let call = Examination::new(head, setting);
-        let life = call.terms.life;
+        let incarnation = call.terms.incarnation;
         let hitting = setting.faults.hitting(head.call.number);
         let was_hit = hitting.clone().next().is_some();
         let is_excused = hitting.clone().any(|fault| !setting.faults.strikes[fault].changes_last_miles());
         let windows = setting.faults.strikes.iter().enumerate().map(|(index, strike)| {
             let hit = hitting.clone().any(|fault| fault == index);
-            let counts = call.terms.judges(if hit { life } else { strike.window });
+            let counts = call.terms.judges(if hit { incarnation } else { strike.window });
             counts.then(|| experience(&call, hit, Some(strike.window)))
         });
         let (counts, median) = count(&call, head.weight, tally);
         Self {
             head,
-            whole: call.terms.judges(life).then(|| experience(&call, was_hit, None)),
+            whole: call.terms.judges(incarnation).then(|| experience(&call, was_hit, None)),
             windows: windows.collect(),
             stretch: median.map(|median| median - call.terms.best),
             counts,
             messages: Messages::of(&call.story.sides),
             needless_edge_changes: edges::needless_changes(&call, &setting.faults),
-            offline: call.offline.overlap(life),
-            no_path: call.no_path.overlap(life),
+            offline: call.offline.overlap(incarnation),
+            no_path: call.no_path.overlap(incarnation),
             unrecovered: call.unexcused_gap(RECOVERY),
             crowded_out: if is_excused { None } else { culprit(&call, setting) },
             audio_usable: call.is_audio_usable(),
@@ -144,7 +144,7 @@ fn culprit(call: &Examination, setting: &Setting) -> Option<Culprit> {
 }
 
 fn experience(call: &Examination, hit: bool, window: Option<Period>) -> Experience {
-    let lost = call.flows.iter().map(|flow| flow.findings.lost_in(window.unwrap_or(call.terms.life)));
+    let lost = call.flows.iter().map(|flow| flow.findings.lost_in(window.unwrap_or(call.terms.incarnation)));
     Experience {
         hit,
         usable: call.is_usable(window),

@@ -7,9 +7,9 @@ use wire::{Party, RelayId, SiteId};
 
 use super::edges::EdgeChange;
 use super::last_miles::ProfileChange;
-use super::shelf::Dossier;
+use super::record_index::Dossier;
 use super::time::{Period, Periods, Time, time};
-use crate::records::diary::Entry;
+use crate::records::party_record::Entry;
 use crate::{Call, Stream};
 
 pub const PARTIES: [Party; 2] = [Party::A, Party::B];
@@ -58,7 +58,7 @@ pub struct Route {
 }
 
 impl Story {
-    /// `None` if the diaries are damaged, disagree, or name what the scenario lacks.
+    /// `None` if the party records are damaged, disagree, or name what the scenario lacks.
     pub fn read(dossier: Dossier, scenario: &Scenario) -> Option<Self> {
         let (mut call, mut sides) = (None, Vec::new());
         for party in PARTIES.into_iter().filter(|&party| dossier.machine(party).is_some()) {
@@ -84,7 +84,7 @@ impl Story {
     }
 
     /// From when both parties were admitted, to the first hang-up, the drop or the end of the run.
-    pub fn life(&self) -> Option<Period> {
+    pub fn incarnation(&self) -> Option<Period> {
         let start = self.latest(|side| side.admitted)?;
         let end = self.earliest(|side| side.hung_up).into_iter().chain(self.dropped());
         Some(Period { start, end: end.fold(self.curtain, Time::min).max(start) })

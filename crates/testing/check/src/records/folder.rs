@@ -4,14 +4,14 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use super::recording::Recording;
 use super::run::Run;
-use super::tape::Tape;
 use crate::Error;
 
 const RECORDS: &str = "records";
 const RUN: &str = "run.json";
 const NETWORK: &str = "network.bin";
-const TAPE: &str = "tape";
+const RECORDING: &str = "tape";
 pub(crate) const REPORT_JSON: &str = "report.json";
 pub(crate) const BROKEN: &str = "broken.txt";
 pub(crate) const REPORT_HTML: &str = "report.html";
@@ -27,34 +27,38 @@ pub fn clear(dir: &Path) -> io::Result<()> {
         records.join(RUN),
         records.join(NETWORK),
     ];
-    named.into_iter().filter(|path| path.exists()).chain(tapes_in(&records)?).try_for_each(fs::remove_file)
+    named
+        .into_iter()
+        .filter(|path| path.exists())
+        .chain(recordings_in(&records)?)
+        .try_for_each(fs::remove_file)
 }
 
 /// Saves the run, and those of the tapes that are still in memory.
-pub fn save(dir: &Path, run: &Run, tapes: &[Tape]) -> Result<(), Error> {
+pub fn save(dir: &Path, run: &Run, recordings: &[Recording]) -> Result<(), Error> {
     let records = dir.join(RECORDS);
-    for (index, bytes) in tapes.iter().filter_map(Tape::unsaved).enumerate() {
-        write(&records.join(format!("memory-{index}.{TAPE}")), bytes)?;
+    for (index, bytes) in recordings.iter().filter_map(Recording::unsaved).enumerate() {
+        write(&records.join(format!("memory-{index}.{RECORDING}")), bytes)?;
     }
     write(&records.join(NETWORK), &postcard::to_stdvec(&run.network).expect("counters are plain data"))?;
     write(&records.join(RUN), &serde_json::to_vec(run).expect("a run is plain data"))
 }
 
-pub(crate) fn load(dir: &Path) -> Result<(Run, Vec<Tape>), Error> {
+pub(crate) fn load(dir: &Path) -> Result<(Run, Vec<Recording>), Error> {
     let records = dir.join(RECORDS);
     let mut run: Run = parse(&records.join(RUN), |bytes| Ok(serde_json::from_slice(bytes)?))?;
     run.network =
         parse(&records.join(NETWORK), |bytes| postcard::from_bytes(bytes).map_err(io::Error::other))?;
     let open = |path: PathBuf| {
-        File::open(&path).and_then(|file| Tape::map(&file)).map_err(|cause| Error::Read { path, cause })
+        File::open(&path).and_then(|file| Recording::map(&file)).map_err(|cause| Error::Read { path, cause })
     };
-    let paths = tapes_in(&records).map_err(|cause| Error::Read { path: records, cause })?;
+    let paths = recordings_in(&records).map_err(|cause| Error::Read { path: records, cause })?;
     Ok((run, paths.into_iter().map(open).collect::<Result<_, _>>()?))
 }
 
-pub(crate) fn new_tape(dir: &Path, name: &str) -> io::Result<PathBuf> {
+pub(crate) fn new_recording(dir: &Path, name: &str) -> io::Result<PathBuf> {
     fs::create_dir_all(dir.join(RECORDS))?;
-    Ok(dir.join(RECORDS).join(format!("{name}.{TAPE}")))
+    Ok(dir.join(RECORDS).join(format!("{name}.{RECORDING}")))
 }
 
 pub(crate) fn write(path: &Path, bytes: &[u8]) -> Result<(), Error> {
@@ -66,9 +70,9 @@ fn parse<T>(path: &Path, parse: impl FnOnce(&[u8]) -> io::Result<T>) -> Result<T
     fs::read(path).and_then(|bytes| parse(&bytes)).map_err(|cause| Error::Read { path: path.into(), cause })
 }
 
-fn tapes_in(records: &Path) -> io::Result<Vec<PathBuf>> {
+fn recordings_in(records: &Path) -> io::Result<Vec<PathBuf>> {
     let mut paths = fs::read_dir(records)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    paths.retain(|path| path.extension().is_some_and(|end| end == TAPE));
+    paths.retain(|path| path.extension().is_some_and(|end| end == RECORDING));
     paths.sort();
     Ok(paths)
 }

@@ -1,13 +1,13 @@
 //! Raw records: what was seen, with no judgement in it.
 //!
-//! Each party keeps a [`Diary`], which spills its pages onto its thread's [`Recorder`]. What happened
+//! Each party keeps a [`PartyRecord`], which spills its pages onto its thread's [`Recorder`]. What happened
 //! to the world, rather than to one call, is in the [`Run`].
 
-pub(crate) mod diary;
 pub(crate) mod folder;
 pub(crate) mod imposed;
 pub(crate) mod network;
 pub(crate) mod packets;
+pub(crate) mod party_record;
 pub(crate) mod payload;
+pub(crate) mod recording;
 pub(crate) mod run;
-pub(crate) mod tape;

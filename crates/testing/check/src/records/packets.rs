@@ -76,7 +76,7 @@ pub(crate) struct Packets {
     pub received: Vec<(i64, u32)>,
 }
 
-/// Reads a diary's `pages` back, by stream. `zero` is time 0 on the writer's clock.
+/// Reads a party record's `pages` back, by stream. `zero` is time 0 on the writer's clock.
 pub(crate) fn read<'a>(pages: impl Iterator<Item = &'a [u8]>, zero: i64) -> [Packets; 2] {
     let mut streams = [Packets::default(), Packets::default()];
     let (mut time, mut size, mut next) = (zero.wrapping_neg(), [0_u16; 2], [0_u32; 2]);

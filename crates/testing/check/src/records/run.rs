@@ -7,14 +7,14 @@ use wire::{Instant, Rate, RelayId, SiteId, Span};
 use super::imposed::Cargo;
 use super::network::Network;
 
-/// All of a run's records but the diaries.
+/// All of a run's records but the party records.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
     /// What was asked for.
     pub scenario: Scenario,
     /// What ran it.
     pub mode: Mode,
-    /// Time 0, on the clock that the diaries use.
+    /// Time 0, on the clock that the party records use.
     pub zero: Instant,
     /// With several machines: how far `zero` may be from the true time 0, if that is known.
     pub clock_error: Option<Span>,

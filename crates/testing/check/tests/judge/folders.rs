@@ -58,9 +58,11 @@ fn saved_records_give_the_same_report_and_take_about_three_bytes_a_packet() {
     let (dir, mut play) = (tempfile::tempdir().unwrap(), eventful());
     let dir = dir.path();
     clear(dir).unwrap();
-    let tapes =
-        [play.tape(Recorder::create(dir, "a").unwrap(), &[Party::A]), play.tape(Recorder::default(), BOTH)];
-    let report = conclude(dir, &play.run, &tapes).unwrap();
+    let recordings = [
+        play.recording(Recorder::create(dir, "a").unwrap(), &[Party::A]),
+        play.recording(Recorder::default(), BOTH),
+    ];
+    let report = conclude(dir, &play.run, &recordings).unwrap();
     let written = fs::read_to_string(dir.join("report.json")).unwrap();
     assert_eq!(written, read(&[dir]).unwrap().to_json());
     assert_eq!(written, eventful().report().to_json());
@@ -77,10 +79,10 @@ fn saved_records_give_the_same_report_and_take_about_three_bytes_a_packet() {
 fn records_with_a_part_missing_make_the_run_invalid() {
     let (dir, mut play) = (tempfile::tempdir().unwrap(), Play::new());
     play.call(prompt);
-    let tape = play.tape(Recorder::default(), &[Party::A]);
-    assert_eq!(conclude(dir.path(), &play.run, &[tape]).unwrap().exit_status(), 2);
+    let recording = play.recording(Recorder::default(), &[Party::A]);
+    assert_eq!(conclude(dir.path(), &play.run, &[recording]).unwrap().exit_status(), 2);
 
-    play.tape(Recorder::create(dir.path(), "b").unwrap(), &[Party::B]);
+    play.recording(Recorder::create(dir.path(), "b").unwrap(), &[Party::B]);
     assert_eq!(read(&[dir.path()]).unwrap().exit_status(), 0);
 
     drop(Recorder::create(dir.path(), "never-finished").unwrap());
@@ -94,8 +96,8 @@ fn machines_are_merged_with_their_clocks_brought_into_line() {
         play.call(prompt);
         play.run.clock_error = recorded;
         for (dir, &party) in dirs.iter().zip(BOTH) {
-            let tape = play.tape(Recorder::default(), &[party]);
-            save(dir.path(), &play.run, &[tape]).unwrap();
+            let recording = play.recording(Recorder::default(), &[party]);
+            save(dir.path(), &play.run, &[recording]).unwrap();
             play.run.zero = play.run.zero - Span::from_millis(ahead);
         }
         let report = read(&dirs).unwrap();

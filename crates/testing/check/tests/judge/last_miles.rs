@@ -1,6 +1,6 @@
 //! What a last mile excuses, and changes of edge.
 
-use meshline_check::{Call, Diary, Report, Stream, Verdict};
+use meshline_check::{Call, PartyRecord, Report, Stream, Verdict};
 use scenario::ProfileId;
 use wire::{Party, RelayId, SiteId, Span, VideoRate};
 
@@ -109,10 +109,10 @@ fn a_late_packet_is_only_lost_if_the_last_miles_of_webrtc_parties_made_it_late()
 fn withholding(party: Party, keys: &str, lean: std::ops::Range<u64>, bytes: usize) -> Report {
     let mut play = Play::with(&format!("[[access]]\nname = 'narrow'\n{keys}"));
     let call = Call { number: 0, group: 0, video: VideoRate(400), homes: [LONDON, NEW_YORK] };
-    let mut parties = [Party::A, Party::B].map(|party| Diary::new(at(20), call, party));
-    for diary in &mut parties {
-        diary.measured(at(20), 1.0);
-        diary.admitted(at(START));
+    let mut parties = [Party::A, Party::B].map(|party| PartyRecord::new(at(20), call, party));
+    for party_record in &mut parties {
+        party_record.measured(at(20), 1.0);
+        party_record.admitted(at(START));
     }
     parties[party as usize].last_mile(at(5_000), ProfileId(0), Span::ZERO);
     parties[party as usize].last_mile(at(10_000), ProfileId(1), Span::from_secs(5));

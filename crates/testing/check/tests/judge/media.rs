@@ -1,6 +1,6 @@
 //! Packets, gaps, and what makes a call usable.
 
-use meshline_check::{Diary, Report, Stream, Verdict};
+use meshline_check::{PartyRecord, Report, Stream, Verdict};
 
 use crate::play::*;
 
@@ -8,8 +8,8 @@ fn is_usable(fate: impl Fate) -> bool {
     report_of(fate).all.calls.usable_share == Some(1.0)
 }
 
-/// The report of a clean call after `meddle` has had A's last packet, B's diary and another call's packet.
-fn meddled(meddle: impl FnOnce(Vec<u8>, &mut Diary, Vec<u8>)) -> Report {
+/// The report of a clean call after `meddle` has had A's last packet, B's party record and another call's packet.
+fn meddled(meddle: impl FnOnce(Vec<u8>, &mut PartyRecord, Vec<u8>)) -> Report {
     let mut play = Play::new();
     let strangers = packet(&mut play.call(prompt)[0], END - 1, Stream::Audio);
     let [a, b] = play.call(prompt);

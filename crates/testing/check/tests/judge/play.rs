@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::path::Path;
 
-use meshline_check::{Call, Diary, Mode, Recorder, Report, Run, Stream, Struck, Tape, Target, judge};
+use meshline_check::{
+    Call, Mode, PartyRecord, Recorder, Recording, Report, Run, Stream, Struck, Target, judge,
+};
 use scenario::{Action, Atlas, LinkTarget, RelayTarget, Scenario, SiteTarget};
 use wire::{Instant, Party, SiteId, Span, VideoRate};
 
@@ -60,7 +62,7 @@ pub fn lost_in(period: Range<u64>) -> impl Fate {
 
 pub struct Play {
     pub run: Run,
-    pub calls: Vec<[Diary; 2]>,
+    pub calls: Vec<[PartyRecord; 2]>,
 }
 
 impl Play {
@@ -75,18 +77,18 @@ impl Play {
     }
 
     /// A call from London to New York whose parties have only joined.
-    pub fn join(&mut self) -> &mut [Diary; 2] {
+    pub fn join(&mut self) -> &mut [PartyRecord; 2] {
         let call = Call {
             number: self.calls.len() as u32,
             group: 0,
             video: VideoRate::NONE,
             homes: [LONDON, NEW_YORK],
         };
-        self.calls.push_mut([Party::A, Party::B].map(|party| Diary::new(at(20), call, party)))
+        self.calls.push_mut([Party::A, Party::B].map(|party| PartyRecord::new(at(20), call, party)))
     }
 
     /// One that is admitted, but not measured.
-    pub fn admit(&mut self) -> &mut [Diary; 2] {
+    pub fn admit(&mut self) -> &mut [PartyRecord; 2] {
         let parties = self.join();
         for (party, path) in parties.iter_mut().zip([[LONDON, NEW_YORK], [NEW_YORK, LONDON]]) {
             party.admitted(at(START));
@@ -96,7 +98,7 @@ impl Play {
     }
 
     /// A measured call that lasts to the end. B's audio is perfect, and A's meets this fate.
-    pub fn call(&mut self, fate: impl Fate) -> &mut [Diary; 2] {
+    pub fn call(&mut self, fate: impl Fate) -> &mut [PartyRecord; 2] {
         let [a, b] = self.admit();
         a.measured(at(0), 1.0);
         b.measured(at(0), 1.0);
@@ -120,7 +122,7 @@ impl Play {
     }
 
     /// The tape of these parties of every call.
-    pub fn tape(&mut self, mut recorder: Recorder, parties: &[Party]) -> Tape {
+    pub fn recording(&mut self, mut recorder: Recorder, parties: &[Party]) -> Recording {
         for call in &mut self.calls {
             parties.iter().for_each(|&party| call[party as usize].close(&mut recorder));
         }
@@ -128,13 +130,13 @@ impl Play {
     }
 
     pub fn report(mut self) -> Report {
-        let tape = self.tape(Recorder::default(), &[Party::A, Party::B]);
-        judge(&self.run, &[tape])
+        let recording = self.recording(Recorder::default(), &[Party::A, Party::B]);
+        judge(&self.run, &[recording])
     }
 }
 
 /// Sends 100 bytes every 20 ms from admission to the end: 1,495 packets.
-pub fn talk(sender: &mut Diary, receiver: &mut Diary, stream: Stream, fate: impl Fate) {
+pub fn talk(sender: &mut PartyRecord, receiver: &mut PartyRecord, stream: Stream, fate: impl Fate) {
     for sent in (START..END).step_by(20) {
         let payload = packet(sender, sent, stream);
         if let Some(delay) = fate(sent) {
@@ -143,7 +145,7 @@ pub fn talk(sender: &mut Diary, receiver: &mut Diary, stream: Stream, fate: impl
     }
 }
 
-pub fn packet(sender: &mut Diary, sent: u64, stream: Stream) -> Vec<u8> {
+pub fn packet(sender: &mut PartyRecord, sent: u64, stream: Stream) -> Vec<u8> {
     let mut payload = Vec::new();
     sender.send(at(sent), stream, 100, &mut payload);
     payload

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use caller::{Placement, Stream};
-use stage::{Glimpse, Sight};
+use emulation::{Glimpse, Sight};
 use wire::{Instant, Party, Span};
 
 /// One call, since the board was last wiped.

@@ -7,8 +7,8 @@ use std::path::Path;
 use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
+use emulation::Glimpse;
 use scenario::{Atlas, Scenario};
-use stage::Glimpse;
 use wire::{Instant, Span};
 
 use crate::{Lab, Options, Stop, time};

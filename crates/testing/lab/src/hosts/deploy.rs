@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
-use daemon::{Config, Listing, Office, TcpConfig, secrets};
+use daemon::{Config, Listing, Proxy, TcpConfig, secrets};
+use emulation::{Fleet, StoreNode};
 use mailbox::store::{self, Listen, Node};
 use scenario::Scenario;
-use stage::{Fleet, StoreNode};
 use wire::{CellId, RelayId, Secret, SiteId};
 
 use super::clock::Shim;
@@ -49,7 +49,7 @@ impl Deployment<'_> {
         world.relays().map(start).collect()
     }
 
-    /// With redb there are none: each cell is inside its one office.
+    /// With redb there are none: each cell is inside its one proxy.
     pub fn start_stores(&self) -> Result<BTreeMap<StoreNode, Host>> {
         let cells = self.fleet.cells.iter().enumerate().filter(|_| self.options.store == Store::Etcd);
         let nodes =
@@ -82,13 +82,13 @@ impl Deployment<'_> {
         config.admin.listen = self.addresses.admin(relay);
         config.tcp = Some(TcpConfig { listen: vec![self.addresses.web(relay)], tls: None });
         config.turn = Some(turn::config(self.addresses.turn(relay)));
-        config.policy = stage::policy(self.scenario).context("in the scenario's [policy]")?;
-        let cells = self.fleet.directory.cells.iter().filter(|(_, cell)| cell.offices.contains(&relay));
-        config.mailbox = cells.map(|(&cell, _)| self.office(cell, relay.site, recipe)).collect();
+        config.policy = emulation::policy(self.scenario).context("in the scenario's [policy]")?;
+        let cells = self.fleet.directory.cells.iter().filter(|(_, cell)| cell.proxies.contains(&relay));
+        config.mailbox = cells.map(|(&cell, _)| self.proxy(cell, relay.site, recipe)).collect();
         Ok(config)
     }
 
-    fn office(&self, cell: CellId, site: SiteId, recipe: &Recipe) -> Office {
+    fn proxy(&self, cell: CellId, site: SiteId, recipe: &Recipe) -> Proxy {
         let store = match self.options.store {
             // Beside the relay's disk, not on it: a relay's faults are not the store's.
             Store::Redb => mailbox::Config::redb(recipe.folder.join(format!("cell-{}.redb", cell.0))),
@@ -100,7 +100,7 @@ impl Deployment<'_> {
                 mailbox::Config::etcd(nodes.map(endpoint).collect())
             }
         };
-        Office { cell, store }
+        Proxy { cell, store }
     }
 
     fn store_name(&self, StoreNode { cell, node }: StoreNode) -> String {
@@ -114,7 +114,7 @@ impl Deployment<'_> {
             let node = StoreNode { cell: me.cell, node };
             let told = |service, home| self.addresses.tunnel(node, service, home).to_string();
             let (peer, client) = (told(Service::Peer, None), told(Service::Client, home));
-            Node { name: self.store_name(node), peer, client, gate: told(Service::Gate, home) }
+            Node { name: self.store_name(node), peer, client, gate: told(Service::StartupGate, home) }
         });
         let cell = format!("cell-{}", me.cell);
         let mut config =

@@ -5,9 +5,9 @@ use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use emulation::Act;
 use nix::sys::signal::Signal;
 use scenario::Disk;
-use stage::Act;
 use wire::Span;
 
 use super::clock::{Shim, WallClock};
@@ -39,7 +39,7 @@ impl Recipe {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Life {
+enum ProcessState {
     Running,
     /// It has been told to go, and may be wanted back with this disk once it has.
     Leaving(Option<Disk>),
@@ -53,7 +53,7 @@ pub struct Host {
     process: Process,
     volume: Volume,
     recipe: Recipe,
-    life: Life,
+    process_state: ProcessState,
     paused: bool,
     /// When it last crashed, since time 0.
     crashed: Span,
@@ -66,7 +66,17 @@ impl Host {
         let (volume, clock) = (Volume::create(recipe.disk())?, WallClock::new()?);
         let process = launch(&recipe, &clock)?;
         let (crashed, spent) = (Span::ZERO, Span::ZERO);
-        Ok(Self { name, clock, process, volume, recipe, life: Life::Running, paused: false, crashed, spent })
+        Ok(Self {
+            name,
+            clock,
+            process,
+            volume,
+            recipe,
+            process_state: ProcessState::Running,
+            paused: false,
+            crashed,
+            spent,
+        })
     }
 
     /// That of its latest life.
@@ -80,7 +90,7 @@ impl Host {
 
     /// Whether it has a process, even a paused or a draining one.
     pub fn is_up(&self) -> bool {
-        self.life != Life::Gone
+        self.process_state != ProcessState::Gone
     }
 
     /// Whether it can be expected to answer a question.
@@ -97,11 +107,12 @@ impl Host {
         match act {
             Act::Kill | Act::Terminate => {
                 self.process.signal(if act == Act::Kill { Signal::SIGKILL } else { Signal::SIGTERM });
-                self.life = if self.is_up() { Life::Leaving(None) } else { Life::Gone };
+                self.process_state =
+                    if self.is_up() { ProcessState::Leaving(None) } else { ProcessState::Gone };
                 self.crashed = at;
             }
-            Act::Start(_) if self.life == Life::Running => {}
-            Act::Start(disk) => self.life = Life::Leaving(Some(disk)),
+            Act::Start(_) if self.process_state == ProcessState::Running => {}
+            Act::Start(disk) => self.process_state = ProcessState::Leaving(Some(disk)),
             Act::Stop | Act::Continue => {
                 self.paused = act == Act::Stop;
                 self.process.signal(if self.paused { Signal::SIGSTOP } else { Signal::SIGCONT });
@@ -112,12 +123,12 @@ impl Host {
     /// Notices an exit, and restarts the program if that is wanted. It tells of an exit that no fault caused.
     pub fn tend(&mut self) -> Result<Option<ExitStatus>> {
         let Some(status) = self.process.exit() else { return Ok(None) };
-        match std::mem::replace(&mut self.life, Life::Gone) {
-            Life::Running => return Ok(Some(status)),
-            Life::Leaving(Some(disk)) => {
+        match std::mem::replace(&mut self.process_state, ProcessState::Gone) {
+            ProcessState::Running => return Ok(Some(status)),
+            ProcessState::Leaving(Some(disk)) => {
                 self.restart(disk).with_context(|| format!("restarting {}", self.name))?
             }
-            Life::Leaving(None) | Life::Gone => {}
+            ProcessState::Leaving(None) | ProcessState::Gone => {}
         }
         Ok(None)
     }
@@ -144,7 +155,7 @@ impl Host {
         }
         self.spent += self.process.cpu();
         self.process = launch(&self.recipe, &self.clock)?;
-        self.life = Life::Running;
+        self.process_state = ProcessState::Running;
         if self.paused {
             self.process.signal(Signal::SIGSTOP);
         }

@@ -11,7 +11,7 @@ mod turn;
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use stage::{Act, StoreNode};
+use emulation::{Act, StoreNode};
 use wire::{RelayId, Span};
 
 pub use deploy::Deployment;

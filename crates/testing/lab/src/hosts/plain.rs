@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use daemon::udp::BUFFER_BYTES;
 use daemon::{Config, Listing};
-use stage::Forwarder;
+use emulation::Forwarder;
 use wire::Outbox;
 
 /// Forwards datagrams on each lane of the relay that `config` describes, until it is killed.

@@ -17,15 +17,15 @@ use anyhow::{Context, Result, ensure};
 use check::{Mode, Run};
 use daemon::admin::Console;
 use daemon::udp::open_more_files;
+use emulation::{Action, COLLECTION, Call, Script, Timetable};
 use scenario::{Scenario, World};
-use stage::{Action, COLLECTION, Call, Script, Timetable};
 use wire::{
     Credential, Directory, IceKey, Instant, Invitation, Issuer, Party, RelayId, Secret, SiteId, Span,
 };
 
 pub use shard::Shard;
 
-use crate::crowd::{Audience, Casting, Crowds, Muster};
+use crate::loadgen::{Audience, Casting, LoadGenerators, Muster};
 use crate::run::judge_pace;
 use crate::{Stop, time};
 use sockets::Sockets;
@@ -67,7 +67,7 @@ pub struct Load {
 }
 
 impl Load {
-    /// Waits for time 0, plays to the end, and saves the records. Gives the run, less its diaries.
+    /// Waits for time 0, plays to the end, and saves the records. Gives the run, less its party records.
     pub fn run(&self, stop: &Stop) -> Result<Run> {
         let (scenario, wall) = (&self.scenario, time::wall());
         ensure!(wall < self.start, "time 0 has passed: give every host a later --start");
@@ -79,14 +79,14 @@ impl Load {
         check::clear(&self.out).with_context(|| format!("clearing {}", self.out.display()))?;
         open_more_files()?;
 
-        let script = Script::new(scenario, &stage::policy(scenario)?, zero);
+        let script = Script::new(scenario, &emulation::policy(scenario)?, zero);
         let (lanes, casting) = (self.console.listing.directory.lanes, self.casting(sites.clone()));
-        let muster = Muster { crowds: self.threads, lanes, shared_addresses: false, casting };
+        let muster = Muster { loadgens: self.threads, lanes, shared_addresses: false, casting };
         let totals = Arc::default();
-        let mut crowds =
-            Crowds::gather(&muster, &script, &Audience::Records, || Sockets::new(zero, &totals))?;
+        let mut loadgens =
+            LoadGenerators::gather(&muster, &script, &Audience::Records, || Sockets::new(zero, &totals))?;
         let is_played = |call: &&Call| call.homes.iter().any(|&home| self.shard.has(home, call.number));
-        timetable.calls.iter().filter(is_played).for_each(|&call| crowds.place(call));
+        timetable.calls.iter().filter(is_played).for_each(|&call| loadgens.place(call));
         let watch = Watch::start(self, &sites, &timetable.calls, zero)?;
 
         let mut run = Run::new(scenario.clone(), Mode::Machines, zero);
@@ -96,21 +96,21 @@ impl Load {
             run.faults = timetable.faults;
         }
         let mut cues = timetable.cues.into_iter().peekable();
-        while round(&crowds, stop)? < script.end {
+        while round(&loadgens, stop)? < script.end {
             while let Some((_, cue)) = cues.next_if(|(at, _)| *at <= time::now()) {
-                give(&crowds, cue);
+                give(&loadgens, cue);
             }
         }
-        cues.for_each(|(_, cue)| give(&crowds, cue));
+        cues.for_each(|(_, cue)| give(&loadgens, cue));
         let name = self.shard.name(&scenario.world);
-        judge_pace(&mut run, &format!("the load generator for {name}"), crowds.pace());
-        while round(&crowds, stop)? < script.end + COLLECTION && crowds.parties() > 0 {}
+        judge_pace(&mut run, &format!("the load generator for {name}"), loadgens.pace());
+        while round(&loadgens, stop)? < script.end + COLLECTION && loadgens.parties() > 0 {}
 
-        let tapes = crowds.finish().context("writing the callers' records")?;
+        let recordings = loadgens.finish().context("writing the callers' records")?;
         run.network.totals.merge(&totals.lock());
         let table = watch.finish(&mut run);
         std::fs::write(self.out.join("relays.csv"), table).context("writing relays.csv")?;
-        check::save(&self.out, &run, &tapes)?;
+        check::save(&self.out, &run, &recordings)?;
         Ok(run)
     }
 
@@ -140,20 +140,20 @@ fn sites_in(directory: &Directory, world: &World) -> Result<Vec<SiteId>> {
     Ok(world.ids().filter_map(|site| directory.site_named(world.name(site))).collect())
 }
 
-fn round(crowds: &Crowds, stop: &Stop) -> Result<Instant> {
+fn round(loadgens: &LoadGenerators, stop: &Stop) -> Result<Instant> {
     time::sleep_until(time::now() + ROUND);
     ensure!(!stop.is_asked(), "interrupted, so there are no records");
-    ensure!(!crowds.have_failed(), "a thread of the load generator panicked");
+    ensure!(!loadgens.have_failed(), "a thread of the load generator panicked");
     // The timetable is fixed, so there is no use for them.
-    crowds.take_news();
+    loadgens.take_news();
     Ok(time::now())
 }
 
-fn give(crowds: &Crowds, cue: Action) {
+fn give(loadgens: &LoadGenerators, cue: Action) {
     match cue {
-        Action::Offline(legs, offline) => crowds.set_offline(&legs, offline),
-        Action::Roam(legs) => crowds.roam(&legs),
-        Action::Access(legs) => crowds.set_profiles(&legs),
+        Action::Offline(legs, offline) => loadgens.set_offline(&legs, offline),
+        Action::Roam(legs) => loadgens.roam(&legs),
+        Action::Access(legs) => loadgens.set_profiles(&legs),
         _ => unreachable!("a timetable's cues are for callers"),
     }
 }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use wire::{IP_UDP_OVERHEAD, Instant, MAX_DATAGRAM, Span};
 
-use crate::crowd::{Delivery, Legs};
+use crate::loadgen::{Delivery, Legs};
 use crate::net::{Batch, Ends, Pace};
 use crate::time;
 

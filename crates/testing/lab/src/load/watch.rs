@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use check::{Cargo, Network, Run, WINDOW};
 use daemon::admin::{Client, Report};
+use emulation::{CENSUS, Call};
 use rustc_hash::FxHashMap;
 use scenario::World;
-use stage::{CENSUS, Call};
 use wire::{CallId, IP_UDP_OVERHEAD, Instant, Purpose, Rate, RelayId, SiteId, Span};
 
 use super::Load;

@@ -3,7 +3,7 @@
 //! It never sleeps on a site's lock. Threads that do form a convoy, in which each turn costs a wake-up, and
 //! they stay behind for good. A datagram bears its time of sending, so it can as well enter a round later.
 
-use stage::{Arrivals, Flow, Host};
+use emulation::{Arrivals, Flow, Host};
 use wire::{Instant, SiteId, Span};
 
 use super::{Batch, Ends, Network, Pace, Slot, Wheel};

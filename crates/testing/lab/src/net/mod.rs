@@ -1,8 +1,8 @@
-//! The emulated wide-area network. `stage` says what becomes of each datagram; this makes it so.
+//! The emulated wide-area network. `emulation` says what becomes of each datagram; this makes it so.
 
 mod batch;
 mod entrance;
-mod guests;
+mod externals;
 mod message;
 mod pace;
 mod socket;
@@ -13,9 +13,9 @@ mod wheel;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use emulation::{Change, SiteNet, StoreNode};
 use parking_lot::{Mutex, MutexGuard};
 use scenario::{Scenario, World};
-use stage::{Change, SiteNet, StoreNode};
 use wire::{Instant, RelayId, SiteId};
 
 pub use batch::{Batch, Ends};
@@ -27,7 +27,7 @@ pub use tunnel::Tunnels;
 pub use wheel::{Slot, Wheel};
 
 use crate::addresses::Addresses;
-use guests::Guests;
+use externals::ExternalCallers;
 
 /// What the threads that carry traffic have in common.
 pub struct Network {
@@ -41,7 +41,7 @@ pub struct Network {
     has_begun: AtomicBool,
     /// Each site's queues and outgoing links. Traffic reaches them through an [`Entrance`].
     sites: Vec<Mutex<SiteNet>>,
-    guests: Mutex<Guests>,
+    externals: Mutex<ExternalCallers>,
 }
 
 impl Network {
@@ -53,7 +53,7 @@ impl Network {
             has_begun: AtomicBool::new(false),
             world: scenario.world.clone(),
             sites: scenario.world.ids().map(|site| Mutex::new(SiteNet::new(scenario, site))).collect(),
-            guests: Mutex::default(),
+            externals: Mutex::default(),
         }
     }
 

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use stage::Host;
+use emulation::Host;
 use wire::{Instant, Span};
 
-use super::guests::Guest;
+use super::externals::ExternalCaller;
 use super::{Arrival, Batch, Ends, Entrance, Network, Pace, Socket, Trip, Wheel};
-use crate::addresses::{Name, guest_ip, relay_ip};
+use crate::addresses::{Name, external_ip, relay_ip};
 use crate::threads::Stop;
 use crate::time;
 
@@ -86,16 +86,16 @@ fn route(network: &Network, lane: u8, ends: Ends) -> Option<(Host, Host, Ends)> 
             let onward = Ends { local: relay_ip(from, None), remote: addresses.private(to, lane) };
             Some((Host::Relay(from), Host::Relay(to), onward))
         }
-        (Some(from), Name::Guest(number)) => {
-            let Guest { address, home } = network.guests.lock().get(number)?;
+        (Some(from), Name::ExternalCaller(number)) => {
+            let ExternalCaller { address, home } = network.externals.lock().get(number)?;
             let onward = Ends { local: relay_ip(from, home), remote: address };
             Some((Host::Relay(from), Host::Caller(home.unwrap_or(from.site)), onward))
         }
         (None, Name::Relay(to, home)) => {
-            let number = network.guests.lock().number(Guest { address: ends.remote, home });
-            let onward = Ends { local: guest_ip(number), remote: addresses.private(to, lane) };
+            let number = network.externals.lock().number(ExternalCaller { address: ends.remote, home });
+            let onward = Ends { local: external_ip(number), remote: addresses.private(to, lane) };
             Some((Host::Caller(home.unwrap_or(to.site)), Host::Relay(to), onward))
         }
-        (None, Name::Guest(_)) => None,
+        (None, Name::ExternalCaller(_)) => None,
     }
 }

@@ -10,9 +10,9 @@ use std::sync::mpsc::{Receiver, channel};
 
 use anyhow::{Context, Result};
 use dashboard::Dashboard;
+use emulation::{CENSUS, Glimpse};
 use parking_lot::Mutex;
 use scenario::Scenario;
-use stage::{CENSUS, Glimpse};
 use wire::{Instant, Span};
 
 pub use cluster::{Cluster, RelayEntry, StoreEntry};
@@ -20,8 +20,8 @@ use handle::Wish;
 pub use handle::{Blow, Handle};
 pub use remote::Remote;
 
-use crate::crowd::Audience;
 use crate::director::{Director, Mishap};
+use crate::loadgen::Audience;
 use crate::threads::Threads;
 use crate::world::World;
 use crate::{Options, Stop, time};

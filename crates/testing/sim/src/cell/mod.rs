@@ -1,12 +1,12 @@
 //! A model of one store cell: etcd nodes behind their gates, holding the mailbox's own in-memory store.
 //!
 //! Consensus is not run message by message. The model keeps what matters to callers: when the cell answers,
-//! how long that takes, and which letters are on which disks.
+//! how long that takes, and which fragments are on which disks.
 
+use emulation::{Act, Change, Dice, Link, Use};
 use mailbox::{Limits, MemoryStore};
 use scenario::{Disk, INSIDE_SITE, Scenario};
 use serde::{Deserialize, Serialize};
-use stage::{Act, Change, Dice, Link, Use};
 use wire::mail::{Reply, Request};
 use wire::{Instant, Leg, SiteId, Span};
 
@@ -25,7 +25,7 @@ const GATE: Span = Span::from_millis(400);
 /// How often nodes look at each other. It is etcd's heartbeat.
 const HEARTBEAT_TICKS: u64 = 1_000;
 
-/// What an office asks.
+/// What a proxy asks.
 #[derive(Serialize, Deserialize)]
 pub struct Question {
     /// Comes back in the answer.
@@ -36,7 +36,7 @@ pub struct Question {
     pub request: Request,
 }
 
-/// What the office is told.
+/// What the proxy is told.
 #[derive(Serialize, Deserialize)]
 pub struct Answer {
     /// The question's.
@@ -46,7 +46,7 @@ pub struct Answer {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Standing {
+enum NodeState {
     /// Since this time.
     Down(Instant),
     /// It started at this time, and may not vote or answer yet.
@@ -57,7 +57,7 @@ enum Standing {
 #[derive(Debug)]
 struct Node {
     site: SiteId,
-    standing: Standing,
+    node_state: NodeState,
     paused: bool,
     /// How much of the log is on its disk.
     has: usize,
@@ -71,7 +71,7 @@ pub struct Cell {
     /// The last node to be elected. It leads only while it has a quorum.
     leader: usize,
     electing_since: Option<Instant>,
-    /// Every letter that was stored, so that the store can be rebuilt from what a disk has.
+    /// Every fragment that was stored, so that the store can be rebuilt from what a disk has.
     log: Vec<(Instant, Leg, Request)>,
     store: MemoryStore,
     dice: Dice,
@@ -86,7 +86,7 @@ impl Cell {
         Self {
             nodes: sites
                 .iter()
-                .map(|&site| Node { site, standing: Standing::Voting, paused: false, has: 0 })
+                .map(|&site| Node { site, node_state: NodeState::Voting, paused: false, has: 0 })
                 .collect(),
             links: sites.iter().map(links).collect(),
             leader: dice.below(sites.len()),
@@ -110,23 +110,23 @@ impl Cell {
     /// Signals or starts a node, in a run whose time 0 is `zero`.
     pub fn act(&mut self, now: Instant, zero: Instant, node: usize, act: Act) {
         let node = &mut self.nodes[node];
-        match (act, node.standing) {
-            (Act::Start(disk), Standing::Down(since)) => {
+        match (act, node.node_state) {
+            (Act::Start(disk), NodeState::Down(since)) => {
                 let halfway = zero + (since - zero) / 2;
                 node.has = match disk {
                     Disk::Kept => node.has,
                     Disk::Empty => 0,
                     Disk::Old => node.has.min(self.log.partition_point(|entry| entry.0 <= halfway)),
                 };
-                node.standing = Standing::Gated(now);
+                node.node_state = NodeState::Gated(now);
             }
-            (_, Standing::Down(_)) | (Act::Start(_), _) => {}
-            (Act::Kill | Act::Terminate, _) => (node.standing, node.paused) = (Standing::Down(now), false),
+            (_, NodeState::Down(_)) | (Act::Start(_), _) => {}
+            (Act::Kill | Act::Terminate, _) => (node.node_state, node.paused) = (NodeState::Down(now), false),
             (Act::Stop | Act::Continue, _) => node.paused = act == Act::Stop,
         }
     }
 
-    /// The replies to an office at `site`, and how long links make them take. Nothing without a quorum.
+    /// The replies to a proxy at `site`, and how long links make them take. Nothing without a quorum.
     pub fn ask(
         &mut self,
         now: Instant,
@@ -135,9 +135,9 @@ impl Cell {
         request: Request,
     ) -> Option<(Vec<Reply>, Span)> {
         let commit = self.commit_time(now)?;
-        let office = self.nodes.iter().position(|node| node.site == site)?;
+        let proxy = self.nodes.iter().position(|node| node.site == site)?;
         let by_way_of =
-            |node| Some(self.round_trip(now, office, node)? + self.round_trip(now, node, self.leader)?);
+            |node| Some(self.round_trip(now, proxy, node)? + self.round_trip(now, node, self.leader)?);
         let reach = self.voters().filter_map(by_way_of).min()?;
         let replies = self.store.handle(now, asker, request.clone());
         if matches!(replies[..], [Reply::Stored(..)]) {
@@ -151,7 +151,7 @@ impl Cell {
     pub fn heartbeat(&mut self, now: Instant) {
         let all = 0..self.nodes.len();
         let ready =
-            |node: &Node| !node.paused && matches!(node.standing, Standing::Gated(at) if now - at >= GATE);
+            |node: &Node| !node.paused && matches!(node.node_state, NodeState::Gated(at) if now - at >= GATE);
         let led = self.commit_time(now).is_some();
         let gathered = all.clone().all(|node| {
             (self.votes(node) || ready(&self.nodes[node])) && self.round_trip(now, 0, node).is_some()
@@ -159,7 +159,7 @@ impl Cell {
         for node in all {
             let opens = if led { self.round_trip(now, self.leader, node).is_some() } else { gathered };
             if opens && ready(&self.nodes[node]) {
-                self.nodes[node].standing = Standing::Voting;
+                self.nodes[node].node_state = NodeState::Voting;
             }
         }
         if led {
@@ -214,7 +214,7 @@ impl Cell {
     }
 
     fn votes(&self, node: usize) -> bool {
-        self.nodes[node].standing == Standing::Voting && !self.nodes[node].paused
+        self.nodes[node].node_state == NodeState::Voting && !self.nodes[node].paused
     }
 
     fn voters(&self) -> impl Iterator<Item = usize> {
@@ -235,11 +235,11 @@ impl Island for Cell {
             self.heartbeat(now.time());
         }
         arrivals.drain(|Envelope { from, to, .. }, bytes| {
-            let Address::Relay(office) = from.into() else { unreachable!("only offices know a cell") };
-            let Question { id, asker, request } = wire::decode(bytes).expect("an office wrote it");
-            let (replies, takes) = self.ask(now.time(), office.site, asker, request).unwrap_or_default();
+            let Address::Relay(proxy) = from.into() else { unreachable!("only proxies know a cell") };
+            let Question { id, asker, request } = wire::decode(bytes).expect("a proxy wrote it");
+            let (replies, takes) = self.ask(now.time(), proxy.site, asker, request).unwrap_or_default();
             let back = Envelope { at: Tick::nearest(now.time() + takes + HALF_SERVICE), from: to, to: from };
-            post.send(Layout::site(office.site), back, &wire::encode(&Answer { id, replies }));
+            post.send(Layout::site(proxy.site), back, &wire::encode(&Answer { id, replies }));
         });
     }
 }

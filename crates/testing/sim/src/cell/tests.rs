@@ -1,8 +1,8 @@
 //! The modelled cell fails and recovers as a real one does.
 
+use emulation::Harm;
 use scenario::Atlas;
-use stage::Harm;
-use wire::mail::Letter;
+use wire::mail::MessageFragment;
 use wire::{CallId, Party};
 
 use super::*;
@@ -33,15 +33,15 @@ impl Trial {
         self.cell.act(self.now, Instant(0), node, act);
     }
 
-    /// How long it takes to store a letter from `site`, if it is stored.
+    /// How long it takes to store a fragment from `site`, if it is stored.
     fn put(&mut self, site: u8, number: u64) -> Option<Span> {
-        let put = Request::put(Letter { number, body: vec![7] });
+        let put = Request::put(MessageFragment { number, body: vec![7] });
         self.cell.ask(self.now, SiteId(site), SENDER, put).map(|answer| answer.1)
     }
 
-    fn letters(&mut self) -> Option<usize> {
+    fn fragments(&mut self) -> Option<usize> {
         let (replies, _) = self.cell.ask(self.now, SiteId(0), SENDER.other(), Request::fetch(1))?;
-        Some(replies.iter().filter(|reply| matches!(reply, Reply::Letter(_))).count())
+        Some(replies.iter().filter(|reply| matches!(reply, Reply::MessageFragment(_))).count())
     }
 }
 
@@ -66,7 +66,7 @@ fn the_minority_of_a_partition_is_not_answered() {
 }
 
 #[test]
-fn a_node_with_an_empty_disk_waits_at_its_gate_for_the_one_that_has_the_letter() {
+fn a_node_with_an_empty_disk_waits_at_its_gate_for_the_one_that_has_the_fragment() {
     let mut trial = Trial::new();
     trial.act(2, Act::Stop);
     trial.put(0, 1).unwrap();
@@ -74,14 +74,14 @@ fn a_node_with_an_empty_disk_waits_at_its_gate_for_the_one_that_has_the_letter()
         trial.act(node, act);
     }
     trial.wait(10_000);
-    assert_eq!(trial.letters(), None);
+    assert_eq!(trial.fragments(), None);
     trial.act(0, Act::Start(Disk::Kept));
     trial.wait(2_000);
-    assert_eq!(trial.letters(), Some(1));
+    assert_eq!(trial.fragments(), Some(1));
 }
 
 #[test]
-fn letters_that_are_on_no_disk_are_gone() {
+fn fragments_that_are_on_no_disk_are_gone() {
     let mut trial = Trial::new();
     trial.put(0, 1).unwrap();
     trial.wait(1_000);
@@ -90,5 +90,5 @@ fn letters_that_are_on_no_disk_are_gone() {
         (0..3).for_each(|node| trial.act(node, act));
     }
     trial.wait(2_000);
-    assert_eq!(trial.letters(), Some(1));
+    assert_eq!(trial.fragments(), Some(1));
 }

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
+use emulation::{Act, Clock, Dice, Fleet, Use};
 use relay::{Event, Notice, Offloaded, Policy, Relay, Setup};
 use scenario::{Scenario, Stalled};
-use stage::{Act, Clock, Dice, Fleet, Use};
 use wire::{Identity, Instant, Leg, Outbox, Purpose, Rate, RelayId, Span};
 
 pub use self::costs::Costs;

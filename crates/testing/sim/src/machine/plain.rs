@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stage::{Act, Forwarder};
+use emulation::{Act, Forwarder};
 use wire::{Directory, Outbox, SiteId};
 
 use super::SOCKET_BUFFER;

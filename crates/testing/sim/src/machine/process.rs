@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use emulation::Clock;
 use relay::{READING, Relay, ReplyTo};
-use stage::Clock;
 use wire::{Instant, Span};
 
 use super::Costs;

@@ -17,7 +17,7 @@ const RELAYS: [f64; 2] = [1.9, 4.4];
 
 const COLOURS: [&str; 4] = ["#0072b2", "#009e73", "#d55e00", "#777777"];
 
-type Line = (&'static str, fn(&Measures) -> Option<f64>);
+type Curve = (&'static str, fn(&Measures) -> Option<f64>);
 
 fn mesh_pps(measures: &Measures) -> f64 {
     (measures.size.relays() - 1) as f64 / MESH_PROBE_S
@@ -45,18 +45,18 @@ pub fn table(all: &[Measures]) -> String {
 
 /// In SVG.
 pub fn plot(all: &[Measures]) -> String {
-    let cost: [Line; 3] = [
+    let cost: [Curve; 3] = [
         ("probes", |it| Some(it.probe_pps)),
         ("link state", |it| Some(it.link_state_pps)),
         ("probes in a full mesh (computed)", |it| Some(mesh_pps(it))),
     ];
-    let time: [Line; 4] = [
+    let time: [Curve; 4] = [
         ("cold start", |it| it.cold_start_s),
         ("an idle link is cut", |it| it.cut_s),
         ("a continent is cut off", |it| it.partition_s),
         ("it is joined again", |it| it.healing_s),
     ];
-    let memory: [Line; 1] = [("resident, with the simulator's own", |it| it.memory_kib)];
+    let memory: [Curve; 1] = [("resident, with the simulator's own", |it| it.memory_kib)];
     let panels = [
         panel(0, "Datagrams a second from each relay", [0, 4], &cost, all),
         panel(1, "Seconds until every relay knows", [-1, 2], &time, all),
@@ -72,7 +72,7 @@ pub fn plot(all: &[Measures]) -> String {
 }
 
 /// Both axes are logarithmic, and the vertical one spans these `powers` of ten.
-fn panel(place: u8, title: &str, powers: [i32; 2], lines: &[Line], all: &[Measures]) -> String {
+fn panel(place: u8, title: &str, powers: [i32; 2], lines: &[Curve], all: &[Measures]) -> String {
     let ([width, height], [low, high]) = (AREA, powers.map(f64::from));
     let x = |relays: f64| width * (relays.log10() - RELAYS[0]) / (RELAYS[1] - RELAYS[0]);
     let y = |value: f64| height * (high - value.log10().clamp(low, high)) / (high - low);

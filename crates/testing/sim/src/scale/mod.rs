@@ -8,12 +8,12 @@ use std::fmt::Write as _;
 use std::path::Path;
 
 use check::Network;
+use emulation::{Action, Change, Harm};
 pub use figure::{plot, table};
 use rayon::prelude::*;
 use relay::Policy;
 use scenario::{Atlas, LinkHarm, Scenario};
 use serde::{Deserialize, Serialize};
-use stage::{Action, Change, Harm};
 use wire::{Instant, Purpose, SiteId, Span};
 
 use crate::simulation::Simulation;
@@ -23,7 +23,7 @@ use crate::{Costs, Sample};
 /// After the relays are ready, the last traces of the cold start take this long to go.
 const SETTLING: Span = Span::from_secs(8);
 
-/// Costs are taken over this long: two of a large world's quiet editions.
+/// Costs are taken over this long: two of a large world's quiet sequence numbers.
 const WATCHING: Span = Span::from_secs(7);
 
 /// How often relays are asked what they know, and when they are given up on.

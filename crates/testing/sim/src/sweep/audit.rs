@@ -1,4 +1,4 @@
-//! Looking into the stewards' ledgers, which the callers' records can't show.
+//! Looking into the site leaders' ledgers, which the callers' records can't show.
 
 use std::collections::BTreeMap;
 
@@ -34,11 +34,11 @@ impl<'a> Audit<'a> {
         if !self.findings.is_empty() || self.scenario.faults.first().is_some_and(|fault| now > fault.at) {
             return;
         }
-        for (steward, ledger) in ledgers(&mut simulation.world) {
+        for (leader, ledger) in ledgers(&mut simulation.world) {
             let before =
-                self.last_seen.insert((steward, ledger.to.clone()), ledger.peak_mbps).unwrap_or_default();
+                self.last_seen.insert((leader, ledger.to.clone()), ledger.peak_mbps).unwrap_or_default();
             if ledger.peak_mbps > ledger.capacity_mbps.max(before) {
-                let (at, ledger) = (now.as_millis_f64() / 1e3, self.describe(steward, &ledger));
+                let (at, ledger) = (now.as_millis_f64() / 1e3, self.describe(leader, &ledger));
                 self.findings.push(format!("ledgers: overbooked at {at:.1} s: {ledger}"));
             }
         }
@@ -47,25 +47,25 @@ impl<'a> Audit<'a> {
     /// Once every call has ended, all room comes back.
     pub fn check_return(&mut self, simulation: &mut Simulation) {
         let patience = simulation.world.now() + LONGEST_RETURN;
-        while let Some((steward, ledger)) = ledgers(&mut simulation.world).first() {
+        while let Some((leader, ledger)) = ledgers(&mut simulation.world).first() {
             let now = simulation.world.now();
             if now >= patience {
-                let ledger = self.describe(*steward, ledger);
+                let ledger = self.describe(*leader, ledger);
                 return self.findings.push(format!("ledgers: room never came back: {ledger}"));
             }
             simulation.run_until(now + Span::from_millis(500));
         }
     }
 
-    fn describe(&self, steward: RelayId, ledger: &Ledger) -> String {
-        let (steward, Ledger { peak_mbps, capacity_mbps, to, .. }) =
-            (self.scenario.world.relay_name(steward), ledger);
+    fn describe(&self, leader: RelayId, ledger: &Ledger) -> String {
+        let (leader, Ledger { peak_mbps, capacity_mbps, to, .. }) =
+            (self.scenario.world.relay_name(leader), ledger);
         let resource = to.as_ref().map_or("its site's relays".into(), |to| format!("the link to {to}"));
-        format!("{steward} holds {peak_mbps:.2} of {capacity_mbps:.2} Mbit/s on {resource}")
+        format!("{leader} holds {peak_mbps:.2} of {capacity_mbps:.2} Mbit/s on {resource}")
     }
 }
 
-/// The ledgers that hold anything, with their stewards.
+/// The ledgers that hold anything, with their site leaders.
 fn ledgers(world: &mut World) -> Vec<(RelayId, Ledger)> {
     let ledgers = world.running().flat_map(|(id, relay, reading)| {
         relay.status(reading).ledgers.into_iter().map(move |ledger| (id, ledger))

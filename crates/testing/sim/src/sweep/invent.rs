@@ -1,8 +1,8 @@
 //! Small random scenarios, each fixed by one number.
 
+use emulation::{Dice, Use};
 use scenario::Atlas;
 use scenario::file::{Calls, Fault, File, Link, Names, World};
-use stage::{Dice, Use};
 
 /// Every `kind` of the format. Those that the first promise is about come twice.
 const KINDS: [&str; 17] = [

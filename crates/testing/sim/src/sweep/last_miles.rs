@@ -1,7 +1,7 @@
 //! Last miles for the second sweep's scenarios.
 
+use emulation::{Dice, Use};
 use scenario::file::{Access, Fault, File};
-use stage::{Dice, Use};
 
 use super::invent::Inventor;
 

@@ -104,10 +104,10 @@ fn examine(scenario: &Scenario, policy: Policy) -> Trial {
     while simulation.step() {
         audit.check_room(&mut simulation);
     }
-    let (run, tapes) = simulation.records();
+    let (run, recordings) = simulation.records();
     audit.check_return(&mut simulation);
 
-    let report = check::judge(&run, &tapes);
+    let report = check::judge(&run, &recordings);
     failures.extend(report.broken.iter().cloned().chain(audit.findings));
     Trial::of(&run, &report, failures)
 }

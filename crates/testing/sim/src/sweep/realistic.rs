@@ -1,8 +1,8 @@
 //! The second sweep's scenarios: real queues, late hosts, shared risks, and networks that are not even meshes.
 
+use emulation::{Dice, Use};
 use scenario::file::{Calls, Fault, File, Link, Names, Site, Stall, World};
 use scenario::{Atlas, Discipline, Stalled};
-use stage::{Dice, Use};
 
 use super::invent::{Inventor, round};
 

@@ -35,8 +35,8 @@ fn load(name: &str) -> Scenario {
 
 fn admits(name: &str, least_share: f64) {
     let scenario = load(name);
-    let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
-    let report = check::judge(&run, &tapes);
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
+    let report = check::judge(&run, &recordings);
     let (mut offered, mut admitted) = (0.0, 0.0);
     for group in &scenario.groups {
         let calls = report.get(&format!("groups.{}.calls.peak_concurrent", group.name)).unwrap();

@@ -19,8 +19,8 @@ pub fn parse(folder: &str, text: &str) -> Scenario {
 
 /// Runs a world, and judges it.
 pub fn run(scenario: &Scenario) -> Report {
-    let (run, tapes) = meshline_sim::run(scenario, Policy::default(), 2, &mut ());
-    check::judge(&run, &tapes)
+    let (run, recordings) = meshline_sim::run(scenario, Policy::default(), 2, &mut ());
+    check::judge(&run, &recordings)
 }
 
 /// The broken promises and wrong ledgers of a world.

@@ -14,7 +14,7 @@ fn callers_that_come_together_are_spread_over_a_sites_edges() {
     holds(include_str!("callers-hashed-to-one-edge.toml"));
 }
 
-/// No ledger counted the strands that a far gateway passes to its mates, or the parity of a long lossy hop.
+/// No ledger counted the strands that a far gateway passes to its siblings, or the parity of a long lossy hop.
 #[test]
 fn a_full_relay_is_not_sent_second_strands() {
     holds(include_str!("braids-fill-small-relays.toml"));
@@ -38,7 +38,7 @@ fn callers_that_come_back_together_do_not_flood_their_edge_with_resends() {
     holds(include_str!("resends-flood-a-relay.toml"));
 }
 
-/// A lossy relay had lost its callers, so its full mates sent it those of theirs that no fault had touched.
+/// A lossy relay had lost its callers, so its full siblings sent it those of theirs that no fault had touched.
 #[test]
 fn callers_are_not_sent_to_a_relay_that_is_empty_because_it_is_lossy() {
     holds(include_str!("levelled-onto-a-lossy-relay.toml"));

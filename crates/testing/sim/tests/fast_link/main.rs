@@ -10,8 +10,8 @@ use scenario::{Atlas, Scenario};
 #[test]
 fn a_trunk_that_has_carried_gigabytes_keeps_all_audio_through_a_restart_and_congestion() {
     let scenario = Scenario::parse(include_str!("gigabit.toml"), Path::new("gigabit"), Atlas::built_in());
-    let (run, tapes) = meshline_sim::run(&scenario.unwrap(), Policy::default(), 4, &mut ());
-    let report = check::judge(&run, &tapes);
+    let (run, recordings) = meshline_sim::run(&scenario.unwrap(), Policy::default(), 4, &mut ());
+    let report = check::judge(&run, &recordings);
     let bytes = run.network.links.values().map(|link| link.bytes()).min();
     assert!(bytes > Some(1 << 31), "{bytes:?}");
     assert_eq!(report.all.calls.audio_usable_share, Some(1.0), "{report}");

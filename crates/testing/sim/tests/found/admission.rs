@@ -96,9 +96,9 @@ fn a_full_edge_does_not_count_on_a_mate_that_is_not_ready() {
     assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
 }
 
-/// The steward lost 45% of its packets, and believed itself over its mate. Calls left sound links for a full one.
+/// The site leader lost 45% of its packets, and believed itself over its sibling. Calls left sound links for a full one.
 #[test]
-fn a_lossy_steward_does_not_blame_its_links() {
+fn a_lossy_leader_does_not_blame_its_links() {
     let report = run(include_str!("lossy-steward.toml"));
     assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
 }

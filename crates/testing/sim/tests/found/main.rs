@@ -1,13 +1,13 @@
 //! Bugs that the sweep found. Each test replays the world in which one showed.
 
 mod admission;
+mod clock_offset;
 mod control;
-mod dating;
+mod fallback_sites;
 mod overflow;
 mod paths;
 #[path = "../common/pinned.rs"]
 mod pinned;
-mod refuges;
 
 use check::{Report, Verdict};
 

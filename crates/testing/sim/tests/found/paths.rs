@@ -16,8 +16,8 @@ fn media_flows_within_a_second_of_the_only_timely_path_healing() {
     assert!(report.get("gap_ms.max").unwrap().as_f64().unwrap() < 3_880.0 + 1_000.0, "{report}");
 }
 
-/// An isolated relay made itself steward and wrote that every link was down. Back among its mates it went on
-/// believing that, since the true steward's edition had the same number.
+/// An isolated relay made itself site leader and wrote that every link was down. Back among its siblings it went on
+/// believing that, since the true site leader's sequence number had the same number.
 #[test]
 fn what_a_relay_wrote_while_it_was_cut_off_is_forgotten_when_it_returns() {
     let report = run(include_str!("row-written-alone.toml"));

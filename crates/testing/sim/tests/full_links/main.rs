@@ -13,8 +13,8 @@ fn run(seed: u64, trouble: &str) -> Report {
 fn run_in(world: &str, seed: u64, trouble: &str) -> Report {
     let text = format!("seed = {seed}\n{world}\n{trouble}");
     let scenario = Scenario::parse(&text, Path::new("triangle"), Atlas::built_in()).unwrap();
-    let (run, tapes) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
-    let report = check::judge(&run, &tapes);
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
+    let report = check::judge(&run, &recordings);
     assert!(figure(&report, "calls.refused") > 0.0, "the links are not full: {report}");
     report
 }

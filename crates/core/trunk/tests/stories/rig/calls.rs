@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use ::wire::{Instant, LIFETIME, Span, TrafficClass, mix};
-use meshline_trunk::Parcel;
+use meshline_trunk::Payload;
 
 use super::{FAR, NEAR, Rig, ms};
 
@@ -12,10 +12,10 @@ const ACCESS: Span = ms(10);
 /// What the layers above add to a payload.
 const HEADERS: usize = 40;
 
-/// A parcel that was sent, and what became of it.
+/// A payload that was sent, and what became of it.
 pub struct Packet {
     pub from: usize,
-    pub born: Instant,
+    pub sent_at: Instant,
     pub payload: usize,
     /// Its age on arrival: in truth, and as the trunk told it.
     pub ages: Option<(Span, Span)>,
@@ -56,30 +56,30 @@ impl Rig {
         self.streams.clear();
     }
 
-    /// Hands one parcel to a trunk.
+    /// Hands one payload to a trunk.
     pub fn send(&mut self, from: usize, payload: usize) -> bool {
         let (id, peer) = (self.packets.len() as u64, self.ends[from].peer);
-        self.packets.push(Packet { from, born: self.now - ACCESS, payload, ages: None });
+        self.packets.push(Packet { from, sent_at: self.now - ACCESS, payload, ages: None });
         let (endpoint, now) = self.at(from);
-        let (born, body) = (now - ACCESS, &[id as u8; 1_300][..payload + HEADERS - 8]);
+        let (sent_at, body) = (now - ACCESS, &[id as u8; 1_300][..payload + HEADERS - 8]);
         let class = if payload > 100 { TrafficClass::Video } else { TrafficClass::Audio };
-        let parcel = Parcel {
-            born: born.into(),
-            due: born + LIFETIME - ACCESS,
+        let payload = Payload {
+            sent_at: sent_at.into(),
+            deadline: sent_at + LIFETIME - ACCESS,
             class,
             flow: 0,
             link_state: false,
             head: &id.to_le_bytes(),
             body,
         };
-        peer.is_some_and(|peer| endpoint.send(now, peer, parcel))
+        peer.is_some_and(|peer| endpoint.send(now, peer, payload))
     }
 
     /// Stops the calls, lets their packets land, and tallies those sent from `since` on.
     pub fn finish(&mut self, since: Instant) -> Tally {
         self.stop_calls();
         self.run(LIFETIME);
-        let packets = || self.packets.iter().filter(|packet| packet.born + ACCESS >= since);
+        let packets = || self.packets.iter().filter(|packet| packet.sent_at + ACCESS >= since);
         let mut delays: Vec<_> = packets().filter_map(|packet| Some(packet.ages?.0 + ACCESS)).collect();
         delays.retain(|&delay| delay <= LIFETIME);
         delays.sort_unstable();
@@ -106,14 +106,14 @@ impl Rig {
         }
     }
 
-    pub(super) fn check(&mut self, told: Span, parcel: &[u8]) {
-        let (id, body) = parcel.split_first_chunk().expect("a parcel begins with its number");
+    pub(super) fn check(&mut self, told: Span, payload: &[u8]) {
+        let (id, body) = payload.split_first_chunk().expect("a payload begins with its number");
         let packet = &mut self.packets[u64::from_le_bytes(*id) as usize];
         assert!(
-            parcel.len() == packet.payload + HEADERS && body.iter().all(|&byte| byte == id[0]),
+            payload.len() == packet.payload + HEADERS && body.iter().all(|&byte| byte == id[0]),
             "damaged"
         );
-        let age = self.now - packet.born;
+        let age = self.now - packet.sent_at;
         // A clock that reads under a minute can't tell of a birth long before.
         assert!(told + self.flattery >= age.min(Span::from_secs(10)), "{age:?} old, but said to be {told:?}");
         assert_eq!(packet.ages.replace((age, told)), None, "delivered twice");

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use ::wire::{Instant, Outbox, Rate, Span};
-use meshline_trunk::{Endpoint, Estimator, Event, Health, Load, Parcels, Peer};
+use meshline_trunk::{Endpoint, Estimator, Event, Health, Load, Payloads, Peer};
 
 use super::{GREETING, LINK, Rig, Wire};
 
@@ -41,7 +41,7 @@ impl Machine {
 
 impl Rig {
     pub(super) fn run_machine(&mut self, end: usize) {
-        let (now, mut parcels) = (self.ends[end].clock(self.now), Parcels::default());
+        let (now, mut payloads) = (self.ends[end].clock(self.now), Payloads::default());
         let (most, takes) = self.ends[end].turns.unwrap_or((usize::MAX, Span::ZERO));
         self.pause(end, takes);
         for _ in 0..most {
@@ -49,13 +49,13 @@ impl Rig {
             let Some(next) = first.filter(|next| next.key().0 <= self.now) else { break };
             let (from, to, mut datagram) = next.remove();
             if to == self.ends[end].address {
-                self.ends[end].endpoint.handle_datagram(now, from, &mut datagram, &mut parcels);
+                self.ends[end].endpoint.handle_datagram(now, from, &mut datagram, &mut payloads);
             }
         }
         if self.ends[1 - end].wire.travelling.keys().next().is_some_and(|key| key.0 <= self.now) {
             self.ends[end].endpoint.note_backlog(now);
         }
-        parcels.iter().for_each(|(born, parcel)| self.check(now - born.earliest(), parcel));
+        payloads.iter().for_each(|(sent_at, payload)| self.check(now - sent_at.earliest(), payload));
 
         let (machine, mut out) = (&mut self.ends[end], Outbox::default());
         if let Some(estimator) = &mut machine.estimator {

@@ -36,7 +36,7 @@ pub struct Rig {
     pub now: Instant,
     pub ends: [Machine; 2],
     pub packets: Vec<Packet>,
-    /// By how much a parcel may be said to be younger than it is.
+    /// By how much a payload may be said to be younger than it is.
     pub flattery: Span,
     streams: BinaryHeap<Due>,
     settings: Settings,
@@ -209,13 +209,13 @@ impl Rig {
                 self.ends[1 - end].wire.travelling.keys().next().map_or(Instant::NEVER, |key| key.0);
             arrival.min(self.ends[end].wakes()).max(self.ends[end].paused_until)
         };
-        let stream = self.streams.peek().map_or(Instant::NEVER, |due| due.0.0);
+        let stream = self.streams.peek().map_or(Instant::NEVER, |deadline| deadline.0.0);
         let next = stream.min(wakes(NEAR)).min(wakes(FAR)).max(self.now);
         self.now = next.min(until);
         if next > until {
             return false;
         }
-        while self.streams.peek().is_some_and(|due| due.0.0 <= self.now) {
+        while self.streams.peek().is_some_and(|deadline| deadline.0.0 <= self.now) {
             self.speak();
         }
         for end in [NEAR, FAR] {

@@ -5,7 +5,7 @@ use std::{fs, io};
 use tokio::time::{sleep, sleep_until};
 use tracing::info;
 
-use super::{Entry, GLANCE, Gate};
+use super::{Entry, GLANCE, StartupGate};
 use crate::store::node::{Start, wipe};
 use crate::store::report::Phase;
 use crate::store::wal::Wal;
@@ -14,7 +14,7 @@ use crate::store::{copy, rejoin};
 /// A gap that etcd crosses in a few round trips, however often it repeats itself meanwhile.
 const SMALL_GAP: usize = 64 << 10;
 
-impl Gate {
+impl StartupGate {
     /// For a node that the other two have just committed a write without.
     pub(super) async fn enter_as_learner(&self) -> io::Result<Entry> {
         _ = fs::write(self.config.rejoining_mark(), "");
@@ -23,7 +23,7 @@ impl Gate {
             let lenders = self.nearest_first().await;
             // Before the seat is made, since the leader's first message starts from there.
             let has_log = self.catch_up_or_start_over(&lenders).await?;
-            sleep_until(self.seat_after).await;
+            sleep_until(self.membership_after).await;
             let others = lenders.map(|other| &self.clients[other]);
             let learner = rejoin::enrol(others, &self.own_url()).await.map_err(io::Error::other)?;
             if !has_log {
@@ -45,9 +45,9 @@ impl Gate {
                 Start::Blank { .. } => {
                     if self.catch_up_or_start_over(&[host]).await?
                         && let wal = self.read_log()?
-                        && let Some(seat) = wal.seat_at(&self.own_url())
+                        && let Some(membership) = wal.membership_at(&self.own_url())
                     {
-                        wal.reseat(seat)?;
+                        wal.reseat(membership)?;
                         return Ok(Entry::Guest(Start::Resume));
                     }
                 }

@@ -7,18 +7,18 @@ use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use super::patience::Patience;
-use super::{Entry, GLANCE, Gate, LOOK};
+use super::{Entry, GLANCE, LOOK, StartupGate};
 use crate::Error;
 use crate::etcd::proto::NodeStatus;
 use crate::store::backlog;
 use crate::store::node::Start;
-use crate::store::report::{Report, Standing};
+use crate::store::report::{Report, StoreStatus};
 use crate::store::wal::Wal;
 
 /// Each gains a megabyte at least. A node that needs more can't keep up with its cell anyway.
 const MOST_FRESH_STARTS: u32 = 30;
 
-impl Gate {
+impl StartupGate {
     /// Runs etcd until it exits, or until the cell needs this node back at the gate.
     pub(super) async fn run(&mut self, entry: &Entry) -> Result<(), Error> {
         let start = entry.start();
@@ -128,21 +128,21 @@ impl Gate {
 
     /// Publishes how etcd is doing.
     fn note(&self, status: Option<&NodeStatus>) -> Result<(), Error> {
-        let standing = status.map_or_else(Standing::default, |status| Standing {
+        let store_status = status.map_or_else(StoreStatus::default, |status| StoreStatus {
             serving: status.is_serving(),
             leader: status.is_leader(),
             bytes: status.file_bytes,
             used_bytes: status.used_bytes,
         });
-        if standing.serving && !self.report.borrow().standing.serving {
-            info!(leader = standing.leader, "serving");
+        if store_status.serving && !self.report.borrow().store_status.serving {
+            info!(leader = store_status.leader, "serving");
             _ = fs::remove_file(self.config.rejoining_mark());
             self.report.send_modify(|report| report.rejoining = false);
             if let Some(file) = self.config.witness.as_ref().filter(|file| !file.exists()) {
                 fs::write(file, &self.config.cell).map_err(Error::file(file))?;
             }
         }
-        self.report.send_modify(|report| report.standing = standing);
+        self.report.send_modify(|report| report.store_status = store_status);
         Ok(())
     }
 }

@@ -19,7 +19,7 @@ use super::copy::Lender;
 use super::node::{Etcd, Start};
 use super::port::{self, Connection};
 use super::rejoin::Learner;
-use super::report::{Phase, Report, Standing};
+use super::report::{Phase, Report, StoreStatus};
 use super::{Config, janitor};
 use crate::Error;
 use crate::etcd::{self, Client};
@@ -54,7 +54,7 @@ impl Entry {
     }
 }
 
-pub struct Gate {
+pub struct StartupGate {
     config: Config,
     /// This node's index in the configuration's `nodes`.
     place: usize,
@@ -72,11 +72,11 @@ pub struct Gate {
     /// Whether the disk may be damaged or full, and so is not kept if the cell can do without it.
     doubts_disk: bool,
     /// It takes no seat before this, so that the seat's identifier is new.
-    seat_after: Instant,
+    membership_after: Instant,
     _chores: JoinSet<()>,
 }
 
-impl Gate {
+impl StartupGate {
     pub async fn open(config: Config) -> Result<Self, Error> {
         let place = config.place()?;
         let mut addresses = config.nodes.clone().map(|node| node.client);
@@ -100,7 +100,7 @@ impl Gate {
             unreadable: false,
             copying: false,
             phase,
-            standing: Standing::default(),
+            store_status: StoreStatus::default(),
         };
         let (report, reports) = watch::channel(first);
         let mut _chores = JoinSet::new();
@@ -118,7 +118,7 @@ impl Gate {
             failures: 0,
             failures_as_host: 0,
             doubts_disk: false,
-            seat_after: Instant::now(),
+            membership_after: Instant::now(),
             _chores,
         })
     }
@@ -128,7 +128,7 @@ impl Gate {
             if let Some(entry) = self.wait().await? {
                 self.run(&entry).await?;
                 self.etcd.kill().await;
-                self.report.send_modify(|report| report.standing = Standing::default());
+                self.report.send_modify(|report| report.store_status = StoreStatus::default());
             }
             sleep(GLANCE).await;
         }

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use super::{Entry, Gate, LOOK};
+use super::{Entry, LOOK, StartupGate};
 use crate::Error;
 use crate::store::node::Start;
 use crate::store::plan::plan;
@@ -13,7 +13,7 @@ use crate::store::rejoin;
 use crate::store::report::{Invitation, Phase, Report};
 use crate::store::wal::{Log, Wal};
 
-impl Gate {
+impl StartupGate {
     /// One visit to the gate. It ends with a way in, or with none if that way has closed again.
     pub(super) async fn wait(&mut self) -> Result<Option<Entry>, Error> {
         let mut wal = self.read_disk()?;
@@ -27,21 +27,21 @@ impl Gate {
             self.report.send_modify(|report| (report.witness, report.rejoining) = (witness, rejoining));
             let others = self.look().await;
             if let (Some(wal), Some(others)) = (&wal, &others) {
-                let seats = others.iter().filter_map(Report::log).flat_map(Log::seats);
-                let strangers = seats.filter(|&seat| !wal.has_heard_of(seat)).collect();
+                let memberships = others.iter().filter_map(Report::log).flat_map(Log::memberships);
+                let strangers = memberships.filter(|&membership| !wal.has_heard_of(membership)).collect();
                 self.announce(Phase::Waiting { visit, log: Some(Log { strangers, ..wal.log.clone() }) });
             }
             if others.iter().flatten().any(Report::is_founder) {
-                self.seat_after = Instant::now();
-            } else if before.is_none() && others.iter().flatten().any(|other| !other.standing.serving) {
-                self.seat_after = rejoin::when_identifiers_are_new();
+                self.membership_after = Instant::now();
+            } else if before.is_none() && others.iter().flatten().any(|other| !other.store_status.serving) {
+                self.membership_after = rejoin::when_identifiers_are_new();
             }
             let hindrance = match &others {
                 None => "both of the other stores must be up before this one can start",
                 Some(others) if others.iter().any(|other| other.invites(visit).is_some()) => {
                     return Ok(self.accept(visit).await);
                 }
-                Some(others) if others.iter().all(|other| other.standing.serving) => {
+                Some(others) if others.iter().all(|other| other.store_status.serving) => {
                     if rejoin::prove_unneeded(&self.clients[self.others[0]]).await.is_ok() {
                         let entry = self.enter_as_learner().await;
                         return Ok(self.unless_failed(entry));
@@ -94,7 +94,9 @@ impl Gate {
         // Such a log is about to be emptied, yet it may be sound: a later etcd may write another format.
         let unreadable = all.iter().filter(|report| report.unreadable).count();
         if unreadable > 1 || (unreadable == 1 && is_founding) {
-            return Err("letters may be only in logs that can't be read: restore those disks, or empty them");
+            return Err(
+                "fragments may be only in logs that can't be read: restore those disks, or empty them",
+            );
         }
         if is_founding && all.iter().any(|report| report.witness) {
             return Err("all three disks are empty, yet this cell has served: restore a disk, \

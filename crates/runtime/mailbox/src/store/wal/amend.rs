@@ -8,7 +8,7 @@ use std::path::Path;
 use prost::Message;
 
 use super::format::{Entry, HardState, Metadata, Record, chain, next_record};
-use super::{Landmark, NO_SEAT, Wal};
+use super::{Landmark, NO_MEMBERSHIP, Wal};
 
 impl Wal {
     /// Starts a log in `member_dir`, which must not exist. It is no member's until [`Wal::reseat`].
@@ -19,7 +19,7 @@ impl Wal {
         // The file's name, and those of the two new folders.
         file.ancestors().skip(1).take(3).try_for_each(sync)?;
         let mut wal = Self { files: vec![file], ..Self::default() };
-        let metadata = Metadata { member: NO_SEAT, cluster }.encode_to_vec();
+        let metadata = Metadata { member: NO_MEMBERSHIP, cluster }.encode_to_vec();
         wal.append([(Record::CHECKSUM, vec![]), (Record::METADATA, metadata), (Record::SNAPSHOT, vec![])])?;
         Ok(wal)
     }

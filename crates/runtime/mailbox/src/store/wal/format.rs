@@ -128,11 +128,11 @@ pub struct Snapshot {
 #[derive(Message)]
 pub struct SnapshotMetadata {
     #[prost(message, required, tag = "1")]
-    pub seats: Seats,
+    pub memberships: Memberships,
 }
 
 #[derive(Message)]
-pub struct Seats {
+pub struct Memberships {
     #[prost(uint64, repeated, tag = "1")]
     pub voters: Vec<u64>,
     #[prost(uint64, repeated, tag = "2")]

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 const REACH: usize = 10_000;
 
 /// The member whose log a copy is, until it is given a seat.
-pub const NO_SEAT: u64 = 0;
+pub const NO_MEMBERSHIP: u64 = 0;
 
 /// What a disk holds. Logs are compared by term and then index, as in a Raft election.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,8 +44,8 @@ pub struct Log {
 
 impl Log {
     /// Members that the cell has surely had: each was added by an entry that was committed.
-    pub fn seats(&self) -> impl Iterator<Item = u64> {
-        self.voters.iter().copied().chain([self.member]).filter(|&seat| seat != NO_SEAT)
+    pub fn memberships(&self) -> impl Iterator<Item = u64> {
+        self.voters.iter().copied().chain([self.member]).filter(|&membership| membership != NO_MEMBERSHIP)
     }
 }
 
@@ -59,7 +59,7 @@ pub struct Landmark {
 }
 
 /// Where an entry is on the disk.
-struct Line {
+struct EntryLocation {
     mark: Landmark,
     is_empty: bool,
     file: usize,
@@ -79,7 +79,7 @@ pub struct Wal {
     /// Changes of membership, with the term and index of each.
     changes: Vec<(u64, u64, Change)>,
     /// The last entries, with no gap between them.
-    lines: VecDeque<Line>,
+    lines: VecDeque<EntryLocation>,
     files: Vec<PathBuf>,
     /// The end of the last whole record in the last file.
     end: u64,
@@ -104,7 +104,7 @@ impl Wal {
 
     /// The latest entry that is committed, and that no other cell's log could hold by chance.
     pub fn landmark(&self) -> Option<Landmark> {
-        let is_telling = |line: &&Line| line.mark.index <= self.state.commit && !line.is_empty;
+        let is_telling = |line: &&EntryLocation| line.mark.index <= self.state.commit && !line.is_empty;
         self.lines.iter().rfind(is_telling).map(|line| line.mark)
     }
 
@@ -125,20 +125,20 @@ impl Wal {
     }
 
     /// The member that has the peer address `url`, if it was added since the last snapshot.
-    pub fn seat_at(&self, url: &str) -> Option<u64> {
+    pub fn membership_at(&self, url: &str) -> Option<u64> {
         let quoted = format!("\"{url}\"");
         let (.., change) = self.changes.iter().rfind(|(.., change)| change.context.contains(&quoted))?;
         Some(change.member).filter(|id| self.log.voters.contains(id) || self.log.learners.contains(id))
     }
 
-    /// Whether `seat` is or ever was a member, as far as this log goes.
-    pub fn has_heard_of(&self, seat: u64) -> bool {
-        self.log.seats().any(|known| known == seat)
-            || self.changes.iter().any(|(.., change)| change.member == seat)
-            || self.roll.contains(&format!("members/{seat:x}\""))
+    /// Whether `membership` is or ever was a member, as far as this log goes.
+    pub fn has_heard_of(&self, membership: u64) -> bool {
+        self.log.memberships().any(|known| known == membership)
+            || self.changes.iter().any(|(.., change)| change.member == membership)
+            || self.roll.contains(&format!("members/{membership:x}\""))
     }
 
-    fn line(&self, index: u64) -> Option<&Line> {
+    fn line(&self, index: u64) -> Option<&EntryLocation> {
         self.lines.get(index.checked_sub(self.lines.front()?.mark.index)? as usize)
     }
 
@@ -198,7 +198,7 @@ impl Wal {
             self.lines.pop_front();
         }
         let (mark, file) = (Landmark { term, index, digest }, self.files.len() - 1);
-        self.lines.push_back(Line { mark, is_empty: data.is_empty(), file, offset: self.end });
+        self.lines.push_back(EntryLocation { mark, is_empty: data.is_empty(), file, offset: self.end });
         Ok(())
     }
 
@@ -214,10 +214,10 @@ impl Wal {
                 file => file?,
             };
             let snapshot = SnapshotFile::decode(&file[..])?.snapshot;
-            let seats = snapshot.metadata.seats;
+            let memberships = snapshot.metadata.memberships;
             self.roll = String::from_utf8_lossy(&snapshot.data).into();
             (log.voters, log.learners) =
-                (seats.voters.into_iter().collect(), seats.learners.into_iter().collect());
+                (memberships.voters.into_iter().collect(), memberships.learners.into_iter().collect());
             (log.term, log.index) = (log.term, log.index).max((term, index));
             self.changes.retain(|change| change.0 >= term && change.1 > index);
         }

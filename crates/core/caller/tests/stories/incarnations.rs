@@ -1,0 +1,104 @@
+//! A sender that restarts without its state: all that each life had acknowledged arrives, the earlier life's first.
+
+use meshline_caller::Event;
+use proptest::prelude::*;
+
+use crate::world::{A, B, Weather, World, ms};
+
+/// A starts afresh and says `count` things, each its life's name and a number. Gives those that were acknowledged.
+fn live(world: &mut World, name: u8, count: u8, millis: u64) -> Vec<Vec<u8>> {
+    world.join(A);
+    world.apps[A].events.clear();
+    let mut said: Vec<_> = (1..=count).map(|seq| vec![name, seq]).collect();
+    said.iter().for_each(|body| world.send(A, body));
+    world.run(ms(millis));
+    assert!(!world.apps[A].events.iter().any(|(_, it)| matches!(it, Event::ControlFailed(_))));
+    said.truncate(world.apps[A].acked() as usize);
+    said
+}
+
+#[test]
+fn three_lives_leave_messages_for_a_party_that_joins_after_them_all() {
+    let mut world = World::new(2, true, 1);
+    let acked = [(1, 20), (2, 3), (3, 30)].map(|(name, count)| live(&mut world, name, count, 2_000)).concat();
+    world.apps[A].caller = None;
+    world.join(B);
+    world.run(ms(3_000));
+    assert_eq!((acked.len(), world.apps[B].messages()), (53, acked));
+}
+
+#[test]
+fn a_later_life_that_hangs_up_does_not_cut_off_what_an_earlier_one_stored() {
+    let mut world = World::new(2, true, 1);
+    let earlier = live(&mut world, 1, 60, 3_000);
+    world.join(B);
+    live(&mut world, 2, 1, 0);
+    world.hang_up(A);
+    world.run(ms(5_000));
+    assert_eq!(world.apps[B].messages(), [earlier, vec![vec![2, 1]]].concat());
+    assert!(world.apps[B].ended().is_some_and(|summary| summary.settled));
+}
+
+#[test]
+fn a_later_life_does_not_wait_for_ever_for_a_fragment_that_was_never_stored() {
+    let mut world = World::new(2, true, 1);
+    live(&mut world, 1, 3, 1_000);
+    world.store.fragments[A].remove(&2);
+    world.join(B);
+    live(&mut world, 2, 1, 10_000);
+    assert_eq!(world.apps[B].messages(), [[1, 1], [2, 1]]);
+}
+
+#[test]
+fn a_later_life_is_heard_while_the_store_is_down() {
+    let mut world = World::talking(2);
+    world.store.down = true;
+    assert_eq!(live(&mut world, 2, 1, 3_000), [[2, 1]]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    /// In each life the receiver is there or not, and has restarted from its own state or not.
+    #[test]
+    fn no_life_loses_a_message_or_overtakes_another(
+        seed: u64,
+        incarnations in prop::collection::vec((0..25_u8, 300..4_000_u64, any::<[bool; 2]>()), 2..6),
+    ) {
+        let mut world = World::new(2, true, seed);
+        world.apps[B].durable = true;
+        let mut world = world.joined();
+        world.weather = Weather { delay: ms(20), jitter: ms(60), loss: 0.02, duplication: 0.1 };
+        let mut acked = Vec::new();
+        for (name, (count, millis, [offline, restarts])) in (0..).zip(incarnations) {
+            world.apps[B].offline = offline;
+            if restarts {
+                world.join(B);
+            }
+            acked.extend(live(&mut world, name, count, millis));
+        }
+        (world.apps[A].caller, world.apps[B].offline) = (None, false);
+        world.hang_up(B);
+        world.run(ms(50_000));
+        let mut received = world.apps[B].messages();
+        received.retain(|body| acked.contains(body));
+        prop_assert_eq!(received, acked);
+        prop_assert!(world.apps[B].ended().is_some_and(|summary| summary.settled));
+    }
+}
+
+/// The receiver has heard of no line at all, and the first that it meets is the second.
+#[test]
+fn a_receiver_that_was_offline_throughout_collects_an_earlier_life_first() {
+    let mut world = World::new(2, true, 1);
+    world.join(B);
+    world.run(ms(1_000));
+    world.apps[B].offline = true;
+    assert_eq!(live(&mut world, 1, 3, 3_000).len(), 3);
+    world.apps[A].caller = None;
+    world.apps[B].offline = false;
+    live(&mut world, 2, 1, 0);
+    world.hang_up(A);
+    world.run(ms(70_000));
+    assert_eq!(world.apps[B].messages().len(), 4);
+}

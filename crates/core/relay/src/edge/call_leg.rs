@@ -1,0 +1,395 @@
+//! A leg whose edge this relay is: its stage in life, and its media.
+
+use routing::Reservation;
+use serde::{Deserialize, Serialize};
+use trunk::{AccessId, Peer};
+use wire::access::{Epoch, Refusal, State, Ticket, VideoRequest, VideoStatus};
+use wire::{
+    Address, Header, Instant, Kind, Location, Path, RelayId, Route, SiteId, Span, TrafficClass, VideoRate,
+};
+
+use super::Context;
+use super::admission::Asking;
+use super::allowance::Allowance;
+use super::balance::LegLoad;
+use super::client::Pass;
+use super::contact::{Contact, Hello};
+use super::rate::Rates;
+use super::remote_access::RemoteAccess;
+use super::startup_copies::StartupCopies;
+use super::steering::RouteState;
+use super::ticket::TicketContents;
+use crate::neighbours::Neighbours;
+use crate::switch::Ports;
+use crate::view::View;
+use crate::webrtc::WebRtc;
+use crate::{CallRecord, CallStatus, Ending, Event};
+
+/// Every leg is looked at about this often, even if nothing happens to it.
+const REVIEW: Span = Span::from_secs(1);
+
+/// A refusal is kept for this long, so that the other party hears of it too.
+const REFUSAL_LIFETIME: Span = Span::from_secs(2);
+
+/// A caller that is moving to another edge may never see its refusal, and be admitted there. So the other
+/// party is not told until this one has left, or for this long, in which news of such a move gets ahead.
+const REFUSAL_DOUBT: Span = Span::from_secs(1);
+
+/// Where a leg stands, as its edge tells the other party's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    Waiting,
+    /// Waiting, at an edge that can take no more calls.
+    Crowded,
+    /// On this route, at first.
+    Admitted(Route),
+    Refused(Refusal),
+    HungUp,
+}
+
+pub(super) struct CallLeg {
+    pub id: AccessId,
+    pub pass: Pass,
+    pub epoch: Epoch,
+    pub location: Location,
+    pub stage: Stage,
+    pub contact: Contact,
+    pub asking: Asking,
+    pub remote_access: Option<Box<RemoteAccess>>,
+    pub rates: Rates,
+    /// The number of the caller's latest request for a rate.
+    video_request: Option<u32>,
+    pub load: LegLoad,
+    pub startup_copies: StartupCopies,
+    /// How its media crosses the overlay, while it is admitted.
+    pub route_state: Option<RouteState>,
+    /// What this edge claims for it, and when it may begin to.
+    pub claimed: Option<Reservation>,
+    pub claim_from: Instant,
+    /// The caller's status and ticket are out of date.
+    pub has_news: bool,
+    pub reroutes: u32,
+    /// It was refused, and its caller may not know.
+    pub is_refusal_in_doubt: bool,
+    /// This is the last relay at its home, and its call would not work from any other site.
+    pub has_no_fallback_site: bool,
+    pub next_advice: Instant,
+    pub started: Instant,
+    stage_since: Instant,
+    packets: u64,
+    policed: u64,
+}
+
+impl CallLeg {
+    pub fn new(
+        cx: &mut Context,
+        id: AccessId,
+        pass: Pass,
+        epoch: Epoch,
+        mut admission: Option<TicketContents>,
+        overheard: Option<Hello>,
+        wanted: VideoRate,
+    ) -> Self {
+        let mut remembered = admission.as_ref().and_then(|admission| admission.peer);
+        // The call may have ended long ago, so it needs the other edge's word, or else new room.
+        if admission.take_if(|admission| admission.is_stale(cx.unix_time())).is_some() {
+            cx.out.counters.bad_tickets += 1;
+            remembered.iter_mut().for_each(|peer| peer.stage = Stage::Waiting);
+        }
+        let newer =
+            overheard.filter(|heard| !remembered.is_some_and(|known| heard.epoch.is_before(known.epoch)));
+        let video =
+            admission.as_ref().map_or(wanted.min(pass.video_limit), |admission| admission.route_state.video);
+        let far = newer.or(remembered).map_or(VideoRate::NONE, |peer| peer.video);
+        let mut call_leg = Self {
+            id,
+            pass,
+            epoch,
+            location: Location { edge: cx.view.me, standby: None },
+            stage: if super::balance::is_full(cx, video) { Stage::Crowded } else { Stage::Waiting },
+            contact: Contact::new(cx, newer.or(remembered)),
+            asking: Asking::new(cx),
+            remote_access: RemoteAccess::needed(cx, id, &pass, video.max(far), admission.as_ref()),
+            rates: Rates { far, ..Rates::default() },
+            video_request: None,
+            load: LegLoad::default(),
+            startup_copies: StartupCopies::default(),
+            route_state: None,
+            claimed: None,
+            claim_from: cx.now,
+            has_news: true,
+            reroutes: 0,
+            is_refusal_in_doubt: false,
+            has_no_fallback_site: false,
+            next_advice: cx.now,
+            started: cx.now,
+            stage_since: cx.now,
+            packets: 0,
+            policed: 0,
+        };
+        if let Some(TicketContents { route_state, edge, .. }) = admission {
+            if let Some(edge) = edge.filter(|edge| edge.site == cx.view.me.site) {
+                cx.edge_state.load.arrivals.insert(edge, cx.now);
+            }
+            cx.out.counters.resumed += 1;
+            call_leg.load.has_fled = true;
+            call_leg.stage = Stage::Admitted(route_state.route);
+            if pass.offloaded.is_none() {
+                call_leg.claim_from = cx.now + routing::HANDOVER;
+            }
+            call_leg.resume(cx, route_state.at(video.min(pass.video_limit)));
+        } else {
+            call_leg.want_video(cx, video, false);
+        }
+        call_leg
+    }
+
+    pub fn on_attach(&mut self, cx: &mut Context, epoch: Epoch, standby: Option<RelayId>, hung_up: bool) {
+        if (self.epoch, self.location.standby) != (epoch, standby) {
+            (self.epoch, self.location.standby) = (epoch, standby);
+            self.contact.changed(cx.now);
+        }
+        if hung_up && self.stage != Stage::HungUp {
+            self.pass_on_refusal(cx);
+            self.end(cx, Ending::HungUp);
+            self.enter(cx, Stage::HungUp);
+        }
+        self.has_news = true;
+    }
+
+    /// Takes up the caller's request, unless it is a repeat.
+    pub fn on_video_request(&mut self, cx: &mut Context, request: VideoRequest) {
+        if self.video_request.replace(request.number) != Some(request.number) {
+            self.want_video(cx, request.video, request.is_joint);
+        }
+    }
+
+    pub fn video_status(&self) -> VideoStatus {
+        let answered = self.video_request.filter(|_| !self.awaits_increase());
+        VideoStatus {
+            answered,
+            reserved: self.video(),
+            allowed: self.allowed_video(),
+            over_rate: self.policed as u32,
+        }
+    }
+
+    pub fn enter(&mut self, cx: &Context, stage: Stage) {
+        (self.stage, self.stage_since, self.has_news) = (stage, cx.now, true);
+        self.is_refusal_in_doubt = matches!(stage, Stage::Refused(_));
+        self.contact.changed(cx.now);
+    }
+
+    /// The caller has left or hung up, so if it was refused, the other party can be too.
+    pub fn pass_on_refusal(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.is_refusal_in_doubt) {
+            self.contact.changed(cx.now);
+            self.keep_in_touch(cx);
+        }
+    }
+
+    /// Gives back all room, and leaves a record if there was a call.
+    pub fn end(&mut self, cx: &mut Context, ending: Ending) {
+        self.asking.abandon(cx);
+        if self.route_state.is_some() {
+            let record = CallRecord {
+                status: self.describe(cx.now, cx.view, cx.neighbours, cx.ports, cx.webrtc),
+                ending,
+            };
+            cx.out.events.push_back(Event::CallEnded(record));
+        }
+        self.set_route_state(cx, None);
+        self.end_remote_access(cx);
+        self.balance(cx);
+    }
+
+    /// Does whatever is due. Returns when to come again, or nothing if the leg is over.
+    pub fn attend(&mut self, cx: &mut Context) -> Option<Instant> {
+        if matches!(self.stage, Stage::Waiting | Stage::Admitted(_)) {
+            self.seek_remote_access(cx);
+        }
+        self.advise_fallback_site(cx);
+        // Until the other party's edge hears of it, the call can't be admitted.
+        if let Some(next) = self
+            .awaits_remote_access()
+            .filter(|_| self.contact.peer.is_none_or(|peer| peer.stage == Stage::Waiting))
+        {
+            return Some(next);
+        }
+        match self.stage {
+            Stage::Waiting | Stage::Crowded => self.seek_admission(cx),
+            Stage::Admitted(_) => self.steer(cx),
+            Stage::Refused(_) if cx.now >= self.stage_since + REFUSAL_LIFETIME => return None,
+            Stage::Refused(_) if cx.now >= self.stage_since + REFUSAL_DOUBT => self.pass_on_refusal(cx),
+            Stage::Refused(_) | Stage::HungUp => {}
+        }
+        self.balance(cx);
+        self.review_receivable(cx);
+        let next =
+            self.keep_in_touch(cx).min(self.asking.deadline(cx.now)).min(self.remote_access_deadline(cx.now));
+        let next = if self.is_refusal_in_doubt { next.min(self.stage_since + REFUSAL_DOUBT) } else { next };
+        let next = if cx.now < self.claim_from { next.min(self.claim_from) } else { next };
+        // Good news wakes no leg, so one that can't be heard looks for it more often.
+        let review =
+            if self.route_state.is_some_and(|route_state| route_state.is_late) { REVIEW / 4 } else { REVIEW };
+        Some(next.min(cx.in_about(review)))
+    }
+
+    /// What the caller has not been told yet.
+    pub fn news(&mut self, cx: &Context) -> Option<State> {
+        let names = |path: Path| {
+            path.sites().iter().map(|&site| cx.view.directory.site_name(site).to_owned()).collect()
+        };
+        let far_access = self.contact.peer.map_or(Span::ZERO, |peer| peer.access);
+        std::mem::take(&mut self.has_news).then(|| match (self.stage, self.route_state) {
+            (Stage::Refused(refusal), _) => State::Refused(refusal),
+            (_, None) => State::Waiting,
+            (_, Some(route_state)) => State::Admitted {
+                ticket: self.ticket(cx, route_state),
+                path: names(route_state.route.primary),
+                backup: route_state.route.backup.map(names),
+                video: self.video_status(),
+                is_late: route_state.is_late,
+                is_fallback_site_narrow: route_state.is_fallback_site_narrow,
+                round_trip: (cx.view.table.delay(&route_state.route.primary) + far_access) * 2,
+            },
+        })
+    }
+
+    pub fn ticket(&self, cx: &Context, route_state: RouteState) -> Ticket {
+        let (leg, peer) = (self.pass.leg, self.contact.peer);
+        let (written, edge, is_fallback_site_narrow) =
+            (cx.unix_time(), Some(cx.view.me), route_state.is_fallback_site_narrow);
+        cx.edge_state.seal.close(&TicketContents {
+            leg,
+            route_state,
+            peer,
+            written,
+            edge,
+            is_fallback_site_narrow,
+        })
+    }
+
+    /// Writes the header for a caller's packet of so many `bytes`, and one for each copy that it gets.
+    pub fn write_headers(&mut self, cx: &mut Context, allowance: &mut Allowance, kind: Kind, bytes: usize) {
+        let Some(peer) = self.contact.peer else {
+            return cx.out.counters.unadmitted += u64::from(kind.is_media());
+        };
+        let to = Address::Caller(self.pass.leg.other(), peer.location);
+        let is_assured = !self.pass.is_stray && (kind != Kind::Control || allowance.assures(cx.now, bytes));
+        let class = if is_assured { kind.class() } else { TrafficClass::BestEffort };
+        let Some(route_state) =
+            self.route_state.filter(|route_state| route_state.leads_to(peer.location.edge.site))
+        else {
+            if kind == Kind::Control {
+                let header =
+                    Header { class, ..Header::new(kind, to, cx.view.path_to(peer.location.edge.site)) };
+                cx.out.headers.push(header);
+            } else {
+                cx.out.counters.unadmitted += 1;
+            }
+            return;
+        };
+        let mut header = Header {
+            backup: route_state.route.backup,
+            class,
+            ..Header::new(kind, to, route_state.route.primary)
+        };
+        if kind.is_media() {
+            let Some(class) = self.police(cx, allowance, kind, bytes) else { return };
+            if is_assured {
+                header.class = if class == TrafficClass::Video && !route_state.is_reserved {
+                    class.protection()
+                } else {
+                    class
+                };
+            }
+            cx.out.census.saw(&header, true, None);
+        }
+        cx.out.headers.push(header);
+
+        let is_doubled =
+            self.startup_copies.covers(cx.now, kind) || (kind == Kind::Audio && route_state.is_audio_doubled);
+        if let Some(path) = route_state.route.backup.filter(|_| is_doubled) {
+            let header = Header { class: TrafficClass::BestEffort, ..Header::new(kind, to, path) };
+            cx.out.headers.push(header);
+        }
+        if let Some(path) =
+            route_state.hedge(cx.view.planner()).filter(|_| header.class == TrafficClass::Audio)
+        {
+            // Gateways must try the broken link itself. They could only send it round the late way again.
+            let header = Header {
+                path,
+                backup: None,
+                class: TrafficClass::BestEffort,
+                detours: Header::MAX_DETOURS,
+                ..header
+            };
+            cx.out.headers.push(header);
+        }
+    }
+
+    /// The class of a media packet, or nothing if it is too far beyond the leg's reservation to carry.
+    fn police(
+        &mut self,
+        cx: &mut Context,
+        allowance: &mut Allowance,
+        kind: Kind,
+        bytes: usize,
+    ) -> Option<TrafficClass> {
+        self.packets += 1;
+        let is_minimal = kind == Kind::Video && self.allowed_video().video <= wire::VideoRate::LEAST;
+        allowance.classify(cx.now, self.video(), is_minimal, kind, bytes).or_else(|| {
+            // The caller hears of it at the leg's next review.
+            (self.policed, self.has_news) = (self.policed + 1, true);
+            cx.out.counters.policed += 1;
+            let is_tolerated = allowance.tolerates(cx.now, kind, bytes);
+            cx.out.counters.over_limit += u64::from(!is_tolerated);
+            is_tolerated.then_some(TrafficClass::BestEffort)
+        })
+    }
+
+    pub fn crosses(&self, is_meant: impl Fn((SiteId, SiteId)) -> bool) -> bool {
+        self.route_state.is_some_and(|RouteState { route, .. }| {
+            route.primary.links().chain(route.backup.iter().flat_map(Path::links)).any(&is_meant)
+        })
+    }
+
+    pub fn describe(
+        &self,
+        now: Instant,
+        view: &View,
+        neighbours: &Neighbours,
+        ports: &Ports,
+        webrtc: &WebRtc,
+    ) -> CallStatus {
+        let name = |relay| view.directory.relay_name(relay);
+        let hops = |path: Path| path.links().map(|(from, to)| crate::status::hop(view, from, to)).collect();
+        let access = neighbours.endpoint.quality(Peer::Access(self.id));
+        let access_rtt = access.map(|trunk| trunk.rtt).or(webrtc.agent.round_trip(now, self.pass.leg));
+        let stage = match self.stage {
+            Stage::Waiting | Stage::Crowded => "waiting",
+            Stage::Admitted(_) => "admitted",
+            Stage::Refused(_) => "refused",
+            Stage::HungUp => "hung-up",
+        };
+        CallStatus {
+            call: self.pass.leg.call.to_string(),
+            party: self.pass.leg.party,
+            video_kbps: self.video(),
+            stage: stage.to_owned(),
+            edge: name(self.location.edge),
+            standby: self.location.standby.map(name),
+            far_edge: self.contact.peer.map(|peer| name(peer.location.edge)),
+            path: self.route_state.map(|route_state| hops(route_state.route.primary)).unwrap_or_default(),
+            backup: self.route_state.and_then(|route_state| route_state.route.backup).map(hops),
+            seconds: (now - self.started).as_millis_f64() / 1e3,
+            access_rtt_ms: access_rtt.unwrap_or_default().as_millis_f64(),
+            access_loss: access.map_or(0.0, |trunk| trunk.loss),
+            packets_up: self.packets,
+            packets_down: ports.get(&self.pass.leg).map_or(0, |port| port.packets),
+            packets_policed: self.policed,
+            reroutes: self.reroutes,
+        }
+    }
+}

@@ -1,0 +1,374 @@
+//! A caller with a session here. Until it attaches, this relay is its standby: it delivers whatever
+//! reaches it, and holds nothing else.
+
+use trunk::AccessId;
+use wire::access::{Down, Epoch, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
+use wire::{
+    BaseRtt, CellId, Claims, IceClaims, Instant, Kind, LIFETIME, Leg, MAX_SEALED, PublicKey, RelayId, SiteId,
+    Span, VideoRate, mail,
+};
+
+use super::allowance::Allowance;
+use super::call_leg::Stage;
+use super::{CallLeg, Context, Hello};
+use crate::outputs::Message;
+use crate::parts::Parts;
+use crate::signal::Signal;
+use crate::switch::{Port, Repeats};
+use crate::{Ending, Offloaded};
+
+/// How often a caller that sends through the wrong relay is told so.
+const SCOLD_EVERY: Span = Span::from_millis(50);
+
+/// What a token allows.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Pass {
+    pub leg: Leg,
+    /// The most video that may be reserved for it.
+    pub video_limit: VideoRate,
+    pub homes: [SiteId; 2],
+    cell: Option<CellId>,
+    expires: u64,
+    /// Its credential should not name this relay. One token can be shown at every edge in the world, so
+    /// here it can't start a call or hold room, and a call that moves here travels as spare frames.
+    pub is_stray: bool,
+    /// The shell's tag, if the leg is offloaded.
+    pub offloaded: Option<u32>,
+}
+
+impl Pass {
+    /// Whether this relay is not at the party's home site.
+    pub fn is_away(&self, cx: &Context) -> bool {
+        cx.view.me.site != self.homes[0]
+    }
+}
+
+pub(super) struct ClientSession {
+    pub id: AccessId,
+    pub call_leg: Option<Box<CallLeg>>,
+    pub alarm: Instant,
+    /// The sibling that is the caller's edge, while this relay is its standby.
+    pub watches: Option<RelayId>,
+    /// The caller has yet to be told that this relay is lossy.
+    pub owes_report: bool,
+    pass: Pass,
+    epoch: Option<Epoch>,
+    revision: u32,
+    /// The other party's latest whereabouts, kept by a standby in case both parties move at once.
+    overheard: Option<Box<Hello>>,
+    allowance: Allowance,
+    scolded: Instant,
+    is_sent_away: bool,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum Stay {
+    Yes,
+    No,
+}
+
+impl ClientSession {
+    pub fn greet(parts: &mut Parts, id: AccessId, token: &[u8], fleet: &[PublicKey]) -> Option<Self> {
+        let unverified = str::from_utf8(token).ok().and_then(|token| Claims::peek(token).ok());
+        let is_fleets = unverified.is_some_and(|claims| claims.call.starts_with(Claims::FLEET_CALLS));
+        let claims = Claims::verify(token, if is_fleets { fleet } else { &parts.view.directory.issuers });
+        let Claims { video_kbps, home, peer_home, cell, exp, .. } =
+            *claims.as_ref().inspect_err(|_| parts.out.counters.bad_tokens += 1).ok()?;
+        let (leg, homes) = (claims.ok()?.leg(), [home, peer_home]);
+        let is_stray = !is_fleets && !parts.view.directory.is_near(home, leg.call, parts.view.me);
+        let video_limit = video_kbps.min(VideoRate::MOST);
+        Some(Self::new(id, Pass { leg, video_limit, homes, cell, expires: exp, is_stray, offloaded: None }))
+    }
+
+    pub fn vouched_for(id: AccessId, &Offloaded { tag, leg, homes, .. }: &Offloaded) -> Self {
+        Self::new(
+            id,
+            Pass {
+                leg,
+                video_limit: VideoRate::MOST,
+                homes,
+                cell: None,
+                expires: u64::MAX,
+                is_stray: false,
+                offloaded: Some(tag),
+            },
+        )
+    }
+
+    pub fn of_webrtc(parts: &Parts, id: AccessId, claims: IceClaims) -> Self {
+        let IceClaims { leg, video_limit, homes, expires } = claims;
+        let video_limit = video_limit.min(VideoRate::MOST);
+        let is_stray = !parts.view.directory.is_near(homes[0], leg.call, parts.view.me);
+        Self::new(id, Pass { leg, video_limit, homes, cell: None, expires, is_stray, offloaded: None })
+    }
+
+    pub fn is_offloaded(&self) -> bool {
+        self.pass.offloaded.is_some()
+    }
+
+    fn new(id: AccessId, pass: Pass) -> Self {
+        Self {
+            id,
+            call_leg: None,
+            alarm: Instant::NEVER,
+            watches: None,
+            owes_report: false,
+            pass,
+            epoch: None,
+            revision: 0,
+            overheard: None,
+            allowance: Allowance::default(),
+            scolded: Instant(0),
+            is_sent_away: false,
+        }
+    }
+
+    /// Has the leg's frames delivered to this session, and returns the one that had them before.
+    pub fn open_port(&self, cx: &mut Context) -> Option<AccessId> {
+        if self.is_void(cx) || cx.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
+            return None;
+        }
+        if let Some(link) = self.describe_path(cx, None) {
+            cx.out.tell_caller(self.id, Down::Away { link });
+        }
+        if self.pass.is_away(cx) {
+            cx.out.messages.push_back(Message::ShareLink(self.id, self.pass.homes[0]));
+        }
+        let port = Port {
+            id: self.id,
+            is_webrtc: cx.webrtc.legs.contains_key(&self.id),
+            last_packet: cx.now,
+            packets: 0,
+            repeats: self.pass.is_away(cx).then(|| Repeats::until(Instant::NEVER)),
+            is_thinned: false,
+            is_surplus: false,
+        };
+        cx.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
+    }
+
+    /// Tells the caller's trunk what is known of its path. Gives the link that it crosses, if it is away from home.
+    fn describe_path(&self, cx: &mut Context, last_mile: Option<BaseRtt>) -> Option<BaseRtt> {
+        let (here, home) = (cx.view.me.site, self.pass.homes[0]);
+        let link = (here != home).then(|| {
+            // Link state tells the present delay, which may have a queue in it. Of a dark site it may tell nothing.
+            let advertised = Some(cx.view.table.said(here, home).delay() * 2).filter(|&rtt| rtt > Span::ZERO);
+            cx.neighbours
+                .endpoint
+                .base_rtt_to(home)
+                .unwrap_or(BaseRtt::unproven(advertised.unwrap_or(LIFETIME)))
+        });
+        cx.neighbours.endpoint.describe_path(cx.now, self.id, link.unwrap_or_default(), last_mile);
+        link
+    }
+
+    /// Takes on what the leg's last session had used up.
+    pub fn inherit(&mut self, cx: &mut Context) {
+        if let Some(allowance) = cx.edge_state.debts.remove(&self.pass.leg) {
+            self.allowance = allowance;
+        }
+    }
+
+    pub fn depart(mut self, cx: &mut Context, ending: Ending) {
+        self.detach(cx, ending);
+        if cx.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
+            cx.ports.remove(&self.pass.leg);
+        }
+        if let Some(leg) = cx.webrtc.legs.remove(&self.id) {
+            cx.webrtc.agent.close(leg);
+            cx.neighbours.endpoint.release(self.id);
+        } else if self.is_offloaded() {
+            cx.neighbours.endpoint.release(self.id);
+        } else {
+            cx.out.messages.push_back(Message::Close(self.id));
+        }
+        if self.allowance.is_in_debt(cx.now) {
+            cx.edge_state.debts.insert(self.pass.leg, self.allowance);
+        }
+    }
+
+    pub fn on_payload(&mut self, cx: &mut Context, payload: &[u8]) -> Stay {
+        let split = payload.split_first().filter(|(_, body)| body.len() <= MAX_SEALED);
+        let Some((kind, body)) = split.and_then(|(&kind, body)| Some((Kind::from_byte(kind)?, body))) else {
+            cx.out.counters.malformed += 1;
+            return Stay::Yes;
+        };
+        self.on_packet(cx, kind, body)
+    }
+
+    pub fn on_packet(&mut self, cx: &mut Context, kind: Kind, body: &[u8]) -> Stay {
+        if !kind.is_media() && !self.allowance.heeds(cx.now, body.len()) {
+            cx.out.counters.policed += 1;
+            cx.out.counters.over_limit += 1;
+            return Stay::Yes;
+        }
+        match (kind, &mut self.call_leg) {
+            (Kind::Signal, _) => match wire::decode(body) {
+                Ok(message) => return self.on_message(cx, message),
+                Err(_) => cx.out.counters.malformed += 1,
+            },
+            (_, Some(call_leg)) => call_leg.write_headers(cx, &mut self.allowance, kind, body.len()),
+            (_, None) => {
+                cx.out.counters.unadmitted += u64::from(kind.is_media());
+                if cx.now >= self.scolded + SCOLD_EVERY {
+                    self.scolded = cx.now;
+                    cx.out.tell_caller(self.id, Down::Detached);
+                }
+            }
+        }
+        Stay::Yes
+    }
+
+    pub fn on_message(&mut self, cx: &mut Context, message: Up) -> Stay {
+        match message {
+            Up::Attach { epoch, standby, ticket, hung_up, video, last_mile } if self.advance_to(epoch) => {
+                self.describe_path(cx, last_mile);
+                self.attach(cx, epoch, standby, ticket.as_ref(), hung_up, video);
+            }
+            Up::StandBy { epoch } if self.advance_to(epoch) => self.detach(cx, Ending::Moved),
+            Up::Mail { attempt, request } => self.post(cx, attempt, request),
+            Up::Watch(edge) => self.watch(cx, edge),
+            Up::Leave => {
+                self.call_leg.iter_mut().for_each(|call_leg| call_leg.pass_on_refusal(cx));
+                return Stay::No;
+            }
+            Up::Attach { .. } | Up::StandBy { .. } => {}
+        }
+        Stay::Yes
+    }
+
+    /// Notes the caller's epoch, unless the message that gives it was overtaken.
+    fn advance_to(&mut self, epoch: Epoch) -> bool {
+        let is_current = !self.epoch.is_some_and(|latest| epoch.is_before(latest));
+        if is_current {
+            self.epoch = Some(epoch);
+        }
+        is_current
+    }
+
+    fn attach(
+        &mut self,
+        cx: &mut Context,
+        epoch: Epoch,
+        standby: Option<RelayId>,
+        ticket: Option<&Ticket>,
+        hung_up: bool,
+        video: VideoRequest,
+    ) {
+        if self.call_leg.is_none() {
+            let admission = ticket.and_then(|ticket| cx.edge_state.seal.open(ticket, self.pass.leg));
+            cx.out.counters.bad_tickets += u64::from(ticket.is_some() && admission.is_none());
+            if self.has_lapsed(cx, if admission.is_some() { LONGEST_CALL_S } else { 0 }) {
+                cx.out.counters.bad_tokens += 1;
+                return self
+                    .tell(cx, State::Refused(Refusal { reason: Reason::Expired, retry_after: Span::ZERO }));
+            }
+            cx.out.counters.strays += u64::from(self.pass.is_stray);
+            // A new call may give up on being sent away, so the other party must not be admitted on this.
+            if (self.pass.is_stray || (self.is_sent_away && !hung_up)) && admission.is_none() {
+                return self.send_away(cx);
+            }
+            let overheard = self.overheard.take().map(|hello| *hello);
+            self.call_leg = Some(Box::new(CallLeg::new(
+                cx,
+                self.id,
+                self.pass,
+                epoch,
+                admission,
+                overheard,
+                video.video,
+            )));
+        }
+        if let Some(call_leg) = &mut self.call_leg {
+            let standby = standby.filter(|&standby| cx.view.directory.member(standby).is_some());
+            call_leg.rates.caller_receivable = video.receivable;
+            call_leg.on_attach(cx, epoch, standby, hung_up);
+            call_leg.on_video_request(cx, video);
+        }
+        if cx.edge_state.is_draining {
+            self.send_away(cx);
+        }
+        self.attend(cx);
+    }
+
+    /// Not yet if it awaits admission: it might give up on a call that the other party is being told is admitted.
+    /// Nor if it has nowhere to go, since a relay that drains may be only restarting.
+    pub fn send_away(&mut self, cx: &mut Context) {
+        if self
+            .call_leg
+            .as_ref()
+            .is_none_or(|call_leg| call_leg.stage != Stage::Waiting && !call_leg.has_no_fallback_site)
+        {
+            self.is_sent_away = true;
+            cx.out.tell_caller(self.id, Down::Elsewhere);
+        }
+    }
+
+    fn detach(&mut self, cx: &mut Context, ending: Ending) {
+        if let Some(mut call_leg) = self.call_leg.take() {
+            self.overheard = call_leg.contact.peer.map(Box::new);
+            let held = call_leg.claimed.filter(|_| ending != Ending::Vanished && !self.is_offloaded());
+            call_leg.end(cx, ending);
+            call_leg.brief_successor(cx);
+            if let Some(held) = held {
+                cx.edge_state.local_reservations.hand_over(self.pass.leg, held);
+            }
+        }
+    }
+
+    pub fn on_hello(&mut self, cx: &mut Context, hello: Hello, first_hand: bool) {
+        if let Some(call_leg) = &mut self.call_leg {
+            call_leg.on_hello(cx, hello, first_hand);
+            self.attend(cx);
+        } else if first_hand
+            && !self.overheard.as_ref().is_some_and(|known| hello.epoch.is_before(known.epoch))
+        {
+            self.overheard = Some(Box::new(hello));
+        }
+    }
+
+    /// Does whatever is due for the leg, tells the caller if that changed anything, and sets the alarm.
+    pub fn attend(&mut self, cx: &mut Context) {
+        self.report_on_edge(cx);
+        let Some(call_leg) = &mut self.call_leg else { return };
+        let Some(next) = call_leg.attend(cx) else {
+            call_leg.end(cx, Ending::Left);
+            self.call_leg = None;
+            return;
+        };
+        if self.alarm <= cx.now || next < self.alarm {
+            self.alarm = next;
+        }
+        if let Some(tag) = self.pass.offloaded {
+            call_leg.give_orders(cx, tag);
+        } else if let Some(state) = call_leg.news(cx) {
+            self.tell(cx, state);
+        }
+    }
+
+    fn tell(&mut self, cx: &mut Context, state: State) {
+        let Some(epoch) = self.epoch else { return };
+        self.revision += 1;
+        cx.out.tell_caller(self.id, Down::Status { epoch, revision: self.revision, state });
+    }
+
+    fn post(&self, cx: &mut Context, attempt: u8, request: mail::Request) {
+        if let Some(cell) = self.pass.cell.filter(|_| !self.is_void(cx))
+            && let Some(proxy) = cx.view.store_proxy(cell, self.pass.leg.call, attempt)
+        {
+            cx.out.tell(proxy, Signal::Mail { cell, leg: self.pass.leg, request });
+        }
+    }
+
+    pub fn on_mail(&self, cx: &mut Context, reply: mail::Reply) {
+        cx.out.tell_caller(self.id, Down::Mail(reply));
+    }
+
+    /// Whether its token is too old even for a call that was admitted.
+    pub fn is_void(&self, cx: &Context) -> bool {
+        self.has_lapsed(cx, LONGEST_CALL_S)
+    }
+
+    fn has_lapsed(&self, cx: &Context, grace_s: u64) -> bool {
+        cx.unix_time() > self.pass.expires.saturating_add(grace_s)
+    }
+}

@@ -1,0 +1,115 @@
+//! What the legs at one edge share, and what each is handed when its turn comes.
+
+use std::collections::VecDeque;
+
+use routing::LocalReservations;
+use rustc_hash::FxHashMap;
+use wire::{Instant, Issuer, Leg, PublicKey, Secret, Span, WallClock, mix};
+
+use super::admission::Shortages;
+use super::allowance::Allowance;
+use super::balance::EdgeLoad;
+use super::ticket::TicketSealer;
+use super::window::RequestWindow;
+use crate::Orders;
+use crate::links::Links;
+use crate::load::Load;
+use crate::neighbours::Neighbours;
+use crate::outputs::Outputs;
+use crate::parts::Parts;
+use crate::switch::Ports;
+use crate::view::{Cached, View};
+use crate::webrtc::WebRtc;
+
+/// What all legs share.
+pub(super) struct EdgeState {
+    pub local_reservations: LocalReservations,
+    pub load: EdgeLoad,
+    pub shortages: Shortages,
+    /// The allowances of legs that have just left.
+    pub debts: FxHashMap<Leg, Allowance>,
+    pub best_paths: Cached,
+    pub seal: TicketSealer,
+    /// Who may sign for calls between TURN allocations.
+    pub fleet_issuers: Vec<PublicKey>,
+    wall_clock: WallClock,
+    dice: u64,
+    pub is_draining: bool,
+    pub window: RequestWindow,
+    /// When a new leg may next have an escort, if none had been saved up.
+    pub next_startup_copies: Instant,
+    pub orders: VecDeque<Orders>,
+}
+
+impl EdgeState {
+    pub fn new(now: Instant, wall_clock: WallClock, fleet_secrets: &[Secret], dice: u64) -> Self {
+        Self {
+            local_reservations: LocalReservations::default(),
+            load: EdgeLoad::default(),
+            shortages: Shortages::default(),
+            debts: FxHashMap::default(),
+            best_paths: Cached::default(),
+            seal: TicketSealer::new(fleet_secrets),
+            fleet_issuers: fleet_issuers(fleet_secrets),
+            wall_clock,
+            dice,
+            is_draining: false,
+            window: RequestWindow::default(),
+            next_startup_copies: now,
+            orders: VecDeque::new(),
+        }
+    }
+
+    pub fn set_fleet_secrets(&mut self, secrets: &[Secret]) {
+        (self.seal, self.fleet_issuers) = (TicketSealer::new(secrets), fleet_issuers(secrets));
+    }
+}
+
+/// All that a leg may touch.
+pub(super) struct Context<'a> {
+    pub now: Instant,
+    pub view: &'a mut View,
+    pub neighbours: &'a mut Neighbours,
+    pub ports: &'a mut Ports,
+    pub webrtc: &'a mut WebRtc,
+    pub load: &'a mut Load,
+    pub out: &'a mut Outputs,
+    links: &'a Links,
+    pub edge_state: &'a mut EdgeState,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(now: Instant, parts: &'a mut Parts, edge_state: &'a mut EdgeState) -> Self {
+        let Parts { view, neighbours, links, ports, webrtc, load, out } = parts;
+        Self { now, view, neighbours, ports, webrtc, load, out, links, edge_state }
+    }
+
+    pub fn report_load(&mut self) {
+        self.load.report(
+            self.now,
+            self.edge_state.load.staying(),
+            self.view,
+            self.neighbours,
+            self.links,
+            self.out,
+        );
+    }
+
+    pub fn roll(&mut self) -> u64 {
+        self.edge_state.dice = mix(self.edge_state.dice, 1);
+        self.edge_state.dice
+    }
+
+    /// Some time between half and one and a half times `span` from now, so that legs don't act in step.
+    pub fn in_about(&mut self, span: Span) -> Instant {
+        self.now + span / 2 + Span(self.roll() % span.0)
+    }
+
+    pub fn unix_time(&self) -> u64 {
+        self.edge_state.wall_clock.unix_time(self.now)
+    }
+}
+
+fn fleet_issuers(secrets: &[Secret]) -> Vec<PublicKey> {
+    secrets.iter().map(|secret| Issuer::of_fleet(secret).public_key()).collect()
+}

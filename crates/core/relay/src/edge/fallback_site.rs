@@ -1,0 +1,76 @@
+//! Where a caller should be while its site is dark.
+//!
+//! A caller with no other relay at home turns to the site that is nearest on the map, knowing nothing of the links
+//! or of the other party. From there the call may be too slow. Its edge knows, and says so: at home while there is
+//! still time, and elsewhere for those who have had to choose without advice.
+
+use routing::{FallbackSite, Trip};
+use wire::access::Down;
+use wire::{SiteId, Span};
+
+use super::{CallLeg, Context};
+use crate::view::View;
+
+/// Callers that flee together also replay what was lost, so they need the rest of the link for that.
+const FITTING: f64 = 0.7;
+
+/// Time for a caller to dial the site that it was advised to, and to say so.
+const REPEAT: Span = Span::from_secs(1);
+
+impl CallLeg {
+    /// Whether this edge's callers would overfill the link to this one's standby, if they all fled over it.
+    pub fn is_fallback_site_narrow(&self, cx: &Context) -> bool {
+        let room = |site| cx.view.directory.capacity(self.pass.homes[0], site).scaled(FITTING);
+        self.fallback_site(cx).is_some_and(|site| cx.edge_state.load.staying() > room(site))
+    }
+
+    /// The advice is repeated until the caller's edge and standby show that it was taken.
+    pub fn advise_fallback_site(&mut self, cx: &mut Context) {
+        let ([home, far_home], here) = (self.pass.homes, cx.view.me.site);
+        let is_new = self.awaits_remote_access().is_some();
+        if !(is_new || self.route_state.is_some()) || cx.now < self.next_advice {
+            return;
+        }
+        let next = self.fallback_site(cx).filter(|_| !is_new);
+        let mut chosen = Some(here).filter(|&here| here != home).into_iter().chain(next).peekable();
+        if chosen.peek().is_none() {
+            return self.has_no_fallback_site &= self.location.standby.is_none();
+        }
+        let last_mile = self.access_delay(cx) - cx.view.table.said(home, here).delay();
+        let (to, access) = match self.contact.peer.map(|peer| (peer.location.edge.site, peer.access)) {
+            Some((site, access)) if far_home != home && site != home => (site, last_mile + access),
+            _ => (far_home, last_mile * 2),
+        };
+        let trip = Trip { from: home, access, ..self.trip(cx, to) };
+        let mut others: Vec<_> = cx.view.directory.edge_sites(home, self.pass.leg.call).skip(1).collect();
+        others.retain(|&site| site == to || cx.view.signal_paths().cost_to(site).is_some());
+        for site in chosen {
+            let Some(fallback_site) = cx.view.planner().fallback_site(trip, site, others.iter().copied())
+            else {
+                continue;
+            };
+            self.has_no_fallback_site = fallback_site == FallbackSite::Hopeless && here == home;
+            if let FallbackSite::Rather(site) = fallback_site {
+                // A new call is held back the first time, so that it can begin at the better site.
+                if is_new && self.next_advice == self.started {
+                    self.postpone_remote_access(cx.now + REPEAT);
+                }
+                self.next_advice = cx.now + REPEAT;
+                return cx.out.tell_caller(self.id, Down::FallbackSite(site));
+            }
+        }
+    }
+
+    /// The site that the caller would turn to, unless that is its home. A young call may have no standby yet.
+    fn fallback_site(&self, cx: &Context) -> Option<SiteId> {
+        let (home, View { me, directory, table, .. }) = (self.pass.homes[0], &*cx.view);
+        match self.location.standby {
+            Some(standby) => Some(standby.site).filter(|&site| site != home),
+            None if me.site != home || !cx.neighbours.siblings.is_empty() => None,
+            None => directory
+                .edge_sites(home, self.pass.leg.call)
+                .skip(1)
+                .find(|&site| table.said(home, site).works()),
+        }
+    }
+}

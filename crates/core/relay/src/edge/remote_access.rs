@@ -1,0 +1,187 @@
+//! Room for a caller that is attached away from its home site.
+//!
+//! Its access leg then crosses the link between the two sites, where nothing was reserved for it. So it asks
+//! this site's leader for room on that link. Without it a new call is refused, and an admitted one
+//! keeps its audio but not its video, so that a dark site's callers don't drown each other.
+
+use routing::{Requester, Reservation, ReservationRequest, Stream};
+use trunk::{AccessId, Peer};
+use wire::access::FAR_FALLBACK_SITE;
+use wire::{Instant, Path, Route, Span, VideoRate};
+
+use super::call_leg::Stage;
+use super::client::Pass;
+use super::ticket::TicketContents;
+use super::{CallLeg, Context};
+use crate::Steering;
+use crate::signal::Signal;
+
+/// How soon it asks again, whether it was denied or not answered.
+const REQUEST_AGAIN: Span = Span::from_secs(1);
+
+/// The ledger knows nothing of the caller's own direction, or of what a failure adds. So video is also given up,
+/// for the second span, when the round trip to the caller has grown by the first.
+const QUEUED: Span = Span::from_millis(70);
+const GIVEN_UP: Span = Span::from_secs(3);
+
+/// How often that is looked for.
+const WATCH: Span = Span::from_millis(150);
+
+/// A new call, or video from afar or in a crowd, asks only after this long, by when those with a better claim have come and asked.
+const GIVING_WAY: Span = Span::from_millis(400);
+
+/// Always the same, so that each ask replaces the last, and a caller that keeps attaching piles up no grants.
+const ATTEMPT: u32 = u32::MAX;
+
+pub(super) struct RemoteAccess {
+    /// The link is asked for in one direction only, since the site leader of the other may be dead.
+    /// It stands for both, at the greater of their rates.
+    request: ReservationRequest,
+    tenure: Tenure,
+    next_request: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Tenure {
+    Awaited,
+    Granted,
+    /// It goes on sending audio and a trickle of video, and holds room for that whether or not there is any.
+    Denied,
+}
+
+impl Tenure {
+    fn held(self, wanted: Reservation) -> Option<Reservation> {
+        match self {
+            Self::Awaited => None,
+            Self::Granted => Some(wanted),
+            Self::Denied => Some(Reservation { video: wanted.video.min(VideoRate::LEAST), ..wanted }),
+        }
+    }
+}
+
+impl RemoteAccess {
+    pub fn needed(
+        cx: &mut Context,
+        id: AccessId,
+        pass: &Pass,
+        video: VideoRate,
+        admission: Option<&TicketContents>,
+    ) -> Option<Box<Self>> {
+        let (here, home) = (cx.view.me.site, pass.homes[0]);
+        let crosses_a_link =
+            pass.is_away(cx) && !pass.is_stray && cx.view.directory.sites.contains_key(&home);
+        let primary = Path::new([here, home])
+            .filter(|_| crosses_a_link && cx.view.policy.steering == Steering::Reserved)?;
+        let (route, held) =
+            (Route { primary, backup: None }, Route { primary: Path::at(home), backup: None });
+        let stream = Stream { video, held: Some(Reservation { route: held, video: VideoRate::MOST }) };
+        let requester = if admission.is_some() { Requester::Stranded } else { Requester::New };
+        let is_far =
+            cx.neighbours.endpoint.quality(Peer::Access(id)).is_some_and(|it| it.rtt > FAR_FALLBACK_SITE);
+        let gives_way = admission.is_none_or(|it| it.is_fallback_site_narrow || (is_far && video.is_some()));
+        let next_request = if gives_way { cx.now + GIVING_WAY } else { cx.now };
+        let request =
+            ReservationRequest { leg: pass.leg, attempt: ATTEMPT, route, stream, back: None, requester };
+        Some(Box::new(Self { request, tenure: Tenure::Awaited, next_request }))
+    }
+}
+
+impl CallLeg {
+    /// Asks for room on the link home, if the leg needs it and it is time, or gives up room that is not there.
+    pub fn seek_remote_access(&mut self, cx: &mut Context) {
+        self.resize_remote_access(cx);
+        let Some(remote_access) = &mut self.remote_access else { return };
+        let access = cx.neighbours.endpoint.quality(Peer::Access(self.id));
+        if remote_access.request.video().is_some()
+            && access.is_some_and(|it| it.queueing_delay >= QUEUED)
+            && self.route_state.is_some()
+        {
+            remote_access.next_request = cx.now + GIVEN_UP;
+            self.reserve_remote_access(cx, Tenure::Denied);
+        } else if remote_access.tenure == Tenure::Awaited
+            && cx.now < remote_access.next_request
+            && self.route_state.is_some()
+        {
+            self.reserve_remote_access(cx, Tenure::Denied);
+        } else if remote_access.tenure != Tenure::Granted && cx.now >= remote_access.next_request {
+            remote_access.next_request = cx.now + REQUEST_AGAIN;
+            cx.out.tell_leader(cx.view.me.site, Signal::ReservationRequest(remote_access.request));
+        }
+    }
+
+    /// Starts afresh if either party's rate has changed.
+    fn resize_remote_access(&mut self, cx: &mut Context) {
+        let video = self.video().max(self.rates.far);
+        if self.remote_access.as_ref().is_some_and(|remote_access| remote_access.request.video() != video) {
+            self.reserve_remote_access(cx, Tenure::Awaited);
+            self.remote_access
+                .iter_mut()
+                .for_each(|it| (it.request.stream.video, it.next_request) = (video, cx.now));
+        }
+    }
+
+    pub fn on_remote_access_answer(
+        &mut self,
+        cx: &mut Context,
+        request: &ReservationRequest,
+        is_granted: bool,
+    ) {
+        if !self
+            .remote_access
+            .as_ref()
+            .is_some_and(|it| it.request == *request && it.tenure != Tenure::Granted)
+        {
+            return;
+        }
+        if !is_granted && self.stage == Stage::Waiting {
+            return self.enter(cx, Stage::Crowded);
+        }
+        self.reserve_remote_access(
+            cx,
+            if is_granted || !request.video().is_some() { Tenure::Granted } else { Tenure::Denied },
+        );
+    }
+
+    /// When a new call that must have room on the link home, before anything else, will next ask for it.
+    pub fn awaits_remote_access(&self) -> Option<Instant> {
+        let remote_access = self.remote_access.as_ref().filter(|it| it.tenure == Tenure::Awaited)?;
+        (self.stage == Stage::Waiting).then_some(remote_access.next_request)
+    }
+
+    pub fn postpone_remote_access(&mut self, until: Instant) {
+        self.remote_access.iter_mut().for_each(|remote_access| remote_access.next_request = until);
+    }
+
+    /// When the way to the caller should next be looked at.
+    pub fn remote_access_deadline(&self, now: Instant) -> Instant {
+        let has_video = self
+            .remote_access
+            .as_ref()
+            .is_some_and(|it| it.tenure == Tenure::Granted && it.request.video().is_some());
+        if has_video { now + WATCH } else { Instant::NEVER }
+    }
+
+    /// Whether the link to the caller has no room for its video.
+    pub fn is_remote_access_denied(&self) -> bool {
+        self.remote_access.as_ref().is_some_and(|remote_access| remote_access.tenure == Tenure::Denied)
+    }
+
+    pub fn end_remote_access(&mut self, cx: &mut Context) {
+        self.reserve_remote_access(cx, Tenure::Awaited);
+        self.remote_access = None;
+    }
+
+    /// The one place where a tenure changes, so that the holdings and the port always match.
+    fn reserve_remote_access(&mut self, cx: &mut Context, tenure: Tenure) {
+        let Some(remote_access) = self.remote_access.as_mut().filter(|it| it.tenure != tenure) else {
+            return;
+        };
+        let (leg, wanted) = (remote_access.request.leg, remote_access.request.reservation());
+        let before = std::mem::replace(&mut remote_access.tenure, tenure);
+        before.held(wanted).inspect(|&held| cx.edge_state.local_reservations.release(held));
+        tenure.held(wanted).inspect(|&held| cx.edge_state.local_reservations.hold(leg, held));
+        if let Some(port) = cx.ports.get_mut(&leg) {
+            port.is_thinned = tenure == Tenure::Denied;
+        }
+    }
+}

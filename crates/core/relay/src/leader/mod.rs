@@ -1,0 +1,331 @@
+//! The one relay in each site that speaks for it: it publishes the site's link state, and keeps the
+//! ledgers of the site's relays and of its links out.
+//!
+//! Nobody is elected. The site leader is the heaviest relay that answers, and all that it knows is soft
+//! state that a successor hears again. No call's media, and no repair, ever waits for it.
+
+mod graceful_restart;
+mod priority;
+mod sharing;
+
+use std::collections::BTreeSet;
+
+use routing::{
+    LinkMetrics, LinkStatus, Lsa, REFRESH, Reading, Refresh, ReservationRequest, ReservationTable, Resource,
+    Survey,
+};
+use wire::{Identity, Instant, RelayId, SiteId, Span};
+
+use self::graceful_restart::GracefulRestart;
+use self::priority::{Priority, Turn};
+pub(crate) use self::sharing::Sharing;
+use crate::neighbours::Tier;
+use crate::outputs::Outputs;
+use crate::parts::Control;
+use crate::signal::{Local, Signal};
+use crate::view::View;
+use crate::{Ledger, Notice, Steering};
+
+/// Until every edge has had two chances to repeat its claims, a new site leader grants only by its [`GracefulRestart`].
+const RESYNC: Span = Span(REFRESH.0 * 11 / 5);
+
+/// It publishes nothing for this long, so that a moment's false suspicion makes no second voice.
+const HESITATION: Span = Span::from_millis(300);
+
+/// Sequence numbers are at least this far apart, however fast links change.
+const LEAST_GAP: Span = Span::from_millis(20);
+
+/// Every site leader checks the signature of every sequence number. So after a few in a row, each costs a site this
+/// long for each site that hears it, and no storm can send a site leader over 500 a second.
+const BUSY_GAP_PER_SITE: Span = Span::from_millis(2);
+const LSAS_IN_A_BURST: u64 = 4;
+
+/// News is sent again this soon, in case the failure that it tells of swallowed it.
+const ECHO: Span = Span::from_millis(300);
+
+/// Without news, a site publishes each second, or less often in a large world: at this cost for each site.
+const QUIET_GAP: Span = Span::from_secs(1);
+const QUIET_GAP_PER_SITE: Span = Span::from_millis(25);
+
+pub(crate) struct Leader {
+    identity: Identity,
+    term: Option<Term>,
+    graceful_restart: GracefulRestart,
+}
+
+struct Term {
+    since: Instant,
+    survey: Survey,
+    reservation_table: ReservationTable,
+    priority: Priority,
+    /// The highest sequence number of this site's row that another site is known to hold.
+    known_seq: u64,
+    /// No sequence number is published before this.
+    paced_until: Instant,
+    /// Until then it keeps its sequence numbers to itself.
+    mute_until: Instant,
+    /// When those that were published will have been paid for.
+    paid_by: Instant,
+    next_lsa: Instant,
+    has_news: bool,
+    has_published: bool,
+    next_sweep: Instant,
+}
+
+impl Leader {
+    pub fn new(identity: Identity) -> Self {
+        Self { identity, term: None, graceful_restart: GracefulRestart::default() }
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.term.is_some()
+    }
+
+    pub fn is_resync(&self, now: Instant) -> bool {
+        self.term.as_ref().is_some_and(|term| now < term.since + RESYNC)
+    }
+
+    /// Takes office or leaves it, as the health of this site's other relays dictates.
+    pub fn review(&mut self, now: Instant, cx: &mut Control) {
+        let leading = cx.neighbours.leader(now) == cx.view.me;
+        if leading != self.is_leading() {
+            self.hand_over(now, cx);
+            self.term = leading.then(|| Term::new(now, cx));
+            cx.out.notice(Notice::Leader { leading });
+        }
+    }
+
+    /// This relay was paused or cut off, so another may have granted room meanwhile.
+    pub fn start_over(&mut self, now: Instant, cx: &Control) {
+        if let Some(term) = &mut self.term {
+            *term = Term::new(now, cx);
+        }
+        self.graceful_restart.forget();
+    }
+
+    /// A sibling that is site leader, or was until now, has said which ledgers are tight.
+    pub fn on_graceful_restart(&mut self, now: Instant, tight: BTreeSet<Resource>) {
+        self.graceful_restart.hear(now, tight);
+    }
+
+    /// Says the same to whoever may be next, if it knows.
+    fn hand_over(&mut self, now: Instant, cx: &mut Control) {
+        if !self.is_resync(now)
+            && let Some(term) = &mut self.term
+        {
+            term.reservation_table.find_tight(&cx.view.directory, &cx.view.table);
+            self.graceful_restart.leave(now, cx, term.reservation_table.tight());
+        }
+    }
+
+    pub fn on_readings(&mut self, now: Instant, cx: &mut Control, gateway: RelayId, readings: &[Reading]) {
+        let Some(term) = &mut self.term else { return };
+        for &reading in readings {
+            for other in term.survey.record(now, gateway, reading) {
+                cx.out.tell(other, Signal::Local(Local::Look(reading.far)));
+            }
+        }
+        term.survey(now, cx);
+    }
+
+    /// Whether `lsa` is a sibling's idea of this site's links, which this site leader knows better. It is outbid.
+    pub fn overrules(&mut self, now: Instant, cx: &Control, lsa: &Lsa) -> bool {
+        let knows_better =
+            lsa.site == cx.view.me.site && self.term.as_ref().is_some_and(|it| it.has_published);
+        if knows_better {
+            self.on_outdated(now, lsa.seq);
+        }
+        knows_better
+    }
+
+    pub fn on_outdated(&mut self, now: Instant, seq: u64) {
+        // No honest sequence number gets near the top of the range, and one that did could never be outbid.
+        if let Some(term) = self.term.as_mut().filter(|term| (term.known_seq..1 << 48).contains(&seq)) {
+            term.known_seq = seq;
+            term.hurry(now);
+        }
+    }
+
+    /// An ask that can't be answered yet is ignored; the edge asks again.
+    pub fn on_request(&mut self, now: Instant, cx: &mut Control, edge: RelayId, request: ReservationRequest) {
+        let (is_resync, site) = (self.is_resync(now), cx.view.me.site);
+        let Some(Term { since, reservation_table, priority, .. }) = &mut self.term else { return };
+        if reservation_table.is_overtaken(&request) {
+            return;
+        }
+        let mut is_safe = |tight| {
+            reservation_table.is_safe_unheard(&request, site, tight, &cx.view.directory, &cx.view.table)
+        };
+        if is_resync && !self.graceful_restart.tight(*since).is_some_and(&mut is_safe) {
+            return;
+        }
+        let short = reservation_table.request(now, &request, site, &cx.view.directory, &cx.view.table).err();
+        let turn = priority.review(now, &request, short.unwrap_or_default(), reservation_table, cx);
+        if !matches!(turn, Turn::Now) {
+            reservation_table.withdraw(&request);
+        }
+        if !is_resync && self.graceful_restart.is_news(reservation_table.tight()) {
+            self.graceful_restart.leave(now, cx, reservation_table.tight());
+        }
+        match turn {
+            Turn::Now => cx.out.tell(edge, Signal::Answer { request, short: Vec::new() }),
+            Turn::Never(short) => cx.out.tell(edge, Signal::Answer { request, short }),
+            Turn::Later => {}
+        }
+    }
+
+    /// One of this site's links has failed, or has come back.
+    pub fn on_topology_change(&mut self, now: Instant, from: SiteId, to: SiteId) {
+        if let Some(term) = &mut self.term {
+            term.priority.on_link_change(now, Resource::Link(from, to));
+        }
+    }
+
+    pub fn on_withdraw(&mut self, request: &ReservationRequest) {
+        if let Some(term) = &mut self.term {
+            term.reservation_table.withdraw(request);
+        }
+    }
+
+    pub fn on_refresh(&mut self, now: Instant, cx: &Control, edge: RelayId, refresh: Refresh) {
+        if let Some(term) = &mut self.term {
+            term.reservation_table.apply_refresh(now, cx.view.me.site, edge, refresh, &cx.view.directory);
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant, cx: &mut Control) {
+        self.review(now, cx);
+        if self.graceful_restart.is_due(now) {
+            self.hand_over(now, cx);
+        }
+        let Some(term) = &mut self.term else { return };
+        // Its trunks will come back one by one, and it must not speak of the rest meanwhile.
+        if cx.neighbours.is_alone() {
+            term.mute_until = now + HESITATION;
+        }
+        term.survey(now, cx);
+        if now >= term.next_sweep {
+            term.next_sweep = now + REFRESH / 2;
+            term.reservation_table.expire(now, cx.view.me.site, &cx.view.directory);
+        }
+        let gateways = |far: SiteId| cx.links.get(far).map(|link| &link.near);
+        term.reservation_table.limit_by_gateways(
+            cx.view.me.site,
+            gateways,
+            &cx.view.directory,
+            &cx.view.table,
+        );
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.term.as_ref().map_or(Instant::NEVER, |term| term.next_lsa.min(term.survey.deadline()))
+    }
+
+    /// Sends this site's row to every other site leader, if a sequence number is due.
+    pub fn publish(&mut self, now: Instant, cx: &mut Control, sharing: &mut Sharing) {
+        if let Some(term) = self.term.as_mut().filter(|term| now >= term.survey.deadline()) {
+            term.survey(now, cx);
+        }
+        let Some(term) = self.term.as_mut().filter(|term| now >= term.next_lsa) else { return };
+        let sites: Vec<SiteId> = cx.view.directory.sites.keys().copied().collect();
+        let quiet_gap = QUIET_GAP.max(QUIET_GAP_PER_SITE * sites.len() as u64);
+        let busy_gap = BUSY_GAP_PER_SITE * sites.len() as u64;
+        term.paid_by = term.paid_by.max(now) + busy_gap;
+        term.paced_until = (now + LEAST_GAP).max(term.paid_by - busy_gap * (LSAS_IN_A_BURST - 1));
+        let has_news = std::mem::take(&mut term.has_news);
+        term.next_lsa = now + if has_news { ECHO } else { quiet_gap };
+
+        let site = cx.view.me.site;
+        let seq = Lsa::seq_after(cx.view.table.seq(site).max(term.known_seq), cx.view.me);
+        term.has_published = true;
+        let mut lsa = Lsa { site, seq, links: term.survey.all_link_metrics() };
+        for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut lsa.links) {
+            match link.link_status {
+                // Nobody measures a link or a site that has left the directory.
+                _ if link.works() && !cx.view.directory.has_link(site, far) => *link = LinkMetrics::DOWN,
+                LinkStatus::Unknown => *link = cx.view.table.said(site, far),
+                LinkStatus::Unsettled if cx.view.policy.steering == Steering::Naive => {
+                    link.link_status = LinkStatus::Up
+                }
+                _ => {}
+            }
+        }
+        // If the fault is this relay's own, its siblings have another site leader, who knows better. The row is not even
+        // kept, since a sibling's next digest would fetch it.
+        if now < term.mute_until || cx.neighbours.is_alone() {
+            term.next_lsa = term.mute_until.max(term.paced_until);
+            return;
+        }
+        sharing.learn(now, cx, &lsa);
+        let lsa = wire::encode(&lsa);
+        let signature = self.identity.sign(&lsa);
+        let tell = if has_news { Outputs::tell_leader } else { Outputs::tell_leader_directly };
+        for other in sites.into_iter().filter(|&other| other != site) {
+            tell(cx.out, other, Signal::LsaSeq { lsa: lsa.clone(), signature: signature.clone() });
+        }
+    }
+
+    pub fn ledgers(&self, view: &View) -> Vec<Ledger> {
+        let balances =
+            self.term.iter().flat_map(|term| term.reservation_table.balances(&view.directory, &view.table));
+        let ledger = |balance: routing::Balance| Ledger {
+            to: match balance.resource {
+                Resource::Site(_) => None,
+                Resource::Link(_, to) => Some(view.directory.site_name(to).to_owned()),
+            },
+            capacity_mbps: balance.capacity.as_mbps(),
+            primary_mbps: balance.primary.as_mbps(),
+            peak_mbps: balance.peak.as_mbps(),
+        };
+        balances.map(ledger).collect()
+    }
+}
+
+impl Term {
+    fn new(now: Instant, cx: &Control) -> Self {
+        Self {
+            since: now,
+            survey: last_survey(now, cx),
+            reservation_table: ReservationTable::default(),
+            priority: Priority::default(),
+            known_seq: 0,
+            paced_until: now,
+            mute_until: now,
+            paid_by: now,
+            next_lsa: now + HESITATION,
+            has_news: false,
+            has_published: false,
+            next_sweep: now,
+        }
+    }
+
+    fn survey(&mut self, now: Instant, cx: &Control) {
+        // What a relay reads while it is cut off says nothing of the links.
+        if cx.neighbours.is_alone() {
+            return self.survey = last_survey(now, cx);
+        }
+        // A relay that loses packets sees that loss on every link, and takes all its siblings for lossy too.
+        let tier = |relay| cx.neighbours.tier(now, relay);
+        let may_be_sick = !cx.neighbours.siblings.iter().any(|&sibling| tier(sibling).is_sound());
+        let credit = |gateway, seen: LinkMetrics| match tier(gateway) {
+            // It also misses their answers for a moment, which must not leave its own readings as the only ones.
+            Tier::Silent if may_be_sick && now < cx.neighbours.given_up_at(gateway) => Some(1),
+            Tier::Silent | Tier::Down => None,
+            _ if gateway == cx.view.me && may_be_sick && seen.is_lossy() => Some(2),
+            tier => Some(u8::from(tier == Tier::Lossy)),
+        };
+        if self.survey.update(now, credit, |far| cx.view.directory.capacity(cx.view.me.site, far)) {
+            self.hurry(now);
+        }
+    }
+
+    fn hurry(&mut self, now: Instant) {
+        let earliest = now.max(self.paced_until).max(self.since + HESITATION);
+        (self.next_lsa, self.has_news) = (self.next_lsa.min(earliest), true);
+    }
+}
+
+/// A survey that carries on from the site's last published row.
+fn last_survey(now: Instant, cx: &Control) -> Survey {
+    Survey::resume(now, cx.view.table.lsas().get(cx.view.me.site.index()).unwrap_or(&Lsa::default()))
+}

@@ -1,0 +1,93 @@
+//! Set-up priorities, as in RSVP-TE (RFC 3209): stranded calls first, then those that would like to move, then new ones.
+//!
+//! A failure leaves some admitted calls without a reservation, and their requests trickle in over a second or so.
+//! Nothing is pre-empted, so new calls are held back meanwhile from what the stranded ones may need.
+
+use std::collections::BTreeMap;
+
+use routing::{Requester, ReservationRequest, ReservationTable, Resource, Role, Shortage};
+use wire::{Instant, Span};
+
+use crate::parts::Control;
+
+/// Stranded calls have all asked within this long of the news, or of each other.
+const HOLD_DOWN: Span = Span::from_millis(1_200);
+
+/// A stranded call that was denied asks again within this long.
+const WAITING_LIST: Span = Span::from_millis(2_500);
+
+/// What a request is told.
+pub(super) enum Turn {
+    Now,
+    /// Nothing, so that it asks again.
+    Later,
+    Never(Vec<Shortage>),
+}
+
+#[derive(Default)]
+pub(super) struct Priority {
+    /// Until then, new calls wait for whatever is over half reserved.
+    hold_down_until: Instant,
+    /// Links that have just failed or healed. Gateways still send round them, where a new call has no reservation.
+    unsettled: BTreeMap<Resource, Instant>,
+    /// What stranded calls were denied.
+    wanted: BTreeMap<Resource, Instant>,
+}
+
+impl Priority {
+    /// One of this site's links has failed, or has come back.
+    pub fn on_link_change(&mut self, now: Instant, link: Resource) {
+        self.hold_down_until = now + HOLD_DOWN;
+        self.unsettled.insert(link, now + HOLD_DOWN);
+    }
+
+    /// Says whether the reservation table's answer to `request` stands: that these resources are `short`, or none.
+    pub fn review(
+        &mut self,
+        now: Instant,
+        request: &ReservationRequest,
+        short: Vec<Shortage>,
+        reservation_table: &ReservationTable,
+        cx: &Control,
+    ) -> Turn {
+        match (request.requester, short.is_empty()) {
+            (Requester::Stranded, true) => self.hold_down_until = now + HOLD_DOWN,
+            (Requester::Stranded, false) => {
+                self.wanted.extend(short.iter().map(|it| (it.resource, now + WAITING_LIST)))
+            }
+            (_, true) => return self.turn_of(now, request, reservation_table, cx),
+            (_, false) => {}
+        }
+        if short.is_empty() { Turn::Now } else { Turn::Never(short) }
+    }
+
+    /// For a request that fits, but could do without.
+    fn turn_of(
+        &self,
+        now: Instant,
+        request: &ReservationRequest,
+        reservation_table: &ReservationTable,
+        cx: &Control,
+    ) -> Turn {
+        let is_new = request.requester == Requester::New;
+        let is_listed = |list: &BTreeMap<_, _>, own| list.get(&own).is_some_and(|&until| now < until);
+        let needed: Vec<_> = request.primary_needs_at(cx.view.me.site).collect();
+        let is_taken = |own| {
+            (is_new && is_listed(&self.wanted, own))
+                || matches!(own, Resource::Link(_, to) if cx.load.is_full_towards(now, to, cx.view, cx.neighbours, cx.links))
+        };
+        let must_wait = |own| {
+            is_listed(&self.unsettled, own)
+                || (now < self.hold_down_until && reservation_table.tight().contains(&own))
+        };
+        let taken = needed.iter().filter(|&&(_, own)| is_taken(own));
+        let short: Vec<_> = taken.map(|&(resource, _)| Shortage { resource, role: Role::Primary }).collect();
+        if !short.is_empty() {
+            Turn::Never(short)
+        } else if is_new && needed.iter().any(|&(_, own)| must_wait(own)) {
+            Turn::Later
+        } else {
+            Turn::Now
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! How link state reaches every relay.
+//!
+//! Between sites there is no flood: each site leader sends its signed row straight to every other, over
+//! the overlay, which takes it round cut links. Inside a site the leader passes on only what changed,
+//! bundled and paced, and a digest each second mends whatever was missed, in either direction.
+
+use routing::{Delta, Lsa};
+use wire::{Instant, RelayId, Span};
+
+use crate::parts::Control;
+use crate::signal::{Local, Signal};
+
+/// Changes that can move a call wait at most this long for company. It caps a burst of news at 25
+/// bundles a second to each relay.
+const URGENT_PACE: Span = Span::from_millis(40);
+
+/// Changes of load, small changes of delay, and bare sequence number numbers, wait this long.
+const LAZY_PACE: Span = Span::from_millis(500);
+
+/// A relay that missed the last change before a calm is no longer behind than site leaders are between sequence numbers.
+const DIGEST_EVERY: Span = Span::from_secs(1);
+
+/// A relay that is catching up gets this many rows for a digest, and sends another this soon.
+const LSAS_PER_DIGEST: usize = 24;
+const CATCH_UP: Span = Span::from_millis(100);
+
+/// What fits in a signal, counting five bytes for each link and at most 20 for a delta's own.
+const BUNDLE_BYTES: usize = 1_200;
+
+#[derive(Default)]
+pub(crate) struct Sharing {
+    unsent: Vec<Delta>,
+    last_bundle: Instant,
+    next_bundle: Option<Instant>,
+    next_digest: Instant,
+    digest_went_to: Option<RelayId>,
+}
+
+impl Sharing {
+    /// Another site's leader has sent its row. Only that site can sign it.
+    pub fn on_lsa_seq(
+        &mut self,
+        now: Instant,
+        cx: &mut Control,
+        author: RelayId,
+        bytes: &[u8],
+        signature: &[u8],
+    ) {
+        let is_signed =
+            cx.view.directory.member(author).is_some_and(|it| it.signing_key.signed(bytes, signature));
+        match wire::decode::<Lsa>(bytes) {
+            Ok(lsa) if is_signed && lsa.site == author.site => {
+                let seq = cx.view.table.seq(lsa.site);
+                if lsa.seq < seq {
+                    cx.out.tell(author, Signal::Outdated { seq });
+                }
+                self.learn(now, cx, &lsa);
+            }
+            _ => cx.out.counters.bad_link_state += 1,
+        }
+    }
+
+    /// Takes a row, and queues what it changed for the rest of the site.
+    pub fn learn(&mut self, now: Instant, cx: &mut Control, lsa: &Lsa) {
+        let is_urgent = cx.view.table.is_urgent(lsa);
+        let Some(delta) = cx.view.table.insert(lsa) else { return };
+        self.unsent.push(delta);
+        let deadline = if is_urgent { self.last_bundle + URGENT_PACE } else { now + LAZY_PACE };
+        self.next_bundle = Some(self.next_bundle.map_or(deadline, |next| next.min(deadline)));
+    }
+
+    pub fn on_deltas(&mut self, now: Instant, cx: &mut Control, deltas: &[Delta]) {
+        for delta in deltas {
+            if !cx.view.table.apply(delta) {
+                self.catch_up(now);
+            }
+        }
+    }
+
+    pub fn on_lsa(&mut self, now: Instant, cx: &mut Control, lsa: &Lsa) {
+        if cx.view.table.insert(lsa).is_some() {
+            self.catch_up(now);
+        }
+    }
+
+    pub fn on_digest(
+        &mut self,
+        now: Instant,
+        cx: &mut Control,
+        from: RelayId,
+        theirs: &[u64],
+        leading: bool,
+    ) {
+        // What is still queued will reach them anyway, and far more cheaply.
+        let seqs = || cx.view.table.lsas().iter().zip(theirs.iter().copied());
+        let queued = |lsa: &Lsa, theirs| self.unsent.iter().any(|delta| delta.follows(lsa.site, theirs));
+        let missing = seqs().filter(|&(lsa, theirs)| theirs < lsa.seq && !queued(lsa, theirs));
+        let lsas: Vec<_> = missing.map(|(lsa, _)| lsa.clone()).take(LSAS_PER_DIGEST).collect();
+        let is_behind = seqs().any(|(lsa, theirs)| lsa.seq < theirs);
+        for lsa in lsas {
+            cx.out.tell(from, Signal::Local(Local::Lsa(lsa)));
+        }
+        if leading && is_behind && now >= self.next_digest {
+            self.next_digest = now + CATCH_UP / 4;
+            send_digest(cx, from);
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant, cx: &mut Control) {
+        let leader = cx.neighbours.leader(now);
+        let is_new = self.digest_went_to.replace(leader) != Some(leader);
+        if leader == cx.view.me {
+            self.next_digest = self.next_digest.min(now);
+        } else if is_new || now >= self.next_digest {
+            self.next_digest = now + DIGEST_EVERY;
+            send_digest(cx, leader);
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.next_bundle.unwrap_or(Instant::NEVER)
+    }
+
+    /// Sends the queued changes to the rest of the site, if it is time.
+    pub fn flush(&mut self, now: Instant, cx: &mut Control) {
+        if self.next_bundle.take_if(|deadline| now >= *deadline).is_none() {
+            return;
+        }
+        self.last_bundle = now;
+        let size = |delta: &Delta| 20 + 5 * delta.links.len();
+        // A delta too large for a bundle is a site's first row. The digests fetch it whole.
+        let mut unsent = self.unsent.drain(..).filter(|delta| size(delta) <= BUNDLE_BYTES).peekable();
+        while unsent.peek().is_some() {
+            let mut room = BUNDLE_BYTES;
+            let mut fits = |delta: &Delta| room.checked_sub(size(delta)).map(|left| room = left).is_some();
+            let bundle: Vec<_> = std::iter::from_fn(|| unsent.next_if(&mut fits)).collect();
+            for &sibling in &cx.neighbours.siblings {
+                cx.out.tell(sibling, Signal::Local(Local::Deltas(bundle.clone())));
+            }
+        }
+    }
+
+    fn catch_up(&mut self, now: Instant) {
+        self.next_digest = self.next_digest.min(now + CATCH_UP / 2);
+    }
+}
+
+fn send_digest(cx: &mut Control, to: RelayId) {
+    let seqs = cx.view.table.lsas().iter().map(|lsa| lsa.seq).collect();
+    cx.out.tell(to, Signal::Local(Local::Digest(seqs)));
+}

@@ -1,0 +1,71 @@
+//! A relay that is short of processor time turns new calls away, and keeps those that it has.
+
+use attack::{World, address, relay};
+use meshline_relay::BUSY_EVERY;
+use wire::{RelayId, Span, VideoRate};
+
+use crate::{ms, three_sites};
+
+const THROUGH_PARIS: Option<usize> = Some(3);
+const DIRECT: Option<usize> = Some(2);
+const REFUSED: Option<usize> = None;
+
+/// The sites on the path of a call from London to Madrid, placed after so many `readings` from `relays`.
+/// The last of those goes on being given.
+fn path(world: &mut World, relays: &[RelayId], readings: &[f64]) -> Option<usize> {
+    let read = |world: &mut World, busy| {
+        relays.iter().for_each(|&id| world.relay(id).note_busy(busy));
+        world.run(BUSY_EVERY);
+    };
+    readings.iter().for_each(|&busy| read(world, busy));
+    let [a, _] = world.mint(VideoRate::NONE, [0, 2]).map(|it| world.join(&it, VideoRate::NONE));
+    (0..12).for_each(|_| read(world, readings[readings.len() - 1]));
+    let sites = world.phone(a).placement.as_ref().map(|placement| placement.path.len());
+    assert_eq!(world.phone(a).is_refused, sites.is_none());
+    sites
+}
+
+#[test]
+fn edges_and_gateways_keep_time_for_the_calls_of_a_sibling_that_may_die() {
+    for (site, when_cpu_is_short) in [(0, REFUSED), (1, DIRECT), (2, REFUSED)] {
+        let (mut world, both) = (three_sites(100.0), [relay(site, 0), relay(site, 1)]);
+        let first = world.call(VideoRate::NONE, [0, 2]);
+        assert_eq!(path(&mut world, &both, &[0.5; 4]), THROUGH_PARIS);
+        assert_eq!(path(&mut world, &both, &[0.6; 4]), when_cpu_is_short);
+        assert_eq!(path(&mut world, &both, &[0.3; 12]), THROUGH_PARIS);
+        assert_eq!(world.lost(first), 0);
+    }
+}
+
+#[test]
+fn neither_a_burst_nor_one_busy_gateway_closes_a_site() {
+    assert_eq!(
+        path(&mut three_sites(100.0), &[relay(0, 0), relay(0, 1)], &[1.0, 1.0, 1.0, 0.1]),
+        THROUGH_PARIS
+    );
+    assert_eq!(path(&mut three_sites(100.0), &[relay(1, 0)], &[1.0; 8]), THROUGH_PARIS);
+}
+
+/// This shell counts hellos as work, which the daemon does not. Even so they leave room for calls.
+#[test]
+fn a_flood_of_hellos_makes_no_relay_refuse_a_call() {
+    const HANDSHAKE: Span = Span::from_micros(370);
+    let (mut world, edge) = (World::new(attack::directory(&[1, 1], 100.0)), relay(0, 0));
+    let (first, mut sessions) = (world.call(VideoRate::NONE, [0, 1]), 0_u32..);
+    let mut flood = |world: &mut World| {
+        let before = world.status(edge).trunk_counters.forged;
+        for _ in 0..BUSY_EVERY.0 / ms(1).0 {
+            for session in sessions.by_ref().take(6) {
+                let hello = [&[2 << 2], &session.to_le_bytes()[..], &[1], &[9; 48]].concat();
+                world.inject(address(relay(0, 99)), address(edge), &hello);
+            }
+            world.run(ms(1));
+        }
+        let spent = HANDSHAKE * (world.status(edge).trunk_counters.forged - before);
+        world.relay(edge).note_busy((spent.0 as f64 / BUSY_EVERY.0 as f64).min(1.0));
+    };
+    (0..6).for_each(|_| flood(&mut world));
+    let second = world.mint(VideoRate::NONE, [0, 1]).map(|it| world.join(&it, VideoRate::NONE));
+    (0..4).for_each(|_| flood(&mut world));
+    assert_eq!([first, second].map(|call| world.lost(call)), [0, 0]);
+}

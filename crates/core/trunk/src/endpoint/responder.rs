@@ -1,0 +1,240 @@
+//! The side of a handshake that answers.
+//!
+//! Hellos wait their turn in the [`AcceptQueue`]. One may be a replay, so its answer is only an offer: nothing
+//! changes until a datagram comes that is sealed with the offered keys.
+
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use wire::{Bucket, Instant, Outbox, Rate, RelayId, Secret, SourcePort, Span};
+
+use super::accept_queue::{AcceptQueue, PendingHello, Source};
+use super::cookies::Cookies;
+use super::{BySession, Endpoint, Trunk};
+use crate::format::Opening;
+use crate::noise::Terms;
+use crate::path::nth_try;
+use crate::session::{Session, Side};
+use crate::{Event, Peer};
+
+/// How long an offer stands. With the accept queue's credit, this bounds their number to about 8,000.
+const OFFER_LIFETIME: Span = Span::from_secs(5);
+/// Word of unknown sessions, and likewise the answer to a ping, is sent at most 20,000 times a second, and 200 at once.
+const UNKNOWN_RATE: Rate = Rate::from_kbps(20 * 8);
+const UNKNOWN_BURST: Span = Span::from_millis(10);
+
+pub struct Offer {
+    pub peer: Peer,
+    pub session: Session,
+    made: Instant,
+    welcome: Vec<u8>,
+    /// The welcome has been sent. A caller's waits for the owner's word.
+    accepted: bool,
+    /// How often it has been sent.
+    tries: u32,
+}
+
+impl Offer {
+    /// The welcome, to be sent once more. To a relay, whose hellos may each be of a new session, the session's
+    /// random number says which port to try first.
+    fn next_welcome(&mut self) -> Reply {
+        self.tries += 1;
+        let port = match self.peer {
+            Peer::Relay(_) => nth_try(u64::from(self.session.id) + u64::from(self.tries)),
+            Peer::Access(_) => SourcePort::LISTENING,
+        };
+        (port, self.session.address, self.welcome.clone())
+    }
+}
+
+type Reply = (SourcePort, SocketAddr, Vec<u8>);
+
+pub struct Responder {
+    pub accept_queue: AcceptQueue,
+    cookies: Cookies,
+    pub offers: BySession<Box<Offer>>,
+    expiries: VecDeque<(Instant, u32)>,
+    replies: Vec<Reply>,
+    unknown: Bucket,
+    pongs: Bucket,
+    last_unknown: (u32, Instant),
+}
+
+impl Responder {
+    pub fn new(offers: BySession<Box<Offer>>, cookie_secret: Secret) -> Self {
+        Self {
+            accept_queue: AcceptQueue::default(),
+            cookies: Cookies::new(cookie_secret),
+            offers,
+            expiries: VecDeque::new(),
+            replies: Vec::new(),
+            unknown: Bucket::default(),
+            pongs: Bucket::default(),
+            last_unknown: (0, Instant(0)),
+        }
+    }
+
+    pub fn has_offered(&self, session: u32) -> bool {
+        self.offers.contains_key(&session)
+    }
+
+    pub fn deadline(&self, now: Instant) -> Instant {
+        let expiry = self.expiries.front().map_or(Instant::NEVER, |&(at, _)| at);
+        if self.replies.is_empty() { expiry.min(now.max(self.accept_queue.deadline())) } else { now }
+    }
+
+    /// Sends an offer's welcome, unless it has gone already.
+    pub fn accept(&mut self, now: Instant, session: u32) {
+        if let Some(offer) = self.offers.get_mut(&session).filter(|offer| !offer.accepted) {
+            offer.accepted = true;
+            offer.session.welcome(now);
+            self.replies.push(offer.next_welcome());
+        }
+    }
+
+    pub fn send_replies(&mut self, out: &mut Outbox) {
+        self.replies.drain(..).for_each(|(port, to, reply)| out.push_from(port, to, &reply));
+    }
+
+    /// Answers in as many bytes as came.
+    pub fn answer_ping(&mut self, now: Instant, from: SocketAddr, nonce: u32) {
+        if self.pongs.take(now, 1, UNKNOWN_RATE, UNKNOWN_BURST) {
+            self.replies.push((SourcePort::LISTENING, from, Opening::Pong.write(nonce)));
+        }
+    }
+
+    /// Tells the sender of a datagram that its session is not known here, in fewer bytes than it sent.
+    pub fn disown(&mut self, now: Instant, to: SocketAddr, session: u32, number: u32) {
+        let just_told = self.last_unknown.0 == session && now - self.last_unknown.1 < UNKNOWN_BURST;
+        if !just_told && self.unknown.take(now, 1, UNKNOWN_RATE, UNKNOWN_BURST) {
+            self.last_unknown = (session, now);
+            self.replies.push((SourcePort::LISTENING, to, Opening::Unknown(number).write(session)));
+        }
+    }
+}
+
+impl Endpoint {
+    pub(super) fn handle_hello(
+        &mut self,
+        (from, cookie): (SocketAddr, Option<u64>),
+        session: u32,
+        relay: Option<RelayId>,
+        message: &[u8],
+    ) {
+        let counters = &mut self.shared.counters;
+        if message.len() < crate::noise::OVERHEAD {
+            counters.malformed += 1;
+        } else if self.relay.as_ref().is_none_or(|own| relay.is_some_and(|id| own.target(id).is_none())) {
+            counters.strangers += 1;
+        } else if let Some(offer) = self.responder.offers.get_mut(&session) {
+            // The welcome may have been lost. If it goes to a second address too, as when a caller races several, then
+            // it proves neither: the session begins with none, and challenges whichever it first hears from.
+            counters.replayed += 1;
+            if offer.accepted && (relay.is_some() || from == offer.session.address) {
+                self.responder.replies.push(offer.next_welcome());
+            } else if offer.accepted && message.len() >= offer.welcome.len() {
+                offer.session.address = (Ipv4Addr::UNSPECIFIED, 0).into();
+                self.responder.replies.push((SourcePort::LISTENING, from, offer.welcome.clone()));
+            }
+        } else {
+            let (now, Responder { accept_queue, cookies, replies, .. }) = (self.now, &mut self.responder);
+            let source = Source::new(from, cookie.is_some_and(|it| it == cookies.of(now, from, session)));
+            if !source.is_proven
+                && accept_queue.is_overrun(now)
+                && cookies.may_give(now, accept_queue.is_crowding(source))
+            {
+                counters.cookies += 1;
+                let cookie = Opening::Cookie(cookies.of(now, from, session));
+                replies.push((SourcePort::LISTENING, from, cookie.write(session)));
+            }
+            let pending_hello =
+                PendingHello { at: now, from, source, session, relay, message: message.to_vec() };
+            accept_queue.enter(pending_hello, &mut counters.turned_away);
+        }
+    }
+
+    /// Does the part of [`Self::advance`] that hellos make, for an owner that wants to know what they cost.
+    pub fn answer_hellos(&mut self, now: Instant) {
+        self.tick(now);
+        while let Some((at, session)) = self.responder.expiries.pop_front_if(|(at, _)| *at <= now) {
+            if self.responder.offers.get(&session).is_some_and(|offer| offer.made + OFFER_LIFETIME == at)
+                && let Some(Peer::Access(id)) = self.responder.offers.remove(&session).map(|offer| offer.peer)
+            {
+                self.remove(id.slot);
+                self.events.push_back(Event::Closed(id));
+            }
+        }
+        while let Some(pending_hello) =
+            self.responder.accept_queue.next(now, &mut self.shared.counters.turned_away)
+        {
+            if self.sessions.contains_key(&pending_hello.session)
+                || self.responder.has_offered(pending_hello.session)
+            {
+                self.shared.counters.replayed += 1;
+            } else {
+                self.responder.accept_queue.charge(now, self.shared.stall.is_recent(now));
+                self.shared.counters.forged += u64::from(self.answer(now, &pending_hello).is_none());
+            }
+        }
+    }
+
+    /// Makes an offer, if the hello is authentic.
+    fn answer(&mut self, now: Instant, pending_hello: &PendingHello) -> Option<()> {
+        let own = self.relay.as_ref()?;
+        let target = match pending_hello.relay {
+            Some(id) => Some(own.target(id)?),
+            None => None,
+        };
+        let terms = Terms {
+            session: pending_hello.session,
+            hello: Opening::Hello(pending_hello.relay),
+            own: Some(&own.secret),
+            peer: target.as_ref().map(|(_, key)| key),
+            ephemeral: Secret(self.dice.bytes()),
+        };
+        let (mut greeting, welcome, keys) =
+            terms.respond(&pending_hello.message, &self.base_rtt_message(pending_hello.relay))?;
+        let side = pending_hello.relay.map_or(Side::Edge, |id| own.side(id));
+        let peer = match pending_hello.relay {
+            Some(id) if self.insists_on_own_hello(now, id) => return Some(()),
+            Some(id) => Peer::Relay(id),
+            None => {
+                let id = self.trunks.insert_access(|peer| Trunk::new(now, peer, side, None));
+                self.trunks[id.slot].offer = Some(pending_hello.session);
+                self.events.push_back(Event::Greeted { id, greeting: std::mem::take(&mut greeting) });
+                Peer::Access(id)
+            }
+        };
+        let address = target.map_or(pending_hello.from, |(address, _)| address);
+        let mut session = Session::new(now, pending_hello.session, side, address, keys, self.margin(peer));
+        self.seed_base_rtt(now, &mut session, peer, &greeting);
+        let offer = Offer { peer, session, made: now, welcome, accepted: false, tries: 0 };
+        self.responder.offers.insert(pending_hello.session, Box::new(offer));
+        self.responder.expiries.push_back((now + OFFER_LIFETIME, pending_hello.session));
+        self.shared.counters.handshakes += 1;
+        if pending_hello.relay.is_some() {
+            self.responder.accept(now, pending_hello.session);
+        }
+        Some(())
+    }
+
+    /// When two relays dial each other at once, only the leader's hello is answered.
+    fn insists_on_own_hello(&mut self, now: Instant, peer: RelayId) -> bool {
+        let Some(slot) = self.trunks.find(Peer::Relay(peer)) else { return false };
+        let trunk = &mut self.trunks[slot];
+        let Some(dial) = trunk.dial.as_mut().filter(|_| trunk.side == Side::Relay { leads: true }) else {
+            return false;
+        };
+        dial.hurry();
+        self.schedule(now, slot);
+        true
+    }
+
+    /// Whether an offer can still be taken up. One made before the present session began has lost to it.
+    pub(super) fn offer_stands(&self, session: u32) -> bool {
+        self.responder.offers.get(&session).is_some_and(|offer| {
+            let trunk = self.trunks.find(offer.peer).map(|slot| &self.trunks[slot]);
+            offer.accepted && trunk.is_none_or(|trunk| trunk.session.is_none() || trunk.began < offer.made)
+        })
+    }
+}

@@ -1,0 +1,152 @@
+//! Who gets in. Nothing is remembered about a client until it has shown a credential.
+//!
+//! Credentials are coturn's time-limited ones: the user name is `EXPIRY` or `EXPIRY:NAME`, with the expiry
+//! in seconds since 1970, and the password is made from it by [`password`].
+
+use std::net::{IpAddr, SocketAddr};
+
+use aws_lc_rs::{constant_time, hmac};
+use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
+use stun_types::attribute::{AttributeStaticType, ErrorCode, MessageIntegrity, Nonce, Realm, Username};
+use stun_types::message::{IntegrityAlgorithm, IntegrityKey, LongTermKeyCredentials, Message};
+use wire::{Bucket, Instant, Rate, Secret, Span, mix};
+
+use crate::Settings;
+use crate::message::{Answer, Code, Question, required};
+
+/// A nonce is good for between one and two of these. RFC 8656 asks for a new one at least every hour.
+const NONCE_PERIOD: Span = Span::from_secs(1_800);
+
+/// Replies that one unproved IP address may draw: 100 a second, as from a large office behind one NAT.
+/// Each is charged as one byte.
+const RATE_LIMIT: Rate = Rate(100 * 8);
+const RATE_LIMIT_DEPTH: Span = Span::from_secs(2);
+
+/// Addresses share this many rations, by a secret hash, so that a flood of them takes no memory.
+const RATE_LIMITS: usize = 4_096;
+
+/// The password that goes with `username`.
+pub fn password(shared_secret: &str, username: &str) -> String {
+    let key = hmac::Key::new(hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY, shared_secret.as_bytes());
+    BASE64_STANDARD.encode(hmac::sign(&key, username.as_bytes()))
+}
+
+/// A credential that a client has proved.
+#[derive(Clone)]
+pub struct Login {
+    pub username: String,
+    pub key: IntegrityKey,
+}
+
+impl Login {
+    /// Whose quota it draws on. Without a name, each expiry counts as a user.
+    pub fn user(&self) -> &str {
+        self.username.split_once(':').map_or(&self.username, |(_, name)| name)
+    }
+}
+
+/// Why a request was not let in.
+pub enum Denial {
+    /// It tried no credential, as every first request does.
+    Anonymous,
+    Incomplete,
+    StaleNonce,
+    BadCredential,
+}
+
+pub struct Authenticator {
+    realm: String,
+    shared_secrets: Vec<String>,
+    nonce_secret: Secret,
+    rate_limits: Vec<Bucket>,
+    rate_limit_salt: u64,
+}
+
+impl Authenticator {
+    pub fn new(settings: &Settings, (nonce_secret, rate_limit_salt): ([u8; 32], u64)) -> Self {
+        Self {
+            realm: settings.rules.realm.clone(),
+            shared_secrets: settings.shared_secrets.clone(),
+            nonce_secret: Secret(nonce_secret),
+            rate_limits: vec![Bucket::default(); RATE_LIMITS],
+            rate_limit_salt,
+        }
+    }
+
+    pub fn follow(&mut self, settings: &Settings) {
+        self.realm.clone_from(&settings.rules.realm);
+        self.shared_secrets.clone_from(&settings.shared_secrets);
+    }
+
+    /// Checks a request's credential. The one that made the client's allocation, `held`, never expires.
+    pub fn admit(
+        &self,
+        (now, unix_time): (Instant, u64),
+        from: SocketAddr,
+        request: &Message,
+        held: Option<&Login>,
+    ) -> Result<Login, Denial> {
+        if !request.has_attribute(MessageIntegrity::TYPE) {
+            return Err(Denial::Anonymous);
+        }
+        let (Ok(username), Ok(realm), Ok(nonce)) =
+            (required::<Username>(request), required::<Realm>(request), required::<Nonce>(request))
+        else {
+            return Err(Denial::Incomplete);
+        };
+        let period = now.0 / NONCE_PERIOD.0;
+        let is_nonce_of = |period| {
+            let ours = self.nonce(period, from);
+            constant_time::verify_slices_are_equal(ours.as_bytes(), nonce.nonce().as_bytes()).is_ok()
+        };
+        if !is_nonce_of(period) && !is_nonce_of(period.wrapping_sub(1)) {
+            return Err(Denial::StaleNonce);
+        }
+        let username = username.username();
+        let is_signed_by = |key: &IntegrityKey| request.validate_integrity_with_key(key).is_ok();
+        if let Some(held) = held.filter(|held| held.username == username && is_signed_by(&held.key)) {
+            return Ok(held.clone());
+        }
+        let expiry = username.split(':').next().and_then(|digits| digits.parse::<u64>().ok());
+        if expiry.is_none_or(|expiry| expiry < unix_time) || realm.realm() != self.realm {
+            return Err(Denial::BadCredential);
+        }
+        let mut keys = self.shared_secrets.iter().map(|secret| {
+            LongTermKeyCredentials::new(username.into(), password(secret, username), self.realm.clone())
+                .make_key(IntegrityAlgorithm::Sha1)
+        });
+        let key = keys.find(is_signed_by).ok_or(Denial::BadCredential)?;
+        Ok(Login { username: username.into(), key })
+    }
+
+    /// The answer to a request that was denied.
+    pub fn challenge(&self, now: Instant, from: SocketAddr, question: Question, denial: &Denial) -> Answer {
+        let code: Code = match denial {
+            Denial::Incomplete => return question.failure(ErrorCode::BAD_REQUEST),
+            Denial::StaleNonce => ErrorCode::STALE_NONCE,
+            Denial::Anonymous | Denial::BadCredential => ErrorCode::UNAUTHORIZED,
+        };
+        let nonce = Nonce::new(&self.nonce(now.0 / NONCE_PERIOD.0, from)).expect("a nonce is short");
+        let realm = Realm::new(&self.realm).expect("the realm was checked when it was read");
+        question.failure(code).with(&realm).with(&nonce)
+    }
+
+    /// Whether one more reply may go to `ip`, which may be a forger's victim.
+    pub fn may_answer(&mut self, now: Instant, ip: IpAddr) -> bool {
+        let network = match ip {
+            IpAddr::V4(ip) => ip.to_bits().into(),
+            IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
+        };
+        self.rate_limits[mix(self.rate_limit_salt, network) as usize % RATE_LIMITS].take(
+            now,
+            1,
+            RATE_LIMIT,
+            RATE_LIMIT_DEPTH,
+        )
+    }
+
+    /// Only someone who receives at `from` can know it, so a request that bears it has proved its address.
+    fn nonce(&self, period: u64, from: SocketAddr) -> String {
+        BASE64_URL_SAFE_NO_PAD.encode(&self.nonce_secret.derive(&wire::encode(&(period, from))).0[..12])
+    }
+}

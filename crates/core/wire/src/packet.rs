@@ -1,0 +1,186 @@
+//! The header that lets a packet cross the overlay with no state on the way.
+//!
+//! ```text
+//! flags(1) lengths(1) path(1..7) backup(0..7) address
+//! address = call(8) edge(2) standby(2)  |  relay index(1)  |  role key(8)
+//! ```
+
+use crate::{CallId, Leg, Location, Malformed, Party, Path, RelayId, SiteId, TrafficClass};
+
+/// The longest encoded [`Header`].
+pub const MAX_HEADER: usize = 2 + 2 * Path::MAX_SITES + 12;
+
+/// What a packet, or a payload between a caller and its edge, holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Kind {
+    /// Audio, sealed between the callers.
+    Audio = 0,
+    /// Video, likewise.
+    Video = 1,
+    /// Call control and receipts, likewise. It has no lifetime.
+    Control = 2,
+    /// A message for the relay or caller that receives it, written with [`crate::encode`].
+    Signal = 3,
+}
+
+impl Kind {
+    /// The kind with this number, if there is one.
+    pub fn from_byte(byte: u8) -> Option<Self> {
+        [Self::Audio, Self::Video, Self::Control, Self::Signal].get(usize::from(byte)).copied()
+    }
+
+    /// The class in which it travels, unless there is reason for a lower one.
+    pub fn class(self) -> TrafficClass {
+        match self {
+            Self::Audio => TrafficClass::Audio,
+            Self::Video => TrafficClass::Video,
+            Self::Control => TrafficClass::AudioProtection,
+            Self::Signal => TrafficClass::Control,
+        }
+    }
+
+    /// Whether it is worthless once late.
+    pub fn is_media(self) -> bool {
+        matches!(self, Self::Audio | Self::Video)
+    }
+}
+
+/// Who takes a packet at the last site of its path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Address {
+    /// A caller, through its edge or else its standby.
+    Caller(Leg, Location),
+    /// The relay with this number.
+    Relay(u8),
+    /// Whichever live relay weighs most for this key.
+    Role(u64),
+}
+
+/// Everything that a relay needs to forward a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    /// What follows.
+    pub kind: Kind,
+    /// Who it is for.
+    pub to: Address,
+    /// The sites still to be crossed, starting with the one where the packet is now.
+    pub path: Path,
+    /// The call's backup, while the packet is still at the site where the two part.
+    pub backup: Option<Path>,
+    /// Its priority at a bottleneck.
+    pub class: TrafficClass,
+    /// How often it was sent round a failure. The limit of three is what rules out loops.
+    pub detours: u8,
+    /// It is the link state that relays share, and is counted as such.
+    pub link_state: bool,
+}
+
+/// In the byte of the lengths.
+const LINK_STATE: u8 = 1 << 3;
+
+impl Header {
+    /// The most that `detours` can be.
+    pub const MAX_DETOURS: u8 = 3;
+
+    /// An ordinary packet.
+    pub fn new(kind: Kind, to: Address, path: Path) -> Self {
+        Self { kind, to, path, backup: None, class: kind.class(), detours: 0, link_state: false }
+    }
+
+    /// Writes the header at the start of `buffer`, and returns that part of it.
+    pub fn encode<'a>(&self, buffer: &'a mut [u8; MAX_HEADER]) -> &'a [u8] {
+        let backup = self.backup.unwrap_or_default();
+        let (path, backup) = (self.path.sites(), backup.sites());
+        let mut len = 2;
+        let mut put = |bytes: &[u8]| {
+            buffer[len..len + bytes.len()].copy_from_slice(bytes);
+            len += bytes.len();
+        };
+        path.iter().chain(backup).for_each(|site| put(&[site.0]));
+        let form = match self.to {
+            Address::Caller(leg, Location { edge, standby }) => {
+                let standby = standby.unwrap_or(edge);
+                put(&leg.call.0.to_be_bytes());
+                put(&[edge.site.0, edge.index, standby.site.0, standby.index]);
+                leg.party as u8
+            }
+            Address::Relay(index) => {
+                put(&[index]);
+                2
+            }
+            Address::Role(key) => {
+                put(&key.to_be_bytes());
+                3
+            }
+        };
+        let (class, mark) = (self.class as u8, if self.link_state { LINK_STATE } else { 0 });
+        buffer[0] = self.kind as u8 | form << 2 | self.detours.min(Self::MAX_DETOURS) << 4 | (class & 3) << 6;
+        buffer[1] = path.len() as u8 | mark | (backup.len() as u8) << 4 | (class >> 2) << 7;
+        &buffer[..len]
+    }
+
+    /// The caller that a packet is for, if it has at most one more link to cross. Nothing else of it is checked.
+    pub fn peek_caller(packet: &[u8]) -> Option<Leg> {
+        let (&[flags, lengths], rest) =
+            packet.split_first_chunk().filter(|([_, lengths], _)| lengths & 7 <= 2)?;
+        let party = *[Party::A, Party::B].get(usize::from(flags >> 2 & 3))?;
+        let call = rest.get(usize::from((lengths & 7) + (lengths >> 4 & 7))..)?.first_chunk()?;
+        Some(Leg { call: CallId(u64::from_be_bytes(*call)), party })
+    }
+
+    /// Splits a packet into its header and its body.
+    pub fn decode(packet: &[u8]) -> Result<(Self, &[u8]), Malformed> {
+        let mut rest = packet;
+        let [flags, lengths] = take(&mut rest)?;
+        let path = take_path(&mut rest, lengths & 7)?.ok_or(Malformed)?;
+        let backup = take_path(&mut rest, lengths >> 4 & 7)?;
+        let to = match flags >> 2 & 3 {
+            2 => Address::Relay(u8::from_be_bytes(take(&mut rest)?)),
+            3 => Address::Role(u64::from_be_bytes(take(&mut rest)?)),
+            party => {
+                let call = CallId(u64::from_be_bytes(take(&mut rest)?));
+                let (edge, standby) = (take_relay(&mut rest)?, take_relay(&mut rest)?);
+                let party = if party == 0 { Party::A } else { Party::B };
+                let standby = (standby != edge).then_some(standby);
+                Address::Caller(Leg { call, party }, Location { edge, standby })
+            }
+        };
+        let kind = Kind::from_byte(flags & 3).ok_or(Malformed)?;
+        let class = *TrafficClass::ALL.get(usize::from(flags >> 6 | (lengths >> 7) << 2)).ok_or(Malformed)?;
+        let (link_state, detours) = (lengths & LINK_STATE != 0, flags >> 4 & 3);
+        Ok((Self { kind, to, path, backup, class, detours, link_state }, rest))
+    }
+}
+
+fn take<const N: usize>(rest: &mut &[u8]) -> Result<[u8; N], Malformed> {
+    let (first, after) = rest.split_first_chunk().ok_or(Malformed)?;
+    *rest = after;
+    Ok(*first)
+}
+
+fn take_relay(rest: &mut &[u8]) -> Result<RelayId, Malformed> {
+    take(rest).map(|[site, index]| RelayId { site: SiteId(site), index })
+}
+
+fn take_path(rest: &mut &[u8], len: u8) -> Result<Option<Path>, Malformed> {
+    let sites = rest.split_off(..usize::from(len)).ok_or(Malformed)?;
+    let path = Path::new(sites.iter().copied().map(SiteId)).ok_or(Malformed)?;
+    Ok((len > 0).then_some(path))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn whatever_decodes_encodes_to_the_same_bytes(bytes in proptest::collection::vec(any::<u8>(), 0..40)) {
+            if let Ok((header, body)) = Header::decode(&bytes) {
+                prop_assert_eq!([header.encode(&mut [0; MAX_HEADER]), body].concat(), bytes.clone());
+            }
+        }
+    }
+}

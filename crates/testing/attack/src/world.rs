@@ -1,0 +1,344 @@
+//! The hosts, and the loop that runs them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use caller::{Caller, Checkpoint, Options};
+use relay::{MailJob, Policy, Relay, Setup, Status};
+use trunk::{Endpoint, Peer};
+use wire::{
+    CallId, Credential, Directory, IceKey, Identity, Instant, Invitation, Issuer, LIFETIME, Leg, Outbox,
+    RelayId, Secret, SiteId, Span, VideoRate,
+};
+
+use crate::network::{Datagram, Network};
+use crate::{APP_KEY, Browser, FLEET_SECRET, Phone, Rogue, START, UNIX_START, address, identity};
+
+/// A host is known by its address.
+pub type Handle = SocketAddr;
+
+/// How long the tokens of [`World::mint`] last.
+const TOKEN_LIFETIME_S: u64 = 60;
+
+/// A machine that asks to run this often without time passing will never stop.
+const MOST_TURNS: usize = 10_000;
+
+enum Host {
+    Relay(Box<Relay>),
+    Phone(Box<Phone>),
+    Browser(Box<Browser>),
+    Rogue(Box<Rogue>),
+}
+
+/// Relays, callers and rogues, on one virtual clock.
+pub struct World {
+    /// That clock.
+    pub now: Instant,
+    /// The fleet as it now is.
+    pub directory: Arc<Directory>,
+    /// Every datagram sent, while there is one.
+    pub tap: Option<Vec<Datagram>>,
+    /// What offices were asked.
+    pub mail: Vec<(Handle, MailJob)>,
+    hosts: BTreeMap<Handle, Host>,
+    /// They run no timers, and lose what is sent to them.
+    paused: BTreeSet<Handle>,
+    /// They run and send, but nothing reaches them.
+    deaf: BTreeSet<Handle>,
+    network: Network,
+    serial: u32,
+}
+
+impl World {
+    /// A fleet of which no relay runs yet.
+    pub fn empty(directory: Directory) -> Self {
+        let (hosts, paused, deaf, network, mail) = Default::default();
+        Self {
+            now: START,
+            directory: directory.into(),
+            tap: None,
+            mail,
+            hosts,
+            paused,
+            deaf,
+            network,
+            serial: 0,
+        }
+    }
+
+    /// A fleet that is ready for calls.
+    pub fn new(directory: Directory) -> Self {
+        let mut world = Self::empty(directory);
+        let relays: Vec<_> = world.directory.relays().collect();
+        relays.iter().for_each(|&id| world.start(id));
+        world.run(Span::from_secs(3));
+        assert!(relays.iter().all(|&id| world.relay(id).is_ready()));
+        world
+    }
+
+    /// Starts a relay, in place of whatever was at its address.
+    pub fn start(&mut self, id: RelayId) {
+        let setup = Setup {
+            id,
+            identity: identity(id),
+            directory: self.directory.clone(),
+            fleet_secrets: vec![FLEET_SECRET],
+            policy: Policy::default(),
+            unix_time: self.unix_time(),
+            seed: self.seed(),
+        };
+        self.hosts.insert(address(id), Host::Relay(Relay::new(self.now, setup).into()));
+    }
+
+    /// Ends a host without a word.
+    pub fn kill(&mut self, host: Handle) {
+        self.hosts.remove(&host);
+    }
+
+    /// Freezes a host.
+    pub fn pause(&mut self, host: Handle) {
+        self.paused.insert(host);
+    }
+
+    /// Loses all that is sent to a host.
+    pub fn deafen(&mut self, host: Handle) {
+        self.deaf.insert(host);
+    }
+
+    /// Lets it run and hear again.
+    pub fn wake(&mut self, host: Handle) {
+        self.deaf.remove(&host);
+        self.paused.remove(&host);
+    }
+
+    /// Gives a new directory to those that it lists, one by one, and starts those that are new.
+    pub fn reload(&mut self, directory: Directory) {
+        self.directory = directory.into();
+        for id in self.directory.clone().relays() {
+            match self.hosts.get_mut(&address(id)) {
+                Some(Host::Relay(relay)) => relay.set_directory(self.now, self.directory.clone()),
+                Some(_) => {}
+                None => self.start(id),
+            }
+            self.run(Span::from_millis(50));
+        }
+    }
+
+    /// The credentials of a new call between two sites.
+    pub fn mint(&mut self, video: VideoRate, homes: [u8; 2]) -> [Credential; 2] {
+        let (secret, expires) = (Secret(self.seed()), self.unix_time() + TOKEN_LIFETIME_S);
+        let (call, homes) = (format!("call-{}", self.serial), homes.map(SiteId));
+        Issuer::new(&APP_KEY)
+            .mint(&self.directory, &Invitation { call, video: [video; 2], homes, expires, secret })
+    }
+
+    /// An honest party starts to join.
+    pub fn join(&mut self, credential: &Credential, video: VideoRate) -> Handle {
+        self.join_with(credential, video, Options::default())
+    }
+
+    /// A party that was killed starts again from what it had saved.
+    pub fn resume(&mut self, credential: &Credential, video: VideoRate, saved: Checkpoint) -> Handle {
+        self.join_with(credential, video, Options { resume: Some(saved), ..Options::default() })
+    }
+
+    /// An honest party starts to join with these `options`.
+    pub fn join_with(&mut self, credential: &Credential, video: VideoRate, options: Options) -> Handle {
+        let caller = Caller::new(self.now, credential, options, self.seed());
+        let leg = Leg { call: CallId::named(&credential.call), party: credential.party };
+        let phone = Phone::new(caller, leg, video.is_some());
+        self.settle(credential.edges[0].id.site, Host::Phone(phone.into()))
+    }
+
+    /// An honest call, which has had a second to be admitted or refused.
+    pub fn call(&mut self, video: VideoRate, homes: [u8; 2]) -> [Handle; 2] {
+        let parties = self.mint(video, homes).map(|credential| self.join(&credential, video));
+        self.run(Span::from_secs(1));
+        parties
+    }
+
+    /// The same credentials as [`Self::mint`] gives, with their `ice` parts.
+    pub fn mint_ice(&mut self, video: VideoRate, homes: [u8; 2]) -> [Credential; 2] {
+        self.mint(video, homes).map(|credential| credential.with_ice(&IceKey::of_fleet(&FLEET_SECRET)))
+    }
+
+    /// A stock WebRTC client starts to connect.
+    pub fn browse(&mut self, credential: &Credential) -> Handle {
+        let seed = u64::from_le_bytes(*self.seed().first_chunk().expect("32 bytes"));
+        self.settle(
+            credential.edges[0].id.site,
+            Host::Browser(Browser::new(self.now, credential, seed).into()),
+        )
+    }
+
+    /// A stock WebRTC client.
+    pub fn browser(&mut self, handle: Handle) -> &mut Browser {
+        let Some(Host::Browser(it)) = self.hosts.get_mut(&handle) else { panic!("{handle} is no browser") };
+        it
+    }
+
+    /// A hand-made caller, which has had time to shake hands with `edge`.
+    pub fn intrude(&mut self, edge: RelayId, token: &str) -> Handle {
+        let mut endpoint = Endpoint::for_caller(self.now, trunk::Settings::default(), self.seed());
+        let id = endpoint.dial(self.now, address(edge), identity(edge).exchange_key(), token.as_bytes());
+        let rogue = Rogue::new(self.now, endpoint, Some(Peer::Access(id)), self.serial);
+        let handle = self.settle(edge.site, Host::Rogue(rogue.into()));
+        self.run(Span::from_millis(3));
+        handle
+    }
+
+    /// A rogue takes the address of the relay `id`, says that it is that relay, and dials all the others.
+    pub fn pose(&mut self, id: RelayId, keys: &Identity) -> Handle {
+        let (directory, settings) = (self.directory.clone(), trunk::Settings::default());
+        let mut endpoint = Endpoint::for_relay(self.now, id, keys, directory, settings, self.seed());
+        self.directory.relays().for_each(|other| endpoint.link(self.now, other, Span::from_secs(1)));
+        self.hosts.insert(address(id), Host::Rogue(Rogue::new(self.now, endpoint, None, 0).into()));
+        address(id)
+    }
+
+    /// A running relay.
+    pub fn relay(&mut self, id: RelayId) -> &mut Relay {
+        let Some(Host::Relay(relay)) = self.hosts.get_mut(&address(id)) else {
+            panic!("{id:?} is not running")
+        };
+        relay
+    }
+
+    /// A running relay's state.
+    pub fn status(&mut self, id: RelayId) -> Status {
+        let now = self.now;
+        self.relay(id).status(now)
+    }
+
+    /// The sum of something over all running relays.
+    pub fn total<T: std::iter::Sum>(&self, of: impl Fn(Status) -> T) -> T {
+        let relays =
+            self.hosts.values().filter_map(|host| if let Host::Relay(it) = host { Some(it) } else { None });
+        relays.map(|relay| of(relay.status(self.now))).sum()
+    }
+
+    /// An honest party.
+    pub fn phone(&mut self, handle: Handle) -> &mut Phone {
+        let Some(Host::Phone(phone)) = self.hosts.get_mut(&handle) else { panic!("{handle} is no phone") };
+        phone
+    }
+
+    /// Notes that a stolen relay has sent on some `sealed` audio for `to` as if it were new.
+    pub(crate) fn note_lie(&mut self, to: Leg, sealed: &[u8]) {
+        for host in self.hosts.values_mut() {
+            if let Host::Phone(phone) = host {
+                phone.note_lie(self.now, to, sealed);
+            }
+        }
+    }
+
+    /// A rogue, ready to send.
+    pub fn rogue(&mut self, handle: Handle) -> &mut Rogue {
+        let Some(Host::Rogue(rogue)) = self.hosts.get_mut(&handle) else { panic!("{handle} is no rogue") };
+        rogue.now = self.now;
+        rogue
+    }
+
+    /// How many of the packets that an admitted call has sent so far never arrive.
+    pub fn lost(&mut self, [a, b]: [Handle; 2]) -> usize {
+        let said = [a, b].map(|party| self.phone(party).said.clone());
+        assert!(said.iter().all(|packets| !packets.is_empty()), "the call was not admitted");
+        self.run(LIFETIME);
+        let mut lost =
+            |said: &[_], listener| said.iter().filter(|it| !self.phone(listener).heard.contains(it)).count();
+        lost(&said[0], b) + lost(&said[1], a)
+    }
+
+    /// Puts a datagram on the network, with any source.
+    pub fn inject(&mut self, from: SocketAddr, to: SocketAddr, datagram: &[u8]) {
+        self.tap.iter_mut().for_each(|tap| tap.push((from, to, datagram.to_vec())));
+        self.network.send(self.now, self.directory.link_rate, (from, to, datagram.to_vec()));
+    }
+
+    /// Lets time pass.
+    pub fn run(&mut self, span: Span) {
+        let (end, mut turns) = (self.now + span, 0);
+        loop {
+            let next = self.turn();
+            if next > end {
+                return self.now = end;
+            }
+            turns = if next > self.now { 0 } else { turns + 1 };
+            assert!(turns < MOST_TURNS, "a machine's deadline never moves on");
+            self.now = self.now.max(next);
+        }
+    }
+
+    /// Does all that is due now, and says when more will be.
+    fn turn(&mut self) -> Instant {
+        let (now, mut woken) = (self.now, Vec::new());
+        while let Some((from, to, mut datagram)) = self.network.poll(now) {
+            match self.hosts.get_mut(&to).filter(|_| !self.paused.contains(&to) && !self.deaf.contains(&to)) {
+                Some(Host::Relay(relay)) => relay.handle_datagram(now, from, &mut datagram),
+                Some(Host::Phone(phone)) => phone.caller.handle_datagram(now, from, &mut datagram),
+                Some(Host::Browser(browser)) => browser.client.handle_datagram(now, from, &datagram),
+                Some(Host::Rogue(rogue)) => rogue.handle_datagram(now, from, &mut datagram),
+                None => {}
+            }
+            woken.push(to);
+        }
+        let (mut next, mut sent) = (Instant::NEVER, Vec::new());
+        for (&handle, host) in self.hosts.iter_mut().filter(|(handle, _)| !self.paused.contains(handle)) {
+            if host.deadline() <= now || woken.contains(&handle) {
+                let mut out = Outbox::default();
+                host.advance(now, &mut out, |job| self.mail.push((handle, job)));
+                sent.push((handle, out));
+            }
+            next = next.min(host.deadline());
+        }
+        for (from, out) in sent {
+            out.iter().for_each(|(to, datagram)| self.inject(from, to, datagram));
+        }
+        next.min(self.network.deadline())
+    }
+
+    /// Gives a caller an address of its own at `site`.
+    fn settle(&mut self, site: SiteId, host: Host) -> Handle {
+        let [_, _, high, low] = self.serial.to_be_bytes();
+        let handle = (Ipv4Addr::new(10, high, site.0, low), 5_000).into();
+        self.hosts.insert(handle, host);
+        handle
+    }
+
+    fn seed(&mut self) -> [u8; 32] {
+        self.serial += 1;
+        Secret([7; 32]).derive(&self.serial.to_le_bytes()).0
+    }
+
+    fn unix_time(&self) -> u64 {
+        UNIX_START + (self.now - START).0 / Span::from_secs(1).0
+    }
+}
+
+impl Host {
+    fn deadline(&self) -> Instant {
+        match self {
+            Self::Relay(relay) => relay.deadline(),
+            Self::Phone(phone) => phone.deadline(),
+            Self::Browser(browser) => browser.deadline(),
+            Self::Rogue(rogue) => rogue.endpoint.deadline(),
+        }
+    }
+
+    fn advance(&mut self, now: Instant, out: &mut Outbox, mut post: impl FnMut(MailJob)) {
+        match self {
+            Self::Phone(phone) => phone.advance(now, out),
+            Self::Browser(browser) => browser.advance(now, out),
+            Self::Rogue(rogue) => rogue.advance(now, out),
+            Self::Relay(relay) => {
+                relay.advance(now, out);
+                while let Some(event) = relay.poll_event() {
+                    if let relay::Event::Mail(job) = event {
+                        post(job);
+                    }
+                }
+            }
+        }
+    }
+}

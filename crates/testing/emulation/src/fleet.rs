@@ -1,0 +1,124 @@
+//! A scenario's relays as they would be deployed: a directory, keys, and an issuer of credentials.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use scenario::{Client, Scenario, World};
+use wire::{
+    Cell, CellId, Credential, Directory, IceKey, Identity, Invitation, Issuer, Member, RelayId, Secret, Site,
+    SiteId, VideoRate,
+};
+
+use crate::Call;
+
+/// With two proxies at each of its sites, a cell is still reached there after one relay dies.
+const PROXIES_PER_SITE: usize = 2;
+
+/// The relays of one run.
+pub struct Fleet {
+    /// What every relay is told.
+    pub directory: Arc<Directory>,
+    /// For each cell, the sites of its store nodes.
+    pub cells: Vec<Vec<SiteId>>,
+    root: Secret,
+    issuer: Issuer,
+}
+
+impl Fleet {
+    /// The fleet of `scenario`, with every key derived from `root` and each relay at its `address`.
+    pub fn new(
+        scenario: &Scenario,
+        root: Secret,
+        lanes: u8,
+        mut address: impl FnMut(RelayId) -> SocketAddr,
+    ) -> Self {
+        let world = &scenario.world;
+        let issuer = Issuer::new(&root.derive(b"issuer"));
+        let mut member = |id: RelayId| {
+            let identity = Identity::new(&relay_secret(&root, id));
+            Member::new(address(id), &identity, world.site(id.site).relay_rate)
+        };
+        let site = |site: SiteId| {
+            let scenario::Site { city, relays, .. } = world.site(site);
+            let relays = (0..*relays).map(|index| (index, member(RelayId { site, index }))).collect();
+            let (name, position) = (city.name.clone(), (city.lat, city.lon));
+            (site, Site { position, ..Site::new(name, relays) })
+        };
+        let pairs = || world.ids().flat_map(|a| world.ids().filter(move |&b| a < b).map(move |b| (a, b)));
+        let rates = || pairs().map(|(a, b)| ((a, b), world.link(a, b).rate));
+        let link_rate = median(rates().map(|(_, rate)| rate).collect()).unwrap_or(world.sites[0].relay_rate);
+        let prices = pairs().map(|(a, b)| ((a, b), world.link(a, b).price));
+        let mut directory = Directory {
+            sites: world.ids().map(site).collect(),
+            link_rate,
+            links: rates().filter(|&(_, rate)| rate != link_rate).collect(),
+            prices: prices.filter(|&(_, price)| price != 1.0).collect(),
+            risks: world.risks.iter().map(|risk| (risk.name.clone(), risk.links.clone())).collect(),
+            issuers: vec![issuer.public_key()],
+            cells: (0..).map(CellId).zip(world.stores.iter().map(|sites| cell(world, sites))).collect(),
+            lanes,
+            view_of: None,
+        };
+        directory.choose_neighbours(|a, b| world.link(a, b).delay);
+        Self { directory: Arc::new(directory), cells: world.stores.clone(), root, issuer }
+    }
+
+    /// The same fleet with other proxies for one cell. A store embedded in a relay has only that one.
+    pub fn with_proxies(mut self, cell: CellId, proxies: Vec<RelayId>) -> Self {
+        Arc::make_mut(&mut self.directory).cells.insert(cell, Cell { proxies });
+        self
+    }
+
+    /// What is in a relay's key file.
+    pub fn secret(&self, relay: RelayId) -> Secret {
+        relay_secret(&self.root, relay)
+    }
+
+    /// The secret that seals tickets.
+    pub fn fleet_secret(&self) -> Secret {
+        self.root.derive(b"fleet")
+    }
+
+    /// The key from which WebRTC parties' passwords are derived.
+    pub fn ice_key(&self) -> IceKey {
+        IceKey::of_fleet(&self.fleet_secret())
+    }
+
+    /// The key of the app's backend.
+    pub fn issuer_secret(&self) -> Secret {
+        self.root.derive(b"issuer")
+    }
+
+    /// The credentials of parties A and B, good until `expires` seconds after 1970.
+    pub fn mint(&self, call: &str, video: VideoRate, homes: [SiteId; 2], expires: u64) -> [Credential; 2] {
+        let secret = self.root.derive(format!("call {call}").as_bytes());
+        self.issuer.mint(
+            &self.directory,
+            &Invitation { call: call.into(), video: [video; 2], homes, expires, secret },
+        )
+    }
+
+    /// Those of a `call` of the workload. Only a WebRTC party's has the `ice` part, which takes time to mint.
+    pub fn mint_for(&self, call: &Call, expires: u64) -> [Credential; 2] {
+        let credentials = self.mint(&call.name(), call.video, call.homes, expires);
+        credentials.map(|it| if call.client == Client::Webrtc { it.with_ice(&self.ice_key()) } else { it })
+    }
+}
+
+fn relay_secret(root: &Secret, relay: RelayId) -> Secret {
+    root.derive(&[b'r', relay.site.0, relay.index])
+}
+
+/// One relay from each site comes before any site's second, so that a retry goes to another site.
+fn cell(world: &World, sites: &[SiteId]) -> Cell {
+    let is_proxy =
+        |relay: &RelayId| sites.contains(&relay.site) && usize::from(relay.index) < PROXIES_PER_SITE;
+    let mut proxies: Vec<_> = world.relays().filter(is_proxy).collect();
+    proxies.sort_by_key(|relay| relay.index);
+    Cell { proxies }
+}
+
+fn median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
+}

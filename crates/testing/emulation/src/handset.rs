@@ -1,0 +1,167 @@
+//! A party as the network meets it: an [`Actor`] behind its last mile.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use scenario::{Client, Profile, ProfileId};
+use wire::prefetch::Pass;
+use wire::{Credential, Instant, Outbox, Party, RelayId, Span};
+
+use crate::edge_watch::EdgeWatch;
+use crate::webrtc::srtp;
+use crate::{Actor, Call, Crossing, Dice, LastMile, Log, Script, Use};
+
+/// What a runner drives. The runner itself imposes only [`scenario::World::shortest_access`].
+pub struct Handset {
+    actor: Actor,
+    /// None for as long as the runner's delay is all there is.
+    last_mile: Option<Box<LastMile>>,
+    client: Client,
+    watch: EdgeWatch,
+    /// The relays that its credential names.
+    edges: Box<[(SocketAddr, RelayId)]>,
+    script: Arc<Script>,
+    dice: Dice,
+}
+
+impl Handset {
+    /// How many passes [`Self::prefetch`] takes.
+    pub const DEPTH: u8 = Actor::DEPTH;
+
+    /// A party that joins `now`.
+    pub fn new(
+        now: Instant,
+        call: Call,
+        party: Party,
+        credential: &Credential,
+        script: &Arc<Script>,
+    ) -> Self {
+        let (world, group) = (&script.world, &script.groups[call.group]);
+        let edges =
+            credential.edges.iter().filter_map(|edge| Some((edge.address, world.find_relay(&edge.name)?)));
+        let mut handset = Self {
+            actor: Actor::new(now, call, party, credential, script),
+            last_mile: None,
+            client: call.client,
+            watch: EdgeWatch::new(call.client),
+            edges: edges.collect(),
+            script: script.clone(),
+            dice: Dice::new(call.seed, Use::LastMile, party as u64),
+        };
+        let (id, plain) =
+            (group.access[party as usize], Profile { delay: world.access, ..Profile::default() });
+        if *world.profile(id) != plain || world.access > world.shortest_access() {
+            handset.set_profile(now, id);
+        }
+        handset
+    }
+
+    /// Gives it another kind of last mile.
+    pub fn set_profile(&mut self, now: Instant, profile: ProfileId) {
+        let new = || Box::new(LastMile::new(now, profile, &mut self.dice));
+        let last_mile = self.last_mile.get_or_insert_with(new);
+        last_mile.set_profile(now, profile, &self.script.world);
+        if let Some(party_record) = self.actor.party_record() {
+            party_record.last_mile(now, profile, last_mile.position(now));
+        }
+    }
+
+    /// Takes in a datagram. [`Self::advance`] must follow.
+    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
+        match &mut self.last_mile {
+            Some(last_mile) => last_mile.send_down(now, from, datagram, &self.script.world),
+            None => self.actor.handle_datagram(now, from, datagram),
+        }
+    }
+
+    /// Does what is due, and writes out the datagrams that reach the network.
+    pub fn advance(&mut self, now: Instant, out: &mut Outbox, log: &mut Log) {
+        let Some(mut last_mile) = self.last_mile.take() else { return self.run_actor(now, out, log) };
+        let mut is_due = self.actor.deadline() <= now;
+        while let Some(mut crossing) = last_mile.poll_down(now, &self.script.world) {
+            self.note_held(now, &crossing);
+            self.actor.handle_datagram(now, crossing.remote, &mut crossing.datagram);
+            is_due = true;
+        }
+        if is_due {
+            let mut sent = std::mem::take(&mut log.spare_outbox);
+            self.run_actor(now, &mut sent, log);
+            sent.iter().for_each(|(to, datagram)| last_mile.send_up(now, to, datagram, &self.script.world));
+            sent.clear();
+            log.spare_outbox = sent;
+        }
+        while let Some(crossing) = last_mile.poll_up(now, &self.script.world) {
+            self.note_held(now, &crossing);
+            out.push(crossing.remote, &crossing.datagram);
+        }
+        if let (bytes @ 1.., Some(party_record)) = (last_mile.take_lost_bytes(), self.actor.party_record()) {
+            party_record.lost_on_uplink(now, bytes);
+        }
+        self.last_mile = Some(last_mile);
+    }
+
+    /// See [`Actor::listen`].
+    pub fn listen(&mut self, now: Instant, log: &mut Log) {
+        self.actor.listen(now, log);
+    }
+
+    /// When [`Self::advance`] is next needed.
+    pub fn deadline(&self) -> Instant {
+        self.actor.deadline().min(self.last_mile.as_ref().map_or(Instant::NEVER, |it| it.deadline()))
+    }
+
+    /// Asks for the memory that its next packet will need.
+    pub fn prefetch(&self, pass: Pass) {
+        self.actor.prefetch(pass);
+    }
+
+    /// Whether its call is over, and its last datagrams have left.
+    pub fn is_done(&self) -> bool {
+        self.actor.is_done() && self.last_mile.as_ref().is_none_or(|last_mile| !last_mile.is_sending())
+    }
+
+    /// Cuts it off in both directions, or lets it back.
+    pub fn set_offline(&mut self, now: Instant, offline: bool) {
+        self.actor.set_offline(now, offline);
+    }
+
+    /// Closes its party record, whether or not its call is over.
+    pub fn finish(&mut self, now: Instant, log: &mut Log) {
+        self.actor.finish(now, log);
+    }
+
+    /// Advances the actor, and records any change of edge that its datagrams show.
+    fn run_actor(&mut self, now: Instant, out: &mut Outbox, log: &mut Log) {
+        let earlier = out.len();
+        self.actor.advance(now, out, log);
+        for (to, datagram) in out.since(earlier) {
+            if let Some(since) = self.watch.note(now, to, datagram)
+                && let Some(edge) = self.relay_at(to)
+            {
+                let is_first_choice =
+                    self.actor.first_choice().or(self.edges.first().map(|it| it.1)) == Some(edge);
+                self.actor
+                    .party_record()
+                    .into_iter()
+                    .for_each(|party_record| party_record.edge(since, edge, is_first_choice));
+            }
+        }
+    }
+
+    /// A WebRTC client can't tell a packet's age, so the judge needs to know what the last mile added to it.
+    fn note_held(&mut self, now: Instant, crossing: &Crossing) {
+        if self.client == Client::Webrtc
+            && crossing.held > Span::ZERO
+            && let Some((payload, party_record)) =
+                srtp::payload(&crossing.datagram).zip(self.actor.party_record())
+        {
+            party_record.held(now, payload, crossing.held);
+        }
+    }
+
+    /// A relay may listen on further ports than the one that a credential gives.
+    fn relay_at(&self, address: SocketAddr) -> Option<RelayId> {
+        let at_its_host = self.edges.iter().filter(|(known, _)| known.ip() == address.ip());
+        at_its_host.min_by_key(|(known, _)| known.port().abs_diff(address.port())).map(|&(_, relay)| relay)
+    }
+}

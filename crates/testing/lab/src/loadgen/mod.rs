@@ -1,0 +1,270 @@
+//! The load generator. A crowd is one thread that runs both parties of many calls, and their access legs.
+
+mod access;
+mod placements;
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+use check::{Recorder, Recording};
+use emulation::{Call, Handset, Log, News, Script};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use scenario::ProfileId;
+use wire::{Credential, Instant, Party, Span};
+
+use crate::net::{Batch, Ends, Pace, Slot};
+use crate::sizing::Sizing;
+use crate::threads::{Stop, Threads, be_punctual};
+use crate::time;
+use crate::world::World;
+use access::Access;
+use placements::Placements;
+
+/// Datagrams leave and arrive within half of this of their time. A run so large that its callers share addresses
+/// needs the longer batches more than the precision.
+fn tick(shared_addresses: bool) -> Span {
+    Span::from_micros(if shared_addresses { 1_000 } else { 500 })
+}
+
+/// A call's handshakes cost as much as hundreds of packets, so calls that arrive all at once queue for this
+/// long before the generator counts as late. Their set-up is timed from when they really join.
+const JOINING_GRACE: Span = Span::from_secs(3);
+
+/// A crowd with no callers looks for new ones this often.
+const IDLE: Span = Span::from_millis(5);
+
+/// What lies between a crowd's callers and their edges. A caller is known to it by an address in 127/8.
+pub trait Legs: Send + 'static {
+    /// Takes a datagram from the caller at `from`, and gives the ends that its answers will have.
+    fn send(&mut self, now: Instant, from: Ipv4Addr, to: SocketAddr, datagram: &[u8]) -> Option<Ends>;
+
+    /// Whether any datagram is still on its way to a relay.
+    fn is_sending(&self) -> bool;
+
+    /// Hands to the relays what has come through.
+    fn let_out(&mut self, pace: &mut Pace);
+
+    /// Adds to `arrived` what has come through.
+    fn let_in(&mut self, arrived: &mut Batch<Delivery>, pace: &mut Pace);
+}
+
+/// How a datagram came to a caller.
+#[derive(Clone, Copy)]
+pub struct Delivery {
+    pub ends: Ends,
+    /// The address by which callers know its sender.
+    pub from: SocketAddr,
+    pub due: Instant,
+}
+
+/// Gives the credentials of those of a call's parties that are played here.
+pub type Casting = Arc<dyn Fn(&Call) -> Vec<Credential> + Send + Sync>;
+
+/// How many crowds there are, and what they have in common.
+pub struct Muster {
+    pub loadgens: usize,
+    pub lanes: u8,
+    pub shared_addresses: bool,
+    pub casting: Casting,
+}
+
+enum Order {
+    Place(Call),
+    Offline((u32, Party), bool),
+    Roam((u32, Party)),
+    Access((u32, Party), ProfileId),
+}
+
+/// What becomes of what the parties experience.
+#[derive(Clone)]
+pub enum Audience {
+    /// It is recorded, in memory: a write to a disk that etcd keeps syncing could hold up the whole crowd.
+    Records,
+    /// Some of it is passed on as it happens, and none is kept.
+    Live(Sender<Vec<emulation::Glimpse>>),
+}
+
+/// What one crowd has to tell.
+#[derive(Default)]
+struct Bulletin {
+    news: Vec<News>,
+    pace: Pace,
+    parties: usize,
+}
+
+/// All the crowds.
+pub struct LoadGenerators {
+    loadgens: Vec<(Sender<Order>, Arc<Mutex<Bulletin>>)>,
+    threads: Threads<io::Result<Recording>>,
+    lanes: u8,
+    /// The crowd of each call, by the call's number.
+    dealt: FxHashMap<u32, usize>,
+}
+
+impl LoadGenerators {
+    pub fn start(world: &Arc<World>, script: &Arc<Script>, audience: &Audience) -> io::Result<Self> {
+        let Sizing { loadgens, lanes, shared_addresses, .. } = world.sizing;
+        let loadgens = if world.scenario.groups.is_empty() { 0 } else { loadgens };
+        let minter = world.clone();
+        let casting = Arc::new(move |call: &Call| minter.fleet.mint_for(call, World::expiry()).into());
+        let muster = Muster { loadgens, lanes, shared_addresses, casting };
+        Self::gather(&muster, script, audience, || Access::bind(world.network.clone(), shared_addresses))
+    }
+
+    /// Starts crowds that reach their edges through `legs`.
+    pub fn gather<L: Legs>(
+        muster: &Muster,
+        script: &Arc<Script>,
+        audience: &Audience,
+        legs: impl Fn() -> io::Result<L>,
+    ) -> io::Result<Self> {
+        let (mut loadgens, mut threads) = (Vec::new(), Threads::new());
+        for _ in 0..muster.loadgens {
+            let ((order, orders), bulletin) = (channel(), Arc::<Mutex<Bulletin>>::default());
+            let log = match audience {
+                Audience::Records => Log::default(),
+                Audience::Live(_) => Log::watched(),
+            };
+            let loadgen = LoadGenerator {
+                access: legs()?,
+                placements: Placements::new(muster.shared_addresses),
+                arriving: VecDeque::new(),
+                casting: muster.casting.clone(),
+                script: script.clone(),
+                audience: audience.clone(),
+                bulletin: bulletin.clone(),
+                orders,
+                log,
+            };
+            threads.spawn("loadgen", |stop| loadgen.run(stop))?;
+            loadgens.push((order, bulletin));
+        }
+        Ok(Self { loadgens, threads, lanes: muster.lanes, dealt: FxHashMap::default() })
+    }
+
+    /// Has a call join at its time. Calls must come in the order in which they join.
+    pub fn place(&mut self, call: Call) {
+        // A crowd that keeps to one lane talks to fewer sockets, and so in longer runs.
+        let (lane, lanes) = (usize::from(call.id().lane(self.lanes)), usize::from(self.lanes));
+        self.dealt.insert(call.number, (lane + lanes * self.dealt.len()) % self.loadgens.len());
+        self.order(call.number, Order::Place(call));
+    }
+
+    pub fn set_offline(&self, legs: &[(u32, Party)], offline: bool) {
+        legs.iter().for_each(|&leg| self.order(leg.0, Order::Offline(leg, offline)));
+    }
+
+    pub fn roam(&self, legs: &[(u32, Party)]) {
+        legs.iter().for_each(|&leg| self.order(leg.0, Order::Roam(leg)));
+    }
+
+    pub fn set_profiles(&self, legs: &[((u32, Party), ProfileId)]) {
+        legs.iter().for_each(|&(leg, profile)| self.order(leg.0, Order::Access(leg, profile)));
+    }
+
+    pub fn take_news(&self) -> Vec<News> {
+        self.loadgens.iter().flat_map(|(_, bulletin)| std::mem::take(&mut bulletin.lock().news)).collect()
+    }
+
+    pub fn pace(&self) -> Pace {
+        let mut pace = Pace::default();
+        self.loadgens.iter().for_each(|(_, bulletin)| pace.merge(bulletin.lock().pace));
+        pace
+    }
+
+    /// How many parties have joined and are not done.
+    pub fn parties(&self) -> usize {
+        self.loadgens.iter().map(|(_, bulletin)| bulletin.lock().parties).sum()
+    }
+
+    pub fn have_failed(&self) -> bool {
+        self.threads.any_has_ended()
+    }
+
+    /// Ends every call where it stands, and gives the records.
+    pub fn finish(self) -> io::Result<Vec<Recording>> {
+        self.threads.finish().into_iter().collect()
+    }
+
+    fn order(&self, call: u32, order: Order) {
+        let Some(&loadgen) = self.dealt.get(&call) else { return };
+        // A crowd stops listening only by panicking, which `finish` passes on.
+        let _ = self.loadgens[loadgen].0.send(order);
+    }
+}
+
+struct LoadGenerator<L> {
+    casting: Casting,
+    script: Arc<Script>,
+    audience: Audience,
+    orders: Receiver<Order>,
+    bulletin: Arc<Mutex<Bulletin>>,
+    arriving: VecDeque<Call>,
+    placements: Placements,
+    access: L,
+    log: Log,
+}
+
+impl<L: Legs> LoadGenerator<L> {
+    fn run(mut self, stop: &Stop) -> io::Result<Recording> {
+        be_punctual();
+        let mut arrived = Batch::default();
+        while !stop.is_asked() {
+            let mut pace = Pace::default();
+            self.take_orders();
+            self.let_one_join(&mut pace);
+            // Input comes before timers, or a late round would look to the callers like a silent edge.
+            self.access.let_in(&mut arrived, &mut pace);
+            self.placements.deliver(&mut arrived, &mut self.log, &mut pace);
+            arrived.clear();
+            self.placements.advance(&mut self.access, &mut self.log, &mut pace);
+            self.access.let_out(&mut pace);
+            self.publish(pace);
+            let is_idle =
+                self.placements.taken() == 0 && self.arriving.is_empty() && !self.access.is_sending();
+            time::sleep_until(if is_idle { time::now() + IDLE } else { self.placements.next_tick() });
+        }
+        self.placements.finish(&mut self.log);
+        self.log.recorder.finish()
+    }
+
+    fn take_orders(&mut self) {
+        for order in self.orders.try_iter() {
+            match order {
+                Order::Place(call) => self.arriving.push_back(call),
+                Order::Offline(leg, offline) => self.placements.set_offline(leg, offline),
+                Order::Roam(leg) => self.placements.roam(leg),
+                Order::Access(leg, profile) => self.placements.set_profile(leg, profile),
+            }
+        }
+    }
+
+    /// One call in each round, so that a surge of new calls does not hold up the packets of the old.
+    fn let_one_join(&mut self, pace: &mut Pace) {
+        let now = time::now();
+        let Some(call) = self.arriving.pop_front_if(|call| call.join <= now) else { return };
+        pace.note(1, now - (call.join + JOINING_GRACE));
+        for credential in &(self.casting)(&call) {
+            let handset = Handset::new(time::now(), call, credential.party, credential, &self.script);
+            self.placements.add_party(&call, credential.party, handset, self.script.plain);
+        }
+    }
+
+    fn publish(&mut self, pace: Pace) {
+        if let Audience::Live(audience) = &self.audience {
+            self.log.recorder = Recorder::default();
+            if let Some(glimpses) = self.log.glimpses.as_mut().filter(|glimpses| !glimpses.is_empty()) {
+                // The show goes on if nobody is watching.
+                let _ = audience.send(std::mem::take(glimpses));
+            }
+        }
+        let mut bulletin = self.bulletin.lock();
+        bulletin.news.append(&mut self.log.news);
+        bulletin.pace.merge(pace);
+        bulletin.parties = self.placements.taken();
+    }
+}

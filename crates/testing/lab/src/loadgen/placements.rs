@@ -1,0 +1,242 @@
+//! The parties in one crowd: where each is, which datagrams are its own, and when it must be woken.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use emulation::{Call, Handset, Log};
+use rustc_hash::FxHashMap;
+use scenario::ProfileId;
+use wire::prefetch::{BATCH, Pass, Way, in_batches};
+use wire::{Instant, Outbox, Party, Purpose, SiteId, Span};
+
+use super::access::caller_ip;
+use super::{Delivery, Legs, tick};
+use crate::net::{Batch, Pace, Wheel};
+use crate::time;
+
+/// A party with nothing to do is still woken this often, which keeps the wheel short.
+const LONGEST_SLEEP: Span = Span::from_secs(1);
+
+/// A party that is due this soon is talking. What it hears can wait for that, unless it says otherwise.
+const NEXT_PACKET: Span = Span::from_millis(21);
+
+/// A trunk's session, with the relay at its far end. Parties that share an address are told apart by it.
+type Session = (SocketAddrV4, u32);
+
+struct Placement {
+    handset: Handset,
+    leg: (u32, Party),
+    home: SiteId,
+    ip: Ipv4Addr,
+    sessions: Vec<Session>,
+}
+
+pub struct Placements {
+    placements: Vec<Option<Box<Placement>>>,
+    vacant: Vec<usize>,
+    by_leg: FxHashMap<(u32, Party), usize>,
+    by_session: FxHashMap<Session, usize>,
+    /// WebRTC and plain parties have no sessions, so each has an address of its own.
+    by_address: FxHashMap<Ipv4Addr, usize>,
+    /// When each is next due. Entries in the wheel that disagree with it have been overtaken.
+    alarms: Vec<Instant>,
+    wheel: Wheel<Vec<usize>>,
+    /// Those that have had input since they last ran.
+    stirred: Vec<usize>,
+    shared_addresses: bool,
+    addresses_given: u16,
+    outbox: Outbox,
+}
+
+/// In `alarms`: the seat is among the stirred.
+const STIRRED: Instant = Instant(0);
+
+impl Placements {
+    pub fn new(shared_addresses: bool) -> Self {
+        Self {
+            placements: Vec::new(),
+            vacant: Vec::new(),
+            by_leg: FxHashMap::default(),
+            by_session: FxHashMap::default(),
+            by_address: FxHashMap::default(),
+            alarms: Vec::new(),
+            wheel: Wheel::new(time::now(), tick(shared_addresses)),
+            stirred: Vec::new(),
+            shared_addresses,
+            addresses_given: 0,
+            outbox: Outbox::default(),
+        }
+    }
+
+    pub fn taken(&self) -> usize {
+        self.by_leg.len()
+    }
+
+    pub fn next_tick(&self) -> Instant {
+        self.wheel.next_tick()
+    }
+
+    pub fn add_party(&mut self, call: &Call, party: Party, handset: Handset, is_plain: bool) {
+        let index = self.vacant.pop().unwrap_or_else(|| {
+            self.placements.push(None);
+            self.alarms.push(Instant::NEVER);
+            self.placements.len() - 1
+        });
+        let (leg, home) = ((call.number, party), call.homes[party as usize]);
+        let has_no_session = is_plain || call.client == scenario::Client::Webrtc;
+        let ip =
+            if self.shared_addresses && !has_no_session { caller_ip(home, 0) } else { self.fresh_ip(home) };
+        self.by_address.extend(has_no_session.then_some((ip, index)));
+        self.placements[index] = Some(Box::new(Placement { handset, leg, home, ip, sessions: Vec::new() }));
+        self.by_leg.insert(leg, index);
+        self.stir(index);
+    }
+
+    pub fn set_offline(&mut self, leg: (u32, Party), offline: bool) {
+        if let Some(placement) = self.by_leg.get(&leg).and_then(|&index| self.placements[index].as_mut()) {
+            placement.handset.set_offline(time::now(), offline);
+        }
+    }
+
+    pub fn set_profile(&mut self, leg: (u32, Party), profile: ProfileId) {
+        let Some(&index) = self.by_leg.get(&leg) else { return };
+        if let Some(placement) = &mut self.placements[index] {
+            placement.handset.set_profile(time::now(), profile);
+            self.stir(index);
+        }
+    }
+
+    /// What is sent to the party's old address is lost from now on.
+    pub fn roam(&mut self, leg: (u32, Party)) {
+        let Some(&index) = self.by_leg.get(&leg) else { return };
+        if let Some(mut placement) = self.placements[index].take() {
+            let old = std::mem::replace(&mut placement.ip, self.fresh_ip(placement.home));
+            if self.by_address.remove(&old).is_some() {
+                self.by_address.insert(placement.ip, index);
+            }
+            self.placements[index] = Some(placement);
+        }
+    }
+
+    /// Hands each datagram to the party whose it is.
+    pub fn deliver(&mut self, arrived: &mut Batch<Delivery>, log: &mut Log, pace: &mut Pace) {
+        in_batches(0..arrived.len(), |places| {
+            let mut owners = [None; BATCH];
+            owners
+                .iter_mut()
+                .zip(&*places)
+                .for_each(|(owner, &place)| *owner = self.owner(arrived.get(place)));
+            self.prefetch(Way::In, owners.iter().flatten());
+            for (&place, owner) in places.iter().zip(owners) {
+                let (now, (delivery, datagram)) = (time::now(), arrived.get_mut(place));
+                pace.note(1, now - delivery.due);
+                owner.into_iter().for_each(|index| self.hand_over(now, index, delivery, datagram, log));
+            }
+        });
+    }
+
+    fn owner(&self, (delivery, datagram): (Delivery, &[u8])) -> Option<usize> {
+        let by_session = || self.by_session.get(&(delivery.ends.remote, trunk::session_of(datagram)?));
+        self.by_address.get(&delivery.ends.local).or_else(by_session).copied()
+    }
+
+    fn hand_over(&mut self, now: Instant, index: usize, by: Delivery, datagram: &mut [u8], log: &mut Log) {
+        let Some(placement) =
+            self.placements[index].as_mut().filter(|placement| placement.ip == by.ends.local)
+        else {
+            return;
+        };
+        placement.handset.handle_datagram(now, by.from, datagram);
+        placement.handset.listen(now, log);
+        if placement.handset.deadline() < self.alarms[index] || self.alarms[index] > now + NEXT_PACKET {
+            self.stir(index);
+        }
+    }
+
+    /// Runs every party that input has given something to do, or that is due.
+    pub fn advance(&mut self, access: &mut impl Legs, log: &mut Log, pace: &mut Pace) {
+        let mut stirred = std::mem::take(&mut self.stirred);
+        stirred.drain(..).for_each(|index| self.run(index, access, log));
+        self.stirred = stirred;
+
+        let now = time::now();
+        while let Some((due, mut sleepers)) = self.wheel.take(now) {
+            // A party may be listed twice, and its first entry takes the alarm.
+            sleepers.retain(|&index| {
+                let is_due = self.alarms[index] <= due;
+                if is_due {
+                    self.alarms[index] = Instant::NEVER;
+                }
+                is_due
+            });
+            for batch in sleepers.chunks(BATCH) {
+                self.prefetch(Way::Out, batch.iter());
+                batch.iter().for_each(|&index| self.run(index, access, log));
+            }
+            pace.note(sleepers.len(), time::now() - due);
+            self.wheel.hand_back(sleepers);
+        }
+    }
+
+    fn prefetch<'a>(&self, way: Way, batch: impl Iterator<Item = &'a usize> + Clone) {
+        for pass in Pass::all(way, Handset::DEPTH) {
+            batch
+                .clone()
+                .flat_map(|&index| &self.placements[index])
+                .for_each(|placement| placement.handset.prefetch(pass));
+        }
+    }
+
+    pub fn finish(self, log: &mut Log) {
+        self.placements
+            .into_iter()
+            .flatten()
+            .for_each(|mut placement| placement.handset.finish(time::now(), log));
+    }
+
+    fn run(&mut self, index: usize, access: &mut impl Legs, log: &mut Log) {
+        let Some(placement) = &mut self.placements[index] else { return };
+        let now = time::now();
+        placement.handset.advance(now, &mut self.outbox, log);
+        for (to, datagram) in self.outbox.iter() {
+            if let Some(ends) = access.send(now, placement.ip, to, datagram)
+                && Purpose::of(datagram) == Purpose::Handshake
+                && !self.by_address.contains_key(&placement.ip)
+                && let Some(session) = trunk::session_of(datagram).map(|session| (ends.remote, session))
+                && !self.by_session.contains_key(&session)
+            {
+                self.by_session.insert(session, index);
+                placement.sessions.push(session);
+            }
+        }
+        self.outbox.clear();
+
+        if placement.handset.is_done() {
+            self.vacate(index);
+        } else {
+            self.alarms[index] = placement.handset.deadline().clamp(now + Span(1), now + LONGEST_SLEEP);
+            self.wheel.at(self.alarms[index]).push(index);
+        }
+    }
+
+    fn stir(&mut self, index: usize) {
+        if std::mem::replace(&mut self.alarms[index], STIRRED) != STIRRED {
+            self.stirred.push(index);
+        }
+    }
+
+    fn vacate(&mut self, index: usize) {
+        let Some(placement) = self.placements[index].take() else { return };
+        for session in &placement.sessions {
+            self.by_session.remove(session);
+        }
+        self.by_address.remove(&placement.ip);
+        self.by_leg.remove(&placement.leg);
+        self.alarms[index] = Instant::NEVER;
+        self.vacant.push(index);
+    }
+
+    fn fresh_ip(&mut self, home: SiteId) -> Ipv4Addr {
+        self.addresses_given = self.addresses_given.wrapping_add(1);
+        caller_ip(home, self.addresses_given)
+    }
+}

@@ -1,0 +1,46 @@
+"""What every story needs: a world, a loadgen in it, and the judging of every call at the end."""
+
+import asyncio
+import contextlib
+import random
+from dataclasses import dataclass
+from pathlib import Path
+
+from calls import LoadGenerator, until
+from judge import Verdicts, judge
+from loopback import Loopback
+from world import World, alive, with_children
+
+
+@dataclass
+class Testbed:
+    program: Path
+    folder: Path
+    dice: random.Random
+    verdicts: Verdicts
+
+    def world(self, *flags, **settings):
+        settings = {"relays_per_site": 3, "relay_mbps": 200, "link_mbps": 100, "loss_percent": 0.1} | settings
+        return self.play_in(World(self.program, self.folder, settings, *flags))
+
+    def fleet(self, *flags, **settings):
+        settings = {"sites": ["london", "paris"], "relays_per_site": 2, "stores": 0} | settings
+        return self.play_in(Loopback(self.program, self.folder, settings, *flags))
+
+    @contextlib.asynccontextmanager
+    async def play_in(self, world):
+        async with world:
+            loadgen = LoadGenerator(world, self.dice)
+            try:
+                yield world, loadgen
+            finally:
+                await asyncio.gather(*(call.end() for call in loadgen.calls))
+            pids = await with_children([entry["pid"] for entry in world.processes().values() if entry["running"]])
+        loadgen.pump.cancel()
+        gone = await until(lambda: not any(map(alive, pids)), 2)
+        self.verdicts.expect("a lab or a store that ends leaves no process behind", gone, list(filter(alive, pids)))
+        self.verdicts.figures["our own stalls, ms"] += [(end - start) * 1e3 for start, end in loadgen.stalls]
+        for call in list(loadgen.calls):
+            loadgen.forget(call)
+            loadgen.save(call)
+            judge(call, loadgen.stalls, self.verdicts)
