@@ -19,7 +19,7 @@ groups:
         expr: meshline_reserved_ratio > 0.85
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: "{{ $value | humanizePercentage }} of the room at {{ $labels.instance }} is reserved" }
+        annotations: { summary: "{{ $value | humanizePercentage }} of the capacity at {{ $labels.instance }} is reserved" }
 
       - alert: MeshlineRefusingCalls
         expr: >

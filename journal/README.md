@@ -3,6 +3,43 @@
 One file for each decision: the problem, the options with their figures, the choice, and what we got wrong on the way.
 The figures are those of the day, and are not measured again. [The README](../README.md#results) leads to the current ones.
 
+## Read these first
+
+1. [A detour, or audio on both paths](a-detour-or-audio-on-both-paths.md): why failover is local repair
+2. [What a false alarm costs](what-a-false-alarm-costs.md): how quickly a failure can be declared
+3. [Resend, parity, or both](resend-parity-or-both.md): loss recovery on one hop
+4. [One estimator and one scheduler](one-estimator-and-one-scheduler.md): congestion control
+5. [One clock filter](one-clock-filter.md): a packet's age, without synchronised clocks
+6. [One steward for each site](one-steward-for-each-site.md): who grants reservations
+7. [Moving without a stampede](moving-without-a-stampede.md): rerouting many calls without oscillation
+8. [Directly first, or always through the store?](direct-first-or-always-store.md): call control, exactly once
+9. [Lanes instead of shared state](lanes-instead-of-shared-state.md): using many cores
+10. [Each mechanism, switched off](each-mechanism-switched-off.md): what each one is worth
+
+## Old words
+
+The entries keep the words and file names of their day, and some describe mechanisms that have since been removed.
+
+| in the journal | now |
+|---|---|
+| steward; its office | site leader; its term |
+| row; edition | link-state advertisement (LSA); sequence number |
+| room; books; tariff | capacity or bandwidth; reservation table; bandwidth model |
+| ask; claim; holdings | reservation request; refresh; local reservations |
+| guest; host (at an edge) | client session; call leg |
+| mate; refuge; lodging | sibling; fallback site; remote access |
+| escort; lot | start-up copies; hash bucket |
+| strain; overwork | CPU load; CPU overload |
+| frame (between relays); parcel; born; due | packet; payload; sent at; deadline |
+| gate (of a link); line; spare; trickle | shaper or scheduler; queue; best effort; minimum video rate |
+| door; lobby; knock; ration | handshake responder; accept queue; hello; rate limit |
+| dating; life | clock offset; incarnation |
+| letter; line; shelf; office (of a cell) | message fragment; message stream; sequence range; store proxy |
+| stage; siege; throng; crowd; diary | emulation; attack tests; fluid model; load generator; party record |
+| thrift; single file; a link's rest | removed; [congestion](../docs/congestion.md) describes what there is now |
+
+## All entries
+
 **Failing over**
 - [A detour, or audio on both paths](a-detour-or-audio-on-both-paths.md)
 - [Braiding long hops](braiding-long-hops.md)
@@ -25,7 +62,7 @@ The figures are those of the day, and are not measured again. [The README](../RE
 - [Dating from end to end](dating-from-end-to-end.md)
 - [Paths that are only just in time](paths-that-are-only-just-in-time.md)
 
-**Room**
+**Capacity and admission**
 - [One steward for each site](one-steward-for-each-site.md)
 - [Moving without a stampede](moving-without-a-stampede.md)
 - [Pacing onto a link](pacing-onto-a-link.md)
