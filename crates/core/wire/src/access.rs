@@ -91,13 +91,10 @@ pub enum State {
         /// This party's video rate.
         video: VideoStatus,
         /// From this edge the other party is so far that little or nothing arrives in time.
-        #[serde(deserialize_with = "crate::added")]
         is_late: bool,
         /// The link to the standby's site has no room for all who would flee there, so video should wait for its word.
-        #[serde(deserialize_with = "crate::added")]
         is_fallback_site_narrow: bool,
         /// From the edge to the other party and back, without queues.
-        #[serde(deserialize_with = "crate::added")]
         round_trip: Span,
     },
     /// The call was not admitted.
@@ -214,25 +211,3 @@ impl Epoch {
 /// Proof of admission, written and read only by edges.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket(pub Vec<u8>);
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_status_is_read_without_the_fields_that_were_added_to_it() {
-        let state = State::Admitted {
-            ticket: Ticket(vec![9]),
-            path: vec!["a".into()],
-            backup: None,
-            video: VideoStatus::default(),
-            is_late: false,
-            is_fallback_site_narrow: false,
-            round_trip: Span::ZERO,
-        };
-        let status = Down::Status { epoch: Epoch { incarnation: 5, moves: 6 }, revision: 7, state };
-        let first_form = [1, 0, 5, 6, 7, 1, 1, 9, 1, 1, b'a', 0, 0, 0, 0, 0, 0];
-        assert!(crate::encode(&status).starts_with(&first_form));
-        assert_eq!(crate::decode(&first_form), Ok(status));
-    }
-}

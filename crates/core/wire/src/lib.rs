@@ -66,17 +66,10 @@ pub fn encode<T: serde::Serialize>(message: &T) -> Vec<u8> {
     postcard::to_extend(message, vec![VERSION]).expect("messages are plain data")
 }
 
-/// The inverse of [`encode`]. Trailing bytes are ignored, which leaves room for new fields.
+/// The inverse of [`encode`]. Trailing bytes are ignored.
 pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     match bytes {
         [VERSION, body @ ..] => postcard::from_bytes(body).map_err(|_| Malformed),
         _ => Err(Malformed),
     }
-}
-
-/// Reads a field that was added to the end of a message, and that an earlier version's message therefore lacks.
-pub fn added<'de, D: serde::Deserializer<'de>, T: serde::Deserialize<'de> + Default>(
-    from: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(from).unwrap_or_default())
 }

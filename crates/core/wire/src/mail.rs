@@ -12,19 +12,18 @@ pub const FETCH_LIMIT: usize = 32;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Store one of my fragments, unless it is there already.
-    Put(MessageFragment, #[serde(deserialize_with = "crate::added")] Option<Claim>),
+    Put(MessageFragment, Option<Claim>),
     /// Send me the other party's fragments, starting at this number.
     Fetch {
         /// The first number wanted.
         from: u64,
         /// Which of the store's copies to read, counted from the nearest: only the asker can tell that one is damaged.
-        #[serde(deserialize_with = "crate::added")]
         copy: u8,
     },
 }
 
 impl Request {
-    /// A put that claims nothing, as those of an earlier version.
+    /// A put with no check on who wrote last, as a web page sends.
     pub fn put(fragment: MessageFragment) -> Self {
         Self::Put(fragment, None)
     }
@@ -68,8 +67,8 @@ impl MessageFragment {
 /// What the mailbox answers. A store that is down answers nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    /// The fragment with this number and [`MessageFragment::stamp`] is on a quorum of disks. An earlier version gives no stamp.
-    Stored(u64, #[serde(deserialize_with = "crate::added")] Option<u32>),
+    /// The fragment with this number and [`MessageFragment::stamp`] is on a quorum of disks.
+    Stored(u64, Option<u32>),
     /// It was not stored.
     Rejected(u64, Rejection),
     /// One of the fragments that a fetch found.
@@ -83,10 +82,8 @@ pub enum Reply {
         /// The fragment `from` was stored, and is gone because its retention ran out.
         expired: bool,
         /// The highest number that the asker itself has stored, or 0: it may have forgotten.
-        #[serde(deserialize_with = "crate::added")]
         own_highest: u64,
         /// The fragment `from` is part of this answer, so if it has not come it was lost on the way.
-        #[serde(deserialize_with = "crate::added")]
         found: bool,
     },
 }

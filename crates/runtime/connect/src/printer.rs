@@ -30,14 +30,14 @@ struct Slip {
     /// Zero while the rest is being changed.
     len: AtomicU64,
     printed: AtomicU64,
-    /// One more than the name of the sender's line, or zero if an earlier version wrote the rest.
+    /// The sender's message stream.
     origin: AtomicU64,
 }
 
 /// Which message a line of output is. A sender that restarts without its state uses the numbers again.
 #[derive(Clone, Copy, PartialEq)]
 struct Label {
-    origin: Option<MessageStreamId>,
+    origin: MessageStreamId,
     seq: u64,
 }
 
@@ -53,18 +53,16 @@ impl Printer {
     pub fn open(state: &Path, call: &Call) -> Result<Self, Error> {
         let path = state.with_added_extension("printed");
         let slip = map(&path).map_err(|error| Error::State { path, what: error.to_string() })?;
-        let received = |origin: Option<MessageStreamId>| {
-            call.resumed_from().map(|saved| origin.map_or(saved.received(), |line| saved.received_in(line)))
-        };
+        let received = |origin| call.resumed_from().map(|saved| saved.received_in(origin));
         Ok(Self::after(slip, received))
     }
 
     /// `received` says how far the state file has come in one of the sender's lines, if there was such a file.
-    fn after(slip: &'static Slip, received: impl FnOnce(Option<MessageStreamId>) -> Option<u64>) -> Self {
+    fn after(slip: &'static Slip, received: impl FnOnce(MessageStreamId) -> Option<u64>) -> Self {
         let [seq, fingerprint, len, printed, origin] =
             [&slip.seq, &slip.fingerprint, &slip.len, &slip.printed, &slip.origin]
                 .map(|field| field.load(SeqCst));
-        let origin = origin.checked_sub(1).map(|line| line as MessageStreamId);
+        let origin = origin as MessageStreamId;
         let received = received(origin);
         if received.is_none() {
             slip.len.store(0, SeqCst);
@@ -87,24 +85,20 @@ impl Printer {
         seq: u64,
         line: &[u8],
     ) -> io::Result<()> {
-        self.print_once(out, Label { origin: call.stream_in_hand(), seq }, line)
+        self.print_once(out, Label { origin: call.stream_in_hand().unwrap_or_default(), seq }, line)
     }
 
     fn print_once(&mut self, out: &mut (impl Write + AsFd), label: Label, line: &[u8]) -> io::Result<()> {
         let fingerprint =
             u64::from_le_bytes(*digest(&SHA256, line).as_ref().first_chunk().expect("32 bytes"));
-        let is_this = |(last, its_fingerprint): &mut (Label, u64)| {
-            *its_fingerprint == fingerprint && (*last == label || last.origin.is_none())
-        };
-        if self.repeat.take_if(is_this).is_some() {
+        if self.repeat.take_if(|last| *last == (label, fingerprint)).is_some() {
             return Ok(());
         }
         let (slip, len) = (self.slip, line.len() as u64);
-        let origin = label.origin.map_or(0, |line| u64::from(line) + 1);
         slip.len.store(0, SeqCst);
         for (field, value) in [
             (&slip.seq, label.seq),
-            (&slip.origin, origin),
+            (&slip.origin, label.origin.into()),
             (&slip.fingerprint, fingerprint),
             (&slip.printed, 0),
             (&slip.len, len),
@@ -180,8 +174,8 @@ fn backlog(out: BorrowedFd) -> libc::c_int {
 mod tests {
     use super::*;
 
-    fn label(line: MessageStreamId, seq: u64) -> Label {
-        Label { origin: Some(line), seq }
+    fn label(origin: MessageStreamId, seq: u64) -> Label {
+        Label { origin, seq }
     }
 
     #[test]
@@ -200,14 +194,6 @@ mod tests {
         second.print_once(&mut writer, label(7, 1), b"one\n").unwrap();
         drop(writer);
         assert_eq!(io::read_to_string(reader).unwrap(), "one\nONE\n");
-    }
-
-    #[test]
-    fn a_slip_from_before_lines_were_named_still_counts() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, [3_u64, 99, 4, 4].map(u64::to_ne_bytes).concat()).unwrap();
-        let printer = Printer::after(map(file.path()).unwrap(), |origin| origin.is_none().then_some(2));
-        assert_eq!(printer.unrecorded(), Some(3));
     }
 
     /// A pipe that refuses the plain writes after which a kill would repeat a line.

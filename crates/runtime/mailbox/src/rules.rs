@@ -14,7 +14,6 @@ pub struct Ledger {
     /// First and last number of each unbroken run, in order.
     runs: Vec<(u64, u64)>,
     /// The claim under which the last fragment was stored. No other is granted unless it knows how far this one came.
-    #[serde(deserialize_with = "wire::added")]
     writer: Option<Claim>,
 }
 
@@ -25,11 +24,9 @@ impl Ledger {
         [&bytes[..], &crc32c::crc32c(&bytes).to_le_bytes()].concat()
     }
 
-    /// Nothing if it is damaged. One from an earlier version has no checksum.
+    /// Nothing if it is damaged.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        wire::decode::<Self>(bytes)
-            .ok()
-            .filter(|ledger| ledger.encode() == bytes || wire::encode(&ledger.runs) == bytes)
+        wire::decode::<Self>(bytes).ok().filter(|ledger| ledger.encode() == bytes)
     }
 
     fn contains(&self, number: u64) -> bool {
@@ -150,13 +147,9 @@ mod tests {
     }
 
     #[test]
-    fn a_ledger_is_read_with_or_without_its_checksum_but_not_with_a_bit_flipped() {
+    fn a_ledger_is_not_read_with_a_bit_flipped() {
         let ledger = Ledger { runs: vec![(1, 25), (300, 301)], writer: Some(Claim { stream: 7, after: 25 }) };
         assert_eq!(Ledger::decode(&ledger.encode()).as_ref(), Some(&ledger));
-        assert_eq!(
-            Ledger::decode(&wire::encode(&ledger.runs)),
-            Some(Ledger { writer: None, ..ledger.clone() })
-        );
         for bit in 0..8 * ledger.encode().len() {
             let mut bytes = ledger.encode();
             bytes[bit / 8] ^= 1 << (bit % 8);

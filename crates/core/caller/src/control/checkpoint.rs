@@ -5,7 +5,7 @@ use wire::access::{Refusal, Ticket};
 use wire::{Credential, Leg};
 
 use super::fragment::{Cursor, MessageFragment, MessageStreamId};
-use super::slot::{self, Base};
+use super::slot::Base;
 
 /// All that a party needs to resume. It holds the text of undelivered messages, but no key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,10 +17,8 @@ pub struct Checkpoint {
     /// What its goodbye was for, if not for a hang-up.
     pub(crate) refusal: Option<Refusal>,
     /// The base of its own line, once the mailbox has told it.
-    #[serde(deserialize_with = "slot::base_or_zero")]
     pub(crate) base: Option<u64>,
     /// Those of the lines in `received`.
-    #[serde(deserialize_with = "wire::added")]
     pub(crate) bases: Vec<Base>,
 }
 
@@ -64,20 +62,5 @@ impl Checkpoint {
     /// The same, among the messages of one `stream`.
     pub fn received_in(&self, stream: MessageStreamId) -> u64 {
         self.received.iter().find(|cursor| cursor.stream == stream).map_or(0, |cursor| cursor.seq)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use wire::{CallId, Party};
-
-    use super::*;
-
-    #[test]
-    fn a_checkpoint_from_before_there_were_bases_stores_where_it_always_did() {
-        let blank = Checkpoint::blank(Leg { call: CallId(1), party: Party::A }, 7);
-        let earlier = wire::encode(&(blank.leg, &blank.ticket, &blank.sent, &blank.received, blank.refusal));
-        assert_eq!(wire::decode(&wire::encode(&blank)).ok(), Some(blank.clone()));
-        assert_eq!(wire::decode(&earlier).ok(), Some(Checkpoint { base: Some(0), ..blank }));
     }
 }

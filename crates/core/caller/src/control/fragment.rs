@@ -4,8 +4,6 @@ use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use wire::{Party, Secret, mail};
 
-use super::slot;
-
 /// The largest control message. An SDP offer fits.
 pub const MAX_MESSAGE: usize = 16 * 1_024;
 
@@ -82,7 +80,6 @@ pub struct Note {
     pub receipt: Option<Receipt>,
     pub fragments: Vec<MessageFragment>,
     /// The base of the sender's line, once it knows it.
-    #[serde(deserialize_with = "slot::base_or_zero")]
     pub base: Option<u64>,
 }
 
@@ -138,6 +135,7 @@ fn nonce(number: u64) -> Nonce {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::control::slot;
     use crate::seal::MAX_PLAIN;
 
     /// At the policed rate, a line needs years to come this far.

@@ -45,9 +45,7 @@ pub struct Incoming {
 
 impl Incoming {
     pub fn new(saved: &[Cursor], bases: &[Base], durable: bool) -> Self {
-        // An earlier version saved no bases, and had no other than this.
-        let bases = bases.iter().copied().chain(std::iter::repeat(Base::Seen(0)));
-        let streams = saved.iter().zip(bases).map(|(&at, base)| MessageStream::new(at, base)).collect();
+        let streams = saved.iter().zip(bases).map(|(&at, &base)| MessageStream::new(at, base)).collect();
         Self {
             streams,
             present: None,
@@ -197,7 +195,7 @@ impl Incoming {
             seq_ranges.entry(stream.seq_range()).or_default().push(stream);
         }
         let shortfall = |end| {
-            // Its last fragment will show whose shelf it is. Only an earlier version lets lines share one.
+            // Its last fragment will show whose shelf it is.
             let Some(streams) = seq_ranges.get(&slot::seq_range(end)) else {
                 return Some(Shortfall { end, from: end });
             };

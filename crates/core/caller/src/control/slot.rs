@@ -3,7 +3,7 @@
 //! A fragment's *slot* is its number plus its line's *base*. The first line to store anything has the base 0. A later one
 //! starts a *shelf* beyond the highest slot in use. So no two lines meet, and each base says where the line before ended.
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 /// At the policed rate, a line needs years to fill this many slots.
 const SEQ_RANGE: u64 = 1 << 32;
@@ -23,11 +23,6 @@ pub fn end_before(base: u64) -> u64 {
 
 pub fn seq_range(slot: u64) -> u64 {
     slot / SEQ_RANGE
-}
-
-/// Reads a base from the end of a note or a checkpoint. An earlier version wrote none, and its bases were all 0.
-pub fn base_or_zero<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
-    Ok(Option::deserialize(from).unwrap_or(Some(0)))
 }
 
 /// What a receiver knows of a line's base.

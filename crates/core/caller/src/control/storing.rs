@@ -96,8 +96,7 @@ pub fn put(now: Instant, stream: &mut Outgoing, post: &mut Post) -> Instant {
 
 /// Takes the store's word for a fragment, unless that was meant for an earlier life.
 pub fn handle_stored(stream: &mut Outgoing, slot: u64, stamp: Option<u32>) {
-    let is_ours =
-        |pending: &&mut Pending| pending.stamp.is_some_and(|ours| stamp.is_none_or(|stamp| stamp == ours));
+    let is_ours = |pending: &&mut Pending| stamp.is_some() && pending.stamp == stamp;
     if let Some(pending) = stream.in_slot(slot).filter(is_ours) {
         pending.stored = true;
         stream.is_base_fixed = true;

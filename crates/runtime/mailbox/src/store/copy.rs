@@ -72,7 +72,7 @@ pub async fn borrow(
     write_line(&mut lender, &landmark).await?;
     let cluster = match timeout(SILENCE, read_line(&mut lender)).await? {
         Ok(Some(cluster)) => cluster,
-        // A gate of an earlier version hangs up after its report.
+        // A lender that hangs up has nothing to lend.
         Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
         _ => return Ok(None),
     };
