@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use daemon::secrets;
+#[cfg(feature = "test-rigs")]
 use scenario::Scenario;
 use wire::{Credential, VideoRate};
 
@@ -12,6 +13,7 @@ use crate::outcome::Failure;
 pub const USUAL_DIRECTORY: &str = "fleet/directory.toml";
 
 /// A scenario, and the world that it is set in.
+#[cfg(feature = "test-rigs")]
 #[derive(clap::Args)]
 pub struct ScenarioFile {
     /// The scenario's file
@@ -21,6 +23,7 @@ pub struct ScenarioFile {
     world: Option<PathBuf>,
 }
 
+#[cfg(feature = "test-rigs")]
 impl ScenarioFile {
     pub fn load(&self) -> Result<Scenario, scenario::Error> {
         Scenario::load(&self.scenario, self.world.as_deref())

@@ -1,10 +1,10 @@
 //! `meshline dashboard`
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use dashboard::Dashboard;
-use lab::Stop;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
 
 use crate::operator::Whereabouts;
 use crate::{Exit, Outcome};
@@ -20,12 +20,10 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let stop = Stop::on_signals()?;
+        let mut signals = Signals::new([SIGINT, SIGTERM])?;
         let dashboard = Dashboard::start(self.listen, self.fleet.console()?, None)?;
         println!("The dashboard is at {}", dashboard.url());
-        while !stop.is_asked() {
-            std::thread::sleep(Duration::from_millis(50));
-        }
+        signals.forever().next();
         Ok(Exit::OK)
     }
 }

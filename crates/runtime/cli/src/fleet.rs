@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use daemon::fleet::{self, Options};
-use scenario::Atlas;
 use wire::Rate;
 
 use crate::{Exit, Outcome};
@@ -41,11 +40,7 @@ impl Args {
             lanes: self.lanes,
             open_admin: self.open_admin,
             turn: self.turn,
-            atlas: Atlas::built_in()
-                .cities
-                .iter()
-                .map(|city| (city.name.clone(), (city.lat, city.lon)))
-                .collect(),
+            atlas: well_known_cities().collect(),
         };
         for relay in fleet::write(&self.hosts, &self.out, &options)? {
             let change = if relay.is_new { "new" } else { "kept" };
@@ -56,5 +51,23 @@ impl Args {
             self.out.join("directory.toml").display()
         );
         Ok(Exit::OK)
+    }
+}
+
+/// The cities that need no `at=`, each with its degrees north and east.
+fn well_known_cities() -> impl Iterator<Item = (String, (f64, f64))> {
+    include_str!("../../../../data/cities.csv").lines().skip(1).map(|line| {
+        let cells: Vec<&str> = line.split(',').collect();
+        let degrees = |column: usize| cells[column].parse().expect("the built-in cities are well formed");
+        (cells[0].to_owned(), (degrees(2), degrees(3)))
+    })
+}
+
+#[cfg(all(test, feature = "test-rigs"))]
+mod tests {
+    #[test]
+    fn a_fleet_knows_the_same_cities_as_a_scenario() {
+        let cities = scenario::Atlas::built_in().cities.iter();
+        assert!(super::well_known_cities().eq(cities.map(|city| (city.name.clone(), (city.lat, city.lon)))));
     }
 }

@@ -2,20 +2,28 @@
 //!
 //! Each command is one file, with an `Args` for clap and a `fn run(self) -> Outcome`.
 
+#[cfg(feature = "test-rigs")]
 mod bench;
+#[cfg(feature = "test-rigs")]
 mod check;
 mod connect;
 mod dashboard;
+#[cfg(feature = "test-rigs")]
 mod demo;
 mod fleet;
+#[cfg(feature = "test-rigs")]
 mod forward;
 mod keygen;
+#[cfg(feature = "test-rigs")]
 mod lab;
+#[cfg(feature = "test-rigs")]
 mod load;
 mod mint;
+#[cfg(feature = "test-rigs")]
 mod netem;
 mod relay;
 mod route;
+#[cfg(feature = "test-rigs")]
 mod sim;
 mod status;
 mod store;
@@ -39,13 +47,16 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "meshline", version)]
 enum Command {
     /// Start a small world with calls and a dashboard, kill a relay, and show what the calls felt
+    #[cfg(feature = "test-rigs")]
     Demo(demo::Args),
     /// Judge a run again from its raw records, merging those of several machines
+    #[cfg(feature = "test-rigs")]
     Check(check::Args),
     /// Run one relay
     Relay(relay::Args),
     /// Stand in for a relay in `lab run --plain`
     #[command(hide = true)]
+    #[cfg(feature = "test-rigs")]
     Forward(forward::Args),
     /// Turn a list of hosts into a directory, and a folder of keys and configuration for each host
     Fleet(fleet::Args),
@@ -65,18 +76,23 @@ enum Command {
     Keygen(keygen::Args),
     /// Run scenarios on real processes, over an emulated network
     #[command(subcommand)]
+    #[cfg(feature = "test-rigs")]
     Lab(lab::Args),
     /// Place a scenario's calls, or this host's share of them, on a fleet that is running
+    #[cfg(feature = "test-rigs")]
     Load(load::Args),
     /// Print or apply the `tc` rules that give this host the links of a scenario's world
+    #[cfg(feature = "test-rigs")]
     Netem(netem::Args),
     /// Run scenarios in virtual time
     #[command(subcommand)]
+    #[cfg(feature = "test-rigs")]
     Sim(sim::Args),
     /// Run one etcd node of a cell, behind the gate that makes it safe to restart with any disk
     Store(store::Args),
     /// Measure one part of Meshline on this machine
     #[command(subcommand)]
+    #[cfg(feature = "test-rigs")]
     Bench(bench::Args),
 }
 
@@ -84,13 +100,20 @@ fn main() -> ExitCode {
     let command = Command::parse();
     // The first touch of a huge page can stop a thread for long enough to be heard, above all in a virtual
     // machine. Only virtual time can afford that. See journal/huge-pages-and-stalls.md.
-    if !matches!(command, Command::Sim(_)) {
+    #[cfg(feature = "test-rigs")]
+    let is_simulation = matches!(command, Command::Sim(_));
+    #[cfg(not(feature = "test-rigs"))]
+    let is_simulation = false;
+    if !is_simulation {
         nix::sys::prctl::set_thp_disable(true).ok();
     }
     outcome::conclude(match command {
+        #[cfg(feature = "test-rigs")]
         Command::Demo(args) => args.run(),
+        #[cfg(feature = "test-rigs")]
         Command::Check(args) => args.run(),
         Command::Relay(args) => args.run(),
+        #[cfg(feature = "test-rigs")]
         Command::Forward(args) => args.run(),
         Command::Fleet(args) => args.run(),
         Command::Mint(args) => args.run(),
@@ -100,11 +123,16 @@ fn main() -> ExitCode {
         Command::Trace(args) => args.run(),
         Command::Dashboard(args) => args.run(),
         Command::Keygen(args) => args.run(),
+        #[cfg(feature = "test-rigs")]
         Command::Lab(args) => args.run(),
+        #[cfg(feature = "test-rigs")]
         Command::Load(args) => args.run(),
+        #[cfg(feature = "test-rigs")]
         Command::Netem(args) => args.run(),
+        #[cfg(feature = "test-rigs")]
         Command::Sim(args) => args.run(),
         Command::Store(args) => args.run(),
+        #[cfg(feature = "test-rigs")]
         Command::Bench(args) => args.run(),
     })
 }

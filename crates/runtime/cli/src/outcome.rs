@@ -1,7 +1,6 @@
 //! What a command leaves besides its output: its exit status, and its logs and error on standard error.
 
-use std::io::{IsTerminal, Write};
-use std::path::Path;
+use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use daemon::Problem;
@@ -23,7 +22,10 @@ impl Exit {
     }
 
     /// Prints a run's summary, and that its report is in `dir`. The status is 1 if the run failed, and 2 if it was invalid.
-    pub fn with_summary(report: &check::Report, dir: &Path) -> Self {
+    #[cfg(feature = "test-rigs")]
+    pub fn with_summary(report: &check::Report, dir: &std::path::Path) -> Self {
+        use std::io::Write;
+
         let page = dir.join("report.html");
         // A reader that has seen enough, such as `head`, must not change the verdict.
         let _ = writeln!(std::io::stdout(), "{report}report: {}, and report.json", page.display());

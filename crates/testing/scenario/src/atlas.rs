@@ -38,7 +38,8 @@ impl Atlas {
     /// 140 cities on six continents. Its round trips are modelled from distance, not measured.
     pub fn built_in() -> &'static Self {
         static BUILT_IN: LazyLock<Atlas> = LazyLock::new(|| {
-            let sheet = Sheet { path: Path::new("cities.csv"), text: include_str!("cities.csv") };
+            let sheet =
+                Sheet { path: Path::new("cities.csv"), text: include_str!("../../../../data/cities.csv") };
             let cities = sheet.cities().expect("the built-in cities are well formed");
             let rtts = cities.iter().flat_map(|a| cities.iter().map(move |b| Some(modelled::rtt(a, b))));
             let origin = "built in: round trips are modelled from distance, not measured".into();
