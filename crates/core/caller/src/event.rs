@@ -7,7 +7,10 @@ use wire::access::{AllowedVideo, Refusal};
 use wire::mail::Rejection;
 use wire::{Instant, Kind, VideoRate};
 
-use crate::{Interruption, MAX_MESSAGE, MAX_PAYLOAD};
+use crate::MAX_MESSAGE;
+
+/// The largest media packet: whatever a UDP datagram can hold. Over 1,231 bytes it travels in pieces.
+pub const MAX_PAYLOAD: usize = 65_535;
 
 /// Events that the owner has yet to take.
 pub(crate) type Events = VecDeque<Event>;
@@ -191,4 +194,14 @@ pub enum ControlError {
     /// This party resumed from old state, so it would use numbers again. It sends no more messages.
     #[error("the other party has messages that the saved state knows nothing of; join without it")]
     StaleState,
+}
+
+/// Why nothing gets through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Interruption {
+    /// No edge answers, so it is most likely this party's own network.
+    Network,
+    /// The edge answers, but nothing comes from the other party.
+    Peer,
 }

@@ -36,11 +36,12 @@ pub use crate::control::{Checkpoint, MAX_MESSAGE, MessageStreamId};
 use crate::control::{Control, Envelopes, Mailbox, Pace, Post};
 use crate::ending::Phase;
 use crate::event::Events;
-pub use crate::event::{ControlError, EndReason, Event, Placement, SendError, Stream, Summary};
+pub use crate::event::{
+    ControlError, EndReason, Event, Interruption, MAX_PAYLOAD, Placement, SendError, Stream, Summary,
+};
 use crate::media::Arrivals;
-pub use crate::media::MAX_PAYLOAD;
 use crate::quality::LossMeter;
-pub use crate::quality::{Interruption, Quality};
+pub use crate::quality::Quality;
 use crate::seal::{Opened, Seal};
 use crate::window::Seen;
 

@@ -7,9 +7,6 @@ use crate::sender_clock::{SenderClock, Stamp};
 use crate::window::Seen;
 use crate::{Stream, Summary};
 
-/// The largest media packet: whatever a UDP datagram can hold. Over 1,231 bytes it travels in pieces.
-pub const MAX_PAYLOAD: usize = 65_535;
-
 /// The most that travels whole, between its stamp and, for audio, the count of video packets.
 pub const MAX_WHOLE: usize = MAX_PLAIN - size_of::<Stamp>() - 1;
 

@@ -1,12 +1,11 @@
 //! What the app is told of how its call is going: round trip, loss, and interruptions.
 
-use serde::Serialize;
 use wire::{Instant, LIFETIME, Span};
 
 use crate::ending::Phase;
 use crate::seal::Opened;
 use crate::window::Seen;
-use crate::{Caller, Event, Stream};
+use crate::{Caller, Event, Interruption, Stream};
 
 /// Loss is counted over intervals of at least this long, as in RTCP's receiver reports (RFC 3550).
 const LOSS_INTERVAL: Span = Span::from_secs(1);
@@ -25,16 +24,6 @@ pub struct Quality {
     pub access_round_trip: Span,
     /// The share of datagrams to the edge that are lost, before repair.
     pub access_loss: f32,
-}
-
-/// Why nothing gets through.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Interruption {
-    /// No edge answers, so it is most likely this party's own network.
-    Network,
-    /// The edge answers, but nothing comes from the other party.
-    Peer,
 }
 
 /// Finds the loss of incoming media from the gaps in its sequence numbers.

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use wire::{Address, Instant, RelayId, SiteId, Span};
 
 use crate::Action;
-use crate::election::OFFER_LIFETIME;
+
+/// How long an edge believes a candidate's offer: more than two of the intervals at which it is repeated.
+pub const OFFER_LIFETIME: Span = Span::from_secs(20);
 
 /// Between probes of the trunk to a sibling. The trunk's own liveness detection gives the verdict.
 const PROBE_INTERVAL: Span = Span::from_millis(20);

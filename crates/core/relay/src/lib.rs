@@ -13,6 +13,7 @@ mod dispatch;
 mod edge;
 mod fetch_limit;
 mod gateway;
+mod ice_agent;
 mod leader;
 mod links;
 mod load;
@@ -36,6 +37,7 @@ mod webrtc;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+pub use self::links::Offload;
 pub use routing::LinkStatus;
 use trunk::{Endpoint, Payloads, Peer};
 use wire::prefetch::in_batches;
@@ -49,15 +51,16 @@ use self::leader::{Leader, Sharing};
 pub use self::load::BUSY_EVERY;
 use self::meeting::Meeting;
 pub use self::observe::*;
-pub use self::offload::{Dispatch, Forwarding, Offload, Offloaded, Orders};
-pub use self::page::{ForPage, PageRoute, PageStatus};
+pub use self::offload::{Dispatch, Forwarding, Offloaded, Orders};
 use self::parting::Parting;
 use self::parts::Parts;
 pub use self::policy::{Policy, Protection, Steering};
 use self::replay::Replay;
 use self::signal::Signal;
 use self::view::View;
-use self::webrtc::{SocketWait, WebRtc};
+use self::webrtc::SocketWait;
+
+use crate::ice_agent::WebRtc;
 
 /// A shell reads datagrams for no longer than this before it lets the relay advance, and sends what that gives. It is
 /// a time and not a count, since a relay that gets a third of a core must still answer well within a trunk's margin.

@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use routing::Gateways;
 use trunk::{Endpoint, Health, LinkId, Peer, Quality};
 use wire::{Directory, Instant, Rate, RelayId, STALL, Span};
 
-use crate::links::Links;
 use crate::load::{self, LoadReport};
 
 /// The key for which a site's heaviest relay is its site leader.
@@ -62,6 +62,13 @@ impl Tier {
     }
 }
 
+/// A link of which this relay is a gateway.
+pub(crate) struct ServedLink<'a> {
+    pub near: &'a Gateways,
+    pub far: &'a Gateways,
+    pub capacity: Rate,
+}
+
 pub(crate) struct Neighbours {
     pub endpoint: Endpoint,
     /// The other relays of this site.
@@ -105,13 +112,12 @@ impl Neighbours {
         }
     }
 
-    pub fn follow(&mut self, now: Instant, directory: &Directory, links: &Links) {
-        let served = || links.iter().map(|(_, link)| link).filter(|link| link.is_served);
+    pub fn follow(&mut self, now: Instant, directory: &Directory, served: &[ServedLink]) {
         self.siblings = directory.relays_at(self.me.site).filter(|&relay| relay != self.me).collect();
-        self.across = served().flat_map(|link| link.far.ranked.iter().copied()).collect();
+        self.across = served.iter().flat_map(|link| link.far.ranked.iter().copied()).collect();
 
         self.probe_siblings(now);
-        for link in served() {
+        for link in served {
             let bytes = PROBE_BYTES * (link.near.ranked.len() * link.far.ranked.len()) as u64;
             let affordable = Span(Rate::of(bytes * PROBE_SHARE, Span(link.capacity.0)).0);
             for &far in &link.far.ranked {

@@ -4,6 +4,7 @@ use std::fmt;
 
 use routing::LinkStatus;
 use serde::{Deserialize, Serialize};
+use wire::access::Refusal;
 use wire::{CallId, CellId, Leg, Party, RelayId, SiteId, VideoRate, mail};
 
 /// Something for the shell to act on or to log.
@@ -12,7 +13,7 @@ pub enum Event {
     /// This relay is an office of the job's cell: run it, and give the replies to `handle_mail`.
     Mail(MailJob),
     /// For the page of this leg, if it has a socket here.
-    Page(Leg, crate::ForPage),
+    Page(Leg, ForPage),
     /// An admitted leg has left this edge.
     CallEnded(CallRecord),
     /// A failure, a recovery or a move.
@@ -291,4 +292,39 @@ pub struct Ledger {
 
 pub(crate) fn health_name(health: trunk::Health) -> String {
     format!("{health:?}").to_lowercase()
+}
+
+/// Something for a page, if it has a socket here.
+#[derive(Clone, Debug)]
+pub enum ForPage {
+    /// Sealed bytes from the other party's page, and the relay that it gave them to.
+    Note(RelayId, Vec<u8>),
+    /// From the call's mailbox.
+    Mail(mail::Reply),
+}
+
+/// Where a page's call stands, as far as one relay knows.
+#[derive(Clone, Debug, Default)]
+pub struct PageStatus {
+    /// The call is admitted, and this relay holds its ticket.
+    pub is_admitted: bool,
+    /// The party's media is arriving here.
+    pub is_heard: bool,
+    /// Why it was not admitted.
+    pub refusal: Option<Refusal>,
+    /// Only the party's edge knows this.
+    pub route: Option<PageRoute>,
+}
+
+/// The way that a party's media takes, by name.
+#[derive(Clone, Debug, Serialize)]
+pub struct PageRoute {
+    /// Its edge.
+    pub edge: String,
+    /// The relay that would take over.
+    pub standby: Option<String>,
+    /// The sites that its media crosses.
+    pub path: Vec<String>,
+    /// Those of the backup path.
+    pub backup: Option<Vec<String>>,
 }

@@ -8,7 +8,7 @@ use wire::access::{Epoch, Refusal, Ticket, VideoRequest, VideoStatus};
 use wire::{Instant, Leg, Path, Rate, RelayId, Route, SiteId, VideoRate};
 
 use crate::Relay;
-use crate::links::Trust;
+use crate::links::{Offload, Trust};
 use crate::parts::Parts;
 
 /// A caller that the shell vouches for, and what it would say in [`wire::access::Up::Attach`].
@@ -69,17 +69,6 @@ pub struct Forwarding {
     pub shed: u8,
     /// While the link is limited: the rate at which the gateway sends, and whether it pads up to that.
     pub limit: Option<(Rate, bool)>,
-}
-
-/// The offloaded media on one link, in one gateway's name. It counts in the link's load like any other.
-#[derive(Clone, Copy, Debug)]
-pub struct Offload {
-    /// What wants to cross, including what is then sent round.
-    pub offered: routing::Offered,
-    /// What is sent.
-    pub sent: Rate,
-    /// The share of the gateway's rate that is left to its scheduler.
-    pub share_left: f64,
 }
 
 impl Forwarding {

@@ -4,47 +4,10 @@
 //! request on, and gives what comes for a leg to the shell as an [`Event::Page`].
 
 use ice::Admission;
-use serde::Serialize;
-use wire::access::Refusal;
 use wire::{Claims, Instant, Leg, RelayId, mail};
 
 use crate::signal::Signal;
-use crate::{Event, Hop, Relay};
-
-/// Something for a page, if it has a socket here.
-#[derive(Clone, Debug)]
-pub enum ForPage {
-    /// Sealed bytes from the other party's page, and the relay that it gave them to.
-    Note(RelayId, Vec<u8>),
-    /// From the call's mailbox.
-    Mail(mail::Reply),
-}
-
-/// Where a page's call stands, as far as one relay knows.
-#[derive(Clone, Debug, Default)]
-pub struct PageStatus {
-    /// The call is admitted, and this relay holds its ticket.
-    pub is_admitted: bool,
-    /// The party's media is arriving here.
-    pub is_heard: bool,
-    /// Why it was not admitted.
-    pub refusal: Option<Refusal>,
-    /// Only the party's edge knows this.
-    pub route: Option<PageRoute>,
-}
-
-/// The way that a party's media takes, by name.
-#[derive(Clone, Debug, Serialize)]
-pub struct PageRoute {
-    /// Its edge.
-    pub edge: String,
-    /// The relay that would take over.
-    pub standby: Option<String>,
-    /// The sites that its media crosses.
-    pub path: Vec<String>,
-    /// Those of the backup path.
-    pub backup: Option<Vec<String>>,
-}
+use crate::{Event, ForPage, Hop, PageRoute, PageStatus, Relay};
 
 impl Relay {
     /// Passes a page's request to the call's mailbox. Each `attempt` goes to a different store proxy.

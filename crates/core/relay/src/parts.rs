@@ -5,13 +5,13 @@ use std::sync::Arc;
 use trunk::{Endpoint, LinkId, Peer};
 use wire::{Directory, Instant};
 
+use crate::ice_agent::WebRtc;
 use crate::links::{Link, Links};
 use crate::load::Load;
-use crate::neighbours::Neighbours;
+use crate::neighbours::{Neighbours, ServedLink};
 use crate::outputs::{Message, Outputs};
 use crate::switch::{Ports, Switch};
 use crate::view::View;
-use crate::webrtc::WebRtc;
 
 pub(crate) struct Parts {
     pub view: View,
@@ -46,7 +46,10 @@ impl Parts {
         self.view.follow(directory);
         self.links.follow(&self.view);
         self.neighbours.endpoint.set_rate(now, self.view.rate);
-        self.neighbours.follow(now, &self.view.directory, &self.links);
+        let served = self.links.iter().map(|(_, link)| link).filter(|link| link.is_served);
+        let served =
+            served.map(|link| ServedLink { near: &link.near, far: &link.far, capacity: link.capacity });
+        self.neighbours.follow(now, &self.view.directory, &served.collect::<Vec<_>>());
     }
 
     /// Sends what the roles have said so far.

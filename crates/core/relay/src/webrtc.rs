@@ -4,57 +4,19 @@
 use std::net::SocketAddr;
 
 use ice::{Action, Message, Watched};
-use rustc_hash::FxHashMap;
-use trunk::{AccessId, Endpoint, Health, Payload, Peer};
-use wire::{IP_UDP_OVERHEAD, Instant, Leg, Outbox, RelayId, SiteId, Span};
+use trunk::{Health, Peer};
+use wire::{Instant, RelayId, SiteId, Span};
 
 use crate::parts::Parts;
 use crate::signal::Signal;
 use crate::view::View;
-use crate::{Counters, Ending, Relay};
+use crate::{Ending, Relay};
 
 /// A shell that is this late for its deadline has stalled. Timers are never so late on a machine that keeps up.
 const STALLED: Span = Span::from_millis(8);
 
 /// What a stall left at the socket has been read within this time. A backlog that stays longer is of later input.
 const CATCHING_UP: Span = Span::from_millis(100);
-
-/// The agent, and the sessions that stand for its parties at the edge.
-pub(crate) struct WebRtc {
-    pub agent: ice::Agent,
-    pub legs: FxHashMap<AccessId, Leg>,
-}
-
-impl WebRtc {
-    /// Writes out the agent's datagrams, with the packets whose turn has just come.
-    pub fn transmit(
-        &mut self,
-        now: Instant,
-        endpoint: &mut Endpoint,
-        counters: &mut Counters,
-        out: &mut Outbox,
-    ) {
-        while let Some(packet) = endpoint.poll_plain() {
-            if let Peer::Access(id) = packet.to
-                && let Some(&leg) = self.legs.get(&id)
-            {
-                self.send(now, leg, packet.payload(), counters);
-            }
-        }
-        for (to, datagram) in self.agent.outbox().iter() {
-            // The scheduler has been charged for the bytes of each packet, and for nothing else.
-            let unpaid = if ice::is_stun(datagram) { datagram.len() } else { 0 };
-            endpoint.charge(now, unpaid + IP_UDP_OVERHEAD);
-            out.push(to, datagram);
-        }
-        self.agent.outbox().clear();
-    }
-
-    pub fn send(&mut self, now: Instant, leg: Leg, payload: Payload, counters: &mut Counters) {
-        let is_in_time = self.agent.send(now, leg, payload.sent_at.earliest(), payload.body);
-        *if is_in_time { &mut counters.delivered } else { &mut counters.late } += 1;
-    }
-}
 
 /// Bounds how long a datagram has waited at the socket. A trunk's carry the time of sending, but SRTP does not,
 /// and what waited through a pause must not pass for fresh.

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use wire::{Instant, Rate, RelayId, STALL, SiteId, Span};
 
+use crate::reading::{Reading, distance};
 use crate::{LinkMetrics, LinkStatus, Lsa};
 
 /// Gateways report each second, so a reading this old comes from one that has gone.
@@ -17,52 +17,8 @@ const LONGEST_HOLD: Span = Span::from_secs(80);
 /// Getting this much worse counts as failing.
 const RELAPSE: Span = Span::from_millis(25);
 
-/// A change of this much is published at once. A smaller one waits for the next sequence number...
-const URGENT: Span = Span::from_millis(10);
 /// ...and one under this much is noise, which would only make every relay work out its paths again.
 const NOISE: Span = Span::from_micros(1_250);
-
-/// With more sites, hundreds of links settle together after a start or an outage, and hurrying that is a flood.
-const LARGE_WORLD: usize = 40;
-
-/// What one gateway makes of one link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reading {
-    /// The far site.
-    pub far: SiteId,
-    /// Its condition, but for load.
-    pub link_metrics: LinkMetrics,
-    /// What this gateway sends over it.
-    pub sent: Rate,
-}
-
-impl Reading {
-    /// The reading in the middle by traffic. Busy trunks know best, and one sick relay can't outvote them.
-    pub fn median(readings: &mut [Self]) -> Option<Self> {
-        readings.sort_by_key(|reading| reading.link_metrics.penalty());
-        let weight = |reading: &Self| reading.sent.0.min(1 << 50) + 1;
-        let mut half = readings.iter().map(weight).sum::<u64>().div_ceil(2);
-        let sent = readings.iter().map(|reading| reading.sent).sum();
-        let shed = readings.iter().map(|reading| reading.link_metrics.shed).max()?;
-        let mut middle = *readings.iter().find(|reading| {
-            half = half.saturating_sub(weight(reading));
-            half == 0
-        })?;
-        (middle.sent, middle.link_metrics.shed) = (sent, shed);
-        Some(middle)
-    }
-
-    /// Whether news can wait after all, in a world of so many `sites`: it only says that a link has settled.
-    pub(crate) fn can_wait(is: LinkMetrics, before: LinkMetrics, sites: usize) -> bool {
-        let settled = LinkMetrics::settled(before);
-        sites > LARGE_WORLD && before != settled && !Self::is_news(is, settled)
-    }
-
-    /// Whether others should hear at once that this follows `before`.
-    pub fn is_news(is: LinkMetrics, before: LinkMetrics) -> bool {
-        is.link_status != before.link_status || is.shed != before.shed || distance(is, before) >= URGENT
-    }
-}
 
 #[derive(Debug, Default)]
 struct Link {
@@ -203,10 +159,6 @@ impl Link {
 
 fn has_failed(before: LinkMetrics, is: LinkMetrics) -> bool {
     before.works() && (!is.works() || is.penalty() > before.penalty() + RELAPSE)
-}
-
-fn distance(a: LinkMetrics, b: LinkMetrics) -> Span {
-    Span(a.penalty().0.abs_diff(b.penalty().0))
 }
 
 #[cfg(test)]

@@ -2,9 +2,9 @@
 
 use wire::{Instant, Malformed, Purpose, RelayId, SiteId, Span, Timestamp};
 
-use crate::session::HORIZON;
-
-use crate::path::Half;
+/// No payload is said to be older than this, or kept for longer: together they stay within the 4.2 s
+/// that the wire can express.
+pub const HORIZON: Span = Span::from_secs(2);
 
 /// What is in the clear: the first byte, the session and the datagram's number.
 pub const HEADER: usize = 9;
@@ -329,6 +329,13 @@ pub fn unbundle(bundle: &[u8], stamp: u32, sent: Timestamp) -> impl Iterator<Ite
             payload,
         ))
     })
+}
+
+/// Which half of a split datagram this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Half {
+    First,
+    Second,
 }
 
 #[cfg(test)]

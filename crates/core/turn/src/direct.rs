@@ -5,7 +5,8 @@
 
 use wire::{Bucket, Instant, Rate, Span};
 
-use crate::relaying::BURST;
+/// Traffic may run this far ahead of its rates: a key frame.
+pub const BURST: Span = Span::from_millis(500);
 
 /// A user counts as active in the period in which it has traffic, and in the next.
 const PERIOD: Span = Span::from_secs(1);

@@ -6,23 +6,13 @@ use rand::Rng;
 use stun_types::message::Message;
 use turn_types::attribute::Data;
 use turn_types::channel::ChannelData;
-use wire::{IP_UDP_OVERHEAD, Instant, Rate, Span};
+use wire::{IP_UDP_OVERHEAD, Instant, Rate};
 
+use crate::direct::BURST;
 use crate::message::{self, MAX_PAYLOAD};
-use crate::overlay::{Far, Near};
+use crate::overlay::{Far, Near, Packet};
 use crate::peers::Way;
 use crate::{Client, Server, Sockets};
-
-/// Traffic may run this far ahead of its rates: a key frame.
-pub const BURST: Span = Span::from_millis(500);
-
-/// What a client has for a peer.
-#[derive(Clone, Copy)]
-pub struct Packet<'a> {
-    /// The earliest that it may have reached this host, from when its lifetime counts.
-    pub sent_at: Instant,
-    pub payload: &'a [u8],
-}
 
 impl Server {
     pub(crate) fn handle_channel_data(

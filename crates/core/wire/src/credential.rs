@@ -1,73 +1,12 @@
 //! What the app's backend gives each party: a token for the relays, and a secret that they never see.
 
-use std::net::{Ipv6Addr, SocketAddr};
-
-use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CallId, CellId, Directory, IceClaims, IceCredential, IceKey, Leg, Member, Party, PublicKey, RelayId,
-    Secret, SiteId, VideoRate, mix,
+    CallId, Claims, Directory, EdgeHint, IceClaims, IceCredential, IceKey, Party, PublicKey, Secret, SiteId,
+    VideoRate, mix,
 };
-
-/// How many edges a credential names at the home site, and then at each of its nearest neighbours.
-pub(crate) const EDGES_BY_SITE: [usize; 3] = [EDGES_AT_HOME, 2, 1];
-
-/// How many relays of its home site a credential names: those that weigh most for the call.
-pub const EDGES_AT_HOME: usize = 4;
-
-/// The longest token, so that a caller's hello with its cookie fits [`crate::BASE_DATAGRAM`]. A handshake is never
-/// split: an edge would have to keep halves for anyone. This leaves about 600 bytes for a call's name.
-pub const MAX_TOKEN: usize = 1_100;
-
-/// The body of a token (a JWT, signed with EdDSA).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claims {
-    /// The app's name for the call, never used for another.
-    pub call: String,
-    /// Which end the holder is.
-    pub party: Party,
-    /// The most video that the holder may send, or 0 for audio only. The other party's may differ.
-    pub video_kbps: VideoRate,
-    /// Until when the holder may join, in seconds since 1970.
-    pub exp: u64,
-    /// The holder's home site.
-    pub home: SiteId,
-    /// The other party's.
-    pub peer_home: SiteId,
-    /// The cell that stores the call's control messages. It is named, so that new cells strand nothing.
-    pub cell: Option<CellId>,
-}
-
-/// Why a token was not honoured.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the token is malformed, or was not signed by an issuer in the directory")]
-pub struct TokenError;
-
-impl Claims {
-    /// Calls whose names start so are the fleet's own, between TURN allocations. Only
-    /// [`Issuer::of_fleet`] may sign for them, and it may sign for no others.
-    pub const FLEET_CALLS: &str = "meshline-turn/";
-
-    /// The claims of a token that one of `issuers` signed. Expiry is left to the reader, who has a clock.
-    pub fn verify(token: &[u8], issuers: &[PublicKey]) -> Result<Self, TokenError> {
-        let mut validation = Validation::new(Algorithm::EdDSA);
-        validation.validate_exp = false;
-        let read =
-            |key: &PublicKey| jsonwebtoken::decode(token, &DecodingKey::from_ed_der(&key.0), &validation);
-        issuers.iter().find_map(|key| read(key).ok()).map(|token| token.claims).ok_or(TokenError)
-    }
-
-    /// What a token says, unverified: for its holder, who has no issuer's key and no reason to doubt it.
-    pub fn peek(token: &str) -> Result<Self, TokenError> {
-        jsonwebtoken::dangerous::insecure_decode(token).map(|token| token.claims).map_err(|_| TokenError)
-    }
-
-    /// The leg that the holder may join.
-    pub fn leg(&self) -> Leg {
-        Leg { call: CallId::named(&self.call), party: self.party }
-    }
-}
 
 /// All that one party needs to join one call. It is kept as JSON.
 ///
@@ -95,57 +34,6 @@ impl Credential {
         let ice =
             Claims::peek(&self.token).ok().map(|claims| key.mint(&IceClaims::from(&claims), &self.edges));
         Self { ice, ..self }
-    }
-}
-
-/// A relay that a caller may attach to.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EdgeHint {
-    /// Its name, such as `london/2`.
-    pub name: String,
-    /// Its identifier.
-    pub id: RelayId,
-    /// The address of the lane that carries this call.
-    pub address: SocketAddr,
-    /// A second address, with the same ports.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub ipv6: Option<Ipv6Addr>,
-    /// Where, at either address, it takes clients over TCP.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub tcp_port: Option<u16>,
-    /// Its key for handshakes.
-    pub key: PublicKey,
-    /// The URL of its WebSocket, for a web page.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub web: Option<String>,
-}
-
-impl EdgeHint {
-    /// How `call` reaches the relay `id`, if the directory lists it.
-    pub fn new(directory: &Directory, id: RelayId, call: CallId) -> Option<Self> {
-        let member = directory.member(id)?;
-        let port = member.address.port() + u16::from(call.lane(directory.lanes));
-        let address = SocketAddr::new(member.address.ip(), port);
-        let Member { ipv6, tcp_port, exchange_key: key, .. } = *member;
-        Some(Self {
-            name: directory.relay_name(id),
-            id,
-            address,
-            ipv6,
-            tcp_port,
-            key,
-            web: member.web.clone(),
-        })
-    }
-
-    /// Its addresses for UDP, IPv6 first.
-    pub fn udp(&self) -> impl Iterator<Item = SocketAddr> {
-        self.ipv6.map(|ip| (ip, self.address.port()).into()).into_iter().chain([self.address])
-    }
-
-    /// Its addresses for TCP, IPv6 first.
-    pub fn tcp(&self) -> impl Iterator<Item = SocketAddr> {
-        self.udp().filter_map(|address| Some((address.ip(), self.tcp_port?).into()))
     }
 }
 
@@ -215,6 +103,7 @@ impl Issuer {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{RelayId, TokenError};
 
     #[test]
     fn a_credential_may_have_keys_that_its_reader_does_not_know() {

@@ -1,11 +1,17 @@
 //! Who is in the fleet. Reading it from a file is the daemon's business.
 
+use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv6Addr, SocketAddr};
 
-use crate::credential::EDGES_BY_SITE;
 use crate::{CallId, CellId, Identity, PublicKey, Rate, RelayId, SiteId};
+
+/// How many edges a credential names at the home site, and then at each of its nearest neighbours.
+const EDGES_BY_SITE: [usize; 3] = [EDGES_AT_HOME, 2, 1];
+
+/// How many relays of its home site a credential names: those that weigh most for the call.
+pub const EDGES_AT_HOME: usize = 4;
 
 /// The sites, relays and capacities that all relays agree on.
 #[derive(Clone, Debug, PartialEq)]
@@ -216,5 +222,56 @@ impl Directory {
     /// Whether `call` belongs here. In one lane's view, the calls of other lanes do not.
     pub fn carries(&self, call: CallId) -> bool {
         self.view_of.is_none_or(|(lane, lanes)| call.lane(lanes) == lane)
+    }
+}
+
+/// A relay that a caller may attach to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EdgeHint {
+    /// Its name, such as `london/2`.
+    pub name: String,
+    /// Its identifier.
+    pub id: RelayId,
+    /// The address of the lane that carries this call.
+    pub address: SocketAddr,
+    /// A second address, with the same ports.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ipv6: Option<Ipv6Addr>,
+    /// Where, at either address, it takes clients over TCP.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tcp_port: Option<u16>,
+    /// Its key for handshakes.
+    pub key: PublicKey,
+    /// The URL of its WebSocket, for a web page.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub web: Option<String>,
+}
+
+impl EdgeHint {
+    /// How `call` reaches the relay `id`, if the directory lists it.
+    pub fn new(directory: &Directory, id: RelayId, call: CallId) -> Option<Self> {
+        let member = directory.member(id)?;
+        let port = member.address.port() + u16::from(call.lane(directory.lanes));
+        let address = SocketAddr::new(member.address.ip(), port);
+        let Member { ipv6, tcp_port, exchange_key: key, .. } = *member;
+        Some(Self {
+            name: directory.relay_name(id),
+            id,
+            address,
+            ipv6,
+            tcp_port,
+            key,
+            web: member.web.clone(),
+        })
+    }
+
+    /// Its addresses for UDP, IPv6 first.
+    pub fn udp(&self) -> impl Iterator<Item = SocketAddr> {
+        self.ipv6.map(|ip| (ip, self.address.port()).into()).into_iter().chain([self.address])
+    }
+
+    /// Its addresses for TCP, IPv6 first.
+    pub fn tcp(&self) -> impl Iterator<Item = SocketAddr> {
+        self.udp().filter_map(|address| Some((address.ip(), self.tcp_port?).into()))
     }
 }

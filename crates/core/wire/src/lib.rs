@@ -17,17 +17,16 @@ mod packet;
 mod path;
 pub mod prefetch;
 mod timestamp;
+mod token;
 mod traffic;
 mod units;
 mod video;
 
 pub use batch::Batch;
 pub use bucket::Bucket;
-pub use credential::{
-    Claims, Credential, EDGES_AT_HOME, EdgeHint, Invitation, Issuer, MAX_TOKEN, TokenError,
-};
+pub use credential::{Credential, Invitation, Issuer};
 pub use datagram::{BASE_DATAGRAM, IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PAYLOAD, MAX_SEALED, Purpose};
-pub use directory::{Cell, Directory, Member, Site};
+pub use directory::{Cell, Directory, EDGES_AT_HOME, EdgeHint, Member, Site};
 pub use ice::{IceClaims, IceCredential, IceKey};
 pub use ids::{CallId, CellId, Leg, Location, Party, RelayId, SiteId, mix};
 pub use keys::{Identity, PublicKey, Secret};
@@ -35,6 +34,7 @@ pub use outbox::{Outbox, SourcePort};
 pub use packet::{Address, Header, Kind, MAX_HEADER};
 pub use path::{Path, Route};
 pub use timestamp::{BaseRtt, Timestamp};
+pub use token::{Claims, MAX_TOKEN, TokenError};
 pub use traffic::TrafficClass;
 pub use units::{Instant, Rate, Span, WallClock};
 pub use video::{FrameDropper, VideoRate};

@@ -6,7 +6,8 @@ use rand::Rng;
 use wire::access::{Epoch, State, Up};
 use wire::{Instant, RelayId, Span};
 
-use super::{NUDGE, OFFER_LIFETIME, Offer, RANKS, Timer};
+use super::{NUDGE, Offer, RANKS, Timer};
+use crate::liveness::OFFER_LIFETIME;
 use crate::path::{AWAY_INTERVAL, CHECK_INTERVAL};
 use crate::session::{Session, Shared};
 use crate::{Action, Admission, Lead, Watched};

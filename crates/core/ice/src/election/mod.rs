@@ -10,10 +10,13 @@
 
 mod candidate;
 mod edge;
+mod state;
 
-use wire::access::{Down, Ticket, Up};
+use wire::access::{Down, Up};
 use wire::{Instant, RelayId, Span};
 
+pub use self::state::Election;
+use self::state::{Offer, Suspicion, Timer};
 use crate::liveness::Watched;
 use crate::message::Lead;
 use crate::session::{Session, Shared};
@@ -21,7 +24,6 @@ use crate::{Action, Delivery, Message};
 
 /// A candidate repeats its offer this often, and the edge believes it for more than twice as long.
 const OFFER_INTERVAL: Span = Span::from_secs(8);
-pub const OFFER_LIFETIME: Span = Span::from_secs(20);
 
 /// An unanswered offer is repeated after this long, and each successor waits this much longer than the one before
 /// it. It is time for a candidate at the next site to answer, or for a sibling to take over and say so.
@@ -35,92 +37,6 @@ const REFUSAL_LIFETIME: Span = Span::from_secs(5);
 
 /// Places in the credential's list of candidates. Those that it does not list share the last.
 const RANKS: u32 = 8;
-
-#[derive(Default)]
-pub struct Election {
-    /// The latest that is known, which at the edge is its own.
-    lead: Option<Lead>,
-    is_edge: bool,
-    /// The relay wants the party to go elsewhere.
-    is_leaving: bool,
-    /// A candidate that heard of no edge and so began its own count of epochs, and has not yet given way.
-    rival: Option<RelayId>,
-    offers: Vec<Offer>,
-    unanswered_offers: u8,
-    timers: [Option<Instant>; Timer::ALL.len()],
-    /// Until when it tries to draw the party here.
-    bids_until: Instant,
-    suspicion: Option<Suspicion>,
-}
-
-/// The edge does not answer over the overlay, which may be the fault of the way there.
-#[derive(Clone, Copy)]
-struct Suspicion {
-    since: Instant,
-    /// When it counts as a failure. It is set once the party has answered.
-    confirmed: Option<Instant>,
-}
-
-#[derive(Clone, Copy)]
-struct Offer {
-    from: RelayId,
-    /// When it first offered to this edge itself, and not only to the one before.
-    first: Instant,
-    latest: Instant,
-}
-
-#[derive(Clone, Copy)]
-enum Timer {
-    /// Send the next offer.
-    Offer,
-    /// This candidate's turn in the succession has come.
-    Turn,
-    /// Measure the way to a party that is away from home, and see whether it can go back.
-    Away,
-    /// Repeat the bid.
-    Bid,
-    /// Stop carrying the media of a party that has another edge.
-    Linger,
-    /// Ask for a fresh ticket.
-    Ticket,
-    /// Forget a party that was refused.
-    Refusal,
-}
-
-impl Timer {
-    const ALL: [Self; 7] =
-        [Self::Offer, Self::Turn, Self::Away, Self::Bid, Self::Linger, Self::Ticket, Self::Refusal];
-}
-
-impl Election {
-    pub fn is_edge(&self) -> bool {
-        self.is_edge
-    }
-
-    pub fn lead(&self) -> Option<&Lead> {
-        self.lead.as_ref()
-    }
-
-    pub fn ticket(&self) -> Option<&Ticket> {
-        self.lead.as_ref()?.ticket()
-    }
-
-    pub fn is_refused(&self) -> bool {
-        self.is_set(Timer::Refusal)
-    }
-
-    pub fn deadline(&self) -> Instant {
-        self.timers.into_iter().flatten().min().unwrap_or(Instant::NEVER)
-    }
-
-    fn set(&mut self, timer: Timer, at: Option<Instant>) {
-        self.timers[timer as usize] = at;
-    }
-
-    fn is_set(&self, timer: Timer) -> bool {
-        self.timers[timer as usize].is_some()
-    }
-}
 
 /// What any candidate does.
 impl Session {

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use wire::access::{Reason, Refusal};
 use wire::{Instant, Party, Path, Route, SiteId, Span, VideoRate};
 
-use super::call_leg::Stage;
+use super::hello::Stage;
 use super::startup_copies::StartupCopies;
 use super::steering::RouteState;
 use super::{CallLeg, Context};

@@ -1,28 +1,26 @@
 //! A leg whose edge this relay is: its stage in life, and its media.
 
 use routing::Reservation;
-use serde::{Deserialize, Serialize};
 use trunk::{AccessId, Peer};
-use wire::access::{Epoch, Refusal, State, Ticket, VideoRequest, VideoStatus};
-use wire::{
-    Address, Header, Instant, Kind, Location, Path, RelayId, Route, SiteId, Span, TrafficClass, VideoRate,
-};
+use wire::access::{Epoch, State, Ticket, VideoRequest, VideoStatus};
+use wire::{Address, Header, Instant, Kind, Location, Path, RelayId, SiteId, Span, TrafficClass, VideoRate};
 
 use super::Context;
 use super::admission::Asking;
 use super::allowance::Allowance;
 use super::balance::LegLoad;
 use super::client::Pass;
-use super::contact::{Contact, Hello};
+use super::contact::Contact;
+use super::hello::{Hello, Stage};
 use super::rate::Rates;
 use super::remote_access::RemoteAccess;
 use super::startup_copies::StartupCopies;
 use super::steering::RouteState;
 use super::ticket::TicketContents;
+use crate::ice_agent::WebRtc;
 use crate::neighbours::Neighbours;
 use crate::switch::Ports;
 use crate::view::View;
-use crate::webrtc::WebRtc;
 use crate::{CallRecord, CallStatus, Ending, Event};
 
 /// Every leg is looked at about this often, even if nothing happens to it.
@@ -34,18 +32,6 @@ const REFUSAL_LIFETIME: Span = Span::from_secs(2);
 /// A caller that is moving to another edge may never see its refusal, and be admitted there. So the other
 /// party is not told until this one has left, or for this long, in which news of such a move gets ahead.
 const REFUSAL_DOUBT: Span = Span::from_secs(1);
-
-/// Where a leg stands, as its edge tells the other party's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Stage {
-    Waiting,
-    /// Waiting, at an edge that can take no more calls.
-    Crowded,
-    /// On this route, at first.
-    Admitted(Route),
-    Refused(Refusal),
-    HungUp,
-}
 
 pub(super) struct CallLeg {
     pub id: AccessId,

@@ -9,7 +9,7 @@ use wire::{
 };
 
 use super::allowance::Allowance;
-use super::call_leg::Stage;
+use super::hello::Stage;
 use super::{CallLeg, Context, Hello};
 use crate::outputs::Message;
 use crate::parts::Parts;

@@ -3,13 +3,10 @@
 //! Each tells the other where its caller is, again at every change, until the other has answered. Only
 //! an edge that has no address to write to, or gets no answer there, goes to the meeting places.
 
-use serde::{Deserialize, Serialize};
 use trunk::{Peer, Quality};
-use wire::access::{AllowedVideo, Epoch};
-use wire::{Address, Instant, Leg, Location, RelayId, STALL, SiteId, Span, VideoRate, mix};
+use wire::{Address, Instant, Location, RelayId, STALL, SiteId, Span, mix};
 
-use super::call_leg::Stage;
-use super::rate::{Proposal, Verdict};
+use super::hello::{Hello, Stage};
 use super::{CallLeg, Context};
 use crate::signal::Signal;
 
@@ -23,30 +20,6 @@ const STARVED: Span = Span::from_secs(3);
 /// An edge speaks for a caller only if it has heard from it this lately, and it is not silent for longer than
 /// a stall. It may have been left behind, or be of a life that has ended.
 const PRESENT: Span = Span::from_secs(2);
-
-/// Where one party is, and how its call stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Hello {
-    pub leg: Leg,
-    pub location: Location,
-    pub epoch: Epoch,
-    pub stage: Stage,
-    /// What is reserved for the party or, until it is admitted, what it asks for.
-    pub video: VideoRate,
-    /// What the author knows to be reserved for the reader's party.
-    pub far_video: VideoRate,
-    /// The most of the reader's video that can reach the party, if there is such a limit.
-    pub receivable: Option<AllowedVideo>,
-    pub proposal: Option<Proposal>,
-    pub verdict: Option<Verdict>,
-    /// Changes with any of the above.
-    version: u32,
-    /// One way between the party and its edge.
-    pub access: Span,
-    /// The version that the author has of the reader's.
-    heard: Option<u32>,
-    wants_answer: bool,
-}
 
 pub(super) struct Contact {
     pub peer: Option<Hello>,

@@ -12,6 +12,7 @@ use super::balance::EdgeLoad;
 use super::ticket::TicketSealer;
 use super::window::RequestWindow;
 use crate::Orders;
+use crate::ice_agent::WebRtc;
 use crate::links::Links;
 use crate::load::Load;
 use crate::neighbours::Neighbours;
@@ -19,7 +20,6 @@ use crate::outputs::Outputs;
 use crate::parts::Parts;
 use crate::switch::Ports;
 use crate::view::{Cached, View};
-use crate::webrtc::WebRtc;
 
 /// What all legs share.
 pub(super) struct EdgeState {

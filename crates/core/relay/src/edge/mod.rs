@@ -26,6 +26,7 @@ mod client;
 mod contact;
 mod edge_state;
 mod fallback_site;
+mod hello;
 mod offloaded;
 mod rate;
 mod remote_access;
@@ -46,8 +47,8 @@ use wire::{CallId, Instant, Leg, Party, Secret, Span, WallClock, mail};
 
 use self::call_leg::CallLeg;
 use self::client::ClientSession;
-pub(crate) use self::contact::Hello;
 use self::edge_state::{Context, EdgeState};
+pub(crate) use self::hello::Hello;
 use crate::parts::Parts;
 use crate::signal::Signal;
 use crate::switch::Port;

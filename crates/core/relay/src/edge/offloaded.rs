@@ -2,7 +2,7 @@
 
 use wire::{Instant, Leg};
 
-use super::call_leg::Stage;
+use super::hello::Stage;
 use super::{CallLeg, ClientSession, Context, Edge};
 use crate::parts::Parts;
 use crate::{Dispatch, Ending, Offloaded, Orders};

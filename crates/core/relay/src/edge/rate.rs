@@ -7,11 +7,11 @@
 //! directions, and tells party B's the result.
 
 use routing::{Reservation, Stream, Trip};
-use serde::{Deserialize, Serialize};
 use wire::access::{AllowedVideo, Bottleneck};
 use wire::{Instant, Party, Route, VideoRate};
 
 use super::admission::{MOST_ROUTES, PATIENCE};
+use super::hello::{Proposal, Verdict};
 use super::steering::RouteState;
 use super::{CallLeg, Context};
 use crate::Steering;
@@ -37,22 +37,6 @@ pub(super) struct Increase {
     is_joint: bool,
     /// When it is refused for lack of an answer. It is set once the leg is admitted.
     until: Option<Instant>,
-}
-
-/// A joint increase, as one edge tells the other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Proposal {
-    id: u32,
-    stream: Stream,
-    /// Whether the proposer's own edge can carry it.
-    is_feasible: bool,
-}
-
-/// The answer to the [`Proposal`] with this `id`: party A's route if it was granted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Verdict {
-    id: u32,
-    route: Option<Route>,
 }
 
 impl CallLeg {

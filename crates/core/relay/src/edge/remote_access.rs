@@ -9,8 +9,8 @@ use trunk::{AccessId, Peer};
 use wire::access::FAR_FALLBACK_SITE;
 use wire::{Instant, Path, Route, Span, VideoRate};
 
-use super::call_leg::Stage;
 use super::client::Pass;
+use super::hello::Stage;
 use super::ticket::TicketContents;
 use super::{CallLeg, Context};
 use crate::Steering;

@@ -5,12 +5,11 @@
 //! exchange [`Report`]s so that all have the same estimate and see the same load, but only while it matters.
 
 use routing::{BANDS, Offered, Pressure, Shedding};
-use serde::{Deserialize, Serialize};
-use trunk::{Estimator, Feedback, LinkLoad, Load, Meter, SharedEstimate};
+use trunk::{Estimator, Feedback, LinkLoad, Load, Meter};
 use wire::{Instant, Rate, RelayId, Span, TrafficClass};
 
-use super::shares::{self, Declared, Needs};
-use crate::Offload;
+use super::Report;
+use super::shares::{self, Declared};
 
 /// The gateways together send at this share of the link's rate, so that its queue drains if they are a little out.
 const FILL: f64 = 0.99;
@@ -34,17 +33,6 @@ const OVERFLOW: f64 = 0.75;
 
 /// What a packet costs on a trunk beyond its body: its own header and the payload's.
 const PACKET_HEADERS: usize = 24;
-
-/// What a gateway tells the others of its link.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Report {
-    needs: Needs,
-    sent: Rate,
-    estimate: SharedEstimate,
-    /// While congestion is suspected or known: the load by hash bucket, and the audio that could not leave.
-    load: Option<Box<(Offered, Rate)>>,
-    wants_answer: bool,
-}
 
 /// What the rest of the relay knows about a link at the time of a review.
 pub(crate) struct Situation<'a> {
@@ -297,4 +285,15 @@ impl Bandwidth {
 
 fn fresh(heard: &[(RelayId, Instant, Report)], now: Instant) -> impl Iterator<Item = &Report> + Clone {
     heard.iter().filter(move |(_, at, _)| now < *at + REPORT_LIFETIME).map(|(.., report)| report)
+}
+
+/// The offloaded media on one link, in one gateway's name. It counts in the link's load like any other.
+#[derive(Clone, Copy, Debug)]
+pub struct Offload {
+    /// What wants to cross, including what is then sent round.
+    pub offered: routing::Offered,
+    /// What is sent.
+    pub sent: Rate,
+    /// The share of the gateway's rate that is left to its scheduler.
+    pub share_left: f64,
 }

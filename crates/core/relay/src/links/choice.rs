@@ -4,7 +4,7 @@ use routing::Gateways;
 use wire::{Address, Header, Instant, RelayId, Span};
 
 use super::Link;
-use super::round_robin::RoundRobin;
+use super::link::Choice;
 use crate::neighbours::{Neighbours, Tier};
 use crate::switch::Packet;
 
@@ -17,26 +17,6 @@ const LONG_HOP: Span = Span::from_millis(115);
 
 /// A braid changes strand with each audio packet.
 const STRAND: Span = Span::from_millis(20);
-
-/// The gateways in use, so that a packet needs no look at any trunk.
-#[derive(Default)]
-pub(super) struct Choice {
-    until: Instant,
-    pub near: Vec<RelayId>,
-    far: Vec<RelayId>,
-    /// Far gateways that are fit to be sent what is addressed to them.
-    sound: Vec<RelayId>,
-    pub far_tier: Tier,
-    /// The hop is long, and the far gateways have room for the strands that they must pass to each other.
-    is_braided: bool,
-    round_robin: RoundRobin,
-    /// When the last far gateway was, or will be, given up.
-    pub cut_at: Option<Instant>,
-    /// The other gateways at this end, but for those that have been given up.
-    pub siblings: Vec<RelayId>,
-    /// This relay's place among the near gateways, if each of them keeps to one far gateway.
-    partner: Option<usize>,
-}
 
 impl Link {
     pub fn reconsider(&mut self) {

@@ -5,8 +5,8 @@ use trunk::Quality;
 use wire::{Directory, Instant, Rate, RelayId, SiteId};
 
 use super::Bandwidth;
-use super::choice::Choice;
-use crate::neighbours::Neighbours;
+use super::round_robin::RoundRobin;
+use crate::neighbours::{Neighbours, Tier};
 use crate::view::Cached;
 
 /// How many different detours a link's traffic is spread over.
@@ -74,4 +74,24 @@ impl Link {
 /// The trunks to the `far` gateways that have a session.
 pub(super) fn trunks(far: &Gateways, neighbours: &Neighbours) -> impl Iterator<Item = Quality> + Clone {
     far.ranked.iter().filter_map(|&far| neighbours.quality(far))
+}
+
+/// The gateways in use, so that a packet needs no look at any trunk.
+#[derive(Default)]
+pub(super) struct Choice {
+    pub(super) until: Instant,
+    pub near: Vec<RelayId>,
+    pub(super) far: Vec<RelayId>,
+    /// Far gateways that are fit to be sent what is addressed to them.
+    pub(super) sound: Vec<RelayId>,
+    pub far_tier: Tier,
+    /// The hop is long, and the far gateways have room for the strands that they must pass to each other.
+    pub(super) is_braided: bool,
+    pub(super) round_robin: RoundRobin,
+    /// When the last far gateway was, or will be, given up.
+    pub cut_at: Option<Instant>,
+    /// The other gateways at this end, but for those that have been given up.
+    pub siblings: Vec<RelayId>,
+    /// This relay's place among the near gateways, if each of them keeps to one far gateway.
+    pub(super) partner: Option<usize>,
 }

@@ -9,6 +9,7 @@
 mod bandwidth;
 mod choice;
 mod link;
+mod report;
 mod round_robin;
 mod shares;
 mod trust;
@@ -18,9 +19,11 @@ use std::ops::{Index, IndexMut};
 use trunk::{Feedback, LinkId, Peer};
 use wire::{Instant, Path, RelayId, SiteId, Span};
 
+pub(crate) use self::bandwidth::Bandwidth;
+pub use self::bandwidth::Offload;
 use self::bandwidth::Situation;
-pub(crate) use self::bandwidth::{Bandwidth, Report};
 pub(crate) use self::link::{DETOURS, Link};
+pub(crate) use self::report::Report;
 pub(crate) use self::trust::Trust;
 use crate::neighbours::Neighbours;
 use crate::outputs::Outputs;

@@ -7,11 +7,12 @@
 //! A busy relay reports its load to its siblings, and to the far gateways that choose among them. Others say nothing.
 
 mod cpu_overload;
+mod report;
 
-use serde::{Deserialize, Serialize};
 use wire::{Instant, Rate, SiteId, Span};
 
 pub(crate) use self::cpu_overload::CpuOverload;
+pub(crate) use self::report::{LoadReport, REPEAT};
 use crate::Notice;
 use crate::links::Links;
 use crate::neighbours::Neighbours;
@@ -24,12 +25,6 @@ use crate::view::View;
 const FULL_RELAY: f64 = 0.94;
 const FULL_LINK: f32 = 0.9;
 
-/// Below this load, hashing would have to be out by a factor of two to fill a relay, so nothing is reported.
-const BUSY: f64 = 0.5;
-
-/// From this load a relay can't afford to pass on the second strands of braids.
-const NEARLY_FULL: f64 = 0.9;
-
 /// The measured load rises at once, but falls by only this much a second, and is never more than this above 1.
 /// So a relay that has been overloaded stays full for a second.
 const DECAY: f64 = 0.25;
@@ -37,37 +32,12 @@ const DECAY: f64 = 0.25;
 /// Load that differ by less than this are alike: the change is not reported early, and no caller is moved for it.
 pub(crate) const LOAD_STEP: f64 = 0.025;
 
-/// A report is repeated this often. One repeat may be lost.
-pub(crate) const REPEAT: Span = Span::from_secs(1);
-
 /// How often the shell says how busy the processor has been. The least of a second's readings counts, since a
 /// replay, or the arrival of a dead sibling's callers, is over sooner.
 pub const BUSY_EVERY: Span = Span::from_millis(250);
 
 /// The share of a core that waking on the beat costs, however many calls there are.
 const WAKING: f64 = 0.15;
-
-/// How loaded a relay is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct LoadReport {
-    load: f64,
-    /// What is reserved for its own callers. Transit is shared out by this, which it can't change and so can't oscillate.
-    pub callers: Rate,
-}
-
-impl LoadReport {
-    pub fn is_busy(self) -> bool {
-        self.load >= BUSY
-    }
-
-    pub fn is_nearly_full(self) -> bool {
-        self.load >= NEARLY_FULL
-    }
-
-    pub fn is_full(self) -> bool {
-        self.load >= 1.0
-    }
-}
 
 /// This relay's load.
 #[derive(Default)]

@@ -8,7 +8,7 @@ use wire::{
 };
 
 use super::fate::Fate;
-use super::{Repeats, SIGNAL_PATIENCE, Switch};
+use super::{Packet, Repeats, SIGNAL_PATIENCE, Switch};
 use crate::links::Trust;
 use crate::signal::Envelope;
 
@@ -17,17 +17,6 @@ const ACCESS_DELAY: Span = Span::from_millis(15);
 
 /// The estimate of an age may be too high. The receiver may know better, and has the last word.
 const SURELY_LATE: Span = Span(LIFETIME.0 + Span::from_millis(100).0);
-
-/// A packet on its way through this relay.
-#[derive(Clone, Copy)]
-pub(crate) struct Packet<'a> {
-    pub header: Header,
-    /// When its caller sent it, by this relay's clock.
-    pub sent_at: Timestamp,
-    pub body: &'a [u8],
-    /// The relay that handed it over, or this one.
-    pub via: RelayId,
-}
 
 impl Packet<'_> {
     /// The same for all packets of a call, so that they keep to the same gateways.

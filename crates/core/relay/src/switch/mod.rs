@@ -10,6 +10,7 @@
 mod detour;
 mod fate;
 mod forward;
+mod packet;
 mod repeats;
 mod webrtc;
 
@@ -19,15 +20,15 @@ use trunk::{AccessId, Payload, Peer};
 use wire::access::Down;
 use wire::{Address, Header, Instant, Kind, Leg, Path, SiteId, Span, Timestamp, TrafficClass};
 
-pub(crate) use self::forward::Packet;
+pub(crate) use self::packet::Packet;
 pub(crate) use self::repeats::Repeats;
+use crate::ice_agent::WebRtc;
 use crate::links::Links;
 use crate::load::CpuOverload;
 use crate::neighbours::Neighbours;
 use crate::outputs::{Outputs, To};
 use crate::signal::{Envelope, Signal};
 use crate::view::View;
-use crate::webrtc::WebRtc;
 
 /// How long a hop goes on repairing a packet that has no lifetime of its own: two tries on the longest link.
 pub(crate) const SIGNAL_PATIENCE: Span = Span::from_millis(900);

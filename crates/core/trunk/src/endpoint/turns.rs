@@ -60,7 +60,7 @@ impl Endpoint {
         }
         let health = trunk.health;
         trunk.report_health(now, &mut self.events);
-        trunk.stranded.take_if(|_| now - trunk.began > crate::session::HORIZON);
+        trunk.stranded.take_if(|_| now - trunk.began > crate::format::HORIZON);
         // One that has just fallen silent lasts another turn, in which the owner can reclaim its payloads.
         if now >= trunk.expiry() && health == trunk.health {
             if let Peer::Access(id) = self.remove(slot).peer {

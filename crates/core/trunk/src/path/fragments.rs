@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use wire::{MAX_DATAGRAM, Malformed};
 
-use crate::format::{Cargo, Reader};
+use crate::format::{Cargo, Half, Reader};
 
 /// How many halves may wait for their other halves. The two are sent together, so nearly all that wait are
 /// orphans. If one that was not is pushed out, its bundle is resent.
@@ -15,12 +15,6 @@ const MOST_WAITING: usize = 64;
 
 /// With [`MOST_WAITING`], this bounds a session's memory at 45 kB.
 const LONGEST_HALF: usize = MAX_DATAGRAM / 2;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Half {
-    First,
-    Second,
-}
 
 /// Joins the `parts` of some cargo in `buffer`, behind its kind, and cuts that in two.
 pub fn split<'a>(cargo: Cargo, parts: [&[u8]; 2], buffer: &'a mut Vec<u8>) -> [(Half, &'a [u8]); 2] {

@@ -4,6 +4,6 @@ mod fragments;
 mod mtu;
 mod ports;
 
-pub use fragments::{Half, Reassembly, split};
+pub use fragments::{Reassembly, split};
 pub use mtu::Mtu;
 pub use ports::{Ports, nth_try};

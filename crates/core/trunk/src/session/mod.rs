@@ -17,12 +17,13 @@ use receipts::Receipts;
 pub use receive::Rejected;
 pub use silence::{DOWN_AFTER, Stall, WIDEST_MARGIN};
 use silence::{Outlook, Watch};
-pub use store::{Bundle, HORIZON, Store};
+pub use store::{Bundle, Store};
 use wire::prefetch::{Pass, Way};
 use wire::{Instant, Purpose, Span};
 
 use crate::cipher::Cipher;
 use crate::estimator::Sampler;
+use crate::format::HORIZON;
 use crate::measure::{Clock, Hop, Loss, Meter, RoundTrip};
 use crate::noise::Keys;
 use crate::path::{Mtu, Ports, Reassembly};

@@ -5,8 +5,7 @@ use std::collections::VecDeque;
 use wire::prefetch::Pass;
 use wire::{Instant, Purpose, Span};
 
-use super::store::HORIZON;
-use crate::format::{Ack, put_varint};
+use crate::format::{Ack, HORIZON, put_varint};
 use crate::measure::Peak;
 
 /// An acknowledgement repeats this much of the past, so that a burst on the way back loses no news.

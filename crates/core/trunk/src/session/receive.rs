@@ -3,8 +3,7 @@
 use wire::{Instant, Malformed, Span};
 
 use super::{LAZY_ACK_DELAY, Session, Shared, Side, outlook};
-use crate::format::{Ack, Cargo, HEADER, Label, Reader, unbundle, widen};
-use crate::path::Half;
+use crate::format::{Ack, Cargo, HEADER, Half, Label, Reader, unbundle, widen};
 use crate::repair::Decoder;
 use crate::{Feedback, LinkId, Payloads};
 

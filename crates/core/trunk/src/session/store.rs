@@ -3,14 +3,10 @@
 use std::collections::VecDeque;
 
 use wire::prefetch::{Pass, USUAL_PACKET, Way};
-use wire::{Instant, Span, TrafficClass};
+use wire::{Instant, TrafficClass};
 
-use crate::format::{MAX_BUNDLE, PAYLOAD_HEADER, payload_header, unbundle};
+use crate::format::{HORIZON, MAX_BUNDLE, PAYLOAD_HEADER, payload_header, unbundle};
 use crate::{Payload, Payloads};
-
-/// No payload is said to be older than this, or kept for longer: together they stay within the 4.2 s
-/// that the wire can express.
-pub const HORIZON: Span = Span::from_secs(2);
 
 /// A packet of audio with its headers is no longer than this, and few of video are as short.
 const LONGEST_SPEECH: usize = 256;

@@ -22,7 +22,6 @@ use wire::{Instant, Outbox, SiteId};
 
 use self::pair::Pair;
 use self::papers::Papers;
-use crate::relaying::Packet;
 use crate::users::CallQuotas;
 use crate::{Counters, Settings};
 
@@ -234,4 +233,12 @@ impl Overlay {
 
 fn most_calls(settings: &Settings) -> usize {
     settings.rules.allocations.saturating_mul(CALLS_PER_ALLOCATION)
+}
+
+/// What a client has for a peer.
+#[derive(Clone, Copy)]
+pub struct Packet<'a> {
+    /// The earliest that it may have reached this host, from when its lifetime counts.
+    pub sent_at: Instant,
+    pub payload: &'a [u8],
 }

@@ -14,9 +14,8 @@ use wire::{Instant, MAX_AGE, Span};
 use super::call::{Call, Stage};
 use super::slot::Slot;
 use super::sorter::{self, Sorter};
-use super::{Context, Far, Near, News, PairId, Verdict};
+use super::{Context, Far, Near, News, Packet, PairId, Verdict};
 use crate::Counters;
-use crate::relaying::Packet;
 use crate::users::CallQuotas;
 
 /// A pair gives back its room after this long without a packet. ICE checks a backup pair every 25 s.

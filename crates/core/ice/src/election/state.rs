@@ -1,0 +1,92 @@
+//! What one candidate knows of a party's election, and its timers.
+
+use wire::access::Ticket;
+use wire::{Instant, RelayId};
+
+use crate::message::Lead;
+
+#[derive(Default)]
+pub struct Election {
+    /// The latest that is known, which at the edge is its own.
+    pub(super) lead: Option<Lead>,
+    pub(super) is_edge: bool,
+    /// The relay wants the party to go elsewhere.
+    pub(super) is_leaving: bool,
+    /// A candidate that heard of no edge and so began its own count of epochs, and has not yet given way.
+    pub(super) rival: Option<RelayId>,
+    pub(super) offers: Vec<Offer>,
+    pub(super) unanswered_offers: u8,
+    pub(super) timers: [Option<Instant>; Timer::ALL.len()],
+    /// Until when it tries to draw the party here.
+    pub(super) bids_until: Instant,
+    pub(super) suspicion: Option<Suspicion>,
+}
+
+impl Election {
+    pub fn is_edge(&self) -> bool {
+        self.is_edge
+    }
+
+    pub fn lead(&self) -> Option<&Lead> {
+        self.lead.as_ref()
+    }
+
+    pub fn ticket(&self) -> Option<&Ticket> {
+        self.lead.as_ref()?.ticket()
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.is_set(Timer::Refusal)
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.timers.into_iter().flatten().min().unwrap_or(Instant::NEVER)
+    }
+
+    pub(super) fn set(&mut self, timer: Timer, at: Option<Instant>) {
+        self.timers[timer as usize] = at;
+    }
+
+    pub(super) fn is_set(&self, timer: Timer) -> bool {
+        self.timers[timer as usize].is_some()
+    }
+}
+
+/// The edge does not answer over the overlay, which may be the fault of the way there.
+#[derive(Clone, Copy)]
+pub(super) struct Suspicion {
+    pub(super) since: Instant,
+    /// When it counts as a failure. It is set once the party has answered.
+    pub(super) confirmed: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Offer {
+    pub(super) from: RelayId,
+    /// When it first offered to this edge itself, and not only to the one before.
+    pub(super) first: Instant,
+    pub(super) latest: Instant,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Timer {
+    /// Send the next offer.
+    Offer,
+    /// This candidate's turn in the succession has come.
+    Turn,
+    /// Measure the way to a party that is away from home, and see whether it can go back.
+    Away,
+    /// Repeat the bid.
+    Bid,
+    /// Stop carrying the media of a party that has another edge.
+    Linger,
+    /// Ask for a fresh ticket.
+    Ticket,
+    /// Forget a party that was refused.
+    Refusal,
+}
+
+impl Timer {
+    pub(super) const ALL: [Self; 7] =
+        [Self::Offer, Self::Turn, Self::Away, Self::Bid, Self::Linger, Self::Ticket, Self::Refusal];
+}

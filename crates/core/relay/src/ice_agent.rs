@@ -1,0 +1,44 @@
+//! A relay's ICE agent, and how its datagrams pass through the scheduler.
+
+use rustc_hash::FxHashMap;
+use trunk::{AccessId, Endpoint, Payload, Peer};
+use wire::{IP_UDP_OVERHEAD, Instant, Leg, Outbox};
+
+use crate::Counters;
+
+/// The agent, and the sessions that stand for its parties at the edge.
+pub(crate) struct WebRtc {
+    pub agent: ice::Agent,
+    pub legs: FxHashMap<AccessId, Leg>,
+}
+
+impl WebRtc {
+    /// Writes out the agent's datagrams, with the packets whose turn has just come.
+    pub fn transmit(
+        &mut self,
+        now: Instant,
+        endpoint: &mut Endpoint,
+        counters: &mut Counters,
+        out: &mut Outbox,
+    ) {
+        while let Some(packet) = endpoint.poll_plain() {
+            if let Peer::Access(id) = packet.to
+                && let Some(&leg) = self.legs.get(&id)
+            {
+                self.send(now, leg, packet.payload(), counters);
+            }
+        }
+        for (to, datagram) in self.agent.outbox().iter() {
+            // The scheduler has been charged for the bytes of each packet, and for nothing else.
+            let unpaid = if ice::is_stun(datagram) { datagram.len() } else { 0 };
+            endpoint.charge(now, unpaid + IP_UDP_OVERHEAD);
+            out.push(to, datagram);
+        }
+        self.agent.outbox().clear();
+    }
+
+    pub fn send(&mut self, now: Instant, leg: Leg, payload: Payload, counters: &mut Counters) {
+        let is_in_time = self.agent.send(now, leg, payload.sent_at.earliest(), payload.body);
+        *if is_in_time { &mut counters.delivered } else { &mut counters.late } += 1;
+    }
+}

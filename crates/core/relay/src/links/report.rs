@@ -1,0 +1,19 @@
+//! The message in which a link's gateways share their load and their bandwidth estimate.
+
+use routing::Offered;
+use serde::{Deserialize, Serialize};
+use trunk::SharedEstimate;
+use wire::Rate;
+
+use super::shares::Needs;
+
+/// What a gateway tells the others of its link.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub(super) needs: Needs,
+    pub(super) sent: Rate,
+    pub(super) estimate: SharedEstimate,
+    /// While congestion is suspected or known: the load by hash bucket, and the audio that could not leave.
+    pub(super) load: Option<Box<(Offered, Rate)>>,
+    pub(super) wants_answer: bool,
+}

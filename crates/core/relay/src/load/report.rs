@@ -1,0 +1,35 @@
+//! The message in which a relay tells its neighbours how loaded it is.
+
+use serde::{Deserialize, Serialize};
+use wire::{Rate, Span};
+
+/// Below this load, hashing would have to be out by a factor of two to fill a relay, so nothing is reported.
+const BUSY: f64 = 0.5;
+
+/// From this load a relay can't afford to pass on the second strands of braids.
+const NEARLY_FULL: f64 = 0.9;
+
+/// A report is repeated this often. One repeat may be lost.
+pub(crate) const REPEAT: Span = Span::from_secs(1);
+
+/// How loaded a relay is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LoadReport {
+    pub(super) load: f64,
+    /// What is reserved for its own callers. Transit is shared out by this, which it can't change and so can't oscillate.
+    pub callers: Rate,
+}
+
+impl LoadReport {
+    pub fn is_busy(self) -> bool {
+        self.load >= BUSY
+    }
+
+    pub fn is_nearly_full(self) -> bool {
+        self.load >= NEARLY_FULL
+    }
+
+    pub fn is_full(self) -> bool {
+        self.load >= 1.0
+    }
+}

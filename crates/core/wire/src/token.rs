@@ -1,0 +1,59 @@
+//! A caller's token: what the app's backend allows one party of one call.
+
+use jsonwebtoken::{Algorithm, DecodingKey, Validation};
+use serde::{Deserialize, Serialize};
+
+use crate::{CallId, CellId, Leg, Party, PublicKey, SiteId, VideoRate};
+
+/// The longest token, so that a caller's hello with its cookie fits [`crate::BASE_DATAGRAM`]. A handshake is never
+/// split: an edge would have to keep halves for anyone. This leaves about 600 bytes for a call's name.
+pub const MAX_TOKEN: usize = 1_100;
+
+/// The body of a token (a JWT, signed with EdDSA).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    /// The app's name for the call, never used for another.
+    pub call: String,
+    /// Which end the holder is.
+    pub party: Party,
+    /// The most video that the holder may send, or 0 for audio only. The other party's may differ.
+    pub video_kbps: VideoRate,
+    /// Until when the holder may join, in seconds since 1970.
+    pub exp: u64,
+    /// The holder's home site.
+    pub home: SiteId,
+    /// The other party's.
+    pub peer_home: SiteId,
+    /// The cell that stores the call's control messages. It is named, so that new cells strand nothing.
+    pub cell: Option<CellId>,
+}
+
+impl Claims {
+    /// Calls whose names start so are the fleet's own, between TURN allocations. Only
+    /// [`crate::Issuer::of_fleet`] may sign for them, and it may sign for no others.
+    pub const FLEET_CALLS: &str = "meshline-turn/";
+
+    /// The claims of a token that one of `issuers` signed. Expiry is left to the reader, who has a clock.
+    pub fn verify(token: &[u8], issuers: &[PublicKey]) -> Result<Self, TokenError> {
+        let mut validation = Validation::new(Algorithm::EdDSA);
+        validation.validate_exp = false;
+        let read =
+            |key: &PublicKey| jsonwebtoken::decode(token, &DecodingKey::from_ed_der(&key.0), &validation);
+        issuers.iter().find_map(|key| read(key).ok()).map(|token| token.claims).ok_or(TokenError)
+    }
+
+    /// What a token says, unverified: for its holder, who has no issuer's key and no reason to doubt it.
+    pub fn peek(token: &str) -> Result<Self, TokenError> {
+        jsonwebtoken::dangerous::insecure_decode(token).map(|token| token.claims).map_err(|_| TokenError)
+    }
+
+    /// The leg that the holder may join.
+    pub fn leg(&self) -> Leg {
+        Leg { call: CallId::named(&self.call), party: self.party }
+    }
+}
+
+/// Why a token was not honoured.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the token is malformed, or was not signed by an issuer in the directory")]
+pub struct TokenError;
