@@ -52,6 +52,9 @@ pub struct Options {
     pub trunk: trunk::Settings,
     /// The video rate to ask for at admission, if it is to be less than the token allows.
     pub video: Option<VideoRate>,
+    /// Drop video that is over the rate which the app was told. Without this, the excess crosses the overlay as best
+    /// effort, which suits a sender that can't be told a rate, such as a TURN client.
+    pub enforce_rate: bool,
     /// Store each message before sending it on, instead of only when it has had no receipt.
     pub always_store: bool,
     /// After a hang-up, how long to go on trying to settle messages when neither the other party nor the
@@ -67,7 +70,15 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         let (trunk, linger) = (trunk::Settings::default(), Span::from_secs(60));
-        Self { trunk, video: None, always_store: false, linger, durable: false, resume: None }
+        Self {
+            trunk,
+            video: None,
+            enforce_rate: true,
+            always_store: false,
+            linger,
+            durable: false,
+            resume: None,
+        }
     }
 }
 
@@ -85,6 +96,7 @@ pub struct Caller {
     pace: Pace,
     phase: Phase,
     linger: Span,
+    enforce_rate: bool,
     durable: bool,
     /// When there was last a sign of the other party.
     heard: Instant,
@@ -137,6 +149,7 @@ impl Caller {
             pace: Pace::default(),
             phase: Phase::Live,
             linger: options.linger,
+            enforce_rate: options.enforce_rate,
             durable: options.durable,
             heard: now,
             offline_since: Some(now),
@@ -266,6 +279,7 @@ impl Caller {
         } else if payload.len() > MAX_PAYLOAD {
             return Err(SendError::TooLarge);
         } else if stream == Stream::Video
+            && self.enforce_rate
             && !self.attachment.admission.admits_video(now, sent_at, payload.len())
         {
             return Ok(());

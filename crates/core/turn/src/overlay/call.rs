@@ -41,7 +41,12 @@ impl Call {
             return None;
         }
         cx.shared_state.calls += 1;
-        let options = Options { trunk: cx.shared_state.papers.trunk, linger: LINGER, ..Options::default() };
+        let options = Options {
+            trunk: cx.shared_state.papers.trunk,
+            linger: LINGER,
+            enforce_rate: false,
+            ..Options::default()
+        };
         Some(Box::new(Self {
             caller: Caller::new(cx.now, credential, options, cx.shared_state.dice.random()),
             stage: Stage::Opening { until: cx.now + PATIENCE },
