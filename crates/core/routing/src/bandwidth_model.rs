@@ -1,64 +1,64 @@
-//! What each resource can give out, and what a stream takes from it.
+//! The bandwidth model: how much of a link or site can be reserved, and how much each stream needs.
 
 use wire::{Directory, Rate, SiteId, Span, VideoRate};
 
 use crate::{Demand, Gateways, Load, Resource, Table};
 
-/// The share of a link or a relay that is given out. The rest is for key frames, repair, replays and signals.
+/// The share of a link or relay that can be reserved. The rest is headroom for key frames, repair, replays and signals.
 pub(crate) const FILL: f64 = 0.88;
 
-/// Less where only some relays are gateways, since links are spread over those only roughly.
+/// The reservable share at a site where only some relays are gateways. Links spread unevenly over them, so it is lower.
 const ROUGH_FILL: f64 = 0.8;
 
-/// However thin the link, enough is left free to drain a key frame in this long.
+/// Every link, however slow, keeps enough headroom to send a key frame within this time.
 const KEY_FRAME_DRAIN: Span = Span::from_millis(125);
 
-/// Over a longer link than this, video may have no time for a resend. Parity then takes two datagrams in
-/// every 42 ms, however little there is to cover, and the link may begin to lose packets at any time.
+/// One-way latency above which video may have no time for a retransmission. Such a link keeps headroom for parity,
+/// which takes two datagrams every 42 ms however light the traffic, because loss can start at any time.
 const NO_TIME_TO_RESEND: Span = Span::from_millis(50);
-const PARITY_ROOM: Rate = Rate::from_kbps(500);
+const PARITY_HEADROOM: Rate = Rate::from_kbps(500);
 
-/// What is left free of a relay, which also acknowledges what it is sent. It is never more than a third of its rate.
-const RELAY_ROOM: Rate = Rate::from_kbps(3_000);
+/// Headroom on each relay, which must also acknowledge what it receives. It is capped at a third of the relay's rate.
+const RELAY_HEADROOM: Rate = Rate::from_kbps(3_000);
 
-/// Repair that must work without a resend costs about this many times the loss.
+/// Bandwidth overhead of repair without retransmission, as a multiple of the loss rate.
 const REPAIR_PER_LOSS: f64 = 4.0;
 
-/// What an audio stream costs when its frames share datagrams, and what those datagrams cost a trunk at most:
-/// one that is not full leaves only once a millisecond.
+/// The bandwidth of an audio stream whose packets share datagrams, and the most overhead that those datagrams add to a
+/// trunk: a partly filled bundle is sent at most once a millisecond.
 const BUNDLED_AUDIO: Rate = Rate::from_kbps(68);
 const BUNDLES: Rate = Rate::from_kbps(560);
 
-/// What a resource can give out, and what a stream takes from it.
+/// The reservable capacity of one resource, and the bandwidth that a stream needs on it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BandwidthModel {
-    /// What it can give out.
+    /// The bandwidth that can be reserved.
     pub capacity: Rate,
-    /// For a link: its whole rate, and what parity would take of it.
+    /// For a link: its full rate, and the headroom that parity needs.
     link: Option<(Rate, Rate)>,
-    /// What backups may have beyond it.
+    /// Bandwidth beyond the capacity that only backups may reserve.
     loan: Rate,
-    /// How many times it sends each stream.
+    /// How many times the resource sends each stream.
     sends: u64,
-    /// What each packet a second costs at least, where relays are limited in packets.
+    /// The least bandwidth charged for one packet per second, where relays have a packet rate limit.
     per_packet: Rate,
-    /// What bundles cost all of a link's trunks at most.
+    /// The most overhead that bundles add, over all of a link's trunks.
     bundles: Option<Rate>,
 }
 
-/// A site's bandwidth model, and each relay's part in it.
+/// A site's bandwidth model, and each relay's share of it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SiteBandwidthModel {
-    /// That of all its relays together.
+    /// The model of all its relays together.
     pub site: BandwidthModel,
-    /// What one relay can give out.
+    /// The bandwidth that can be reserved on one relay.
     pub each: Rate,
     relays: u64,
 }
 
 impl SiteBandwidthModel {
-    /// All of a site's relays but one, since any of them may die and leave its calls to the others.
-    /// That one is lent to backups, which are needed only when it is something else that has failed.
+    /// The model for `site`, with N+1 redundancy: one relay is left out of the capacity, since any relay may fail.
+    /// Backups may borrow that relay's bandwidth, because they are needed only after a different failure.
     pub fn of(directory: &Directory, site: SiteId) -> Self {
         let members = || directory.sites.get(&site).into_iter().flat_map(|site| site.relays.values());
         let relays = members().count() as u64;
@@ -68,7 +68,7 @@ impl SiteBandwidthModel {
         let (sends, fill) =
             if Gateways::are_whole_site(directory, site) { (1, FILL) } else { (2, ROUGH_FILL) };
         let per_packet = packets.map_or(Rate::ZERO, |packets| least / packets.max(1));
-        let each = least.scaled(fill).min(least - RELAY_ROOM.min(least / 3));
+        let each = least.scaled(fill).min(least - RELAY_HEADROOM.min(least / 3));
         let (capacity, loan) = if relays > 1 { (each * (relays - 1), each) } else { (each, Rate::ZERO) };
         Self {
             site: BandwidthModel { capacity, loan, sends, per_packet, ..BandwidthModel::default() },
@@ -77,7 +77,7 @@ impl SiteBandwidthModel {
         }
     }
 
-    /// What each relay has when the site is full and level.
+    /// The bandwidth reserved on each relay when the site is full and evenly loaded.
     pub fn even_share(&self) -> Rate {
         self.site.capacity / self.relays.max(1)
     }
@@ -90,7 +90,8 @@ impl BandwidthModel {
             Resource::Link(from, to) => (from, to),
         };
         let repair = REPAIR_PER_LOSS * f64::from(table.said(from, to).loss());
-        let parity = if table.said(from, to).delay() > NO_TIME_TO_RESEND { PARITY_ROOM } else { Rate::ZERO };
+        let parity =
+            if table.said(from, to).delay() > NO_TIME_TO_RESEND { PARITY_HEADROOM } else { Rate::ZERO };
         let whole = directory.capacity(from, to);
         let trunks = directory.relays_at(from).count() * directory.relays_at(to).count();
         let share = whole.scaled(FILL.min(0.96 / (1.0 + repair)));
@@ -104,12 +105,12 @@ impl BandwidthModel {
         }
     }
 
-    /// The same, where something else on the way has a `limit`.
+    /// This model with its capacity capped at `limit`, the bottleneck elsewhere on the way.
     pub(crate) fn within(self, limit: Option<Rate>) -> Self {
         Self { capacity: limit.map_or(self.capacity, |limit| limit.min(self.capacity)), ..self }
     }
 
-    /// What `load` takes.
+    /// The bandwidth that `load` needs.
     pub fn price(&self, load: Load) -> Rate {
         let [audio, video, kbps] = [load.audio, load.video, load.video_kbps].map(|sum| sum.max(0) as u64);
         let cost = |parties, with_video, kbps| {
@@ -120,7 +121,7 @@ impl BandwidthModel {
         cost(audio, 0, 0).min(bundled) + cost(video, video, kbps)
     }
 
-    /// What `primary` takes after the worst of the failures that each trigger one of `backups`, less the loan.
+    /// The bandwidth needed after the worst single failure: `primary` plus the largest of `backups`, less the loan.
     pub(crate) fn peak<'a>(&self, primary: Load, backups: impl Iterator<Item = &'a Load>) -> Rate {
         let after = |&backup: &Load| {
             let mut both = primary;
@@ -130,17 +131,18 @@ impl BandwidthModel {
         backups.map(after).fold(self.price(primary), Rate::max)
     }
 
-    /// Whether `total` takes more than half.
+    /// Whether `total` needs more than half of the capacity.
     pub(crate) fn is_tight(&self, total: &Demand) -> bool {
         self.peak(total.primary, total.triggered()) > self.capacity / 2
     }
 
-    /// Whether `part` takes at most a quarter, without the loan, which the rest may have used.
+    /// Whether `part` needs at most a quarter of the capacity. The loan is left out, as other calls may be using it.
     pub(crate) fn is_within_a_quarter(&self, part: &Demand) -> bool {
         Self { loan: Rate::ZERO, ..*self }.peak(part.primary, part.triggered()) <= self.capacity / 4
     }
 
-    /// Whether `total` fits after every failure in which its newest part, `added`, is carried here.
+    /// The admission test: whether `total`, which includes the new demand `added`, fits the capacity after every single
+    /// failure in which this resource carries `added`.
     pub(crate) fn allows(&self, total: &Demand, added: &Demand) -> bool {
         let peak = if added.backups.is_empty() {
             self.peak(total.primary, total.triggered())
@@ -153,16 +155,16 @@ impl BandwidthModel {
             return peak <= self.capacity;
         };
 
-        // Key frames are those of the link's average stream, or of the new one if that is larger.
+        // Assume the key frames of the link's average stream, or of the new stream if that is larger.
         let newest = added.triggered().next().unwrap_or(&added.primary).video_kbps;
         let video = VideoRate((worst.video_kbps / worst.video).max(newest).max(1) as u32);
         let (stream, drain) = (video.wire_rate(), Rate::of(video.key_frame_bits() / 8, KEY_FRAME_DRAIN));
-        let burst_room = drain + parity - whole.scaled(1.0 - FILL);
-        // A lone stream waits behind no other's key frames, but its own drain only as fast as the audio
-        // lets them. So audio counts four times, until as much is free as several streams would need.
-        let bursts = if worst.video > 1 { burst_room } else { ((peak - stream) * 3).min(burst_room) };
-        // Video comes in whole streams. Their number is rounded to the nearest, if that leaves room for bursts.
-        // Only their bursts may go beyond the capacity.
+        let burst_headroom = drain + parity - whole.scaled(1.0 - FILL);
+        // A single video stream never queues behind another's key frames, but its own drain only with the bandwidth
+        // that audio leaves. Audio therefore counts four times, up to the headroom for several streams.
+        let bursts = if worst.video > 1 { burst_headroom } else { ((peak - stream) * 3).min(burst_headroom) };
+        // Round the capacity to the nearest whole number of video streams, if a key frame can still drain. Only burst
+        // headroom may use the part that is rounded up.
         let rounded = stream * ((self.capacity + stream / 2).0 / stream.0);
         let may_round_up = rounded + drain <= whole;
         let with_bursts = if may_round_up { self.capacity.max(rounded) } else { self.capacity };

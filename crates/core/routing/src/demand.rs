@@ -1,9 +1,9 @@
-//! What a route needs, of what, and in the event of which failure.
+//! Demand: the bandwidth that a route needs on each link and site, now and after each single failure.
 
 use serde::{Deserialize, Serialize};
 use wire::{Directory, Route, SiteId, VideoRate};
 
-/// Something that can run out.
+/// Something with limited capacity, on which bandwidth is reserved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Resource {
     /// A site's relays, taken together.
@@ -40,16 +40,17 @@ pub enum Role {
     Backup,
 }
 
-/// A route, and the video that is reserved on it beside the audio.
+/// A route, and the video rate reserved on it. Audio is always included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
-    /// Where.
+    /// The primary and backup paths.
     pub route: Route,
-    /// How much.
+    /// The video rate.
     pub video: VideoRate,
 }
 
-/// So many one-way streams. They are counted and not priced, so that sums stay right when a reload changes prices.
+/// A count of one-way streams. It is not kept as bandwidth, so that sums stay correct when a reload changes the
+/// bandwidth model.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     /// Streams of audio alone.
@@ -82,17 +83,18 @@ impl Load {
     }
 }
 
-/// What some calls need of one resource. Backups that no one failure triggers together share their room.
+/// What some calls need of one resource. Backups share bandwidth if no single failure activates them together, as in
+/// shared mesh protection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Demand {
-    /// Now.
+    /// The load while nothing has failed.
     pub primary: Load,
-    /// On top of that, after each failure. In a sum they are in order, and most sums have only a few.
+    /// The extra load after each failure. In a sum of demands the list is sorted by risk, and is usually short.
     pub backups: Vec<(Risk, Load)>,
 }
 
 impl Demand {
-    /// What one reservation needs.
+    /// The demand of one reservation on each resource that it uses.
     pub(crate) fn of(
         Reservation { route, video }: Reservation,
     ) -> impl Iterator<Item = (Resource, Role, Self)> {
@@ -129,8 +131,8 @@ impl Demand {
         }
     }
 
-    /// Adds what the loss of each shared-risk group would put on `resource`: the backups of all its links at once.
-    /// Edges name only links and sites, and the ledger's keeper adds the groups, so claims stay small.
+    /// Adds an entry for each shared-risk link group, whose failure activates the backups of all its links at once.
+    /// Edges name only links and sites, and the site leader adds the groups, which keeps refreshes small.
     pub(crate) fn with_shared_risks(mut self, resource: Resource, directory: &Directory) -> Self {
         for (group, links) in (0..).zip(directory.risks.values()) {
             let is_lost_too =
@@ -148,12 +150,12 @@ impl Demand {
         self
     }
 
-    /// What each failure adds.
+    /// The extra load after each failure.
     pub(crate) fn triggered(&self) -> impl Iterator<Item = &Load> {
         self.backups.iter().map(|(_, load)| load)
     }
 
-    /// What one failure adds to a sum.
+    /// The extra load after the failure of `risk`. The list must be sorted, as it is in a sum.
     pub(crate) fn triggered_by(&self, risk: Risk) -> Option<&Load> {
         Some(&self.backups[self.place_of(risk).ok()?].1)
     }

@@ -1,4 +1,4 @@
-//! Which relays serve a link. It follows from the directory alone, so both ends agree without a word.
+//! Which relays are the gateways of a link. Both ends compute this from the directory, and need no negotiation.
 
 use std::cmp::Reverse;
 
@@ -7,25 +7,25 @@ use wire::{Directory, Rate, RelayId, SiteId, mix};
 /// A site this small makes every relay a gateway, so that its calls need no hop inside the site.
 const SMALL_SITE: usize = 4;
 
-/// The most of a gateway that each direction of a full link takes. What comes in must be sent on too, and
-/// the gateway has callers of its own.
+/// The largest share of a gateway's rate that each direction of a full link may use. Incoming traffic must also be
+/// forwarded, and the gateway has callers of its own.
 const EACH_WAY: f64 = 0.4;
 
-/// Between sites this large, whose relays each serve many links, no link may take more than this of a
-/// gateway in each direction. Then a few busy links that share one by chance still fit in it.
+/// Between sites with this many relays, where each relay serves many links, a link may use only the share below of a
+/// gateway in each direction. A few busy links that happen to share a gateway then still fit.
 const LARGE_SITE: usize = 8;
 const EACH_WAY_IF_SHARED: f64 = 0.1;
 
-/// So many gateways at one end of such a link keep trunks to as many at the other. The number of trunks
-/// then grows with the link's width, and not with its square.
+/// The size of a crew: a group of gateways that keeps trunks only to one such group at the far end. The number of
+/// trunks then grows linearly with the link's width, and not with its square.
 const CREW: usize = 2;
 
-/// The number by which the frames with this `key`, such as one call's, pick among the gateways at `site`.
+/// The flow hash that picks a gateway at `site` for packets with this `key`, such as one call's, as in ECMP.
 pub fn flow(key: u64, site: SiteId) -> u64 {
     mix(key, site.0.into()) >> 32
 }
 
-/// One end of a link.
+/// The gateways at one end of a link.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Gateways {
     /// The relays that keep trunks over the link, first choice first.
@@ -41,8 +41,8 @@ pub struct Gateways {
 impl Gateways {
     /// The gateways at `site` for its link with `other`.
     ///
-    /// A relay that serves several busy links is full before its site is, and those links then take no more
-    /// calls. Where there are relays enough, each therefore serves one link.
+    /// A relay that serves several busy links fills up before its site does, and those links then refuse calls. A site
+    /// with enough relays therefore gives each link its own gateways.
     pub fn of(directory: &Directory, site: SiteId, other: SiteId) -> Self {
         if directory.capacity(site, other) == Rate::ZERO {
             return Self::default();
@@ -75,7 +75,7 @@ impl Gateways {
         Self { width, ranked, whole_site, in_crews: crews.is_some() }
     }
 
-    /// Those that the gateway with this `rank` at the other end keeps trunks to.
+    /// The gateways at this end to which the far gateway with this `rank` keeps trunks.
     pub fn facing(self, rank: usize) -> Self {
         match self.ranked.chunks(CREW).nth(rank / CREW).filter(|_| self.in_crews) {
             Some(crew) => Self { ranked: crew.to_vec(), width: CREW, ..self },
@@ -90,13 +90,13 @@ impl Gateways {
             || others.all(|&other| Self::of(directory, site, other).whole_site)
     }
 
-    /// Those that carry its traffic while all are well.
+    /// The gateways that carry traffic while none has failed.
     pub(crate) fn in_use(&self) -> impl Iterator<Item = RelayId> + '_ {
         self.ranked.iter().copied().take(self.width)
     }
 }
 
-/// With so many, a site can give each link gateways of its own.
+/// How many relays a site needs to give each link its own gateways.
 fn relays_enough(directory: &Directory) -> usize {
     SMALL_SITE * directory.sites.len().saturating_sub(1)
 }

@@ -1,9 +1,13 @@
-//! Link state, paths and capacity, between sites rather than relays.
+//! Link-state routing and admission control, on the graph of sites (not of relays).
 //!
-//! It is a pipeline. A few [`Gateways`] measure each link, and say with a [`Shedding`] how many calls
-//! must leave it. Their site's leader merges what they read in a [`Survey`], and publishes it as a
-//! [`Lsa`] of everyone's [`Table`]. An edge's [`Planner`] picks routes from the table, the site leaders'
-//! [`ReservationTable`] grant room on them, and the edge's [`LocalReservations`] keep it.
+//! The crate is a pipeline:
+//!
+//! 1. A few [`Gateways`] measure each link. If it is congested, [`Shedding`] decides how many calls must leave.
+//! 2. The site leader merges their readings in a [`Survey`], and publishes a link-state advertisement ([`Lsa`]).
+//! 3. Every relay stores the LSAs in its link-state database, the [`Table`].
+//! 4. An edge's [`Planner`] chooses each call's primary and backup path (`planner/primary_and_backup.rs`).
+//! 5. The [`ReservationTable`] of each site on the route grants or refuses the bandwidth (`reservation_table/`).
+//! 6. The edge's [`LocalReservations`] refresh the reservation for as long as the call lasts.
 
 mod bandwidth_model;
 mod demand;

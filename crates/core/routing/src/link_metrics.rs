@@ -1,4 +1,4 @@
-//! What is known of one direction of one link.
+//! Link metrics: the status, latency, loss and load of one direction of one link.
 
 use serde::{Deserialize, Serialize};
 use wire::Span;
@@ -7,18 +7,18 @@ use wire::Span;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum LinkStatus {
-    /// Nobody has said. No call is put on it, and none is taken off.
+    /// Not reported yet. No call is routed onto the link, and none is moved off it.
     #[default]
     Unknown,
-    /// Nothing passes, at least one way.
+    /// No packets pass, in at least one direction.
     Down,
-    /// It works, but failed so recently that it is chosen only for want of another.
+    /// Working, but in hold-down after a recent failure: used only as a last resort.
     Unsettled,
     /// It works.
     Up,
 }
 
-/// A link's state, coarse enough to be four bytes, so that a site's links fit in one datagram.
+/// A link's metrics, quantised to four bytes so that a site's LSA fits in one datagram.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "[u8; 4]", into = "[u8; 4]")]
 pub struct LinkMetrics {
@@ -31,10 +31,10 @@ pub struct LinkMetrics {
     twenty_fifths: u8,
 }
 
-/// Repair hides this much loss so cheaply that moving calls for it would only add noise.
+/// Loss that routing ignores. Repair hides it cheaply, so moving calls would only cause churn.
 const HARMLESS_LOSS: f32 = 0.02;
 
-/// Beyond that, a percent of loss is as bad as this much delay: 10% is worth a 40 ms detour.
+/// The latency that each further percent of loss is worth: 10% loss justifies a path that is 40 ms longer.
 const LOSS_PERCENT_COSTS: Span = Span::from_millis(5);
 
 impl LinkMetrics {
@@ -58,7 +58,7 @@ impl LinkMetrics {
         }
     }
 
-    /// The same, once it has been calm for long enough.
+    /// These metrics as they will be when the hold-down has ended.
     pub(crate) fn settled(self) -> Self {
         if self.link_status == LinkStatus::Unsettled {
             Self { link_status: LinkStatus::Up, ..self }
@@ -72,7 +72,7 @@ impl LinkMetrics {
         matches!(self.link_status, LinkStatus::Up | LinkStatus::Unsettled)
     }
 
-    /// One way.
+    /// The one-way latency.
     pub fn delay(self) -> Span {
         Span::from_micros(u64::from(self.quarter_millis) * 250)
     }
@@ -82,7 +82,7 @@ impl LinkMetrics {
         f32::from(self.half_percents) / 200.0
     }
 
-    /// Whether it loses enough for that to count against it.
+    /// Whether the loss is high enough to add to the link's penalty.
     pub fn is_lossy(self) -> bool {
         self.loss() > HARMLESS_LOSS
     }
@@ -92,13 +92,13 @@ impl LinkMetrics {
         f32::from(self.twenty_fifths) / 25.0
     }
 
-    /// Delay and loss as one number.
+    /// The routing metric: latency plus a penalty for loss.
     pub fn penalty(self) -> Span {
         let harmful = self.half_percents.saturating_sub((HARMLESS_LOSS * 200.0) as u8);
         self.delay() + LOSS_PERCENT_COSTS * u64::from(harmful) / 2
     }
 
-    /// This condition with another's load, which no choice of path depends on.
+    /// These metrics with the load of `other`.
     pub(crate) fn with_load_of(self, other: Self) -> Self {
         Self { twenty_fifths: other.twenty_fifths, ..self }
     }

@@ -1,4 +1,4 @@
-//! An edge's record of the room that its calls hold, which it repeats to the owners as soft state.
+//! The reservations of one edge's calls, which it refreshes at the site leaders as soft state (as RSVP does).
 
 use std::collections::BTreeMap;
 
@@ -7,32 +7,32 @@ use wire::{Leg, SiteId, Span};
 
 use crate::{Demand, Load, Reservation, Resource};
 
-/// How often each claim is repeated.
+/// How often an edge refreshes its reservations at each site.
 pub const REFRESH: Span = Span::from_secs(1);
 
-/// An edge claims a leg that has moved to it only after this long. By then the site leaders have heard that the last
-/// edge let it go, even if that had to be sent twice, so they never count it at both.
+/// How long an edge waits before it includes a leg that has moved to it in its refreshes. By then the site leaders have
+/// the previous edge's release, even if it was retransmitted, so the leg is never counted twice.
 pub const HANDOVER: Span = Span::from_millis(600);
 
-/// Entries in one message. None takes over fourteen bytes at any real load, so this many fit in a frame.
+/// The most entries in one refresh. An entry takes at most 14 bytes at any realistic load, so they fit in one packet.
 const PAGE: usize = 80;
 
-/// A leg with its route takes as much as this many.
+/// A parted leg with its route takes the space of this many entries.
 const PARTING: usize = 3;
 
-/// What one edge holds at one site. Each claim replaces the last one for its resource.
+/// One edge's reservations at one site. Each demand replaces that edge's previous one for the same resource.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refresh {
-    /// Counts the edge's claims at this site, since it last held nothing there.
+    /// Sequence number of the edge's refreshes to this site. It restarts when the edge holds nothing there.
     pub(crate) number: u32,
     pub(crate) demands: Vec<(Resource, Demand)>,
-    /// Legs that are now counted in the claims, so that their grants can be forgotten.
+    /// Legs that are now included in the demands, so that their grants can be dropped.
     pub(crate) settled: Vec<Leg>,
-    /// Legs that are no longer counted in them, but may have moved to another edge.
+    /// Legs that are no longer included in the demands, but may have moved to another edge.
     pub(crate) parted: Vec<(Leg, Reservation)>,
 }
 
-/// The sum of an edge's routes.
+/// The sum of the reservations that one edge's calls hold, by site.
 #[derive(Debug, Default)]
 pub struct LocalReservations {
     sites: BTreeMap<SiteId, AtSite>,
@@ -47,7 +47,7 @@ struct AtSite {
 }
 
 impl LocalReservations {
-    /// Starts to claim what is `held` for `leg`.
+    /// Adds `leg`'s reservation to future refreshes.
     pub fn hold(&mut self, leg: Leg, held: Reservation) {
         self.adjust(held, 1);
         for site in held.route.sites() {
@@ -60,34 +60,35 @@ impl LocalReservations {
         self.adjust(held, -1);
     }
 
-    /// Has the site leaders keep what was just released for a leg, until the edge that it may have moved to claims it.
+    /// Tells the site leaders to keep a reservation just released, until the edge that `leg` may have moved to
+    /// refreshes it.
     pub fn hand_over(&mut self, leg: Leg, held: Reservation) {
         for site in held.route.sites() {
             self.sites.entry(site).or_default().parted.push((leg, held));
         }
     }
 
-    /// The sites whose turn it is to be told what is held there, and those that must hear of a handover.
+    /// The sites to refresh now: those whose turn it is, and those that must be told of a handover.
     pub fn sites_to_tell(&self, has_turn: impl Fn(SiteId) -> bool) -> Vec<SiteId> {
         let due = self.sites.iter().filter(|&(&site, held)| has_turn(site) || !held.parted.is_empty());
         due.map(|(&site, _)| site).collect()
     }
 
-    /// The messages for `site`'s site leader. What has fallen to nothing is said once, then forgotten.
+    /// The refresh messages for the leader of `site`. A demand that has fallen to zero is sent once, then dropped.
     pub fn refreshes(&mut self, site: SiteId) -> Vec<Refresh> {
         let Some(held) = self.sites.get_mut(&site) else { return Vec::new() };
-        let mut book = Pages::default();
+        let mut pages = Pages::default();
         for (&resource, demand) in &held.demands {
             let demand = abridged(demand);
-            book.with_room_for(demand.backups.len() + 1).demands.push((resource, demand));
+            pages.with_space_for(demand.backups.len() + 1).demands.push((resource, demand));
         }
         for leg in held.settled.drain(..) {
-            book.with_room_for(1).settled.push(leg);
+            pages.with_space_for(1).settled.push(leg);
         }
         for parted in held.parted.drain(..) {
-            book.with_room_for(PARTING).parted.push(parted);
+            pages.with_space_for(PARTING).parted.push(parted);
         }
-        for page in &mut book.pages {
+        for page in &mut pages.pages {
             page.number = held.refreshes_made;
             held.refreshes_made = held.refreshes_made.wrapping_add(1);
         }
@@ -95,7 +96,7 @@ impl LocalReservations {
         if held.demands.is_empty() {
             self.sites.remove(&site);
         }
-        book.pages
+        pages.pages
     }
 
     fn adjust(&mut self, held: Reservation, sign: i32) {
@@ -109,21 +110,21 @@ impl LocalReservations {
 #[derive(Default)]
 struct Pages {
     pages: Vec<Refresh>,
-    room: usize,
+    space: usize,
 }
 
 impl Pages {
-    fn with_room_for(&mut self, entries: usize) -> &mut Refresh {
-        if self.room < entries {
+    fn with_space_for(&mut self, entries: usize) -> &mut Refresh {
+        if self.space < entries {
             self.pages.push(Refresh::default());
-            self.room = PAGE;
+            self.space = PAGE;
         }
-        self.room -= entries;
+        self.space -= entries;
         self.pages.last_mut().expect("a page was just made")
     }
 }
 
-/// A demand that fits a page and asks for no less: the worst of the risks left out counts as certain.
+/// Shortens `demand` to fit one refresh without understating it: the worst of the omitted risks counts as primary load.
 fn abridged(demand: &Demand) -> Demand {
     let mut short = demand.clone();
     let mut worst = Load::default();

@@ -1,4 +1,4 @@
-//! Cheapest paths over the site graph.
+//! Shortest paths over the site graph, by Dijkstra's algorithm.
 //!
 //! The graph is complete, so the textbook array form of Dijkstra's algorithm beats a heap, and
 //! it needs no graph to be built for each set of weights.
@@ -17,16 +17,17 @@ struct Node {
     done: bool,
 }
 
-/// The cheapest paths from one site.
+/// A shortest-path tree from one site.
 #[derive(Clone, Debug, Default)]
 pub struct Tree {
     nodes: Vec<Node>,
 }
 
 impl Tree {
-    /// Grows from `root` until `goal` is reached, or everything is. `weigh` prices a link, or forbids it.
+    /// Grows the tree from `root` until it reaches `goal`, or every site. `weigh` gives a link's cost, or `None` to
+    /// exclude it.
     ///
-    /// No price may be under the link's delay. So most links are ruled out by their delay alone, unweighed.
+    /// A cost must never be less than the link's latency. Most links can then be ruled out without calling `weigh`.
     pub fn grow(
         table: &Table,
         root: SiteId,

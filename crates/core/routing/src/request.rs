@@ -1,28 +1,28 @@
-//! What an edge asks of the site leaders along a route, and what they may say is lacking.
+//! The reservation request that an edge sends to the site leaders along a route, and the shortages that they report.
 
 use serde::{Deserialize, Serialize};
 use wire::{Leg, Route, SiteId, VideoRate};
 
 use crate::{Demand, Reservation, Resource, Role, resources};
 
-/// A request for room, sent to the site leader of each site on the route.
+/// A request for bandwidth, sent to the leader of each site on the route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReservationRequest {
-    /// Who asks.
+    /// The requesting leg.
     pub leg: Leg,
-    /// Counts the leg's asks. Until it is admitted, a later one replaces an earlier one.
+    /// Numbers the leg's requests. Until the leg is admitted, a later request replaces an earlier one.
     pub attempt: u32,
-    /// Where.
+    /// The primary and backup paths to reserve.
     pub route: Route,
-    /// What the leg wants there.
+    /// What the leg wants on the route.
     pub stream: Stream,
     /// What the other party wants on the same route reversed. The call gets both or neither.
     pub back: Option<Stream>,
-    /// How badly it is needed.
+    /// The kind of requester, which tells how urgent the request is.
     pub requester: Requester,
 }
 
-/// One direction of a call, in an [`ReservationRequest`].
+/// One direction of a call, in a [`ReservationRequest`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stream {
     /// The video rate that it wants.
@@ -31,23 +31,23 @@ pub struct Stream {
     pub held: Option<Reservation>,
 }
 
-/// Who asks.
+/// The state of the call that makes a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Requester {
     /// A call that is not yet admitted, or one that wants a higher rate.
     New,
-    /// An admitted one that has room, and would like better.
+    /// An admitted call that has a reservation, and wants a better one.
     Settled,
-    /// An admitted one that a failure has left without any.
+    /// An admitted call that a failure has left without a reservation.
     Stranded,
 }
 
-/// What an ask could not have.
+/// A resource that was too full for a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shortage {
-    /// What is full, as it lies on the asker's own direction.
+    /// The full resource. A link is named in the requester's own direction.
     pub resource: Resource,
-    /// Which path wanted it.
+    /// Which path needed it.
     pub role: Role,
 }
 
@@ -57,17 +57,18 @@ impl ReservationRequest {
         [(self.leg, self.route, self.stream)].into_iter().chain(back)
     }
 
-    /// What the asking leg will hold if it is granted.
+    /// What the requesting leg will hold if the request is granted.
     pub fn reservation(&self) -> Reservation {
         Reservation { route: self.route, video: self.stream.video }
     }
 
-    /// The greater of the rates that it asks for.
+    /// The higher of the two directions' video rates.
     pub fn video(&self) -> VideoRate {
         self.streams().map(|(.., stream)| stream.video).max().unwrap_or_default()
     }
 
-    /// What its primary paths need at `site` and do not hold. Each is named as in a [`Shortage`], and as it is.
+    /// The resources at `site` that its primary paths need and do not yet hold. Each is given twice: in the requester's
+    /// direction, as in a [`Shortage`], and in its true direction.
     pub fn primary_needs_at(&self, site: SiteId) -> impl Iterator<Item = (Resource, Resource)> {
         self.streams().flat_map(move |(leg, route, stream)| {
             let needs =
@@ -76,7 +77,7 @@ impl ReservationRequest {
         })
     }
 
-    /// A resource of `leg`'s direction, as it lies on the asker's.
+    /// Names a resource that `leg` uses in the requester's direction: the other party's links are reversed.
     pub(crate) fn on_own_way(&self, leg: Leg, resource: Resource) -> Resource {
         match resource {
             Resource::Link(from, to) if leg != self.leg => Resource::Link(to, from),
@@ -95,7 +96,7 @@ impl ReservationRequest {
 }
 
 impl Stream {
-    /// What it needs on `route`, except where its primary holds that much already.
+    /// The demands on `route`, except on resources where the current primary already holds enough.
     pub(crate) fn needs(self, route: Route) -> impl Iterator<Item = (Resource, Role, Demand)> {
         let enough = self.held.filter(|held| held.video >= self.video);
         let held = enough.map(|held| held.route.primary).unwrap_or_default();
@@ -103,8 +104,8 @@ impl Stream {
             .filter(move |(resource, ..)| !resources(&held).any(|had| had == *resource))
     }
 
-    /// What it will give back of `resource`. Without this credit, calls that had
-    /// fled a full link could never return to it, for it would be full of their own backups.
+    /// The demand on `resource` that the stream will release. Without this credit, calls could never return to a full
+    /// link that they had left, because their own backups fill it.
     pub(crate) fn gives_back(&self, resource: Resource) -> Option<Demand> {
         Demand::of(self.held?).find(|&(held, ..)| held == resource).map(|(.., demand)| demand)
     }

@@ -1,7 +1,7 @@
-//! Puts each edge's claims back in the order in which they were made.
+//! Puts each edge's refreshes back in the order in which they were sent.
 //!
-//! A claim says which grants it replaces. If it overtook an earlier one that a hop had to send again, the legs
-//! which that one settles would be counted twice, and that one would then undo it.
+//! A refresh lists the grants that it replaces. If it overtook an earlier one that was retransmitted, the legs which
+//! the earlier one settles would be counted twice, and the earlier one would then overwrite it.
 
 use std::collections::BTreeMap;
 
@@ -9,13 +9,13 @@ use wire::{Instant, RelayId, Span};
 
 use crate::{REFRESH, Refresh};
 
-/// A missing claim is waited for this long: a round trip of the longest link.
-const PATIENCE: Span = Span::from_millis(400);
+/// How long to wait for a missing refresh: the RTT of the longest link.
+const REORDER_TIMEOUT: Span = Span::from_millis(400);
 
-/// A claim that is further ahead than this follows ones that went to another site leader.
+/// The reordering window. After a larger jump, the missing refreshes are assumed to have gone to another site leader.
 const WINDOW: u32 = 4;
 
-/// An edge that has been quiet this long holds nothing here, and will count from zero again.
+/// An edge that has been quiet this long holds nothing here, and will number its refreshes from zero again.
 const MEMORY: Span = Span(REFRESH.0 * 5);
 
 #[derive(Debug, Default)]
@@ -24,7 +24,7 @@ pub(crate) struct Sequence(BTreeMap<RelayId, FromEdge>);
 #[derive(Debug, Default)]
 struct FromEdge {
     next: u32,
-    /// When a claim was last passed on, or the first of the `early` ones came.
+    /// When a refresh was last released, or the first of the `early` ones arrived.
     since: Instant,
     early: BTreeMap<u32, Refresh>,
 }
@@ -43,7 +43,7 @@ impl FromEdge {
 }
 
 impl Sequence {
-    /// Takes a claim, and gives those that can now be recorded.
+    /// Takes a refresh, and returns those that can now be recorded, in order.
     pub fn take(&mut self, now: Instant, edge: RelayId, refresh: Refresh) -> Vec<Refresh> {
         let from = self.0.entry(edge).or_default();
         if !(1..=WINDOW).contains(&refresh.number.wrapping_sub(from.next))
@@ -58,13 +58,13 @@ impl Sequence {
         Vec::new()
     }
 
-    /// Gives the claims that have waited long enough for a missing one.
+    /// Returns the refreshes that have timed out waiting for a missing one.
     pub fn overdue(&mut self, now: Instant) -> Vec<(RelayId, Refresh)> {
         self.0.retain(|_, from| now < from.since + MEMORY);
         let mut overdue = Vec::new();
-        for (&edge, from) in self.0.iter_mut().filter(|(_, from)| now >= from.since + PATIENCE) {
+        for (&edge, from) in self.0.iter_mut().filter(|(_, from)| now >= from.since + REORDER_TIMEOUT) {
             while let Some((_, refresh)) = from.early.pop_first() {
-                // One that later ones have overtaken meanwhile is of no more use.
+                // Drop a refresh that later ones have overtaken meanwhile.
                 if refresh.number >= from.next {
                     overdue.extend(from.pass(now, refresh).into_iter().map(|refresh| (edge, refresh)));
                 }
@@ -81,13 +81,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_claim_waits_for_the_one_before_it_but_not_for_long() {
+    fn a_refresh_waits_for_the_one_before_it_but_not_for_long() {
         let (mut sequence, edge) = (Sequence::default(), RelayId { site: SiteId(0), index: 0 });
         let mut take = |number| {
             let passed = sequence.take(Instant(0), edge, Refresh { number, ..Refresh::default() });
             passed.iter().map(|refresh| refresh.number).collect::<Vec<_>>()
         };
         assert_eq!([0, 2, 1, 4].map(&mut take), [vec![0], vec![], vec![1, 2], vec![]]);
-        assert_eq!([Span::ZERO, PATIENCE].map(|wait| sequence.overdue(Instant(0) + wait).len()), [0, 1]);
+        assert_eq!(
+            [Span::ZERO, REORDER_TIMEOUT].map(|wait| sequence.overdue(Instant(0) + wait).len()),
+            [0, 1]
+        );
     }
 }

@@ -1,8 +1,8 @@
 //! Load shedding: which calls must leave a link that carries less than they need.
 //!
-//! The link's gateways name a threshold, and each call compares it with its own hash bucket. So only the excess
-//! moves, the same calls move whoever is asked, and nobody has to count or coordinate them. A call under the
-//! threshold that has no other path stays, and cuts its video to the minimum rate.
+//! The link's gateways publish a threshold, and each call compares it with its own hash bucket. Only the excess moves,
+//! every relay picks the same calls, and no coordination is needed. A call under the threshold that has no other path
+//! stays, and cuts its video to the minimum rate.
 
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Rate, Span};
@@ -11,29 +11,29 @@ use wire::{Instant, Rate, Span};
 pub const BANDS: usize = 20;
 const BAND_PERCENT: u8 = (100 / BANDS) as u8;
 
-/// The shares of the available rate above which more calls leave, to which they bring the load, and up to which they
-/// may come back. The gaps between them keep a noisy estimate from moving any call twice.
+/// Shares of the available rate: above the first more calls are shed, shedding aims at the second, and calls may return
+/// up to the third. This hysteresis keeps a noisy estimate from moving a call twice.
 const TOO_FULL: f64 = 0.97;
 const FILL: f64 = 0.88;
 const FILL_ON_RETURN: f64 = 0.75;
 
-/// What is left of a video stream at the minimum rate, roughly.
+/// The approximate share of a video stream's bandwidth that remains at the minimum rate.
 const MINIMUM_VIDEO: f64 = 0.05;
 
 /// The time for edges to hear of a threshold and act on it. It is not raised again sooner.
 const REACTION: Span = Span::from_millis(400);
 
-/// Calls that have left are taken to end at this rate, so that they don't keep a link closed for ever.
+/// The assumed mean call duration. Shed demand decays at this rate, so that it does not keep a link closed for ever.
 const MEAN_CALL: Span = Span::from_secs(120);
 
-/// The admitted media that wants to cross a link, in kbit/s on the wire, by band of hash buckets.
+/// The offered load of admitted calls on a link, in kbit/s on the wire, by band of hash buckets.
 ///
 /// Among thousands of calls a third of the buckets is a third of the load. Among ten it may be none of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offered {
-    /// What can only move.
+    /// Audio, which can only be moved.
     pub audio: [u32; BANDS],
-    /// What can also be cut.
+    /// Video, which can be moved or cut.
     pub video: [u32; BANDS],
 }
 
@@ -43,7 +43,7 @@ impl Offered {
         usize::from(bucket / BAND_PERCENT)
     }
 
-    /// Both together.
+    /// The sum of two loads.
     pub fn plus(self, other: Self) -> Self {
         self.join(other, u32::saturating_add)
     }
@@ -80,20 +80,20 @@ impl Offered {
 /// A link's load, as its gateways together see it.
 #[derive(Clone, Copy, Debug)]
 pub struct Pressure {
-    /// What wants to cross.
+    /// The offered load.
     pub offered: Offered,
-    /// Whether there is a way round that is quick enough for most calls.
+    /// Whether another path is fast enough for most calls.
     pub can_leave: bool,
-    /// If there is, the audio that is under the threshold and crosses all the same.
+    /// If so, the audio that is under the threshold but still crosses the link.
     pub stuck: Rate,
 }
 
-/// The threshold of one link, while it is limited.
+/// The shedding threshold of one congested link.
 #[derive(Debug, Default)]
 pub struct Shedding {
     percent: u8,
     raised: Option<Instant>,
-    /// What the calls that were shed had been sending then.
+    /// What the shed calls were sending when they were shed.
     departed: Offered,
 }
 
@@ -103,14 +103,14 @@ impl Shedding {
         self.percent
     }
 
-    /// What would want to cross if no call were shed.
+    /// An estimate of the offered load if no call were shed.
     pub fn demand(&self, now: Instant, offered: Offered) -> Offered {
         let away = now - self.raised.unwrap_or(now);
         let still_up = (-(away.0 as f64) / MEAN_CALL.0 as f64).exp();
         offered.join(self.departed, |offered, departed| offered.max((f64::from(departed) * still_up) as u32))
     }
 
-    /// Follows the link's `available` rate.
+    /// Adjusts the threshold to the link's `available` rate.
     pub fn review(
         &mut self,
         now: Instant,
@@ -152,7 +152,7 @@ mod tests {
     }
 
     #[test]
-    fn the_excess_leaves_once_and_comes_back_when_there_is_room_for_it() {
+    fn the_excess_leaves_once_and_comes_back_when_there_is_capacity_for_it() {
         let mut shedding = Shedding::default();
         assert_eq!(percent(&mut shedding, 1, 50.0, even_load(0, true)), 60);
         let later = [(2, 46.0), (3, 55.0), (4, 100.0), (5, 140.0)];
@@ -170,7 +170,7 @@ mod tests {
     }
 
     #[test]
-    fn others_make_room_for_audio_that_could_not_leave() {
+    fn others_make_way_for_audio_that_could_not_leave() {
         let mut shedding = Shedding::default();
         percent(&mut shedding, 1, 50.0, even_load(0, true));
         let stuck = Pressure { stuck: Rate::from_mbps(10.0), ..even_load(12, true) };

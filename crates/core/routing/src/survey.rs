@@ -1,4 +1,4 @@
-//! The site leader's summary of what its site's gateways measure.
+//! How a site leader merges its gateways' link measurements into the site's LSA, with flap damping.
 
 use std::collections::BTreeMap;
 
@@ -10,14 +10,14 @@ use crate::{LinkMetrics, LinkStatus, Lsa};
 /// Gateways report each second, so a reading this old comes from one that has gone.
 const READING_LIFETIME: Span = Span::from_millis(3_500);
 
-/// How long a link is unsettled after it fails. Each further failure doubles it, until a long calm.
+/// The hold-down: how long a link is unsettled after a failure. It doubles with each failure, until a long stable time.
 const FIRST_HOLD: Span = Span::from_secs(5);
 const LONGEST_HOLD: Span = Span::from_secs(80);
 
-/// Getting this much worse counts as failing.
+/// A rise in a link's penalty of more than this counts as a failure.
 const RELAPSE: Span = Span::from_millis(25);
 
-/// ...and one under this much is noise, which would only make every relay work out its paths again.
+/// A change in penalty under this much is noise. Publishing it would only make every relay recompute its paths.
 const NOISE: Span = Span::from_micros(1_250);
 
 #[derive(Debug, Default)]
@@ -30,7 +30,7 @@ struct Link {
     unsettled_until: Instant,
 }
 
-/// The site's links, as its gateways last read them.
+/// The latest readings of each of the site's links, and the metrics published from them.
 #[derive(Debug, Default)]
 pub struct Survey {
     links: BTreeMap<SiteId, Link>,
@@ -38,7 +38,7 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Carries on from what an earlier site leader published.
+    /// Starts from the LSA that the previous site leader published.
     pub fn resume(now: Instant, lsa: &Lsa) -> Self {
         let link = |&published: &LinkMetrics| {
             let hold = if published.link_status == LinkStatus::Unsettled { FIRST_HOLD } else { Span::ZERO };
@@ -50,7 +50,7 @@ impl Survey {
         }
     }
 
-    /// Takes a reading. If it is bad news, returns the other gateways, who should look for themselves.
+    /// Records a reading. If it shows a failure, returns the gateways that have not reported one, and should check.
     pub fn record(&mut self, now: Instant, gateway: RelayId, reading: Reading) -> Vec<RelayId> {
         let link = self.links.entry(reading.far).or_default();
         let before = link.readings.insert(gateway, (reading, now));
@@ -64,9 +64,9 @@ impl Survey {
         unaware.map(|(&other, _)| other).collect()
     }
 
-    /// Brings the row up to date, and says whether it must be published at once.
+    /// Updates the published metrics, and returns whether an LSA must be sent at once.
     ///
-    /// `credit` ranks the gateways and what each says (less is better, `None` is silent); only the best are believed.
+    /// `credit` ranks each gateway's reading (lower is better, `None` if it is silent). Only the best rank is used.
     pub fn update(
         &mut self,
         now: Instant,
@@ -99,7 +99,7 @@ impl Survey {
         self.next_verdict.unwrap_or(Instant::NEVER)
     }
 
-    /// The row, by far site.
+    /// The metrics for the site's LSA, indexed by far site.
     pub fn all_link_metrics(&self) -> Vec<LinkMetrics> {
         let sites = self.links.last_key_value().map_or(0, |(last, _)| last.index() + 1);
         let published =
@@ -109,14 +109,15 @@ impl Survey {
 }
 
 impl Link {
-    /// When its trouble will have outlasted a stall. News of a failure moves every call, and can't be taken back.
+    /// The earliest time at which the link may be declared down. The failure must outlast a stall, because announcing
+    /// it moves every call and cannot be undone.
     fn verdict(&mut self, now: Instant) -> Instant {
         let is_failing = self.readings.values().any(|(reading, _)| !reading.link_metrics.works());
         self.failing_since = is_failing.then(|| self.failing_since.unwrap_or(now));
         self.failing_since.unwrap_or(now) + STALL
     }
 
-    /// A link is down only when no gateway can cross it: evict slowly.
+    /// Merges the gateways' readings. A link is down only when no gateway can cross it.
     fn merge(
         &self,
         credit: impl Fn(RelayId, LinkMetrics) -> Option<u8>,
@@ -170,7 +171,7 @@ mod tests {
     struct Site(Survey);
 
     impl Site {
-        /// Gateway `index` reads the link at `second`; gives the standing that is then published.
+        /// Gateway `index` measures the link at `second`. Returns the link status that is then published.
         fn reads(&mut self, second: u64, index: u8, up: bool) -> LinkStatus {
             let now = Instant(second * 1_000_000);
             let link_status = self.reads_at(now, index, up);

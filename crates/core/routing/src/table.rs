@@ -1,30 +1,30 @@
-//! Every relay's copy of the world's link state: one row for each site, written only by that site.
+//! The link-state database that every relay keeps: one LSA for each site, written only by that site.
 
 use serde::{Deserialize, Serialize};
 use wire::{Path, RelayId, SiteId, Span};
 
 use crate::{LinkMetrics, LinkStatus, Reading};
 
-/// What one site says of its links.
+/// A link-state advertisement: one site's metrics for each of its links.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lsa {
-    /// Who says so.
+    /// The advertising site.
     pub site: SiteId,
-    /// Grows with each sequence number. It is 0 until the site has been heard from.
+    /// The sequence number, which grows with each update. It is 0 until the site has been heard from.
     pub seq: u64,
-    /// By the far site's number.
+    /// The metrics, indexed by far site.
     pub links: Vec<LinkMetrics>,
 }
 
 impl Lsa {
-    /// The sequence number that `author` writes after `last`. Two relays that both take themselves for the site leader
-    /// never write the same one, so a difference is never applied to a row that it was not taken from.
+    /// The sequence number that `author` uses after `last`. Two relays that both believe they are the site leader never
+    /// use the same number, so a delta is never applied to the wrong LSA.
     pub fn seq_after(last: u64, author: RelayId) -> u64 {
         (last | u64::from(u8::MAX)).saturating_add(1 + u64::from(author.index))
     }
 }
 
-/// The difference between two sequence numbers of a row, which is how link state travels inside a site.
+/// The difference between two versions of an LSA. Link state travels inside a site in this form.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delta {
     site: SiteId,
@@ -35,7 +35,7 @@ pub struct Delta {
 }
 
 impl Delta {
-    /// Whether it is the next step for one who holds this `seq` of `site`'s row.
+    /// Whether this delta applies to version `seq` of `site`'s LSA.
     pub fn follows(&self, site: SiteId, seq: u64) -> bool {
         (self.site, self.base) == (site, seq)
     }
@@ -46,13 +46,13 @@ impl Delta {
 pub struct Change {
     /// Its near and far site.
     pub link: (SiteId, SiteId),
-    /// What it was.
+    /// The old metrics.
     pub was: LinkMetrics,
-    /// What it is.
+    /// The new metrics.
     pub is: LinkMetrics,
 }
 
-/// The rows.
+/// The link-state database: the latest LSA of every site.
 #[derive(Clone, Debug, Default)]
 pub struct Table {
     lsas: Vec<Lsa>,
@@ -68,34 +68,34 @@ impl Table {
         table
     }
 
-    /// Makes room for new sites.
+    /// Adds empty LSAs for new sites.
     pub fn grow(&mut self, sites: usize) {
         let blank = |site| Lsa { site: SiteId(site as u8), ..Lsa::default() };
         self.lsas.extend((self.lsas.len()..sites).map(blank));
         self.version += 1;
     }
 
-    /// Changes whenever a path might, so that what is worked out from the table can be kept until then.
+    /// A counter that changes whenever a path might, for invalidating caches.
     pub fn version(&self) -> u64 {
         self.version
     }
 
-    /// Every row, by site.
+    /// Every LSA, indexed by site.
     pub fn lsas(&self) -> &[Lsa] {
         &self.lsas
     }
 
-    /// The sequence number held of `site`'s row.
+    /// The sequence number of the stored LSA of `site`.
     pub fn seq(&self, site: SiteId) -> u64 {
         self.lsas.get(site.index()).map_or(0, |lsa| lsa.seq)
     }
 
-    /// What `from` says of its link to `to`.
+    /// The metrics that `from` advertises for its link to `to`.
     pub fn said(&self, from: SiteId, to: SiteId) -> LinkMetrics {
         self.lsas.get(from.index()).and_then(|lsa| lsa.links.get(to.index())).copied().unwrap_or_default()
     }
 
-    /// The link as media should see it: bad news from either end counts, whichever arrives first.
+    /// The metrics to route media by: the link is down or unsettled if either end says so.
     pub fn link(&self, from: SiteId, to: SiteId) -> LinkMetrics {
         let mut link = self.said(from, to);
         match self.said(to, from).link_status {
@@ -106,12 +106,12 @@ impl Table {
         link
     }
 
-    /// One way along `path`.
+    /// The one-way latency of `path`.
     pub fn delay(&self, path: &Path) -> Span {
         path.links().map(|(from, to)| self.said(from, to).delay()).sum()
     }
 
-    /// Whether `lsa` says anything that can't wait.
+    /// Whether `lsa` has a change that must be sent on at once.
     pub fn is_urgent(&self, lsa: &Lsa) -> bool {
         let mut links = (0..=u8::MAX).map(SiteId).zip(&lsa.links);
         links.any(|(far, &is)| {
@@ -120,7 +120,7 @@ impl Table {
         })
     }
 
-    /// Takes a whole row if it is news, and returns the difference that it made.
+    /// Stores `lsa` if it is newer than the stored one, and returns the difference.
     pub fn insert(&mut self, lsa: &Lsa) -> Option<Delta> {
         let held = self.lsas.get(lsa.site.index()).filter(|held| held.seq < lsa.seq)?;
         let far_sites = (0..=u8::MAX).map(SiteId).take(lsa.links.len().max(held.links.len()));
@@ -133,7 +133,7 @@ impl Table {
         Some(delta)
     }
 
-    /// Takes a difference. It returns false if an earlier one was missed, and the whole row is needed.
+    /// Applies a delta. Returns false if an earlier one was missed, and the whole LSA is needed.
     pub fn apply(&mut self, delta: &Delta) -> bool {
         let sites = self.lsas.len();
         let Some(lsa) = self.lsas.get_mut(delta.site.index()) else { return true };
@@ -159,7 +159,7 @@ impl Table {
         true
     }
 
-    /// The changes since this was last called, but for load, and for links that were simply found working.
+    /// The changes since the last call, except changes of load and first reports of working links.
     pub fn take_changes(&mut self) -> Vec<Change> {
         std::mem::take(&mut self.changes)
     }
@@ -203,7 +203,7 @@ mod tests {
     }
 
     #[test]
-    fn a_relay_that_misses_a_delta_knows_that_it_needs_the_row() {
+    fn a_relay_that_misses_a_delta_knows_that_it_needs_the_lsa() {
         let (mut leader, mut member) = (Table::new(3), Table::new(3));
         let [first, second, third] =
             [lsa(1, [10, 20]), lsa(2, [11, 20]), lsa(5, [11, 25])].map(|lsa| leader.insert(&lsa).unwrap());

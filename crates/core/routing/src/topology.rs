@@ -1,10 +1,10 @@
-//! What the directory says of each link, in the form that a path search needs: its width, price and shared risks.
+//! The links' static attributes, in the form that a path search needs: capacity, price and shared risks.
 
 use std::sync::Arc;
 
 use wire::{Directory, Path, Rate, SiteId, Span};
 
-/// The delay that is worth taking to save one unit of a byte's price.
+/// The extra latency worth accepting to save one unit of price.
 const PRICE_UNIT: Span = Span::from_millis(8);
 
 /// The facts about links that do not change until the directory does.
@@ -29,7 +29,7 @@ impl Topology {
         self.directory.has_link(a, b)
     }
 
-    /// How many times a link would fit in the wide links around it, less one: 0 for most links.
+    /// How many times the link's capacity fits in its reference bandwidth, less one: 0 for most links.
     pub(crate) fn narrowness(&self, from: SiteId, to: SiteId) -> u64 {
         self.narrowness.get(from.index() * self.sites + to.index()).copied().unwrap_or(0).into()
     }
@@ -42,7 +42,7 @@ impl Topology {
         Span(bits * 1_000_000 / self.directory.capacity(from, to).0.max(1))
     }
 
-    /// A link's price, as a delay. It is nothing in a directory that gives no prices.
+    /// A link's price, as a latency. It is zero if the directory gives no prices.
     pub(crate) fn price(&self, from: SiteId, to: SiteId) -> Span {
         if self.directory.prices.is_empty() {
             return Span::ZERO;
@@ -60,9 +60,10 @@ impl Topology {
     }
 }
 
-/// As in OSPF, a link is measured against a reference bandwidth. That is the widest link that both of its ends
-/// have, so that one very wide link makes no other look narrow. It is at least what a typical site has, so
-/// that a site with only narrow links does not attract transit.
+/// Computes every link's narrowness. As in OSPF, a link is compared with a reference bandwidth.
+///
+/// The reference is the lesser of its two ends' widest links, so that one very wide link makes no other look narrow. It
+/// is at least that of a typical site, so that a site with only narrow links does not attract transit.
 fn narrowness(directory: &Directory, sites: usize) -> Vec<u8> {
     let ids = || (0..=u8::MAX).take(sites).map(SiteId);
     let mut capacity = vec![directory.link_rate; sites * sites];

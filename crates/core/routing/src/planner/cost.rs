@@ -1,32 +1,36 @@
-//! What a link costs, as a delay: its own, and what would be given to avoid its risks.
+//! The routing cost of a link, as a time: its latency plus penalties for loss, length, low capacity, price and
+//! flapping.
 
 use wire::{CallId, Path, SiteId, Span, mix};
 
 use super::Planner;
 use crate::{LinkMetrics, LinkStatus};
 
-/// What crossing a site costs: up to a millisecond of bundling, and one more thing that can fail.
+/// The cost of crossing a site: up to a millisecond of bundling, and one more thing that can fail.
 pub(super) const TRANSIT: Span = Span::from_micros(1_500);
 
-/// A hop can repair a one-way cut unheard if its round trip + 30 ms to detect + 33 ms between video
-/// frames + a detour's extra delay is under 200 ms. Over these one-way delays that chance fades.
+/// The one-way latencies between which the long-hop penalty rises from nothing to its full value.
+///
+/// Fast reroute hides a one-way cut only if RTT + 30 ms to detect + 33 ms between video frames + the detour's extra
+/// latency is under 200 ms. That becomes unlikely over this range.
 const LONG_HOP: [Span; 2] = [Span::from_millis(58), Span::from_millis(72)];
 
-/// A cut in both directions is noticed in half the round trip, so that chance fades only over these.
-/// Such cuts are the commoner, and count for half as much again.
+/// The same range for a cut in both directions, which is detected in half an RTT. Such cuts are more common, so their
+/// penalty is 1.5 times as large.
 const VERY_LONG_HOP: [Span; 2] = [Span::from_millis(100), Span::from_millis(125)];
 
-/// More than any sensible detour, so that a link that has just failed is the last resort.
+/// The penalty for a link in hold-down. It exceeds any sensible detour, so that the link is the last resort.
 const UNSETTLED: Span = Span::from_millis(120);
 
-/// Backups within this much of the best count as equal, so that one cut scatters its calls.
+/// Backups whose costs differ by less than this count as equal, so that a failed link's calls spread over several
+/// paths.
 const SPREAD: Span = Span::from_millis(12);
 
-/// The square of a link's narrowness costs this much. So a link that is a fifth as wide as those around it costs
-/// 0.25 ms, one of a twentieth 6 ms, and one of a hundredth 150 ms: it is used only for want of another.
+/// The penalty for low capacity, multiplied by the square of the link's narrowness. A link with a fifth of the capacity
+/// of those around it costs 0.25 ms, with a twentieth 6 ms, and with a hundredth 150 ms: a last resort.
 const NARROW_LINK: Span = Span::from_micros(16);
 
-/// After so many denials a call counts narrowness eight times over, and no more.
+/// The most refusals that each double a link's narrowness for a call, so the largest factor is eight.
 pub(super) const MOST_CAUTION: u8 = 3;
 
 impl Planner<'_> {
@@ -58,7 +62,7 @@ impl Planner<'_> {
         link.penalty() + TRANSIT + length + self.narrow_cost(from, to, 0) + self.topology.price(from, to)
     }
 
-    /// What a link's narrowness costs. Each step of `caution` makes it seem twice as narrow.
+    /// The penalty for a link's low capacity. Each step of `caution` doubles its narrowness.
     pub(super) fn narrow_cost(&self, from: SiteId, to: SiteId, caution: u8) -> Span {
         NARROW_LINK * (self.topology.narrowness(from, to) << caution.min(MOST_CAUTION)).pow(2)
     }
@@ -68,7 +72,7 @@ pub(super) fn flap_penalty(link: LinkMetrics) -> Span {
     if link.link_status == LinkStatus::Unsettled { UNSETTLED } else { Span::ZERO }
 }
 
-/// A call's own dislike of a site, which is what spreads backups.
+/// A pseudo-random cost of `site` that differs from call to call, to spread backups over near-equal paths.
 pub(super) fn hash_jitter(salt: u64, site: SiteId) -> Span {
     Span(mix(salt, site.0.into()) % SPREAD.0)
 }

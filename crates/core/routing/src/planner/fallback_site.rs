@@ -1,26 +1,26 @@
-//! Where a caller should go while its home site is dark.
+//! Chooses a fallback site: where a caller should attach while every relay at its home site is down.
 
 use wire::{LIFETIME, SiteId, Span};
 
 use super::route::reach;
 use super::{Planner, QUICKER, Trip, USABLE};
 
-/// What is thought of the site at which a caller means to attach while its home is dark.
+/// The verdict on the fallback site that a caller has chosen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FallbackSite {
-    /// The call works from there, or nearly as well as from anywhere.
+    /// The call works from that site, or nearly as well as from any other.
     WillDo,
-    /// This one is better.
+    /// The caller should use this site instead.
     Rather(SiteId),
-    /// Nothing would come in time from there, or from any other.
+    /// Media would miss its deadline from that site and from every other.
     Hopeless,
 }
 
 impl Planner<'_> {
-    /// Compares the site that a caller has `chosen`, for while its home `trip.from` is dark, with `others`.
-    /// If the other party has the same home, it goes there too. With no word of the way there, there is no opinion.
+    /// Compares the fallback site that a caller has `chosen` with `others`, while its home `trip.from` is down. If the
+    /// other party has the same home, it is assumed to move there too. Returns `None` if link state is missing.
     ///
-    /// The ways out of home are taken from its own last word, since nobody else can measure them in the dark.
+    /// Latencies from the home site come from its last LSA, since nobody can measure them while it is down.
     pub fn fallback_site(
         &self,
         trip: Trip,
@@ -33,7 +33,7 @@ impl Planner<'_> {
         };
         let there = |site| link(trip.from, site);
         let is_local = trip.from == trip.to;
-        // A call that has not begun can still be choosy.
+        // A call that is not yet admitted has a stricter latency limit.
         let limit = |least| if trip.admitted { USABLE } else { reach(least).min(USABLE) };
         // The usual case needs no search.
         let (way, onward) = (there(chosen)?, if is_local { there(chosen) } else { link(chosen, trip.to) });

@@ -1,9 +1,9 @@
-//! An edge's questions about paths, and the search that answers them all.
+//! Path computation at an edge: the constrained shortest-path search on which the rest of this folder builds.
 
 mod cost;
 mod fallback_site;
+mod primary_and_backup;
 mod review;
-mod route;
 mod trees;
 
 use wire::{CallId, MAX_AGE, Path, SiteId, Span};
@@ -12,16 +12,16 @@ use self::cost::{TRANSIT, flap_penalty, hash_jitter};
 pub use self::fallback_site::FallbackSite;
 use crate::{Table, Topology, Tree};
 
-/// From caller to caller: 300 ms, less some jitter. A slower path is no use to a new call.
+/// The most caller-to-caller latency for a usable call: 300 ms, less some jitter. New calls avoid slower paths.
 const USABLE: Span = Span::from_millis(290);
 
-/// A path that is too slow is left for one that is this much quicker, even if that one is too slow too.
+/// A call leaves a path that is too slow for one that is this much faster, even if that one is also too slow.
 const QUICKER: Span = Span::from_millis(8);
 
-/// 200 ms, less 33 between video frames, and a little for the new path's queues.
+/// The largest step up in latency that causes no 200 ms gap, allowing 33 ms between video frames and some queueing.
 const LONGEST_STEP: Span = Span::from_millis(140);
 
-/// A call's journey.
+/// One direction of a call, as the input to a path search.
 #[derive(Clone, Copy, Debug)]
 pub struct Trip {
     /// The call.
@@ -32,27 +32,27 @@ pub struct Trip {
     pub to: SiteId,
     /// An admitted call may use a congested link that does not shed it. A new one may not.
     pub admitted: bool,
-    /// The delay of both access legs, which is not the overlay's to spend.
+    /// The latency of both access legs, which the overlay cannot reduce.
     pub access: Span,
-    /// The size of its bursts. On a thin link a key frame is worth a thousand miles.
+    /// The size of its bursts (key frames). On a slow link, sending one can take longer than propagation.
     pub burst_bits: u64,
-    /// How many of its requests were denied in a row. Each makes it keener on wide links.
+    /// How many of its reservation requests in a row were refused. Each increases its preference for wide links.
     pub denials: u8,
 }
 
-/// A table, and a taste in paths.
+/// Computes paths from the link-state database and the routing policy.
 #[derive(Clone, Copy)]
 pub struct Planner<'a> {
     /// The link state.
     pub table: &'a Table,
-    /// The links' widths, prices and risks.
+    /// The links' capacities, prices and shared risks.
     pub topology: &'a Topology,
-    /// How much extra delay is worth taking to avoid a hop that is too long to repair unheard.
+    /// The extra latency worth accepting to avoid a hop that is too long to fail over without a gap.
     pub long_hop_cost: Span,
 }
 
 impl Planner<'_> {
-    /// The best path on which anything would arrive in time, whatever room it has.
+    /// The best path on which media would meet its deadline, ignoring reservations.
     pub fn any_path(&self, trip: Trip) -> Option<Path> {
         let quickest = || self.quickest(trip, |_, _| true);
         // An admitted caller may yet shorten its access leg by changing edge.
@@ -71,7 +71,7 @@ impl Planner<'_> {
         path.links().map(move |(from, to)| self.topology.time_to_send(trip.burst_bits, from, to))
     }
 
-    /// The cheapest `open` path, or the quickest if the cheapest takes longer than `limit`.
+    /// The cheapest path over `open` links if it takes at most `limit`, or else the fastest if that does.
     fn search(
         &self,
         trip: Trip,
@@ -82,7 +82,7 @@ impl Planner<'_> {
         let hash_jitter =
             |to| salt.filter(|_| to != trip.to).map_or(Span::ZERO, |salt| hash_jitter(salt, to));
         let in_time = |path: &Path| self.journey(trip, path) <= limit;
-        // A denial shows that the narrow links on the way are full, and there are too many of them to try each.
+        // A refusal suggests that the narrow links on the way are full, and there are too many to try one by one.
         let caution = |from, to| self.narrow_cost(from, to, trip.denials) - self.narrow_cost(from, to, 0);
         let cost = |from, to| {
             let link = self.table.link(from, to);

@@ -1,14 +1,14 @@
-//! Whether a call should stay on the path that it has.
+//! Checks on a call's current path, which decide whether the call should move.
 
 use wire::{CallId, LIFETIME, Path, SiteId, Span, VIDEO_AGE};
 
 use super::{LONGEST_STEP, Planner, QUICKER, Trip, USABLE};
 use crate::LinkStatus;
 
-/// Beyond this, one queue or one hop's doubt about its clock makes packets late.
+/// Latency above which one queue, or the error in one hop's clock offset, makes packets late.
 const TIMELY: Span = Span::from_millis(350);
 
-/// The sum of its links' losses at which a path is no use, whatever room it has. Link state tells at most 31% of one.
+/// The summed link loss at which a path is useless, whatever its capacity. An LSA can report at most 31% for one link.
 const BEYOND_REPAIR: f32 = 0.3;
 
 impl Planner<'_> {
@@ -17,8 +17,8 @@ impl Planner<'_> {
         path.links().any(|(from, to)| call.hash_bucket() < self.table.said(from, to).shed)
     }
 
-    /// Whether a call should leave a path that works for another. A step up in delay is heard as a gap, so a
-    /// long one is taken only from a link that has room for no call.
+    /// Whether a call may move from a working path to another. A step up in latency is heard as a gap, so a large step
+    /// is allowed only to leave a link that sheds every call.
     pub fn may_step(&self, from: &Path, to: &Path) -> bool {
         self.table.delay(to) <= self.table.delay(from) + LONGEST_STEP
             || from.links().any(|(near, far)| self.table.said(near, far).shed == 100)
@@ -36,7 +36,7 @@ impl Planner<'_> {
             && self.any_path(trip).is_some_and(|best| self.table.delay(&best) + QUICKER < delay)
     }
 
-    /// Whether much or all of what takes `path` comes too late to be delivered.
+    /// Whether much or all of the media on `path` would miss its deadline.
     pub fn is_late(&self, trip: Trip, path: &Path) -> bool {
         self.table.delay(path) + trip.access > TIMELY
     }
@@ -46,7 +46,7 @@ impl Planner<'_> {
         self.table.delay(path) + trip.access > VIDEO_AGE
     }
 
-    /// Whether `path` is late, and more would come in time on another.
+    /// Whether `path` is late, and a faster path would meet the deadline.
     pub fn is_needlessly_late(&self, trip: Trip, path: &Path) -> bool {
         let is_better = |best: Path| {
             let delay = self.table.delay(&best);
@@ -55,7 +55,7 @@ impl Planner<'_> {
         self.is_late(trip, path) && self.any_path(trip).is_some_and(is_better)
     }
 
-    /// Whether `path` loses more than repair can make up, and a much sounder one exists.
+    /// Whether `path` loses more than repair can recover, and a path with much less loss exists.
     pub fn is_needlessly_lossy(&self, trip: Trip, path: &Path) -> bool {
         let loss = |path: &Path| path.links().map(|(from, to)| self.table.said(from, to).loss()).sum::<f32>();
         let is_sounder =

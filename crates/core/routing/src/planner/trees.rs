@@ -1,4 +1,4 @@
-//! Paths from one site to all the others, for what reserves no room: signals and detours.
+//! Shortest-path trees for traffic that has no reservation: signals and fast-reroute detours.
 
 use wire::{Path, SiteId, Span};
 
@@ -6,23 +6,24 @@ use super::Planner;
 use super::cost::{MOST_CAUTION, TRANSIT, flap_penalty, hash_jitter};
 use crate::{LinkStatus, Tree};
 
-/// A detour avoids the whole site beyond the silent link if that costs less than this.
+/// A detour also avoids the site beyond the silent link (node protection) if that costs less than this.
 const SUSPECT_SITE: Span = Span::from_millis(40);
 
-/// A detour takes a link that may have failed with the silent one only if any other would be too late.
+/// The penalty for a link that shares a risk with the silent one: used only if every other path would be too late.
 const SHARED_RISK: Span = Span::from_millis(400);
 
-/// Signals try a link that nobody has reported on only if no known path will do. That is how link state starts.
+/// The cost for signals of a link that is not yet reported. They use it only if no known path exists, which bootstraps
+/// link state.
 const UNKNOWN_LINK: Span = Span::from_secs(10);
 
 impl Planner<'_> {
-    /// The best paths from `root`, whatever room they have.
+    /// The best paths from `root`, ignoring reservations.
     pub fn best(&self, root: SiteId) -> Tree {
         Tree::grow(self.table, root, None, |from, to| self.cost_of_joining(from, to))
     }
 
-    /// The paths for signals. They trust only each link's near end, since after a partition the far
-    /// end's row is stale, and news of the healing has to cross that very link.
+    /// The paths for signals. They use only the near end's report of each link: after a partition the far end's LSA is
+    /// stale, and the new one has to cross that same link.
     pub fn for_signals(&self, root: SiteId) -> Tree {
         Tree::grow(self.table, root, None, |from, to| {
             let link = self.table.said(from, to);
@@ -35,10 +36,10 @@ impl Planner<'_> {
         })
     }
 
-    /// The quickest ways from `root` round its link to `beyond`, and round the others that it knows
-    /// to be `closed`. Variant 0 is the quickest, and each later one is more willing to go out of its way.
+    /// The fast-reroute paths from `root` that avoid its link to `beyond`, and its links to sites that are `closed`.
+    /// Variant 0 is the best, and each later variant accepts a longer path.
     ///
-    /// A detour takes a whole link's traffic with nothing reserved, so it keeps to wide links.
+    /// A detour carries a whole link's traffic without a reservation, so it prefers wide links.
     pub fn detours(
         &self,
         root: SiteId,
@@ -53,8 +54,9 @@ impl Planner<'_> {
             open.then(|| {
                 let site = if to == beyond { SUSPECT_SITE } else { Span::ZERO };
                 let risk = if shares_risk(from, to) { SHARED_RISK } else { Span::ZERO };
-                let doubts = site + risk + flap_penalty(link) / 4 + self.narrow_cost(from, to, MOST_CAUTION);
-                link.penalty() + TRANSIT + doubts + hash_jitter(variant, from) * variant
+                let penalties =
+                    site + risk + flap_penalty(link) / 4 + self.narrow_cost(from, to, MOST_CAUTION);
+                link.penalty() + TRANSIT + penalties + hash_jitter(variant, from) * variant
             })
         })
     }

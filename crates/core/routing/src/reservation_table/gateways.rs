@@ -1,8 +1,8 @@
 //! Keeps reservations within what each single gateway can send.
 //!
-//! A site's ledger counts its relays together, but a link's calls cross only that link's gateways. One relay that
-//! serves several busy links can be full while the site is not. Its links then take no more, and new calls are
-//! routed over the site's other links.
+//! A site's ledger sums all its relays, but a link's calls cross only that link's gateways. A relay that serves several
+//! busy links can be full while the site is not. Its links then refuse reservations, and new calls are routed over the
+//! site's other links.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use super::ReservationTable;
 use crate::bandwidth_model::FILL;
 use crate::{BandwidthModel, Demand, Gateways, Resource, SiteBandwidthModel, Table};
 
-/// What the ledgers put on one relay as a gateway.
+/// The bandwidth reserved through one relay as a gateway.
 #[derive(Clone, Copy, Default)]
 struct GatewayLoad {
     primary: Rate,
@@ -21,7 +21,7 @@ struct GatewayLoad {
 }
 
 impl ReservationTable {
-    /// Works out afresh how much each of `site`'s `links` may hold before one of its gateways is full.
+    /// Recomputes how much can be reserved on each of `site`'s `links` before one of its gateways is full.
     pub fn limit_by_gateways<'a>(
         &mut self,
         site: SiteId,
@@ -37,8 +37,8 @@ impl ReservationTable {
         if in_use.iter().all(|(.., gateways)| gateways.whole_site) {
             return self.gateway_limits.clear();
         }
-        // A link's two directions are alike, and a site's bandwidth model counts each stream twice. So it gives a link's
-        // gateways' whole work: sending one direction across, and passing the other on.
+        // A link's two directions carry about the same, and a site's bandwidth model counts each stream twice. It
+        // therefore gives the gateways' whole work: sending one direction across, and forwarding the other.
         let bandwidth_model = SiteBandwidthModel::of(directory, site).site;
         let mut loads = BTreeMap::<RelayId, GatewayLoad>::new();
         for &(_, total, gateways) in &in_use {

@@ -1,13 +1,14 @@
-//! A site leader's ledgers: one for its site's relays, and one for each link out of the site.
+//! Admission control: a site leader grants or refuses each reservation here, in [`ReservationTable::request`].
 //!
-//! Room is first *granted* to one leg for a few seconds, and then *claimed* by that leg's edge along
-//! with all its others. A leg that changes edge has a grant again meanwhile. Both lapse unless repeated, so
-//! whatever vanishes gives its room back.
+//! The table has one ledger for the site's relays, and one for each link out of the site. Bandwidth is first *granted*
+//! to one leg for a few seconds. The leg's edge then *refreshes* it, summed with that of its other legs. A leg that
+//! changes edge holds a grant again during the move. Grants and refreshes are soft state: they expire unless repeated,
+//! so the bandwidth of a failed edge or call is freed.
 
 mod gateways;
 #[cfg(test)]
 mod tests;
-mod unheard;
+mod warm_up;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,54 +18,54 @@ use wire::{Directory, Instant, Leg, Rate, RelayId, SiteId, Span};
 use crate::sequence::Sequence;
 use crate::{BandwidthModel, Demand, REFRESH, Refresh, ReservationRequest, Resource, Shortage, Table};
 
-/// Three refreshes may be lost before a claim lapses.
+/// How long a refresh is valid. Three in a row may be lost before the reservation expires.
 const REFRESH_LIFETIME: Span = Span(REFRESH.0 * 9 / 2);
 
-/// Long enough for the answer, the news to the far edge, and two tries at its claim.
+/// How long a grant is valid: enough for the reply, the signal to the far edge, and two tries at its refresh.
 const GRANT_LIFETIME: Span = Span(REFRESH.0 * 3);
 
-/// A leg makes fewer asks than this while one is on its way. Those of another edge are numbered from anywhere.
+/// A leg makes fewer requests than this while one is in flight. Another edge starts at an unrelated attempt number.
 const REQUESTS_IN_FLIGHT: u32 = 64;
 
-/// One ledger, summed.
+/// The totals of one ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Balance {
-    /// Of what.
+    /// The link or site.
     pub resource: Resource,
-    /// What may be given out.
+    /// The bandwidth that can be reserved.
     pub capacity: Rate,
-    /// What primaries hold.
+    /// The bandwidth reserved by primary paths.
     pub primary: Rate,
-    /// That, plus the backups that the worst single failure would trigger, beyond a site's spare relay.
+    /// That, plus the backups that the worst single failure would activate, less what a site's redundant relay lends.
     pub peak: Rate,
 }
 
 #[derive(Debug)]
 struct Grant {
-    /// The ask that it answers, unless it is kept for a leg between two edges.
+    /// The request that it answers, or `None` if it is kept for a leg that is moving between edges.
     attempt: Option<u32>,
     until: Instant,
     demands: Vec<(Resource, Demand)>,
 }
 
-/// The ledgers of one site.
+/// The reservations on one site's relays and outgoing links.
 #[derive(Debug, Default)]
 pub struct ReservationTable {
     totals: BTreeMap<Resource, Demand>,
     refresh: BTreeMap<(RelayId, Resource), (Demand, Instant)>,
     sequence: Sequence,
-    /// Those that are over half full, or have been since [`Self::find_tight`].
+    /// Resources that are over half full, or have been since [`Self::find_tight`].
     tight: BTreeSet<Resource>,
-    /// All that was granted before the claims had been heard.
+    /// Everything granted during warm-up, before the edges' refreshes had arrived.
     early: BTreeMap<Resource, Demand>,
-    /// The most that each link may hold for its gateways' sake, where that has been worked out.
+    /// The limit that each link's gateways put on its reservations, where one has been computed.
     gateway_limits: BTreeMap<Resource, Rate>,
-    /// Oldest first. A leg may ask for a change before its edge has claimed what it was first granted.
+    /// Each leg's grants, oldest first. A leg may request a change before its edge has refreshed the first grant.
     grants: BTreeMap<Leg, Vec<Grant>>,
 }
 
 impl ReservationTable {
-    /// Whether a later ask of the same leg has been granted. This one has been given up, and must not replace that.
+    /// Whether a later request from the same leg has been granted. If so, this one is stale and must not replace it.
     pub fn is_overtaken(&self, request: &ReservationRequest) -> bool {
         let grants = request.streams().filter_map(|(leg, ..)| self.grants.get(&leg)).flatten();
         grants
@@ -72,7 +73,7 @@ impl ReservationTable {
             .any(|granted| (1..REQUESTS_IN_FLIGHT).contains(&granted.wrapping_sub(request.attempt)))
     }
 
-    /// Grants all that `request` needs at `site`, or nothing.
+    /// Grants all that `request` needs at `site`, or refuses all of it and returns the resources that are full.
     pub fn request(
         &mut self,
         now: Instant,
@@ -115,7 +116,7 @@ impl ReservationTable {
         Err(short)
     }
 
-    /// Takes back what `request` was granted, unless a later attempt has replaced it.
+    /// Revokes what `request` was granted, unless a later attempt has replaced it.
     pub fn withdraw(&mut self, request: &ReservationRequest) {
         for (leg, ..) in request.streams() {
             self.revoke(leg, |_, grant| grant.attempt == Some(request.attempt));
@@ -144,7 +145,7 @@ impl ReservationTable {
                 take_from(&mut self.totals, resource, &old);
             }
         }
-        // A leg is named once for each route that it took up, so a grant that it still waits for stays.
+        // A leg is listed once for each route that it has adopted. Drop only its oldest grant, and keep later ones.
         refresh.settled.into_iter().for_each(|leg| self.revoke(leg, |place, _| place == 0));
         for (leg, held) in refresh.parted {
             self.revoke(leg, |_, _| true);
@@ -158,7 +159,7 @@ impl ReservationTable {
         }
     }
 
-    /// Returns the room of whatever was not repeated in time.
+    /// Frees the grants and reservations that were not refreshed in time.
     pub fn expire(&mut self, now: Instant, site: SiteId, directory: &Directory) {
         for (edge, refresh) in self.sequence.overdue(now) {
             self.record(now, site, edge, refresh, directory);
@@ -185,7 +186,7 @@ impl ReservationTable {
         self.totals.iter().filter(|(_, total)| !total.is_empty()).map(balance).collect()
     }
 
-    /// Takes back those of a leg's grants that are `chosen`, given each with its place in their order.
+    /// Revokes the grants of `leg` that are `chosen`, which is given each grant with its index, oldest first.
     fn revoke(&mut self, leg: Leg, chosen: impl Fn(usize, &Grant) -> bool) {
         for (place, grant) in self.grants.remove(&leg).into_iter().flatten().enumerate() {
             if chosen(place, &grant) {

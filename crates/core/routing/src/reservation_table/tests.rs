@@ -1,4 +1,4 @@
-//! One site leader, and the edges that ask it for room.
+//! Tests of one site leader, and of the edges that request bandwidth from it.
 
 use wire::{CallId, Identity, Member, Party, Path, Route, Secret, Site, VideoRate};
 
@@ -9,7 +9,7 @@ const HERE: SiteId = SiteId(0);
 const NEW: Stream = Stream { video: VideoRate::USUAL, held: None };
 const EDGE: RelayId = RelayId { site: HERE, index: 0 };
 
-/// Site 0's books, in a world whose links each have room for ten video streams.
+/// Site 0's reservation table, in a world where each link has capacity for ten video streams.
 struct Leader(ReservationTable, Directory);
 
 impl Leader {
@@ -42,7 +42,7 @@ fn usual(route: Route) -> Reservation {
     Reservation { route, video: VideoRate::USUAL }
 }
 
-/// An admitted leg's ask to exchange what it `held` for `wanted`.
+/// An admitted leg's request to exchange what it `held` for `wanted`.
 fn exchange(call: u64, held: Reservation, wanted: Reservation) -> ReservationRequest {
     ReservationRequest {
         stream: Stream { video: wanted.video, held: Some(held) },
@@ -63,7 +63,7 @@ fn request(call: u64, route: Route) -> ReservationRequest {
 }
 
 #[test]
-fn backups_share_room_only_if_no_one_failure_needs_both() {
+fn backups_share_bandwidth_only_if_no_one_failure_needs_both() {
     let mut leader = Leader::new();
     assert_eq!(leader.admits(0..99, route(&[0, 1], &[0, 3, 1])), 10);
     assert_eq!(leader.admits(100..106, route(&[0, 2], &[0, 3, 2])), 6);
@@ -72,7 +72,7 @@ fn backups_share_room_only_if_no_one_failure_needs_both() {
     assert_eq!(
         leader.admits(300..399, route(&[0, 3], &[0, 2, 3])),
         0,
-        "the room for backups is not for sale"
+        "primaries may not use the bandwidth reserved for backups"
     );
 }
 
@@ -135,7 +135,7 @@ fn calls_may_return_to_a_link_that_is_full_of_their_own_backups() {
 }
 
 #[test]
-fn asking_for_a_new_backup_before_the_first_claim_keeps_the_primarys_room() {
+fn requesting_a_new_backup_before_the_first_refresh_keeps_the_primarys_bandwidth() {
     let (mut leader, first) = (Leader::new(), route(&[0, 1], &[0, 2, 1]));
     leader.admits(0..1, first);
     let change =
@@ -152,7 +152,7 @@ fn asking_for_a_new_backup_before_the_first_claim_keeps_the_primarys_room() {
 }
 
 #[test]
-fn an_ask_is_overtaken_only_by_a_later_one_from_the_same_edge() {
+fn a_request_is_overtaken_only_by_a_later_one_from_the_same_edge() {
     let (mut leader, route) = (Leader::new(), route(&[0, 1], &[0, 2, 1]));
     leader.admits(0..1, route);
     let is_overtaken = |attempt| leader.0.is_overtaken(&ReservationRequest { attempt, ..request(0, route) });
@@ -170,7 +170,7 @@ fn a_late_withdrawal_leaves_the_next_attempt_alone() {
 }
 
 #[test]
-fn backups_do_not_share_room_if_their_primaries_share_a_cable() {
+fn backups_do_not_share_bandwidth_if_their_primaries_share_a_cable() {
     let mut leader = Leader::new();
     leader.1.risks = [("cable".to_owned(), [(HERE, SiteId(1)), (HERE, SiteId(2))].into())].into();
     assert_eq!(leader.admits(0..6, route(&[0, 1], &[0, 3, 1])), 6);

@@ -1,4 +1,4 @@
-//! What a new site leader may grant before the edges have told it what they hold.
+//! Warm-up: what a new site leader may safely grant before the edges have refreshed their reservations.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,8 +8,10 @@ use super::ReservationTable;
 use crate::{BandwidthModel, Demand, ReservationRequest, Resource, Table};
 
 impl ReservationTable {
-    /// Whether `request` is sure to fit although earlier calls are not yet in these books, given which ledgers the last
-    /// site leader called `tight`. If so, it counts against the quarter of each other one that may be given out thus.
+    /// Whether `request` is sure to fit, although earlier calls are not yet in the table.
+    ///
+    /// It must avoid the resources that the previous leader reported as `tight` (over half full). A quarter of each
+    /// other resource may be granted this way, and a safe request is counted against that quarter.
     pub fn is_safe_unheard(
         &mut self,
         request: &ReservationRequest,
@@ -44,7 +46,7 @@ impl ReservationTable {
         &self.tight
     }
 
-    /// Looks at all ledgers afresh. In between, an ask can only make one tight.
+    /// Recomputes which ledgers are over half full. Between calls, requests can only add to the set.
     pub fn find_tight(&mut self, directory: &Directory, table: &Table) {
         let is_tight =
             |(it, total): &(&Resource, &Demand)| BandwidthModel::of(**it, directory, table).is_tight(total);

@@ -1,4 +1,4 @@
-//! Picks a call's primary and its backup, among the links that have room.
+//! Chooses a call's primary path and its disjoint backup path, over links that have free capacity.
 
 use wire::access::Reason;
 use wire::{MAX_AGE, Path, Route, SiteId, Span};
@@ -6,34 +6,36 @@ use wire::{MAX_AGE, Path, Route, SiteId, Span};
 use super::{LONGEST_STEP, Planner, Trip, USABLE};
 use crate::Resource;
 
-/// A call that finds the best path full is not sent on a slower one than this. Links that are nearly full
-/// have queues, above all while a failure is being repaired, and those must fit under 300 ms too.
+/// The most latency for a call that overflows from a full best path. Nearly full links have queues, above all during a
+/// failover, and those must also fit under 300 ms.
 const OVERFLOW_REACH: Span = Span::from_millis(255);
 
-/// A link is thin if one call's burst holds it up for this long.
+/// A link is thin if one call's burst occupies it for this long.
 const THIN: Span = Span::from_millis(20);
 
-/// A link that sheds calls though it carries less than this of its capacity is not full, but out of order.
+/// A link that sheds calls while its load is below this share of its capacity is faulty, not full.
 const OUT_OF_ORDER: f32 = 0.1;
 
-/// How many primaries are tried in search of one whose backup has room.
+/// How many primaries are tried to find one whose backup has capacity.
 const PRIMARIES: usize = 4;
 
-/// The longest journey for a call whose quickest takes `least`. The wait for its first packet is a step up in delay too.
+/// The latency limit for a call whose fastest path takes `least`. The wait for the first packet counts as a step up in
+/// latency too.
 pub(super) fn reach(least: Span) -> Span {
     least.max(OVERFLOW_REACH.min(least + LONGEST_STEP))
 }
 
 impl Planner<'_> {
-    /// The best route that needs nothing known to be `full`: as a primary (`None`), or as the backup
-    /// of the given primary.
+    /// The best route that avoids every resource known to be `full`, or the reason to refuse the call.
+    ///
+    /// `full` is given `None` for use by a primary, or the primary path for use by its backup.
     pub fn route(&self, trip: Trip, full: impl Fn(Resource, Option<&Path>) -> bool) -> Result<Route, Reason> {
         let best = self.any_path(trip).ok_or(Reason::Unreachable)?;
         if [trip.from, trip.to].iter().any(|&site| full(Resource::Site(site), None)) {
             return Err(Reason::Capacity);
         }
         let least = self.journey(trip, &best);
-        // The way is short enough, but its links are too thin for this call's key frames to be in time.
+        // The path is short enough, but its links are too slow to deliver this call's key frames in time.
         if !trip.admitted
             && self.bursts(trip, &best).any(|burst| burst >= THIN)
             && least > USABLE
@@ -41,13 +43,14 @@ impl Planner<'_> {
         {
             return Err(Reason::Capacity);
         }
-        // The cheapest path may be a long way round a link that has only just come back.
+        // The cheapest path may be a long way round a link in hold-down, so also consider the fastest.
         let quickest = self.quickest(trip, |_, _| true).filter(|_| !trip.admitted);
         let limit = reach(quickest.map_or(least, |path| least.min(self.journey(trip, &path))));
         let mut tried = Vec::new();
         for _ in 0..PRIMARIES {
-            let open =
-                |from, to| !tried.contains(&(from, to)) && self.has_room(trip, from, to, |r| full(r, None));
+            let open = |from, to| {
+                !tried.contains(&(from, to)) && self.has_capacity(trip, from, to, |r| full(r, None))
+            };
             let primary = self.search(trip, limit, None, open).ok_or(Reason::Capacity)?;
             if let Ok(backup) = self.backup(trip, &primary, &full) {
                 return Ok(Route { primary, backup });
@@ -57,8 +60,10 @@ impl Planner<'_> {
         Err(Reason::Capacity)
     }
 
-    /// A backup for `primary`: `Ok(None)` if the world has none, and an error if it has no room for one.
-    /// It shares no risk with the primary, unless every other path does.
+    /// Chooses a backup path for `primary`. It shares no link with the primary, and avoids the primary's shared-risk
+    /// link groups and transit sites where it can.
+    ///
+    /// Returns `Ok(None)` if no second path exists, and an error if one exists but lacks capacity.
     pub fn backup(
         &self,
         trip: Trip,
@@ -93,13 +98,13 @@ impl Planner<'_> {
         other_link: impl Fn(SiteId, SiteId) -> bool,
     ) -> Result<Option<Path>, Reason> {
         let other_site = |to| !primary.transit().contains(&to);
-        let roomy =
-            |from, to| other_link(from, to) && self.has_room(trip, from, to, |r| full(r, Some(primary)));
+        let available =
+            |from, to| other_link(from, to) && self.has_capacity(trip, from, to, |r| full(r, Some(primary)));
         let salt = Some(trip.call.0);
         let found = self
-            .search(trip, USABLE, salt, |from, to| roomy(from, to) && other_site(to))
-            .or_else(|| self.search(trip, MAX_AGE, salt, roomy));
-        // A link goes on shedding for many seconds after its trouble. A new call would not be refused if it were down.
+            .search(trip, USABLE, salt, |from, to| available(from, to) && other_site(to))
+            .or_else(|| self.search(trip, MAX_AGE, salt, available));
+        // A faulty link keeps shedding for many seconds. Treat it as down, which is no reason to refuse a new call.
         let is_live = |from, to| other_link(from, to) && (trip.admitted || !self.is_out_of_order(from, to));
         match found {
             None if self.search(trip, MAX_AGE, None, is_live).is_some() => Err(Reason::Capacity),
@@ -112,7 +117,7 @@ impl Planner<'_> {
         ways.iter().any(|way| way.shed > 0 && way.load() < OUT_OF_ORDER)
     }
 
-    fn has_room(&self, trip: Trip, from: SiteId, to: SiteId, full: impl Fn(Resource) -> bool) -> bool {
+    fn has_capacity(&self, trip: Trip, from: SiteId, to: SiteId, full: impl Fn(Resource) -> bool) -> bool {
         let uncongested = if trip.admitted {
             self.table.said(from, to).shed <= trip.call.hash_bucket()
         } else {
@@ -155,7 +160,7 @@ mod tests {
         Planner { table, topology, long_hop_cost: Span::from_millis(20) }.route(trip(call), full)
     }
 
-    /// What `request` gets from a planner of the ocean, once `change` has been made to its directory.
+    /// Calls `request` with a planner for the `ocean` table, after applying `change` to its directory.
     fn on_ocean<T>(change: impl FnOnce(&mut Directory), request: impl FnOnce(Planner) -> T) -> T {
         request(Planner { table: &ocean(), topology: &Topology::of(5, change), long_hop_cost: Span::ZERO })
     }
@@ -179,10 +184,10 @@ mod tests {
     }
 
     #[test]
-    fn a_dear_link_is_left_for_a_cheaper_way_that_is_little_longer() {
+    fn an_expensive_link_is_left_for_a_cheaper_way_that_is_little_longer() {
         let primary = |price| {
-            let dear = |it: &mut Directory| it.prices = [(link(0, 1), price)].into();
-            on_ocean(dear, |it| it.route(trip(1), |_, _| false).unwrap().primary)
+            let expensive = |it: &mut Directory| it.prices = [(link(0, 1), price)].into();
+            on_ocean(expensive, |it| it.route(trip(1), |_, _| false).unwrap().primary)
         };
         assert_eq!([primary(2.0), primary(4.0)], [path(&[0, 1]), path(&[0, 2, 1])]);
     }
