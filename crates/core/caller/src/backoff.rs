@@ -1,4 +1,4 @@
-//! Asking again, ever more slowly.
+//! Exponential backoff.
 
 use wire::{Instant, Span};
 
@@ -23,7 +23,7 @@ impl Backoff {
         self.tries > 0
     }
 
-    /// Notes a try. The pause after it doubles each time, from the first of `pauses` to the second.
+    /// Records a try. The pause after it doubles each time, from `pauses[0]` up to `pauses[1]`.
     pub fn tried(&mut self, now: Instant, pauses: [Span; 2]) {
         self.at = now + (pauses[0] * (1 << self.tries.min(16))).min(pauses[1]);
         self.tries = self.tries.saturating_add(1);

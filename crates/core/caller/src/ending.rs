@@ -16,13 +16,13 @@ const WAIT_FOR_PEER: Span = Span::from_secs(600);
 /// The wait for any edge at all to answer. It outlasts a 20 s outage that begins as the party joins.
 const WAIT_FOR_EDGE: Span = Span::from_secs(25);
 
-/// A call that is lost or refused stays only this long while its messages get nowhere.
+/// How long a lost or refused call keeps trying to settle its messages without progress.
 const SHORT_LINGER: Span = Span::from_secs(5);
 
 /// The wait for the edge to acknowledge the last receipt. Without it the other party only leaves later.
 const PARTING: Span = Span::from_millis(300);
 
-/// Where a call is in its life.
+/// The phase that a call is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
     Live,
@@ -53,7 +53,7 @@ impl Caller {
     pub(crate) fn close_refused(&mut self, now: Instant, refusal: Refusal) {
         self.attachment.admission.refusal = Some(refusal);
         self.events.push_back(Event::Refused(refusal));
-        // The edges have met, so the parties can, and the mailbox is spared.
+        // The edges have reached each other, so the parties can too, without the mailbox.
         self.control.expect(now);
         self.close(now, EndReason::Refused);
     }
@@ -64,7 +64,7 @@ impl Caller {
         admission.refusal.filter(|_| admission.hung_up && self.summary.reason == EndReason::Refused)
     }
 
-    /// Answers the other party's goodbye, if there is one. It may bring the news of a refusal.
+    /// Closes the call if the other party's goodbye has arrived. The goodbye may carry a refusal.
     pub(crate) fn heed_goodbye(&mut self, now: Instant) {
         if self.phase == Phase::Live && self.control.peer_has_hung_up() {
             match self.control.peer_refusal().filter(|_| self.attachment.admission.ticket.is_none()) {
@@ -102,7 +102,7 @@ impl Caller {
             {
                 self.close_refused(now, refusal);
             }
-            // No edge let it in, so it is as if it had not joined: its messages wait, and it may come again.
+            // No edge accepted the party, so it counts as never having joined: its messages wait, and it may retry.
             Some(refusal) => {
                 self.summary.reason = EndReason::Refused;
                 self.events.push_back(Event::Refused(refusal));
@@ -113,7 +113,7 @@ impl Caller {
         }
     }
 
-    /// When the present phase is over, or gives up.
+    /// When the current phase ends or times out.
     pub(crate) fn phase_deadline(&self) -> Instant {
         match self.phase {
             Phase::Live if self.attachment.admission.ticket.is_some() => self.heard + LOST_AFTER,

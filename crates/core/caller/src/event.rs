@@ -1,4 +1,4 @@
-//! What a caller tells its owner.
+//! The events and errors that a caller reports to its owner, the application.
 
 use std::collections::VecDeque;
 
@@ -48,7 +48,8 @@ pub enum Event {
         stream: Stream,
         /// What was sent.
         payload: Vec<u8>,
-        /// The earliest that it can have been sent, by this machine's clock. Whoever queues it must check it again.
+        /// The earliest time at which it can have been sent, by the local clock. Code that queues it must recheck its
+        /// age.
         sent_at: Instant,
     },
     /// How much video this party should now send, and why. It follows [`Event::Admitted`], and each change.
@@ -99,11 +100,11 @@ pub enum Event {
 pub struct Placement {
     /// The relay that it sends through, such as `london/0`.
     pub edge: String,
-    /// The relay that it will turn to.
+    /// The relay that it will fail over to.
     pub standby: Option<String>,
     /// The sites crossed.
     pub path: Vec<String>,
-    /// The path held in reserve.
+    /// The backup path.
     pub backup: Option<Vec<String>>,
 }
 
@@ -122,7 +123,7 @@ pub enum EndReason {
     Lost,
 }
 
-/// A call's figures, at the receiving end.
+/// A call's statistics, at the receiving end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Summary {
     /// Why it ended, once it has.
@@ -133,9 +134,9 @@ pub struct Summary {
     pub late_dropped: u64,
     /// Further copies of a packet. Each failover makes a few.
     pub duplicates_dropped: u64,
-    /// Packets that were forged, foreign, or meant for an earlier life of this party.
+    /// Packets that were forged, from another call, or meant for an earlier incarnation of this party.
     pub unreadable_dropped: u64,
-    /// Whether it ended sure to have every message that the other party saw acknowledged.
+    /// Whether, at the end, it was sure to have every message that the other party saw acknowledged.
     pub settled: bool,
 }
 

@@ -4,24 +4,25 @@
 //! [`Caller::advance`], send what it wrote, and take its events.
 //!
 //! - `attachment` keeps an edge and a standby, and fails over between them.
-//! - `seal`, `media` and `sender_clock` keep the promises about packets: never foreign, at most once, never late.
-//! - `frames` drops the video that can't be carried.
-//! - `control` keeps the promise about messages: exactly once and in order.
+//! - `seal` encrypts from end to end, which keeps out other calls' packets, and `replay_window` detects duplicates.
+//! - `delivery` drops packets that are duplicates or late, by the age that `sender_clock` gives them.
+//! - `frame_policer` drops video over the allowed rate, and `circuit_breaker` slows a sender whose video is broken.
+//! - `control` delivers call-control messages exactly once and in order.
 //! - `quality` measures the call for the app.
-//! - `ending` decides when it is over.
+//! - `ending` decides when the call is over.
 
 mod attachment;
 mod backoff;
+mod circuit_breaker;
 mod control;
+mod delivery;
 mod ending;
 mod event;
-mod frames;
-mod media;
+mod frame_policer;
 mod quality;
-mod reception;
+mod replay_window;
 mod seal;
 mod sender_clock;
-mod window;
 
 use std::net::SocketAddr;
 
@@ -34,16 +35,16 @@ use wire::{
 use crate::attachment::{AdmissionState, Attachment, Video};
 pub use crate::control::{Checkpoint, MAX_MESSAGE, MessageStreamId};
 use crate::control::{Control, Envelopes, Mailbox, Pace, Post};
+use crate::delivery::Arrivals;
 use crate::ending::Phase;
 use crate::event::Events;
 pub use crate::event::{
     ControlError, EndReason, Event, Interruption, MAX_PAYLOAD, Placement, SendError, Stream, Summary,
 };
-use crate::media::Arrivals;
 use crate::quality::LossMeter;
 pub use crate::quality::Quality;
+use crate::replay_window::Seen;
 use crate::seal::{Opened, Seal};
-use crate::window::Seen;
 
 /// How a caller behaves.
 #[derive(Clone)]
@@ -63,7 +64,7 @@ pub struct Options {
     /// The owner keeps checkpoints, and nothing is sent or receipted before it is in one.
     /// See [`Caller::checkpoint`].
     pub durable: bool,
-    /// The last checkpoint of an earlier life. It is ignored unless it [`Checkpoint::belongs_to`] the party.
+    /// The last checkpoint of an earlier incarnation. It is ignored unless it [`Checkpoint::belongs_to`] the party.
     pub resume: Option<Checkpoint>,
 }
 
@@ -88,7 +89,7 @@ pub struct Caller {
     attachment: Attachment,
     seal: Seal,
     arrivals: Arrivals,
-    reception: reception::Reception,
+    reception: circuit_breaker::Reception,
     /// The low bits of the count of video packets that have left.
     video_sent: u8,
     control: Control,
@@ -171,7 +172,7 @@ impl Caller {
         caller
     }
 
-    /// Takes in a datagram from the network.
+    /// Handles a datagram from the network.
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
         if self.phase == Phase::Ended {
             return;
@@ -286,19 +287,20 @@ impl Caller {
         }
         let (stamp, sent_at) = sender_clock::stamp(sent_at);
         let (kind, mut buffer) = (stream.into(), [0; MAX_SEALED]);
-        // Video that waits for the uplink must not be taken for lost.
+        // Video that is queued for the uplink must not be counted as lost.
         if !self.attachment.is_video_waiting() {
             self.video_sent = self.seal.count(Kind::Video) as u8;
         }
-        let trailer = [reception::trailer(self.video_sent, self.attachment.admission.is_access_limited())];
+        let trailer =
+            [circuit_breaker::trailer(self.video_sent, self.attachment.admission.is_access_limited())];
         let trailer = if stream == Stream::Audio { &trailer[..] } else { &[] };
         let mut send = |piece, parts: &[&[u8]]| {
             self.attachment.send(now, sent_at, kind, self.seal.seal(kind, piece, parts, &mut buffer));
         };
-        if payload.len() <= media::MAX_WHOLE {
+        if payload.len() <= delivery::MAX_WHOLE {
             send(false, &[&stamp, payload, trailer]);
         } else {
-            media::pieces(payload).for_each(|(head, piece)| send(true, &[&stamp, &head, piece, trailer]));
+            delivery::pieces(payload).for_each(|(head, piece)| send(true, &[&stamp, &head, piece, trailer]));
         }
         // Video may be shed on the way, so only audio shows the other party that we are here.
         if stream == Stream::Audio {
@@ -350,7 +352,7 @@ impl Caller {
         }
         self.think(now);
         self.attachment.trunks.advance(now, out);
-        // It is the trunks' timers that find an edge silent, and failover should not wait for another turn.
+        // The trunks' timers are what detect a silent edge, and failover should not wait for the next call.
         self.attachment.handle_trunk_events(now);
         if self.phase != Phase::Ended && self.deadline() <= now {
             self.think(now);
@@ -401,15 +403,15 @@ impl Caller {
         self.events.pop_front()
     }
 
-    /// Seals any bytes that fit, as a hostile party can. It gives the payload that an edge would pass on.
+    /// Seals arbitrary bytes, as a hostile party can. Returns the payload that an edge would forward.
     #[cfg(feature = "forgery")]
     pub fn forge(&mut self, kind: Kind, piece: bool, plain: &[u8]) -> Vec<u8> {
         let plain = &plain[..plain.len().min(seal::MAX_PLAIN)];
         [&[kind as u8], self.seal.seal(kind, piece, &[plain], &mut [0; MAX_SEALED])].concat()
     }
 
-    /// Asks for the memory that its next packet will need, which lies up to five pointers away. That pays only
-    /// where one thread runs thousands of callers.
+    /// Prefetches the memory that its next packet will need, which is up to five pointers away. This helps only where
+    /// one thread runs thousands of callers.
     pub fn prefetch(&self, pass: Pass) {
         self.attachment.prefetch(pass);
         self.seal.prefetch(pass);
@@ -426,7 +428,7 @@ impl Caller {
         self.attachment.preferred_edge()
     }
 
-    /// The figures so far.
+    /// The statistics so far.
     pub fn summary(&self) -> Summary {
         self.summary
     }
@@ -440,17 +442,17 @@ impl Caller {
         self.control.checkpoint(self.leg, self.attachment.admission.ticket.clone(), self.refusal())
     }
 
-    /// The line of the oldest message that was not yet dealt with. Each line numbers its messages from 1.
+    /// The stream of the oldest message that is not yet handled. Each stream numbers its messages from 1.
     pub fn stream_in_hand(&self) -> Option<MessageStreamId> {
         self.control.stream_in_hand()
     }
 
-    /// The oldest message or hang-up that was not yet dealt with has been, and is not to be delivered again.
+    /// Marks the oldest unhandled message or hang-up as handled, so that it is not delivered again.
     pub fn handled(&mut self) {
         self.control.handled();
     }
 
-    /// `checkpoint` is on disk, so what it covers may be sent and receipted.
+    /// Reports that `checkpoint` is on disk, so that what it covers may be sent and acknowledged.
     pub fn saved(&mut self, now: Instant, checkpoint: &Checkpoint) {
         self.control.saved(now, checkpoint);
     }

@@ -1,26 +1,26 @@
-//! What the app is told of how its call is going: round trip, loss, and interruptions.
+//! Call quality as reported to the app: RTT, loss and interruptions.
 
 use wire::{Instant, LIFETIME, Span};
 
 use crate::ending::Phase;
+use crate::replay_window::Seen;
 use crate::seal::Opened;
-use crate::window::Seen;
 use crate::{Caller, Event, Interruption, Stream};
 
 /// Loss is counted over intervals of at least this long, as in RTCP's receiver reports (RFC 3550).
 const LOSS_INTERVAL: Span = Span::from_secs(1);
 
-/// Even a muted party sends something each second, and one such packet may be lost.
+/// The silence that counts as an interruption. Even a muted party sends a packet each second, and one may be lost.
 const PEER_SILENCE: Span = Span::from_millis(2_500);
 
 /// The call's latest measurements.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Quality {
-    /// To the other party and back, without queues.
+    /// The RTT to the other party, without queueing.
     pub round_trip: Span,
     /// The share of the other party's media packets that were lost or late, in the last second that brought any.
     pub loss: f32,
-    /// To the edge and back, without queues.
+    /// The RTT to the edge, without queueing.
     pub access_round_trip: Span,
     /// The share of datagrams to the edge that are lost, before repair.
     pub access_loss: f32,
@@ -29,10 +29,10 @@ pub struct Quality {
 /// Finds the loss of incoming media from the gaps in its sequence numbers.
 #[derive(Default)]
 pub(crate) struct LossMeter {
-    /// The sender's life, and the highest number seen of each of its streams.
+    /// The sender's incarnation, and the highest sequence number seen on each of its streams.
     incarnation: u64,
     highest: [Option<u32>; 2],
-    /// Of the present interval: its start, the count of late packets then, and the packets expected and seen.
+    /// For the current interval: its start, the count of late packets then, and the packets expected and seen.
     since: Instant,
     late_before: u64,
     expected: u32,

@@ -1,19 +1,19 @@
-//! The seal between the two parties, which relays can neither open nor forge.
+//! End-to-end encryption between the two parties (AES-GCM), which relays can neither read nor forge.
 //!
 //! ```text
 //! salted(1 bit) bound(1) piece(1) sequence(29) | salt(8 bytes, if salted) | ciphertext | tag(16)
 //! ```
 //!
-//! Each *life* of a party, from a start to a crash, draws a salt and derives its key from it, so no nonce
-//! repeats. The salt rides on each packet until the other party has echoed it, so the first packet needs no
-//! round trip. Once the other's salt is known, media is *bound* to it, as associated data: a receiver that
-//! restarts can't open what its last life may have delivered.
+//! Each *incarnation* of a party, from a start to a crash, picks a random salt and derives its key from it, so no nonce
+//! repeats. The salt is sent in each packet until the other party has echoed it, so the first packet needs no round
+//! trip. Once the other's salt is known, media is *bound* to it as associated data: a receiver that restarts cannot
+//! decrypt what its previous incarnation may have delivered.
 
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use wire::prefetch::{Pass, Way};
 use wire::{Kind, MAX_SEALED, Party, Secret, mix};
 
-use crate::window::{Seen, Window};
+use crate::replay_window::{Seen, Window};
 
 const SALTED: u32 = 1 << 31;
 const BOUND: u32 = 1 << 30;
@@ -21,23 +21,23 @@ const PIECE: u32 = 1 << 29;
 const SEQUENCE: u32 = PIECE - 1;
 const TAG: usize = 16;
 
-/// The most that fits under one seal, with the salt.
+/// The most plaintext in one sealed packet that includes the salt.
 pub const MAX_PLAIN: usize = MAX_SEALED - 4 - 8 - TAG;
 
-/// Packets of two lives can be in flight together; the third is slack for a crash loop.
+/// Packets of two incarnations can be in flight together. The third allows for a crash loop.
 const INCARNATIONS_KEPT: usize = 3;
 
-/// A hostile party could start a new life with each packet. No honest one restarts this often in one call.
+/// A hostile party could start a new incarnation with each packet. No honest one restarts this often in one call.
 const MOST_INCARNATIONS: usize = 1_024;
 
-/// A packet that the other party really sealed.
+/// A decrypted and authenticated packet from the other party.
 pub struct Opened {
     pub plain: Vec<u8>,
     pub incarnation: u64,
     pub sequence: u32,
     /// It is one piece of a larger payload.
     pub piece: bool,
-    /// It was sealed for this very life of the receiver.
+    /// It was sealed for this incarnation of the receiver.
     pub bound: bool,
     pub seen: Seen,
 }
@@ -56,9 +56,9 @@ pub struct Seal {
     salt: u64,
     key: LessSafeKey,
     next: [u32; 3],
-    /// The one that was heard last comes first.
+    /// The other party's incarnations, the most recently heard first.
     incarnations: Vec<PeerIncarnation>,
-    /// Lives whose windows are gone, so that their packets can never be taken again.
+    /// Salts of incarnations whose replay windows were discarded. Their packets are never accepted again.
     forgotten: Vec<u64>,
 }
 
@@ -84,17 +84,17 @@ impl Seal {
         }
     }
 
-    /// The salt of the other party's present life.
+    /// The salt of the other party's current incarnation.
     pub fn peer_salt(&self) -> Option<u64> {
         self.incarnations.first().map(|incarnation| incarnation.salt)
     }
 
-    /// Whether that life has echoed ours.
+    /// Whether that incarnation has echoed our salt.
     pub fn is_known(&self) -> bool {
         self.incarnations.first().is_some_and(|incarnation| incarnation.knows_us)
     }
 
-    /// The life that was just heard says that `salt` is ours.
+    /// Handles the echo of our `salt` by the incarnation that was just heard.
     pub fn handle_echo(&mut self, salt: Option<u64>) {
         if let Some(incarnation) = self.incarnations.first_mut() {
             incarnation.knows_us |= salt == Some(self.salt);
@@ -112,7 +112,7 @@ impl Seal {
         if self.next[kind as usize] > SEQUENCE {
             self.renew();
         }
-        // Control is how lives learn of each other, so any life must be able to open it.
+        // Incarnations learn of each other through control packets, so any incarnation must be able to open those.
         let salted = !kind.is_media() || !self.is_known();
         let bound_to = self.peer_salt().filter(|_| kind.is_media());
         let flag = |set, bit| if set { bit } else { 0 };
@@ -169,7 +169,7 @@ impl Seal {
         };
         let (incarnation, sequence) = (self.incarnations[index].salt, head & SEQUENCE);
         let seen = self.incarnations[index].windows[kind as usize].mark(sequence);
-        // Lives have no order. A straggler from a dead one misleads us only until the living one speaks.
+        // Incarnations have no order. A late packet from a dead one misleads us only until the live one sends again.
         if seen == Seen::Never {
             self.incarnations[..=index].rotate_right(1);
         }
@@ -185,7 +185,7 @@ impl Seal {
         self.incarnations.len() - 1
     }
 
-    /// Out of numbers, after a month of video: carry on as a new life.
+    /// Continues as a new incarnation when sequence numbers run out, after about a month of video.
     fn renew(&mut self) {
         self.salt = mix(self.salt, 0);
         self.key = key_of(&self.root, self.party, self.salt);
@@ -251,7 +251,7 @@ mod tests {
     }
 
     #[test]
-    fn a_restarted_receiver_cannot_open_what_was_meant_for_its_last_life() {
+    fn a_restarted_receiver_cannot_open_what_was_meant_for_its_last_incarnation() {
         let (mut a, _) = acquainted();
         let (in_flight, mut reborn) = (packet(&mut a, Kind::Audio), incarnation(Party::B, 3));
         reborn.open(Kind::Control, &packet(&mut a, Kind::Control)).unwrap();
@@ -262,7 +262,7 @@ mod tests {
     }
 
     #[test]
-    fn a_life_that_was_pushed_out_cannot_be_replayed() {
+    fn an_incarnation_that_was_pushed_out_cannot_be_replayed() {
         let mut b = incarnation(Party::B, 0);
         let packets: Vec<_> =
             (1..9).map(|salt| packet(&mut incarnation(Party::A, salt), Kind::Audio)).collect();
@@ -272,7 +272,7 @@ mod tests {
     }
 
     #[test]
-    fn running_out_of_numbers_starts_a_new_life() {
+    fn running_out_of_numbers_starts_a_new_incarnation() {
         let (mut a, mut b) = acquainted();
         a.next[Kind::Audio as usize] = SEQUENCE;
         let [last, first] = [(); 2].map(|()| b.open(Kind::Audio, &packet(&mut a, Kind::Audio)).unwrap());

@@ -1,8 +1,8 @@
-//! When a packet was sent, by the receiver's clock.
+//! Estimates the sender's clock offset, to tell when each packet was sent by the receiver's clock.
 //!
-//! The hops give the earliest time at which each packet can have been sent, and the packet bears its sender's clock.
-//! Together they bound the offset between the two callers' clocks. No failover or queue changes that offset, so the
-//! best bound so far dates every packet, even one that came over hops that are unsure of their own clocks.
+//! The hops give the earliest time at which each packet can have been sent, and the packet carries its sender's
+//! timestamp. Together they bound the offset between the two callers' clocks. No failover or queue changes that offset,
+//! so the best bound so far gives the age of every packet, even one whose hops have large clock errors.
 
 use trunk::ClockFilter;
 use wire::{Instant, LIFETIME, Span, Timestamp};
@@ -11,7 +11,7 @@ use wire::{Instant, LIFETIME, Span, Timestamp};
 pub type Stamp = [u8; 2];
 const TICK: u64 = 128;
 
-/// A stamp can be placed only within half of its range.
+/// A stamp is unambiguous only within half of its range.
 const STAMP_REACH: Span = Span(TICK << 15);
 
 /// The stamp for a packet that is sent at `time`, and the time that it stands for exactly.
@@ -35,8 +35,8 @@ impl SenderClock {
         }
         let earliest = hops.earliest().0 as i64;
         let sent = widen(stamp, earliest - self.offset.lower(now).unwrap_or(0));
-        // The upper bound only serves to drop a lower one that was wrong. Hops round their errors, so it may drop one
-        // that was right, which costs a millisecond or two. Any tolerance here would let one bad packet misdate the rest.
+        // The upper bound only serves to discard a wrong lower bound. Hops round their errors, so it may discard a
+        // right one, which costs a millisecond or two. Any tolerance here would let one bad packet skew all later ages.
         self.offset.at_most(now, (hops.at + hops.error).0 as i64 - sent);
         self.offset.at_least(now, earliest - sent);
         Instant(self.offset.lower(now).map_or(earliest, |offset| sent + offset) as u64).min(now)
@@ -68,7 +68,7 @@ mod tests {
     type Way = (u64, u64, u64);
 
     impl Talk {
-        /// It has had one packet over hops that were sure.
+        /// Starts after one packet over hops with no clock error.
         fn new(gain: i64) -> Self {
             let mut talk =
                 Self { clock: SenderClock::default(), now: Instant(90_000_000), lead: 1 << 40, gain };

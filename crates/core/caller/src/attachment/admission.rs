@@ -1,4 +1,4 @@
-//! The conversation with the edge: `Attach` until it says where the call stands.
+//! The caller's side of admission: it repeats `Attach` until the edge admits or refuses the call.
 
 use wire::access::{AllowedVideo, Bottleneck, Epoch, Reason, Refusal, State, Ticket, Up};
 use wire::{Instant, Span, VideoRate};
@@ -7,48 +7,48 @@ use super::edges::Edge;
 use super::{Attachment, Video};
 use crate::backoff::Backoff;
 use crate::event::{Event, Events, Placement};
-use crate::frames::FramePolicer;
+use crate::frame_policer::FramePolicer;
 
-/// Pauses before an unanswered `Attach` is repeated. Media is being dropped meanwhile.
+/// The backoff before an unanswered `Attach` is retransmitted. It is short, because media is dropped meanwhile.
 const UNANSWERED: [Span; 2] = [Span::from_millis(60), Span::from_millis(250)];
 
-/// Pauses while the call waits for admission. The edge announces it unasked, but that may be lost.
+/// The backoff while the call waits for admission. The edge announces admission by itself, but that may be lost.
 const WAITING: [Span; 2] = [Span::from_millis(100), Span::from_secs(8)];
 
-/// The pause once all is well, which bounds the life of a stale ticket.
+/// The interval between `Attach` refreshes once the call is admitted. It bounds how stale the ticket can be.
 const REFRESH: Span = Span::from_secs(10);
 
-/// The wait for a second edge's opinion that the token has expired: a dial, and a slow answer.
+/// How long to wait for a second edge to confirm that the token has expired: a handshake, and a slow reply.
 const SECOND_OPINION: Span = Span::from_secs(2);
 
-/// The advice given with a refusal that no edge put into words. Room is freed about this fast.
+/// The retry delay for a refusal that did not come with one from an edge. Capacity is freed about this fast.
 pub const RETRY_AFTER: Span = Span::from_secs(5);
 
-/// Where the call stands with the edge.
+/// The call's admission state, as the edge last reported it.
 pub struct AdmissionState {
     pub epoch: Epoch,
     pub ticket: Option<Ticket>,
     pub hung_up: bool,
     pub refusal: Option<Refusal>,
     pub placement: Option<Placement>,
-    /// The epoch's count when the present edge was first asked.
+    /// The epoch's move count when `Attach` was first sent to the current edge.
     edge_since: u32,
-    /// The count and revision of the present edge's latest status.
+    /// The move count and revision of the current edge's latest status.
     latest: Option<(u32, u32)>,
-    /// Whether that status answers the present epoch, and if so whether it is final.
+    /// `Some` if that status answers the current epoch, and `Some(true)` if the answer is final.
     answer: Option<bool>,
-    ask: Backoff,
+    retry: Backoff,
     pub video: Video,
-    /// As the edge last said.
+    /// Whether the path through the fallback site is too narrow for video, as the edge last reported.
     pub is_fallback_site_narrow: bool,
     pub round_trip_beyond_edge: Span,
-    /// The way to the edge is so long or so narrow that video waits for its word.
+    /// The path to the edge is so long or so narrow that video stays at the minimum until the edge replies.
     pub holds_video: bool,
     /// The other party's audio has just shown the path to be too long for video.
     pub is_path_too_long: bool,
-    /// Little or nothing arrives in time through the edge, by its own word, or by presumption until it has spoken.
+    /// Little or no media meets its deadline through this edge: as the edge reports, or as assumed until it does.
     pub is_late: bool,
-    /// The most video that fits on the way to the edge, if there is such a limit.
+    /// The highest video rate that the uplink can carry, if it is limited.
     pub uplink: Option<VideoRate>,
     policer: FramePolicer,
 }
@@ -64,7 +64,7 @@ impl AdmissionState {
             edge_since: 0,
             latest: None,
             answer: None,
-            ask: Backoff::default(),
+            retry: Backoff::default(),
             video,
             is_fallback_site_narrow: false,
             round_trip_beyond_edge: Span::ZERO,
@@ -88,7 +88,7 @@ impl AdmissionState {
         Some(allowed.at_most(self.uplink.unwrap_or(VideoRate::MOST), Bottleneck::Access))
     }
 
-    /// Whether it is a last mile, ours or the other party's, that holds video below its reservation.
+    /// Whether a last mile, ours or the other party's, is what keeps video below its reservation.
     pub fn is_access_limited(&self) -> bool {
         self.allowed_video().is_some_and(|allowed| allowed.reason == Bottleneck::Access)
     }
@@ -106,7 +106,7 @@ impl AdmissionState {
         passes
     }
 
-    /// Has the other party limit its video, or no longer.
+    /// Sets or clears the limit on the video rate that the other party should send us.
     pub fn set_receivable(&mut self, now: Instant, limit: Option<VideoRate>) {
         if std::mem::replace(&mut self.video.request.receivable, limit) != limit {
             self.moved(now, false);
@@ -118,7 +118,7 @@ impl AdmissionState {
         self.is_attached() && self.is_open()
     }
 
-    /// Whether any edge was asked yet.
+    /// Whether `Attach` has been sent to any edge yet.
     pub fn has_asked(&self) -> bool {
         self.edge_since > 0
     }
@@ -128,32 +128,33 @@ impl AdmissionState {
         self.latest.is_some()
     }
 
-    /// There is something new to say, to a `new_edge` or to the same one.
+    /// Starts a new epoch, so that a new `Attach` goes at once to a `new_edge` or to the same one.
     pub fn moved(&mut self, now: Instant, new_edge: bool) {
         self.epoch.moves += 1;
-        (self.answer, self.ask) = (None, Backoff::starting(now));
+        (self.answer, self.retry) = (None, Backoff::starting(now));
         if new_edge {
             (self.edge_since, self.latest) = (self.epoch.moves, None);
             self.video.on_new_edge();
         }
     }
 
-    /// The edge has forgotten us. It says so for each packet in flight, and one `Attach` answers them all.
+    /// Handles the edge's notice that it has no state for us. One comes for each packet in flight, and one `Attach`
+    /// answers them all.
     pub fn detached(&mut self, now: Instant) {
         if self.is_attached() {
             self.moved(now, true);
         }
     }
 
-    /// The edge can be heard again.
+    /// Resets the `Attach` backoff, because the edge is reachable again.
     pub fn hurry(&mut self, now: Instant) {
         if self.answer != Some(true) {
-            self.ask = Backoff::starting(now);
+            self.retry = Backoff::starting(now);
         }
     }
 
     pub fn deadline(&self) -> Instant {
-        self.ask.at
+        self.retry.at
     }
 
     /// Whether a refusal can still end the call.
@@ -164,10 +165,10 @@ impl AdmissionState {
 
 impl Attachment {
     /// Sends `Attach`, if it is due.
-    pub(super) fn ask(&mut self, now: Instant) {
+    pub(super) fn send_attach(&mut self, now: Instant) {
         let admission = &mut self.admission;
-        let Some(edge) = self.edge.filter(|_| admission.ask.is_due(now)) else { return };
-        admission.ask.tried(now, if admission.answer.is_none() { UNANSWERED } else { WAITING });
+        let Some(edge) = self.edge.filter(|_| admission.retry.is_due(now)) else { return };
+        admission.retry.tried(now, if admission.answer.is_none() { UNANSWERED } else { WAITING });
         let attach = Up::Attach {
             epoch: admission.epoch,
             standby: self.standby.map(|at| self.edges[at].hint.id),
@@ -179,7 +180,7 @@ impl Attachment {
         self.tell(now, edge, &attach);
     }
 
-    /// Takes in a status from the edge, which is number `at`.
+    /// Handles a status from the edge, whose index is `at`.
     pub(super) fn handle_status(
         &mut self,
         now: Instant,
@@ -201,7 +202,7 @@ impl Attachment {
             let is_final = admission.hung_up
                 || matches!(&state, State::Admitted { video, .. } if admission.video.is_answered_by(video));
             if is_final || admission.answer != Some(false) {
-                admission.ask = Backoff::starting(now + if is_final { REFRESH } else { WAITING[0] });
+                admission.retry = Backoff::starting(now + if is_final { REFRESH } else { WAITING[0] });
             }
             admission.answer = Some(is_final);
         }
@@ -231,13 +232,13 @@ impl Attachment {
         }
     }
 
-    /// The relay numbered `at` would rather that we used another.
+    /// Records that the relay at index `at` has turned us away.
     pub(super) fn dismiss(&mut self, now: Instant, at: usize, reason: Reason) {
         self.session_mut(at).dismissed.get_or_insert(now);
         self.edges[at].refused = Some(reason);
     }
 
-    /// Gives up once enough edges have turned the call away.
+    /// Refuses the call once enough edges have turned it away.
     pub(super) fn judge_dismissals(&mut self, now: Instant) {
         if !self.admission.is_open() {
             return;

@@ -1,4 +1,4 @@
-//! Which relays to keep a trunk to: an edge, a standby and a fallback, and more only while one is in doubt.
+//! Which relays to keep a trunk to: the edge, the standby and a fallback, and more only while one of them is suspect.
 
 use trunk::Peer;
 use wire::access::Up;
@@ -8,55 +8,54 @@ use super::Attachment;
 use super::edges::{Edge, EdgeRank, Merit, Session};
 use crate::backoff::Backoff;
 
-/// Pauses between rounds of dials. They grow while none is answered, because relays that are only slow would
-/// be made slower still, and each hello costs both ends a key exchange. The longest ends a round just
-/// before its trunks would start their hellos afresh.
+/// The backoff between rounds of dials while none is answered. Each hello costs both ends a key exchange, which would
+/// make slow relays slower still. The longest pause ends just before the trunks would restart their handshakes.
 const BETWEEN_ROUNDS: [Span; 2] = [Span::from_millis(500), Span::from_millis(2_900)];
 
-/// A new standby is dialled within this range of the loss of the old one. The first is time for a false
-/// alarm to clear; the second spreads the handshakes of all the callers that lost the same relay.
+/// The range of delays before a lost standby is replaced. The minimum lets a false alarm clear. The spread keeps all
+/// the callers that lost the same relay from starting handshakes together.
 const STANDBY_DELAY: [Span; 2] = [Span::from_millis(150), Span::from_millis(1_000)];
 
-/// A relay that has not answered for this long is given up: well over the second's backlog that it may have.
+/// The handshake timeout. It is well over the one second of backlog that a relay may have.
 const RINGING: Span = Span::from_millis(2_500);
 
-/// A relay that is no longer needed is listened to for this long, until the other party's edge has heard.
+/// How long a trunk that is no longer needed stays open, so that the other party's edge can learn of the move.
 const LINGER: Span = Span::from_millis(1_500);
 
-/// Pauses before a relay that was dead or draining is dialled again. A restart takes about the first.
+/// The backoff before a dead or draining relay is dialled again. The first pause is about the time of a restart.
 const REDIAL: [Span; 2] = [Span::from_secs(1), Span::from_secs(16)];
 
-/// Between probes on a quiet trunk, by its role. They keep a NAT's mapping open too, which lasts at least 30 s.
+/// The probe interval on an idle trunk, by its role. Probes also keep a NAT mapping open, which lasts at least 30 s.
 ///
-/// A muted party sends 8 datagrams a second at most, and still leaves a dead edge within half a second. The standby
-/// must be found dead before it is needed. While the call rings it sends 2, and a failure only delays it.
+/// A muted party sends at most 8 datagrams a second, and still leaves a dead edge within half a second. A dead standby
+/// must be detected before it is needed. While the call rings the party sends 2, since a failure only delays it.
 const EDGE_PROBE: Span = Span::from_millis(180);
 const STANDBY_PROBE: Span = Span::from_secs(1);
 const FALLBACK_PROBE: Span = Span::from_secs(10);
 const EDGE_PROBE_WHILE_WAITING: Span = Span::from_millis(1_600);
 const STANDBY_PROBE_WHILE_WAITING: Span = Span::from_secs(8);
 
-/// Comes after every relay.
+/// A merit that is worse than every relay's.
 const NOWHERE: Merit = (usize::MAX, 0);
 
-/// What is lacking, least urgent first.
+/// Which trunk the caller lacks, least urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
     Nothing,
-    /// There is a standby, but a nearer or sounder one could be had.
+    /// There is a standby, but a nearer or healthier one may be available.
     BetterStandby,
     Standby,
-    /// The edge is to be left, and there is nothing as near to leave it for.
+    /// The edge should be left, and no other connected relay is as near.
     Successor,
     /// No relay answers.
     Anything,
 }
 
 impl Attachment {
-    /// Dials, and hangs up, as the present need demands.
+    /// Opens and closes trunks according to the current [`Need`].
     pub(super) fn tend_sessions(&mut self, now: Instant) {
-        let spare = self.runner_up(now).map(|at| &self.edges[at]).filter(|it| !it.is_dismissed());
-        let reach = spare.map_or(NOWHERE, |it| match it.edge_rank(now) {
+        let runner_up = self.runner_up(now).map(|at| &self.edges[at]).filter(|it| !it.is_dismissed());
+        let reach = runner_up.map_or(NOWHERE, |it| match it.edge_rank(now) {
             EdgeRank::Fit => it.merit(),
             EdgeRank::Poor | EdgeRank::Dead => (it.distance + 1, 0),
         });
@@ -64,7 +63,7 @@ impl Attachment {
         if need > self.need {
             let [least, most] = STANDBY_DELAY;
             let urgent = need >= Need::Successor;
-            let first = if urgent { now } else { now + least + (most - least).scaled(self.hash_bucket) };
+            let first = if urgent { now } else { now + least + (most - least).scaled(self.jitter) };
             self.rounds = Backoff::starting(first);
             // A trunk that keeps falling silent for a moment must not start a fresh burst of dials each time.
             if need == Need::Anything {
@@ -104,7 +103,7 @@ impl Attachment {
         }
     }
 
-    /// Only a relay that comes before `reach` would be better than the best that could take over now.
+    /// Works out the current need. `reach` is the merit of the best relay that could take over now.
     fn need(&self, now: Instant, reach: Merit) -> Need {
         let Some(edge) = self.edge.map(|at| &self.edges[at]) else {
             return if self.runner_up(now).is_some() { Need::Standby } else { Need::Anything };
@@ -123,7 +122,7 @@ impl Attachment {
 
     fn dial_more(&mut self, now: Instant, reach: Merit) {
         let ringing = self.edges.iter().filter(|edge| edge.is_ringing()).count();
-        // Hellos are large, and audio would have to wait behind them when the caller's own network returns.
+        // Hellos are large, and audio would queue behind them when the caller's own network recovers.
         let is_cut_off = self.need == Need::Anything && self.is_cut_off();
         if (self.need == Need::BetterStandby || is_cut_off) && ringing > 0 {
             return;
@@ -146,15 +145,15 @@ impl Attachment {
         }
     }
 
-    /// Puts off the next round of dials.
+    /// Delays the next round of dials.
     pub(super) fn dialled(&mut self, now: Instant) {
-        self.rounds.tried(now, [BETWEEN_ROUNDS[0], BETWEEN_ROUNDS[1].scaled(1.0 - self.hash_bucket / 8.0)]);
+        self.rounds.tried(now, [BETWEEN_ROUNDS[0], BETWEEN_ROUNDS[1].scaled(1.0 - self.jitter / 8.0)]);
     }
 
     /// Dials the most promising of the relays that are `wanted` and have no trunk.
     pub(super) fn dial_first(&mut self, now: Instant, wanted: impl Fn(&Edge) -> bool) {
         let free = self.edges.iter_mut().filter(|edge| edge.session.is_none() && wanted(edge));
-        // With nothing else to go on, all are tried in turn, however far.
+        // When no relay answers, try them all in turn, whatever their distance.
         let by_distance = usize::from(self.need < Need::Anything);
         let promise =
             |edge: &&mut Edge| (!edge.redial.is_due(now), edge.distance * by_distance, edge.redial.at);
@@ -177,7 +176,7 @@ impl Attachment {
                 self.drop_session(now, at, edge_rank != EdgeRank::Fit);
             }
         } else if self.need == Need::Anything {
-            // Our own network may be at fault, so it is not blamed, and rings on until another takes its turn.
+            // Our own network may be at fault. Do not blame the relay, and keep dialling it until the next round.
             if now - session.since >= RINGING && self.rounds.is_due(now) {
                 edge.redial.at = edge.redial.at.max(now);
                 self.drop_session(now, at, false);
@@ -199,7 +198,7 @@ impl Attachment {
             edge.redial = Backoff::default();
         }
         if to_blame {
-            edge.redial.tried(now, REDIAL.map(|pause| pause.scaled(1.0 + self.hash_bucket / 2.0)));
+            edge.redial.tried(now, REDIAL.map(|pause| pause.scaled(1.0 + self.jitter / 2.0)));
         }
         if self.edge == Some(at) {
             self.edge = None;

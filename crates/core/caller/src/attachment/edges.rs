@@ -6,7 +6,7 @@ use wire::{BaseRtt, EdgeHint, Instant, RelayId};
 
 use crate::backoff::Backoff;
 
-/// How good an edge would be to send through, best first.
+/// How good a relay would be as the edge, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum EdgeRank {
     Fit,
@@ -16,7 +16,7 @@ pub enum EdgeRank {
     Dead,
 }
 
-/// Orders the relays by how much they are wanted when all is well, best first.
+/// A relay's order of preference when nothing has failed, best first.
 pub type Merit = (usize, usize);
 
 /// A trunk to an edge.
@@ -29,15 +29,15 @@ pub struct Session {
     pub connected: Option<Instant>,
     /// When it was last the edge or the standby, or could have been needed as one.
     pub needed: Instant,
-    /// It was once told to be the edge.
+    /// Whether it has ever been the edge.
     pub attached: bool,
     /// The edge that it was last asked to watch.
     pub watches: Option<RelayId>,
     /// When it asked to be left.
     pub dismissed: Option<Instant>,
-    /// It was left for losing packets, which an idle trunk soon forgets.
-    pub doubted_until: Instant,
-    /// The round trip of the link between its site and home, if it has said that there is one.
+    /// Until when it is avoided after being left for packet loss. An idle trunk's own loss estimate decays too soon.
+    pub avoided_until: Instant,
+    /// The RTT of the link between its site and the home site, if it has reported one.
     pub link: Option<BaseRtt>,
 }
 
@@ -52,7 +52,7 @@ impl Session {
             attached: false,
             watches: None,
             dismissed: None,
-            doubted_until: now,
+            avoided_until: now,
             link: None,
         }
     }
@@ -63,14 +63,14 @@ pub struct Edge {
     pub hint: EdgeHint,
     /// 0 at the home site, 1 at the next, and so on.
     pub distance: usize,
-    /// Its place in the credential, or ahead of all that if another edge has recommended it.
+    /// Its position in the credential. A relay that the edge recommends moves to the front.
     pub rank: usize,
     pub session: Option<Session>,
     /// When it is worth dialling again.
     pub redial: Backoff,
-    /// When the caller last had to leave it.
+    /// When the caller last left it because it failed.
     pub fled: Option<Instant>,
-    /// Why it would not take the call.
+    /// Why it refused the call.
     pub refused: Option<Reason>,
 }
 
@@ -92,7 +92,7 @@ impl Edge {
     pub fn edge_rank(&self, now: Instant) -> EdgeRank {
         match &self.session {
             Some(session) if session.health == Health::Good => match session.dismissed {
-                None if now >= session.doubted_until => EdgeRank::Fit,
+                None if now >= session.avoided_until => EdgeRank::Fit,
                 _ => EdgeRank::Poor,
             },
             Some(session) if session.health == Health::Lossy => EdgeRank::Poor,
@@ -100,8 +100,8 @@ impl Edge {
         }
     }
 
-    /// At home the credential's order counts too. It spreads a site's callers and their standbys evenly,
-    /// so going back to it after a failure is what leaves room for the next one.
+    /// Distance, and at the home site also the credential's order. That order spreads a site's callers and standbys
+    /// evenly, so returning to it after a failure restores the headroom for the next one.
     pub fn merit(&self) -> Merit {
         (self.distance, if self.distance == 0 { self.rank } else { 0 })
     }

@@ -1,6 +1,6 @@
-//! The session at the fallback relay, which is at another site.
+//! The session with the fallback relay, which is at another site.
 //!
-//! When a whole site goes dark, edge and standby die together. With a session ready elsewhere the caller needs no
+//! When a whole site fails, edge and standby fail together. With a session ready elsewhere the caller needs no
 //! handshake, and gateways can deliver to it there before anyone knows that it has moved.
 
 use wire::Instant;

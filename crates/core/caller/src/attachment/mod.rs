@@ -1,15 +1,16 @@
-//! Staying attached to the overlay: an edge to send through, and a standby to turn to.
+//! The caller's attachment to the overlay: an edge to send through, and a standby to fail over to.
 //!
-//! Nothing here follows a script. Whenever something changes, `moving` picks the best roles for the trunks
-//! that there are, `dialling` gets the trunks that are lacking, and `admission` tells the edge.
+//! The logic is level-triggered. Whenever something changes, `failure_detection` decides whether the edge has failed,
+//! `failover` assigns the roles among the existing trunks, `dialling` opens the missing trunks, and `admission` tells
+//! the edge.
 
 mod admission;
 mod dialling;
 mod edges;
+mod failover;
+mod failure_detection;
 mod fallback;
-mod moving;
 mod rate;
-mod witness;
 
 use trunk::{AccessId, Endpoint, Health, Payload, Peer};
 use wire::access::{Down, Reason, Up};
@@ -23,13 +24,14 @@ pub use self::rate::Video;
 use crate::backoff::Backoff;
 use crate::event::Events;
 
-/// A payload is worth repairing or replaying until it is this old: the rest of its way takes time too.
+/// The age up to which a payload is retransmitted or replayed. It is under 400 ms, as the rest of the path takes time
+/// too.
 const USEFUL_FOR: Span = Span::from_millis(370);
 
-/// How often the roles are looked at again while they are not as they should be. Failover does not wait for it.
+/// The interval between reviews of the roles while they are not ideal. Failover does not wait for a review.
 const REVIEW: Span = Span::from_millis(50);
 
-/// The same, while an edge is about to be chosen or left, and while all is well.
+/// The same interval while an edge is about to be chosen or left, and while all is well.
 const QUICK_REVIEW: Span = Span::from_millis(5);
 const CALM_REVIEW: Span = Span::from_secs(1);
 
@@ -50,23 +52,23 @@ pub struct Attachment {
     standby: Option<usize>,
     /// When the standby last reported that the edge is failing.
     reported: Instant,
-    /// Since when another relay has been answering, and the edge has not.
+    /// Since when another relay has been answering while the edge has not.
     overtaken: Option<Instant>,
-    /// Two relays at different sites have been silent together, which is most likely the caller's own network.
+    /// Relays at two sites have been silent together, which most likely means that the caller's own network stalled.
     has_stalled: bool,
-    /// Until then the relays are taken to be late, rather than dead, when they fall silent.
+    /// Until this time a silent relay is assumed to be slow, rather than dead.
     patient_until: Instant,
-    /// The relay that the edge has asked to be left for.
+    /// The relay that the edge has asked us to move to.
     recommended: Option<usize>,
-    /// This caller's place, from 0 to 1, in any crowd that has to be spread over time.
-    hash_bucket: f64,
-    /// The round trip to the last edge at home.
+    /// This caller's random number from 0 to 1, used as timer jitter so that callers do not all act at once.
+    jitter: f64,
+    /// The RTT to the last edge at the home site.
     last_mile: Option<BaseRtt>,
-    /// The packets of video for which the uplink has had no room.
+    /// The count of video packets dropped for lack of uplink bandwidth.
     video_dropped: u64,
     need: Need,
     rounds: Backoff,
-    /// When it last came to pass that no relay answered.
+    /// When the caller last lost contact with every relay.
     stranded: Instant,
     probed: Instant,
     next_free_move: Backoff,
@@ -78,7 +80,7 @@ impl Attachment {
     pub fn new(now: Instant, credential: &Credential, trunks: Endpoint, admission: AdmissionState) -> Self {
         let mut attachment = Self {
             trunks,
-            hash_bucket: f64::from(admission.epoch.incarnation) / f64::from(u32::MAX),
+            jitter: f64::from(admission.epoch.incarnation) / f64::from(u32::MAX),
             admission,
             token: credential.token.clone().into_bytes(),
             edges: Edge::all(&credential.edges),
@@ -113,7 +115,7 @@ impl Attachment {
         self.edge_quality().is_some_and(|quality| quality.confirmed >= time)
     }
 
-    /// That of the trunk to the edge.
+    /// The measurements of the trunk to the edge.
     pub fn edge_quality(&self) -> Option<trunk::Quality> {
         self.quality(self.edge?)
     }
@@ -134,23 +136,23 @@ impl Attachment {
         }
     }
 
-    /// Whether any video waits for room on the uplink.
+    /// Whether any video is queued for the uplink.
     pub fn is_video_waiting(&self) -> bool {
         self.edge.is_some_and(|at| self.trunks.is_video_waiting(self.session(at).id))
     }
 
-    /// Gives the call's room back, but stays attached.
+    /// Releases the call's reservation, but stays attached.
     pub fn hang_up(&mut self, now: Instant) {
         self.admission.hung_up = true;
         self.admission.moved(now, false);
     }
 
-    /// Takes leave of every relay.
+    /// Closes the trunk to every relay.
     pub fn leave(&mut self, now: Instant) {
         (0..self.edges.len()).for_each(|at| self.drop_session(now, at, false));
     }
 
-    /// Takes in a signal from a relay, and passes on what is from the mailbox.
+    /// Handles a signal from a relay. A reply from the mailbox is returned to the caller of this function.
     pub fn handle_signal(
         &mut self,
         now: Instant,
@@ -205,7 +207,7 @@ impl Attachment {
             .video
             .note_over_rate((dropped - std::mem::replace(&mut self.video_dropped, dropped)) as u32);
         self.admission.uplink = self.edge.and_then(|at| self.trunks.video_limit(self.session(at).id));
-        self.ask(now);
+        self.send_attach(now);
     }
 
     pub fn deadline(&self) -> Instant {
@@ -221,7 +223,7 @@ impl Attachment {
                 _ => continue,
             };
             let Some(at) = self.index_of(id) else { continue };
-            // The roles were as they are until now, however long ago they were last looked at.
+            // The relays have held their roles until now, however long ago the last review was.
             let fallback = self.fallback().filter(|&at| self.edges[at].session.is_some());
             for role in [self.edge, self.standby, fallback].into_iter().flatten() {
                 self.session_mut(role).needed = now;
@@ -237,13 +239,13 @@ impl Attachment {
     fn handle_closed(&mut self, now: Instant, at: usize) {
         let was_connected = self.edges[at].is_connected();
         self.drop_session(now, at, !was_connected);
-        // A relay that says it has forgotten us has come back, and may be the only one.
+        // A relay that has lost our session has restarted, and may be the only one that works.
         if was_connected && self.need == Need::Anything {
             self.rounds.at = now;
         }
     }
 
-    /// Tells a trunk what is known of its path, unless it crosses a link of which its relay has yet to tell.
+    /// Tells a trunk the known RTTs of its path, unless it crosses a link that its relay has not yet reported.
     fn describe_path(&mut self, now: Instant, at: usize) {
         let Session { id, link, .. } = *self.session(at);
         if let Some(link) = link.or((self.edges[at].distance == 0).then(BaseRtt::default)) {

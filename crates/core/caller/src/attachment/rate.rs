@@ -1,4 +1,4 @@
-//! The party's video rate: what it asks its edge to reserve, and what it is told that it may send.
+//! The party's video rate: what it requests from its edge, and what it is allowed to send.
 
 use wire::access::{AllowedVideo, VideoRequest, VideoStatus};
 use wire::{Instant, Span, VideoRate};
@@ -12,16 +12,16 @@ const OVER_RATE_EVERY: Span = Span::from_secs(1);
 pub struct Video {
     /// The token's limit.
     pub limit: VideoRate,
-    /// Once it is answered it names what is reserved, so that a new edge does not take up a refused increase.
+    /// After the answer it names the reserved rate, so that a new edge does not retry a refused increase.
     pub request: VideoRequest,
-    /// The owner waits for the answer. That to the first request is admission itself.
+    /// The owner is waiting for an answer. The answer to the first request is admission itself.
     is_unanswered: bool,
-    /// As the edge last said, and as the owner was last told.
+    /// The allowed rate as the edge last reported it, and as the owner was last told it.
     allowed: Option<AllowedVideo>,
     told: Option<AllowedVideo>,
     /// The present edge's count of packets over the rate.
     over_rate_at_edge: u32,
-    /// Those, and the ones dropped here, that the owner has yet to be told of, and when it next may be.
+    /// Packets over the rate, there or here, that are not yet reported to the owner, and the time of the next report.
     over_rate: u32,
     next_report: Instant,
 }
@@ -55,7 +55,7 @@ impl Video {
         status.answered == Some(self.request.number)
     }
 
-    /// Takes in the edge's word.
+    /// Handles the video part of the edge's status.
     pub fn handle_status(&mut self, status: VideoStatus, events: &mut Events) {
         self.allowed = Some(status.allowed);
         let before = std::mem::replace(&mut self.over_rate_at_edge, status.over_rate);
@@ -75,12 +75,12 @@ impl Video {
         }
     }
 
-    /// A new edge counts from nothing.
+    /// Resets the edge's count, since a new edge starts from zero.
     pub fn on_new_edge(&mut self) {
         self.over_rate_at_edge = 0;
     }
 
-    /// So many more packets were over the rate. Whoever drops one for that reason must say so here.
+    /// Counts more packets that were over the rate. Any code that drops a packet for that reason must call this.
     pub fn note_over_rate(&mut self, packets: u32) {
         self.over_rate = self.over_rate.saturating_add(packets);
     }

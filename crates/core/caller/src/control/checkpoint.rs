@@ -14,11 +14,11 @@ pub struct Checkpoint {
     pub(crate) ticket: Option<Ticket>,
     pub(crate) sent: Sent,
     pub(crate) received: Vec<Cursor>,
-    /// What its goodbye was for, if not for a hang-up.
+    /// The refusal that its goodbye carried, if it was not a hang-up.
     pub(crate) refusal: Option<Refusal>,
-    /// The base of its own line, once the mailbox has told it.
+    /// The base of its own message stream, once it has been learned from the mailbox.
     pub(crate) base: Option<u64>,
-    /// Those of the lines in `received`.
+    /// The bases of the message streams in `received`.
     pub(crate) bases: Vec<Base>,
 }
 
@@ -32,7 +32,7 @@ pub struct Sent {
 }
 
 impl Checkpoint {
-    /// That of a party which has done nothing yet.
+    /// The checkpoint of a party that has done nothing yet.
     pub(crate) fn blank(leg: Leg, stream: MessageStreamId) -> Self {
         let start = Cursor::start(stream);
         let sent = Sent { written: start, acked: start, delivered: start, fragments: Vec::new() };

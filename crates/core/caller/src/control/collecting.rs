@@ -1,4 +1,4 @@
-//! When to look in the mailbox: on joining, while the other party is silent, and when a fragment is missing.
+//! When to fetch from the mailbox: on joining, while the other party is silent, and when a fragment is missing.
 
 use wire::mail::Request;
 use wire::{Instant, Span};
@@ -8,20 +8,20 @@ use super::{MAIL_RETRY, Post};
 use crate::backoff::Backoff;
 use crate::event::{ControlError, Event, Events};
 
-/// A sender that is present resends a missing fragment by itself, in about this long.
+/// About how long a sender that is present takes to retransmit a missing fragment by itself.
 const WAIT_FOR_RESEND: Span = Span::from_millis(800);
 
 /// The fragments that answer one fetch arrive within about this of each other.
 const BATCH: Span = Span::from_millis(40);
 
-/// A fragment that this many answers have not found is not there, so none after it was acknowledged. One is not
-/// enough: it may have been on its way since before the fragment was stored.
+/// After this many replies without a fragment it is taken to be absent, so no later one was acknowledged. One reply is
+/// not enough: it may have been sent before the fragment was stored.
 const FRUITLESS_ANSWERS: u8 = 6;
 
-/// By then each of a cell's three copies has been tried.
+/// Damaged replies before the owner is told. By then each of a cell's three copies has been tried.
 const DAMAGED_ANSWERS: u8 = 3;
 
-/// The receiver's dealings with the mailbox.
+/// The receiver's state for fetching from the mailbox.
 pub struct Collecting {
     /// A fetch from this slot must be answered, whatever else is known.
     owed: Option<u64>,
@@ -32,7 +32,7 @@ pub struct Collecting {
     turn: usize,
     /// Which of the store's copies is asked for.
     copy: u8,
-    /// Answers in a row in which the fragment that was wanted did not open.
+    /// Consecutive replies in which the wanted fragment failed to decrypt.
     damaged: u8,
     /// The slot of a fragment that has expired, and that message's number.
     expired: Option<(u64, u64)>,
@@ -53,7 +53,7 @@ impl Collecting {
         }
     }
 
-    /// Sees to it that there is a fetch from the slot `from`.
+    /// Requires a fetch from the slot `from`.
     pub fn owe(&mut self, from: u64) {
         (self.owed, self.timer) = (Some(from), None);
     }
@@ -76,7 +76,7 @@ impl Collecting {
         self.expired.is_some_and(|(at, _)| incoming.awaiting(at, false).is_some())
     }
 
-    /// Forgets the pauses so far, since things have changed for the better.
+    /// Resets the backoff and the failure counts, after progress or a reconnection.
     pub fn reset(&mut self) {
         (self.timer, self.unanswered, self.fruitless, self.damaged) = (None, false, 0, 0);
     }
@@ -87,7 +87,7 @@ impl Collecting {
         self.timer = Some(Backoff::starting(now + BATCH));
     }
 
-    /// Takes in the end of the answer to a fetch. A fragment that was `found` is waited for, however often it fails to come.
+    /// Handles the end of the reply to a fetch. A fragment that was `found` is waited for, however often it is lost.
     pub fn handle_fetched(&mut self, now: Instant, from: u64, found: bool, incoming: &mut Incoming) {
         self.owed.take_if(|owed| *owed == from);
         let was_fruitless = std::mem::take(&mut self.unanswered) && !found;
@@ -97,7 +97,8 @@ impl Collecting {
         }
     }
 
-    /// The fragment in the slot `at` did not open. If it is wanted, the next fetch goes to another office and another copy.
+    /// Handles a fragment in the slot `at` that failed to decrypt. If it is wanted, the next fetch goes to another
+    /// proxy and another copy.
     pub fn handle_damage(&mut self, at: u64, incoming: &Incoming, events: &mut Events) {
         if incoming.lacks_stored() != Some(at) {
             return;
@@ -109,7 +110,7 @@ impl Collecting {
         }
     }
 
-    /// The fragment in the slot `at` will not come from the mailbox. If it is awaited the owner is told, once.
+    /// Handles the expiry of the fragment in the slot `at`. If it is awaited, the owner is told once.
     pub fn handle_expiry(&mut self, at: u64, present: bool, incoming: &mut Incoming, events: &mut Events) {
         incoming.handle_expiry(at);
         let Some(seq) = incoming.awaiting(at, present) else { return };

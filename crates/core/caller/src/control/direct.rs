@@ -1,4 +1,4 @@
-//! Sending fragments straight to the other party, and noticing when that does not work.
+//! Sends fragments directly to the other party, retransmits them, and detects when that does not work.
 
 use wire::{Instant, Span};
 
@@ -6,29 +6,30 @@ use super::fragment::{MAX_TEXT, MessageFragment};
 use super::outgoing::Outgoing;
 use crate::backoff::Backoff;
 
-/// The round trip assumed before one is measured: that of an ocean and a half.
+/// The RTT assumed before one is measured: about one and a half ocean crossings.
 const FIRST_ROUND_TRIP: Span = Span::from_millis(250);
 
-/// No path that carries media takes longer, so a longer wait was a loss and not a round trip.
+/// The cap on RTT samples. No path that carries media takes longer, so a longer wait means a loss.
 const LONGEST_ROUND_TRIP: Span = Span::from_millis(800);
 
-/// Added to two round trips before a receipt is overdue, for the receiver's disk and scheduler.
+/// Added to two RTTs to give the retransmission timeout. It allows for the receiver's disk and scheduler.
 const SLACK: Span = Span::from_millis(60);
 
-/// The longest pause between resends.
+/// The longest retransmission timeout.
 const LONGEST_PAUSE: Span = Span::from_secs(2);
 
-/// Enough to draw a receipt if the way is open again, and few enough to leave the pace to the mailbox.
+/// Fragments retransmitted after a timeout: enough to get a receipt if the path works again, and few enough to leave
+/// the rate limit to the mailbox.
 const FRAGMENTS_WHILE_STALLED: u64 = 4;
 
-/// Go-back-N. Each hop repairs its own losses, so what is lost from end to end is lost in long runs.
+/// A go-back-N sender. Each hop repairs its own losses, so end-to-end loss comes in long runs.
 pub struct Direct {
-    /// Fragments up to this one are on their way.
+    /// Fragments up to this one have been sent.
     position: u64,
     /// The receiver says that fragments up to this one have arrived.
     arrived: u64,
     round_trip: Option<Span>,
-    /// The fragment that is being timed, and when it left.
+    /// The fragment that is being timed for an RTT sample, and when it was sent.
     timed: Option<(u64, Instant)>,
     overdue: Backoff,
     /// While a receipt is overdue: the last fragment to be tried meanwhile.
@@ -60,7 +61,7 @@ impl Direct {
         self.position.max(stream.first() - 1) < limit
     }
 
-    /// As many of those as fit in one note.
+    /// Takes as many waiting fragments as fit in one note.
     pub fn take_fragments(&mut self, now: Instant, stream: &Outgoing, limit: u64) -> Vec<MessageFragment> {
         let mut fragments: Vec<MessageFragment> = Vec::new();
         let mut size = 0;
@@ -74,28 +75,28 @@ impl Direct {
         }
         if self.overdue.at == Instant::NEVER && !fragments.is_empty() {
             self.timed = Some((self.position, now));
-            self.overdue = Backoff::starting(now + self.patience());
+            self.overdue = Backoff::starting(now + self.timeout());
         }
         fragments
     }
 
-    /// The receiver says how far fragments have `arrived`; `delivered` is whether its receipt was news.
+    /// Handles a receipt: fragments up to `arrived` have arrived, and `delivered` tells whether the cursor advanced.
     pub fn handle_progress(&mut self, now: Instant, stream: &Outgoing, arrived: u64, delivered: bool) {
         if let Some((_, sent)) = self.timed.take_if(|&mut (number, _)| arrived >= number) {
             let sample = (now - sent).min(LONGEST_ROUND_TRIP);
             self.round_trip = Some(self.round_trip.map_or(sample, |mean| (mean * 3 + sample) / 4));
         }
-        // It goes back if the receiver restarted.
+        // `arrived` goes back if the receiver restarted.
         let advanced = std::mem::replace(&mut self.arrived, arrived) < arrived;
         if advanced || delivered {
             self.position = self.position.max(arrived);
             let waiting = self.position > stream.delivered.number;
-            self.overdue = Backoff::starting(if waiting { now + self.patience() } else { Instant::NEVER });
+            self.overdue = Backoff::starting(if waiting { now + self.timeout() } else { Instant::NEVER });
             self.stalled = None;
         }
     }
 
-    /// The way to the other party has just opened: start again from what it has.
+    /// Starts again from the first fragment without a receipt, because the other party has become reachable.
     pub fn restart(&mut self) {
         *self = Self { round_trip: self.round_trip, ..Self::new() };
     }
@@ -103,14 +104,14 @@ impl Direct {
     /// Runs the timer.
     pub fn advance(&mut self, now: Instant, stream: &Outgoing) {
         if self.overdue.is_due(now) {
-            self.overdue.tried(now, [self.patience(), LONGEST_PAUSE]);
-            // If all have arrived it is the receipt that was lost, and one fragment will draw another.
+            self.overdue.tried(now, [self.timeout(), LONGEST_PAUSE]);
+            // If all have arrived then the receipt was lost, and retransmitting one fragment will get another.
             self.position = self.arrived.min(stream.saved.saturating_sub(1));
             self.stalled = Some(self.position.max(stream.first() - 1) + FRAGMENTS_WHILE_STALLED);
         }
     }
 
-    fn patience(&self) -> Span {
+    fn timeout(&self) -> Span {
         self.round_trip.unwrap_or(FIRST_ROUND_TRIP) * 2 + SLACK
     }
 }

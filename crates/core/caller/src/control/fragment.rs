@@ -1,4 +1,4 @@
-//! What control messages travel as: numbered fragments, inside a note or in an envelope for the mailbox.
+//! The wire format of control messages: numbered fragments, sent in a note or sealed in an envelope for the mailbox.
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
@@ -7,20 +7,20 @@ use wire::{Party, Secret, mail};
 /// The largest control message. An SDP offer fits.
 pub const MAX_MESSAGE: usize = 16 * 1_024;
 
-/// The most of a message that one fragment holds, leaving room for its own fields and the envelope.
+/// The most message bytes in one fragment, leaving space for its own fields and the envelope.
 pub const MAX_TEXT: usize = mail::MAX_FRAGMENT - 50;
 
-/// Names one run of fragments, numbered from 1. A party draws it at random and keeps it with its state,
-/// so one that restarts without its state is not mistaken for one that repeats itself.
+/// Identifies a message stream: one sequence of fragments, numbered from 1. A party picks it at random and saves it
+/// with its state, so a restart without state is not mistaken for a retransmission.
 pub type MessageStreamId = u32;
 
-/// One piece of a line.
+/// One piece of a message stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MessageFragment {
     pub number: u64,
     /// The message that it is part of; for a goodbye, the last message.
     pub seq: u64,
-    /// Names the life that wrote it, which tells it from a fragment written in its place after a rollback.
+    /// The incarnation that wrote it, to tell it from a fragment with the same number written after a rollback.
     pub mark: u32,
     pub role: Role,
     pub text: Vec<u8>,
@@ -42,7 +42,7 @@ impl MessageFragment {
     }
 }
 
-/// A place in a line, between two messages.
+/// A position in a message stream, between two messages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     pub stream: MessageStreamId,
@@ -59,31 +59,31 @@ impl Cursor {
         Self { stream, ..Self::default() }
     }
 
-    /// The place after `fragment`, in the same line.
+    /// The position after `fragment`, in the same stream.
     pub fn after(self, fragment: &MessageFragment) -> Self {
         let &MessageFragment { number, seq, mark, role, .. } = fragment;
         Self { number, seq, mark, closed: role == Role::Goodbye, ..self }
     }
 }
 
-/// What one party sends the other directly. Each states all the facts, so any may be lost.
+/// The control packet that one party sends the other directly. Each carries the full state, so any may be lost.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Note {
     /// The receiver's salt, as the sender knows it.
     pub echo: Option<u64>,
     /// The sender is waiting for its own to be echoed.
     pub wants_echo: bool,
-    /// The sender's line, and how far it has had receipts.
+    /// The sender's message stream, and how far it has had receipts.
     pub delivered: Cursor,
     /// The numbers of the first fragment that the sender still has, and of its last.
     pub holds: (u64, u64),
     pub receipt: Option<Receipt>,
     pub fragments: Vec<MessageFragment>,
-    /// The base of the sender's line, once it knows it.
+    /// The base of the sender's message stream, once it is known.
     pub base: Option<u64>,
 }
 
-/// How far a receiver has come.
+/// An acknowledgement: how far the receiver has got.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Receipt {
     /// Everything up to here was delivered, and will be remembered.
@@ -119,7 +119,7 @@ impl Envelopes {
         wire::decode(key.open_in_place(nonce(fragment.number), Aad::empty(), &mut fragment.body).ok()?).ok()
     }
 
-    /// Made when needed, since most calls never use the mailbox.
+    /// Derives the key on demand, since most calls never use the mailbox.
     fn key(&self, sender: Party) -> LessSafeKey {
         let secret = self.root.derive(&[b"mail".as_slice(), &[sender as u8]].concat());
         LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, &secret.0).expect("the key has 256 bits"))
@@ -138,7 +138,7 @@ mod tests {
     use crate::control::slot;
     use crate::seal::MAX_PLAIN;
 
-    /// At the policed rate, a line needs years to come this far.
+    /// At the policed rate, a stream needs years to reach this number.
     const FAR: u64 = u32::MAX as u64;
 
     fn largest() -> MessageFragment {

@@ -1,6 +1,7 @@
-//! The other party's lines, of which there is more than one only if it restarted without its state.
+//! The receiver of call control: delivers each of the other party's messages exactly once, and in order.
 //!
-//! Each message is delivered once, and a line waits for what earlier lines left in the mailbox.
+//! The other party has more than one message stream only if it restarted without its state. A stream then waits for
+//! what earlier streams left in the mailbox.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -16,12 +17,12 @@ use crate::event::{ControlError, Event, Events};
 /// Fragments further ahead of the saved cursor than this are dropped, to be sent or fetched again.
 const HELD_FRAGMENTS: u64 = 2 * WINDOW_FRAGMENTS;
 
-/// A hostile party could start lines without end, and fill each. An honest one starts a line when it restarts
-/// without its state, and leaves few fragments stuck in the last.
+/// Limits against a hostile party, which could start and fill streams without end. An honest one starts a stream only
+/// when it restarts without its state, and leaves few fragments stuck in the last.
 const MOST_STREAMS: usize = 1_024;
 const MOST_HELD: usize = 8 * HELD_FRAGMENTS as usize;
 
-/// Fragments that the mailbox has on one shelf, and that have not arrived.
+/// Fragments in one sequence range that are in the mailbox, but have not arrived.
 struct Shortfall {
     /// The last slot that is in use there.
     end: u64,
@@ -31,13 +32,13 @@ struct Shortfall {
 
 pub struct Incoming {
     streams: Vec<MessageStream>,
-    /// The line of its latest note.
+    /// The stream of the other party's latest note.
     present: Option<MessageStreamId>,
-    /// The highest slot that it is known to have filled.
+    /// The highest slot that the other party is known to have filled.
     highest: u64,
-    /// What is missing up to this slot can't be had, so later lines no longer wait for it.
+    /// What is missing up to this slot cannot be fetched, so later streams no longer wait for it.
     forsaken: u64,
-    /// A line has appeared, and the mailbox has yet to say whether an earlier one left fragments there.
+    /// A new stream has appeared, and the mailbox has yet to say whether an earlier one left fragments there.
     pub unsure: bool,
     /// The cursors after the events that a durable owner has yet to deal with.
     unhandled: Option<VecDeque<Cursor>>,
@@ -64,7 +65,7 @@ impl Incoming {
         self.streams.iter().any(|stream| stream.read.stream == id)
     }
 
-    /// The line `id`, which is started if it is new and there is room.
+    /// The stream `id`, which is created if it is new and the limit allows.
     fn stream(&mut self, id: MessageStreamId) -> Option<&mut MessageStream> {
         if !self.knows(id) && self.streams.len() < MOST_STREAMS {
             self.streams.reserve_exact(1);
@@ -73,7 +74,7 @@ impl Incoming {
         self.streams.iter_mut().find(|stream| stream.read.stream == id)
     }
 
-    /// Takes in what a note says of its sender's line.
+    /// Handles what a note says about its sender's stream.
     pub fn handle_offer(&mut self, &Note { delivered, holds, base, .. }: &Note, events: &mut Events) {
         if delivered.number.max(delivered.seq).max(base.unwrap_or(0)) > slot::LAST {
             return;
@@ -82,7 +83,7 @@ impl Incoming {
         stream.base.learn(base.map_or(Base::Unknown, Base::Told));
         stream.offered = stream.offered.max(holds);
         if delivered.number > stream.read.number {
-            // Only an earlier life of ours can have given that receipt.
+            // Only an earlier incarnation of ours can have given that receipt.
             let later = stream.held.split_off(&(delivered.number + 1));
             *stream = MessageStream { offered: holds, ..MessageStream::new(delivered, stream.base) };
             stream.hold(later.into_values());
@@ -92,7 +93,7 @@ impl Incoming {
         self.present = Some(delivered.stream);
     }
 
-    /// Takes in a fragment, from wherever it came, and says whether it was the next one.
+    /// Handles a fragment from a note or the mailbox, and returns whether it was the next in order.
     pub fn handle_fragment(&mut self, id: MessageStreamId, fragment: MessageFragment) -> bool {
         let held: usize = self.streams.iter().map(|stream| stream.held.len()).sum();
         if held >= MOST_HELD || fragment.seq > slot::LAST {
@@ -107,21 +108,21 @@ impl Incoming {
         next
     }
 
-    /// Takes in a fragment that was stored in the slot `at`, and says whether that was news.
+    /// Handles a fragment that was stored in the slot `at`, and returns whether that made progress.
     pub fn handle_stored(&mut self, at: u64, id: MessageStreamId, fragment: MessageFragment) -> bool {
         let Some(base) = at.checked_sub(fragment.number).filter(|_| at <= slot::LAST) else { return false };
         self.stream(id).is_some_and(|stream| stream.base.learn(Base::Seen(base)))
             | self.handle_fragment(id, fragment)
     }
 
-    /// Takes in the mailbox's highest slot, and says whether it was news of fragments to fetch.
+    /// Records the mailbox's highest slot, and returns whether it shows new fragments to fetch.
     pub fn handle_highest(&mut self, highest: u64) -> bool {
         let before = self.highest;
         self.highest = before.max(highest);
         highest > before && self.lacks_stored().is_some()
     }
 
-    /// The fragment in the slot `at` has expired, so it can't show whose it was. It is put down to the last line that fits.
+    /// Handles the expiry of the slot `at`. Its stream cannot be read from it, so the last one that fits is assumed.
     pub fn handle_expiry(&mut self, at: u64) {
         let on_seq_range = self.streams.iter_mut().filter(|stream| stream.seq_range() == slot::seq_range(at));
         if let Some(stream) = on_seq_range.max_by_key(|stream| stream.is_in_mailbox()) {
@@ -129,7 +130,7 @@ impl Incoming {
         }
     }
 
-    /// Turns into events the messages that are whole, and that nothing must come before.
+    /// Emits an event for each message that is complete and next in order.
     pub fn deliver(&mut self, events: &mut Events) {
         let awaited = self.shortfalls().into_iter().map(|it| it.end).find(|&end| end > self.forsaken);
         let must_wait = |stream: &MessageStream| {
@@ -147,12 +148,12 @@ impl Incoming {
         }
     }
 
-    /// The line of the oldest message that a durable owner has not dealt with.
+    /// The stream of the oldest message that a durable owner has not handled.
     pub fn stream_in_hand(&self) -> Option<MessageStreamId> {
         Some(self.unhandled.as_ref()?.front()?.stream)
     }
 
-    /// The owner has dealt with the oldest message that it had not dealt with.
+    /// Marks the oldest unhandled message as handled by the owner.
     pub fn handled(&mut self) {
         if let Some(cursor) = self.unhandled.as_mut().and_then(VecDeque::pop_front)
             && let Some(stream) = self.stream(cursor.stream)
@@ -161,7 +162,7 @@ impl Incoming {
         }
     }
 
-    /// These cursors are on disk. Says whether that is news.
+    /// Records that these cursors are on disk, and returns whether any of them advanced.
     pub fn saved(&mut self, cursors: &[Cursor]) -> bool {
         let is_news = |&&cursor: &&Cursor| {
             self.stream(cursor.stream).is_some_and(|stream| advance(&mut stream.saved, cursor))
@@ -174,7 +175,7 @@ impl Incoming {
         Some(Receipt { cursor: stream.saved, arrived: stream.arrived })
     }
 
-    /// The slot of the next fragment of each line.
+    /// The slot of the next fragment of each stream.
     pub fn wanted(&self) -> impl ExactSizeIterator<Item = u64> {
         self.streams.iter().map(MessageStream::wanted)
     }
@@ -186,7 +187,7 @@ impl Incoming {
             .any(|stream| Some(stream.read.stream) == self.present && stream.offered.1 > stream.arrived)
     }
 
-    /// What the mailbox is known to have and we have not, from the oldest shelf.
+    /// What is known to be in the mailbox but has not arrived, oldest sequence range first.
     fn shortfalls(&self) -> Vec<Shortfall> {
         let ends = self.streams.iter().map(|stream| slot::end_before(stream.slot(0))).chain([self.highest]);
         let ends: BTreeSet<_> = ends.filter(|&end| end > 0).collect();
@@ -195,7 +196,7 @@ impl Incoming {
             seq_ranges.entry(stream.seq_range()).or_default().push(stream);
         }
         let shortfall = |end| {
-            // Its last fragment will show whose shelf it is.
+            // The range's last fragment will show which stream owns it.
             let Some(streams) = seq_ranges.get(&slot::seq_range(end)) else {
                 return Some(Shortfall { end, from: end });
             };
@@ -207,12 +208,13 @@ impl Incoming {
         ends.into_iter().filter_map(shortfall).collect()
     }
 
-    /// The slot to fetch from, if fragments are known to be missing. The latest shelf may still fill, so it is never passed over.
+    /// The slot to fetch from, if fragments are known to be missing. The latest sequence range may still fill, so it is
+    /// never skipped.
     pub fn lacks_stored(&self) -> Option<u64> {
         self.shortfalls().iter().find(|it| it.end > self.forsaken || it.end == self.highest).map(|it| it.from)
     }
 
-    /// Stops waiting for the oldest shelf that falls short. Says whether there is another to turn to.
+    /// Stops waiting for the oldest incomplete sequence range. Returns whether another one is incomplete.
     pub fn forsake(&mut self) -> bool {
         let ends: Vec<_> =
             self.shortfalls().iter().map(|it| it.end).filter(|&end| end > self.forsaken).collect();
@@ -273,7 +275,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_hostile_party_can_not_start_lines_or_leave_fragments_without_end() {
+    fn a_hostile_party_can_not_start_streams_or_leave_fragments_without_end() {
         for (streams, fragments) in [(2_000, 1), (20, 2_000)] {
             let mut incoming = Incoming::new(&[], &[], false);
             for (stream, number) in

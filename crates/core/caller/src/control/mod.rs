@@ -1,7 +1,8 @@
 //! Call control: each party's messages reach the other exactly once and in order.
 //!
-//! A message is cut into `fragment`s. They wait in `outgoing`, and leave by `direct` or else by `storing`.
-//! At the far end `incoming` puts them in their `stream`, whether they came in a note or through `collecting`.
+//! A message is split into `fragment`s. They wait in `outgoing`, and are sent to the other party (`direct`) or else to
+//! the mailbox (`storing`). At the far end, `incoming` puts them in order in their `stream`, whether they came in a
+//! note or from the mailbox (`collecting`).
 
 mod checkpoint;
 mod collecting;
@@ -33,13 +34,13 @@ use crate::backoff::Backoff;
 use crate::event::{Event, Events, SendError};
 use crate::seal::Seal;
 
-/// Pauses before the mailbox is asked again: a far office's round trip and a sync, up to an election.
+/// The backoff for mailbox requests: from a distant proxy's RTT plus a disk sync, up to a leader election.
 const MAIL_RETRY: [Span; 2] = [Span::from_millis(600), Span::from_millis(1_500)];
 
-/// A party with nothing to send sends a note this often, so that the edges and the other know it is there.
+/// The keepalive interval: an idle party sends a note this often, so that the edges and its peer know it is there.
 const HEARTBEAT: Span = Span::from_secs(1);
 
-/// Pauses between notes until the other party has echoed our salt.
+/// The backoff between notes until the other party has echoed our salt.
 const GREETING: [Span; 2] = [Span::from_millis(50), HEARTBEAT];
 
 /// The same while the call rings. The other party will greet us when it joins.
@@ -51,8 +52,8 @@ const AWAY: Span = Span::from_millis(2_500);
 /// A party that was cut off waits this long to hear the other before it turns to the mailbox.
 const BENEFIT_OF_DOUBT: Span = Span::from_millis(400);
 
-/// The longest that a new line waits to hear of earlier ones: a lost fetch and its retry. After that the mailbox is
-/// taken to be down, and the call goes on without it.
+/// The longest that a new stream waits to learn of earlier ones: a lost fetch and its retry. After that the mailbox is
+/// assumed to be down, and the call goes on without it.
 const WAIT_FOR_MAILBOX: Span = Span::from_secs(2);
 
 /// Whether, and when, fragments go to the mailbox.
@@ -75,9 +76,9 @@ pub struct Control {
     collecting: Collecting,
     /// The other party is taken to be there until then.
     present_until: Instant,
-    /// When a new line stops waiting for the mailbox.
+    /// When a new stream stops waiting for the mailbox.
     unsure_until: Instant,
-    /// When anything last went to it.
+    /// When anything was last sent to the other party.
     spoke: Instant,
     greeting: Backoff,
     owes_note: bool,
@@ -85,7 +86,7 @@ pub struct Control {
 }
 
 impl Control {
-    /// Carries on from `checkpoint`, in the life named by `mark`.
+    /// Resumes from `checkpoint`, as the incarnation `mark`.
     pub fn new(checkpoint: Checkpoint, mark: u32, mailbox: Mailbox, durable: bool) -> Self {
         let incoming = Incoming::new(&checkpoint.received, &checkpoint.bases, durable);
         let base = checkpoint.base.or((mailbox == Mailbox::Absent).then_some(0));
@@ -139,7 +140,7 @@ impl Control {
         self.incoming.refusal()
     }
 
-    /// A number that grows whenever a fragment gets anywhere.
+    /// A counter that grows whenever a fragment is acknowledged or received.
     pub fn progress(&self) -> u64 {
         self.outgoing.acked.number + self.incoming.wanted().sum::<u64>()
     }
@@ -174,12 +175,12 @@ impl Control {
         self.deadline = now;
     }
 
-    /// Media went to the other party, which is as good as a heartbeat.
+    /// Notes that media was sent to the other party, which counts as a heartbeat.
     pub fn spoke(&mut self, now: Instant) {
         self.spoke = now;
     }
 
-    /// Something new came from the other party.
+    /// Notes that a new packet came from the other party.
     pub fn heard(&mut self, now: Instant) {
         if now >= self.present_until {
             self.expect(now);
@@ -187,14 +188,14 @@ impl Control {
         self.present_until = now + AWAY;
     }
 
-    /// There is new reason to think that the other party can be reached.
+    /// Assumes for a short time that the other party is reachable, and retransmits to it at once.
     pub fn expect(&mut self, now: Instant) {
         self.present_until = self.present_until.max(now + BENEFIT_OF_DOUBT);
         self.direct.restart();
         (self.greeting, self.deadline) = (Backoff::starting(now), now);
     }
 
-    /// There is an edge again, and whatever was sent to the last may be lost.
+    /// Retries everything now that there is an edge again, since what was sent to the last one may be lost.
     pub fn online(&mut self, now: Instant) {
         self.fence.hurry(&mut self.outgoing);
         self.collecting.reset();
@@ -234,7 +235,7 @@ impl Control {
         }
     }
 
-    /// A note has come from a line that is new to us. The end of the one before may be in the mailbox.
+    /// Handles the first note of a new stream. The end of the previous stream may still be in the mailbox.
     fn meet_stream(&mut self, now: Instant, base: Option<u64>) {
         if let Some(from) = self.incoming.wanted().last() {
             self.collecting.owe(from);
@@ -257,7 +258,7 @@ impl Control {
         self.deadline = now;
         match reply {
             Reply::Stored(at, stamp) => storing::handle_stored(&mut self.outgoing, at, stamp),
-            // It was meant for an earlier life, or an earlier try.
+            // The rejection is for an earlier incarnation, or an earlier try.
             Reply::Rejected(_, Rejection::Overtaken(claim)) if Some(claim) != self.outgoing.claim() => {}
             Reply::Rejected(_, Rejection::Overtaken(_)) if !self.outgoing.is_base_fixed => {
                 self.outgoing.give_up_base();
@@ -301,7 +302,7 @@ impl Control {
         }
     }
 
-    /// Takes in the end of a fetch, and says whether it was a fence.
+    /// Handles the end of a fetch, and returns whether it was a fence.
     fn handle_fence(&mut self, from: u64, highest: u64) -> bool {
         let was_fenced = self.is_fenced_to_the_end();
         let is_fence = self.fence.handle_fetched(&self.outgoing, from, highest);
@@ -357,7 +358,7 @@ impl Control {
         }
         let safe = self.outgoing.safe();
         if safe > self.outgoing.acked.number || self.outgoing.acked.closed && !present {
-            deadline = deadline.min(self.fence.ask(now, self.outgoing.written.stream, safe, post));
+            deadline = deadline.min(self.fence.send(now, self.outgoing.written.stream, safe, post));
         }
         deadline
     }

@@ -1,4 +1,4 @@
-//! This party's fragments, and how far each has come: written, saved, acknowledged, delivered.
+//! The sender of call control: this party's fragments, each written, saved, acknowledged and then delivered.
 
 use std::collections::VecDeque;
 
@@ -9,7 +9,7 @@ use super::slot;
 use crate::backoff::Backoff;
 use crate::event::{ControlError, Event, Events, SendError};
 
-/// Unacknowledged bytes before the sender is pushed back: about four seconds at the rate that edges allow.
+/// The send window: unacknowledged bytes before back-pressure, about four seconds at the rate that edges allow.
 const WINDOW_BYTES: usize = 128 * 1_024;
 
 /// The same in fragments.
@@ -21,36 +21,36 @@ const KEPT_BYTES: usize = 2 * WINDOW_BYTES;
 /// A fragment that has had no receipt.
 pub struct Pending {
     pub fragment: MessageFragment,
-    /// That of its envelope, once it has been put.
+    /// The stamp of its envelope, once it has been sent to the mailbox.
     pub stamp: Option<u32>,
     pub stored: bool,
     pub rejected: bool,
     pub put: Backoff,
 }
 
-/// One line, at its sender.
+/// The sender's side of one message stream.
 pub struct Outgoing {
     /// Their numbers are consecutive, and end at `written`.
     pending: VecDeque<Pending>,
     bytes: usize,
     mark: u32,
-    /// Where its fragments go in the mailbox. The first answer from there tells it.
+    /// The offset of its fragments' slots in the mailbox. It is learned from the mailbox's first reply.
     pub base: Option<u64>,
-    /// None is stored before the base is saved, or a restart would choose another.
+    /// The base that is on disk. No fragment is stored before that, or a restart would choose another base.
     pub saved_base: Option<u64>,
-    /// A fragment is stored under that base, or may have been by an earlier life, so it can no longer change.
+    /// The base can no longer change: a fragment is stored under it, or may have been by an earlier incarnation.
     pub is_base_fixed: bool,
     pub written: Cursor,
     /// A fragment may leave only once it is saved, or a restart could give its number to another.
     pub saved: u64,
     pub acked: Cursor,
     pub delivered: Cursor,
-    /// The other party has fragments that this life knows nothing of.
+    /// The other party has fragments that this incarnation knows nothing of.
     pub stale: bool,
 }
 
 impl Outgoing {
-    /// Takes up a line where `saved` left it.
+    /// Resumes a stream from its `saved` state.
     pub fn new(mark: u32, base: Option<u64>, saved: super::Sent) -> Self {
         let super::Sent { written, acked, delivered, fragments } = saved;
         let pending = VecDeque::new();
@@ -98,7 +98,7 @@ impl Outgoing {
         Ok(seq)
     }
 
-    /// Ends the line, with these last words.
+    /// Ends the stream with a goodbye, whose text is `words`.
     pub fn close(&mut self, words: &[u8]) {
         if !self.written.closed {
             self.append(self.written.seq, Role::Goodbye, words);
@@ -156,12 +156,12 @@ impl Outgoing {
         self.get_mut(at.checked_sub(self.saved_base?)?)
     }
 
-    /// What it puts its fragments under.
+    /// The [`Claim`] that goes with each fragment that it stores.
     pub fn claim(&self) -> Option<Claim> {
         Some(Claim { stream: self.written.stream, after: slot::end_before(self.saved_base?) })
     }
 
-    /// An earlier line has stored more than we had heard, so the base is to be asked for again.
+    /// Drops the base, to fetch it again, because an earlier stream has stored more than we knew.
     pub fn give_up_base(&mut self) {
         (self.base, self.saved_base) = (None, None);
         self.unacked_mut().for_each(|pending| (pending.stamp, pending.put) = Default::default());
@@ -182,7 +182,7 @@ impl Outgoing {
         }
     }
 
-    /// Takes in the other party's cursor.
+    /// Handles a receipt with the other party's cursor.
     pub fn handle_receipt(&mut self, cursor: Cursor, events: &mut Events) {
         if self.stale || cursor.number <= self.delivered.number {
             return;

@@ -1,4 +1,4 @@
-//! The way out for notes and mail, at a pace that the edge will not police.
+//! Sends notes and mailbox requests, paced to stay under the edge's policer.
 
 use wire::access::Up;
 use wire::mail::Request;
@@ -9,25 +9,26 @@ use super::fragment::{Envelopes, Note};
 use crate::attachment::Attachment;
 use crate::seal::Seal;
 
-/// An eighth under the 256 kbit/s that edges allow, which leaves room for the attachment's signals.
+/// The pacing rate: an eighth under the 256 kbit/s that edges allow, leaving headroom for the attachment's signals.
 const RATE: Rate = Rate::from_kbps(224);
 
-/// 42 kB at that rate, of the edges' 64 KiB: the largest message can go both ways at once.
+/// The burst allowance: 42 kB at that rate, of the edges' 64 KiB. The largest message can go direct and to the mailbox
+/// at once.
 const BURST: Span = Span::from_millis(1_500);
 
 /// Edges count each payload as at least this many bytes.
 const LEAST_COST: usize = 200;
 
-/// What the post remembers between uses.
+/// The state of the pacer, and the choice of mailbox proxy.
 #[derive(Default)]
 pub struct Pace {
     bucket: Bucket,
-    /// Picks the office. It stays with one that answers.
+    /// Selects the proxy. It changes only when a request times out.
     attempt: u8,
     rotated: Instant,
 }
 
-/// Everything that it takes to send.
+/// Borrows everything that is needed to send.
 pub struct Post<'a> {
     pub attachment: &'a mut Attachment,
     pub seal: &'a mut Seal,
@@ -47,7 +48,7 @@ impl Post<'_> {
         self.send(now, Kind::Control, sealed);
     }
 
-    /// Sends a request to the mailbox; to its next office, if this is a `retry` of one that had no answer.
+    /// Sends a request to the mailbox. A `retry` of an unanswered request goes to the next proxy.
     pub fn mail(&mut self, now: Instant, request: Request, retry: bool) {
         // Requests that time out together count as one failure.
         if retry && now - self.pace.rotated >= MAIL_RETRY[0] {

@@ -20,8 +20,8 @@ const PUTS_IN_FLIGHT: usize = 32;
 /// The pause after a rejection. A full disk may be emptied, but not in a moment.
 const AFTER_REJECTION: Span = Span::from_secs(5);
 
-/// A fence is a fetch from beyond every fragment, so that it learns only the other's highest number. The low
-/// bits say what was stored before it was asked, so that even a late answer means exactly what it says.
+/// Marks a fence: a fetch from beyond every fragment, which returns only the other party's highest slot. The low bits
+/// hold what we had stored when it was sent, so that even a late reply is unambiguous.
 const FENCE: u64 = 1 << 62;
 
 fn fence_base(stream: MessageStreamId) -> u64 {
@@ -31,44 +31,44 @@ fn fence_base(stream: MessageStreamId) -> u64 {
 /// The answer to a fence.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Fenced {
-    /// Our fragments up to this one were safe before it was asked.
+    /// Our fragments up to this one were acknowledged or stored before the fence was sent.
     pub ours: u64,
     /// The other party had stored none beyond this one.
     pub theirs: u64,
 }
 
-/// The latest fence, and the asking for the next.
+/// The latest fence reply, and the retry timer for the next fence.
 #[derive(Default)]
 pub struct Fence {
     pub latest: Fenced,
-    asking: Backoff,
+    retry: Backoff,
 }
 
 impl Fence {
-    /// Asks for a fence after the fragment `safe` unless there is one, and returns when to ask again.
-    pub fn ask(&mut self, now: Instant, stream: MessageStreamId, safe: u64, post: &mut Post) -> Instant {
+    /// Sends a fence after the fragment `safe` unless one was answered, and returns when to retry.
+    pub fn send(&mut self, now: Instant, stream: MessageStreamId, safe: u64, post: &mut Post) -> Instant {
         if safe <= self.latest.ours {
             return Instant::NEVER;
         }
-        if self.asking.is_due(now) {
-            post.mail(now, Request::fetch(fence_base(stream) + safe), self.asking.was_tried());
-            self.asking.tried(now, MAIL_RETRY);
+        if self.retry.is_due(now) {
+            post.mail(now, Request::fetch(fence_base(stream) + safe), self.retry.was_tried());
+            self.retry.tried(now, MAIL_RETRY);
         }
-        self.asking.at
+        self.retry.at
     }
 
-    /// Takes in the end of a fetch, and says whether it was a fence.
+    /// Handles the end of a fetch, and returns whether it was a fence.
     pub fn handle_fetched(&mut self, stream: &Outgoing, from: u64, highest: u64) -> bool {
         let ours = from.wrapping_sub(fence_base(stream.written.stream));
         if (self.latest.ours + 1..=stream.safe()).contains(&ours) {
-            (self.latest, self.asking) = (Fenced { ours, theirs: highest }, Backoff::default());
+            (self.latest, self.retry) = (Fenced { ours, theirs: highest }, Backoff::default());
         }
         from >= FENCE
     }
 
-    /// The mailbox can be reached again.
+    /// Resets the retry timers, because the mailbox is reachable again.
     pub fn hurry(&mut self, stream: &mut Outgoing) {
-        self.asking = Backoff::default();
+        self.retry = Backoff::default();
         stream.unacked_mut().for_each(|pending| pending.put = Backoff::default());
     }
 }
@@ -94,7 +94,7 @@ pub fn put(now: Instant, stream: &mut Outgoing, post: &mut Post) -> Instant {
     next
 }
 
-/// Takes the store's word for a fragment, unless that was meant for an earlier life.
+/// Marks a fragment as stored, unless the store's reply was for an earlier incarnation.
 pub fn handle_stored(stream: &mut Outgoing, slot: u64, stamp: Option<u32>) {
     let is_ours = |pending: &&mut Pending| stamp.is_some() && pending.stamp == stamp;
     if let Some(pending) = stream.in_slot(slot).filter(is_ours) {

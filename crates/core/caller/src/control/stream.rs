@@ -1,4 +1,4 @@
-//! One of the other party's lines: its fragments are put in order, and joined into messages.
+//! The receiver's side of one message stream: reorders its fragments, and reassembles them into messages.
 
 use std::collections::BTreeMap;
 
@@ -16,11 +16,11 @@ pub struct MessageStream {
     pub arrived: u64,
     /// The numbers of the first and last fragments that the sender says it has.
     pub offered: (u64, u64),
-    /// Messages up to here were turned into events,
+    /// Messages up to here have been turned into events.
     pub read: Cursor,
-    /// up to here the owner has dealt with them,
+    /// Messages up to here have been handled by the owner.
     pub handled: Cursor,
-    /// and up to here that is on disk.
+    /// Messages up to here are recorded on disk as handled.
     pub saved: Cursor,
     /// What its goodbye gave as the reason.
     pub refusal: Option<Refusal>,
@@ -63,7 +63,7 @@ impl MessageStream {
         Some(Event::Control { seq: self.read.seq, body })
     }
 
-    /// Where the fragment `number` would be stored. Most lines are their party's first.
+    /// The slot of the fragment `number`. An unknown base is taken as 0, since most streams are their party's first.
     pub fn slot(&self, number: u64) -> u64 {
         self.base.known().unwrap_or(0) + number
     }
@@ -81,7 +81,7 @@ impl MessageStream {
         matches!(self.base, Base::Seen(_))
     }
 
-    /// Whether the fragment in the slot `at` is this line's, and has arrived.
+    /// Whether the fragment in the slot `at` belongs to this stream, and has arrived.
     pub fn has(&self, at: u64) -> bool {
         let is_here = |number| number <= self.arrived || self.held.contains_key(&number);
         self.is_in_mailbox()
@@ -93,7 +93,7 @@ impl MessageStream {
         self.held.last_key_value().is_some_and(|(&last, _)| last > self.arrived)
     }
 
-    /// Sorts a party's lines from the oldest. One whose base is unknown is taken to be the latest.
+    /// A key that sorts a party's streams oldest first. One whose base is unknown is taken to be the latest.
     pub fn age(&self) -> u64 {
         self.base.known().unwrap_or(u64::MAX)
     }

@@ -15,7 +15,7 @@ pub struct App {
     pub offline: bool,
     pub talks: bool,
     pub durable: bool,
-    /// Everything but media and saves, over all lives.
+    /// Everything but media and saves, over all incarnations.
     pub events: Vec<(Instant, Event)>,
     pub media: Vec<(Instant, Vec<u8>)>,
     pub spoken: u64,
@@ -44,7 +44,7 @@ impl App {
         }
     }
 
-    /// Starts a new life, from what is on the disk.
+    /// Starts a new incarnation, from what is on the disk.
     pub fn start(&mut self, now: Instant, options: Options, seed: [u8; 32]) {
         let options = Options { durable: self.durable, resume: self.disk.clone(), ..options };
         self.caller = Some(Caller::new(now, &self.credential, options, seed));

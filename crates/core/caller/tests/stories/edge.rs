@@ -236,7 +236,7 @@ impl Edge {
         self.send(now, id, now.into(), &signal(down));
     }
 
-    /// Hands a frame to its party, if that is a guest here.
+    /// Hands a packet to its party, if that has a session here.
     pub fn deliver(&mut self, now: Instant, packet: &Packet) -> bool {
         let heard = |id: &AccessId| self.trunks.quality(Peer::Access(*id)).map(|quality| quality.heard);
         let sessions = self.clients.iter().filter(|(_, client)| client.party == packet.to).map(|(&id, _)| id);

@@ -1,11 +1,11 @@
-//! A sender that restarts without its state: all that each life had acknowledged arrives, the earlier life's first.
+//! A sender that restarts without its state: every acknowledged message arrives, those of earlier incarnations first.
 
 use meshline_caller::Event;
 use proptest::prelude::*;
 
 use crate::world::{A, B, Weather, World, ms};
 
-/// A starts afresh and says `count` things, each its life's name and a number. Gives those that were acknowledged.
+/// A starts afresh and says `count` things, each its incarnation's name and a number. Returns the acknowledged ones.
 fn live(world: &mut World, name: u8, count: u8, millis: u64) -> Vec<Vec<u8>> {
     world.join(A);
     world.apps[A].events.clear();
@@ -18,7 +18,7 @@ fn live(world: &mut World, name: u8, count: u8, millis: u64) -> Vec<Vec<u8>> {
 }
 
 #[test]
-fn three_lives_leave_messages_for_a_party_that_joins_after_them_all() {
+fn three_incarnations_leave_messages_for_a_party_that_joins_after_them_all() {
     let mut world = World::new(2, true, 1);
     let acked = [(1, 20), (2, 3), (3, 30)].map(|(name, count)| live(&mut world, name, count, 2_000)).concat();
     world.apps[A].caller = None;
@@ -28,7 +28,7 @@ fn three_lives_leave_messages_for_a_party_that_joins_after_them_all() {
 }
 
 #[test]
-fn a_later_life_that_hangs_up_does_not_cut_off_what_an_earlier_one_stored() {
+fn a_later_incarnation_that_hangs_up_does_not_cut_off_what_an_earlier_one_stored() {
     let mut world = World::new(2, true, 1);
     let earlier = live(&mut world, 1, 60, 3_000);
     world.join(B);
@@ -40,7 +40,7 @@ fn a_later_life_that_hangs_up_does_not_cut_off_what_an_earlier_one_stored() {
 }
 
 #[test]
-fn a_later_life_does_not_wait_for_ever_for_a_fragment_that_was_never_stored() {
+fn a_later_incarnation_does_not_wait_for_ever_for_a_fragment_that_was_never_stored() {
     let mut world = World::new(2, true, 1);
     live(&mut world, 1, 3, 1_000);
     world.store.fragments[A].remove(&2);
@@ -50,7 +50,7 @@ fn a_later_life_does_not_wait_for_ever_for_a_fragment_that_was_never_stored() {
 }
 
 #[test]
-fn a_later_life_is_heard_while_the_store_is_down() {
+fn a_later_incarnation_is_heard_while_the_store_is_down() {
     let mut world = World::talking(2);
     world.store.down = true;
     assert_eq!(live(&mut world, 2, 1, 3_000), [[2, 1]]);
@@ -59,9 +59,9 @@ fn a_later_life_is_heard_while_the_store_is_down() {
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
-    /// In each life the receiver is there or not, and has restarted from its own state or not.
+    /// In each incarnation the receiver is there or not, and has restarted from its own state or not.
     #[test]
-    fn no_life_loses_a_message_or_overtakes_another(
+    fn no_incarnation_loses_a_message_or_overtakes_another(
         seed: u64,
         incarnations in prop::collection::vec((0..25_u8, 300..4_000_u64, any::<[bool; 2]>()), 2..6),
     ) {
@@ -87,9 +87,9 @@ proptest! {
     }
 }
 
-/// The receiver has heard of no line at all, and the first that it meets is the second.
+/// The receiver has heard of no message stream at all, and the first that it meets is the second.
 #[test]
-fn a_receiver_that_was_offline_throughout_collects_an_earlier_life_first() {
+fn a_receiver_that_was_offline_throughout_collects_an_earlier_incarnation_first() {
     let mut world = World::new(2, true, 1);
     world.join(B);
     world.run(ms(1_000));

@@ -2,7 +2,7 @@
 
 use wire::{LIFETIME, SiteId, Span};
 
-use super::route::reach;
+use super::primary_and_backup::reach;
 use super::{Planner, QUICKER, Trip, USABLE};
 
 /// The verdict on the fallback site that a caller has chosen.

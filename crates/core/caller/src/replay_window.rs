@@ -1,4 +1,4 @@
-//! Which sequence numbers were seen lately.
+//! An anti-replay window: which sequence numbers were seen recently.
 
 /// 1,024 numbers: a packet's whole lifetime at 2,500 a second, which is over ten times a video call's rate.
 const WORDS: u32 = 16;

@@ -1,4 +1,4 @@
-//! Drops video at the source when the app sends more than it was told to, in whole frames: part of one shows nobody a picture.
+//! Drops video at the source when the app exceeds its allowed rate. It drops whole frames, as part of one is useless.
 
 use wire::access::{AllowedVideo, Bottleneck};
 use wire::{Bucket, FrameDropper, Instant, Span, VideoRate};
@@ -6,7 +6,7 @@ use wire::{Bucket, FrameDropper, Instant, Span, VideoRate};
 /// An app may run this far ahead of its rate: a key frame, and an encoder's inaccuracy.
 const BURST: Span = Span::from_millis(300);
 
-/// An encoder takes this long to follow a lower rate. Its last large frames must not count against the small ones.
+/// How long an encoder takes to follow a lower rate. Its last large frames must not count against the small ones.
 const REACTION: Span = Span::from_millis(100);
 
 /// A policer that decides once for each frame.

@@ -1,8 +1,9 @@
-//! Telling the edge's failure from the caller's own.
+//! Edge failure detection: tells a failed edge from trouble on the caller's own network.
 //!
-//! A stall of the caller's own network makes the edge look dead, and a full uplink makes it look lossy. No move cures
-//! either. So the caller moves only on a second opinion: the standby's, which watches the edge across the site's own
-//! network, or an answer from another relay to a probe that was sent after all that the edge has answered.
+//! A stall of the caller's own network makes the edge look dead, and a full uplink makes it look lossy. Moving cures
+//! neither, so the caller moves only with a second opinion from a *witness*. That is either a report from the standby,
+//! which watches the edge over the site's network, or another relay's reply to a probe sent after everything that the
+//! edge has acknowledged.
 
 use trunk::{Health, Peer, Quality};
 use wire::access::{FAILING_FOR, Up};
@@ -10,32 +11,32 @@ use wire::{Instant, Span};
 
 use super::Attachment;
 
-/// A working edge is heard this often in a call: audio's 20 ms, an acknowledgement's wait, and a little jitter.
+/// The longest normal silence of an edge during a call: 20 ms between audio packets, a delayed ACK, and some jitter.
 const HEARD_EVERY: Span = Span::from_millis(50);
 
-/// As a burst of loss or an outage ends, any relay may be the first to answer. So if there has lately been either,
-/// another must stay ahead of the edge for this long. It takes longer if the edge is still heard, or vouched for.
+/// How long another relay must stay ahead of the edge after recent loss or an outage, when any relay may be the first
+/// to answer. The longer time applies if the edge is still heard, or its witness reports no failure.
 const CONFIRMATION: Span = Span::from_millis(30);
 const ONE_WAY_CONFIRMATION: Span = Span::from_millis(200);
 
-/// A last mile that has never stalled, and whose round trip varies by less than this, is a cable and not a radio.
-/// It takes a steadier one still to move to another site with no second opinion.
+/// A last mile that has never stalled, and whose RTT varies by less than this, is taken to be wired and not radio.
+/// Moving to another site without a second opinion needs the stricter limit.
 const STEADY: Span = Span::from_millis(3);
 const FLAWLESS: Span = Span::from_millis(1);
 
-/// A relay that is short of processor time falls silent for up to this long, and so do its siblings. Each move makes
-/// more work for them, so after one needless move the caller sits such silences out, for some time.
-const LATE_HOST: Span = Span::from_millis(75);
+/// The longest silence of a relay that is short of CPU, as its siblings usually are too. Each move adds to their work,
+/// so after one needless move the caller tolerates such silences for the period below.
+const SLOW_RELAY: Span = Span::from_millis(75);
 const PATIENT_FOR: Span = Span::from_secs(60);
 
 /// When all relays are silent, no more are dialled for this long, which outlasts most stalls.
 const LONGEST_STALL: Span = Span::from_millis(300);
 
-/// While the edge is still heard it is the uplink that has stopped, and a mobile network's may for this long.
+/// The longest stop of a mobile network's uplink. It applies while the edge is still heard, but acknowledges nothing.
 const LONGEST_STOP: Span = Span::from_secs(5);
 
 impl Attachment {
-    /// Has a standby at the edge's own site watch the edge. That costs probes, and a cable has no need of it.
+    /// Asks a standby at the edge's site to watch the edge. That costs probes, so a wired last mile does without.
     pub(super) fn appoint_witness(&mut self, now: Instant) {
         let Some((edge, standby)) = self.edge.zip(self.standby) else { return };
         if self.quality(edge).is_none_or(|trunk| self.is_cable(&trunk)) {
@@ -61,8 +62,8 @@ impl Attachment {
         }
     }
 
-    /// Notes that a relay was heard, which may be what a failover waits for. If it `brings_media` while the edge is
-    /// quiet, the overlay has given the edge up, and a muted party should not wait for its next probe to find out.
+    /// Notes a datagram from a relay, which a failover may be waiting for. If it `brings_media` while the edge is
+    /// quiet, the overlay has given up on the edge, so the edge is probed at once, even by a muted party.
     pub fn note_heard(&mut self, now: Instant, brings_media: bool) {
         let Some((at, edge)) = self.edge.zip(self.edge_quality()) else { return };
         if edge.health >= Health::Silent {
@@ -72,7 +73,7 @@ impl Attachment {
         }
     }
 
-    /// Notes whether the best other relay has acknowledged what was sent a round trip after all that the edge has.
+    /// Notes whether the best other relay has acknowledged a datagram sent an RTT later than any that the edge has.
     pub(super) fn weigh_answers(&mut self, now: Instant) {
         let edge = self.edge_quality().filter(|edge| edge.health >= Health::Silent);
         let is_ahead = edge.is_some_and(|edge| {
@@ -82,7 +83,7 @@ impl Attachment {
         self.overtaken = is_ahead.then(|| self.overtaken.unwrap_or(now));
     }
 
-    /// Whether the edge at `at` has failed, so that the caller should turn to the relay at `next`.
+    /// Whether the edge at `at` has failed, so that the caller should fail over to the relay at `next`.
     pub(super) fn has_edge_failed(&self, now: Instant, at: usize, next: usize) -> bool {
         let Some(edge) = self.quality(at) else { return true };
         // A network that stalls may stall again between two answers, so there the other relay must be heard again.
@@ -90,16 +91,17 @@ impl Attachment {
         let has_lasted = |span: Span| self.overtaken.is_some_and(|since| heard >= since + span);
         if self.trunks.has_forgotten(Peer::Access(self.session(at).id)) {
             return true;
-        } else if now < edge.heard + if now < self.patient_until { LATE_HOST } else { HEARD_EVERY } {
+        } else if now < edge.heard + if now < self.patient_until { SLOW_RELAY } else { HEARD_EVERY } {
             return has_lasted(ONE_WAY_CONFIRMATION);
         }
         let is_clean = edge.loss == 0.0 && now >= self.session(next).since + LONGEST_STALL;
-        // An opinion from another site takes so long that the failure would be heard, so a cable gets the benefit of the doubt.
+        // A second opinion from another site takes so long that the gap would be audible, so a wired caller goes
+        // without.
         let is_far = self.edges[next].hint.id.site != self.edges[at].hint.id.site;
         let is_flawless = is_clean && self.is_cable(&edge) && edge.queueing_delay < FLAWLESS;
         let confirmation = match self.session(next).watches {
             _ if is_clean && !self.has_stalled => Span::ZERO,
-            // A witness that answers, and reports nothing, speaks for the edge.
+            // A witness that answers and reports no failure is evidence that the edge works.
             Some(_) if edge.loss > 0.0 => ONE_WAY_CONFIRMATION,
             _ => CONFIRMATION,
         };
@@ -110,7 +112,7 @@ impl Attachment {
 
     /// Notes that the relay at `at` answers again. If it was left a moment ago, then that was a false alarm.
     pub(super) fn note_return(&mut self, now: Instant, at: usize) {
-        if self.edges[at].fled.is_some_and(|fled| now < fled + LATE_HOST) {
+        if self.edges[at].fled.is_some_and(|fled| now < fled + SLOW_RELAY) {
             self.patient_until = now + PATIENT_FOR;
         }
     }
@@ -119,12 +121,12 @@ impl Attachment {
         edge.loss == 0.0 && edge.queueing_delay < STEADY && !self.has_stalled
     }
 
-    /// Whether there is such an opinion that only has to stand a little longer.
+    /// Whether there is evidence that the edge has failed, which only needs to last a little longer.
     pub(super) fn is_edge_in_doubt(&self) -> bool {
         self.overtaken.is_some() || self.edge_quality().is_some_and(|edge| self.reported > edge.heard)
     }
 
-    /// Takes a report that the edge is failing. Then what is lost on the way there says nothing of the uplink.
+    /// Handles a report that the edge is failing. Loss on its trunk is then no evidence about the uplink.
     pub(super) fn handle_report(&mut self, now: Instant) {
         self.reported = now;
         self.trunks.excuse_loss(now + FAILING_FOR);

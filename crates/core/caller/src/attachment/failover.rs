@@ -1,4 +1,4 @@
-//! Which edge to send through, and which to name as the standby.
+//! Edge selection and failover: which relay to send through, which to name as the standby, and when to move.
 
 use trunk::{Health, Payloads, Peer};
 use wire::access::{FAR_FALLBACK_SITE, Up};
@@ -7,7 +7,7 @@ use wire::{Instant, Kind, RelayId, SiteId, Span};
 use super::Attachment;
 use super::edges::EdgeRank;
 
-/// With only new trunks, the wait for a nearer site than the one that answered: time for another hello.
+/// When all trunks are new, how long to wait for a nearer site than the one that answered: time for another hello.
 const WAIT_FOR_NEARER: Span = Span::from_millis(550);
 
 /// On joining, the wait for a better-ranked sibling. Two parties at one site save a hop if both take the first.
@@ -16,29 +16,30 @@ const WAIT_FOR_BETTER: Span = Span::from_millis(200);
 /// On joining, the wait for the standby to answer too, which saves telling everyone about it a moment later.
 const WAIT_FOR_STANDBY: Span = Span::from_millis(10);
 
-/// An edge that is poor but works is kept this long rather than left for a farther site: that is time to
-/// dial its siblings, and a quarter of a drain.
+/// How long a poor but working edge is kept rather than left for a farther site. That is time to dial its siblings, and
+/// a quarter of a drain.
 const WAIT_BEFORE_FARTHER: Span = Span::from_secs(1);
 
-/// A relay that has returned takes only new calls and failovers for its first 5 s.
+/// How long a preferred relay must be stable before the caller reverts to it. Until then it takes only new calls and
+/// failovers.
 const HOME_STEADY: Span = Span::from_secs(5);
 
-/// A caller that is badly served away from home is as good as failing over, and waits only for link state.
+/// The shorter wait for a caller that is badly served away from home: only long enough for link state to converge.
 const HOME_READY: Span = Span::from_millis(700);
 
-/// Spreads the callers that go home.
+/// The most jitter added to that wait, so that callers do not all revert at once.
 const HOME_SPREAD: Span = Span::from_secs(3);
 
-/// Pauses between moves that are not forced. If the loss is on the caller's own network, no move helps.
+/// The backoff between voluntary moves. If the loss is on the caller's own network, no move helps.
 const BETWEEN_MOVES: [Span; 2] = [Span::from_secs(2), Span::from_secs(30)];
 
-/// How long an edge that was left for its losses is distrusted.
-const DOUBT: Span = Span::from_secs(10);
+/// How long an edge that was left for packet loss is avoided.
+const LOSSY_HOLD_DOWN: Span = Span::from_secs(10);
 
-/// A lossy edge is left for a farther site only if the round trip grows by less than this: two resends' worth.
+/// A lossy edge is left for a farther site only if the RTT grows by less than this: the time of two retransmissions.
 const WORTH_A_DETOUR: Span = Span::from_millis(50);
 
-/// A standby keeps its place through a silence this short, since replacing it is news for the other party.
+/// A standby keeps its role through a silence this short, since a change must be signalled to the other party.
 const STANDBY_GRACE: Span = Span::from_millis(500);
 
 impl Attachment {
@@ -70,14 +71,14 @@ impl Attachment {
         }
     }
 
-    /// The edge has more than its share of callers, and its `sibling` less. That becomes the first choice for
-    /// good, or the caller would soon come back.
+    /// Handles the edge's advice to move to a less loaded `sibling`. The sibling becomes the first choice permanently,
+    /// or the caller would soon revert.
     pub(super) fn prefer(&mut self, now: Instant, sibling: RelayId) {
         let Some(at) = self.edges.iter().position(|edge| edge.hint.id == sibling && edge.distance == 0)
         else {
             return;
         };
-        // It may have so few callers only because all have fled it, as this one has.
+        // The sibling may be lightly loaded only because its callers have failed over from it, as this one has.
         if self.edges[at].fled.is_some_and(|fled| now - fled < HOME_STEADY) {
             return;
         }
@@ -87,7 +88,7 @@ impl Attachment {
         self.dial_first(now, |edge| edge.hint.id == sibling);
     }
 
-    /// From now on `site` counts as the nearest to home, so the standby will be there.
+    /// Makes `site` the first fallback site: from now on it counts as the nearest to home.
     pub(super) fn fall_back_to(&mut self, now: Instant, site: SiteId) {
         let distance = self.edges.iter().find(|edge| edge.hint.id.site == site).map(|edge| edge.distance);
         let Some(distance @ 2..) = distance else { return };
@@ -114,7 +115,7 @@ impl Attachment {
         let (candidate, since) = (&self.edges[next], self.session(next).since);
         let Some(at) = self.edge else {
             let ringing = self.edges.iter().position(|edge| edge.is_ringing());
-            // A relay that has been with us for long is no gamble, and is taken at once.
+            // The waits run from the oldest connection, so a relay that has long been connected is taken at once.
             let connected = self.edges.iter().filter_map(|edge| edge.session.as_ref()?.connected);
             let since = connected.min().unwrap_or(since);
             return match ringing {
@@ -134,7 +135,7 @@ impl Attachment {
             _ if self.has_edge_failed(now, at, next) => true,
             (EdgeRank::Dead, _) => as_near && self.is_edge_reported(now) && now >= self.patient_until,
             _ if edge.is_dismissed() => !candidate.is_dismissed() && (as_near || waited),
-            // There is nothing to lose, so a nearer relay is taken however badly it has behaved.
+            // Media is late anyway, so take a nearer relay whatever its record.
             _ if self.admission.is_late
                 && candidate.distance < edge.distance
                 && !candidate.is_dismissed() =>
@@ -143,7 +144,7 @@ impl Attachment {
             }
             (EdgeRank::Poor, EdgeRank::Fit) => {
                 let is_close = self.round_trip(next) < self.round_trip(at) + WORTH_A_DETOUR;
-                // A policer drops video, so then it takes a while to rule that out.
+                // A policer on the last mile also drops video, and it takes a while to rule that out.
                 let sends_video = self.admission.video.request.video.is_some();
                 let is_policed = self.trunks.is_last_mile_limited(session.id) || sends_video && !waited;
                 let is_to_blame = self.is_edge_reported(now) || !is_policed;
@@ -161,9 +162,9 @@ impl Attachment {
                     && (self.admission.is_video_shed()
                         || self.round_trip(at) > self.round_trip(next) + WORTH_A_DETOUR);
                 let wait = if is_suffering {
-                    HOME_READY.scaled(1.0 + self.hash_bucket)
+                    HOME_READY.scaled(1.0 + self.jitter)
                 } else {
-                    HOME_STEADY + HOME_SPREAD.scaled(self.hash_bucket)
+                    HOME_STEADY + HOME_SPREAD.scaled(self.jitter)
                 };
                 // A better rank among siblings is not worth more loss.
                 let is_no_worse = candidate.distance < edge.distance || self.loss(next) <= self.loss(at);
@@ -195,15 +196,15 @@ impl Attachment {
         self.admission.moved(now, true);
         let is_away = self.edges[next].distance > 0;
         let is_far = is_away && self.round_trip(next) > FAR_FALLBACK_SITE;
-        // A silence is often a false alarm, and the word of an edge so far away comes too late to undo it.
+        // A silence is often a false alarm, and a status from so distant an edge would come too late to undo the move.
         let is_late = is_far && old.is_some_and(|old| self.edges[old].edge_rank(now) == EdgeRank::Dead);
         let holds_video = is_far || (is_away && self.admission.is_fallback_site_narrow);
         (self.admission.is_late, self.admission.holds_video) = (is_late, holds_video);
         let is_worth_replaying = |kind| match kind {
-            // They were meant for the old edge.
+            // Signals were meant for the old edge.
             Kind::Signal => false,
             Kind::Video => !holds_video,
-            // The move is heard anyway, and a queue of old audio on so long a way would make the new late too.
+            // The move is audible anyway, and old audio queued on so long a path would make new audio late too.
             Kind::Audio => !is_far,
             Kind::Control => true,
         };
@@ -215,7 +216,7 @@ impl Attachment {
             }
             let is_lossy = self.session(old).health == Health::Lossy;
             if is_lossy {
-                self.session_mut(old).doubted_until = now + DOUBT;
+                self.session_mut(old).avoided_until = now + LOSSY_HOLD_DOWN;
                 self.next_free_move.tried(now, BETWEEN_MOVES);
             }
             self.trunks.reclaim(now, Peer::Access(id), &mut unacknowledged);
@@ -227,7 +228,7 @@ impl Attachment {
         }
         self.standby = None;
         self.standby = self.choose_standby(now);
-        self.ask(now);
+        self.send_attach(now);
         for (sent_at, payload) in unacknowledged.iter() {
             if let Some((kind, body)) = super::split(payload).filter(|&(kind, _)| is_worth_replaying(kind)) {
                 self.send(now, sent_at.at, kind, body);

@@ -1,41 +1,41 @@
-//! The receiver's last word on media: whole, at most once, and in time.
+//! Where the receiver drops media that is late (over 400 ms old) or a duplicate, and reassembles large packets.
 
 use wire::{Instant, LIFETIME, Span, Timestamp};
 
+use crate::replay_window::Seen;
 use crate::seal::{MAX_PLAIN, Opened};
 use crate::sender_clock::{SenderClock, Stamp};
-use crate::window::Seen;
 use crate::{Stream, Summary};
 
-/// The most that travels whole, between its stamp and, for audio, the count of video packets.
+/// The largest payload that is not split. It leaves space for the timestamp and for audio's one-byte trailer.
 pub const MAX_WHOLE: usize = MAX_PLAIN - size_of::<Stamp>() - 1;
 
 /// Each piece starts with its index and the number of pieces.
 const PIECE: usize = MAX_WHOLE - 2;
 
-/// Added to every age, for what no hop can measure: a path whose two ways differ a little even with empty queues.
+/// A margin added to every age, for what no hop can measure: a small asymmetry between a path's two directions.
 const MARGIN: Span = Span::from_millis(1);
 
-/// A packet's lifetime of video in pieces is about 60 packets, and few of those are incomplete at once.
+/// The most payloads under reassembly. About 60 video packets are sent in one lifetime, and few are incomplete at once.
 const MAX_INCOMPLETE: usize = 64;
 
-/// Cuts a payload that does not fit under one seal.
+/// Splits a payload that is too large for one sealed packet.
 pub fn pieces(payload: &[u8]) -> impl Iterator<Item = ([u8; 2], &[u8])> {
     let count = payload.len().div_ceil(PIECE) as u8;
     (0..count).map(move |index| [index, count]).zip(payload.chunks(PIECE))
 }
 
 struct Incomplete {
-    /// The stream, the sender's life and the first piece's number.
+    /// The stream, the sender's incarnation and the first piece's sequence number.
     name: (Stream, u64, u32),
     missing: u8,
     payload: Vec<u8>,
 }
 
-/// Judges and counts what arrives.
+/// Decides which arriving media packets are delivered, and counts the rest.
 pub struct Arrivals {
     started: Instant,
-    /// The life of the other party that was heard last, and what is known of its clock.
+    /// The other party's most recently heard incarnation, and what is known of its clock.
     sender: (u64, SenderClock),
     incomplete: Vec<Incomplete>,
 }
@@ -60,7 +60,7 @@ impl Arrivals {
         match packet.seen {
             Seen::Before => summary.duplicates_dropped += counts,
             Seen::Unknown => summary.late_dropped += counts,
-            // It is older than this life and not addressed to it, so the last life may have delivered it.
+            // It predates this incarnation and is not bound to it, so the previous one may have delivered it.
             Seen::Never if !packet.bound && hops.earliest() < self.started => {
                 summary.unreadable_dropped += counts
             }

@@ -1,19 +1,21 @@
-//! Receiver feedback: when the other party's video arrives too broken to show, ask it for the minimum rate.
+//! The video circuit breaker: a receiver whose video is too broken to show asks the sender for the minimum rate.
 //!
-//! It is the circuit breaker of RFC 8083. The overlay tells a sender of the shortages that it knows of, but only the
-//! receiver sees them all: a relay that has no capacity left, a path that loses half, packets that come just too late.
-//! Video at the minimum rate has frames of one packet and the priority of audio, so it gets through where audio does.
-//! Each audio packet says how much video has been sent, so a still picture is not taken for a broken one.
+//! The idea is that of RFC 8083. The overlay tells a sender of the congestion that it knows of, but only the receiver
+//! sees every cause: an overloaded relay, a very lossy path, packets that are just too late. Video at the minimum rate
+//! has frames of one packet and the priority of audio, so it gets through where audio does.
 //!
-//! It also says whether a last mile limits the video. That is probed with the video itself, which then breaks now and then.
+//! Each audio packet carries a count of the video packets sent, so a still picture is not mistaken for a broken one. It
+//! also says whether a last mile limits the video. That limit is probed with the video itself, so some breaks are
+//! expected.
 //!
-//! On the longest paths that takes too long, since the request and the first small frame need 400 ms each. There the
-//! audio's age is the evidence, and the party cuts its own video too, until the other's request could have come.
+//! On the longest paths this feedback is too slow, since the request and the first small frame need 400 ms each. There
+//! the breaker trips on the age of the audio, and the party also cuts its own video until the other's request could
+//! have arrived.
 
 use wire::{Instant, Span, VideoRate};
 
-/// Video is broken when less than this share of it is delivered over so many windows, and in the last. A frame of five
-/// packets is then rarely whole, and a key frame has had time to get through a thin link.
+/// Video is broken when less than this share is delivered over `BAD_WINDOWS` windows, and in the last of them. A frame
+/// of five packets is then rarely complete, and a key frame has had time to cross a slow link.
 const LEAST_DELIVERED: f32 = 0.7;
 const WINDOW: Span = Span::from_millis(90);
 const BAD_WINDOWS: u32 = 3;
@@ -21,37 +23,37 @@ const BAD_WINDOWS: u32 = 3;
 /// A longer silence of audio is an outage, which a lower rate would not cure.
 const OUTAGE: Span = Span::from_millis(150);
 
-/// Audio that has been too old for this long shows a long path, and not a replay, which comes all at once.
+/// Audio that stays too old for this long shows a long path. A replay after failover arrives all at once.
 const STAYS_OLD: Span = Span::from_millis(15);
 
-/// More packets than are ever in flight.
+/// A sequence number this far back means that the sender restarted: it is more packets than are ever in flight.
 const RESTARTED: u32 = 5_000;
 
-/// How long the minimum is asked for. It doubles each time that video breaks again within the longest, unless
-/// a last mile has limited it meanwhile.
+/// How long the minimum rate is requested. It doubles each time that video breaks again within `LONGEST_HOLD`, unless a
+/// last mile has limited it meanwhile.
 const FIRST_HOLD: Span = Span::from_secs(1);
 const LONGEST_HOLD: Span = Span::from_secs(8);
 
 /// The last byte of a packet of audio: this flag, and the low bits of the count of video packets that have been sent.
 const ACCESS_LIMITED: u8 = 1 << 7;
 
-/// That byte.
+/// Builds the last byte of an audio packet.
 pub fn trailer(video_sent: u8, is_access_limited: bool) -> u8 {
     (video_sent % ACCESS_LIMITED) | if is_access_limited { ACCESS_LIMITED } else { 0 }
 }
 
-/// Counts of video packets.
+/// Counts of video packets in one measurement window.
 #[derive(Default)]
 struct Window {
     began: Instant,
-    /// By the word of the audio.
+    /// Packets sent, according to the audio's trailers.
     sent: u32,
-    /// By the sequence numbers of those that came, so that video which is only delayed is not taken for lost.
+    /// Packets expected from the sequence numbers seen, so that video which is only delayed does not count as lost.
     expected: u32,
     delivered: u32,
 }
 
-/// The sums of some windows in a row.
+/// The sums of consecutive windows.
 #[derive(Clone, Copy, Default)]
 struct Run {
     windows: u32,
@@ -75,7 +77,7 @@ fn is_broken(expected: u32, delivered: u32) -> bool {
 
 #[derive(Default)]
 pub struct Reception {
-    /// When audio last came, and the low bits of the count of video packets that it told of.
+    /// When audio last arrived, and the low bits of the video packet count that it carried.
     last_audio: Option<(Instant, u8)>,
     /// One more than the highest sequence number of video.
     next_video: u32,
@@ -83,7 +85,7 @@ pub struct Reception {
     bad_run: Run,
     hold: Span,
     held_until: Instant,
-    /// Since when all audio has been too old, and until when the way out is taken to be as long.
+    /// Since when all audio has been too old, and until when the outgoing path is assumed to be as long.
     old_since: Option<Instant>,
     own_held_until: Instant,
 }
@@ -111,7 +113,7 @@ impl Reception {
                 (Some((now, video_sent)), Window { began: now, ..Window::default() }, Run::default());
             return;
         };
-        // Audio that was overtaken tells of less.
+        // Reordered audio carries an older count.
         let more = video_sent.wrapping_sub(before).cast_signed().max(0).cast_unsigned();
         self.last_audio = Some((now, before.wrapping_add(more)));
         self.window.sent += u32::from(more >> 1);
@@ -120,7 +122,7 @@ impl Reception {
             return;
         }
         self.window = Window { began: now, ..Window::default() };
-        // Resends arrive in clumps, so one good window does not end a run that is bad on the whole.
+        // Retransmissions arrive in bursts, so one good window does not end a run that is bad on the whole.
         let run = self.bad_run.and(expected, delivered);
         self.bad_run = if is_broken(run.expected, run.delivered) && now >= self.held_until {
             run
