@@ -1,4 +1,4 @@
-//! The last things that an edge does to a packet for its party: once, in time, and in order.
+//! The edge's last checks on a packet for its party: drop duplicates, and put video back in order.
 
 use wire::{Instant, Kind};
 
@@ -13,7 +13,8 @@ pub struct Downlink {
 }
 
 impl Downlink {
-    /// Passes `packet` to `send`, unless it is a repeat. It may wait, if there is time before it `expires`.
+    /// Passes `packet` to `send`, unless it is a duplicate. Video may be held for reordering, if it `expires` late
+    /// enough.
     pub fn push(
         &mut self,
         now: Instant,
@@ -24,7 +25,7 @@ impl Downlink {
         if !self.recent.insert(packet) {
             return;
         }
-        // Audio is too far apart to be overtaken, so a gap in it is a loss.
+        // Audio packets are too far apart to be reordered, so a gap in audio is a loss.
         if self.classifier.classify(packet) == Some(Kind::Video) && now + LONGEST_HOLD < expires {
             self.resequencer.push(now, packet, expires, send);
         } else {

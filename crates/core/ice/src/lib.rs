@@ -1,17 +1,18 @@
 //! The edge as the far end of ICE (RFC 8445), for stock WebRTC clients. `docs/webrtc.md` tells how it works.
 //!
-//! An [`Agent`] answers a party's checks, and passes its DTLS and SRTP on unopened. Towards the relay it stands in
-//! for the caller library: it says and hears what [`wire::access`] defines, so the party is a call leg like any other.
+//! An [`Agent`] answers a party's connectivity checks, and forwards its DTLS and SRTP without decrypting them. Towards
+//! the relay it acts as the caller library would, using the signals of [`wire::access`], so the party is a call leg
+//! like any other.
 //!
-//! - `stun`: checks, their answers, and challenges
-//! - `path`: a party's addresses, and the proof that it is there
-//! - `media`: telling audio from video, and repeats from new packets
-//! - `rate`, `shaper`: reserving what a party sends, and holding it to that
+//! - `stun`: connectivity checks, their responses, and challenges
+//! - `path`: a party's addresses, their validation, and consent
+//! - `media`: telling audio from video, and duplicates from new packets
+//! - `rate`, `shaper`: reserving the rate that a party sends, and shaping it to that rate
 //! - `downlink`, `resequencer`: sending the party each packet once, and in order
-//! - `session`: one party at one candidate
+//! - `session`: one party at one candidate, which also drops the packets that would reach it late
 //! - `election`, `message`: which candidate is the edge, and how another takes over
-//! - `liveness`: noticing that an edge has failed
-//! - `page`: what a party's page may ask
+//! - `liveness`: detecting that an edge has failed
+//! - `page`: requests from a party's web page
 
 mod downlink;
 mod election;
@@ -49,7 +50,7 @@ use self::stun::{Check, Incoming};
 pub use self::stun::{call_of_check, is_stun};
 use self::table::Table;
 
-/// So many sessions are attended to in one go, so that taking over 40,000 parties does not hold up their media.
+/// The most sessions handled in one call to `advance`, so that taking over 40,000 parties does not delay their media.
 const BATCH: usize = 64;
 
 /// What the relay must do for the agent.
@@ -57,7 +58,7 @@ const BATCH: usize = 64;
 pub enum Action {
     /// A party has proved its credential and its address. Treat it as a caller that has a session.
     Arrived(IceClaims),
-    /// Act as if the party had said this.
+    /// Handle this signal as if the party had sent it.
     Signal(Leg, Up),
     /// Send on a packet that the shaper had held back.
     Release(Media, Vec<u8>),
@@ -67,13 +68,13 @@ pub enum Action {
     Send {
         /// That relay's site.
         site: SiteId,
-        /// Who takes it there.
+        /// The recipient at that site.
         to: Address,
         /// The message.
         message: Message,
     },
-    /// Send a [`Message::Ping`] to another site. Or else give the agent the pong at once, if the relay knows by
-    /// other means that the target is there: on an overloaded link, pings are lost as well.
+    /// Send a [`Message::Ping`] to another site. If the relay knows by other means that the target is alive, give the
+    /// agent the pong at once instead: on an overloaded link, pings are lost as well.
     Ping {
         /// What is watched.
         target: Watched,
@@ -81,7 +82,7 @@ pub enum Action {
         site: SiteId,
         /// Who answers for it there.
         to: Address,
-        /// What was heard of it since then will do.
+        /// Anything heard from the target since this time counts as a pong.
         since: Instant,
     },
     /// Probe a trunk, and give any change in its health to [`Agent::handle_sibling`].
@@ -100,7 +101,7 @@ pub struct Media {
     pub leg: Leg,
     /// What it seems to be.
     pub kind: Kind,
-    /// When the party sent it, by half the round trip.
+    /// When the party sent it, estimated from the RTT.
     pub sent: Instant,
 }
 
@@ -114,9 +115,9 @@ pub enum Delivery {
     },
     /// Pass it to this relay, which is the party's edge.
     Through(RelayId),
-    /// Drop it: the party has been sent it already.
+    /// Drop it: it is a duplicate.
     Repeat,
-    /// This relay knows no way to the party.
+    /// This relay knows no path to the party.
     Unreachable,
 }
 
@@ -133,9 +134,9 @@ pub struct Counters {
     pub malformed: u64,
     /// Packets from an address that has stopped answering its challenges.
     pub without_consent: u64,
-    /// Packets for a party that it had been sent already.
+    /// Duplicate packets for a party.
     pub repeats: u64,
-    /// Packets for a party that became late while they waited for one before them.
+    /// Packets for a party that became late while they were held for reordering.
     pub late: u64,
     /// Packets that waited, to hold their party to its reservation.
     pub shaped: u64,
@@ -180,8 +181,8 @@ impl Agent {
         stun::is_stun(datagram) || self.sessions.at(from).is_some()
     }
 
-    /// Takes a datagram that it [accepts](Self::accepts), and that `arrived` then at the earliest.
-    /// The actions that this causes must be carried out before the media is sent on.
+    /// Handles a datagram that it [accepts](Self::accepts). `arrived` is its earliest possible arrival time. The
+    /// resulting actions must be carried out before the media is forwarded.
     pub fn handle_datagram(
         &mut self,
         now: Instant,
@@ -202,7 +203,7 @@ impl Agent {
         }
         match Incoming::parse(datagram) {
             Some(Incoming::Check(check)) => self.handle_check(now, from, &check, datagram.len()),
-            // One that waited here would give a false round trip, and says nothing of the present.
+            // An echo that was queued here would give a false RTT, and is no proof that the party is still there.
             Some(Incoming::Echo(_)) if now - arrived > wire::STALL => {}
             Some(Incoming::Echo(id)) => self.handle_echo(now, from, id),
             None => self.shared.counters.malformed += 1,
@@ -243,7 +244,8 @@ impl Agent {
         evicted.flatten().into_iter().for_each(|address| self.sessions.unbind(slot, address));
     }
 
-    /// Only now is the address bound. Else a forged check could divert another party's media, or a relay's trunk.
+    /// Handles an echo, and only now binds its address. Otherwise a forged check could divert another party's media, or
+    /// a relay's trunk.
     fn handle_echo(&mut self, now: Instant, from: SocketAddr, id: TransactionId) {
         let slot = session::slot_of_challenge(id);
         if self.with(Some(slot), |session, shared| session.on_echo(now, shared, from, id)) == Some(true) {
@@ -276,7 +278,7 @@ impl Agent {
         }
     }
 
-    /// Takes what the relay would tell the party, if that used the library.
+    /// Handles a signal that the relay would send to a party using the caller library.
     pub fn handle_signal(&mut self, now: Instant, leg: Leg, signal: &Down) {
         self.with(self.sessions.of(leg), |session, shared| session.on_signal(now, shared, signal));
     }
@@ -300,8 +302,8 @@ impl Agent {
         self.with(slot, |session, shared| session.route(now, shared, packet)).unwrap_or(Delivery::Unreachable)
     }
 
-    /// Sends the party of `leg` a packet that the other party `sent` then, at the earliest. It is dropped if it
-    /// would arrive late, since the party has no way to tell. Says whether it is in time.
+    /// Sends the party of `leg` a packet, whose earliest send time is `sent`. It is dropped if it would arrive late,
+    /// since the party has no way to tell. Returns whether it is in time.
     pub fn send(&mut self, now: Instant, leg: Leg, sent: Instant, packet: &[u8]) -> bool {
         self.with(self.sessions.of(leg), |session, shared| session.send(now, shared, sent, packet))
             == Some(true)
@@ -346,7 +348,7 @@ impl Agent {
         &mut self.shared.outbox
     }
 
-    /// The round trip to the party of `leg`, if it has been heard lately.
+    /// The RTT to the party of `leg`, if it has been heard recently.
     pub fn round_trip(&self, now: Instant, leg: Leg) -> Option<Span> {
         let session = &self.sessions[self.sessions.of(leg)?];
         session.paths.round_trip(now).filter(|_| session.is_heard(now))
@@ -367,7 +369,7 @@ impl Agent {
         self.keys = secrets.iter().map(IceKey::of_fleet).collect();
     }
 
-    /// Lets `act` at one session, and then sets the alarm for its timers.
+    /// Runs `act` on one session, and then reschedules its timers.
     fn with<T>(
         &mut self,
         slot: Option<usize>,

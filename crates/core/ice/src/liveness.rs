@@ -1,4 +1,4 @@
-//! How a candidate learns that a party's edge has failed. The party itself would take seconds to notice.
+//! Liveness detection: how a candidate learns that a party's edge has failed. The party would take seconds to notice.
 //!
 //! All parties of one edge share one watch, so its cost does not grow with their number.
 
@@ -9,18 +9,18 @@ use wire::{Address, Instant, RelayId, SiteId, Span};
 
 use crate::Action;
 
-/// How long an edge believes a candidate's offer: more than two of the intervals at which it is repeated.
+/// How long a candidate's offer stays valid at the edge: more than two of the intervals at which it is repeated.
 pub const OFFER_LIFETIME: Span = Span::from_secs(20);
 
-/// Between probes of the trunk to a sibling. The trunk's own liveness detection gives the verdict.
+/// The interval between probes on the trunk to a sibling. The trunk's own liveness detection gives the verdict.
 const PROBE_INTERVAL: Span = Span::from_millis(20);
 
-/// Another site is pinged over the overlay, and is suspect when this many pings in a row go unanswered.
-/// That leaves most of the promised second for confirming it and for the move.
+/// The interval between pings to another site, over the overlay. It is suspect after `MISSED_PINGS` go unanswered,
+/// which leaves most of the promised second for confirmation and failover.
 pub const PING_INTERVAL: Span = Span::from_millis(75);
 const MISSED_PINGS: i8 = 3;
 
-/// The first answer may take a round trip of the longest link.
+/// Extra pings allowed before the first answer, which may take the RTT of the longest link.
 const FIRST_ANSWER_PINGS: i8 = 5;
 
 /// What must fail for a candidate to take over.
@@ -48,7 +48,7 @@ pub struct Liveness {
 }
 
 impl Liveness {
-    /// Watches `target` closely, until it is next asked to or should have been.
+    /// Starts or renews the watch on `target`. It expires unless renewed within [`OFFER_LIFETIME`].
     pub fn watch(&mut self, now: Instant, target: Watched) {
         let watch = Watch { until: now, next: now, missed: -FIRST_ANSWER_PINGS };
         let watch = self.watches.entry(target).or_insert(watch);
@@ -60,7 +60,7 @@ impl Liveness {
         self.failed.contains(&target)
     }
 
-    /// Notes a verdict, and says whether it is news.
+    /// Records whether `target` has failed, and returns whether that is a change.
     pub fn set_failed(&mut self, target: Watched, has_failed: bool) -> bool {
         if has_failed { self.failed.insert(target) } else { self.failed.remove(&target) }
     }
@@ -96,7 +96,7 @@ impl Liveness {
                 Watched::Relay(relay) => (relay.site, Address::Relay(relay.index)),
                 Watched::Site(site) => (site, Address::Role(me.weight(0))),
             };
-            // Pings are counted, not time, so that this relay's own pause is not blamed on the other.
+            // Count pings and not time, so that a pause of this relay is not blamed on the other.
             if watch.missed >= MISSED_PINGS && self.failed.insert(target) {
                 newly_failed.push(target);
             }

@@ -1,11 +1,11 @@
-//! What an edge can tell of packets that it can't decrypt.
+//! Classifies encrypted packets as audio, video or DTLS, and detects duplicates.
 
 use wire::{Kind, mix};
 
 /// A frame that needs several packets is cut into equal parts of at least this size. Speech is far smaller.
 const FRAME_PART: usize = 600;
 
-/// Audio, three layers of video and their resends, with some to spare.
+/// The most SSRCs tracked: audio, three video layers and their retransmissions, and a few more.
 const MOST_STREAMS: usize = 10;
 
 /// A stream is video from this score on, so that the marker which starts a talk spurt does not make it so.
@@ -41,10 +41,11 @@ pub fn has_extension(packet: &[u8]) -> bool {
     packet.first().is_some_and(|first| first & 0x10 != 0)
 }
 
-/// Tells audio from video. A payload type means nothing without the description, which relays never see.
+/// Tells audio from video. A payload type means nothing without the SDP, which relays never see.
 ///
-/// But nearly every packet of video is large, or has the marker that ends a frame, or is padding; and hardly any
-/// of audio. So each stream keeps a score. Rates are no guide, since a stall bunches audio up.
+/// Nearly every video packet is large, or has the marker bit that ends a frame, or is padding, and hardly any audio
+/// packet does. Each stream keeps a score of these signs. Rates are no guide, since a stall makes audio arrive in a
+/// burst.
 #[derive(Default)]
 pub struct Classifier {
     /// Each SSRC and its score, latest first.
@@ -81,8 +82,8 @@ impl Classifier {
     }
 }
 
-/// Digests of the packets that a party was lately sent. It would drop repeats itself, but only after they had
-/// taken up its last mile.
+/// Digests of the packets recently sent to a party. It would drop duplicates itself, but only after they had used its
+/// last mile.
 pub struct RecentPackets([u32; 256]);
 
 impl Default for RecentPackets {

@@ -1,4 +1,4 @@
-//! What a party's candidates say to each other. Any message may be lost, repeated or overtaken.
+//! The messages between a party's candidates. Any may be lost, duplicated or reordered.
 
 use serde::{Deserialize, Serialize};
 use wire::access::{Epoch, Refusal, Ticket};
@@ -42,7 +42,7 @@ pub struct Lead {
     pub revision: u32,
     /// The candidates that could take over, in the order in which they should. The first is the standby.
     pub successors: Vec<RelayId>,
-    /// Where the call stands.
+    /// The call's admission state.
     pub admission: Admission,
 }
 
@@ -64,7 +64,7 @@ impl Lead {
     }
 }
 
-/// Where a call stands.
+/// A call's admission state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Admission {
     /// It is not decided yet.

@@ -11,7 +11,7 @@ impl Agent {
         self.sessions[self.sessions.of(leg)?].election.lead()
     }
 
-    /// Whether the party's media is arriving here: its last packet is no older than three of audio.
+    /// Whether the party's media is arriving here: its last packet came within three audio intervals.
     pub fn hears(&self, now: Instant, leg: Leg) -> bool {
         let last = self.sessions.of(leg).map(|slot| self.sessions[slot].paths.last_media());
         last.is_some_and(|last| now < last + Span::from_millis(60))

@@ -1,4 +1,4 @@
-//! The addresses from which one party checks, and which of them to send to.
+//! A party's addresses: validation, consent, RTT, and which address to send to.
 //!
 //! A signed check can have a forged source. So an address is validated by a challenge, and until then it is sent
 //! no more than came from it, much as in QUIC (RFC 9000, section 8).
@@ -21,21 +21,21 @@ pub const CHECK_INTERVAL: Span = Span::from_secs(8);
 /// Beyond a round trip, the time for a party to get a packet of audio on a new path and to send its next there.
 const FOLLOWING: Span = Span::from_millis(100);
 
-/// The round trip is the least of this many samples, so that one stall does not make packets seem old.
+/// The RTT is the least of this many samples, so that one stall does not make packets seem old.
 const SAMPLES: usize = 3;
 
-/// Between the challenges to a party that is away from home.
+/// The interval between challenges to a party that is away from home.
 pub const AWAY_INTERVAL: Span = Span::from_millis(100);
 
 /// Enough for a slow echo to count, however often the challenge is repeated meanwhile.
 const MOST_CHALLENGES: usize = 16;
 
-/// What a check says of the socket that it came from.
+/// What a check tells about the socket that it came from.
 #[derive(Clone, Copy)]
 pub struct Origin {
     /// A digest of the party's own ufrag, which changes when its page reloads or restarts ICE.
     pub generation: u64,
-    /// How much the party likes that interface.
+    /// The party's ICE priority for that interface.
     pub priority: u32,
 }
 
@@ -45,7 +45,7 @@ pub struct Path {
     pub origin: Origin,
     /// When a check or an echo last came.
     heard: Instant,
-    /// Bytes that it may still be sent before it is validated.
+    /// The anti-amplification budget: bytes that may still be sent to it before it is validated.
     credit: usize,
     /// The open challenges, and when each was sent.
     challenges: VecDeque<(TransactionId, Instant)>,
@@ -61,7 +61,7 @@ impl Path {
         self.echoed.is_some_and(|echoed| now < echoed + CONSENT)
     }
 
-    /// Whether a challenge is due, even where the round trip is of no interest.
+    /// Whether a challenge is due, to complete the RTT samples or to renew consent.
     pub fn needs_challenge(&self, now: Instant) -> bool {
         self.round_trips.contains(&None) || self.echoed.is_none_or(|echoed| now >= echoed + CONSENT / 3)
     }
@@ -80,8 +80,8 @@ impl Path {
         self.challenges.push_back((id, now));
     }
 
-    /// What a packet takes one way. On a last mile that is half the round trip. If the path `crosses_a_link`, all
-    /// that the round trip has grown by may be a queue in that direction, and so may the wait for an overdue echo.
+    /// The one-way latency. On a last mile that is half the RTT. If the path `crosses_a_link`, all growth of the RTT,
+    /// and the wait for an overdue echo, is assumed to be a queue in this direction.
     pub fn delay(&self, now: Instant, crosses_a_link: bool) -> Span {
         let Some(shortest) = self.shortest.filter(|_| crosses_a_link) else { return self.round_trip() / 2 };
         // The oldest may only have been lost.
@@ -102,7 +102,7 @@ pub struct Paths {
 }
 
 impl Paths {
-    /// Notes that so many `bytes` seem to be the party's, from `address`. Also gives the address that this has pushed out, if any.
+    /// Records that `bytes` seem to have come from the party at `address`. Also returns any address that this evicted.
     pub fn note(
         &mut self,
         now: Instant,
@@ -131,7 +131,7 @@ impl Paths {
         (path, evicted)
     }
 
-    /// Forged checks push out only each other.
+    /// Evicts the least useful path. Those without consent go first, so forged checks evict only each other.
     fn evict(&mut self, now: Instant) -> SocketAddr {
         let worth = |&index: &usize| (self.all[index].has_consent(now), self.all[index].heard);
         let least = (0..self.all.len()).min_by_key(worth).expect("the list is full");
@@ -169,10 +169,10 @@ impl Paths {
         validated.map(|path| path.heard.max(self.last_media())).max()
     }
 
-    /// The path to send on: of the party's newest generation, the one that it sends from or else likes best.
+    /// The path to send on: in the party's newest generation, the one that it sends from, or else that it prefers.
     ///
-    /// A party never leaves a working path by itself, and a takeover may have left it on TCP or a mobile network. So
-    /// a path that it likes better is taken as soon as it echoes, for long enough that the party can follow.
+    /// A party never leaves a working path by itself, and a takeover may have left it on TCP or a mobile network. A
+    /// path with a higher priority is therefore used as soon as it echoes, for long enough that the party can follow.
     pub fn best(&mut self, now: Instant) -> Option<&mut Path> {
         let index = self.best_index(now)?;
         Some(&mut self.all[index])

@@ -1,4 +1,4 @@
-//! Following a party's video rate. It can't ask for a reservation, so the edge asks for what it sees it send.
+//! Tracks a party's video rate. A WebRTC client can't request a reservation, so the edge requests what it measures.
 
 use wire::access::{VideoRequest, VideoStatus};
 use wire::{Instant, Rate, Span, VideoRate};
@@ -9,10 +9,10 @@ const WINDOW: Span = Span::from_secs(1);
 /// The reservation is kept this far above the rate, so that the party's estimator can grow and probe unhindered.
 const HEADROOM: f64 = 1.5;
 
-/// More is asked for when the party uses this share of what it has.
+/// A larger reservation is requested when the party uses this share of the current one.
 const NEARLY_FULL: f64 = 0.85;
 
-/// What has gone unused for this long is given back. It outlasts an estimator's recovery from a setback.
+/// Bandwidth that is unused for this long is released. It outlasts a bandwidth estimator's recovery from a drop.
 const HOLD: Span = Span::from_secs(15);
 
 /// The wait after a refusal, as for a refused call.
@@ -22,7 +22,7 @@ pub struct Follower {
     request: VideoRequest,
     /// What is reserved, or nothing while a request is open.
     reserved: Option<VideoRate>,
-    /// Until when no increase is asked for. The next is then a small one.
+    /// After a refusal, no increase is requested until this time. The next one is then small.
     refused_until: Option<Instant>,
     window_began: Instant,
     window_bytes: u64,

@@ -1,8 +1,8 @@
-//! Putting video back in order at the last edge.
+//! Puts video back in order at the last edge.
 //!
-//! The strands of a braid differ by a millisecond or two, so a packet now and then overtakes another. libwebrtc asks
-//! for a resend at once. After three of those in a minute it allows a round trip for them in its video buffer, and
-//! delays the audio to match. So a packet that leaves a gap waits a moment for the one before it.
+//! The strands of a braid differ by a millisecond or two, so packets are sometimes reordered. libwebrtc sends a NACK at
+//! once. After three in a minute it adds an RTT to its video jitter buffer, and delays the audio to match. A packet
+//! that leaves a gap therefore waits briefly for the one before it.
 
 use wire::{Instant, Span};
 
@@ -11,7 +11,7 @@ use crate::media::rtp_position;
 /// How long a gap is waited for. A packet that was really lost delays those behind it by this much.
 pub const LONGEST_HOLD: Span = Span::from_millis(10);
 
-/// Three layers of video and their resends, with some to spare.
+/// The most SSRCs tracked: three video layers and their retransmissions, and a few more.
 const MOST_STREAMS: usize = 8;
 
 /// More than this many packets at once are a replay, which is in no order.
@@ -24,7 +24,7 @@ pub struct Resequencer {
 
 struct Stream {
     ssrc: u32,
-    /// The sequence number that is due.
+    /// The next sequence number expected.
     next: u16,
     /// Later packets, in order.
     held: Vec<Held>,
@@ -33,7 +33,7 @@ struct Stream {
 struct Held {
     sequence: u16,
     until: Instant,
-    /// When it would be late. Only a pause of the relay keeps it so long.
+    /// When it would be late. It is held that long only if the relay pauses.
     expires: Instant,
     packet: Vec<u8>,
 }

@@ -1,4 +1,5 @@
-//! One party, as one of its candidates knows it: its checks and its media. `election` has the rest.
+//! One party's session at one candidate: its checks, its media, and the dropping of late packets. `election` has the
+//! rest.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -22,11 +23,12 @@ use crate::{Action, Counters, Delivery, Media, Message};
 /// A party that has not been heard for this long has gone. By then it has forgotten this candidate too.
 const FORGOTTEN: Span = Span::from_secs(20);
 
-/// Allows for what no edge can see: a short stall of the party's host, or a last mile that has just grown longer.
+/// A margin on every age, for what no edge can see: a short stall of the party's host, or a sudden rise in last-mile
+/// latency.
 const AGE_MARGIN: Span = Span::from_millis(30);
 
-/// Audio from a new address may be the party's if the old one has been silent this long, and no more than so many
-/// packets are missing. Else anyone could try SSRCs at random.
+/// The test for NAT rebinding: audio from a new address may be the party's if the old address has been silent this
+/// long, and at most this many packets are missing. Otherwise anyone could try SSRCs at random.
 const REBINDING: (Span, u16) = (Span::from_millis(40), 100);
 
 /// What all sessions share.
@@ -45,7 +47,7 @@ impl Shared {
         self.actions.push_back(Action::Send { site: relay.site, to: Address::Relay(relay.index), message });
     }
 
-    /// Sends packets `to` a party, but for those that have expired.
+    /// A function that sends packets `to` a party, and drops those that have expired.
     fn sender(&mut self, now: Instant, to: SocketAddr) -> impl FnMut(&[u8], Instant) {
         move |packet, expires| match now < expires {
             true => self.outbox.push(to, packet),
@@ -75,7 +77,7 @@ pub struct Session {
     pub key: IntegrityKey,
     pub paths: Paths,
     pub election: Election,
-    /// When it is next to be attended to.
+    /// When its next timer is due.
     pub alarm: Instant,
     /// See [`Check::follows_media`].
     pub follows_media: bool,
@@ -90,7 +92,7 @@ pub struct Session {
     pub shaper: Shaper,
     /// When it began, or its page last asked this candidate to stand by.
     pub wanted: Instant,
-    /// Its page has asked that.
+    /// Whether its page has asked this candidate to stand by.
     pub is_standing_by: bool,
     classifier: Classifier,
     /// Only the edge has one.
@@ -136,7 +138,7 @@ impl Session {
         self.audio.map(|(ssrc, _)| ssrc)
     }
 
-    /// Answers a verified check. Gives the address that was forgotten to make room for this one, if any.
+    /// Answers a verified check. Returns the address that was evicted to make space for this one, if any.
     pub fn on_check(
         &mut self,
         now: Instant,
@@ -205,7 +207,7 @@ impl Session {
         if kind == Kind::Audio {
             self.audio = rtp_position(packet).or(self.audio);
         }
-        // What waited here through a pause says nothing of where the party sends now.
+        // A packet that was queued here during a pause does not show where the party sends now.
         if now - arrived <= wire::STALL {
             self.on_party_sends(now, shared);
         }
@@ -219,7 +221,7 @@ impl Session {
             self.shaper.expect_probes(now);
         }
         let media = Media { leg: self.leg(), kind, sent: arrived - delay };
-        // Without video there is nothing to hold back, and a rich codec's packets may look like it.
+        // Without video there is nothing to shape, and the packets of a high-rate audio codec may look like video.
         if self.claims.video_limit == VideoRate::NONE {
             return Some(media);
         }

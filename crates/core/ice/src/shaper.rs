@@ -1,10 +1,13 @@
-//! Holding a party to its reservation in the way that its own estimator understands: by delay, and only then by loss.
+//! Shapes a party's media to its reservation, in the way that its congestion control understands: by delay first, and
+//! only then by loss.
 //!
-//! The shaper is a bottleneck with a short queue. Audio waits in it too, because GCC ignores packets that have been
-//! overtaken, and so would not see a delay of video alone. For a party that does not slow down, delay is only harm:
-//! then nothing waits, and whole frames are dropped (early packet discard, as in ATM). Audio never is.
+//! The shaper is a bottleneck with a short queue. Audio waits in it too, because GCC (Google Congestion Control)
+//! ignores reordered packets, and so would not see a delay of video alone. For a party that does not slow down, delay
+//! only does harm: then nothing waits, and whole frames are dropped (early packet discard, as in ATM). Audio is never
+//! dropped.
 //!
-//! An estimator takes half a minute to recover from a queue. So while more can be reserved, the party may run ahead.
+//! A bandwidth estimator takes half a minute to recover from a queue, so the party may exceed its rate while more can
+//! be reserved.
 
 use std::collections::VecDeque;
 
@@ -13,12 +16,12 @@ use wire::{Bucket, Instant, Kind, Rate, Span, VideoRate};
 use crate::Media;
 use crate::media::{has_extension, is_rtcp, rtp_frame};
 
-/// How far ahead of its rate a party may run without waiting. One with an estimator, which needs a header
-/// extension, paces its packets in bursts of the first span. Any other may send a whole key frame at once.
+/// The burst allowances. A party with a bandwidth estimator, which needs an RTP header extension, paces its packets in
+/// bursts of the first length. Any other may send a whole key frame at once.
 const PACED_BURST: Span = Span::from_millis(40);
 const KEY_FRAME: Span = Span::from_millis(200);
 
-/// How far ahead a party may run while more can be reserved. The edge's policer allows a little more.
+/// The burst allowance while more can be reserved. The edge's policer allows a little more.
 const ADVANCE: Span = Span::from_millis(500);
 
 /// An estimator probes in its first seconds. Probes that passed as bursts would promise it a rate that is not there.
@@ -33,7 +36,7 @@ const LONGEST_AUDIO_WAIT: Span = Span::from_millis(100);
 /// Nothing waits for this long after the queue has overflowed.
 const UNRESPONSIVE: Span = Span::from_secs(2);
 
-/// At the least rate one frame takes this long. What a larger one takes beyond it is left to the edge's policer.
+/// The time of one frame at the minimum rate. The excess of a larger frame is left to the edge's policer.
 const LONGEST_FRAME: Span = Span::from_millis(300);
 
 /// What a packet costs beyond its bytes, as a reservation counts it.
@@ -49,7 +52,7 @@ pub enum Verdict {
 
 #[derive(Default)]
 pub struct Shaper {
-    /// Nothing, until the edge has said.
+    /// The allowed video rate, or `None` until the edge has reported it.
     allowed: Option<VideoRate>,
     /// More could be reserved, as far as is known.
     may_grow: bool,
@@ -64,7 +67,7 @@ pub struct Shaper {
 
 impl Shaper {
     pub fn set_rate(&mut self, allowed: VideoRate, may_grow: bool) {
-        // The advance is not paid back, since that would be a sudden queue.
+        // Forgive the excess so far, since paying it back would cause a sudden queue.
         if self.may_grow && !may_grow {
             self.bucket = Bucket::default();
         }
@@ -76,7 +79,7 @@ impl Shaper {
         self.bucket.debt(now) > KEY_FRAME
     }
 
-    /// The party's media is about to begin.
+    /// Starts the period in which the party's estimator probes, as its media is about to begin.
     pub fn expect_probes(&mut self, now: Instant) {
         self.probing_until = now + PROBING;
     }
@@ -125,7 +128,7 @@ impl Shaper {
         Verdict::Held
     }
 
-    /// A frame's first packet decides for all of it.
+    /// Whether the frame of `packet` is let through. A frame's first packet decides for all of it.
     fn admits_frame(&mut self, packet: &[u8], fits: bool) -> bool {
         let frame = rtp_frame(packet);
         self.frame.take_if(|(latest, _)| *latest != frame);

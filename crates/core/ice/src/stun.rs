@@ -90,7 +90,7 @@ impl<'a> Check<'a> {
         self.respond(MessageClass::Success, &XorMappedAddress::new(from, self.message.transaction_id()), key)
     }
 
-    /// The answer that makes the party give this candidate up at once.
+    /// The response that makes the party give up this candidate at once.
     pub fn refuse(&self, key: &IntegrityKey) -> Vec<u8> {
         self.reject(ErrorCode::FORBIDDEN, key)
     }

@@ -1,4 +1,4 @@
-//! Every session: by slot, by leg, by address, by the SSRC of its audio, and by when it is due.
+//! The session table, indexed by slot, leg, address, audio SSRC and timer.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

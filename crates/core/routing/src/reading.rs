@@ -5,25 +5,25 @@ use wire::{Rate, SiteId, Span};
 
 use crate::LinkMetrics;
 
-/// A change of this much is published at once. A smaller one waits for the next sequence number...
+/// A change in penalty of this much is published at once. A smaller one waits for the next LSA.
 const URGENT: Span = Span::from_millis(10);
 
-/// With more sites, hundreds of links settle together after a start or an outage, and hurrying that is a flood.
+/// With more sites than this, the end of a hold-down is not urgent: hundreds end together after a start or an outage.
 const LARGE_WORLD: usize = 40;
 
-/// What one gateway makes of one link.
+/// One gateway's measurement of one link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reading {
     /// The far site.
     pub far: SiteId,
-    /// Its condition, but for load.
+    /// The link's metrics, except its load.
     pub link_metrics: LinkMetrics,
     /// What this gateway sends over it.
     pub sent: Rate,
 }
 
 impl Reading {
-    /// The reading in the middle by traffic. Busy trunks know best, and one sick relay can't outvote them.
+    /// The median reading, weighted by traffic. Busy trunks measure best, and one faulty relay cannot outvote them.
     pub fn median(readings: &mut [Self]) -> Option<Self> {
         readings.sort_by_key(|reading| reading.link_metrics.penalty());
         let weight = |reading: &Self| reading.sent.0.min(1 << 50) + 1;
@@ -38,13 +38,13 @@ impl Reading {
         Some(middle)
     }
 
-    /// Whether news can wait after all, in a world of so many `sites`: it only says that a link has settled.
+    /// Whether a change can wait for the next LSA: it only ends a hold-down, and there are many `sites`.
     pub(crate) fn can_wait(is: LinkMetrics, before: LinkMetrics, sites: usize) -> bool {
         let settled = LinkMetrics::settled(before);
         sites > LARGE_WORLD && before != settled && !Self::is_news(is, settled)
     }
 
-    /// Whether others should hear at once that this follows `before`.
+    /// Whether the change from `before` to `is` is large enough to report at once.
     pub fn is_news(is: LinkMetrics, before: LinkMetrics) -> bool {
         is.link_status != before.link_status || is.shed != before.shed || distance(is, before) >= URGENT
     }

@@ -1,4 +1,4 @@
-//! What the server holds for each client: a port, permissions and channels.
+//! TURN allocations (RFC 8656): each client's relayed port, permissions and channels.
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
@@ -19,10 +19,11 @@ use crate::users::Permit;
 const PERMISSION_LIFETIME: Span = Span::from_secs(300);
 const CHANNEL_LIFETIME: Span = Span::from_secs(600);
 
-/// A channel that has lapsed is not given to another peer for this long (section 12).
+/// An expired channel is not bound to another peer for this long (section 12).
 const CHANNEL_REST: Span = Span::from_secs(300);
 
-/// However often it is refreshed. As with a call's token, a credential then buys nothing a day after it expires.
+/// The longest that an allocation lasts, however often it is refreshed. As with a call's token, a credential is then
+/// useless a day after it expires.
 const LONGEST_LIFETIME: Span = Span::from_secs(24 * 3_600);
 
 /// The most permissions, and channels, for one allocation. ICE checks at most 100 pairs in all, over several.
@@ -32,14 +33,14 @@ pub struct Allocation {
     pub client: Client,
     pub login: Login,
     pub grant: Grant,
-    /// The request that made it, whose repeats get the same answer.
+    /// The transaction that created it. Retransmissions of that request get the same response.
     pub made_by: TransactionId,
-    /// Tells it from every other owner of its port.
+    /// Distinguishes it from other allocations that have had the same port.
     incarnation: u64,
     pub expires: Instant,
     /// When it was made.
     made_at: Instant,
-    /// Its place in its user's quota.
+    /// Its unit of the user's allocation quota.
     _permit: Permit,
     pub held: Vec<Held>,
     permissions: Vec<(IpAddr, Instant)>,
@@ -51,7 +52,7 @@ pub struct Allocation {
 pub struct Held {
     pub question: Question,
     pub peers: Vec<SocketAddr>,
-    /// The channel that it bound, which a refusal takes back.
+    /// The channel that it bound, which is unbound if the call is refused.
     pub channel: Option<u16>,
     pub until: Instant,
 }
@@ -89,13 +90,13 @@ impl Allocation {
         }
     }
 
-    /// Lets it live for `seconds` more, or as many of them as it has left. Returns those.
+    /// Sets it to expire in `seconds`, capped by `LONGEST_LIFETIME`. Returns the seconds granted.
     pub fn extend(&mut self, now: Instant, seconds: u32) -> u32 {
         self.expires = (now + Span::from_secs(seconds.into())).min(self.made_at + LONGEST_LIFETIME);
         ((self.expires - now).0 / Span::from_secs(1).0) as u32
     }
 
-    /// How the overlay knows it.
+    /// Its identity in the overlay.
     pub fn near(&self) -> Near {
         Near { port: self.grant.port, incarnation: self.incarnation }
     }
@@ -195,7 +196,7 @@ impl Allocations {
         self.alarms.insert((allocation.alarm, port));
     }
 
-    /// An allocation whose alarm has gone off, and keeps ringing until it is set again.
+    /// An allocation whose timer is due. It is returned again until its timer is set anew.
     pub fn next_due(&self, now: Instant) -> Option<u16> {
         self.alarms.first().filter(|(at, _)| *at <= now).map(|&(_, port)| port)
     }

@@ -1,4 +1,4 @@
-//! Who gets in. Nothing is remembered about a client until it has shown a credential.
+//! Authentication by long-term credentials (RFC 8489). No state is kept for a client until it has shown one.
 //!
 //! Credentials are coturn's time-limited ones: the user name is `EXPIRY` or `EXPIRY:NAME`, with the expiry
 //! in seconds since 1970, and the password is made from it by [`password`].
@@ -14,15 +14,15 @@ use wire::{Bucket, Instant, Rate, Secret, Span, mix};
 use crate::Settings;
 use crate::message::{Answer, Code, Question, required};
 
-/// A nonce is good for between one and two of these. RFC 8656 asks for a new one at least every hour.
+/// A nonce is valid for between one and two of these periods. RFC 8656 asks for a new one at least every hour.
 const NONCE_PERIOD: Span = Span::from_secs(1_800);
 
-/// Replies that one unproved IP address may draw: 100 a second, as from a large office behind one NAT.
-/// Each is charged as one byte.
+/// The limit on replies to one unverified IP address: 100 a second, enough for a large company behind one NAT. Each
+/// reply is charged as one byte.
 const RATE_LIMIT: Rate = Rate(100 * 8);
 const RATE_LIMIT_DEPTH: Span = Span::from_secs(2);
 
-/// Addresses share this many rations, by a secret hash, so that a flood of them takes no memory.
+/// Addresses share this many token buckets, by a secret hash, so that a flood of addresses uses no memory.
 const RATE_LIMITS: usize = 4_096;
 
 /// The password that goes with `username`.
@@ -31,7 +31,7 @@ pub fn password(shared_secret: &str, username: &str) -> String {
     BASE64_STANDARD.encode(hmac::sign(&key, username.as_bytes()))
 }
 
-/// A credential that a client has proved.
+/// A credential that has been verified.
 #[derive(Clone)]
 pub struct Login {
     pub username: String,
@@ -39,15 +39,15 @@ pub struct Login {
 }
 
 impl Login {
-    /// Whose quota it draws on. Without a name, each expiry counts as a user.
+    /// The user whose quota it uses. Without a name, each expiry counts as a user.
     pub fn user(&self) -> &str {
         self.username.split_once(':').map_or(&self.username, |(_, name)| name)
     }
 }
 
-/// Why a request was not let in.
+/// Why a request failed authentication.
 pub enum Denial {
-    /// It tried no credential, as every first request does.
+    /// It carried no credential, as is normal for a first request.
     Anonymous,
     Incomplete,
     StaleNonce,
@@ -131,7 +131,7 @@ impl Authenticator {
         question.failure(code).with(&realm).with(&nonce)
     }
 
-    /// Whether one more reply may go to `ip`, which may be a forger's victim.
+    /// Whether one more reply may go to `ip`, which may be the victim of a reflection attack.
     pub fn may_answer(&mut self, now: Instant, ip: IpAddr) -> bool {
         let network = match ip {
             IpAddr::V4(ip) => ip.to_bits().into(),
@@ -145,7 +145,7 @@ impl Authenticator {
         )
     }
 
-    /// Only someone who receives at `from` can know it, so a request that bears it has proved its address.
+    /// The nonce for `from`. Only a client that receives there can know it, so it proves the source address.
     fn nonce(&self, period: u64, from: SocketAddr) -> String {
         BASE64_URL_SAFE_NO_PAD.encode(&self.nonce_secret.derive(&wire::encode(&(period, from))).0[..12])
     }

@@ -1,4 +1,4 @@
-//! What a server tells its operator.
+//! The server's counters and gauges.
 
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +9,7 @@ pub struct Counters {
     pub bindings: u64,
     /// Challenges sent.
     pub challenges: u64,
-    /// Replies to unproved addresses that were withheld, because too many were asked for.
+    /// Replies to unverified addresses that the rate limit suppressed.
     pub rationed: u64,
     /// Requests whose credential was wrong or had expired.
     pub bad_credentials: u64,
@@ -39,7 +39,7 @@ pub struct Counters {
     pub calls_admitted: u64,
     /// Overlay calls refused.
     pub calls_refused: u64,
-    /// Packets that were too old to send, or to hand over. The latter are counted when their call ends.
+    /// Packets that were too old to send, or to deliver. The latter are counted when their call ends.
     pub late_dropped: u64,
     /// Further copies of a packet, counted when their call ends.
     pub duplicates_dropped: u64,

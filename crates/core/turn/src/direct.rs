@@ -5,16 +5,16 @@
 
 use wire::{Bucket, Instant, Rate, Span};
 
-/// Traffic may run this far ahead of its rates: a key frame.
+/// The burst allowance of the rate limits: enough for a key frame.
 pub const BURST: Span = Span::from_millis(500);
 
 /// A user counts as active in the period in which it has traffic, and in the next.
 const PERIOD: Span = Span::from_secs(1);
 
-/// A share must hold a video call, both ways.
+/// The smallest useful share: a video call in both directions.
 const LEAST_SHARE: Rate = Rate::from_kbps(3_000);
 
-/// One user's part.
+/// One user's share of the rate.
 #[derive(Default)]
 pub struct Share {
     assured: Bucket,

@@ -1,12 +1,12 @@
 //! STUN and TURN (RFC 8489, RFC 8656) as a state machine: no sockets, clocks or threads.
 //!
-//! Feed a [`Server`] what arrives from clients, from peers and from relays. Then, and at its deadline,
-//! call [`Server::advance`]. It acts through the [`Sockets`] that it is lent.
+//! Feed a [`Server`] what arrives from clients, from peers and from relays. Then, and at its deadline, call
+//! [`Server::advance`]. It does its I/O through the [`Sockets`] that it is given.
 //!
-//! - `authenticator` lets in those who have a credential, and rations what is said to the rest.
-//! - `requests` makes and keeps each `allocation`, on a port from `ports`.
-//! - `relaying` moves data, by whichever way `peers` says that an address is reached.
-//! - `users` holds each user to its quotas, and `direct` shares out the rate for peers outside the fleet.
+//! - `authenticator` checks credentials, and rate-limits replies to clients that have none.
+//! - `requests` creates and refreshes each `allocation`, on a port from `ports`.
+//! - `relaying` forwards data, directly or over the overlay as `peers` decides.
+//! - `users` enforces each user's quotas, and `direct` shares the rate for peers outside the fleet.
 //! - `overlay` turns two allocations of the fleet into the two parties of a call.
 
 mod allocation;
@@ -43,7 +43,7 @@ use crate::ports::Ports;
 pub use crate::settings::{Rules, Settings};
 use crate::users::Users;
 
-/// The far end of one conversation with the server.
+/// A client, identified by its transport address and connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Client {
     /// Its address, as the server sees it.
@@ -52,11 +52,11 @@ pub struct Client {
     pub connection: Option<u64>,
 }
 
-/// What the server asks of its shell. None of it may block, and whatever can't be sent is dropped.
+/// The I/O that the server needs from its shell. None of it may block, and whatever can't be sent is dropped.
 pub trait Sockets {
     /// Starts to listen at a relayed port, unless another program has it.
     fn open(&mut self, port: u16) -> bool;
-    /// Stops.
+    /// Stops listening at a relayed port.
     fn close(&mut self, port: u16);
     /// Sends one whole message to a client.
     fn send_to_client(&mut self, client: Client, message: &[u8]);
@@ -75,7 +75,7 @@ pub struct Server {
     users: Users,
     direct: DirectLimit,
     wall_clock: WallClock,
-    dice: ChaCha20Rng,
+    random: ChaCha20Rng,
     is_draining: bool,
     counters: Counters,
     scratch: Vec<u8>,
@@ -84,27 +84,27 @@ pub struct Server {
 impl Server {
     /// A server with no allocations. `unix_time` is the wall clock at `now`, in seconds; `seed` must be secret.
     pub fn new(now: Instant, unix_time: u64, settings: Settings, seed: [u8; 32]) -> Self {
-        let mut dice = ChaCha20Rng::from_seed(seed);
+        let mut random = ChaCha20Rng::from_seed(seed);
         let peers = Peers::new(&settings);
         Self {
-            authenticator: Authenticator::new(&settings, dice.random()),
+            authenticator: Authenticator::new(&settings, random.random()),
             ports: Ports::new(settings.rules.ports),
             allocations: Allocations::default(),
-            overlay: Overlay::new(&settings, peers.own, dice.random()),
+            overlay: Overlay::new(&settings, peers.own, random.random()),
             peers,
             rules: settings.rules,
             users: Users::default(),
             direct: DirectLimit::default(),
             wall_clock: WallClock::read(now, unix_time),
-            dice,
+            random,
             is_draining: false,
             counters: Counters::default(),
             scratch: Vec::new(),
         }
     }
 
-    /// Takes up reloaded settings, in which this relay's IP address and `ports` must be as before.
-    /// Allocations outlive the secret that let them in.
+    /// Applies reloaded settings, in which this relay's IP address and `ports` must be unchanged. Allocations outlive
+    /// the secret that authenticated them.
     pub fn follow(&mut self, settings: Settings) {
         self.authenticator.follow(&settings);
         self.overlay.follow(&settings);
@@ -132,7 +132,8 @@ impl Server {
                 MessageClass::Indication if message.has_method(SEND) => {
                     self.handle_send(now, sent_at, client, &message, sockets);
                 }
-                // A binding indication only keeps a NAT open, and this server asks no questions.
+                // A Binding indication is only a NAT keepalive, and this server sends no requests, so it expects no
+                // responses.
                 _ => {}
             },
             _ => self.counters.malformed += 1,

@@ -1,4 +1,4 @@
-//! The few shapes of message that the server reads and writes, on top of the codec libraries.
+//! Helpers for the STUN and TURN messages that the server reads and writes, on top of the codec libraries.
 
 use std::net::SocketAddr;
 
@@ -20,13 +20,14 @@ use turn_types::message::DATA;
 /// The largest packet that is relayed: ten times what WebRTC sends.
 pub const MAX_PAYLOAD: usize = 16 * 1_024;
 
-/// Room for the header and attributes around a payload.
+/// Space for the header and attributes around a payload.
 const WRAPPING: usize = 128;
 
 /// A channel's number and the length (RFC 8656, section 12.4).
 const CHANNEL_HEADER: usize = 4;
 
-/// The attributes that a client may insist on. DONT-FRAGMENT is left out, which is how a server declines it.
+/// The comprehension-required attributes that are supported. DONT-FRAGMENT is left out, which is how a server declines
+/// it.
 const UNDERSTOOD: [AttributeType; 13] = [
     Username::TYPE,
     Realm::TYPE,
@@ -46,7 +47,7 @@ const UNDERSTOOD: [AttributeType; 13] = [
 /// One of [`ErrorCode`]'s numbers.
 pub type Code = u16;
 
-/// The length, in a stream, of the message that starts with `head`. None if no message that is served does.
+/// The length, in a TCP stream, of the message that starts with `head`. `None` if it is invalid or too long.
 pub fn framed_length(head: [u8; 4]) -> Option<usize> {
     let body = usize::from(u16::from_be_bytes([head[2], head[3]]));
     let length = match head[0] >> 6 {
@@ -57,13 +58,13 @@ pub fn framed_length(head: [u8; 4]) -> Option<usize> {
     (length <= MAX_PAYLOAD + WRAPPING).then_some(length)
 }
 
-/// The attributes that `message` insists on and the server does not know.
+/// The comprehension-required attributes of `message` that the server does not know.
 pub fn not_understood(message: &Message) -> impl Iterator<Item = AttributeType> {
     let types = message.iter_attributes().map(|(_, attribute)| attribute.get_type());
     types.filter(|kind| kind.comprehension_required() && !UNDERSTOOD.contains(kind))
 }
 
-/// An attribute that may be absent, but not garbled.
+/// An attribute that may be absent, but not malformed.
 pub fn optional<'a, A: AttributeFromRaw<'a> + AttributeStaticType>(
     message: &'a Message,
 ) -> Result<Option<A>, Code> {
@@ -85,7 +86,7 @@ pub fn peers(message: &Message) -> impl Iterator<Item = Result<SocketAddr, Code>
     })
 }
 
-/// As much of a request as its answer needs.
+/// The parts of a request that its response needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Question {
     method: Method,
@@ -93,7 +94,7 @@ pub struct Question {
     has_fingerprint: bool,
 }
 
-/// An answer that is being written.
+/// A response that is being written.
 pub struct Answer {
     message: MessageWriteVec,
     has_fingerprint: bool,

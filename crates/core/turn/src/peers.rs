@@ -78,7 +78,7 @@ impl Peers {
         }
     }
 
-    /// Whether a permission may be had. It is for an IP address, so a client need not give a true port.
+    /// Whether a permission is allowed. It is for an IP address, so a client need not give a real port.
     pub fn may_permit(&self, peer: SocketAddr) -> bool {
         self.is_open(peer.ip()) || self.way_to(peer) != Way::Forbidden
     }

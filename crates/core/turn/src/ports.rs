@@ -1,4 +1,4 @@
-//! Relayed ports. They are drawn at random, so that they can't be guessed, and rest between owners.
+//! Relayed ports. They are chosen at random, so that they can't be guessed, and are quarantined between owners.
 
 use std::collections::VecDeque;
 
@@ -7,8 +7,8 @@ use wire::{Instant, Span};
 
 use crate::Sockets;
 
-/// The rest that a port is given: first the two minutes that RFC 8656 advises, and when ports are short,
-/// long enough for its last owner's calls to have ended.
+/// The quarantine of a freed port: the two minutes that RFC 8656 advises or, when ports are short, long enough for its
+/// last owner's calls to have ended.
 const RESTS: [Span; 2] = [Span::from_secs(120), Span::from_secs(10)];
 
 /// With a quarter of the ports in use, this many draws miss once in 10^19 times.
@@ -59,14 +59,14 @@ impl Ports {
         &mut self,
         now: Instant,
         wish: Wish,
-        dice: &mut impl Rng,
+        random: &mut impl Rng,
         sockets: &mut dyn Sockets,
     ) -> Option<Grant> {
         if let Wish::Reserved(token) = wish {
             return self.redeem(token, State::Taken).map(|port| Grant { port, token: None });
         }
         for rest in RESTS.into_iter().flat_map(|rest| [rest; DRAWS]) {
-            let drawn = self.first + dice.random_range(0..self.states.len()) as u16;
+            let drawn = self.first + random.random_range(0..self.states.len()) as u16;
             let port = if wish == Wish::Any { drawn } else { drawn & !1 };
             if !self.open(now, port, rest, sockets) {
                 continue;
@@ -74,7 +74,7 @@ impl Ports {
                 return Some(Grant { port, token: None });
             } else if self.open(now, port + 1, rest, sockets) {
                 // The token's low bits are its port, so that it needs no table.
-                let token = dice.random::<u64>() << 16 | u64::from(port + 1);
+                let token = random.random::<u64>() << 16 | u64::from(port + 1);
                 self.set(port + 1, State::Kept { token });
                 self.tokens.push_back((now + RESERVED_FOR, token));
                 return Some(Grant { port, token: Some(token) });
@@ -89,7 +89,7 @@ impl Ports {
         self.set(port, State::Freed(now));
     }
 
-    /// A port that was kept and never asked for, which is now to be closed.
+    /// The next reserved port whose token has expired unused. It must now be closed.
     pub fn next_lapsed(&mut self, now: Instant) -> Option<u16> {
         loop {
             let (_, token) = self.tokens.pop_front_if(|(lapses, _)| *lapses <= now)?;

@@ -122,13 +122,14 @@ impl Server {
         let (client, out) = (allocation.client, &mut self.scratch);
         match allocation.channel_of(now, peer) {
             Some(channel) => message::write_channel_data(out, channel, payload, client.connection.is_some()),
-            None => message::write_data_indication(out, self.dice.random::<u128>().into(), peer, payload),
+            None => message::write_data_indication(out, self.random.random::<u128>().into(), peer, payload),
         }
         self.counters.delivered += 1;
         sockets.send_to_client(client, out);
     }
 
-    /// A host behind a NAT may be unable to send to its own public address, so a local knock stays inside.
+    /// Sends a hello. A local one is delivered internally, since a host behind a NAT may not reach its own public
+    /// address.
     pub(crate) fn hello(
         &mut self,
         now: Instant,

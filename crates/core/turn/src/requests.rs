@@ -22,20 +22,21 @@ use crate::peers::Way;
 use crate::ports::Wish;
 use crate::{Client, Server, Sockets};
 
-/// An allocation's life in seconds: the default, which is also the least, and the most (RFC 8656, section 7.2).
+/// An allocation's lifetime in seconds: the default, which is also the minimum, and the maximum (RFC 8656, section
+/// 7.2).
 const LIFETIMES: RangeInclusive<u32> = 600..=3_600;
 
 /// RFC 8656 narrowed this to 0x4FFF, but clients written to RFC 5766 use all of it.
 const CHANNELS: RangeInclusive<u16> = 0x4000..=0x7FFF;
 
-/// The longest that an answer waits for admission, which takes two and a half round trips between the edges.
-/// After that the client is told yes, and its packets wait instead.
+/// The longest that a response waits for admission, which takes 2.5 RTTs between the edges. After that the client gets
+/// a success response, and its packets wait instead.
 const HOLD: Span = Span::from_millis(1_500);
 
 /// An answer names no more unknown attributes than this, to stay short.
 const MOST_UNKNOWN: usize = 8;
 
-/// A request that bears a good credential.
+/// An authenticated request.
 struct Request<'a> {
     now: Instant,
     client: Client,
@@ -77,7 +78,7 @@ impl Server {
         }
     }
 
-    /// An address is proved by a connection or an allocation. Any other is rationed.
+    /// Whether to reply to `client`. Replies are rate-limited unless a connection or an allocation proves its address.
     fn may_answer(&mut self, now: Instant, client: Client) -> bool {
         let may = client.connection.is_some()
             || self.serves(client)
@@ -124,9 +125,9 @@ impl Server {
             }
             let grant = self
                 .ports
-                .take(now, wish, &mut self.dice, sockets)
+                .take(now, wish, &mut self.random, sockets)
                 .ok_or(ErrorCode::INSUFFICIENT_CAPACITY)?;
-            let (login, incarnation) = (login.clone(), self.dice.random());
+            let (login, incarnation) = (login.clone(), self.random.random());
             let mut allocation =
                 Allocation::new(now, client, login, grant, question.transaction, incarnation, permit);
             allocation.extend(now, lifetime);
@@ -261,7 +262,7 @@ impl Server {
     }
 }
 
-/// The answer to a request that insists on something unknown.
+/// The error response to a request with unknown comprehension-required attributes.
 fn objection(message: &Message) -> Option<Answer> {
     let unknown: Vec<_> = message::not_understood(message).take(MOST_UNKNOWN).collect();
     let failure = || Question::of(message).failure(ErrorCode::UNKNOWN_ATTRIBUTE);

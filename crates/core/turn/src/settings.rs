@@ -1,4 +1,4 @@
-//! What a server is told, at its start and at each reload.
+//! The server's configuration, given at its start and at each reload.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -26,7 +26,7 @@ pub struct Settings {
     pub rules: Rules,
 }
 
-/// Whom a server serves, and how much.
+/// The server's access rules and limits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Rules {
@@ -61,7 +61,7 @@ impl Default for Rules {
             ports: (49_152, 65_535),
             allow_peers: Vec::new(),
             deny_peers: Vec::new(),
-            // A quarter of the ports, so that a free and rested one is soon drawn.
+            // A quarter of the ports, so that a random draw soon finds one that is free and out of quarantine.
             allocations: 4_096,
             // A browser takes one for each URL, network and connection, and takes more to restart ICE.
             allocations_per_user: 64,

@@ -1,4 +1,4 @@
-//! What each user holds at this server. Limits count over all of a user's allocations, since those cost nothing to make.
+//! Per-user quotas. They count over all of a user's allocations, since a user can create those at no cost.
 
 use std::sync::Arc;
 
@@ -71,7 +71,7 @@ impl User {
     }
 }
 
-/// Every user, by name. One outlives its last allocation, so that leaving and coming back wins no new burst.
+/// Every user, by name. An entry outlives its last allocation, so that reconnecting does not reset its rate limit.
 #[derive(Default)]
 pub struct Users {
     by_name: FxHashMap<String, User>,

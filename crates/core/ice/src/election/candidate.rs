@@ -9,18 +9,18 @@ use crate::liveness::PING_INTERVAL;
 use crate::session::{Session, Shared};
 use crate::{Action, Lead, Message, Watched};
 
-/// An edge that was known is given up after this many unanswered offers: a second, as is promised for any repair.
+/// A known edge is given up after this many unanswered offers: about the one second promised for any failover.
 const PATIENCE: u8 = 7;
 
-/// A party forgets a candidate after this long without an answer, and would not follow it. Until then a candidate
-/// may bid, since with all of a credential's addresses, and two interfaces, its checks can be 12 s apart.
+/// A party forgets a candidate after this long without a response, and would not follow it. Until then a candidate may
+/// bid: with all of a credential's addresses and two interfaces, the party's checks can be 12 s apart.
 const REMEMBERED: Span = Span::from_secs(15);
 
-/// A bid is repeated this often, and given up after the second span.
+/// A bid is retransmitted at this interval, until `BID_LIFETIME` has passed.
 const BID_INTERVAL: Span = Span::from_millis(40);
 const BID_LIFETIME: Span = Span::from_secs(1);
 
-/// A former edge carries the party's media for a round trip and this long, by when the party has moved.
+/// A former edge keeps carrying the party's media for an RTT plus this long, by when the party has moved.
 const LINGER: Span = Span::from_millis(300);
 
 impl Session {
@@ -63,7 +63,7 @@ impl Session {
         (is_remembered || is_wanted) && !self.election.is_leaving && !self.election.is_refused()
     }
 
-    /// Adopts a lead that is at least as late as any known before.
+    /// Adopts a lead that is at least as recent as any known before.
     pub(super) fn follow(&mut self, now: Instant, shared: &mut Shared, lead: Lead) {
         let (edge, is_listed) = (lead.edge, lead.successors.contains(&shared.me));
         let is_refused = lead.is_refused();
@@ -93,7 +93,7 @@ impl Session {
             self.election.set(Timer::Offer, Some(now + OFFER_INTERVAL - jitter));
         }
         if self.has_sibling_failed(shared) && !self.election.is_set(Timer::Turn) {
-            // A relay that loses packets takes its sound siblings for dead, and bids for their parties.
+            // A relay that loses packets takes its healthy siblings for dead, and bids for their parties.
             self.election.set(Timer::Turn, Some(now + TURN));
         }
         match self.watch(shared) {
@@ -126,8 +126,8 @@ impl Session {
         self.election.unanswered_offers > patience + self.rank(shared) as u8
     }
 
-    /// Takes over from an edge that is silent over the overlay, but only if the party answers and the edge still
-    /// does not. If both are silent, or both are late, then it is the way there that has failed.
+    /// Takes over from an edge that is silent over the overlay, but only if the party answers and the edge still does
+    /// not. If both are silent, or both are late, then this relay's own path to them has failed.
     pub(super) fn investigate(&mut self, now: Instant, shared: &mut Shared) {
         let is_silent = self.watch(shared).is_some_and(|(watched, _)| shared.liveness.has_failed(watched));
         if self.election.is_edge || !self.is_able(now) || !(is_silent || self.is_unanswered(shared)) {
@@ -146,7 +146,8 @@ impl Session {
         }
     }
 
-    /// The later the party's answer, the longer the edge is given for its own: the way there may just have mended.
+    /// Confirms a suspicion once the party answers. The later its answer, the longer the edge is given for its own,
+    /// since the path may only just have recovered.
     pub(super) fn confirm_suspicion(&mut self, now: Instant) {
         if let Some(Suspicion { since, confirmed: confirmed @ None }) = &mut self.election.suspicion {
             let lateness = now - *since - self.paths.round_trip(now).unwrap_or_default();
@@ -154,7 +155,7 @@ impl Session {
         }
     }
 
-    /// Starts to draw the party here. A relay that is itself cut off gets no answer, and so changes nothing.
+    /// Starts a bid to attract the party here. A relay that is itself cut off gets no answer, and so changes nothing.
     pub(super) fn bid(&mut self, now: Instant, shared: &mut Shared) {
         if self.election.is_edge || self.is_able(now) {
             self.election.bids_until = now + BID_LIFETIME;

@@ -15,10 +15,10 @@ use crate::{Action, Admission, Lead, Watched};
 /// The edge asks for a fresh ticket this often, well before the last goes stale.
 const TICKET_INTERVAL: Span = Span::from_secs(30);
 
-/// A relay at the party's home has its trunks and its link state back when it has been offering for this long.
+/// How long a relay at the party's home must have been offering before its trunks and link state count as restored.
 const STEADY: Span = Span::from_secs(1);
 
-/// A party that sends here does so within this time, unless it only listens.
+/// A party counts as sending here if its last media packet arrived within this time.
 const SENDING: Span = Span::from_secs(1);
 
 /// Bounds a [`Lead`], for a party that comes to more edges than its credential lists.
@@ -66,7 +66,7 @@ impl Session {
         self.election.lead.as_mut().filter(|_| self.election.is_edge)
     }
 
-    /// Says to the relay what a library party would say to its edge.
+    /// Sends the relay the `Attach` that a party using the caller library would send to its edge.
     pub fn attach(&mut self, now: Instant, shared: &mut Shared) {
         let video = self.follower.request();
         let Some(lead) = self.own_lead() else { return };
@@ -116,13 +116,13 @@ impl Session {
         if is_able && offers.len() < MOST_OFFERS {
             offers.push(Offer { from, first: known.map_or(now, |known| known.first.min(now)), latest: now });
         }
-        // The other party's edge can't compare the two counts, so it must hear from this edge last.
+        // The other party's edge can't compare epochs of two incarnations, so it must hear from this edge last.
         if self.election.rival.take_if(|rival| *rival == from).is_some() && self.election.is_edge {
             self.take_over(now, shared);
         }
         if self.election.is_edge {
             self.choose_successors(now, shared, Some(from));
-            // It may be the former edge, whose last packets have drawn the party back.
+            // The sender may be the former edge, whose last packets have attracted the party back.
             let was_sending = now < self.paths.last_media() + SENDING;
             if let Some(path) = self.paths.best(now).filter(|_| known.is_none() && was_sending) {
                 shared.outbox.push(path.address, &NUDGE);
@@ -147,7 +147,7 @@ impl Session {
         successors
     }
 
-    /// Tells the successors of any change, but for one whose offer is `being_answered` anyway.
+    /// Recomputes the successors, and tells them of any change, except one whose offer is `being_answered` anyway.
     pub(super) fn choose_successors(
         &mut self,
         now: Instant,
@@ -184,7 +184,8 @@ impl Session {
         }
     }
 
-    /// The way to a party that is away from home crosses a link, whose queue must count in its packets' ages.
+    /// Measures the RTT to a party that is away from home, and hands it back when it can. The path crosses a link,
+    /// whose queue must count in its packets' ages.
     pub(super) fn review_away(&mut self, now: Instant, shared: &mut Shared) {
         let home = self.claims.homes[0];
         if !self.election.is_edge || shared.me.site == home {
@@ -199,7 +200,7 @@ impl Session {
         }
     }
 
-    /// The relay is draining, or can't take the call.
+    /// Hands the party over, or withdraws as a successor, because the relay is draining or can't take the call.
     pub(super) fn leave(&mut self, now: Instant, shared: &mut Shared) {
         let is_news = !std::mem::replace(&mut self.election.is_leaving, true);
         if self.election.is_edge {

@@ -1,12 +1,12 @@
-//! Which of a party's candidates is its edge.
+//! The election of a party's edge from among its ICE candidates, and failover to the next.
 //!
-//! A library party chooses for itself. A WebRTC party can't, so its candidates do it on its behalf. Each one
-//! offers itself to the edge, which answers with its [`Lead`]: the ticket, and the order of succession. When
-//! the edge fails or asks to be relieved, a successor *bids*: it sends the party something that is not STUN,
-//! which makes the party send there. If the party answers, the bidder takes over under a higher epoch.
+//! A party using the caller library chooses for itself. A WebRTC party can't, so its candidates do it on its behalf.
+//! Each one offers itself to the edge, which answers with its [`Lead`]: the ticket, and the order of succession. When
+//! the edge fails or asks to hand over, a successor *bids*: it sends the party a packet that is not STUN, which makes
+//! the party send there. If the party answers, the bidder takes over under a higher epoch.
 //!
-//! No agreement is needed, because the party has the last word: a candidate that it keeps sending to takes over.
-//! Two edges for a moment cost nothing, as both carry its media, and the higher epoch stands.
+//! No consensus is needed, because the party decides: a candidate that it keeps sending to takes over. Two edges for a
+//! moment do no harm, as both carry its media, and the higher epoch wins.
 
 mod candidate;
 mod edge;
@@ -22,20 +22,21 @@ use crate::message::Lead;
 use crate::session::{Session, Shared};
 use crate::{Action, Delivery, Message};
 
-/// A candidate repeats its offer this often, and the edge believes it for more than twice as long.
+/// A candidate repeats its offer this often. The offer stays valid at the edge for more than twice as long.
 const OFFER_INTERVAL: Span = Span::from_secs(8);
 
 /// An unanswered offer is repeated after this long, and each successor waits this much longer than the one before
 /// it. It is time for a candidate at the next site to answer, or for a sibling to take over and say so.
 const TURN: Span = Span::from_millis(150);
 
-/// What a bidder sends. RFC 7983 gives this first byte to no protocol, so the party discards it after noting its source.
+/// The packet that a bidder sends. RFC 7983 assigns its first byte to no protocol, so the party notes its source and
+/// discards it.
 const NUDGE: [u8; 4] = [15; 4];
 
 /// A refusal stands for as long as a caller is told to wait before it tries again.
 const REFUSAL_LIFETIME: Span = Span::from_secs(5);
 
-/// Places in the credential's list of candidates. Those that it does not list share the last.
+/// The number of ranks in the credential's list of candidates. Unlisted candidates share the last rank.
 const RANKS: u32 = 8;
 
 /// What any candidate does.
@@ -87,7 +88,7 @@ impl Session {
         }
     }
 
-    /// Takes in what the relay would tell a library party.
+    /// Handles a signal that the relay would send to a party using the caller library.
     pub fn on_signal(&mut self, now: Instant, shared: &mut Shared, signal: &Down) {
         match signal {
             Down::Status { epoch, state, .. } if self.own_lead().is_some_and(|lead| lead.epoch == *epoch) => {
@@ -99,7 +100,7 @@ impl Session {
         }
     }
 
-    /// The party's media has come, so it takes this relay for its edge.
+    /// Handles media from the party, which shows that it uses this relay as its edge.
     pub fn on_party_sends(&mut self, now: Instant, shared: &mut Shared) {
         let election = &self.election;
         if !election.is_edge && (election.is_set(Timer::Bid) || !election.is_set(Timer::Linger)) {
@@ -116,7 +117,7 @@ impl Session {
         self.confirm_suspicion(now);
     }
 
-    /// The verdict on `target` has changed.
+    /// Handles a change in the liveness of `target`.
     pub fn on_verdict(&mut self, now: Instant, shared: &mut Shared, target: Watched) {
         if self.election.is_edge {
             self.choose_successors(now, shared, None);
@@ -126,7 +127,8 @@ impl Session {
         }
     }
 
-    /// Where a packet for the party must go instead, unless this relay may send it. Any packet would draw the party here.
+    /// Where a packet for the party must go instead, unless this relay may send it. Any packet sent from here would
+    /// attract the party.
     pub fn redirect(&mut self, now: Instant, shared: &mut Shared) -> Option<Delivery> {
         if self.election.is_edge || self.election.is_set(Timer::Bid) {
             return None;
@@ -138,7 +140,7 @@ impl Session {
         Some(self.election.lead.as_ref().map_or(Delivery::Unreachable, |lead| Delivery::Through(lead.edge)))
     }
 
-    /// Does what can wait for the party's next check.
+    /// Does the periodic work that is triggered by the party's checks.
     pub fn review(&mut self, now: Instant, shared: &mut Shared) {
         if self.election.is_edge {
             self.review_as_edge(now, shared);
@@ -147,8 +149,8 @@ impl Session {
         }
     }
 
-    /// The party's page says that its edge is another. If this relay thinks otherwise, it was replaced while it was
-    /// cut off, and whoever replaced it will say so.
+    /// Handles the page's report that another relay is the edge. If this relay believes that it is, it was replaced
+    /// while it was cut off, and its replacement will say so.
     pub fn stand_by(&mut self, now: Instant, shared: &mut Shared) {
         if !self.election.is_edge {
             return self.keep_offering(now, shared);

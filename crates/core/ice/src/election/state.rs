@@ -7,17 +7,17 @@ use crate::message::Lead;
 
 #[derive(Default)]
 pub struct Election {
-    /// The latest that is known, which at the edge is its own.
+    /// The latest known lead. At the edge, this is its own.
     pub(super) lead: Option<Lead>,
     pub(super) is_edge: bool,
     /// The relay wants the party to go elsewhere.
     pub(super) is_leaving: bool,
-    /// A candidate that heard of no edge and so began its own count of epochs, and has not yet given way.
+    /// A candidate that heard of no edge, started its own count of epochs, and has not yet yielded.
     pub(super) rival: Option<RelayId>,
     pub(super) offers: Vec<Offer>,
     pub(super) unanswered_offers: u8,
     pub(super) timers: [Option<Instant>; Timer::ALL.len()],
-    /// Until when it tries to draw the party here.
+    /// When the current bid ends.
     pub(super) bids_until: Instant,
     pub(super) suspicion: Option<Suspicion>,
 }
@@ -52,7 +52,7 @@ impl Election {
     }
 }
 
-/// The edge does not answer over the overlay, which may be the fault of the way there.
+/// A suspicion that the edge has failed. It does not answer over the overlay, but the path may be at fault.
 #[derive(Clone, Copy)]
 pub(super) struct Suspicion {
     pub(super) since: Instant,
@@ -74,7 +74,7 @@ pub(super) enum Timer {
     Offer,
     /// This candidate's turn in the succession has come.
     Turn,
-    /// Measure the way to a party that is away from home, and see whether it can go back.
+    /// Measure the RTT to a party that is away from home, and see whether it can go back.
     Away,
     /// Repeat the bid.
     Bid,

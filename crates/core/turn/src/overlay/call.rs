@@ -9,8 +9,9 @@ use wire::{Credential, Instant, Span};
 use super::{Context, PairId};
 use crate::Counters;
 
-/// Admission gives up by itself within 6 s once both have joined, so after this the other is not coming.
-const PATIENCE: Span = Span::from_secs(10);
+/// The admission timeout. Admission decides within 6 s once both parties have joined, so after this the other is not
+/// coming.
+const ADMISSION_TIMEOUT: Span = Span::from_secs(10);
 
 /// No message needs settling, so a hang-up that goes unanswered is soon given up.
 const LINGER: Span = Span::from_secs(2);
@@ -30,26 +31,26 @@ pub struct Call {
     pub caller: Caller,
     pub stage: Stage,
     pair: PairId,
-    /// The one that it last sent on comes first.
+    /// Its trunk session numbers, the most recently used first.
     sessions: VecDeque<u32>,
 }
 
 impl Call {
-    /// None if the server has all the calls that it may.
+    /// Opens a call, or returns `None` if the server is at its call limit.
     pub fn open(cx: &mut Context, pair: PairId, credential: &Credential) -> Option<Box<Self>> {
         if cx.shared_state.calls >= cx.shared_state.most_calls {
             return None;
         }
         cx.shared_state.calls += 1;
         let options = Options {
-            trunk: cx.shared_state.papers.trunk,
+            trunk: cx.shared_state.credentials.trunk,
             linger: LINGER,
             enforce_rate: false,
             ..Options::default()
         };
         Some(Box::new(Self {
-            caller: Caller::new(cx.now, credential, options, cx.shared_state.dice.random()),
-            stage: Stage::Opening { until: cx.now + PATIENCE },
+            caller: Caller::new(cx.now, credential, options, cx.shared_state.random.random()),
+            stage: Stage::Opening { until: cx.now + ADMISSION_TIMEOUT },
             pair,
             sessions: VecDeque::new(),
         }))
@@ -99,7 +100,7 @@ impl Call {
             if let Some(at) = self.sessions.iter().position(|&known| known == session) {
                 self.sessions.remove(at);
             } else if *cx.shared_state.sessions.entry(session).or_insert(self.pair) != self.pair {
-                // Two drew the same number. The later gets no answer, and soon dials with another.
+                // Two calls picked the same number. The later one gets no reply, and soon dials with another.
                 continue;
             }
             self.sessions.push_front(session);

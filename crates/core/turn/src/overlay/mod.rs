@@ -1,16 +1,16 @@
 //! Two allocations of the fleet are the two parties of a call. Each server runs an ordinary
 //! [`caller::Caller`] for its own, so the relays treat the call like any other.
 //!
-//! - `pair`: one allocation's dealings with one other: when to open a call, which to send on, when to hang up
-//! - `slot` and `call`: one caller's comings and goings, and how its datagrams find it
-//! - `papers`: the call's name and token, and the knock that tells the far server to join
-//! - `sorter`: telling audio from video without reading either
+//! - `pair`: the calls between two allocations: when to open one, which to send on, when to hang up
+//! - `slot` and `call`: the lifecycle of one caller, and how its datagrams find it
+//! - `credentials`: the call's name and token, and the hello that tells the far server to join
+//! - `classifier`: telling audio from video without decrypting either
 
 mod call;
+mod classifier;
+mod credentials;
 mod pair;
-mod papers;
 mod slot;
-mod sorter;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
@@ -20,16 +20,16 @@ use rand_chacha::ChaCha20Rng;
 use rustc_hash::FxHashMap;
 use wire::{Instant, Outbox, SiteId};
 
+use self::credentials::Credentials;
 use self::pair::Pair;
-use self::papers::Papers;
 use crate::users::CallQuotas;
 use crate::{Counters, Settings};
 
 /// The most pairs for one allocation. Three URLs and two networks at the far end make six.
 const MOST_PAIRS: usize = 32;
 
-/// Of those, the most that others may open by knocking, so that they can't crowd out the client's own.
-const MOST_KNOCKED: usize = MOST_PAIRS / 2;
+/// Of those, the most that other allocations may open with a hello, so that they can't displace the client's own.
+const MOST_INVITED: usize = MOST_PAIRS / 2;
 
 /// The most calls, for each allocation that the server may have: one for audio and one for video, and as
 /// many again for the pairs that ICE tries and does not choose.
@@ -39,7 +39,7 @@ const CALLS_PER_ALLOCATION: usize = 4;
 #[derive(Clone, Copy)]
 pub struct Near {
     pub port: u16,
-    /// Tells it from every other owner of its port.
+    /// Distinguishes it from other allocations that have had the same port.
     pub incarnation: u64,
 }
 
@@ -66,7 +66,7 @@ pub enum Verdict {
     Refused,
 }
 
-/// What a pair has for the server.
+/// An event from a pair, for the server.
 pub enum News {
     /// A packet from the far allocation.
     Data(Vec<u8>),
@@ -80,19 +80,19 @@ pub struct Overlay {
     pairs: FxHashMap<u16, Vec<Pair>>,
     alarms: BTreeSet<(Instant, PairId)>,
     /// The pairs that have had input since they were last advanced.
-    stirred: Vec<PairId>,
+    dirty: Vec<PairId>,
     shared_state: SharedState,
 }
 
 /// What all pairs share.
 struct SharedState {
-    papers: Papers,
-    /// Whose datagrams bear each trunk session's number.
+    credentials: Credentials,
+    /// The pair that owns each trunk session number.
     sessions: FxHashMap<u32, PairId>,
     news: VecDeque<(u16, SocketAddr, News)>,
     calls: usize,
     most_calls: usize,
-    dice: ChaCha20Rng,
+    random: ChaCha20Rng,
 }
 
 /// All that a pair may touch while it advances.
@@ -107,18 +107,18 @@ struct Context<'a> {
 impl Overlay {
     pub fn new(settings: &Settings, own: IpAddr, seed: [u8; 32]) -> Self {
         let shared_state = SharedState {
-            papers: Papers::new(settings, own),
+            credentials: Credentials::new(settings, own),
             sessions: FxHashMap::default(),
             news: VecDeque::new(),
             calls: 0,
             most_calls: most_calls(settings),
-            dice: ChaCha20Rng::from_seed(seed),
+            random: ChaCha20Rng::from_seed(seed),
         };
-        Self { pairs: FxHashMap::default(), alarms: BTreeSet::new(), stirred: Vec::new(), shared_state }
+        Self { pairs: FxHashMap::default(), alarms: BTreeSet::new(), dirty: Vec::new(), shared_state }
     }
 
     pub fn follow(&mut self, settings: &Settings) {
-        self.shared_state.papers = Papers::new(settings, self.shared_state.papers.own);
+        self.shared_state.credentials = Credentials::new(settings, self.shared_state.credentials.own);
         self.shared_state.most_calls = most_calls(settings);
     }
 
@@ -128,7 +128,7 @@ impl Overlay {
 
     /// The client has named `far` in a request, so traffic is likely to follow.
     pub fn expect(&mut self, now: Instant, near: Near, far: Far, quotas: CallQuotas) {
-        if let Some(pair) = self.stir_or_make(near, far, MOST_PAIRS) {
+        if let Some(pair) = self.touch_or_make(near, far, MOST_PAIRS) {
             pair.expect(now, quotas);
         }
     }
@@ -147,16 +147,16 @@ impl Overlay {
         quotas: CallQuotas,
         counters: &mut Counters,
     ) {
-        match self.stir_or_make(near, far, MOST_PAIRS) {
+        match self.touch_or_make(near, far, MOST_PAIRS) {
             Some(pair) => pair.send(now, packet, quotas, counters),
             None => counters.unadmitted += 1,
         }
     }
 
-    /// Joins the call that `far` has opened. False if `datagram` is no knock for this very allocation.
+    /// Joins the call that `far` has opened. Returns false if `datagram` is not a valid hello for this allocation.
     pub fn handle_hello(&mut self, now: Instant, near: Near, far: Far, datagram: &[u8]) -> bool {
-        let is_hello = self.shared_state.papers.is_hello(near, far.address, datagram);
-        if is_hello && let Some(pair) = self.stir_or_make(near, far, MOST_KNOCKED) {
+        let is_hello = self.shared_state.credentials.is_hello(near, far.address, datagram);
+        if is_hello && let Some(pair) = self.touch_or_make(near, far, MOST_INVITED) {
             pair.want(now);
         }
         is_hello
@@ -164,7 +164,7 @@ impl Overlay {
 
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
         let Some(session) = trunk::session_of(datagram) else { return };
-        if let Some(pair) = self.shared_state.sessions.get(&session).copied().and_then(|id| self.stir(id)) {
+        if let Some(pair) = self.shared_state.sessions.get(&session).copied().and_then(|id| self.touch(id)) {
             pair.handle_datagram(now, session, from, datagram);
         }
     }
@@ -173,16 +173,16 @@ impl Overlay {
     pub fn release(&mut self, now: Instant, port: u16) {
         for pair in self.pairs.get_mut(&port).into_iter().flatten() {
             pair.release(now);
-            self.stirred.push(pair.id());
+            self.dirty.push(pair.id());
         }
     }
 
     pub fn advance(&mut self, now: Instant, unix_time: u64, out: &mut Outbox, counters: &mut Counters) {
-        self.stirred.extend(self.alarms.iter().take_while(|(at, _)| *at <= now).map(|&(_, id)| id));
-        self.stirred.sort_unstable();
-        self.stirred.dedup();
+        self.dirty.extend(self.alarms.iter().take_while(|(at, _)| *at <= now).map(|&(_, id)| id));
+        self.dirty.sort_unstable();
+        self.dirty.dedup();
         let mut cx = Context { now, unix_time, shared_state: &mut self.shared_state, out, counters };
-        for id in self.stirred.drain(..) {
+        for id in self.dirty.drain(..) {
             let Some(pairs) = self.pairs.get_mut(&id.port) else { continue };
             let Some(at) = pairs.iter().position(|pair| pair.id() == id) else { continue };
             let pair = &mut pairs[at];
@@ -201,7 +201,7 @@ impl Overlay {
 
     pub fn deadline(&self) -> Instant {
         let alarm = self.alarms.first().map_or(Instant::NEVER, |&(at, _)| at);
-        if self.stirred.is_empty() { alarm } else { Instant::default() }
+        if self.dirty.is_empty() { alarm } else { Instant::default() }
     }
 
     pub fn poll_news(&mut self) -> Option<(u16, SocketAddr, News)> {
@@ -209,14 +209,15 @@ impl Overlay {
     }
 
     /// Finds a pair, and has it advanced at the next turn.
-    fn stir(&mut self, id: PairId) -> Option<&mut Pair> {
+    fn touch(&mut self, id: PairId) -> Option<&mut Pair> {
         let pair = self.pairs.get_mut(&id.port)?.iter_mut().find(|pair| pair.id() == id)?;
-        self.stirred.push(id);
+        self.dirty.push(id);
         Some(pair)
     }
 
-    /// A new pair is made if the allocation has fewer than `most` at work. The oldest idle one makes way.
-    fn stir_or_make(&mut self, near: Near, far: Far, most: usize) -> Option<&mut Pair> {
+    /// Finds a pair, or creates it if the allocation has fewer than `most` active ones. The oldest idle one may be
+    /// evicted.
+    fn touch_or_make(&mut self, near: Near, far: Far, most: usize) -> Option<&mut Pair> {
         let (id, pairs) =
             (PairId { port: near.port, peer: far.address }, self.pairs.entry(near.port).or_default());
         if !pairs.iter().any(|pair| pair.id() == id) && pairs.iter().filter(|it| !it.is_idle()).count() < most
@@ -227,7 +228,7 @@ impl Overlay {
             pairs.push(Pair::new(near, far));
         }
         // After a long pause of the process, the port's last owner may still be hanging up.
-        self.stir(id).filter(|pair| !pair.is_released())
+        self.touch(id).filter(|pair| !pair.is_released())
     }
 }
 
@@ -235,7 +236,7 @@ fn most_calls(settings: &Settings) -> usize {
     settings.rules.allocations.saturating_mul(CALLS_PER_ALLOCATION)
 }
 
-/// What a client has for a peer.
+/// A packet from a client to a peer.
 #[derive(Clone, Copy)]
 pub struct Packet<'a> {
     /// The earliest that it may have reached this host, from when its lifetime counts.

@@ -1,4 +1,4 @@
-//! One allocation's dealings with one other.
+//! A pair: the overlay calls between one local allocation and one other allocation of the fleet.
 //!
 //! TURN does not say what a client will send, and ICE tries many pairs to use one. So a pair opens an
 //! *audio* call, which is cheap. When it sees video it opens a *video* call as well, and once that is
@@ -12,36 +12,36 @@ use serde::{Deserialize, Serialize};
 use wire::{Instant, MAX_AGE, Span};
 
 use super::call::{Call, Stage};
+use super::classifier::{self, Classifier};
 use super::slot::Slot;
-use super::sorter::{self, Sorter};
 use super::{Context, Far, Near, News, Packet, PairId, Verdict};
 use crate::Counters;
 use crate::users::CallQuotas;
 
-/// A pair gives back its room after this long without a packet. ICE checks a backup pair every 25 s.
+/// A pair releases its reservation after this long without a packet. ICE checks a backup pair every 25 s.
 const IDLE: Span = Span::from_secs(60);
 
-/// Between knocks, one of which may be lost.
+/// The interval at which a hello is retransmitted.
 const HELLO_EVERY: Span = Span::from_millis(250);
 
-/// What may wait for admission: no more than an edge then takes in one burst.
+/// The limits on packets queued for admission: no more than an edge then accepts in one burst.
 const MOST_WAITING_BYTES: usize = 24_000;
 const MOST_WAITING: usize = 64;
 
 /// What the two servers say to each other, as control messages of the audio call.
 #[derive(Serialize, Deserialize)]
 enum Note {
-    /// "This is the life of my allocation."
+    /// The incarnation of the sender's allocation.
     Incarnation(u64),
-    /// "Join the video call of this number." If both ask at once, the higher wins.
+    /// A request to join the video call of this number. If both ends ask at once, the higher number wins.
     Video(u64),
 }
 
 pub struct Pair {
     near: Near,
     far: Far,
-    /// The life of the allocation that it has met at the far address. Later knocks are for that one alone,
-    /// so a client that goes on sending can't reach the port's next owner.
+    /// The incarnation of the allocation at the far address. Later hellos are valid only for that one, so a client that
+    /// keeps sending can't reach the port's next owner.
     met: Option<u64>,
     audio: Slot,
     video: Slot,
@@ -49,7 +49,7 @@ pub struct Pair {
     /// Video calls that were replaced, while they hang up.
     replaced: Vec<Call>,
     waiting: VecDeque<(Instant, Stream, Vec<u8>)>,
-    sorter: Sorter,
+    classifier: Classifier,
     hello_at: Instant,
     was_admitted: bool,
     is_released: bool,
@@ -67,7 +67,7 @@ impl Pair {
             video_number: 0,
             replaced: Vec::new(),
             waiting: VecDeque::new(),
-            sorter: Sorter::default(),
+            classifier: Classifier::default(),
             hello_at: Instant::NEVER,
             was_admitted: false,
             is_released: false,
@@ -79,7 +79,7 @@ impl Pair {
         PairId { port: self.near.port, peer: self.far.address }
     }
 
-    /// A pair that was once admitted is never refused a request, since that would only be a refresh.
+    /// The admission verdict. A pair that was once admitted stays so, since its later requests are only refreshes.
     pub fn verdict(&self) -> Verdict {
         if self.was_admitted {
             Verdict::Admitted
@@ -98,14 +98,16 @@ impl Pair {
         self.is_released
     }
 
-    /// Clients refresh permissions for pairs that they have long stopped using, which opens nothing.
+    /// Prepares an audio call, unless the pair has had one: clients refresh permissions long after they stop using
+    /// them.
     pub fn expect(&mut self, now: Instant, quotas: CallQuotas) {
-        if !self.was_admitted && !self.audio.claim(now, quotas.audio) {
+        if !self.was_admitted && !self.audio.acquire(now, quotas.audio) {
             self.audio.is_refused = true;
         }
     }
 
-    /// The far end has knocked. That counts against its user's quota, so that nobody can use up another's.
+    /// Joins the call after a hello from the far end. It counts against the far user's quota, so that nobody can use up
+    /// another's.
     pub fn want(&mut self, now: Instant) {
         self.audio.want(now);
     }
@@ -127,9 +129,9 @@ impl Pair {
             counters.late_dropped += 1;
             return;
         }
-        let stream = self.sorter.sort(now, payload);
-        if !self.audio.claim(now, quotas.audio)
-            || (stream == Stream::Video && !self.video.claim(now, quotas.video))
+        let stream = self.classifier.classify(now, payload);
+        if !self.audio.acquire(now, quotas.audio)
+            || (stream == Stream::Video && !self.video.acquire(now, quotas.video))
         {
             counters.over_quota += 1;
             return;
@@ -149,7 +151,8 @@ impl Pair {
         }
     }
 
-    /// While its own call opens, video starts out on the audio call, as spare frames. Once refused it is dropped.
+    /// The call to send `stream` on. While its own call opens, video uses the audio call as best effort. After a
+    /// refusal it is dropped.
     fn call_for(&mut self, stream: Stream) -> Option<&mut Call> {
         let may_borrow = stream == Stream::Audio || !self.video.is_refused;
         self.video.admitted().or(self.audio.admitted().filter(|_| may_borrow))
@@ -171,7 +174,7 @@ impl Pair {
         self.send_waiting(cx);
         self.hello(cx);
         self.audio.advance(cx, IDLE);
-        self.video.advance(cx, sorter::MEMORY);
+        self.video.advance(cx, classifier::MEMORY);
         self.replaced.iter_mut().for_each(|call| call.advance(cx));
         self.take_events(cx);
         if verdict != self.verdict() {
@@ -179,7 +182,8 @@ impl Pair {
         }
         let calls = self.audio.call.iter().chain(&self.video.call).map(Box::as_ref).chain(&self.replaced);
         let stale_at = self.waiting.front().map_or(Instant::NEVER, |(sent_at, ..)| *sent_at + MAX_AGE);
-        let timers = [self.hello_at, stale_at, self.audio.idle_at(IDLE), self.video.idle_at(sorter::MEMORY)];
+        let timers =
+            [self.hello_at, stale_at, self.audio.idle_at(IDLE), self.video.idle_at(classifier::MEMORY)];
         self.alarm = calls.map(|call| call.deadline()).chain(timers).fold(Instant::NEVER, Instant::min);
     }
 
@@ -191,7 +195,8 @@ impl Pair {
             self.say(cx.now, &Note::Incarnation(self.near.incarnation));
         }
         if self.video.is_wanted && self.audio.admitted().is_some() {
-            // By the clock, so that it is higher than any that the far end remembers and this one has forgotten.
+            // Number it by the clock, so that it exceeds any number that the far end remembers and this end has
+            // forgotten.
             self.join_video(cx, cx.unix_time.max(self.video_number + 1));
             if self.video.call.is_some() {
                 self.say(cx.now, &Note::Video(self.video_number));
@@ -208,7 +213,8 @@ impl Pair {
     }
 
     fn open(&self, cx: &mut Context, video: Option<u64>) -> Option<Box<Call>> {
-        let credential = cx.shared_state.papers.credential(cx.unix_time, self.near.port, self.far, video);
+        let credential =
+            cx.shared_state.credentials.credential(cx.unix_time, self.near.port, self.far, video);
         Call::open(cx, self.id(), &credential)
     }
 
@@ -227,7 +233,7 @@ impl Pair {
             self.hello_at = Instant::NEVER;
         } else if cx.now >= self.hello_at {
             self.hello_at = cx.now + HELLO_EVERY;
-            let hello = cx.shared_state.papers.hello(self.near.port, self.far.address, self.met);
+            let hello = cx.shared_state.credentials.hello(self.near.port, self.far.address, self.met);
             self.tell(cx, News::Hello(hello));
         }
     }
@@ -263,7 +269,7 @@ impl Pair {
         self.replaced.retain(|call| call.stage != Stage::Ended);
     }
 
-    /// A note that can't be sent belongs to a call that is ending, and the next call repeats it.
+    /// Sends a note. One that can't be sent belongs to a call that is ending, and the next call repeats it.
     fn say(&mut self, now: Instant, note: &Note) {
         if let Some(call) = &mut self.audio.call {
             call.caller.send_control(now, &wire::encode(note)).ok();

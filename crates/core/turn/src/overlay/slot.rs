@@ -1,4 +1,4 @@
-//! A place for a call that comes and goes: opened when wanted, hung up when idle, and not retried at once.
+//! A slot for one call: opened on demand, hung up when idle, and reopened only after a pause.
 
 use caller::Event;
 use wire::{Instant, Span};
@@ -10,7 +10,7 @@ use crate::users::{Permit, Quota};
 /// The least time between a call's end and the next one's opening, for the far end to finish too.
 const PAUSE: Span = Span::from_millis(500);
 
-/// The pause when this server has no room for a call: as long as an edge advises after a refusal.
+/// The pause when this server is at its call limit: as long as an edge advises after a refusal.
 const FULL_PAUSE: Span = Span::from_secs(5);
 
 #[derive(Default)]
@@ -22,7 +22,7 @@ pub struct Slot {
     not_before: Instant,
     /// When a packet that needs it last passed, either way.
     pub used: Instant,
-    /// Its place in the quota of this end's user, from that user's first use of it until the call ends.
+    /// Its unit of the local user's quota, held from that user's first use until the call ends.
     permit: Option<Permit>,
 }
 
@@ -36,8 +36,8 @@ impl Slot {
         self.is_wanted |= self.call.is_none() && now >= self.not_before;
     }
 
-    /// Wants it for this end's user, unless that is beyond the `quota`.
-    pub fn claim(&mut self, now: Instant, quota: Quota) -> bool {
+    /// Requests the call for the local user. Returns false if that would exceed the `quota`.
+    pub fn acquire(&mut self, now: Instant, quota: Quota) -> bool {
         self.permit = self.permit.take().or_else(|| quota.take());
         if self.permit.is_some() {
             self.want(now);

@@ -124,7 +124,7 @@ fn a_call_stays_usable_through_the_death_of_any_other_relay_and_through_a_cut() 
 }
 
 #[test]
-fn room_is_held_for_what_is_sent_and_given_back() {
+fn bandwidth_is_reserved_for_what_is_sent_and_given_back() {
     let (mut world, mut call) = far_call(100.0);
     call.talk(&mut world, &[AUDIO], 2);
     assert_eq!(calls(&world), 1);
@@ -150,15 +150,15 @@ fn a_client_that_sends_too_much_video_keeps_all_its_audio() {
     let (mut world, mut call) = far_call(100.0);
     call.talk(&mut world, &[AUDIO, Flow { every_ms: 2, ..VIDEO }], 4);
     let [audio, video] = call.fates(&mut world, [AUDIO, VIDEO]);
-    // Of 2,000, 4.6 s of the class and of spare frames, which includes their bursts, carry 900 beside the audio.
+    // Of 2,000, 4.6 s of the class and of best-effort packets, which includes their bursts, carry 900 beside the audio.
     assert!(audio.lost == 0 && (1_050..1_150).contains(&video.lost));
 }
 
 #[test]
-fn when_room_is_short_video_and_then_calls_are_refused_and_the_admitted_lose_nothing() {
+fn when_capacity_is_short_video_and_then_calls_are_refused_and_the_admitted_lose_nothing() {
     let (mut world, mut first) = far_call(3.0);
     let mut second = Conversation::open(&mut world, [LONDON, NEW_YORK], 2).unwrap();
-    // Video has no room of its own for its first two round trips, and these links have none to spare.
+    // Video has no reservation for its first two round trips, and these links have no free capacity.
     first.talk(&mut world, &[AUDIO, VIDEO], 1);
     let [audio, video] = first.fates(&mut world, [AUDIO, VIDEO]);
     assert!(audio.lost == 0 && video.lost <= 21 && video.lossy_for_ms < 200);

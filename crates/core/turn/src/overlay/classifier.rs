@@ -1,4 +1,4 @@
-//! Tells audio from video. SRTP hides a packet's content but not its size or its stream, and a payload type
+//! Classifies packets as audio or video. SRTP hides a packet's content but not its size or SSRC, and a payload type
 //! means nothing without the SDP, so a flow is video if it is too big to be speech.
 
 use caller::Stream;
@@ -15,10 +15,10 @@ const LARGEST_AUDIO: usize = 700;
 const FASTEST_AUDIO: Rate = Rate::from_kbps(160);
 const BURST: Span = Span::from_millis(400);
 
-/// A flow stays video, and keeps its place, this long after the last sign of it. A still screen sends little.
+/// How long a flow is remembered, and stays video, after the last sign of it. A still screen sends little.
 pub const MEMORY: Span = Span::from_secs(15);
 
-/// Audio, three layers of video and their resends, feedback and data, with some to spare.
+/// The most flows tracked: audio, three video layers and their retransmissions, feedback, data, and a few more.
 const MOST_FLOWS: usize = 12;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,7 +26,7 @@ enum Name {
     Rtp {
         ssrc: u32,
     },
-    /// RTCP and ICE's checks. They are apart from the rest so that a busy data channel can't get them shed.
+    /// RTCP and ICE checks. They are a separate flow so that a busy data channel can't get them shed.
     Upkeep,
     Other,
 }
@@ -53,12 +53,12 @@ struct Flow {
 }
 
 #[derive(Default)]
-pub struct Sorter {
+pub struct Classifier {
     flows: Vec<Flow>,
 }
 
-impl Sorter {
-    pub fn sort(&mut self, now: Instant, packet: &[u8]) -> Stream {
+impl Classifier {
+    pub fn classify(&mut self, now: Instant, packet: &[u8]) -> Stream {
         let flow = self.flow(now, Name::of(packet));
         let is_large = matches!(flow.name, Name::Rtp { .. }) && packet.len() > LARGEST_AUDIO;
         if !flow.pace.take(now, packet.len() + OVERHEAD, FASTEST_AUDIO, BURST) || is_large {

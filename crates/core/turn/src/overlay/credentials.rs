@@ -1,4 +1,4 @@
-//! What two servers need to join one call without having spoken: a name that both can work out, and a token.
+//! What two servers need to join one call without prior contact: a name that both can derive, a token, and a hello.
 
 use std::cmp::Reverse;
 use std::net::{IpAddr, SocketAddr};
@@ -10,15 +10,15 @@ use wire::{CallId, Claims, Credential, Directory, EdgeHint, Issuer, Party, Relay
 use super::{Far, Near};
 use crate::Settings;
 
-/// The token never leaves the fleet. It is made to last an hour so that no clock is wrong by enough to matter.
+/// The token's lifetime. It never leaves the fleet, and an hour is more than any likely clock error.
 const TOKEN_LIFETIME_S: u64 = 3_600;
 
-/// Every such call has this for its secret. Keys are drawn from the secret *and the name*, so no packet opens
-/// in another call; hiding media from relays is beyond a server that is itself a relay, and is DTLS-SRTP's job.
-/// A secret drawn from the fleet's would differ between two servers while that is being replaced.
+/// The fixed secret of every such call. Keys are derived from the secret *and the call's name*, so no packet decrypts
+/// in another call. Hiding media from relays is DTLS-SRTP's job, since this server is itself a relay. A secret derived
+/// from the fleet's would differ between two servers while that is being rotated.
 const CALL_SECRET: Secret = Secret([0; 32]);
 
-pub struct Papers {
+pub struct Credentials {
     pub own: IpAddr,
     pub trunk: trunk::Settings,
     relay: RelayId,
@@ -28,7 +28,7 @@ pub struct Papers {
     hello_secrets: Vec<Secret>,
 }
 
-impl Papers {
+impl Credentials {
     pub fn new(settings: &Settings, own: IpAddr) -> Self {
         let fleet_secrets = &settings.fleet_secrets;
         Self {
@@ -42,7 +42,7 @@ impl Papers {
         }
     }
 
-    /// For a pair's audio call, or else for its `video` call of that number.
+    /// The credential for a pair's audio call, or else for its `video` call of that number.
     pub fn credential(
         &self,
         unix_time: u64,
@@ -77,7 +77,8 @@ impl Papers {
         }
     }
 
-    /// Its own relay, and a sibling to carry the call while that one drains to change its key.
+    /// The edges for a call: this server's own relay, and a sibling to carry the call while that drains to change its
+    /// key.
     fn edges(&self, call: CallId) -> Vec<EdgeHint> {
         let siblings = self.directory.relays_at(self.relay.site).filter(|&relay| relay != self.relay);
         let sibling = siblings.min_by_key(|relay| Reverse(relay.weight(call.0)));
@@ -89,7 +90,7 @@ impl Papers {
         edges
     }
 
-    /// "Join our call", for the allocation at `peer` that has the life `meant`, or for whichever is there.
+    /// A hello, which invites the allocation at `peer` to join our call: the incarnation `meant`, or else any.
     pub fn hello(&self, port: u16, peer: SocketAddr, meant: Option<u64>) -> Vec<u8> {
         tag(&self.hello_secrets[0], SocketAddr::new(self.own, port), peer, meant).to_vec()
     }
