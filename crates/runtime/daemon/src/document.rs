@@ -37,7 +37,8 @@ impl Document {
 
     pub fn problem_at(&self, span: Range<usize>, what: impl Display, remedy: impl Display) -> Problem {
         let line = self.text.bytes().take(span.start).filter(|&byte| byte == b'\n').count() + 1;
-        Problem::new(format!("{}:{line}: {what}", self.path.display()), remedy).pointing(self, span)
+        Problem::new(format!("{}:{line}: {what}", self.path.display()), remedy)
+            .pointing(&self.path, &self.text, span)
     }
 
     /// Parsing again, only when something is wrong, keeps positions out of the formats' types.

@@ -7,8 +7,6 @@ use std::sync::Arc;
 
 use miette::{Diagnostic, NamedSource, SourceSpan};
 
-use crate::document::Document;
-
 /// Something that the operator has to put right.
 #[derive(Debug, thiserror::Error, Diagnostic)]
 #[error("{what}")]
@@ -33,8 +31,8 @@ impl Problem {
         format!("{} ({})", self.what, self.remedy)
     }
 
-    pub(crate) fn pointing(self, document: &Document, span: Range<usize>) -> Self {
-        let file = NamedSource::new(document.path.display().to_string(), document.text.clone());
+    pub(crate) fn pointing(self, path: &Path, text: &str, span: Range<usize>) -> Self {
+        let file = NamedSource::new(path.display().to_string(), text.to_owned());
         Self { file: Some(Arc::new(file)), at: Some(span.into()), ..self }
     }
 

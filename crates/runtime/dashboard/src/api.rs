@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
@@ -17,9 +16,6 @@ use wire::RelayId;
 use crate::Playground;
 use crate::links::Links;
 use crate::rounds::{Rounds, Visit};
-
-/// A page asks every second. For a little less than that, all pages share one answer.
-pub const FRESH: Duration = Duration::from_millis(900);
 
 type Shared = State<Arc<Fleet>>;
 type Answer = Result<Json<Value>, (StatusCode, String)>;

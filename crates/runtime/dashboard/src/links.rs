@@ -9,7 +9,7 @@ use routing::LinkStatus;
 use serde::Serialize;
 use wire::RelayId;
 
-use crate::api::FRESH;
+use crate::rounds::FRESH;
 
 /// How fast the witness's table is read. That of 140 sites is 2 MB of JSON, and is read every four seconds.
 const HOPS_PER_SECOND: f64 = 5_000.0;

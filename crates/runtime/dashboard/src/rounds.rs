@@ -1,7 +1,7 @@
 //! Visits to relays, a few dozen at a time, and what is remembered of them.
 
 use std::collections::BTreeMap;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use daemon::Problem;
 use daemon::admin::{Bulletin, Client, Console, Report};
@@ -10,8 +10,10 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use wire::{Party, RelayId};
 
-use crate::api::FRESH;
 use crate::news::{News, Topic};
+
+/// A page asks every second. For a little less than that, all pages share one answer.
+pub const FRESH: Duration = Duration::from_millis(900);
 
 /// So a small fleet is seen whole every second, and one of 8,400 relays every three minutes.
 const RELAYS_A_ROUND: usize = 48;

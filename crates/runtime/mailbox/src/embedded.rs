@@ -11,7 +11,7 @@ use tracing::warn;
 use wire::Leg;
 use wire::mail::{FETCH_LIMIT, MessageFragment, Rejection, Reply, Request};
 
-use crate::frontend::{Job, Posting};
+use crate::job::{Job, Posting};
 use crate::rules::{Account, Ledger, receipt};
 use crate::{Error, Limits, keys};
 
@@ -31,7 +31,7 @@ const SWEEP: usize = 4 * BATCH;
 /// How often an idle file expires its entries and saves its clock.
 const TICK: Duration = Duration::from_secs(1);
 /// Added to every entry's life, because its commit comes between reading the clock and acknowledging.
-const GRACE: Duration = crate::frontend::PATIENCE;
+const GRACE: Duration = crate::job::PATIENCE;
 
 pub struct Embedded {
     path: PathBuf,

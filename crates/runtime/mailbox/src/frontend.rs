@@ -1,21 +1,18 @@
 //! The front desk: takes requests from any thread, and queues them for a backend on a thread of its own.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-use wire::mail::{Claim, MessageFragment, Reply, Request};
+use wire::mail::{Reply, Request};
 use wire::{Leg, mix};
 
 use crate::embedded::Embedded;
+use crate::job::{Job, PATIENCE, Tally};
 use crate::{Backend, Config, Error, etcd, rules};
-
-/// A request is given up after this long. It rides out an election, and askers have retried by then.
-pub const PATIENCE: Duration = Duration::from_secs(3);
 
 /// Requests that may wait in all: two seconds of a cell at its rated 8,000 a second, and 20 MB at most.
 const BACKLOG: usize = 16_384;
@@ -41,14 +38,6 @@ pub struct Counters {
     pub fetches: u64,
     /// Requests that got no answer, because the store was down or too far behind.
     pub unanswered: u64,
-}
-
-#[derive(Default)]
-struct Tally {
-    stored: AtomicU64,
-    rejected: AtomicU64,
-    fetches: AtomicU64,
-    unanswered: AtomicU64,
 }
 
 impl Mailbox {
@@ -127,56 +116,5 @@ impl Drop for Frontend {
                 _ = backend.join();
             }
         }
-    }
-}
-
-/// A put's sender, fragment and claim.
-pub type Posting<'a> = (Leg, &'a MessageFragment, Option<Claim>);
-
-/// One request on its way. Dropping it answers with nothing, so no path can leave an asker hanging.
-pub struct Job {
-    pub asker: Leg,
-    pub request: Request,
-    /// When it is given up.
-    pub due: Instant,
-    tally: Arc<Tally>,
-    then: Option<Box<dyn FnOnce(Vec<Reply>) + Send>>,
-}
-
-impl Job {
-    pub fn finish(&mut self, replies: Vec<Reply>) {
-        let Some(then) = self.then.take() else { return };
-        let counter = match replies.last() {
-            None => &self.tally.unanswered,
-            Some(Reply::Stored(..)) => &self.tally.stored,
-            Some(Reply::Rejected(..)) => &self.tally.rejected,
-            Some(Reply::MessageFragment(_) | Reply::Fetched { .. }) => &self.tally.fetches,
-        };
-        counter.fetch_add(1, Relaxed);
-        then(replies);
-    }
-
-    /// Nothing, if this is a fetch.
-    pub fn put(&self) -> Option<Posting<'_>> {
-        match &self.request {
-            Request::Put(fragment, claim) => Some((self.asker, fragment, *claim)),
-            Request::Fetch { .. } => None,
-        }
-    }
-
-    /// Which of the store's copies it asks for, counted from the nearest.
-    pub fn copy(&self) -> usize {
-        if let Request::Fetch { copy, .. } = self.request { copy.into() } else { 0 }
-    }
-
-    /// Whether it is still worth working on.
-    pub fn is_open(&self) -> bool {
-        self.then.is_some() && Instant::now() < self.due
-    }
-}
-
-impl Drop for Job {
-    fn drop(&mut self) {
-        self.finish(Vec::new());
     }
 }

@@ -9,6 +9,7 @@ mod config;
 mod embedded;
 mod etcd;
 mod frontend;
+mod job;
 mod keys;
 mod memory;
 mod rules;

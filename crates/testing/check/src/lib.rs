@@ -11,13 +11,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 pub use records::folder::{clear, save};
-pub use records::imposed::Cargo;
 pub use records::network::{Meter, Network, Totals, WINDOW};
 pub use records::packets::Stream;
 pub use records::party_record::{Call, PartyRecord};
 pub use records::payload::MIN_PAYLOAD;
 pub use records::recording::{Recorder, Recording};
-pub use records::run::{Mode, Run, Struck, Target};
+pub use records::run::{Cargo, Mode, Run, Struck, Target};
 pub use report::*;
 
 /// Records that can't be read, or a report that can't be written.

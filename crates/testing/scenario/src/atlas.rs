@@ -3,26 +3,10 @@
 use std::path::Path;
 use std::sync::LazyLock;
 
-use serde::{Deserialize, Serialize};
 use wire::Span;
 
 use crate::error::{Error, read};
-use crate::modelled;
-
-/// A place where a site can stand.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct City {
-    /// In lower case, with hyphens.
-    pub name: String,
-    /// Likewise.
-    pub continent: String,
-    /// Degrees north.
-    pub lat: f64,
-    /// Degrees east.
-    pub lon: f64,
-    /// Its part of the callers, relative to the other cities'.
-    pub weight: f64,
-}
+use crate::{City, modelled};
 
 /// The built-in world, or a folder with `sites.csv` and `rtt.csv`.
 #[derive(Clone, Debug)]

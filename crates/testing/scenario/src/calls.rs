@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wire::{SiteId, Span, VideoRate};
 
 use crate::error::{Key, Mistake};
-use crate::{ProfileId, World, file};
+use crate::{Client, ProfileId, World, file};
 
 /// Calls that are alike.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,17 +37,6 @@ pub struct Group {
     pub video_from: Option<Span>,
     /// Whether its apps go on sending at their full rate, whatever they are told.
     pub ignores_rate: bool,
-}
-
-/// The software that a party runs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Client {
-    /// Meshline's own library.
-    #[default]
-    Library,
-    /// A WebRTC client that knows nothing of Meshline.
-    Webrtc,
 }
 
 /// Where a call's second party is.

@@ -6,7 +6,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, Discipline};
+use crate::Discipline;
 
 /// A whole file. It displays as TOML.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -158,7 +158,7 @@ pub struct Fault {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Stall {
-    pub of: crate::Stalled,
+    pub of: Stalled,
     pub every_s: f64,
     pub longest_ms: f64,
 }
@@ -205,4 +205,29 @@ impl<S: Into<String>> FromIterator<S> for Names {
     fn from_iter<I: IntoIterator<Item = S>>(names: I) -> Self {
         Self::Many(names.into_iter().map(Into::into).collect())
     }
+}
+
+/// The software that a party runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Client {
+    /// Meshline's own library.
+    #[default]
+    Library,
+    /// A WebRTC client that knows nothing of Meshline.
+    Webrtc,
+}
+
+/// What a stall stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Stalled {
+    /// One relay.
+    Relay,
+    /// Up to some hundreds of one site's callers, as if they shared a thread.
+    Callers,
+    /// The delivery of all that one site's relays send to other relays.
+    Network,
+    /// All of these everywhere, as when one machine runs the whole world.
+    Everything,
 }

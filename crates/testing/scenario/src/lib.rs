@@ -7,6 +7,7 @@ mod access;
 mod atlas;
 mod buffer;
 mod calls;
+mod city;
 mod error;
 mod expect;
 mod fault;
@@ -23,16 +24,18 @@ use serde::{Deserialize, Serialize};
 use wire::Span;
 
 pub use access::{Bandwidth, Profile};
-pub use atlas::{Atlas, City};
+pub use atlas::Atlas;
 pub use buffer::{Buffer, BufferKeys, Discipline, QUEUE};
-pub use calls::{Client, Destination, Group};
+pub use calls::{Destination, Group};
+pub use city::City;
 pub use error::Error;
 pub use expect::{Comparison, Expectation, Wanted, report_keys};
 pub use fault::{
     Action, CallerHarm, Capacity, Degradation, Disk, Fault, LinkHarm, LinkTarget, RelayHarm, RelayTarget,
     SiteTarget, StoreHarm, StoreTarget,
 };
-pub use stall::{Stall, Stalled};
+pub use file::{Client, Stalled};
+pub use stall::Stall;
 pub use trace::Trace;
 pub use world::{CELL_NODES, INSIDE_SITE, Link, ProfileId, Risk, Site, World};
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wire::Span;
 
 use crate::error::{Key, Mistake};
-use crate::file;
+use crate::{Stalled, file};
 
 /// Something stops now and then, and afterwards does at once all that it should have done meanwhile.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,20 +15,6 @@ pub struct Stall {
     pub every: Span,
     /// The longest that it stops for.
     pub longest: Span,
-}
-
-/// What a stall stops.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Stalled {
-    /// One relay.
-    Relay,
-    /// Up to some hundreds of one site's callers, as if they shared a thread.
-    Callers,
-    /// The delivery of all that one site's relays send to other relays.
-    Network,
-    /// All of these everywhere, as when one machine runs the whole world.
-    Everything,
 }
 
 impl Stall {

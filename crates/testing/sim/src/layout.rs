@@ -9,10 +9,13 @@ use std::ops::Range;
 
 use emulation::{Dice, Use};
 use scenario::Scenario;
-use wire::{RelayId, SiteId, SourcePort};
+use wire::{RelayId, SiteId, SourcePort, Span};
 
+use crate::Sample;
 use crate::engine::Ferry;
-use crate::{Sample, cell};
+
+/// Apart from crossing links, etcd answers a synced write in some 5 ms. Half is charged each way.
+pub const HALF_SERVICE: Span = Span::from_micros(2_500);
 
 /// A crowd sends about as much as this many parties with audio alone. Smaller crowds would gain nothing,
 /// because their site carries all of its crowds and is the slower island.
@@ -169,7 +172,7 @@ impl Layout {
                 join(Self::site(site), loadgen, world.shortest_access());
             }
             for (cell, _) in world.stores.iter().enumerate().filter(|(_, sites)| sites.contains(&site)) {
-                join(Self::site(site), self.cell(cell), cell::HALF_SERVICE);
+                join(Self::site(site), self.cell(cell), HALF_SERVICE);
             }
         }
         ferries

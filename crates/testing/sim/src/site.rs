@@ -9,10 +9,9 @@ use scenario::{Scenario, Stalled};
 use wire::{Instant, Outbox, RelayId, SiteId, SourcePort};
 
 use crate::Sample;
-use crate::cell::HALF_SERVICE;
 use crate::engine::{Alarms, Envelope, Island, Post, Sack, Tick};
 use crate::fluid_model::{FluidModel, Ground};
-use crate::layout::{Address, Layout, Placement, source, v4};
+use crate::layout::{Address, HALF_SERVICE, Layout, Placement, source, v4};
 use crate::machine::{Costs, Machine};
 use crate::stalls::Stalls;
 

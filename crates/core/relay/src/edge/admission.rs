@@ -1,20 +1,16 @@
 //! Asking for room. A call is admitted when the site leader of every site on its primary and its backup
 //! has granted it; a shortage sends it to the next best route, and it is refused when none is left.
 
-use routing::{Requester, Reservation, ReservationRequest, Resource, Role, Shortage, Stream, Trip};
-use rustc_hash::FxHashMap;
+use routing::{Requester, Reservation, ReservationRequest, Stream, Trip};
 use wire::access::{Reason, Refusal};
-use wire::{Instant, Party, Path, Route, SiteId, Span, VideoRate};
+use wire::{Instant, Party, Route, SiteId, Span, VideoRate};
 
 use super::hello::Stage;
+use super::route_state::RouteState;
 use super::startup_copies::StartupCopies;
-use super::steering::RouteState;
 use super::{CallLeg, Context};
 use crate::Steering;
 use crate::signal::Signal;
-
-/// What a site leader said was full is not asked for again for this long.
-const SHORTAGE_LIFETIME: Span = Span::from_millis(700);
 
 /// An ask is given its route's round trip and this much more, which grows with each silence.
 const ANSWER_SLACK: Span = Span::from_millis(120);
@@ -31,35 +27,6 @@ const NO_PATH_RETRY: Span = Span::from_millis(250);
 
 /// By then, calls that have ended have given their room back.
 const RETRY_AFTER: Span = Span::from_secs(5);
-
-/// What site leaders have lately said is full, and for what rate. One call's answer saves the others a round trip.
-/// Audio has entries of its own, so that its refusals and video's do not overwrite each other.
-#[derive(Default)]
-pub(super) struct Shortages(FxHashMap<(Resource, bool, Option<Path>), (VideoRate, Instant)>);
-
-impl Shortages {
-    pub fn note(&mut self, now: Instant, request: &ReservationRequest, short: &[Shortage]) {
-        let (video, until) = (request.video(), now + SHORTAGE_LIFETIME);
-        for &Shortage { resource, role } in short {
-            self.0.insert((resource, video.is_some(), None), (video, until));
-            if role == Role::Backup {
-                self.0.insert((resource, video.is_some(), Some(request.route.primary)), (video, until));
-            }
-        }
-    }
-
-    pub fn forget(&mut self, now: Instant) {
-        self.0.retain(|_, (_, until)| now < *until);
-    }
-
-    /// What is too full for `video`, in the form that the planner takes.
-    pub fn of(&self, video: VideoRate) -> impl Fn(Resource, Option<&Path>) -> bool {
-        move |resource, backup_of| {
-            let refused = || self.0.get(&(resource, video.is_some(), backup_of.copied()));
-            !self.0.is_empty() && refused().is_some_and(|&(refused, _)| refused <= video)
-        }
-    }
-}
 
 /// A leg's dealings with the site leaders.
 pub(super) struct Asking {

@@ -8,7 +8,6 @@
 //! send and receive minimal video, which spares the other calls and all audio.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use routing::Load;
 use wire::access::Down;
@@ -26,25 +25,6 @@ const SETTLING: Span = Span::from_millis(1_600);
 
 /// A caller that did not move is left alone for this long, so that others are asked instead.
 const REQUEST_AGAIN: Span = Span::from_secs(6);
-
-/// The bandwidth that is reserved for all of an edge's callers.
-#[derive(Default)]
-pub(super) struct EdgeLoad {
-    reserved: Rate,
-    /// Of that, what is on its way to each sibling.
-    leaving: BTreeMap<RelayId, Rate>,
-    /// Of that, what is not in use because video is held to the minimum.
-    withheld: Rate,
-    /// When a caller last came from each. It may be losing packets, which an idle trunk is slow to show.
-    pub arrivals: BTreeMap<RelayId, Instant>,
-}
-
-impl EdgeLoad {
-    /// What will be left when those that were asked to move have done so.
-    pub fn staying(&self) -> Rate {
-        self.reserved - self.leaving.values().copied().sum()
-    }
-}
 
 /// One leg's part of the [`EdgeLoad`].
 #[derive(Default)]

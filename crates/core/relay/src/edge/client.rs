@@ -4,12 +4,13 @@
 use trunk::AccessId;
 use wire::access::{Down, Epoch, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
 use wire::{
-    BaseRtt, CellId, Claims, IceClaims, Instant, Kind, LIFETIME, Leg, MAX_SEALED, PublicKey, RelayId, SiteId,
-    Span, VideoRate, mail,
+    BaseRtt, Claims, IceClaims, Instant, Kind, LIFETIME, MAX_SEALED, PublicKey, RelayId, Span, VideoRate,
+    mail,
 };
 
 use super::allowance::Allowance;
 use super::hello::Stage;
+use super::pass::Pass;
 use super::{CallLeg, Context, Hello};
 use crate::outputs::Message;
 use crate::parts::Parts;
@@ -19,29 +20,6 @@ use crate::{Ending, Offloaded};
 
 /// How often a caller that sends through the wrong relay is told so.
 const SCOLD_EVERY: Span = Span::from_millis(50);
-
-/// What a token allows.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Pass {
-    pub leg: Leg,
-    /// The most video that may be reserved for it.
-    pub video_limit: VideoRate,
-    pub homes: [SiteId; 2],
-    cell: Option<CellId>,
-    expires: u64,
-    /// Its credential should not name this relay. One token can be shown at every edge in the world, so
-    /// here it can't start a call or hold room, and a call that moves here travels as spare frames.
-    pub is_stray: bool,
-    /// The shell's tag, if the leg is offloaded.
-    pub offloaded: Option<u32>,
-}
-
-impl Pass {
-    /// Whether this relay is not at the party's home site.
-    pub fn is_away(&self, cx: &Context) -> bool {
-        cx.view.me.site != self.homes[0]
-    }
-}
 
 pub(super) struct ClientSession {
     pub id: AccessId,

@@ -1,14 +1,13 @@
 //! What the legs at one edge share, and what each is handed when its turn comes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use routing::LocalReservations;
 use rustc_hash::FxHashMap;
-use wire::{Instant, Issuer, Leg, PublicKey, Secret, Span, WallClock, mix};
+use wire::{Instant, Issuer, Leg, PublicKey, Rate, RelayId, Secret, Span, WallClock, mix};
 
-use super::admission::Shortages;
 use super::allowance::Allowance;
-use super::balance::EdgeLoad;
+use super::shortages::Shortages;
 use super::ticket::TicketSealer;
 use super::window::RequestWindow;
 use crate::Orders;
@@ -112,4 +111,23 @@ impl<'a> Context<'a> {
 
 fn fleet_issuers(secrets: &[Secret]) -> Vec<PublicKey> {
     secrets.iter().map(|secret| Issuer::of_fleet(secret).public_key()).collect()
+}
+
+/// The bandwidth that is reserved for all of an edge's callers.
+#[derive(Default)]
+pub(super) struct EdgeLoad {
+    pub(super) reserved: Rate,
+    /// Of that, what is on its way to each sibling.
+    pub(super) leaving: BTreeMap<RelayId, Rate>,
+    /// Of that, what is not in use because video is held to the minimum.
+    pub(super) withheld: Rate,
+    /// When a caller last came from each. It may be losing packets, which an idle trunk is slow to show.
+    pub arrivals: BTreeMap<RelayId, Instant>,
+}
+
+impl EdgeLoad {
+    /// What will be left when those that were asked to move have done so.
+    pub fn staying(&self) -> Rate {
+        self.reserved - self.leaving.values().copied().sum()
+    }
 }

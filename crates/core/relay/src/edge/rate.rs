@@ -12,7 +12,7 @@ use wire::{Instant, Party, Route, VideoRate};
 
 use super::admission::{MOST_ROUTES, PATIENCE};
 use super::hello::{Proposal, Verdict};
-use super::steering::RouteState;
+use super::route_state::RouteState;
 use super::{CallLeg, Context};
 use crate::Steering;
 

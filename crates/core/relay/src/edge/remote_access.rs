@@ -9,8 +9,8 @@ use trunk::{AccessId, Peer};
 use wire::access::FAR_FALLBACK_SITE;
 use wire::{Instant, Path, Route, Span, VideoRate};
 
-use super::client::Pass;
 use super::hello::Stage;
+use super::pass::Pass;
 use super::ticket::TicketContents;
 use super::{CallLeg, Context};
 use crate::Steering;

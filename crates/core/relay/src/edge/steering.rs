@@ -3,10 +3,10 @@
 //! It leaves a bad primary at once, for the backup whose room it holds already, and asks for a new
 //! backup afterwards. Every other move waits for a grant, and waits longer each time the leg was displaced.
 
-use routing::{Planner, Reservation, Resource, Trip};
-use serde::{Deserialize, Serialize};
-use wire::{Instant, Path, Route, SiteId, Span, VideoRate};
+use routing::{Reservation, Resource, Trip};
+use wire::{Path, Route, Span};
 
+use super::route_state::{RouteState, STAY};
 use super::{CallLeg, Context};
 use crate::{Protection, Steering};
 
@@ -25,9 +25,6 @@ const WORTH_RETURNING: Span = Span::from_millis(1);
 /// For this much gain it does not wait.
 const CAN_NOT_WAIT: Span = Span::from_millis(70);
 
-/// How long a leg stays put after its first displacement, its second, and later ones.
-const STAY: [Span; 3] = [Span::from_secs(2), Span::from_secs(25), Span::from_secs(60)];
-
 /// After a failure, legs ask for new backups over about this long, and not all at once.
 const REPROTECT: Span = Span::from_millis(300);
 
@@ -37,61 +34,6 @@ const LOOK_AGAIN: Span = Span::from_millis(1_500);
 /// A detour goes unheard if the hop's round trip and the detour's extra delay come to less than this:
 /// 200 ms, less 20 between audio packets and about 50 to detect the failure.
 const UNHEARD: Span = Span::from_millis(130);
-
-/// How a leg's media crosses the overlay. It travels in the ticket, but for what each edge works out afresh.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct RouteState {
-    pub route: Route,
-    /// The video that is reserved on it.
-    pub video: VideoRate,
-    /// It is false after a move that could not wait for a grant. Video is then carried as spare.
-    pub is_reserved: bool,
-    pub is_video_shed: bool,
-    pub is_audio_doubled: bool,
-    /// Little or nothing that it sends arrives in time.
-    #[serde(skip)]
-    pub is_late: bool,
-    /// If its caller has to leave home, its video waits until there is known to be room on the way.
-    #[serde(skip)]
-    pub is_fallback_site_narrow: bool,
-    /// What the primary cost when it was taken, and the backup likewise.
-    costs: (Span, Span),
-    /// The primary that a failure drove it from, until it returns or finds a better.
-    home: Option<Path>,
-    displacements: u8,
-    #[serde(skip)]
-    stay_until: Instant,
-}
-
-impl RouteState {
-    pub fn at(self, video: VideoRate) -> Self {
-        Self { video, ..self }
-    }
-
-    pub fn reservation(&self) -> Reservation {
-        Reservation { route: self.route, video: self.video }
-    }
-
-    pub fn leads_to(&self, site: SiteId) -> bool {
-        self.route.primary.sites().last() == Some(&site)
-    }
-
-    /// The broken path that is still worth a copy, since this one is late. It may only have grown slow, or be cut
-    /// the other way; and if it mends, it is heard a round trip before the news of that.
-    pub fn hedge(&self, planner: Planner) -> Option<Path> {
-        let ends = |path: &Path| (path.sites().first().copied(), path.sites().last().copied());
-        let home = self.home.filter(|&home| self.is_late && home != self.route.primary)?;
-        (ends(&home) == ends(&self.route.primary) && planner.is_broken(&home)).then_some(home)
-    }
-
-    fn suits(&self, trip: Trip) -> bool {
-        self.route.primary.sites().first() == Some(&trip.from) && self.leads_to(trip.to)
-    }
-
-    fn stay(&self) -> Span {
-        STAY[usize::from(self.displacements).clamp(1, STAY.len()) - 1]
-    }
-}
 
 /// The route of the policies that reserve nothing.
 pub(super) fn unreserved_route(cx: &Context, trip: Trip) -> Option<Route> {

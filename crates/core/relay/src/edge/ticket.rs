@@ -9,7 +9,7 @@ use wire::access::Ticket;
 use wire::{Leg, RelayId, Secret};
 
 use super::Hello;
-use super::steering::RouteState;
+use super::route_state::RouteState;
 
 /// All that an edge needs in order to carry on where another left off.
 #[derive(Serialize, Deserialize)]

@@ -10,8 +10,7 @@ use mailbox::{Backend, Limits};
 use wire::{Cell, CellId, Directory, RelayId};
 
 use super::certificates::Authority;
-use super::furnish::local_ip;
-use super::hosts::{Host, RELAY_PORT};
+use super::hosts::{Host, RELAY_PORT, local_ip};
 use super::{Placed, make_folder};
 use crate::Problem;
 use crate::document::Document;

@@ -1,12 +1,12 @@
 //! What goes into a new relay's folder: its keys, and a configuration that suits its host.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::Path;
 
 use wire::Directory;
 
 use super::cells::NewCell;
-use super::hosts::{Host, RELAY_PORT};
+use super::hosts::{Host, RELAY_PORT, local_ip};
 use super::{Newcomer, Options, folder, make_folder, shared_secret};
 use crate::{ADMIN_PORT, Certificate, Config, Problem, Proxy, TcpConfig, TurnConfig, secrets};
 
@@ -52,16 +52,6 @@ pub(super) fn furnish(
     config.mailbox =
         cells.map(|(&cell, _)| store(cell).map(|store| Proxy { cell, store })).collect::<Result<_, _>>()?;
     config.write(&folder.join("relay.toml"))
-}
-
-/// A cloud host's public address is seldom on any of its own interfaces, so listen on all of them.
-pub(super) fn local_ip(host: &Host) -> IpAddr {
-    match host.address.ip() {
-        _ if host.ipv6.is_some() => Ipv6Addr::UNSPECIFIED.into(),
-        ip if ip.is_loopback() => ip,
-        IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-        IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-    }
 }
 
 /// Relays that share a host must not share this port. It is TCP, so it can't meet their own.

@@ -1,6 +1,6 @@
 //! The plain list of hosts: `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [ipv6=ADDRESS] [tcp=PORT] [store=CELL]` on each line.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 
 use wire::{CellId, Rate};
@@ -110,4 +110,14 @@ fn resolve(host: &str) -> Result<SocketAddr, String> {
         if host.contains(':') { host.to_socket_addrs() } else { (host, RELAY_PORT).to_socket_addrs() };
     // The least, so that a name with several addresses gives the same one every time.
     found.ok().and_then(Iterator::min).ok_or_else(|| format!("cannot find the address of `{host}`"))
+}
+
+/// A cloud host's public address is seldom on any of its own interfaces, so listen on all of them.
+pub(super) fn local_ip(host: &Host) -> IpAddr {
+    match host.address.ip() {
+        _ if host.ipv6.is_some() => Ipv6Addr::UNSPECIFIED.into(),
+        ip if ip.is_loopback() => ip,
+        IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    }
 }

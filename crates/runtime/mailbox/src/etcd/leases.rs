@@ -11,7 +11,7 @@ use tonic::Status;
 
 use super::Client;
 use crate::Limits;
-use crate::frontend::PATIENCE;
+use crate::job::PATIENCE;
 
 /// etcd deletes a lease's keys in one step, and takes no writes meanwhile: 300,000 stall it for 3 s.
 const MAX_KEYS: usize = 2_000;

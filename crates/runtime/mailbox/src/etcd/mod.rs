@@ -27,7 +27,7 @@ use tracing::{debug, warn};
 use wire::Leg;
 use wire::mail::{FETCH_LIMIT, MessageFragment, Rejection, Request};
 
-use crate::frontend::Job;
+use crate::job::Job;
 use crate::rules::{Account, Ledger, receipt};
 use crate::{Limits, keys};
 

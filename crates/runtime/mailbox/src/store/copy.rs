@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::port::{Connection, read_line, write_line};
+use super::connection::{Connection, read_line, write_line};
 use super::wal::{Landmark, Wal};
 
 /// The longest wait for one entry, or for the lender to read a log of the largest size.

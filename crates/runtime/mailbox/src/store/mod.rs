@@ -12,6 +12,7 @@
 
 mod backlog;
 mod config;
+mod connection;
 mod copy;
 mod gate;
 mod janitor;

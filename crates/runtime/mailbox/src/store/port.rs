@@ -3,15 +3,14 @@
 use std::io;
 use std::time::Duration;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufStream};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use super::connection::{Connection, read_line, write_line};
 use super::copy::Lender;
 use super::report::Report;
 
@@ -19,15 +18,6 @@ use super::report::Report;
 const SLOWEST_REPORT: Duration = Duration::from_secs(3);
 /// A round trip and a lost packet. One who reads to the end must still have its report within the time above.
 const SLOWEST_REQUEST: Duration = Duration::from_secs(2);
-/// Ten times the longest report.
-const LONGEST_LINE: u64 = 8_192;
-
-/// Between two gates, with or without TLS.
-pub type Connection = BufStream<Box<dyn Stream>>;
-
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 /// Gives the current report to everyone who connects, and passes those who then ask for the log to the `lender`.
 pub async fn publish(
@@ -79,15 +69,4 @@ pub async fn ask(address: &str, tls: Option<&TlsConnector>) -> io::Result<(Repor
         Ok((read_line(&mut gate).await?, gate))
     };
     timeout(SLOWEST_REPORT, exchange).await?
-}
-
-pub async fn write_line(to: &mut Connection, value: &impl Serialize) -> io::Result<()> {
-    to.write_all((serde_json::to_string(value)? + "\n").as_bytes()).await?;
-    to.flush().await
-}
-
-pub async fn read_line<T: DeserializeOwned>(from: &mut Connection) -> io::Result<T> {
-    let mut text = Vec::new();
-    from.take(LONGEST_LINE).read_until(b'\n', &mut text).await?;
-    Ok(serde_json::from_slice(&text)?)
 }

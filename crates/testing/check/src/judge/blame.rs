@@ -9,9 +9,8 @@ use wire::{SiteId, Span, VideoRate};
 use super::Setting;
 use super::call::Examination;
 use super::faults::{AFTERMATH, Strike};
-use super::outcome::RECOVERY;
 use super::stream::{AUDIBLE_GAP, Findings, SLOW, Terms};
-use super::time::{Period, Periods, SECOND, Time, time};
+use super::time::{Period, Periods, RECOVERY, SECOND, Time, time};
 use crate::Target;
 
 /// Links on a plausible path, each of which may add its loss and its jitter.

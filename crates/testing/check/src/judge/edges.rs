@@ -4,18 +4,9 @@ use wire::{RelayId, SiteId};
 
 use super::call::Examination;
 use super::faults::{Faults, Strike};
-use super::outcome::RECOVERY;
-use super::story::Side;
-use super::time::Time;
+use super::story::{EdgeChange, Side};
+use super::time::{RECOVERY, Time};
 use crate::Target;
-
-/// A party's record that its media went to this edge from some moment on.
-#[derive(Clone, Copy)]
-pub struct EdgeChange {
-    pub since: Time,
-    pub relay: RelayId,
-    pub is_first_choice: bool,
-}
 
 /// How often the call's parties left an edge that no fault was touching, other than to go home or to even out load.
 pub fn needless_changes(call: &Examination, faults: &Faults) -> u64 {

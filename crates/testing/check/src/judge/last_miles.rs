@@ -1,6 +1,6 @@
 //! The two last miles of one call, over time, and what they could carry.
 
-use scenario::{Bandwidth, Profile, ProfileId, Scenario};
+use scenario::{Bandwidth, Profile, Scenario};
 use wire::{IP_UDP_OVERHEAD, MAX_DATAGRAM, Party, Rate, Span, VideoRate};
 
 use super::story::{PARTIES, Story};
@@ -14,15 +14,6 @@ const RAMP_UP: Time = 5 * SECOND;
 
 /// Before any run, and after: with room to add to them.
 const ALWAYS: Period = Period { start: Time::MIN / 4, end: Time::MAX / 4 };
-
-/// A party's record that it has this kind of last mile from some moment on.
-#[derive(Clone, Copy)]
-pub struct ProfileChange {
-    pub since: Time,
-    pub profile: ProfileId,
-    /// Its place in the traces at that moment.
-    pub position: Span,
-}
 
 /// A time in which one party had one profile.
 #[derive(Clone, Copy)]

@@ -6,13 +6,10 @@ use super::control::Messages;
 use super::queues::Place;
 use super::stats::{Histogram, Weight};
 use super::stream::{Gap, completed};
-use super::time::{MS, Period, SECOND, Time};
+use super::time::{MS, Period, RECOVERY, Time};
 use super::timeline::Course;
 use super::{Setting, blame, edges};
 use crate::Stream;
-
-/// After a single failure, media must flow again within this.
-pub const RECOVERY: Time = SECOND;
 
 /// Delays in the report are to a tenth of a millisecond.
 pub type Delays = Histogram<{ MS / 10 }>;

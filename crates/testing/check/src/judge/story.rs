@@ -2,11 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use scenario::Scenario;
-use wire::{Party, RelayId, SiteId};
+use scenario::{ProfileId, Scenario};
+use wire::{Party, RelayId, SiteId, Span};
 
-use super::edges::EdgeChange;
-use super::last_miles::ProfileChange;
 use super::record_index::Dossier;
 use super::time::{Period, Periods, Time, time};
 use crate::records::party_record::Entry;
@@ -195,4 +193,21 @@ impl Side {
     pub fn route_at(&self, now: Time) -> Option<&Route> {
         self.routes.get(self.routes.partition_point(|route| route.since <= now).saturating_sub(1))
     }
+}
+
+/// A party's record that its media went to this edge from some moment on.
+#[derive(Clone, Copy)]
+pub struct EdgeChange {
+    pub since: Time,
+    pub relay: RelayId,
+    pub is_first_choice: bool,
+}
+
+/// A party's record that it has this kind of last mile from some moment on.
+#[derive(Clone, Copy)]
+pub struct ProfileChange {
+    pub since: Time,
+    pub profile: ProfileId,
+    /// Its place in the traces at that moment.
+    pub position: Span,
 }

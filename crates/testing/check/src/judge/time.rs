@@ -114,3 +114,6 @@ impl FromIterator<Period> for Periods {
         Self(periods)
     }
 }
+
+/// After a single failure, media must flow again within this.
+pub const RECOVERY: Time = SECOND;

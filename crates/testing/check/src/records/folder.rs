@@ -4,14 +4,12 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use super::recording::Recording;
+use super::recording::{RECORDING, RECORDS, Recording};
 use super::run::Run;
 use crate::Error;
 
-const RECORDS: &str = "records";
 const RUN: &str = "run.json";
 const NETWORK: &str = "network.bin";
-const RECORDING: &str = "tape";
 pub(crate) const REPORT_JSON: &str = "report.json";
 pub(crate) const BROKEN: &str = "broken.txt";
 pub(crate) const REPORT_HTML: &str = "report.html";
@@ -54,11 +52,6 @@ pub(crate) fn load(dir: &Path) -> Result<(Run, Vec<Recording>), Error> {
     };
     let paths = recordings_in(&records).map_err(|cause| Error::Read { path: records, cause })?;
     Ok((run, paths.into_iter().map(open).collect::<Result<_, _>>()?))
-}
-
-pub(crate) fn new_recording(dir: &Path, name: &str) -> io::Result<PathBuf> {
-    fs::create_dir_all(dir.join(RECORDS))?;
-    Ok(dir.join(RECORDS).join(format!("{name}.{RECORDING}")))
 }
 
 pub(crate) fn write(path: &Path, bytes: &[u8]) -> Result<(), Error> {

@@ -4,25 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use scenario::{Action, Capacity, Fault, LinkHarm, LinkTarget, RelayTarget, SiteTarget, StoreTarget};
-use serde::{Deserialize, Serialize};
-use wire::{Instant, RelayId, SiteId, Span};
+use wire::{RelayId, SiteId, Span};
 
-use super::run::{Mode, Run, Struck, Target};
+use super::run::{Cargo, Mode, Run, Struck, Target};
 use crate::Error;
 
 /// Relays are asked once a second. One that has missed two turns has stopped, and carries nothing.
 const STALE: Span = Span::from_millis(2_500);
-
-/// The calls whose media one relay carried in a short time.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cargo {
-    /// When that time ended.
-    pub until: Instant,
-    /// The relay.
-    pub relay: RelayId,
-    /// Each call's number, and the sites to which the relay sent its media.
-    pub calls: Vec<(u32, Vec<SiteId>)>,
-}
 
 /// Adds the faults in the file `imposed` to the first of a run's machines.
 pub(crate) fn add(runs: &mut [&mut Run], imposed: Option<&Path>) -> Result<(), Error> {

@@ -2,12 +2,13 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use memmap2::Mmap;
 use wire::Party;
 
-use super::folder;
+pub(super) const RECORDS: &str = "records";
+pub(super) const RECORDING: &str = "tape";
 
 /// Begins every tape. The digit is the version of the format.
 const MAGIC: &[u8] = b"meshline tape 1\n";
@@ -53,7 +54,7 @@ impl Default for Recorder {
 impl Recorder {
     /// A recorder that writes to a file of its own, by `name`, among the records in `dir`.
     pub fn create(dir: &Path, name: &str) -> io::Result<Self> {
-        let path = folder::new_recording(dir, name)?;
+        let path = new_recording(dir, name)?;
         let file = File::options().read(true).write(true).create_new(true).open(path)?;
         Ok(Self { file: Some(Ok(file)), ..Self::default() })
     }
@@ -133,4 +134,9 @@ impl Recording {
         }
         Some(pages)
     }
+}
+
+fn new_recording(dir: &Path, name: &str) -> io::Result<PathBuf> {
+    std::fs::create_dir_all(dir.join(RECORDS))?;
+    Ok(dir.join(RECORDS).join(format!("{name}.{RECORDING}")))
 }

@@ -4,7 +4,6 @@ use scenario::{Action, Scenario};
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Rate, RelayId, SiteId, Span};
 
-use super::imposed::Cargo;
 use super::network::Network;
 
 /// All of a run's records but the party records.
@@ -94,4 +93,15 @@ pub enum Target {
     Stores(Vec<SiteId>),
     /// The action says it all: a risk, the sides of a partition, or a group of calls.
     AsWritten,
+}
+
+/// The calls whose media one relay carried in a short time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cargo {
+    /// When that time ended.
+    pub until: Instant,
+    /// The relay.
+    pub relay: RelayId,
+    /// Each call's number, and the sites to which the relay sent its media.
+    pub calls: Vec<(u32, Vec<SiteId>)>,
 }

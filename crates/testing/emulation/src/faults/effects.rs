@@ -5,17 +5,8 @@ use std::collections::BTreeMap;
 use scenario::{CallerHarm, Disk, Group, ProfileId, RelayHarm, StoreHarm, World};
 use wire::{Instant, Party, RelayId};
 
-use super::target::Target;
+use super::target::{StoreNode, Target};
 use crate::{Change, Harm};
-
-/// One node of one store cell, both by index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct StoreNode {
-    /// The cell.
-    pub cell: usize,
-    /// The node.
-    pub node: usize,
-}
 
 /// Something for the lab or the simulator to do now.
 #[derive(Clone, Debug, PartialEq)]

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use scenario::{CallerHarm, LinkHarm, LinkTarget, RelayTarget, Risk, SiteTarget, StoreTarget, World};
 use wire::{Party, RelayId, SiteId};
 
+use super::Witness;
 use super::census::{Calls, Census, busiest};
-use super::{StoreNode, Witness};
 use crate::{Dice, Harm, Workload};
 
 /// What a fault turned out to be aimed at.
@@ -127,4 +127,13 @@ impl<W: Witness> Aim<'_, W> {
         chosen.sort_unstable();
         (!chosen.is_empty()).then_some(chosen)
     }
+}
+
+/// One node of one store cell, both by index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StoreNode {
+    /// The cell.
+    pub cell: usize,
+    /// The node.
+    pub node: usize,
 }

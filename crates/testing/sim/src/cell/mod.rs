@@ -11,10 +11,7 @@ use wire::mail::{Reply, Request};
 use wire::{Instant, Leg, SiteId, Span};
 
 use crate::engine::{Envelope, Island, Post, Sack, Tick};
-use crate::layout::{Address, Layout};
-
-/// Apart from crossing links, etcd answers a synced write in some 5 ms. Half is charged each way.
-pub const HALF_SERVICE: Span = Span::from_micros(2_500);
+use crate::layout::{Address, HALF_SERVICE, Layout};
 
 /// How long etcd was out after its leader died, from the design's measurements.
 const ELECTION: Span = Span::from_millis(1_100);

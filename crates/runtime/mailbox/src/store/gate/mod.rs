@@ -15,12 +15,12 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_rustls::TlsConnector;
 
+use super::connection::Connection;
 use super::copy::Lender;
 use super::node::{Etcd, Start};
-use super::port::{self, Connection};
 use super::rejoin::Learner;
 use super::report::{Phase, Report, StoreStatus};
-use super::{Config, janitor};
+use super::{Config, janitor, port};
 use crate::Error;
 use crate::etcd::{self, Client};
 

@@ -1,0 +1,28 @@
+//! What an edge keeps of a caller's token.
+
+use wire::{CellId, Leg, SiteId, VideoRate};
+
+use super::Context;
+
+/// What a token allows.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Pass {
+    pub leg: Leg,
+    /// The most video that may be reserved for it.
+    pub video_limit: VideoRate,
+    pub homes: [SiteId; 2],
+    pub(super) cell: Option<CellId>,
+    pub(super) expires: u64,
+    /// Its credential should not name this relay. One token can be shown at every edge in the world, so
+    /// here it can't start a call or hold room, and a call that moves here travels as spare frames.
+    pub is_stray: bool,
+    /// The shell's tag, if the leg is offloaded.
+    pub offloaded: Option<u32>,
+}
+
+impl Pass {
+    /// Whether this relay is not at the party's home site.
+    pub fn is_away(&self, cx: &Context) -> bool {
+        cx.view.me.site != self.homes[0]
+    }
+}

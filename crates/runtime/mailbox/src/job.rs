@@ -1,0 +1,74 @@
+//! A request on its way from the frontend to a backend.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use wire::Leg;
+use wire::mail::{Claim, MessageFragment, Reply, Request};
+
+/// A request is given up after this long. It rides out an election, and askers have retried by then.
+pub const PATIENCE: Duration = Duration::from_secs(3);
+
+type Then = Box<dyn FnOnce(Vec<Reply>) + Send>;
+
+/// Counts the outcomes of requests.
+#[derive(Default)]
+pub struct Tally {
+    pub stored: AtomicU64,
+    pub rejected: AtomicU64,
+    pub fetches: AtomicU64,
+    pub unanswered: AtomicU64,
+}
+
+/// A put's sender, fragment and claim.
+pub type Posting<'a> = (Leg, &'a MessageFragment, Option<Claim>);
+
+/// One request on its way. Dropping it answers with nothing, so no path can leave an asker hanging.
+pub struct Job {
+    pub asker: Leg,
+    pub request: Request,
+    /// When it is given up.
+    pub due: Instant,
+    pub tally: Arc<Tally>,
+    pub then: Option<Then>,
+}
+
+impl Job {
+    pub fn finish(&mut self, replies: Vec<Reply>) {
+        let Some(then) = self.then.take() else { return };
+        let counter = match replies.last() {
+            None => &self.tally.unanswered,
+            Some(Reply::Stored(..)) => &self.tally.stored,
+            Some(Reply::Rejected(..)) => &self.tally.rejected,
+            Some(Reply::MessageFragment(_) | Reply::Fetched { .. }) => &self.tally.fetches,
+        };
+        counter.fetch_add(1, Relaxed);
+        then(replies);
+    }
+
+    /// Nothing, if this is a fetch.
+    pub fn put(&self) -> Option<Posting<'_>> {
+        match &self.request {
+            Request::Put(fragment, claim) => Some((self.asker, fragment, *claim)),
+            Request::Fetch { .. } => None,
+        }
+    }
+
+    /// Which of the store's copies it asks for, counted from the nearest.
+    pub fn copy(&self) -> usize {
+        if let Request::Fetch { copy, .. } = self.request { copy.into() } else { 0 }
+    }
+
+    /// Whether it is still worth working on.
+    pub fn is_open(&self) -> bool {
+        self.then.is_some() && Instant::now() < self.due
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        self.finish(Vec::new());
+    }
+}
