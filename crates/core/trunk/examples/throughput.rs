@@ -74,7 +74,7 @@ fn resident_kib() -> f64 {
 }
 
 /// An edge with `count` callers, which echoes their audio.
-struct Crowd {
+struct LoadGenerator {
     now: Instant,
     edge: Endpoint,
     callers: Vec<(Endpoint, Peer)>,
@@ -84,7 +84,7 @@ struct Crowd {
 
 fn edge(count: usize) {
     let (now, key, empty) = (Instant(10_000_000), identity(FAR).exchange_key(), resident_kib());
-    let mut crowd = Crowd {
+    let mut load = LoadGenerator {
         now,
         edge: relay(FAR, now),
         callers: vec![],
@@ -92,35 +92,35 @@ fn edge(count: usize) {
         edge_time: Duration::ZERO,
     };
     for index in 0..count {
-        let mut caller = Endpoint::for_caller(crowd.now, Settings::default(), secret_seed(9 + index as u64));
-        let id = caller.dial(crowd.now, address(FAR), key, GREETING);
-        crowd.callers.push((caller, Peer::Access(id)));
-        crowd.now += Span(250);
-        (0..5).for_each(|_| crowd.exchange(index..index + 1, false));
+        let mut caller = Endpoint::for_caller(load.now, Settings::default(), secret_seed(9 + index as u64));
+        let id = caller.dial(load.now, address(FAR), key, GREETING);
+        load.callers.push((caller, Peer::Access(id)));
+        load.now += Span(250);
+        (0..5).for_each(|_| load.exchange(index..index + 1, false));
     }
     let each = |since: f64| (resident_kib() - since) / count as f64;
-    let micros = crowd.edge_time.as_secs_f64() * 1e6 / count as f64;
+    let micros = load.edge_time.as_secs_f64() * 1e6 / count as f64;
     println!(
         "edge: {micros:.0} µs a handshake; {:.1} KiB for an idle caller and its trunk at the edge",
         each(empty)
     );
 
-    crowd.edge_time = Duration::ZERO;
+    load.edge_time = Duration::ZERO;
     for _ in 0..100 {
         for first in (0..count).step_by(50) {
-            crowd.now += ms(20) * 50 / count as u64;
-            crowd.exchange(first..first + 50, true);
+            load.now += ms(20) * 50 / count as u64;
+            load.exchange(first..first + 50, true);
         }
     }
-    assert!(crowd.callers.iter().all(|(caller, peer)| caller.health(*peer) == Health::Good));
-    let rate = (100 * count) as f64 / crowd.edge_time.as_secs_f64() / 1e6;
+    assert!(load.callers.iter().all(|(caller, peer)| caller.health(*peer) == Health::Good));
+    let rate = (100 * count) as f64 / load.edge_time.as_secs_f64() / 1e6;
     println!(
         "edge: {rate:.2} million packets in and out a second; {:.1} KiB for both ends of a call",
         each(empty)
     );
 }
 
-impl Crowd {
+impl LoadGenerator {
     fn exchange(&mut self, callers: std::ops::Range<usize>, speak: bool) {
         let (now, mut up, mut down, mut payloads) =
             (self.now, Outbox::default(), Outbox::default(), Payloads::default());

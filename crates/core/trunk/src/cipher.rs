@@ -6,14 +6,14 @@ use wire::prefetch::Pass;
 
 use crate::format::HEADER;
 
-/// The key changes every 2^24 datagrams, far inside AES-GCM's limit for datagrams this short
-/// (2^28, RFC 9001 appendix B). The number says which key, so the change needs no signal.
+/// The key changes every 2^24 datagrams, well within AES-GCM's limit for datagrams of this size (2^28, RFC 9001
+/// appendix B). The datagram number selects the key, so a key update needs no signalling.
 const EPOCH_BITS: u32 = 24;
 
-/// AES-256-GCM with the datagram's number as nonce. It is `ring`'s, whose keys lie where they can be prefetched.
+/// AES-256-GCM with the datagram number as nonce. Uses `ring`, because its expanded keys can be prefetched.
 pub struct Cipher {
     secret: Secret,
-    /// An expanded key is larger than all the rest of an idle trunk, so only a working one keeps it.
+    /// The expanded key and its epoch. Freed when idle, because it is larger than the rest of an idle trunk.
     expanded: Option<Box<(u64, LessSafeKey)>>,
 }
 
@@ -29,7 +29,7 @@ impl Cipher {
         out.extend_from_slice(tag.expect("a datagram is short enough to seal").as_ref());
     }
 
-    /// What follows the header, if it is authentic.
+    /// Decrypts the bytes after the header, in place. `None` if authentication fails.
     pub fn open<'a>(&mut self, number: u64, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
         let (header, sealed) = datagram.split_at_mut_checked(HEADER)?;
         Some(self.key(number).open_in_place(nonce(number), Aad::from(header), sealed).ok()?)

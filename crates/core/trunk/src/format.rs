@@ -1,27 +1,27 @@
-//! The bytes of a datagram, as `docs/trunk.md` draws them. Numbers are little-endian.
+//! The wire format of a datagram, as drawn in `docs/trunk.md`. Numbers are little-endian.
 
 use wire::{Instant, Malformed, Purpose, RelayId, SiteId, Span, Timestamp};
 
-/// No payload is said to be older than this, or kept for longer: together they stay within the 4.2 s
-/// that the wire can express.
+/// The cap on a payload's encoded age, and on how long it is stored. The sum stays within the 4.2 s that the wire
+/// format can express.
 pub const HORIZON: Span = Span::from_secs(2);
 
-/// What is in the clear: the first byte, the session and the datagram's number.
+/// The length of the cleartext header: the first byte, the session ID and the datagram number.
 pub const HEADER: usize = 9;
 /// AES-GCM's tag.
 pub const TAG: usize = 16;
-/// All that a datagram has even when it carries nothing.
-pub const FRAME: usize = HEADER + 4 + TAG;
-/// The longest bundle: with the frame and the longest list of members, its parity fits in a datagram.
+/// The length of an empty datagram: header, timestamp and tag.
+pub const DATAGRAM_OVERHEAD: usize = HEADER + 4 + TAG;
+/// The longest bundle whose parity still fits in a datagram, with the overhead and the longest member list.
 pub const MAX_BUNDLE: usize = 1_300;
-/// A payload's length, its time of birth, and the error of that.
+/// The length of a payload's header, which holds its length, its send time and that time's error bound.
 pub const PAYLOAD_HEADER: usize = 4;
-/// Birth is given in ticks of 2^6 µs, so sixteen bits reach back 4.2 s.
+/// Send times are in ticks of 2^6 µs, so sixteen bits reach back 4.2 s.
 const TICK_BITS: u32 = 6;
 /// The length leaves five bits for the error.
 const LENGTH_BITS: u32 = 11;
 const _: () = assert!(MAX_BUNDLE < 1 << LENGTH_BITS);
-/// The error is this times a square: fine where it is small, and up to 3.8 s.
+/// The error bound is this unit times the square of its field: fine for small values, and up to 3.8 s.
 const ERROR_UNIT: Span = Span::from_millis(4);
 
 const URGENT: u8 = 1 << 2;
@@ -29,24 +29,25 @@ const HAS_ACK: u8 = 1 << 3;
 const HAS_TOKEN: u8 = 1 << 4;
 const CARGO_SHIFT: u8 = 5;
 
-/// The session that a datagram belongs to. It is the same in both directions and from the first
-/// datagram on, and no two of a relay's sessions share it. So a shell with many callers on one socket
-/// can note it, with the relay's address, on what each sends, and sort what arrives by it.
+/// The session ID of a datagram.
+///
+/// It is the same in both directions from the first datagram on, and unique at each relay. A program with many callers
+/// on one socket can therefore demultiplex by relay address and session ID.
 pub fn session_of(datagram: &[u8]) -> Option<u32> {
     Some(u32::from_le_bytes(*datagram.get(1..)?.first_chunk()?))
 }
 
-/// A datagram that any relay answers, and its answer. With them a shell can try an address without moving a session to it.
+/// A ping that any relay answers, and the expected pong. They test an address without moving a session to it.
 pub fn ping_and_pong(nonce: u32) -> [Vec<u8>; 2] {
     [Opening::Ping, Opening::Pong].map(|opening| opening.write(nonce))
 }
 
-/// The number nearest to `near` that has these low bits.
+/// Expands a truncated datagram number: the number nearest to `near` that has these low bits, as in QUIC.
 pub fn widen(low: u32, near: u64) -> u64 {
     near.checked_add_signed(low.wrapping_sub(near as u32).cast_signed().into()).unwrap_or(low.into())
 }
 
-/// Takes fields off the front of some bytes.
+/// Reads fields from the front of a byte slice.
 pub struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
@@ -58,7 +59,7 @@ impl<'a> Reader<'a> {
         self.take(N)?.try_into().map_err(|_| Malformed)
     }
 
-    /// Seven bits to a byte, lowest first, and 35 at most.
+    /// Reads a varint: seven bits per byte, lowest first, and 35 bits at most.
     pub fn varint(&mut self) -> Result<u64, Malformed> {
         let mut value = 0;
         for shift in [0, 7, 14, 21, 28] {
@@ -81,27 +82,27 @@ pub fn put_varint(out: &mut Vec<u8>, value: u64) {
     out.push(rest as u8);
 }
 
-/// A datagram outside any session's encryption.
+/// The type of a datagram that is not encrypted under a session's keys: handshakes, notices and pings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Opening {
-    /// The first Noise message, from this relay or else from a caller.
+    /// The first Noise message, from the named relay or (`None`) from a caller.
     Hello(Option<RelayId>),
-    /// The second.
+    /// The second Noise message.
     Welcome,
-    /// "I know no such session", in answer to the datagram with this number. Anyone can forge it.
+    /// "Unknown session", in reply to the datagram with this number. Anyone can forge it.
     Unknown(u32),
-    /// "I am overrun; repeat this with your hello, and you will be served sooner."
+    /// "I am overloaded. Repeat your hello with this cookie to get a higher priority."
     Cookie(u64),
-    /// That cookie. The whole hello follows.
+    /// An echoed cookie, followed by the whole hello.
     Again(u64),
-    /// "Can I reach you this way?" The session is any number, which the answer repeats.
+    /// A reachability check. The session field holds a nonce, which the reply echoes.
     Ping,
-    /// That answer.
+    /// The reply to a ping.
     Pong,
 }
 
 impl Opening {
-    /// Raised when formats change so much that old and new can't talk.
+    /// The protocol version. It is raised only for incompatible changes.
     const VERSION: u8 = 1;
 
     pub fn write(self, session: u32) -> Vec<u8> {
@@ -118,7 +119,7 @@ impl Opening {
         [&[kind << 2 | Purpose::Handshake as u8], &session.to_le_bytes()[..], rest].concat()
     }
 
-    /// Also gives what follows.
+    /// Parses the header, and also returns the bytes after it.
     pub fn read(datagram: &[u8]) -> Result<(Self, &[u8]), Malformed> {
         let mut reader = Reader(datagram);
         let [first, ..] = reader.array::<5>()?;
@@ -140,18 +141,18 @@ impl Opening {
     }
 }
 
-/// What fills the rest of a datagram.
+/// The kind of content that follows a datagram's [`Label`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cargo {
     Nothing,
-    /// Payloads. A bundle is known by the number of the datagram that first carried it, `back` before
-    /// this one. If it is `covered`, parity will follow, so the receiver should keep a copy.
+    /// A bundle of payloads. It is identified by the number of the datagram that first carried it, which is `back`
+    /// before this one. If it is `covered`, parity will follow, so the receiver should keep a copy.
     Bundle {
         back: u64,
         covered: bool,
     },
     Parity,
-    /// Half of either, on a path that is too narrow for the whole.
+    /// One of the two fragments of a bundle or parity that exceeds the path MTU.
     Half(Half),
 }
 
@@ -167,7 +168,7 @@ impl Cargo {
         }
     }
 
-    /// Writes what its code leaves unsaid.
+    /// Writes the fields that the three-bit code does not hold.
     pub fn write_fields(self, out: &mut Vec<u8>) {
         if let Self::Bundle { back: back @ 1.., .. } = self {
             put_varint(out, back);
@@ -187,15 +188,15 @@ impl Cargo {
     }
 }
 
-/// All of a session's datagram but its number and its cargo's bytes.
+/// The header fields of a datagram within a session, except for its session ID and number.
 #[derive(Clone, Copy, Debug)]
 pub struct Label<'a> {
     pub purpose: Purpose,
-    /// Asks for an acknowledgement at once.
+    /// Requests an immediate acknowledgement.
     pub urgent: bool,
     /// The low bits of the sender's clock.
     pub stamp: u32,
-    /// From an edge, a challenge to a caller at a new address; from the caller, its echo.
+    /// For address validation: an edge's challenge to a caller at a new address, or the caller's echo of it.
     pub token: Option<[u8; 8]>,
     /// An encoded [`Ack`], or nothing.
     pub ack: &'a [u8],
@@ -223,10 +224,10 @@ impl<'a> Label<'a> {
             Cargo::Bundle { back: back @ 1.., .. } => back.ilog2() as usize / 7 + 1,
             _ => 0,
         };
-        FRAME + self.token.map_or(0, |token| token.len()) + self.ack.len() + back
+        DATAGRAM_OVERHEAD + self.token.map_or(0, |token| token.len()) + self.ack.len() + back
     }
 
-    /// Reads a decrypted datagram, and also gives its cargo's bytes.
+    /// Parses a decrypted datagram into its label and its cargo's bytes.
     pub fn read(first: u8, plain: &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
         let mut reader = Reader(plain);
         let stamp = u32::from_le_bytes(reader.array()?);
@@ -242,22 +243,22 @@ impl<'a> Label<'a> {
     }
 }
 
-/// What a receiver has got.
+/// A selective acknowledgement.
 #[derive(Clone, Copy, Debug)]
 pub struct Ack<'a> {
-    /// The low bits of the highest number that has come.
+    /// The low bits of the highest datagram number received.
     pub newest: u32,
-    /// How long before this acknowledgement's stamp it came.
+    /// The acknowledgement delay: from the arrival of `newest` to the sending of this acknowledgement.
     pub held: Span,
-    /// The low bits of the count of datagrams that have come, which tells loss before repair.
+    /// The low bits of the count of datagrams received, which gives the loss before repair.
     pub count: u16,
-    /// How far datagrams have lately been overtaken.
+    /// The longest recent reordering delay.
     pub reordering: Span,
-    /// The receiver is late with its work, so `newest` may have waited to be read.
+    /// The receiver has a backlog, so `newest` may have waited to be read.
     pub is_behind: bool,
-    /// The receiver has nothing to send, so its next acknowledgement may wait longer.
+    /// The receiver has nothing to send, so it may delay its next acknowledgement for longer.
     pub is_lazy: bool,
-    /// From `newest` downwards, varints: so many are here or repaired, so many are not, and so on.
+    /// Run lengths as varints, from `newest` downwards: received or repaired, then missing, and so on.
     pub runs: &'a [u8],
 }
 
@@ -289,7 +290,7 @@ impl<'a> Ack<'a> {
         Ok(Self { newest, held, count, reordering, is_behind, is_lazy, runs: reader.take(len as usize)? })
     }
 
-    /// The numbers that need no resend, highest first, given all the bits of `newest`.
+    /// The ranges of numbers that need no retransmission, highest first, given the full value of `newest`.
     pub fn ranges(&self, newest: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
         let (mut reader, mut end) = (Reader(self.runs), newest + 1);
         std::iter::from_fn(move || {
@@ -300,10 +301,10 @@ impl<'a> Ack<'a> {
     }
 }
 
-/// What goes before a payload. Birth is a reading of the sender's clock, not an age, so a bundle's
-/// bytes stay right however late they are resent or rebuilt. The length is one too high: zero is padding.
+/// Encodes a payload's header. The send time is a reading of the sender's clock and not an age, so a bundle's bytes
+/// stay valid when it is retransmitted or rebuilt. The length is stored plus one, because zero means padding.
 ///
-/// Rounding the error moves the estimate, and not the earliest time, so it costs nothing where it matters.
+/// Rounding the error bound moves the estimate but not the earliest time, which decides whether a packet is late.
 pub fn payload_header(len: usize, sent_at: Timestamp, now: Instant) -> [u8; PAYLOAD_HEADER] {
     let below = (sent_at.error.0 / ERROR_UNIT.0).isqrt().min(30);
     let root = below + u64::from(sent_at.error - error_of(below) > error_of(below + 1) - sent_at.error);
@@ -316,7 +317,7 @@ fn error_of(root: u64) -> Span {
     ERROR_UNIT * (root * root)
 }
 
-/// The payloads in a bundle, each with its birth by our clock, given that the sender's read `stamp` when ours read `sent`.
+/// The payloads in a bundle, each with its send time by our clock. The sender's `stamp` is `sent` by our clock.
 pub fn unbundle(bundle: &[u8], stamp: u32, sent: Timestamp) -> impl Iterator<Item = (Timestamp, &[u8])> {
     let mut reader = Reader(bundle);
     std::iter::from_fn(move || {

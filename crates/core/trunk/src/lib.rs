@@ -1,8 +1,18 @@
 //! One hop of the overlay, between two relays or between a caller and its edge.
 //!
-//! An [`Endpoint`] holds all the trunks of one machine. It shakes hands, encrypts, bundles payloads,
-//! repairs loss, translates times between clocks, schedules what it sends, and says when a peer has gone
-//! silent. Its feedback drives an [`Estimator`] of each link's rate. It has no socket or clock of its own. `docs/trunk.md` gives the formats and rules.
+//! An [`Endpoint`] holds all the trunks of one machine. It has no socket or clock of its own. `docs/trunk.md` gives the
+//! formats and rules.
+//!
+//! | to find | read |
+//! |---|---|
+//! | how a dead neighbour is detected (as in BFD) | `session/liveness.rs` |
+//! | how a lost datagram is detected, and retransmitted | `session/loss_detection.rs`, `session/retransmit.rs` |
+//! | forward error correction | `repair/` |
+//! | handshakes and encryption | `endpoint/dial.rs`, `endpoint/responder.rs`, `noise.rs`, `cipher.rs` |
+//! | shaping, priorities and fair queueing | `scheduler/` |
+//! | congestion control (the [`Estimator`]) | `estimator/` |
+//! | RTT, loss rate and clock offset | `measure/` |
+//! | path MTU discovery and ECMP failover | `path/` |
 
 mod cipher;
 mod endpoint;
@@ -35,7 +45,7 @@ pub enum Peer {
     Access(AccessId),
 }
 
-/// One trunk between a caller and an edge, at either end. A closed one never equals a later one.
+/// Identifies a trunk between a caller and an edge, at either end. An ID is not reused after its trunk closes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AccessId {
     slot: u32,
@@ -49,27 +59,27 @@ impl AccessId {
     }
 }
 
-/// How a trunk makes up for loss.
+/// How a trunk recovers from loss.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Repair {
-    /// It doesn't.
+    /// No recovery.
     Off,
-    /// It sends again what was lost.
+    /// Retransmission only (ARQ).
     Resend,
-    /// It sends parity ahead of any loss.
+    /// Parity only (forward error correction).
     Fec,
-    /// It resends, and adds parity where resends would come too late.
+    /// Retransmission, plus parity where a retransmission would arrive too late.
     #[default]
     Mixed,
 }
 
-/// What an operator may choose.
+/// The operator's settings for all trunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Settings {
-    /// How loss is made up for.
+    /// How loss is recovered.
     pub repair: Repair,
-    /// The least lateness of an acknowledgement that makes a trunk [`Health::Silent`].
+    /// The liveness margin: how late an acknowledgement must be, at least, to make a trunk [`Health::Silent`].
     pub margin: Span,
 }
 
@@ -94,39 +104,39 @@ pub enum Health {
     Down,
 }
 
-/// What is known of the way to a peer.
+/// Measurements of the path to a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Quality {
-    /// The verdict.
+    /// The trunk's health.
     pub health: Health,
     /// When the trunk last came back from a silence longer than a stall, or got a new session.
     pub since: Instant,
-    /// When it fell silent; never, if it is not.
+    /// When the trunk went silent, or `Instant::NEVER` if it is not silent.
     pub silent_since: Instant,
-    /// The longest of its recent silences that ended by themselves, as those of a late host do.
+    /// The longest recent silence in which acknowledgements were only late, as when the peer's machine stalls.
     pub false_alarm: Span,
-    /// The path's own round trip, without queues or the wait for an acknowledgement.
+    /// The path's RTT, without queueing delay or acknowledgement delay.
     pub rtt: Span,
-    /// The share of datagrams lost on the way out, before repair.
+    /// The share of outgoing datagrams lost, before repair.
     pub loss: f32,
-    /// What was sent lately, with every header.
+    /// The recent sending rate, including all headers.
     pub sent: Rate,
     /// When the last authentic datagram came.
     pub heard: Instant,
     /// When the newest acknowledged datagram was sent.
     pub confirmed: Instant,
-    /// How much longer a round trip takes than it lately did. A queue either way does that, and so does a longer path.
+    /// The smoothed RTT above its recent minimum. A queue in either direction raises it, as does a longer path.
     pub queueing_delay: Span,
 }
 
 /// What an [`Endpoint`] tells its owner.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
-    /// A caller has knocked at this edge. The owner must accept or close it.
+    /// A caller has sent a hello to this edge. The owner must accept or close it.
     Greeted {
         /// The trunk that it would get.
         id: AccessId,
-        /// What it said. Anyone can repeat this, until [`Health::Good`] shows that the caller has the keys.
+        /// The hello's payload. It may be a replay, until [`Health::Good`] shows that the caller has the keys.
         greeting: Vec<u8>,
     },
     /// A trunk's health has changed. The first [`Health::Good`] means that it is connected.
@@ -135,7 +145,7 @@ pub enum Event {
     Restarted(Peer),
     /// The handshake never finished, nothing was heard for 30 s, or the edge has forgotten the session.
     Closed(AccessId),
-    /// An acknowledgement has told how a link carried what was sent over it. Trunks on [`LinkId::LOCAL`] tell nothing.
+    /// Delay and loss from an acknowledgement, for the link's [`Estimator`]. Not given for [`LinkId::LOCAL`].
     Feedback(Peer, Feedback),
     /// [`Endpoint::video_limit`] has changed.
     VideoLimit(AccessId),
@@ -152,7 +162,7 @@ pub struct Counters {
     pub malformed: u64,
     /// Datagrams that failed authentication.
     pub forged: u64,
-    /// Datagrams that had come before.
+    /// Datagrams that were duplicates or replays.
     pub replayed: u64,
     /// Datagrams of no known session, or from a relay that the directory does not list.
     pub strangers: u64,
@@ -160,18 +170,18 @@ pub struct Counters {
     pub handshakes: u64,
     /// Handshakes that were dropped because too many were waiting, or they had waited too long.
     pub turned_away: u64,
-    /// Cookies given meanwhile, with which a hello can prove its address.
+    /// Cookies sent while the accept queue was overflowing.
     #[serde(default)]
     pub cookies: u64,
     /// Datagrams sent only to measure or to check liveness, or to answer such a one.
     pub probes: u64,
-    /// Those of them that went from one relay to another.
+    /// The probes that went to other relays.
     pub relay_probes: u64,
     /// Their bytes, with IP and UDP headers.
     pub relay_probe_bytes: u64,
     /// Datagrams sent only to carry link state, or to acknowledge it.
     pub link_state: u64,
-    /// Bundles sent again.
+    /// Bundles retransmitted.
     pub resent: u64,
     /// Parity datagrams sent.
     pub parity: u64,
@@ -179,7 +189,7 @@ pub struct Counters {
     pub recovered: u64,
     /// Bundles that came when they had already been delivered.
     pub redundant: u64,
-    /// Bundles and parity sent in two halves, for the path's MTU.
+    /// Bundles and parity sent as two fragments, to fit the path MTU.
     pub split: u64,
     /// Times that a path seemed to drop long datagrams only.
     pub mtu_black_holes: u64,
@@ -189,6 +199,6 @@ pub struct Counters {
     pub silences: u64,
     /// Times that a caller changed its address.
     pub roams: u64,
-    /// Times that this machine was itself late for its deadline.
+    /// Times that this machine stalled and missed a deadline.
     pub stalls: u64,
 }

@@ -24,7 +24,7 @@ pub struct Keys {
     pub receiving: Secret,
 }
 
-/// One side's view of who is shaking hands. A caller has no key of its own.
+/// The parameters of one side of a handshake. A caller has no static key.
 pub struct Terms<'a> {
     pub session: u32,
     pub hello: Opening,
@@ -44,7 +44,7 @@ impl Terms<'_> {
         Some((Initiator(state), hello))
     }
 
-    /// Answers an authentic hello with `reply`: gives its greeting, the welcome to send, and the keys.
+    /// Answers an authentic hello with `reply`. Returns the hello's greeting, the welcome to send, and the keys.
     pub fn respond(&self, message: &[u8], reply: &[u8]) -> Option<(Vec<u8>, Vec<u8>, Keys)> {
         let mut state = self.state(false).ok()?;
         let mut greeting = vec![0; message.len().checked_sub(OVERHEAD)?];
@@ -114,7 +114,7 @@ impl CryptoResolver for Primitives {
     }
 }
 
-/// A handshake draws once, for its ephemeral key.
+/// A handshake uses randomness only once, for its ephemeral key.
 impl Random for Primitives {
     fn try_fill_bytes(&mut self, out: &mut [u8]) -> Result<(), Error> {
         out.copy_from_slice(&self.ephemeral.0);

@@ -5,7 +5,7 @@ use wire::{Batch, Instant, Timestamp, TrafficClass};
 /// Something to send. `head` and `body` arrive joined, and together are at most [`wire::MAX_PAYLOAD`].
 #[derive(Clone, Copy, Debug)]
 pub struct Payload<'a> {
-    /// When its content came to be. The far end is told, in its own clock, and with this hop's error added.
+    /// When the original sender sent it. The far end gets this by its own clock, with this hop's error added.
     pub sent_at: Timestamp,
     /// The last moment at which it is of use at the far end of this hop.
     pub deadline: Instant,
@@ -21,5 +21,5 @@ pub struct Payload<'a> {
     pub body: &'a [u8],
 }
 
-/// Payloads that arrived or were taken back, each with its time of birth.
+/// Payloads that were received or reclaimed, each with its send time.
 pub type Payloads = Batch<Timestamp>;

@@ -1,14 +1,14 @@
-//! What a caller and its edge say to each other.
+//! The access protocol: the messages between a caller and its edge.
 //!
 //! The caller's handshake carries its token. After that, each payload is one byte of [`crate::Kind`] and
 //! then either bytes sealed for the other party, or (for `Signal`) an encoded [`Up`] or [`Down`].
-//! Any of these may be lost or repeated, so each states a whole fact, and the caller asks until answered.
+//! Messages may be lost or duplicated, so each carries complete state, and the caller retries until answered.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{BaseRtt, RelayId, SiteId, Span, VideoRate, mail};
 
-/// From a caller. An edge that has been told nothing is a standby.
+/// A message from a caller to an edge. An edge that has received none is a standby.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Up {
     /// "You are my edge." It is answered with [`Down::Status`], or [`Down::Elsewhere`].
@@ -19,9 +19,9 @@ pub enum Up {
         standby: Option<RelayId>,
         /// The latest ticket, if the call was ever admitted.
         ticket: Option<Ticket>,
-        /// The party has hung up: it needs no room, and stays only to settle control messages.
+        /// The party has hung up: it needs no reservation, and stays only to finish its control messages.
         hung_up: bool,
-        /// Its round trip to its home site, if a trunk to an earlier edge has measured it.
+        /// The caller's base RTT to its home site, if a trunk to an earlier edge has measured it.
         last_mile: Option<BaseRtt>,
         /// The video that it wants reserved.
         video: VideoRequest,
@@ -37,21 +37,21 @@ pub enum Up {
     Mail {
         /// Counts the tries, so that each goes to a different proxy.
         attempt: u8,
-        /// What is asked.
+        /// The request.
         request: mail::Request,
     },
     /// To a standby: "This sibling of yours is my edge. Tell me if it fails."
     Watch(RelayId),
 }
 
-/// From an edge.
+/// A message from an edge to a caller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Down {
     /// Where the call stands: the answer to [`Up::Attach`], and sent again whenever it changes.
     Status {
         /// The epoch of the latest `Attach`.
         epoch: Epoch,
-        /// Grows with each change, so that a status that was overtaken can be ignored.
+        /// Grows with each change, so that a reordered status can be ignored.
         revision: u32,
         /// The state.
         state: State,
@@ -62,39 +62,40 @@ pub enum Down {
     Detached,
     /// From the call's mailbox.
     Mail(mail::Reply),
-    /// "This sibling has more room: make it your first choice, and move there." Media is still carried meanwhile.
+    /// "This sibling has more free capacity: prefer it, and move there." Media is still carried meanwhile.
     Prefer(RelayId),
-    /// "When you can't be at home, be at this site: from here, or from your standby's, the other party is too far."
+    /// "Use this site as your fallback: from here, or from your standby's site, the other party is too far."
     FallbackSite(SiteId),
-    /// "You are away from home." So much of the caller's round trip is distance, and no queue.
+    /// "You are away from your home site." That part of the caller's RTT is propagation delay, and not a queue.
     Away {
-        /// The link between the two sites.
+        /// The base RTT of the link between the two sites.
         link: BaseRtt,
     },
-    /// "This relay is silent, or loses much": from a standby that was asked to [watch](Up::Watch) it, or from itself.
+    /// "This relay is silent or lossy." Sent by a standby that [watches](Up::Watch) it, or by the relay itself.
     Failing(RelayId),
 }
 
 /// Where a call stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum State {
-    /// The other party has not been found yet, room is being asked for, or this party has hung up.
+    /// The other party has not been found yet, a reservation is pending, or this party has hung up.
     Waiting,
     /// Media flows.
     Admitted {
-        /// What any edge can resume the call from.
+        /// Proof of admission, with which any edge can resume the call.
         ticket: Ticket,
         /// The sites that this party's media crosses, by name.
         path: Vec<String>,
-        /// Its backup.
+        /// The backup path, likewise.
         backup: Option<Vec<String>>,
         /// This party's video rate.
         video: VideoStatus,
         /// From this edge the other party is so far that little or nothing arrives in time.
         is_late: bool,
-        /// The link to the standby's site has no room for all who would flee there, so video should wait for its word.
+        /// The link to the standby's site lacks capacity for all who would fail over to it, so after a failover video
+        /// should wait for the new edge's status.
         is_fallback_site_narrow: bool,
-        /// From the edge to the other party and back, without queues.
+        /// The RTT from the edge to the other party, without queues.
         round_trip: Span,
     },
     /// The call was not admitted.
@@ -123,11 +124,11 @@ pub struct VideoStatus {
     pub reserved: VideoRate,
     /// What it may send now.
     pub allowed: AllowedVideo,
-    /// How many of its media packets this edge has found to be over that, and has dropped or sent as best effort.
+    /// How many of its media packets exceeded that rate at this edge, and were dropped or sent as best effort.
     pub over_rate: u32,
 }
 
-/// The video that a party may send now, and why it is no more.
+/// The video rate that a party may send now, and what limits it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AllowedVideo {
     /// The rate, which is never above the reservation.
@@ -164,11 +165,11 @@ pub enum Bottleneck {
 /// A token's expiry is the last moment to join. An admitted call may go on for a day after it.
 pub const LONGEST_CALL_S: u64 = 24 * 3_600;
 
-/// Beyond this round trip to an edge away from home, the move there is heard whatever is done, and any queue on the
-/// way makes packets late. So video waits until there is known to be room for it beside everyone's audio.
+/// The RTT above which a fallback site is far. Failover to it is always audible, and any queue makes packets late, so
+/// video waits until there is known to be capacity for it beside everyone's audio.
 pub const FAR_FALLBACK_SITE: Span = Span::from_millis(190);
 
-/// How long a [`Down::Failing`] holds. It is repeated in half of that while the trouble lasts.
+/// How long a [`Down::Failing`] is valid. It is repeated at half this interval while the failure lasts.
 pub const FAILING_FOR: Span = Span::from_secs(1);
 
 /// Why a call was not admitted, and when it is worth trying again.
@@ -184,7 +185,7 @@ pub struct Refusal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Reason {
-    /// There is no room for the call and its backup.
+    /// There is no capacity for the call and its backup.
     Capacity,
     /// No working path joins the two parties in time.
     Unreachable,
@@ -195,7 +196,7 @@ pub enum Reason {
 /// A caller's count of its own changes of edge or standby.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
-    /// Drawn at random when the caller starts. Counts of different lives can't be compared.
+    /// Drawn at random when the caller starts. Counts of different incarnations can't be compared.
     pub incarnation: u32,
     /// The count.
     pub moves: u32,

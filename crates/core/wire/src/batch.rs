@@ -2,7 +2,7 @@
 
 use crate::prefetch::{Pass, USUAL_PACKET};
 
-/// Byte strings end to end, each with a tag, in memory that is used again and again.
+/// Tagged byte strings, stored end to end in a reusable buffer.
 #[derive(Clone, Debug)]
 pub struct Batch<Tag> {
     bytes: Vec<u8>,
@@ -49,7 +49,7 @@ impl<Tag: Copy> Batch<Tag> {
         self.ends.is_empty()
     }
 
-    /// Asks for the memory that the next one will take.
+    /// Prefetches the memory that the next item will use.
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch_end(&self.bytes, USUAL_PACKET);
         pass.fetch_end(&self.ends, 1);

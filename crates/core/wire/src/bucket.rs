@@ -1,4 +1,4 @@
-//! Holding traffic to a rate.
+//! A token bucket, for policing and rate limits.
 
 use crate::{Instant, Rate, Span};
 

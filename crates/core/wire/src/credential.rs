@@ -67,7 +67,7 @@ impl Issuer {
         Self { key: EncodingKey::from_ed_der(der.as_ref()), public: PublicKey::of_signer(&signer) }
     }
 
-    /// The issuer that relays are to each other. It is listed nowhere: each works it out.
+    /// The issuer with which relays sign for the fleet's own calls. Each derives it, so it is not in the directory.
     pub fn of_fleet(fleet_secret: &Secret) -> Self {
         Self::new(&fleet_secret.derive(b"meshline issuer"))
     }

@@ -1,8 +1,8 @@
-//! Datagrams as a socket sees them.
+//! Datagram size limits, and the cleartext bits that give a datagram's purpose.
 
 use crate::MAX_HEADER;
 
-/// The largest UDP payload that Meshline sends. With IPv6 headers it leaves room for a tunnel in 1,500.
+/// The largest UDP payload that Meshline sends. With IPv6 and a tunnel's headers it still fits an MTU of 1,500.
 pub const MAX_DATAGRAM: usize = 1_400;
 
 /// The UDP payload that every path must carry: what an MTU of 1,200 leaves in IPv4. IPv6 guarantees more.
@@ -24,7 +24,7 @@ pub const IP_UDP_OVERHEAD: usize = 28;
 pub enum Purpose {
     /// To set up a trunk.
     Handshake = 0,
-    /// To carry frames, or to repair or acknowledge them.
+    /// To carry packets, or to repair or acknowledge them.
     Traffic = 1,
     /// Only to measure or to check liveness, or to answer such a datagram.
     Probe = 2,

@@ -1,4 +1,4 @@
-//! Who is in the fleet. Reading it from a file is the daemon's business.
+//! The directory: the fleet's sites, relays, links and keys. The daemon loads it from a file.
 
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -10,7 +10,7 @@ use crate::{CallId, CellId, Identity, PublicKey, Rate, RelayId, SiteId};
 /// How many edges a credential names at the home site, and then at each of its nearest neighbours.
 const EDGES_BY_SITE: [usize; 3] = [EDGES_AT_HOME, 2, 1];
 
-/// How many relays of its home site a credential names: those that weigh most for the call.
+/// How many relays of its home site a credential names: the first by rendezvous hashing of the call.
 pub const EDGES_AT_HOME: usize = 4;
 
 /// The sites, relays and capacities that all relays agree on.
@@ -20,7 +20,7 @@ pub struct Directory {
     pub sites: BTreeMap<SiteId, Site>,
     /// What each direction of a link can carry, unless `links` says otherwise.
     pub link_rate: Rate,
-    /// The exceptions, under (lower site, higher site).
+    /// The capacities that differ from `link_rate`, by (lower site, higher site).
     pub links: BTreeMap<(SiteId, SiteId), Rate>,
     /// What a byte costs on the links where that is not 1, under (lower site, higher site).
     pub prices: BTreeMap<(SiteId, SiteId), f64>,
@@ -44,7 +44,7 @@ pub struct Site {
     pub name: String,
     /// Degrees north and east, for the map.
     pub position: (f64, f64),
-    /// Where its callers turn when it is dark, best first.
+    /// Its fallback sites, where its callers go if it fails, best first.
     pub neighbours: Vec<SiteId>,
     /// How many of the first neighbours share its callers evenly.
     pub spread: u8,
@@ -57,15 +57,15 @@ pub struct Site {
 pub struct Member {
     /// The address that it advertises. Other relays use no other.
     pub address: SocketAddr,
-    /// A second one for clients, with the same ports.
+    /// A second address for clients, with the same ports.
     pub ipv6: Option<Ipv6Addr>,
-    /// Where, at either address, it takes clients over TCP.
+    /// Its TCP port for clients, at either address.
     pub tcp_port: Option<u16>,
     /// Its key for handshakes.
     pub exchange_key: PublicKey,
     /// Its key for link state.
     pub signing_key: PublicKey,
-    /// What it may send.
+    /// Its egress capacity.
     pub rate: Rate,
     /// How many packets a second it may send, if that runs out before `rate` does.
     pub packets: Option<u64>,
@@ -151,8 +151,8 @@ impl Directory {
         [home].into_iter().chain(self.fallback_sites(home, call)).take(EDGES_BY_SITE.len())
     }
 
-    /// Whether `relay` is one that a credential for `call` from `home` would name, or nearly: there is room
-    /// for sites to have doubled since it was minted.
+    /// Whether a credential for `call` from `home` could name `relay`, allowing for sites to have doubled in size since
+    /// it was minted.
     pub fn is_near(&self, home: SiteId, call: CallId, relay: RelayId) -> bool {
         /// Twice the most that a credential names at one site.
         const NEAREST: usize = 8;
@@ -237,7 +237,7 @@ pub struct EdgeHint {
     /// A second address, with the same ports.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ipv6: Option<Ipv6Addr>,
-    /// Where, at either address, it takes clients over TCP.
+    /// Its TCP port for clients, at either address.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tcp_port: Option<u16>,
     /// Its key for handshakes.

@@ -1,4 +1,4 @@
-//! Fallback sites: where a site's callers go while it is dark.
+//! Fallback sites: where a site's callers go when the whole site fails.
 //!
 //! The directory lists them, so the backend that mints a credential and every relay agree on a call's fallback
 //! relay without a message. The caller keeps a session there, and any gateway can deliver to it.
@@ -16,7 +16,7 @@ const WIDEST_SPREAD: usize = 8;
 /// They are spread only over sites that are within this much delay of the best.
 const NEARLY_AS_GOOD: Span = Span::from_millis(8);
 
-/// A way that is `n + 1` times narrower than it could be counts as `n * n` times this much longer.
+/// The penalty for low capacity: a site with `n + 1` times less than the best costs `n * n` times this in delay.
 const NARROW_WAY: Span = Span::from_millis(1);
 
 impl Directory {
@@ -36,7 +36,7 @@ impl Directory {
         self.fallback_sites(home, call).find_map(best_at)
     }
 
-    /// Fills in every site's neighbours: those that are near, by `delay`, and have room for its callers.
+    /// Chooses every site's neighbours: those that are near, by `delay`, and have capacity for its callers.
     pub fn choose_neighbours(&mut self, delay: impl Fn(SiteId, SiteId) -> Span) {
         for home in self.sites.keys().copied().collect::<Vec<_>>() {
             let ranked = self.rank_neighbours(home, &delay);

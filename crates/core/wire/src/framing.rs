@@ -4,19 +4,19 @@ use std::collections::VecDeque;
 
 use crate::{CallId, Instant, Malformed, Span};
 
-/// The longest datagram in a frame. Whatever is framed was made to fit in one packet of Ethernet.
+/// The longest datagram in a frame: one Ethernet MTU.
 const LONGEST_DATAGRAM: usize = 1_500;
 
 /// The bytes that give a frame's length.
 const PREFIX: usize = 2;
 
-/// Datagrams up to this long are taken for audio, acknowledgements and checks: 20 ms at 128 kbit/s, and headers.
+/// Datagrams up to this long count as audio, acknowledgements or checks: 20 ms at 128 kbit/s, and headers.
 const SHORT: usize = 400;
 
 /// A datagram that has waited this long is dropped. The other half of its lifetime is for the rest of its way.
 const LONGEST_WAIT: Span = Span(crate::LIFETIME.0 / 2);
 
-/// The most that waits for one connection: that long at 5 Mbit/s.
+/// The most bytes queued for one connection: `LONGEST_WAIT` at 5 Mbit/s.
 const MOST_WAITING_BYTES: usize = 128 << 10;
 
 /// What the kernel should hold unsent (`TCP_NOTSENT_LOWAT`), since audio can't overtake there: two long datagrams.
@@ -57,8 +57,8 @@ impl Deframer {
     }
 }
 
-/// Datagrams that wait for a connection to take them. TCP drops nothing and keeps order, so the dropping and the
-/// overtaking are done here: short datagrams go first, and none goes late. Length is all that encryption leaves to go by.
+/// The send queue of one TCP connection. TCP neither drops nor reorders, so this queue does: short datagrams go first,
+/// and late ones are dropped. Datagrams are encrypted, so their length is the only sign of their class.
 #[derive(Default)]
 pub struct SendQueue {
     /// Short frames, then long ones, each with when it was queued.
@@ -67,7 +67,7 @@ pub struct SendQueue {
 }
 
 impl SendQueue {
-    /// Adds a datagram that was sent at this time. If there is no room, the oldest long one makes way.
+    /// Queues a datagram that was `sent` at this time. If the queue is full, the oldest are dropped, long ones first.
     pub fn push(&mut self, sent: Instant, datagram: &[u8]) {
         let frame = [&(datagram.len() as u16).to_be_bytes(), datagram].concat();
         self.bytes += frame.len();

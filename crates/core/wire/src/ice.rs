@@ -94,7 +94,7 @@ impl IceKey {
 
     /// The credential for `claims`, with candidates at the `edges`, best first.
     pub fn mint(&self, claims: &IceClaims, edges: &[EdgeHint]) -> IceCredential {
-        /// That of a host candidate with the highest local preference (RFC 8445, section 5.1.2.1).
+        /// The priority of a host candidate with the highest local preference (RFC 8445, section 5.1.2.1).
         const BEST_PRIORITY: usize = 2_130_706_431;
         let udp = edges.iter().map(|edge| ("udp", edge.address, ""));
         let ipv6 =

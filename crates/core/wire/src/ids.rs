@@ -1,4 +1,4 @@
-//! Names for sites, relays, calls and their parties.
+//! Identifiers of sites, relays, calls and their parties.
 
 use std::fmt;
 
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct SiteId(pub u8);
 
 impl SiteId {
-    /// For tables with a row for each site.
+    /// The index into a table with an entry for each site.
     pub fn index(self) -> usize {
         self.0.into()
     }
@@ -52,7 +52,7 @@ impl CallId {
         (self.0 % u64::from(lanes.max(1))) as u8
     }
 
-    /// The call's place, from 0 to 99, in the queue to leave a congested link: the lowest go first.
+    /// The call's hash bucket for load shedding, from 0 to 99. The lowest leave a congested link first.
     pub fn hash_bucket(self) -> u8 {
         (((self.0 >> 32) * 100) >> 32) as u8
     }
@@ -74,7 +74,7 @@ impl fmt::Debug for CallId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Party {
-    /// The party whose edge asks for the call's room.
+    /// The party whose edge requests the call's reservation.
     A,
     /// The other one.
     B,
@@ -109,9 +109,9 @@ impl Leg {
 /// The relays that a caller is attached to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {
-    /// The one that it sends through.
+    /// The relay that the caller sends through.
     pub edge: RelayId,
-    /// The one that it will turn to. Either can deliver to it.
+    /// The relay that it will fail over to. Either can deliver to it.
     pub standby: Option<RelayId>,
 }
 
@@ -122,7 +122,7 @@ impl Location {
     }
 }
 
-/// Stirs two numbers into one that looks random (the finaliser of SplitMix64). Not for secrets.
+/// Hashes two numbers into one (the finaliser of SplitMix64). It is not cryptographic.
 pub fn mix(a: u64, b: u64) -> u64 {
     let mut x = a ^ b.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);

@@ -19,7 +19,7 @@ pub struct Secret(pub [u8; 32]);
 pub struct PublicKey(pub [u8; 32]);
 
 impl Secret {
-    /// A secret for one `purpose` that tells nothing of this one or of any other (HMAC-SHA-256).
+    /// Derives an independent secret for one `purpose` (HMAC-SHA-256).
     pub fn derive(&self, purpose: &[u8]) -> Self {
         let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), purpose);
         Self(tag.as_ref().try_into().expect("SHA-256 gives 32 bytes"))

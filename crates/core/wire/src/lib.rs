@@ -1,4 +1,4 @@
-//! The words that every other layer speaks: identifiers, units, formats and tokens.
+//! The types that all layers share: identifiers, units, wire formats and tokens.
 
 pub mod access;
 mod batch;
@@ -42,21 +42,21 @@ pub use video::{FrameDropper, VideoRate};
 /// No media packet is delivered later than this after it was sent.
 pub const LIFETIME: Span = Span::from_millis(400);
 
-/// A silence may be only a host that has stalled, until it has lasted this long. Stalls on a noisy one reach
-/// 150 ms, of which noticing takes 30. Frames avoid it at once, but nothing is done that is slow to undo.
+/// How long a silence must last before it is treated as a failure. Stalls on a noisy machine reach 150 ms, of which
+/// detection takes 30. Packets are rerouted at once, but nothing that is slow to undo happens before this.
 pub const STALL: Span = Span::from_millis(120);
 
-/// The oldest at which a packet can be counted on to be delivered. The rest may go on the error of its timestamp.
+/// The greatest age at which a packet is sure to be delivered. The rest of its lifetime covers timestamp error.
 pub const MAX_AGE: Span = Span(LIFETIME.0 - Span::from_millis(4).0);
 
-/// The longest path that carries video above the minimum rate. A frame of many packets needs the rest of its lifetime
-/// for jitter and for its own burst, and is lost if one of them is late.
+/// The highest path latency for video above the minimum rate. A frame of many packets needs the rest of its lifetime
+/// for jitter and for its own burst, and is lost if one packet is late.
 pub const VIDEO_AGE: Span = Span(LIFETIME.0 - Span::from_millis(25).0);
 
 /// Leads every encoded message, so that a fleet can be upgraded one relay at a time.
 const VERSION: u8 = 1;
 
-/// Bytes that are not what they claim to be.
+/// The error for bytes that can't be parsed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed message")]
 pub struct Malformed;

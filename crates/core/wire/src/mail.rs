@@ -2,13 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The largest fragment: it crosses the overlay in one frame. Longer messages are sent as several.
+/// The largest fragment that crosses the overlay in one packet. Longer messages are sent as several.
 pub const MAX_FRAGMENT: usize = 1_150;
 
 /// The most fragments in the answer to one fetch: two messages of the largest size, and a little more.
 pub const FETCH_LIMIT: usize = 32;
 
-/// What a party asks of its call's mailbox. Who asks is known from the token, not from the request.
+/// A party's request to its call's mailbox. The token, and not the request, identifies the party.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Store one of my fragments, unless it is there already.
@@ -17,7 +17,7 @@ pub enum Request {
     Fetch {
         /// The first number wanted.
         from: u64,
-        /// Which of the store's copies to read, counted from the nearest: only the asker can tell that one is damaged.
+        /// Which replica to read, counted from the nearest. Only the requester can tell that one is damaged.
         copy: u8,
     },
 }
@@ -34,12 +34,13 @@ impl Request {
     }
 }
 
-/// Who puts a fragment. A party that restarts without its state may find its last life's puts still on their way.
+/// Identifies the writer of a fragment. After a restart without state, puts of the party's previous incarnation may
+/// still be in flight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
-    /// The name of its line.
+    /// The ID of the writer's message stream.
     pub stream: u32,
-    /// The highest number that it believes earlier lines to have stored. It takes over from them only if that is so.
+    /// The highest number that it believes earlier streams have stored. It takes over only if that is right.
     pub after: u64,
 }
 
@@ -53,7 +54,7 @@ pub struct MessageFragment {
 }
 
 impl MessageFragment {
-    /// The end of its seal. It tells this fragment from one that an earlier life of its sender put under the same number.
+    /// The fragment's last four bytes. They tell it from an earlier incarnation's fragment with the same number.
     pub fn stamp(&self) -> u32 {
         self.body.last_chunk().copied().map_or(0, u32::from_le_bytes)
     }
@@ -81,7 +82,7 @@ pub enum Reply {
         highest: u64,
         /// The fragment `from` was stored, and is gone because its retention ran out.
         expired: bool,
-        /// The highest number that the asker itself has stored, or 0: it may have forgotten.
+        /// The highest number that the requester itself has stored, or 0. It may have forgotten after a restart.
         own_highest: u64,
         /// The fragment `from` is part of this answer, so if it has not come it was lost on the way.
         found: bool,
@@ -103,7 +104,7 @@ pub enum Rejection {
     /// Another fragment with this number is there.
     #[error("a different fragment with this number is stored")]
     Conflict,
-    /// Another line has stored more than this claim allows for, so it will never be granted.
+    /// Another stream has stored beyond this claim's `after`, so the claim will never be granted.
     #[error("another life of this party has stored fragments since")]
     Overtaken(Claim),
 }

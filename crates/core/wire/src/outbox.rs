@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use crate::Batch;
 use crate::prefetch::Pass;
 
-/// Which of a relay's ports a datagram leaves from: the one that it listens on, or a spare.
+/// The UDP source port of a relay's datagram: its listening port, or an alternate one.
 ///
-/// Routers choose among parallel routes by a hash of addresses and ports (ECMP), so another port is another
-/// chance of a route that works. Spare ports only send. A shell that has none uses its listening port for all.
+/// Routers choose among parallel routes by a hash of addresses and ports (ECMP), so another port may get a working
+/// route. Alternate ports only send. A runtime that has none uses its listening port for all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SourcePort(pub u8);
 
@@ -16,7 +16,7 @@ impl SourcePort {
     /// The port in the directory.
     pub const LISTENING: Self = Self(0);
 
-    /// The spares are numbered from 1 to this. With half of all routes dead, one trunk in 256 finds no port.
+    /// Alternate ports are numbered from 1 to this. With half of all routes dead, one trunk in 256 finds no port.
     pub const SPARES: u8 = 7;
 }
 
@@ -70,7 +70,7 @@ impl Outbox {
         self.0.is_empty()
     }
 
-    /// Asks for the memory that the next one will take.
+    /// Prefetches the memory that the next datagram will use.
     pub fn prefetch(&self, pass: Pass) {
         self.0.prefetch(pass);
     }

@@ -1,4 +1,4 @@
-//! The header that lets a packet cross the overlay with no state on the way.
+//! The overlay's packet header. It holds a source route, so transit relays need no state for a call.
 //!
 //! ```text
 //! flags(1) lengths(1) path(1..7) backup(0..7) address
@@ -30,7 +30,7 @@ impl Kind {
         [Self::Audio, Self::Video, Self::Control, Self::Signal].get(usize::from(byte)).copied()
     }
 
-    /// The class in which it travels, unless there is reason for a lower one.
+    /// The default traffic class of this kind.
     pub fn class(self) -> TrafficClass {
         match self {
             Self::Audio => TrafficClass::Audio,
@@ -46,14 +46,14 @@ impl Kind {
     }
 }
 
-/// Who takes a packet at the last site of its path.
+/// A packet's destination at the last site of its path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Address {
     /// A caller, through its edge or else its standby.
     Caller(Leg, Location),
     /// The relay with this number.
     Relay(u8),
-    /// Whichever live relay weighs most for this key.
+    /// The live relay that rendezvous hashing picks for this key.
     Role(u64),
 }
 
@@ -66,17 +66,17 @@ pub struct Header {
     pub to: Address,
     /// The sites still to be crossed, starting with the one where the packet is now.
     pub path: Path,
-    /// The call's backup, while the packet is still at the site where the two part.
+    /// The call's backup path. It is carried only at the site where the two paths diverge.
     pub backup: Option<Path>,
     /// Its priority at a bottleneck.
     pub class: TrafficClass,
-    /// How often it was sent round a failure. The limit of three is what rules out loops.
+    /// How many times fast reroute has sent it round a failure. The limit of three prevents loops.
     pub detours: u8,
-    /// It is the link state that relays share, and is counted as such.
+    /// The packet carries link state, and is counted as such.
     pub link_state: bool,
 }
 
-/// In the byte of the lengths.
+/// The flag for `link_state`, in the lengths byte.
 const LINK_STATE: u8 = 1 << 3;
 
 impl Header {

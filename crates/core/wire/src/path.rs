@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Malformed, SiteId};
 
-/// A few sites in order. It is small enough to copy, and to write in every frame.
+/// A sequence of sites. It is small enough to copy, and to write in every packet.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "Vec<SiteId>", into = "Vec<SiteId>")]
 pub struct Path {
@@ -89,7 +89,7 @@ impl fmt::Debug for Path {
 pub struct Route {
     /// The path in use.
     pub primary: Path,
-    /// A disjoint path on which room is held; a call without one is unprotected.
+    /// A disjoint path with reserved bandwidth. A call without one is unprotected.
     pub backup: Option<Path>,
 }
 

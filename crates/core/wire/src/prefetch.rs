@@ -1,15 +1,14 @@
-//! Asking the processor for memory before it is needed.
+//! CPU cache prefetching for the packet path.
 //!
-//! Among thousands of callers, each one's state has left the cache by its next packet, and waiting for it piece
-//! by piece takes most of the packet's time. So it is asked for ahead, for a batch of callers at once, in passes:
-//! each pass follows one more pointer than the last. Nothing here can change a result.
-//! See journal/waiting-for-memory.md.
+//! With thousands of callers, each one's state has left the cache by its next packet, and cache misses take most of a
+//! packet's time. The state is therefore prefetched for a batch of callers, in passes: each pass follows one more
+//! pointer than the last. Prefetching never changes a result. See journal/waiting-for-memory.md.
 
 use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
 
-/// So many callers' state fits in the nearest cache. Twelve were slower, and so was one.
+/// How many callers are prefetched together. Their state fits in the L1 cache; twelve were slower, as was one.
 pub const BATCH: usize = 6;
 
 /// The bytes of an audio packet, with its seal and headers.
@@ -17,7 +16,7 @@ pub const USUAL_PACKET: usize = 128;
 
 const CACHE_LINE: usize = 64;
 
-/// Which way the next packet goes, since each needs a key of its own.
+/// The direction of the next packet. Each direction has its own key to prefetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Way {
     /// It will be received.
@@ -26,7 +25,7 @@ pub enum Way {
     Out,
 }
 
-/// One pass over a batch. It asks for what lies a given number of pointers away.
+/// One pass over a batch. It prefetches what lies a given number of pointers away.
 #[derive(Clone, Copy, Debug)]
 pub struct Pass {
     /// What the memory is wanted for.
@@ -40,18 +39,18 @@ impl Pass {
         (0..pointers).map(move |pointers| Self { way, pointers })
     }
 
-    /// Asks for `value`. A later pass may read it, and goes on from there.
+    /// Prefetches `value` if this pass ends here. Otherwise returns the pass for what `value` points to.
     pub fn follow<T: ?Sized>(self, value: &T) -> Option<Self> {
         self.fetch(value);
         Some(Self { pointers: self.pointers.checked_sub(1)?, ..self })
     }
 
-    /// Asks for a `value` that leads no further.
+    /// Prefetches a `value` whose pointers are not followed.
     pub fn fetch<T: ?Sized>(self, value: &T) {
         self.lines(std::ptr::from_ref(value).addr(), size_of_val(value));
     }
 
-    /// Asks for the last of `items`, and for the room that so many `more` would take.
+    /// Prefetches the last of `items`, and the space for so many `more`.
     pub fn fetch_end<T>(self, items: &[T], more: usize) {
         let last = &items[items.len().saturating_sub(1)..];
         self.lines(last.as_ptr().addr(), (last.len() + more) * size_of::<T>());
@@ -64,7 +63,7 @@ impl Pass {
         self.fetch_end(if back.is_empty() { front } else { back }, more);
     }
 
-    /// Whether this is the pass that asks for what it is given.
+    /// Whether this pass prefetches at the current depth.
     pub fn is_here(self) -> bool {
         self.pointers == 0
     }

@@ -7,7 +7,7 @@ use crate::{Instant, Span};
 /// When a packet was sent, by this machine's clock. Each hop adds its own error, as in NTP's root distance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timestamp {
-    /// The best estimate. Queues and repair go by it, so that an unsure hop does not make relays drop what is in time.
+    /// The best estimate. Queues and repair use it, so that a large error does not make relays drop timely packets.
     pub at: Instant,
     /// How much earlier it can have been.
     pub error: Span,
@@ -27,7 +27,7 @@ impl From<Instant> for Timestamp {
     }
 }
 
-/// A path's round trip with empty queues, as far as it is known. Only this is taken to be equally long both ways.
+/// A path's RTT with empty queues, as far as it is known. Only this part of an RTT is assumed to be symmetric.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BaseRtt {
     /// The shortest round trip that was measured.
@@ -42,18 +42,18 @@ impl BaseRtt {
         Self { shortest, error: shortest }
     }
 
-    /// The part that is surely no queue.
+    /// The part that is certainly not queueing delay.
     pub fn proven(self) -> Span {
         self.shortest - self.error
     }
 
-    /// What is left of it once a round trip of `rtt` has been seen. All that is missing may have come off one way.
+    /// This base RTT after a sample of `rtt`. Any decrease adds to the error, since it may all be in one direction.
     pub fn at_most(self, rtt: Span) -> Self {
         let shortest = self.shortest.min(rtt);
         Self { shortest, error: (self.error + (self.shortest - shortest)).min(shortest) }
     }
 
-    /// What two measurements of one path show together.
+    /// Combines two measurements of one path.
     pub fn merge(self, other: Self) -> Self {
         let (one, other) = (self.at_most(other.shortest), other.at_most(self.shortest));
         Self { error: one.error.min(other.error), ..one }
@@ -63,7 +63,7 @@ impl BaseRtt {
 impl std::ops::Add for BaseRtt {
     type Output = Self;
 
-    /// That of one path followed by the other.
+    /// The base RTT of two paths in series.
     fn add(self, other: Self) -> Self {
         Self { shortest: self.shortest + other.shortest, error: self.error + other.error }
     }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CallId, CellId, Leg, Party, PublicKey, SiteId, VideoRate};
 
-/// The longest token, so that a caller's hello with its cookie fits [`crate::BASE_DATAGRAM`]. A handshake is never
-/// split: an edge would have to keep halves for anyone. This leaves about 600 bytes for a call's name.
+/// The longest token, so that a caller's hello with its cookie fits [`crate::BASE_DATAGRAM`]. A hello is never
+/// fragmented, since an edge would have to buffer fragments for anyone. This leaves about 600 bytes for a call's name.
 pub const MAX_TOKEN: usize = 1_100;
 
 /// The body of a token (a JWT, signed with EdDSA).
@@ -24,7 +24,7 @@ pub struct Claims {
     pub home: SiteId,
     /// The other party's.
     pub peer_home: SiteId,
-    /// The cell that stores the call's control messages. It is named, so that new cells strand nothing.
+    /// The cell that stores the call's control messages. The token names it, so that adding cells moves no call.
     pub cell: Option<CellId>,
 }
 
@@ -42,7 +42,7 @@ impl Claims {
         issuers.iter().find_map(|key| read(key).ok()).map(|token| token.claims).ok_or(TokenError)
     }
 
-    /// What a token says, unverified: for its holder, who has no issuer's key and no reason to doubt it.
+    /// Reads a token's claims without verifying them. For its holder, who has no issuer's key.
     pub fn peek(token: &str) -> Result<Self, TokenError> {
         jsonwebtoken::dangerous::insecure_decode(token).map(|token| token.claims).map_err(|_| TokenError)
     }
@@ -53,7 +53,7 @@ impl Claims {
     }
 }
 
-/// Why a token was not honoured.
+/// The token is malformed, or no listed issuer signed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the token is malformed, or was not signed by an issuer in the directory")]
 pub struct TokenError;

@@ -14,7 +14,7 @@ pub enum TrafficClass {
     Video,
     /// Retransmissions, parity and failover copies of video, and video that has no reservation where it is.
     VideoProtection,
-    /// Whatever nothing was promised for.
+    /// Traffic with no guarantee.
     BestEffort,
 }
 

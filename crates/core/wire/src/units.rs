@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// A reading of one machine's monotonic clock, in microseconds from an origin of the shell's choosing.
+/// A reading of one machine's monotonic clock, in microseconds from an origin that the runtime chooses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Instant(pub u64);
 

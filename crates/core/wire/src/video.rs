@@ -16,7 +16,7 @@ const AUDIO_PACKETS: u64 = 50;
 /// What each kbit/s of payload costs on the wire, in bit/s: about 103 bytes of headers on each 1,200.
 const WIRE_BITS_PER_KBIT: u64 = 1_086;
 
-/// The headers of the short packet that ends each of 30 frames a second.
+/// The header overhead of the short packet that ends each video frame, at 30 frames a second.
 const FRAME_ENDS: Rate = Rate::from_kbps(25);
 const FRAME_END_PACKETS: u64 = 15;
 
@@ -74,7 +74,7 @@ impl VideoRate {
     }
 }
 
-/// Applies one decision to all the packets of a video frame, since part of one shows nobody a picture.
+/// Passes or drops all the packets of a video frame together, since part of a frame can't be shown.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FrameDropper(Option<(Instant, bool)>);
 
@@ -82,9 +82,10 @@ impl FrameDropper {
     /// Packets made this close together are of one frame. Frames are at least three times as far apart.
     pub const SAME_FRAME: Span = Span::from_millis(5);
 
-    /// Whether a packet that was `made` then passes: as its frame's first did, or else if there `is_room`.
-    pub fn passes(&mut self, made: Instant, is_room: bool) -> bool {
+    /// Whether a packet `made` at this time passes. A frame's first packet passes if `has_capacity`; the rest follow
+    /// it.
+    pub fn passes(&mut self, made: Instant, has_capacity: bool) -> bool {
         self.0.take_if(|(first, _)| made.0.abs_diff(first.0) > Self::SAME_FRAME.0);
-        self.0.get_or_insert((made, is_room)).1
+        self.0.get_or_insert((made, has_capacity)).1
     }
 }

@@ -1,11 +1,12 @@
-//! Hellos that wait to be answered: whose turn it is, and when.
+//! The queue of hellos that wait for a key exchange, with rate limits against handshake floods.
 //!
-//! They are worked off at a pace that leaves time for media. The newest goes first: in a crowd, those that have
-//! waited longest are the ones whose senders have given up.
+//! Hellos are answered at a rate that leaves CPU time for media. The newest goes first (LIFO), because under overload
+//! the senders of the oldest have probably given up.
 //!
-//! A crowd and a flood send the same hellos, but a crowd takes up its offers. So each answer is a debt, which is
-//! forgiven when its offer is taken up and otherwise paid off slowly. A flood soon reaches the limit of its credit,
-//! and from then on takes little time. Hellos that are likelier to be honest go first, and have more credit.
+//! An attacker's hellos look like those of real callers, but real callers complete their handshakes. Each answer
+//! therefore adds a debt, which is cancelled if the handshake completes and otherwise decays slowly. A flood soon
+//! reaches its credit limit, and then costs little CPU. Hellos that are more likely to be honest have a higher priority
+//! (rank) and more credit.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
@@ -14,27 +15,28 @@ use wire::{Instant, RelayId, Span};
 
 /// The time allowed for each hello: 4,000 a second, which is about all that a core can answer.
 const PACE: Span = Span::from_micros(250);
-/// A machine that is behind may have far less than a core. It answers one hello in each turn, at most.
+/// The time per hello on a machine with a backlog, which may have far less than a core: at most one per turn.
 const PACE_WHEN_BEHIND: Span = Span::from_millis(6);
-/// At most so many are answered in one go.
+/// The most hellos answered in one batch.
 const BATCH: u64 = 4;
-/// The time in which one fruitless answer is paid off: 500 a second, which is under a fifth of a core.
-const PACE_IN_VAIN: Span = Span::from_millis(2);
-/// How many answers may be owed when a hello of each rank is served. Each has a quarter of a second's more than
-/// the next, so a crowd from no further away keeps the full pace while a flood of a lower rank goes on.
+/// The time per handshake that is never completed: 500 a second, which is under a fifth of a core.
+const PACE_IF_INCOMPLETE: Span = Span::from_millis(2);
+/// The credit limit of each rank, in incomplete handshakes. Adjacent ranks differ by a quarter of a second of answers,
+/// so that callers within that RTT keep the full rate during a flood of a lower rank.
 const CREDIT: [u64; 4] = [5_120, 4_096, 3_072, 2_048];
-/// So many may wait in each rank, of relays and of callers, and for so long. By then they have been repeated.
+/// Queue length per rank, for relays and for callers.
 const QUEUE: [usize; 2] = [1_024, 4_096];
-const PATIENCE: Span = Span::from_secs(1);
-/// A network that has this many waiting is served after the others, so that its flood shuts nobody out.
+/// The longest that a hello may wait. By then its sender has retransmitted it.
+const QUEUE_TIMEOUT: Span = Span::from_secs(1);
+/// Hellos from a network that has this many waiting get a lower rank, so that one flood cannot block others.
 const FAIR_SHARE: usize = 8;
 
 /// Where a hello came from.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Source {
-    /// What one host can claim: an IPv4 address, or the /64 of an IPv6 one.
+    /// The addresses that one host can use: an IPv4 address, or the /64 of an IPv6 one.
     network: u64,
-    /// It bore a cookie, so its address is not forged.
+    /// The hello carried a valid cookie, so its address is not spoofed.
     pub is_proven: bool,
 }
 
@@ -59,32 +61,33 @@ pub struct PendingHello {
 
 #[derive(Default)]
 pub struct AcceptQueue {
-    /// Proven and then unproven; of each, within its share and then beyond; of each, relays and callers.
+    /// Four ranks: proven address before unproven, then within fair share before beyond it. Each has one queue for
+    /// relays and one for callers.
     ranks: [[VecDeque<PendingHello>; 2]; CREDIT.len()],
     waiting: BTreeMap<Source, usize>,
-    /// Whose turn it is, so that neither relays nor callers can starve the other.
+    /// Alternates between relays and callers, so that neither can starve the other.
     turn: usize,
     busy_until: Instant,
-    /// When the answers that are owed will have been paid off.
+    /// When the debt of incomplete handshakes will have decayed to zero.
     in_debt_until: Instant,
     overrun_until: Instant,
 }
 
 impl AcceptQueue {
-    /// Whether hellos have lately been turned away.
+    /// Whether hellos have recently been dropped from the queue.
     pub fn is_overrun(&self, now: Instant) -> bool {
         now < self.overrun_until
     }
 
-    /// Whether another hello from `source` would be more than its share.
-    pub fn is_crowding(&self, source: Source) -> bool {
+    /// Whether another hello from `source` would exceed its fair share.
+    pub fn is_over_share(&self, source: Source) -> bool {
         self.waiting.get(&source).is_some_and(|&waiting| waiting >= FAIR_SHARE)
     }
 
-    /// Queues a hello. An older one may have to make way for it.
+    /// Queues a hello. If its queue is full, the oldest one there is dropped.
     pub fn enter(&mut self, pending_hello: PendingHello, turned_away: &mut u64) {
         let rank = 2 * usize::from(!pending_hello.source.is_proven)
-            + usize::from(self.is_crowding(pending_hello.source));
+            + usize::from(self.is_over_share(pending_hello.source));
         let kind = usize::from(pending_hello.relay.is_none());
         if self.ranks[rank][kind].len() == QUEUE[kind] {
             self.turn_away(pending_hello.at, (rank, kind), turned_away);
@@ -95,7 +98,7 @@ impl AcceptQueue {
 
     /// When the next hello may be answered.
     pub fn deadline(&self) -> Instant {
-        let when = |rank: usize| self.busy_until.max(self.in_debt_until - PACE_IN_VAIN * CREDIT[rank]);
+        let when = |rank: usize| self.busy_until.max(self.in_debt_until - PACE_IF_INCOMPLETE * CREDIT[rank]);
         self.first_rank().map_or(Instant::NEVER, when)
     }
 
@@ -105,7 +108,7 @@ impl AcceptQueue {
             return None;
         }
         for (rank, kind) in (0..CREDIT.len()).flat_map(|rank| [(rank, 0), (rank, 1)]) {
-            while self.ranks[rank][kind].front().is_some_and(|oldest| now - oldest.at > PATIENCE) {
+            while self.ranks[rank][kind].front().is_some_and(|oldest| now - oldest.at > QUEUE_TIMEOUT) {
                 self.turn_away(now, (rank, kind), turned_away);
             }
         }
@@ -116,11 +119,11 @@ impl AcceptQueue {
         Some(pending_hello)
     }
 
-    /// Notes that a hello has cost a key exchange, on a machine that may be behind with its work.
+    /// Charges for one key exchange. `is_behind` says that this machine has a backlog.
     pub fn charge(&mut self, now: Instant, is_behind: bool) {
         let pace = if is_behind { PACE_WHEN_BEHIND } else { PACE };
         self.busy_until = self.busy_until.max(now - PACE * (BATCH - 1)) + pace;
-        self.in_debt_until = self.in_debt_until.max(now) + PACE_IN_VAIN;
+        self.in_debt_until = self.in_debt_until.max(now) + PACE_IF_INCOMPLETE;
     }
 
     /// Answers nothing before `until`.
@@ -128,9 +131,9 @@ impl AcceptQueue {
         self.busy_until = self.busy_until.max(until);
     }
 
-    /// Notes that an offer was taken up.
+    /// Cancels the debt of one answer, because its handshake has completed.
     pub fn forgive(&mut self) {
-        self.in_debt_until = self.in_debt_until - PACE_IN_VAIN;
+        self.in_debt_until = self.in_debt_until - PACE_IF_INCOMPLETE;
     }
 
     fn first_rank(&self) -> Option<usize> {
@@ -143,7 +146,7 @@ impl AcceptQueue {
     fn turn_away(&mut self, now: Instant, (rank, kind): (usize, usize), turned_away: &mut u64) {
         if let Some(oldest) = self.ranks[rank][kind].pop_front() {
             self.count_out(oldest.source);
-            self.overrun_until = now + PATIENCE;
+            self.overrun_until = now + QUEUE_TIMEOUT;
             *turned_away += 1;
         }
     }

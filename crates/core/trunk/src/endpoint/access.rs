@@ -11,7 +11,7 @@ use crate::session::{Session, Side};
 use crate::{AccessId, Peer};
 
 impl Endpoint {
-    /// Opens a caller's trunk to the edge that has this `key`. The `greeting` is at most [`wire::MAX_TOKEN`].
+    /// Opens a caller's trunk to the edge with this `key`. The `greeting` is at most [`wire::MAX_TOKEN`] bytes.
     pub fn dial(&mut self, now: Instant, to: SocketAddr, key: PublicKey, greeting: &[u8]) -> AccessId {
         let id = self.trunks.insert_access(|peer| Trunk::new(now, peer, Side::Caller, Some((to, key))));
         self.trunks[id.slot].dial = Some(Box::new(Dial::with_greeting(greeting)));
@@ -27,27 +27,27 @@ impl Endpoint {
         }
     }
 
-    /// The most video that the way to `id` has been found to carry beside audio, if there is such a limit.
+    /// The most video that the last mile to `id` carries beside audio, if a limit has been found.
     pub fn video_limit(&self, id: AccessId) -> Option<VideoRate> {
         self.last_mile(id)?.video_limit()
     }
 
-    /// Whether the way to `id` has been found to carry less than it is offered, or is being tested for that.
+    /// Whether the last mile to `id` has been found to carry less than is offered, or is being tested for that.
     pub fn is_last_mile_limited(&self, id: AccessId) -> bool {
         self.last_mile(id).is_some_and(LastMile::is_limited)
     }
 
-    /// Takes no loss for a last mile's limit `until` then, because the edge itself is known to be lossy.
+    /// Until `until`, loss does not count as last-mile congestion, because the edge itself is known to be lossy.
     pub fn excuse_loss(&mut self, until: Instant) {
         self.loss_excused_until = until;
     }
 
-    /// Whether any video waits for room on the way to `id`.
+    /// Whether any video is queued for the last mile to `id`.
     pub fn is_video_waiting(&self, id: AccessId) -> bool {
         self.last_mile(id).is_some_and(LastMile::is_backlogged)
     }
 
-    /// Has a caller's trunk `to` a new edge go on from what was learned of the uplink on the trunk `from` the old one.
+    /// Moves a caller's uplink estimate and queue `from` the trunk to its old edge `to` the trunk to its new one.
     pub fn hand_over_uplink(&mut self, now: Instant, from: AccessId, to: AccessId) {
         let uplink = self.access_session(from).and_then(Session::take_last_mile);
         if let Some((uplink, session)) = uplink.zip(self.access_session(to)) {
@@ -64,7 +64,7 @@ impl Endpoint {
         self.trunks[slot].session.as_mut()
     }
 
-    /// Welcomes a caller that [`Event::Greeted`] announced.
+    /// Welcomes a caller that [`Event::Greeted`](crate::Event::Greeted) announced.
     pub fn accept(&mut self, now: Instant, id: AccessId) {
         self.now = now;
         if let Some(session) = self.trunk(Peer::Access(id)).and_then(|trunk| trunk.offer) {
@@ -72,17 +72,17 @@ impl Endpoint {
         }
     }
 
-    /// An identifier that no trunk will share, for a caller that the owner reaches without one.
+    /// Reserves an identifier for a caller that has no trunk, such as a WebRTC client.
     pub fn reserve(&mut self) -> AccessId {
         self.trunks.reserve()
     }
 
-    /// Gives back, once, what [`Self::reserve`] gave.
+    /// Releases an identifier from [`Self::reserve`]. Call it only once for each.
     pub fn release(&mut self, id: AccessId) {
         self.trunks.release(id);
     }
 
-    /// Ends an access trunk. What it has been given to send still goes at the next advance.
+    /// Closes an access trunk. Payloads that it has already accepted are still sent at the next advance.
     pub fn close(&mut self, id: AccessId) {
         let Some(slot) = self.trunks.find(Peer::Access(id)) else { return };
         let trunk = &mut self.trunks[slot];

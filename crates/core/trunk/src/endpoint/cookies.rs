@@ -1,20 +1,20 @@
-//! Telling a real address from a forged one, with no key exchange and no memory.
+//! Stateless cookies, which prove that a hello's source address is not spoofed (like TCP's SYN cookies).
 //!
-//! While hellos are being turned away, their senders are given a cookie, which only one who is really at that
-//! address can repeat. It is not a condition of entry, only a better place in the queue: a crowd that can be
-//! served anyway loses no round trip, and one who knows nothing of cookies is served as before.
+//! While the accept queue overflows, the sender of a hello gets a cookie, which it can echo only if it really receives
+//! at that address. A cookie is optional and only raises the hello's priority. Callers that can be served anyway
+//! therefore lose no round trip, and those that ignore cookies are still served.
 
 use std::net::SocketAddr;
 
 use wire::{Bucket, Instant, Rate, Secret, Span};
 
-/// Cookies change so often. One that has just lapsed is replaced like a missing one.
+/// How often cookies change. An expired cookie is replaced like a missing one.
 const LIFETIME: Span = Span::from_secs(60);
 
-/// At most 50,000 are given a second, which takes about a fifth of a core; and apart from those, to networks that
-/// crowd the queue, as many as could be answered. Each counts as a byte.
+/// Rate limits, with each cookie counted as one byte: 50,000 a second (about a fifth of a core), and a separate 4,000 a
+/// second for networks that are over their fair share of the accept queue.
 const RATES: [Rate; 2] = [Rate::from_kbps(50 * 8), Rate::from_kbps(4 * 8)];
-/// Enough for a crowd that fills the queue at one stroke.
+/// The depth of the rate limits: enough for a burst of callers that fills the accept queue at once.
 const BURST: Span = Span::from_millis(100);
 
 pub struct Cookies {
@@ -33,9 +33,9 @@ impl Cookies {
         u64::from_le_bytes(*tag.0.first_chunk().expect("a secret has 32 bytes"))
     }
 
-    /// Whether another may be sent now, to a network that `is_crowding` or to one that is not.
-    pub fn may_give(&mut self, now: Instant, is_crowding: bool) -> bool {
-        let which = usize::from(is_crowding);
+    /// Whether the rate limit allows another cookie now. Networks over their fair share have a separate limit.
+    pub fn may_give(&mut self, now: Instant, is_over_share: bool) -> bool {
+        let which = usize::from(is_over_share);
         self.rate_limits[which].take(now, 1, RATES[which], BURST)
     }
 }

@@ -1,4 +1,4 @@
-//! The side of a handshake that says hello.
+//! The handshake initiator: sends hellos, and retransmits them with exponential backoff.
 
 use wire::{BASE_DATAGRAM, Instant, Outbox, SourcePort, Span};
 
@@ -9,9 +9,9 @@ use crate::noise::{Initiator, Terms};
 use crate::path::nth_try;
 use crate::session::{Session, Side};
 
-/// The wait before a hello is repeated, which doubles. Most round trips are shorter.
+/// The initial retransmission timeout of a hello, which then doubles. Most RTTs are shorter.
 const FIRST_WAIT: Span = Span::from_millis(150);
-/// The least wait when the peer is known to be there.
+/// The least wait between hellos when the peer is known to be alive.
 const HURRIED_WAIT: Span = Span::from_millis(50);
 
 /// A handshake under way.
@@ -26,7 +26,7 @@ pub struct Dial {
     pub attempt: Option<Attempt>,
 }
 
-/// One hello, which is repeated as it is so that a late welcome still fits.
+/// One hello. It is retransmitted unchanged, so that a late welcome still matches it.
 pub struct Attempt {
     pub session: u32,
     began: Instant,
@@ -36,7 +36,7 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    /// The hello, behind its cookie if there is one and there is room for it.
+    /// The hello, prefixed with its cookie if there is one and both fit in a datagram.
     fn datagram(&self) -> Vec<u8> {
         let again = self.cookie.map(|it| [&Opening::Again(it).write(self.session)[..], &self.hello].concat());
         again.filter(|again| again.len() <= BASE_DATAGRAM).unwrap_or_else(|| self.hello.clone())
@@ -48,14 +48,14 @@ impl Dial {
         Self { greeting: greeting.to_vec(), ..Self::default() }
     }
 
-    /// Cuts the backoff short, since the peer has shown signs of life.
+    /// Shortens the backoff, because the peer has been heard from.
     pub fn hurry(&mut self) {
         self.next = self.next.min(self.last + HURRIED_WAIT);
     }
 }
 
-/// The longest wait between hellos, and how long one hello is repeated. A caller is in more of a hurry,
-/// but its hello may have to queue behind thousands of others.
+/// The longest wait between hellos, and how long the same hello is retransmitted. A caller retries more often, and
+/// keeps its hello for longer because that may be queued behind thousands of others.
 fn pace(side: Side, idle_probe: Span) -> (Span, Span) {
     match side {
         Side::Caller => (Span::from_millis(500), Span::from_secs(3)),
@@ -82,7 +82,7 @@ impl Endpoint {
             self.sessions.remove(&stale.session);
         }
         if dial.attempt.is_none() {
-            let session = std::iter::repeat_with(|| u32::from_le_bytes(self.dice.bytes()))
+            let session = std::iter::repeat_with(|| u32::from_le_bytes(self.rng.bytes()))
                 .find(|id| !self.sessions.contains_key(id) && !self.responder.has_offered(*id))
                 .expect("the search is endless");
             let terms = Terms {
@@ -90,7 +90,7 @@ impl Endpoint {
                 hello: Opening::Hello(self.relay.as_ref().map(|relay| relay.me)),
                 own: self.relay.as_ref().map(|relay| &relay.secret),
                 peer: Some(&key),
-                ephemeral: wire::Secret(self.dice.bytes()),
+                ephemeral: wire::Secret(self.rng.bytes()),
             };
             if let Some((initiator, hello)) =
                 terms.initiate(if relay.is_some() { &base_rtt } else { &dial.greeting })
@@ -100,7 +100,7 @@ impl Endpoint {
             }
         }
         if let Some(attempt) = &dial.attempt {
-            // A cookie holds for one port, and shows that it works.
+            // A cookie is valid for one source port and shows that the port works, so no others are tried.
             let may_search = relay.is_some() && attempt.cookie.is_none();
             let port = if may_search { nth_try(dial.tries) } else { SourcePort::LISTENING };
             out.push_from(port, address, &attempt.datagram());
@@ -132,7 +132,7 @@ impl Endpoint {
         self.install(now, slot, session.welcomed(now, began));
     }
 
-    /// Takes a cookie for the hello of session `id`. A forged one only leaves that hello where it was in the queue.
+    /// Handles a cookie for the hello of session `id`. A forged one is harmless: the hello keeps its low priority.
     pub(super) fn handle_cookie(&mut self, now: Instant, id: u32, cookie: u64) {
         let counters = &mut self.shared.counters;
         let Some(&slot) = self.sessions.get(&id) else { return counters.strangers += 1 };
@@ -144,7 +144,7 @@ impl Endpoint {
         self.schedule(now, slot);
     }
 
-    /// Takes word, which anyone could have sent, that the peer does not know session `id`.
+    /// Handles an unauthenticated notice that the peer does not know session `id`.
     pub(super) fn handle_unknown(&mut self, now: Instant, id: u32, number: u32) {
         let Some(&slot) = self.sessions.get(&id) else { return self.shared.counters.strangers += 1 };
         let trunk = &mut self.trunks[slot];

@@ -1,4 +1,4 @@
-//! The trunks between relays, which follow the directory.
+//! Keeps the trunks between relays in step with the directory.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,10 +9,10 @@ use super::{Endpoint, Trunk};
 use crate::session::{Side, WIDEST_MARGIN};
 use crate::{Event, Health, Peer};
 
-/// Two key frames that come together, with their headers. They take 25 ms to cross a link of 20 Mbit/s.
+/// The burst to allow for: two simultaneous key frames with headers. It takes 25 ms on a link of 20 Mbit/s.
 const BURST_BITS: u64 = 500_000;
 
-/// What a relay has and a caller has not.
+/// The state that only a relay's endpoint has: its identity and the directory.
 pub(super) struct Membership {
     pub(super) me: RelayId,
     pub(super) secret: Secret,
@@ -20,7 +20,7 @@ pub(super) struct Membership {
 }
 
 impl Membership {
-    /// Where another relay is, and its key.
+    /// The address and public key of another relay.
     pub(super) fn target(&self, relay: RelayId) -> Option<(SocketAddr, PublicKey)> {
         let member = self.directory.member(relay).filter(|_| relay != self.me)?;
         Some((member.address, member.exchange_key))
@@ -30,7 +30,7 @@ impl Membership {
         Side::Relay { leads: self.me < relay }
     }
 
-    /// How long bursts of video hold up an answer from `relay` when nothing is wrong.
+    /// How long a normal burst of video can delay an acknowledgement from `relay`.
     fn burst_delay(&self, relay: RelayId) -> Span {
         if relay.site == self.me.site {
             return Span::ZERO;
@@ -41,7 +41,7 @@ impl Membership {
 }
 
 impl Endpoint {
-    /// Keeps a trunk to a relay up for ever, probing it this often when it is idle.
+    /// Keeps a permanent trunk to a relay, and probes it every `idle_probe` when idle.
     pub fn link(&mut self, now: Instant, to: RelayId, idle_probe: Span) {
         if let Some(slot) = self.trunk_to(now, to) {
             self.trunks[slot].linked = true;
@@ -80,7 +80,7 @@ impl Endpoint {
         }
     }
 
-    /// The least lateness for which `peer` is suspected. It is more across a link so thin that video queues on it.
+    /// The least liveness margin for `peer`. It is larger on a link so slow that bursts of video queue on it.
     pub(super) fn margin(&self, peer: Peer) -> Span {
         let bursts = match (&self.relay, peer) {
             (Some(own), Peer::Relay(relay)) => own.burst_delay(relay),

@@ -2,17 +2,17 @@
 
 mod accept_queue;
 mod access;
-mod arrivals;
 mod base_rtt;
 mod cookies;
+mod demux;
 mod dial;
+mod event_loop;
 mod membership;
 mod responder;
 mod sending;
 mod table;
 mod timers;
 mod trunk;
-mod turns;
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -31,13 +31,13 @@ use wire::{Directory, Identity, Instant, RelayId, Secret, Span};
 use crate::session::{Session, Shared};
 use crate::{Counters, Event, Health, LinkId, Payloads, Peer, Quality, Settings};
 
-/// Peers choose the keys of such a map, so its hash has a secret seed.
+/// A map by session ID. Peers choose those IDs, so the hash has a secret seed against hash flooding.
 type BySession<T> = HashMap<u32, T, FxSeededState>;
 
-/// The one source of randomness.
-struct Dice(Box<ChaCha20Rng>);
+/// The endpoint's only source of randomness. It is seeded, so that a simulation replays.
+struct SeededRng(Box<ChaCha20Rng>);
 
-impl Dice {
+impl SeededRng {
     fn bytes<const N: usize>(&mut self) -> [u8; N] {
         let mut bytes = [0; N];
         self.0.fill_bytes(&mut bytes);
@@ -47,8 +47,8 @@ impl Dice {
 
 /// All the trunks of one relay or one caller.
 ///
-/// Feed it datagrams and payloads, then call [`Self::advance`], and again at [`Self::deadline`]. Times
-/// of birth can't go below zero, so the shell's clock should start at some seconds.
+/// Feed it datagrams and payloads, then call [`Self::advance`], and again at [`Self::deadline`]. An `Instant` can't be
+/// negative, so the caller of this API should start its clock at a few seconds, to leave space for earlier send times.
 pub struct Endpoint {
     relay: Option<Membership>,
     trunks: Table,
@@ -56,16 +56,16 @@ pub struct Endpoint {
     sessions: BySession<u32>,
     responder: Responder,
     timers: Timers,
-    /// Trunks to run at the next advance, which spares the timers most of the packet path.
+    /// Trunks to run at the next advance. Most packets use this list and so avoid the timer heap.
     ready: Vec<u32>,
-    /// The links that are being padded, and the trunk on which each is.
+    /// The links that are being probed with padding, each with the peer that the padding goes to.
     padded: Vec<(LinkId, Peer)>,
-    /// Packets whose turn has come, and that have no trunk to go on.
+    /// Scheduled packets for callers that have no trunk. The owner collects them with [`Self::poll_plain`].
     plain: VecDeque<crate::Queued>,
     next_padding: Instant,
     events: VecDeque<Event>,
     shared: Shared,
-    dice: Dice,
+    rng: SeededRng,
     now: Instant,
     last_heard: Instant,
     least_held_up: Option<Span>,
@@ -88,8 +88,8 @@ impl Endpoint {
 
     /// The endpoint of a caller. The `seed` must be secret, and new at each start.
     pub fn for_caller(now: Instant, settings: Settings, seed: [u8; 32]) -> Self {
-        let mut dice = Dice(Box::new(ChaCha20Rng::from_seed(seed)));
-        let hasher = FxSeededState::with_seed(u64::from_le_bytes(dice.bytes()) as usize);
+        let mut rng = SeededRng(Box::new(ChaCha20Rng::from_seed(seed)));
+        let hasher = FxSeededState::with_seed(u64::from_le_bytes(rng.bytes()) as usize);
         Self {
             relay: None,
             trunks: Table::default(),
@@ -102,7 +102,7 @@ impl Endpoint {
             next_padding: now,
             events: VecDeque::new(),
             shared: Shared::new(settings),
-            dice,
+            rng,
             now,
             last_heard: now,
             least_held_up: None,
@@ -110,7 +110,7 @@ impl Endpoint {
         }
     }
 
-    /// Finds out now whether `peer` is there. This ends in a newer `confirmed`, or in silence.
+    /// Starts a liveness check of `peer` now. The result is a newer `Quality::confirmed`, or [`Health::Silent`].
     pub fn probe(&mut self, now: Instant, peer: Peer) {
         let Some(slot) = self.trunks.find(peer) else { return };
         if let Some(session) = &mut self.trunks[slot].session {
@@ -119,13 +119,13 @@ impl Endpoint {
         }
     }
 
-    /// Hands back, oldest first and only once, what `peer` has not acknowledged. Payloads are kept by
-    /// the datagram, so one that is past its time comes back too if another beside it is not.
+    /// Returns the payloads that `peer` has not acknowledged, oldest first and only once, for failover. Payloads are
+    /// stored by bundle, so an expired one is returned too if another in its bundle has not expired.
     pub fn reclaim(&mut self, now: Instant, peer: Peer, into: &mut Payloads) {
         self.reclaim_since(now, peer, Instant(0), into);
     }
 
-    /// The same, of what was sent `since` then.
+    /// Like [`Self::reclaim`], but only for what was sent at or after `since`.
     pub fn reclaim_since(&mut self, now: Instant, peer: Peer, since: Instant, into: &mut Payloads) {
         let Some(slot) = self.trunks.find(peer) else { return };
         let trunk = &mut self.trunks[slot];
@@ -140,7 +140,7 @@ impl Endpoint {
         }
     }
 
-    /// The next thing that the owner should know.
+    /// The next event for the owner.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
@@ -150,50 +150,50 @@ impl Endpoint {
         self.trunk(peer).map_or(Health::Down, |trunk| trunk.health)
     }
 
-    /// Whether `peer` is silent, and says that it does not know the session.
+    /// Whether `peer` is silent and has reported that it does not know the session, as after a restart.
     pub fn has_forgotten(&self, peer: Peer) -> bool {
         self.trunk(peer).is_some_and(Trunk::is_forgotten)
     }
 
-    /// What is known of the way to `peer`, once there has been a session.
+    /// Measurements of the path to `peer`, once there has been a session.
     pub fn quality(&self, peer: Peer) -> Option<Quality> {
         let trunk = self.trunk(peer)?;
         Some(trunk.session.as_ref()?.quality(self.now, trunk.health, trunk.since))
     }
 
-    /// Notes that the owner has left datagrams unread. Peers are told, so that they don't blame the path.
+    /// Notes that the owner has left datagrams unread. Peers are told, so that they don't take it for path delay.
     pub fn note_backlog(&mut self, now: Instant) {
         self.shared.stall.note_backlog(now);
     }
 
-    /// The least by which any datagram from a relay was held up on its way, since this was last asked.
+    /// The least extra one-way delay of any datagram from a relay, since the last call.
     pub fn take_least_held_up(&mut self) -> Option<Span> {
         self.least_held_up.take()
     }
 
-    /// When any relay was last heard; before that, when the endpoint began.
+    /// When any relay was last heard, or when the endpoint started if none has been.
     pub fn last_heard(&self) -> Instant {
         self.last_heard
     }
 
-    /// Asks for the memory that any packet will need, for an owner that is one of thousands in its thread.
+    /// Prefetches the state that every packet needs. Useful when one thread runs thousands of endpoints.
     pub fn prefetch(&self, pass: Pass) {
         self.timers.prefetch(pass);
         self.shared.prefetch(pass);
         match pass.way {
-            // A map does not say where it lies, but the processor does not wait for what nothing needs.
+            // A map does not expose its address, so read an entry. The CPU does not stall for an unused load.
             Way::In if pass.is_here() => _ = std::hint::black_box(self.sessions.values().next().copied()),
             Way::In => {}
             Way::Out => pass.fetch_end(&self.ready, 1),
         }
     }
 
-    /// Asks for the memory that the next packet on the trunk in `slot` will need. It lies up to four pointers away.
+    /// Prefetches the state for the next packet on the trunk in `slot`, which is up to four pointers away.
     pub fn prefetch_trunk(&self, pass: Pass, slot: usize) {
         self.trunks.prefetch(pass, slot);
     }
 
-    /// The [slot](crate::AccessId::slot) of the trunk that `datagram` claims to be of.
+    /// The [slot](crate::AccessId::slot) of the trunk that `datagram` names. The datagram is not authenticated.
     pub fn slot_of(&self, datagram: &[u8]) -> Option<usize> {
         self.sessions.get(&crate::session_of(datagram)?).map(|&slot| slot as usize)
     }
@@ -203,7 +203,7 @@ impl Endpoint {
         &self.shared.counters
     }
 
-    /// Seals any bytes at all as a datagram for `peer`, as whoever has a session's keys can.
+    /// For tests: encrypts arbitrary bytes as a datagram for `peer`, as an attacker with the session's keys could.
     #[cfg(feature = "forgery")]
     pub fn forge(&mut self, peer: Peer, first: u8, number: u64, plain: &[u8]) -> Option<Vec<u8>> {
         let slot = self.trunks.find(peer)?;

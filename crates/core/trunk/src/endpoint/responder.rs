@@ -1,7 +1,7 @@
-//! The side of a handshake that answers.
+//! The handshake responder: answers hellos, pings, and datagrams of unknown sessions.
 //!
-//! Hellos wait their turn in the [`AcceptQueue`]. One may be a replay, so its answer is only an offer: nothing
-//! changes until a datagram comes that is sealed with the offered keys.
+//! Hellos wait in the [`AcceptQueue`]. A hello may be a replay, so answering it creates only an offer: a half-open
+//! session, which is installed when a datagram arrives that is encrypted with its keys.
 
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -17,9 +17,9 @@ use crate::path::nth_try;
 use crate::session::{Session, Side};
 use crate::{Event, Peer};
 
-/// How long an offer stands. With the accept queue's credit, this bounds their number to about 8,000.
+/// The timeout of an offer. With the accept queue's credit, this bounds their number to about 8,000.
 const OFFER_LIFETIME: Span = Span::from_secs(5);
-/// Word of unknown sessions, and likewise the answer to a ping, is sent at most 20,000 times a second, and 200 at once.
+/// The rate limit for unknown-session notices, and separately for pongs: 20,000 a second, in bursts of 200.
 const UNKNOWN_RATE: Rate = Rate::from_kbps(20 * 8);
 const UNKNOWN_BURST: Span = Span::from_millis(10);
 
@@ -28,15 +28,15 @@ pub struct Offer {
     pub session: Session,
     made: Instant,
     welcome: Vec<u8>,
-    /// The welcome has been sent. A caller's waits for the owner's word.
+    /// The welcome has been sent. A welcome to a caller waits for [`Endpoint::accept`].
     accepted: bool,
-    /// How often it has been sent.
+    /// How many times the welcome has been sent.
     tries: u32,
 }
 
 impl Offer {
-    /// The welcome, to be sent once more. To a relay, whose hellos may each be of a new session, the session's
-    /// random number says which port to try first.
+    /// The next transmission of the welcome. Towards a relay, each try uses another source port. The random session ID
+    /// picks the first, because every hello may belong to a new session.
     fn next_welcome(&mut self) -> Reply {
         self.tries += 1;
         let port = match self.peer {
@@ -96,14 +96,14 @@ impl Responder {
         self.replies.drain(..).for_each(|(port, to, reply)| out.push_from(port, to, &reply));
     }
 
-    /// Answers in as many bytes as came.
+    /// Sends a pong. It is as long as the ping, so it can't amplify an attack.
     pub fn answer_ping(&mut self, now: Instant, from: SocketAddr, nonce: u32) {
         if self.pongs.take(now, 1, UNKNOWN_RATE, UNKNOWN_BURST) {
             self.replies.push((SourcePort::LISTENING, from, Opening::Pong.write(nonce)));
         }
     }
 
-    /// Tells the sender of a datagram that its session is not known here, in fewer bytes than it sent.
+    /// Tells a sender that its session is unknown here. The notice is shorter than the datagram that caused it.
     pub fn disown(&mut self, now: Instant, to: SocketAddr, session: u32, number: u32) {
         let just_told = self.last_unknown.0 == session && now - self.last_unknown.1 < UNKNOWN_BURST;
         if !just_told && self.unknown.take(now, 1, UNKNOWN_RATE, UNKNOWN_BURST) {
@@ -127,8 +127,9 @@ impl Endpoint {
         } else if self.relay.as_ref().is_none_or(|own| relay.is_some_and(|id| own.target(id).is_none())) {
             counters.strangers += 1;
         } else if let Some(offer) = self.responder.offers.get_mut(&session) {
-            // The welcome may have been lost. If it goes to a second address too, as when a caller races several, then
-            // it proves neither: the session begins with none, and challenges whichever it first hears from.
+            // A repeated hello: the welcome may have been lost. If it is also sent to a second address (a caller may
+            // race several), it validates neither. The session then starts with no address, and challenges the first
+            // that it hears from.
             counters.replayed += 1;
             if offer.accepted && (relay.is_some() || from == offer.session.address) {
                 self.responder.replies.push(offer.next_welcome());
@@ -141,7 +142,7 @@ impl Endpoint {
             let source = Source::new(from, cookie.is_some_and(|it| it == cookies.of(now, from, session)));
             if !source.is_proven
                 && accept_queue.is_overrun(now)
-                && cookies.may_give(now, accept_queue.is_crowding(source))
+                && cookies.may_give(now, accept_queue.is_over_share(source))
             {
                 counters.cookies += 1;
                 let cookie = Opening::Cookie(cookies.of(now, from, session));
@@ -153,7 +154,7 @@ impl Endpoint {
         }
     }
 
-    /// Does the part of [`Self::advance`] that hellos make, for an owner that wants to know what they cost.
+    /// Answers queued hellos and expires offers. [`Self::advance`] does this too; call it first to time it apart.
     pub fn answer_hellos(&mut self, now: Instant) {
         self.tick(now);
         while let Some((at, session)) = self.responder.expiries.pop_front_if(|(at, _)| *at <= now) {
@@ -190,13 +191,13 @@ impl Endpoint {
             hello: Opening::Hello(pending_hello.relay),
             own: Some(&own.secret),
             peer: target.as_ref().map(|(_, key)| key),
-            ephemeral: Secret(self.dice.bytes()),
+            ephemeral: Secret(self.rng.bytes()),
         };
         let (mut greeting, welcome, keys) =
             terms.respond(&pending_hello.message, &self.base_rtt_message(pending_hello.relay))?;
         let side = pending_hello.relay.map_or(Side::Edge, |id| own.side(id));
         let peer = match pending_hello.relay {
-            Some(id) if self.insists_on_own_hello(now, id) => return Some(()),
+            Some(id) if self.wins_simultaneous_open(now, id) => return Some(()),
             Some(id) => Peer::Relay(id),
             None => {
                 let id = self.trunks.insert_access(|peer| Trunk::new(now, peer, side, None));
@@ -218,8 +219,8 @@ impl Endpoint {
         Some(())
     }
 
-    /// When two relays dial each other at once, only the leader's hello is answered.
-    fn insists_on_own_hello(&mut self, now: Instant, peer: RelayId) -> bool {
+    /// Breaks the tie when two relays dial each other at once: only the hello of the lower relay ID is answered.
+    fn wins_simultaneous_open(&mut self, now: Instant, peer: RelayId) -> bool {
         let Some(slot) = self.trunks.find(Peer::Relay(peer)) else { return false };
         let trunk = &mut self.trunks[slot];
         let Some(dial) = trunk.dial.as_mut().filter(|_| trunk.side == Side::Relay { leads: true }) else {
@@ -230,7 +231,7 @@ impl Endpoint {
         true
     }
 
-    /// Whether an offer can still be taken up. One made before the present session began has lost to it.
+    /// Whether an offer can still be completed. One that is older than the trunk's current session can't.
     pub(super) fn offer_stands(&self, session: u32) -> bool {
         self.responder.offers.get(&session).is_some_and(|offer| {
             let trunk = self.trunks.find(offer.peer).map(|slot| &self.trunks[slot]);

@@ -1,4 +1,4 @@
-//! A payload's way out, through the [scheduler](crate::scheduler) to its trunk, and the owner's controls over that.
+//! The send path, from the owner through the [scheduler](crate::scheduler) to a trunk, and its rate controls.
 
 use wire::{Instant, MAX_PAYLOAD, Outbox, Rate, Span, TrafficClass};
 
@@ -8,7 +8,7 @@ use crate::{AccessId, LinkId, LinkLoad, Payload, Payloads, Peer, Queued};
 /// How often a link that is being probed is topped up with padding.
 const PADDING_INTERVAL: Span = Span::from_millis(1);
 
-/// A datagram of padding takes about this long to send, within these sizes. It fits any MTU.
+/// A padding datagram is sized to take about this long to send, within bounds that fit any MTU.
 const PADDING_TIME: Span = Span::from_millis(4);
 const PADDING_BYTES: (u64, u64) = (100, 1_100);
 
@@ -16,7 +16,7 @@ const PADDING_BYTES: (u64, u64) = (100, 1_100);
 const MOST_PADDING: usize = 256;
 
 impl Endpoint {
-    /// Takes a payload, unless it is too long or there is no session. A silent trunk still sends.
+    /// Accepts a payload, unless it is too long or there is no session. A silent trunk still sends.
     pub fn send(&mut self, now: Instant, to: Peer, payload: Payload) -> bool {
         let fits = payload.head.len() + payload.body.len() <= MAX_PAYLOAD;
         let Some(slot) = self.trunks.find(to).filter(|_| fits) else { return false };
@@ -28,28 +28,28 @@ impl Endpoint {
         true
     }
 
-    /// Schedules a payload that the owner sends itself, to a caller whose `id` was [reserved](Self::reserve).
-    /// Says whether it may go now. If not, [`Self::poll_plain`] gives it back in its turn.
+    /// Schedules a payload that the owner sends itself, to a caller whose `id` was [reserved](Self::reserve). Returns
+    /// whether it may go now. If not, it is queued, and [`Self::poll_plain`] returns it later.
     pub fn schedule_plain(&mut self, now: Instant, id: AccessId, link: LinkId, payload: &Payload) -> bool {
         self.shared.scheduler.submit(now, link, Peer::Access(id), payload)
     }
 
-    /// The next such payload whose turn has come.
+    /// The next payload queued by [`Self::schedule_plain`] that may now be sent.
     pub fn poll_plain(&mut self) -> Option<Queued> {
         self.plain.pop_front()
     }
 
-    /// Takes back the payloads for `peer` that are still waiting for their turn.
+    /// Removes the unexpired payloads for `peer` from the scheduler's queues, and appends them to `into`.
     pub fn recall(&mut self, now: Instant, peer: Peer, into: &mut Payloads) {
         self.shared.scheduler.recall(now, peer, into);
     }
 
-    /// Limits all that this machine sends.
+    /// Sets the rate of the shaper for the whole machine.
     pub fn set_rate(&mut self, now: Instant, rate: Rate) {
         self.shared.scheduler.set_rate(now, rate);
     }
 
-    /// Says which bottleneck the trunk to `peer` crosses.
+    /// Sets the bottleneck link that the trunk to `peer` crosses.
     pub fn set_link(&mut self, peer: Peer, link: LinkId) {
         if let Some(slot) = self.trunks.find(peer) {
             let trunk = &mut self.trunks[slot];
@@ -58,7 +58,7 @@ impl Endpoint {
         }
     }
 
-    /// Limits what is sent over `link`. What nothing else uses of that rate is filled with padding to `probed`, if that is given.
+    /// Sets the rate of the shaper for `link`. If `probed` is given, unused bandwidth is filled with padding to it.
     pub fn set_link_rate(&mut self, now: Instant, link: LinkId, rate: Rate, probed: Option<Peer>) {
         self.shared.scheduler.set_link_rate(now, link, rate);
         self.padded.retain(|&(other, _)| other != link);
@@ -70,7 +70,7 @@ impl Endpoint {
         self.shared.scheduler.space_probes(link, rate);
     }
 
-    /// What `link` has lately been asked to carry.
+    /// The recent offered load on `link`.
     pub fn link_load(&self, now: Instant, link: LinkId) -> LinkLoad {
         self.shared.scheduler.load(now, link)
     }
@@ -100,7 +100,7 @@ impl Endpoint {
         self.shared.scheduler.bytes_sent
     }
 
-    /// How many packets of this class have expired while they waited for their turn.
+    /// How many packets of this class have expired in the scheduler's queues.
     pub fn expired(&self, class: TrafficClass) -> u64 {
         self.shared.scheduler.expired[class as usize]
     }
@@ -111,7 +111,7 @@ impl Endpoint {
         self.shared.scheduler.deadline().min(padding)
     }
 
-    /// Gives the trunks the packets whose turn has come.
+    /// Passes the packets that the scheduler releases to their trunks.
     pub(super) fn serve_queues(&mut self, now: Instant) {
         self.plain.clear();
         let Self { shared, trunks, ready, plain, .. } = self;

@@ -1,4 +1,4 @@
-//! Every trunk, by slot and by peer.
+//! The table of trunks, indexed by slot and by peer.
 
 use std::ops::{Index, IndexMut};
 

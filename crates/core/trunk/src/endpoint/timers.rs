@@ -1,4 +1,4 @@
-//! One deadline for each trunk, in a binary heap that knows where each trunk's entry is.
+//! One timer for each trunk, in an indexed binary heap.
 
 use wire::Instant;
 use wire::prefetch::Pass;
@@ -52,7 +52,7 @@ impl Timers {
         (2 * parent + 1..self.heap.len().min(2 * parent + 3)).min_by_key(|&child| self.heap[child].0)
     }
 
-    /// Moves an entry into the hole, and gives the hole that it leaves.
+    /// Moves an entry into the hole, and returns the position of the new hole.
     fn lift(&mut self, from: usize, hole: usize) -> usize {
         self.heap[hole] = self.heap[from];
         self.positions[self.heap[hole].1 as usize] = hole as u32;

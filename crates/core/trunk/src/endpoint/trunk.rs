@@ -1,4 +1,4 @@
-//! The tie to one peer, which outlives its sessions.
+//! A trunk: the state for one peer that outlives sessions, such as its health and when to redial.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -9,9 +9,9 @@ use super::dial::Dial;
 use crate::session::{DOWN_AFTER, Session, Side, Store};
 use crate::{Event, Health, LinkId, Peer};
 
-/// A trunk that nobody linked is dropped after this long without a word: longer than a caller may be offline.
+/// The idle timeout of a trunk that is not permanent. It is longer than a caller may be offline.
 const ABANDON_AFTER: Span = Span::from_secs(30);
-/// A relay that has restarted says so, so dialling one that is merely silent is a last resort.
+/// How long a relay must be silent before it is redialled. This can be long, since a restarted relay says so.
 const REDIAL_AFTER: Span = Span::from_secs(10);
 /// An edge stops sending to a caller that is down and has not been heard for this long.
 const OFFLINE_AFTER: Span = Span::from_secs(2);
@@ -21,31 +21,31 @@ pub struct Trunk {
     pub side: Side,
     /// The bottleneck that it crosses.
     pub link: LinkId,
-    /// Where to dial, and whom. An edge never dials.
+    /// The address and public key to dial. An edge never dials.
     pub target: Option<(SocketAddr, PublicKey)>,
     pub idle_probe: Span,
-    /// It is kept up for ever.
+    /// The trunk is permanent: see `Endpoint::link`.
     pub linked: bool,
     pub health: Health,
     pub since: Instant,
     /// When its health last changed.
     changed: Instant,
     pub session: Option<Session>,
-    /// When the session began; before there is one, when the trunk did.
+    /// When the current session began, or when the trunk was created if it has none.
     pub began: Instant,
     pub dial: Option<Box<Dial>>,
     /// At an edge, the session that has been offered to the caller.
     pub offer: Option<u32>,
-    /// What the last session left unacknowledged.
+    /// Payloads that the previous session left unacknowledged, for the owner to reclaim.
     pub stranded: Option<Box<Store>>,
     pub closing: bool,
-    /// It is in the endpoint's list of trunks to run at once.
+    /// The trunk is in the endpoint's `ready` list.
     pub ready: bool,
 }
 
 impl Trunk {
     pub fn new(now: Instant, peer: Peer, side: Side, target: Option<(SocketAddr, PublicKey)>) -> Self {
-        // A relay that linked to us does the probing; ours only finds out that it has gone.
+        // The relay that opened the trunk does the probing. This end probes only to notice that it has gone.
         let idle_probe = Span::from_secs(if side == Side::Caller { 1 } else { 20 });
         Self {
             peer,
@@ -94,7 +94,7 @@ impl Trunk {
         }
     }
 
-    /// Whether a handshake is called for. A relay keeps its old session meanwhile, in case that recovers.
+    /// Whether a handshake is needed. A relay keeps its old session meanwhile, in case that recovers.
     pub fn wants_dial(&self, now: Instant) -> bool {
         match (self.side, &self.session) {
             (Side::Edge, _) | (Side::Caller, Some(_)) => false,
@@ -103,12 +103,12 @@ impl Trunk {
         }
     }
 
-    /// Whether the peer has lost the session. Word of that could be forged, so it counts only with silence.
+    /// Whether the peer has lost the session. The notice can be forged, so it counts only if the trunk is silent.
     pub fn is_forgotten(&self) -> bool {
         self.health >= Health::Silent && self.session.as_ref().is_some_and(Session::is_disowned)
     }
 
-    /// When it will be given up, as things stand.
+    /// When the trunk will be removed, if nothing changes.
     pub fn expiry(&self) -> Instant {
         match &self.session {
             _ if self.linked => Instant::NEVER,

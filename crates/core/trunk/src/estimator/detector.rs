@@ -1,7 +1,7 @@
-//! The overuse detector: it notices a delay that keeps rising, or heavy loss that goes on.
+//! The overuse detector: detects congestion from steadily rising delay or from sustained heavy loss.
 //!
-//! Each is a cumulative sum (Page's CUSUM test) over short intervals. One interval can add only a part of the
-//! threshold, so a step in delay, a stalled host or one burst of loss is never enough.
+//! Each signal is a cumulative sum (Page's CUSUM test) over short intervals. One interval can add only part of the
+//! threshold, so a step in delay, a stalled machine or one burst of loss is never enough.
 
 use wire::{Instant, Rate, Span};
 
@@ -10,25 +10,27 @@ use super::Feedback;
 /// Feedback is grouped into intervals at least this long, in which each busy trunk has an acknowledgement.
 const INTERVAL: Span = Span::from_millis(8);
 
-/// One call's delay rises and falls with each frame of video. The least over a frame's time is the queue that stands.
+/// The interval for a single call, whose delay varies with each video frame. The least delay over one frame time shows
+/// the standing queue.
 const FRAME_INTERVAL: Span = Span::from_millis(35);
 
 /// It takes at least this many intervals to reach a threshold.
 const STEPS: f32 = 3.5;
 
-/// The rise in delay that means a queue, in ms. On a path with jitter it is this many mean falls instead, as GCC's
-/// threshold adapts too. Uniform jitter has a mean fall of a sixth of its range.
+/// The rise in delay that indicates a queue, in ms. On a path with jitter the threshold is `FALLS_PER_RISE` times the
+/// mean fall in delay, if that is more; GCC's threshold adapts too. Uniform jitter has a mean fall of a sixth of its
+/// range.
 const LEAST_RISE: f32 = 20.0;
 const FALLS_PER_RISE: f32 = 9.0;
 
-/// A rise of this share of the time that passes is forgiven, so that small steps don't add up.
+/// The sum of rises decays by this share of the elapsed time, so that small steps don't add up.
 const LEAK: f32 = 0.002;
 
 /// The loss, in datagrams beyond what is tolerated, that means a policer or a full queue.
 const EXCESS_LOSS: f32 = 10.0;
 
-/// One acknowledgement counts as telling of no more loss than it tells of delivery, plus this many datagrams.
-/// A bottleneck drops steadily, while a burst of random loss is told all at once.
+/// The loss counted from one acknowledgement is capped at its delivered bytes plus this many datagrams. A bottleneck
+/// drops steadily, whereas a burst of random loss is reported all at once.
 const LONGEST_RUN: f32 = 3.0;
 
 /// The weight of the newest value in a running mean.
@@ -59,9 +61,9 @@ pub struct Overuse {
     pub onset: Point,
     /// The rate at which this sender's bytes arrived.
     pub delivered: Rate,
-    /// That, over the rate at which they were sent.
+    /// The delivery rate divided by the sending rate.
     pub share: f32,
-    /// The share of them that was lost.
+    /// The share of bytes lost.
     pub loss: f32,
     /// The extra delay at the end.
     pub delay: Span,
@@ -73,7 +75,7 @@ pub struct Overuse {
 #[derive(Default)]
 struct Evidence {
     sum: f32,
-    /// Where the evidence began. The interval in which it did is left out, since part of that one was normal.
+    /// Where the sum began to rise. That first interval is excluded, since part of it was normal.
     onset: Point,
 }
 
@@ -103,7 +105,7 @@ pub struct Detector {
 }
 
 impl Detector {
-    /// Takes feedback. At the end of an interval, gives that and any overuse. Loss up to `tolerated` is no evidence.
+    /// Adds feedback. At the end of an interval, returns its totals and any overuse. Ignores loss up to `tolerated`.
     pub fn add(
         &mut self,
         now: Instant,
@@ -123,8 +125,8 @@ impl Detector {
         let leak = LEAK * (now - ended).as_millis_f64() as f32;
         self.rise.add((rise - leak) / self.least_rise(), point);
         self.mean_fall += GAIN * ((-rise).clamp(0.0, LEAST_RISE) - self.mean_fall);
-        // Video comes in bursts, so a full queue has quiet moments, and one of them must not wipe out the evidence.
-        // What was taken for lost and has come after all is forgiven in full.
+        // Video is bursty, so even a full queue has intervals without loss, and one must not reset the sum. Datagrams
+        // that were counted as lost and then arrived are subtracted in full.
         let weight = |bytes: f32| bytes / self.mean_size / EXCESS_LOSS;
         let excess = weight(lost - tolerated * sent).max(weight(lost.min(0.0)) - 0.5 / STEPS);
         // Reordering smears a burst of loss over several intervals, so it takes more of them.
@@ -145,7 +147,7 @@ impl Detector {
         self.loss.sum >= self.rise.sum
     }
 
-    /// Whether there is half of the evidence that overuse takes.
+    /// Whether the evidence has reached half of the threshold.
     pub fn is_suspicious(&self) -> bool {
         self.evidence() >= 0.5
     }
@@ -175,7 +177,7 @@ impl Detector {
 
     fn count(&mut self, feedback: &Feedback) {
         let &Feedback { sent_at, extra_delay, datagrams, bytes_sent, bytes_delivered, .. } = feedback;
-        // Trunks answer at different times. A delay that is older than one already seen would hide the trend.
+        // Trunks acknowledge at different times. A sample older than one already seen would hide the trend.
         let extra_delay = extra_delay.filter(|_| sent_at >= self.totals.sent_at);
         self.totals.sent_at = self.totals.sent_at.max(sent_at);
         self.totals.datagrams += u64::from(datagrams);

@@ -1,16 +1,16 @@
-//! What one acknowledgement says about the path, in the form that the estimator takes.
+//! Turns acknowledgements into feedback for the bandwidth estimator: delay, bytes sent and bytes delivered.
 
 use wire::{Instant, Span};
 
-/// The least delay is let rise by one part in this many (100 ppm), as fast as two clocks drift apart.
+/// The least delay may rise by one part in this many (100 ppm), to allow for clock drift.
 const DRIFT: u64 = 10_000;
 
-/// The fate of the datagrams that were sent since those of the last feedback.
+/// What happened to the datagrams that were sent since the previous feedback.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Feedback {
     /// When the newest of them was sent.
     pub sent_at: Instant,
-    /// How much longer it took than the quickest ever did, unless the receiver was late in reading it.
+    /// Its one-way delay above the least seen. `None` if the receiver had a backlog and read it late.
     pub extra_delay: Option<Span>,
     /// How many there were.
     pub datagrams: u32,
@@ -18,7 +18,7 @@ pub struct Feedback {
     pub bytes_sent: u32,
     /// What has newly arrived. After reordering it can be more than was sent.
     pub bytes_delivered: u32,
-    /// By how long datagrams are overtaken on this path. Until they have come they look lost.
+    /// The path's reordering window. A datagram may look lost for this long and still arrive.
     pub reordering: Span,
 }
 
@@ -39,7 +39,7 @@ pub struct Sampler {
 }
 
 impl Sampler {
-    /// The newest datagram left at `sent_at`, and `arrived` at this time by the peer's clock.
+    /// Adds an acknowledgement. Its newest datagram left at `sent_at`, and `arrived` is by the peer's clock.
     pub fn sample(
         &mut self,
         sent_at: Instant,

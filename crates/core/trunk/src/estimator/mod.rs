@@ -1,10 +1,11 @@
-//! The rate estimator: how much a link can carry just now.
+//! Congestion control: estimates a link's available bandwidth from delay and loss.
 //!
-//! It starts at the configured capacity. When the [detector] finds overuse, the estimate falls to the rate that was
-//! being delivered, as in GCC and BBR. The sender then goes at half of that for a moment. This drains the queue, and
-//! is also a test: delay and loss that stay as they were are not congestion, and the cut is undone. Afterwards the
-//! rate grows along a cubic curve (RFC 9438), and the sender pads up to it, until there is overuse again or the
-//! owner has found all that it needs. Nothing is assumed about the depth or kind of the link's queue.
+//! The estimate starts at the configured capacity. When the [detector] finds overuse, it is cut to the delivery rate,
+//! as in Google Congestion Control (GCC) and BBR. The sender then briefly sends at half of that. This drains the queue
+//! and also tests the cut: if delay and loss do not respond, they were not congestion, and the cut is undone.
+//!
+//! Afterwards the rate grows along a cubic curve (RFC 9438), and the sender pads up to it, until there is overuse again
+//! or the owner has the bandwidth that it needs. Nothing is assumed about the depth or kind of the link's queue.
 
 mod detector;
 mod feedback;
@@ -16,8 +17,8 @@ use self::detector::{Detector, Overuse, Point};
 pub use self::feedback::Feedback;
 pub(crate) use self::feedback::{Acknowledged, Sampler};
 
-/// Loss that is no evidence of congestion. Retransmissions soon drive a bottleneck's loss above the first figure.
-/// Once a link is known to be congested, the second is enough.
+/// The share of loss that does not count as congestion. Retransmissions soon drive a bottleneck's loss above the first
+/// value. The second applies once a link is known to be congested.
 const TOLERATED_LOSS: f32 = 0.3;
 const TOLERATED_LOSS_IF_LIMITED: f32 = 0.06;
 
@@ -35,22 +36,22 @@ const DRAIN_GAIN: f64 = 0.5;
 const LEAST_DRAIN: Span = Span::from_millis(80);
 const LONGEST_DRAIN: Span = Span::from_millis(1_200);
 
-/// The test of a cut takes at least the shortest drain and this many datagrams.
+/// The test of a cut lasts for at least `LEAST_DRAIN` and this many datagrams.
 const TEST_DATAGRAMS: u64 = 16;
 
-/// The first figure rests on a few tens of milliseconds. It is corrected from all that was sent before the cut,
-/// which takes a round trip to come back, but after this long at the latest.
+/// Timeout for correcting a cut. The first estimate covers only tens of milliseconds, so it is recomputed when feedback
+/// for everything sent before the cut has arrived, which takes an RTT.
 const LONGEST_MEASUREMENT: Span = Span::from_millis(150);
 
-/// A queue that takes longer than this to drain would make packets late, so less still is sent until it is shorter.
+/// If draining takes longer than this, the queue makes packets late, so the lower `DEEP_DRAIN_GAIN` is used.
 const DEEP_DRAIN: Span = Span::from_millis(200);
 const DEEP_DRAIN_GAIN: f64 = 0.2;
 
-/// During the test, a bottleneck's loss falls below this share of what it was, or by this much.
+/// A cut for loss is confirmed if, in its test, loss falls below `LOSS_LEFT` of what it was, or by `LOSS_FALL`.
 const LOSS_LEFT: f32 = 0.4;
 const LOSS_FALL: f32 = 0.2;
 
-/// A cut to less than this share counts as confirmed after a round trip and this long, although its test has not come back yet.
+/// A cut to less than this share counts as confirmed after one RTT plus `LONGEST_TEST`, even with no test result.
 const SEVERE: f32 = 0.7;
 const LONGEST_TEST: Span = Span::from_millis(200);
 
@@ -59,14 +60,14 @@ const LONGEST_TEST: Span = Span::from_millis(200);
 const PROBE_START: f64 = 0.95;
 const PROBE_TIME: Span = Span::from_millis(2_500);
 
-/// It gains at least this, since a very low estimate rests on few packets and is often wrong.
+/// The least gain over `PROBE_TIME`, since a very low estimate rests on few packets and is often wrong.
 const LEAST_PROBE: Rate = Rate::from_kbps(1_000);
 
-/// A last mile is probed with its one call, not with padding, so the curve is this many times as slow, and gains at least this.
+/// A last mile is probed with its call's video instead of padding, so its curve is slower by this factor.
 const ONE_CALL_SLOWNESS: f64 = 1.4;
 const LEAST_PROBE_FOR_ONE_CALL: Rate = Rate::from_kbps(500);
 
-/// A rate is proven when it has been sent for a round trip and this long with no overuse.
+/// A rate is proven once it has been sent without overuse for one RTT plus this long.
 const PROOF_TIME: Span = Span::from_millis(400);
 
 /// What has lately been sent over a link.
@@ -90,17 +91,17 @@ struct Limit {
 /// The test of this sender's own last cut.
 #[derive(Clone, Copy)]
 struct Test {
-    /// What to go back to.
+    /// The limit to restore if the cut is undone.
     before: Option<Limit>,
     overuse: Overuse,
-    /// The sign that set it off: loss, or else a delay that had risen to this.
+    /// The delay that triggered the cut, or `None` if loss did.
     risen_to: Option<Span>,
-    /// What was being sent, until the rate has been corrected.
+    /// The load at the time of the cut. It is taken when the estimate is corrected.
     load: Option<Load>,
     first: Option<Point>,
 }
 
-/// An estimator's state, for the other senders on its link. Whichever changed it last is believed.
+/// An estimator's state, shared with the other senders on its link. The highest version wins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SharedEstimate {
     version: u32,
@@ -121,11 +122,11 @@ pub struct Estimator {
     random_loss: (f32, Instant),
     round_trip: Span,
     /// The extra delay before the link was first limited.
-    calm_delay: Span,
+    baseline_delay: Span,
 }
 
 impl Estimator {
-    /// An estimator for a last mile, which carries one call and not a crowd.
+    /// An estimator for a last mile, which carries a single call.
     pub(crate) fn for_one_call() -> Self {
         let mut estimator = Self::default();
         estimator.detector.is_for_one_call = true;
@@ -137,7 +138,7 @@ impl Estimator {
         self.capacity = capacity;
     }
 
-    /// Takes feedback, and says whether the estimate has changed.
+    /// Handles feedback, and returns whether the estimate has changed.
     pub fn handle_feedback(
         &mut self,
         now: Instant,
@@ -165,7 +166,7 @@ impl Estimator {
         }
     }
 
-    /// Notes that a trunk has fallen silent. A bottleneck lets some through all the time, so this loss has another cause.
+    /// Notes that a trunk has gone silent, and discards the loss evidence: a bottleneck never drops everything.
     pub fn note_silence(&mut self) {
         self.detector.forget_loss();
     }
@@ -179,7 +180,7 @@ impl Estimator {
         }
     }
 
-    /// Takes back the last `elapsed` time of probing, in which the sender could not use its rate.
+    /// Moves the probing curve back by `elapsed`, a time in which the sender could not use its rate.
     pub(crate) fn postpone_probing(&mut self, now: Instant, elapsed: Span) {
         if let Some(limit) = &mut self.limit {
             limit.found += elapsed.min(now - (limit.found + limit.drain));
@@ -202,7 +203,7 @@ impl Estimator {
         self.limit.is_some()
     }
 
-    /// Whether that is sure enough for what is slow to undo, such as moving calls.
+    /// Whether the limit is certain enough for actions that are slow to undo, such as moving calls.
     pub fn is_confirmed(&self, now: Instant) -> bool {
         let is_severe = self.test.is_some_and(|test| test.overuse.share < SEVERE);
         self.limit.is_some_and(|limit| {
@@ -215,7 +216,7 @@ impl Estimator {
         self.limit.is_some_and(|limit| now < limit.found + LEAST_DRAIN || now >= limit.found + limit.drain)
     }
 
-    /// Whether the link's own queue is so long just now that whatever has another way should take it.
+    /// Whether a deep queue is being drained, so that traffic with an alternative path should use that.
     pub fn is_draining_deep_queue(&self, now: Instant) -> bool {
         self.limit.is_some_and(|limit| limit.is_deep(now))
     }
@@ -225,7 +226,7 @@ impl Estimator {
         self.detector.is_suspicious()
     }
 
-    /// Goes back to the configured capacity if the link has been shown to carry `enough`. Says whether it did.
+    /// Removes the limit if the link has been shown to carry `enough`. Returns whether it did.
     pub fn lift_limit(&mut self, now: Instant, enough: Rate) -> bool {
         let is_proven = |&limit: &Limit| {
             self.curve(limit, now - self.round_trip - PROOF_TIME) >= enough.min(self.capacity).max(limit.rate)
@@ -243,7 +244,7 @@ impl Estimator {
         SharedEstimate { version: self.version, limit }
     }
 
-    /// Takes another sender's estimate if it is newer, or as new and lower. Says whether it did.
+    /// Adopts another sender's estimate if its version is higher, or equal with a lower rate. Returns whether it did.
     pub fn adopt(&mut self, now: Instant, theirs: SharedEstimate) -> bool {
         let rank = |it: SharedEstimate| (it.version, it.limit.map(|(rate, ..)| std::cmp::Reverse(rate)));
         let is_newer = rank(theirs) > rank(self.share(now));
@@ -288,7 +289,7 @@ impl Estimator {
         }
         let risen_to = Some(overuse.delay).filter(|_| !self.detector.is_losing());
         if self.limit.is_none() {
-            self.calm_delay = overuse.onset.delay;
+            self.baseline_delay = overuse.onset.delay;
         }
         let before =
             self.limit.replace(Limit { rate, found: now, drain: drain(overuse.queue), is_tested: false });
@@ -307,9 +308,9 @@ impl Estimator {
         self.detector.restart();
     }
 
-    /// What the link carried for all its senders, which a queue treats alike.
+    /// The rate that the link delivered for all senders, assuming that its queue treats them alike.
     fn delivered(&self, now: Instant, overuse: Overuse, load: Load) -> Rate {
-        // A thin stream may have left the link idle for part of the window. Loss says that it did not.
+        // A low-rate stream may have left the link idle for part of the window, unless there was loss.
         let at_least = if overuse.loss < TOLERATED_LOSS_IF_LIMITED {
             load.own.scaled(overuse.share.into())
         } else {
@@ -324,7 +325,7 @@ impl Estimator {
         if now < self.random_loss.1 { self.random_loss.0 } else { 0.0 }
     }
 
-    /// Keeps or undoes the last cut, once enough of what was sent after it has been answered.
+    /// Keeps or undoes the last cut, once enough of what was sent after it has been acknowledged.
     fn judge_test(&mut self, now: Instant, point: Point) -> bool {
         let Some(test) = &mut self.test else { return false };
         let first = *test.first.get_or_insert(point);
@@ -356,12 +357,12 @@ impl Estimator {
         true
     }
 
-    /// The queue's length was a guess, and `point` shows what it really was. A queue that is left standing stops
-    /// growing, so the detector would never see it.
+    /// Extends the drain if `point` shows more queue than was estimated. A standing queue does not grow, so the
+    /// detector would never see it.
     fn drain_what_is_left(&mut self, now: Instant, point: Point) {
         let Some(limit) = &mut self.limit else { return };
         let end = limit.found + limit.drain;
-        let left = drain(point.delay - self.calm_delay) - (end - point.sent_at);
+        let left = drain(point.delay - self.baseline_delay) - (end - point.sent_at);
         if left > DEEP_DRAIN {
             limit.drain = end.max(now) + left - limit.found;
         }

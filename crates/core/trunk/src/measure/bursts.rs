@@ -1,12 +1,12 @@
-//! Whether loss comes in bursts, which calls for other parity than loss that comes singly.
+//! Detects bursty loss, which needs different parity from independent loss.
 
 use wire::Instant;
 
-/// Parity and acknowledgements lie between bundles, so those lost in one run need not be consecutive.
+/// Losses this close in number are one run, since parity and acknowledgements lie between bundles.
 const NEIGHBOURS: u64 = 2;
-/// A run counts as no longer than this, so that one outage is not a habit.
+/// The cap on the length of a run, so that a single outage does not count as bursty loss.
 const LONGEST_RUN: f32 = 6.0;
-/// Two long runs within a second or so are enough, and their lesson lasts for up to ten.
+/// The threshold for bursty loss. Two long runs within about a second reach it, and it holds for up to ten.
 const CONVINCED: f32 = 6.5;
 const MOST_EVIDENCE: f32 = 15.0;
 const FADE_PER_SECOND: f32 = 1.5;
@@ -26,7 +26,7 @@ impl Bursts {
     pub fn note(&mut self, now: Instant, number: u64, loss: f32) {
         (self.evidence, self.convinced, self.noted) = (self.evidence(now), self.is_so(now), now);
         if number - self.last_lost > NEIGHBOURS {
-            // A run must be longer than independent loss would make it, and by far to convince.
+            // Only the length beyond what independent loss would give is evidence. The first verdict needs more.
             let by_chance = if self.convinced { 1.5 } else { 1.6 + 6.0 * loss }.max((1.0 - loss).powi(-2));
             let excess = std::mem::take(&mut self.run).min(LONGEST_RUN) - by_chance;
             self.evidence = (self.evidence + excess).clamp(0.0, MOST_EVIDENCE);

@@ -1,20 +1,20 @@
-//! Translates the peer's clock into ours, with an error bound.
+//! Clock offset estimation: translates the peer's timestamps to our clock, with an error bound.
 //!
-//! A datagram arrives after it was sent. So each one that comes in bounds the offset between the clocks from above,
-//! and each acknowledged one bounds it from below, whatever queues they met. The bounds are a round trip apart.
-//! The one assumption is made to narrow them: that each way takes at least half of the proven [`BaseRtt`].
+//! A datagram arrives after it was sent. Each one received therefore gives an upper bound on the offset, and each one
+//! acknowledged gives a lower bound, whatever queues they met. The bounds are one RTT apart. One assumption narrows
+//! them: that each direction takes at least half of the proven [`BaseRtt`].
 
 use wire::{BaseRtt, Instant, Span, Timestamp};
 
 use super::ClockFilter;
-use super::steadiness::{STEADY, Window};
+use super::standing_queue::{STEADY, Window};
 
-/// How far a steady round trip is believed to be distance, on one kind of hop.
+/// How far a steady RTT is trusted to be propagation delay, on one kind of hop.
 #[derive(Clone, Copy)]
 pub struct Hop {
-    /// A longer one is not believed at all. So a queue that does hide makes an age too low by half of this at most.
+    /// The longest RTT that is trusted. An undetected queue can thus understate an age by at most half of this.
     longest: Span,
-    /// So many times its jitter is not believed either.
+    /// The error of a trusted RTT, as a multiple of its jitter.
     jitter_weight: u64,
 }
 
@@ -25,17 +25,17 @@ impl Hop {
     pub const LAST_MILE: Self = Self { longest: Span::from_millis(60), jitter_weight: 4 };
 }
 
-/// Routes change for good, so a base round trip is forgotten when none has come near it for longer than any queue stands.
+/// A base RTT expires if no sample comes near it for this long: the route has changed, since no queue lasts so long.
 const BASE_RTT_LIFETIME: Span = Span::from_secs(86_400);
 
 pub struct Clock {
-    /// The peer's latest stamp, with the bits that the wire leaves out.
+    /// The peer's latest timestamp, expanded to 64 bits.
     newest: Option<i64>,
     offset: ClockFilter,
     window: Option<Window>,
-    /// The path's base round trip, and when one last came near it.
+    /// The path's base RTT, and when a sample last came near it.
     base: Option<(BaseRtt, Instant)>,
-    /// The link between sites that an access trunk crosses beside its last mile. It is zero if there is none.
+    /// The base RTT of the link between sites that an access trunk crosses besides its last mile, or zero.
     link: BaseRtt,
     hop: Hop,
     /// How many round trips were measured.
@@ -48,9 +48,9 @@ impl Clock {
         Self { newest: None, offset, window: None, base: None, link, hop, samples: 0 }
     }
 
-    /// Notes the stamp of the datagram with this `number`. Gives it in full, and by how much it was overtaken.
+    /// Records the timestamp of datagram `number`. Returns it expanded, and the datagram's reordering delay.
     pub fn heard(&mut self, now: Instant, stamp: u32, number: u64) -> (i64, Span) {
-        // Widening by the last stamp, not by our own clock, keeps what waited out a long pause old.
+        // Expand from the last timestamp and not from our clock, so that a datagram read after a pause stays old.
         let newest = self.newest.unwrap_or(stamp.into());
         let stamp = newest + i64::from(stamp.wrapping_sub(newest as u32).cast_signed());
         self.newest = Some(newest.max(stamp));
@@ -71,7 +71,7 @@ impl Clock {
         self.window = None;
     }
 
-    /// Notes that what was `sent` by our clock `arrived` by the peer's, and took `rtt` there and back.
+    /// Records an acknowledged datagram: `sent` by our clock, `arrived` by the peer's, and its `rtt`.
     pub fn answered(&mut self, now: Instant, sent: Instant, arrived: i64, rtt: Span) {
         let bound = sent.0 as i64 - arrived;
         self.offset.at_least(sent, bound);
@@ -80,7 +80,7 @@ impl Clock {
         self.samples = self.samples.saturating_add(1);
     }
 
-    /// Takes a measurement of the path, by this session or another.
+    /// Merges in a measurement of the base RTT, from this session or another.
     pub fn learn(&mut self, now: Instant, new: BaseRtt) {
         let (known, met) = self.base.filter(|&(_, met)| now - met < BASE_RTT_LIFETIME).unwrap_or((new, now));
         self.base = Some((known.merge(new), if new.shortest <= known.shortest + STEADY { now } else { met }));
@@ -95,7 +95,7 @@ impl Clock {
         self.base.map(|(base, _)| base)
     }
 
-    /// Whether the base round trip is known to have no queue in it that matters.
+    /// Whether the base RTT is known to include no significant queueing delay.
     pub fn is_proven(&self) -> bool {
         self.base_rtt().is_some_and(|base| base.error <= STEADY)
     }
@@ -104,12 +104,12 @@ impl Clock {
         self.link.shortest + self.hop.longest
     }
 
-    /// How much longer than the least a datagram with this `stamp` has taken.
+    /// The one-way delay of a datagram with this `stamp`, above the least seen.
     pub fn held_up(&self, now: Instant, stamp: i64) -> Span {
         Span(self.offset.upper(now).map_or(0, |least| now.0 as i64 - stamp - least).max(0) as u64)
     }
 
-    /// When the peer's clock read `stamp`, by ours.
+    /// Converts the peer's `stamp` to our clock.
     pub fn local(&self, now: Instant, stamp: i64) -> Timestamp {
         let (Some(upper), Some(width)) = (self.offset.upper(now), self.offset.width(now)) else {
             return Timestamp { at: now, error: now - Instant(0) };
@@ -117,7 +117,7 @@ impl Clock {
         let base = self.base_rtt().unwrap_or_default().at_most(width);
         let likely = base.shortest.min(self.longest());
         let proven = base.proven().max(self.link.at_most(base.shortest).proven()).min(likely);
-        // The estimate rests on the way in, and the earliest time on the way out.
+        // The estimate comes from the inbound bound, and the earliest time from the outbound one.
         let at = Instant((stamp + upper).max(0) as u64) - likely / 2;
         Timestamp { at, error: width - likely / 2 - proven / 2 }
     }

@@ -1,30 +1,30 @@
-//! Loss on the way out, before repair, from the peer's count of what has come.
+//! The outgoing loss rate before repair, from the peer's count of received datagrams.
 
 use wire::{Instant, Span};
 
 /// Loss is judged in slots of at least this long, so that one burst can spoil only one or two.
 const SLOT: Span = Span::from_millis(30);
-/// The mean remembers this long or this many datagrams, whichever is more.
+/// The moving average covers this long or `MEMORY_DATAGRAMS`, whichever is more.
 const MEMORY: Span = Span::from_secs(1);
 const MEMORY_DATAGRAMS: f32 = 400.0;
 
-/// At 1% that is four losses, so the mean often falls to nothing just before the next. Slight loss, up to this
-/// share, is therefore feared for so many times as long.
+/// Loss up to this share is remembered `LONG_MEMORY` times as long. At 1% the normal average holds only four losses,
+/// and often decays to zero just before the next.
 const MOST_REMEMBERED: f32 = 0.01;
 const LONG_MEMORY: f32 = 8.0;
 
-/// A new trunk is taken to have lost this share of so many datagrams, a belief that fades like any other.
+/// The prior for a new trunk: this share of `PRIOR_DATAGRAMS` lost. It decays like real samples.
 const PRIOR_LOSS: f32 = 0.05;
 const PRIOR_DATAGRAMS: f32 = 20.0;
 
-/// So many losses in memory prove nothing.
-const MISHAPS: f32 = 2.5;
+/// Up to this many losses in the average are not significant.
+const CHANCE_LOSSES: f32 = 2.5;
 
 /// Log-likelihood ratios of 25% loss against 8%, for a datagram lost and for one that came. Their
 /// running sum (Page's test) grows when loss is above 15%.
 const IF_LOST: f32 = 1.14;
 const IF_ARRIVED: f32 = -0.204;
-/// What one slot can add or take away, so that a verdict takes five bad slots however busy the trunk.
+/// The cap on one slot's evidence, so that a verdict takes five bad slots however busy the trunk is.
 const MOST_PER_SLOT: f32 = 2.0;
 const LOSSY_ABOVE: f32 = 9.0;
 const GOOD_BELOW: f32 = 3.0;
@@ -37,9 +37,9 @@ pub struct Loss {
     sent_before: u64,
     count_before: u16,
     fewest_missing: Option<f32>,
-    /// Of those missing at the end of the last slot, how many may only have been overtaken.
+    /// How many of those missing at the end of the last slot may only have been reordered.
     stragglers: f32,
-    /// Fading totals. Reordering makes `lost` step back as well as forth.
+    /// Decaying totals. `lost` can also fall, when reordered datagrams arrive.
     sent: f32,
     lost: f32,
     /// The same two, fading more slowly.
@@ -54,7 +54,7 @@ pub struct Loss {
 }
 
 impl Loss {
-    /// Notes that of the first `sent` datagrams, `count` have come.
+    /// Records that the peer has received `count` of the first `sent` datagrams.
     pub fn sample(&mut self, now: Instant, sent: u64, count: u16) {
         let (in_slot, arrived) = (sent - self.sent_before, f32::from(count.wrapping_sub(self.count_before)));
         // Beyond this the count may have wrapped.
@@ -72,7 +72,7 @@ impl Loss {
         }
     }
 
-    /// Leaves out all since the last sample: an outage says nothing of the path that came back.
+    /// Discards everything since the last sample, since an outage says nothing about the path after it.
     pub fn skip(&mut self, now: Instant, sent: u64, count: u16) {
         self.lost -= std::mem::take(&mut self.stragglers);
         self.begin_slot(now, sent, count);
@@ -103,18 +103,18 @@ impl Loss {
         ((self.lost - self.stragglers) / self.sent.max(20.0)).clamp(0.0, 1.0)
     }
 
-    /// The same, once it rests on more than a mishap or two. Among a world's million idle trunks, hundreds
-    /// lose a probe each second, and none of them should move a call.
+    /// The share lost, or zero if it rests on only one or two losses. Among a million idle trunks, hundreds lose a
+    /// probe each second, and that must not move calls.
     pub fn proven(&self) -> f32 {
-        // Among a young trunk's first twenty datagrams, a third mishap would otherwise read as 15%.
-        let luck = MISHAPS * (1.0 - self.experience) / self.sent.max(20.0);
-        if self.lost - self.stragglers > MISHAPS { (self.share() - luck).max(0.0) } else { 0.0 }
+        // Otherwise a third loss among a new trunk's first twenty datagrams would read as 15%.
+        let luck = CHANCE_LOSSES * (1.0 - self.experience) / self.sent.max(20.0);
+        if self.lost - self.stragglers > CHANCE_LOSSES { (self.share() - luck).max(0.0) } else { 0.0 }
     }
 
-    /// The share to prepare for: 5% on a trunk that nothing is known of, and the truth as it is learned.
-    pub fn feared(&self) -> f32 {
+    /// The loss rate to size parity for: 5% on a new trunk, converging to the measured rate.
+    pub fn pessimistic(&self) -> f32 {
         let prior = PRIOR_DATAGRAMS * (1.0 - self.experience);
-        // Some of what is missing for one slot was only overtaken.
+        // A datagram that is missing for only one slot may have been reordered.
         let lost = (self.lost - self.stragglers).min(self.share_before * self.sent.max(20.0)).max(0.0);
         let share = (lost + PRIOR_LOSS * prior) / (self.sent + prior).max(1.0);
         let remembered = ((self.ever_lost + 0.5) / (self.ever_sent + 1.0)).min(MOST_REMEMBERED);
@@ -125,8 +125,8 @@ impl Loss {
         self.lossy
     }
 
-    /// Whether more samples are wanted, to reach a verdict or to lift one.
-    pub fn is_in_doubt(&self) -> bool {
+    /// Whether more samples are needed to decide if the trunk is lossy.
+    pub fn needs_samples(&self) -> bool {
         self.evidence > GOOD_BELOW
     }
 }

@@ -1,11 +1,11 @@
-//! What a trunk learns of its path from stamps and acknowledgements.
+//! Path measurements from timestamps and acknowledgements: RTT, loss, clock offset and rates.
 
 mod bursts;
 mod clock;
 mod clock_filter;
 mod loss;
 mod round_trip;
-mod steadiness;
+mod standing_queue;
 
 pub use bursts::Bursts;
 pub use clock::{Clock, Hop};
@@ -14,7 +14,7 @@ pub use loss::Loss;
 pub use round_trip::RoundTrip;
 use wire::{Instant, Rate, Span};
 
-/// The rate at which bytes were sent in the last so many milliseconds.
+/// A rate meter over a sliding window of `MILLIS` milliseconds.
 #[derive(Default)]
 pub struct Meter<const MILLIS: u64> {
     window: u64,
@@ -51,7 +51,7 @@ impl<const MILLIS: u64> Meter<MILLIS> {
     }
 }
 
-/// The worst of something lately. It holds for so many seconds, and then fades over half as many again.
+/// A recent maximum. It holds for `SECONDS`, and then decays to zero over 1.5 times as long.
 #[derive(Default)]
 pub struct Peak<const SECONDS: u64> {
     height: Span,

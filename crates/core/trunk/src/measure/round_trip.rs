@@ -1,32 +1,32 @@
-//! The round trip: the path's own, and the one to expect just now.
+//! RTT estimation: the path's RTT without queues, and a smoothed RTT with them (after RFC 6298).
 
 use wire::{Instant, Span};
 
-/// How long, and over how many samples, the round trip must stay higher before the path has changed.
-/// The acknowledgements of a peer that wakes from a pause come all at once, so they never do.
+/// How long, and for how many samples, the RTT must stay higher to count as a path change. A peer that wakes from a
+/// pause sends its acknowledgements all at once, so those never count.
 const PERSISTENCE: Span = Span::from_millis(250);
 const PERSISTENT_SAMPLES: u32 = 3;
-/// More than a full queue each way adds (200 ms). An answer later than this says nothing of the present.
+/// A sample this far above the path's RTT is stale. Full queues in both directions add only 200 ms.
 const STALE: Span = Span::from_millis(240);
 /// A rise worth a few extra probes, since it could change a route.
 const NOTABLE: Span = Span::from_millis(20);
 
-/// The least round trip is forgotten at this pace, a hundredth of the time that passes, since paths do change.
+/// The minimum RTT rises by one part in this many of the elapsed time, since paths change.
 const FORGETTING: u64 = 100;
 
 pub struct RoundTrip {
-    /// The least of late.
+    /// The recent minimum.
     pub path: Span,
-    /// The mean of late, queues included.
+    /// The smoothed RTT, queues included.
     pub usual: Span,
     /// The last sample, however late.
     pub latest: Span,
-    /// The mean distance from `usual`.
+    /// The mean deviation from `usual`.
     pub spread: Span,
     /// What `path` was when it last held steady.
     before_queue: Span,
     rise: Option<Rise>,
-    /// The least of the last several seconds, and when it was last looked at.
+    /// The minimum of the last several seconds, and when it was updated.
     floor: (Span, Instant),
 }
 
@@ -51,8 +51,8 @@ impl RoundTrip {
         }
     }
 
-    /// Takes a sample, and says whether it was a timely one. A queue that is known of (`queued`) is not
-    /// mistaken for a longer path.
+    /// Adds a sample, and returns false if it is stale. If `queued`, a rise is known to come from a queue, and is not
+    /// taken for a longer path.
     pub fn sample(&mut self, now: Instant, sent: Instant, rtt: Span, queued: bool) -> bool {
         self.floor = (rtt.min(self.floor.0 + (now - self.floor.1) / FORGETTING), now);
         self.latest = rtt;
@@ -60,7 +60,7 @@ impl RoundTrip {
             self.usual -= self.path - rtt;
             (self.path, self.before_queue, self.rise) = (rtt, self.before_queue.min(rtt), None);
         } else if queued && rtt <= self.path + STALE {
-            // Its beginning may have been mistaken so, before it was known. That is taken back.
+            // Undo any rise of `path` from before the queue was known.
             (self.path, self.rise) = (self.before_queue, None);
         } else {
             self.rise(now, sent, rtt);
@@ -79,7 +79,7 @@ impl RoundTrip {
     }
 
     /// Whether the path may have grown much longer, which more samples would settle.
-    pub fn is_in_doubt(&self) -> bool {
+    pub fn needs_samples(&self) -> bool {
         self.rise.as_ref().is_some_and(|rise| rise.least > self.path + NOTABLE)
     }
 
@@ -92,7 +92,7 @@ impl RoundTrip {
         rise.samples += 1;
         let lasted = (sent - rise.first_sent).min(now - rise.first_answered);
         if lasted >= PERSISTENCE && rise.samples >= PERSISTENT_SAMPLES {
-            // Under a millisecond is steady, and more than a queue can hold is no queue.
+            // A rise under 1 ms is steady, and one beyond `STALE` is too large to be a queue.
             if rise.least < self.path + Span::from_millis(1) || rise.least > self.path + STALE {
                 self.before_queue = rise.least;
             }

@@ -1,7 +1,7 @@
-//! A bundle or parity that is too long for the path goes as two halves, in consecutive datagrams.
+//! Fragmentation and reassembly: a bundle or parity above the path MTU goes as two halves, in consecutive datagrams.
 //!
-//! Each half is sealed on its own, so nobody else can make us hold one. The first datagram stands for the whole,
-//! and is acknowledged only once both have come. So resends and parity need know nothing of halves.
+//! Each half is authenticated on its own, so only the peer can make us buffer one. The first datagram stands for the
+//! whole, and is acknowledged only once both have arrived. Retransmission and parity therefore ignore halves.
 
 use std::collections::BTreeMap;
 
@@ -9,8 +9,8 @@ use wire::{MAX_DATAGRAM, Malformed};
 
 use crate::format::{Cargo, Half, Reader};
 
-/// How many halves may wait for their other halves. The two are sent together, so nearly all that wait are
-/// orphans. If one that was not is pushed out, its bundle is resent.
+/// The most halves kept for reassembly. Both are sent together, so nearly all that wait have lost their other half. If
+/// one is evicted too early, its bundle is retransmitted.
 const MOST_WAITING: usize = 64;
 
 /// With [`MOST_WAITING`], this bounds a session's memory at 45 kB.
@@ -26,10 +26,10 @@ pub fn split<'a>(cargo: Cargo, parts: [&[u8]; 2], buffer: &'a mut Vec<u8>) -> [(
     [(Half::First, first), (Half::Second, second)]
 }
 
-/// What two halves held.
+/// A reassembled bundle or parity.
 #[derive(Debug, PartialEq)]
 pub struct Whole {
-    /// That of the first half's datagram.
+    /// The number of the first half's datagram.
     pub number: u64,
     pub cargo: Cargo,
     pub bytes: Vec<u8>,

@@ -1,4 +1,4 @@
-//! Fitting a session to the network path under it: how long its datagrams may be, and which port they leave from.
+//! Adapts a session to its network path: path MTU discovery, fragmentation, and the source port for ECMP.
 
 mod fragments;
 mod mtu;

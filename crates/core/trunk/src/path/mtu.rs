@@ -1,7 +1,7 @@
 //! Path MTU discovery, after RFC 8899: by acknowledgements alone, since ICMP is filtered and can be forged.
 //!
-//! A call can't wait for the RFC's timers, so the verdict of a black hole is quick, and cheap when it is wrong:
-//! the size falls to the base, and any longer datagram that arrives after all, probe or not, raises it again.
+//! A call can't wait for the RFC's timers, so black hole detection is fast, and a false positive is cheap: the size
+//! falls to the base, and rises again as soon as any longer datagram is acknowledged.
 
 use std::ops::Range;
 
@@ -13,11 +13,11 @@ const STEPS: [u16; 4] = [MAX_DATAGRAM as u16, 1_352, 1_312, 1_232];
 
 const BASE: u16 = BASE_DATAGRAM as u16;
 
-/// A black hole is so many long datagrams lost, with none as long arriving, that the path's usual loss would do
-/// it with less than this chance.
+/// A black hole is declared when so many long datagrams are lost, with none as long arriving, that the path's usual
+/// loss would cause it with less than this probability.
 const FALSE_ALARM: f32 = 1e-5;
 
-/// On a clean path that count is this, so that one video frame is enough.
+/// The fewest such losses that show a black hole. One video frame is enough on a clean path.
 const FEWEST_SUSPECTS: u8 = 3;
 
 /// The usual loss is a moving average over about so many datagrams: few, to follow loss that sets in suddenly.
@@ -26,7 +26,7 @@ const LOSS_WINDOW: f32 = 32.0;
 /// Below this usual loss nothing has been lost by chance within that window.
 const CLEAN: f32 = 0.01;
 
-/// The pause after a search that fell short. It grows fourfold each time, from the first to the second.
+/// The first and the longest pause between searches. It grows fourfold each time.
 const PAUSES: (Span, Span) = (Span::from_secs(1), Span::from_secs(64));
 
 /// Datagrams that may have been lost for their length.
@@ -34,22 +34,22 @@ const PAUSES: (Span, Span) = (Span::from_secs(1), Span::from_secs(64));
 struct Suspects {
     count: u8,
     shortest: u16,
-    /// How many of them a shorter datagram has arrived after. The rest may be the start of a burst of loss.
+    /// How many of them were followed by a shorter datagram that arrived. The rest may start a burst of loss.
     passed: u8,
 }
 
-/// The longest UDP payload that the way to a peer is known to carry.
+/// The longest UDP payload that the path to a peer is known to carry.
 pub struct Mtu {
     size: u16,
     suspects: Option<Suspects>,
-    /// The share lost for other reasons. The session's own measure won't do, since a black hole raises it.
+    /// The share lost for other reasons. The session's loss rate can't be used, since a black hole raises it.
     usual_loss: f32,
     /// Which of [`STEPS`] to probe next, and when at the earliest.
     step: u8,
     probe_at: Instant,
     pause: Span,
     last_probe: Option<u64>,
-    /// The number of the first datagram after the last black hole was found, and the shortest that it swallowed.
+    /// The number of the first datagram after the last black hole was found, and the shortest size lost in it.
     black_hole: Option<(u64, u16)>,
 }
 
@@ -77,13 +77,13 @@ impl Mtu {
         self.size.into()
     }
 
-    /// The size for a resend. The first losses to a black hole are resent before there is a verdict, and would
-    /// cost a second round trip. So where chance does not explain a loss, length is blamed at once.
+    /// The size limit for a retransmission: the base size, if the path has no random loss. The first losses to a black
+    /// hole are retransmitted before it is detected, and would otherwise cost a second RTT.
     pub fn size_for_resend(&self) -> usize {
         if self.usual_loss < CLEAN { BASE_DATAGRAM } else { self.size() }
     }
 
-    /// Takes the fate of a datagram, once a later one is known to have arrived. They must be given in order.
+    /// Records whether a datagram arrived, once a later one is known to have. Must be called in sending order.
     pub fn note(&mut self, size: usize, has_arrived: bool) {
         let size = size as u16;
         if has_arrived {
@@ -126,8 +126,7 @@ impl Mtu {
         self.size == BASE && self.last_probe.is_none()
     }
 
-    /// The size of a probe to send as the datagram with this `number`, if one is due. Its answer would take
-    /// `round_trip`.
+    /// The size of a probe to send as datagram `number`, if one is due. Probes are at least `round_trip` apart.
     pub fn poll_probe(&mut self, now: Instant, number: u64, round_trip: Span) -> Option<usize> {
         if now < self.probe_at {
             return None;
@@ -143,7 +142,7 @@ impl Mtu {
         probe.map(usize::from)
     }
 
-    /// Whether some of the datagrams with these `numbers` may have been lost for their length, which says nothing of the
+    /// Whether some of these datagram `numbers` may have been lost for their length, which says nothing of the
     /// path's loss or congestion (RFC 8899, 3).
     pub fn explains_loss(&self, numbers: Range<u64>) -> bool {
         self.black_hole.is_some_and(|(found_at, _)| numbers.start < found_at)

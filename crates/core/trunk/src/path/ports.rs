@@ -1,21 +1,21 @@
-//! Getting round one dead route among parallel ones, by changing the source port.
+//! ECMP failover: escapes one dead route among parallel ones by changing the UDP source port.
 //!
 //! This is Protective ReRoute (Wetherall et al., SIGCOMM 2023), with the UDP port in place of IPv6's flow label.
-//! Each end repairs its own direction, and always writes to the other's directory address.
+//! Each end repairs its own direction, and always sends to the other's directory address.
 
 use wire::SourcePort;
 
 /// The port for the `n`th try at reaching a peer that does not answer.
 ///
-/// Every other try is from the listening port. Only that one hears a peer that has lost the session, and a
-/// firewall may pass no other.
+/// Every second try uses the listening port. Only that port receives an unknown-session notice, and a firewall may
+/// block the others.
 pub fn nth_try(n: u64) -> SourcePort {
-    let spare = 1 + (n / 2 % u64::from(SourcePort::SPARES)) as u8;
-    if n.is_multiple_of(2) { SourcePort::LISTENING } else { SourcePort(spare) }
+    let alternate = 1 + (n / 2 % u64::from(SourcePort::SPARES)) as u8;
+    if n.is_multiple_of(2) { SourcePort::LISTENING } else { SourcePort(alternate) }
 }
 
-/// The source port of one session. While the peer is silent, the datagrams that would be sent anyway take the
-/// ports in turn, so the search costs nothing. The session moves only to a port that was acknowledged.
+/// The source port of one session. While the peer is silent, datagrams that would be sent anyway rotate through the
+/// ports, so the search adds no traffic. The session moves only to a port that was acknowledged.
 #[derive(Default)]
 pub struct Ports {
     current: SourcePort,

@@ -1,4 +1,4 @@
-//! Rebuilds lost bundles from parity and from copies of those that came.
+//! The FEC decoder: rebuilds lost bundles from parity and from copies of the bundles that arrived.
 
 use std::collections::VecDeque;
 
@@ -9,10 +9,10 @@ use wire::{Instant, Malformed, Span};
 use super::{MAX_MEMBERS, MAX_ROWS, coefficient};
 use crate::format::{Reader, widen};
 
-/// The sender's reach, and some more for jitter.
+/// How long copies and parity are kept: the sender's `Encoder::REACH`, plus a margin for jitter.
 const KEEP: Span = Span::from_millis(260);
 
-/// A row of parity that is not enough yet. Its block is known by its first member.
+/// A parity row that waits for more rows of its block. A block is identified by its first member.
 struct Held {
     at: Instant,
     block: u64,
@@ -22,12 +22,12 @@ struct Held {
 
 #[derive(Default)]
 pub struct Decoder {
-    /// Bounds the copies, and a quarter as many rows, whatever the peer sends.
+    /// The most copies kept, whatever the peer sends. A quarter as many parity rows are kept.
     capacity: usize,
     copies: FxHashMap<u64, Vec<u8>>,
     arrivals: VecDeque<(Instant, u64)>,
     held: VecDeque<Held>,
-    spare: Vec<Vec<u8>>,
+    free_buffers: Vec<Vec<u8>>,
     /// The equations being solved: each one's factors for the missing members, and its right side.
     system: Vec<([u8; MAX_ROWS], Vec<u8>)>,
 }
@@ -51,7 +51,7 @@ impl Decoder {
             && self.held.back().is_none_or(|held| now - held.at > KEEP)
     }
 
-    /// Takes the parity that came in datagram `number`, and passes on each bundle that it completes.
+    /// Handles the parity in datagram `number`, and passes each bundle that it recovers to `rebuilt`.
     pub fn parity(
         &mut self,
         now: Instant,
@@ -111,7 +111,7 @@ impl Decoder {
     }
 
     fn copy(&mut self, bytes: &[u8]) -> Vec<u8> {
-        let mut copy = self.spare.pop().unwrap_or_default();
+        let mut copy = self.free_buffers.pop().unwrap_or_default();
         copy.clear();
         copy.extend_from_slice(bytes);
         copy
@@ -122,17 +122,17 @@ impl Decoder {
             && (now - at > KEEP || self.arrivals.len() > self.capacity)
         {
             self.arrivals.pop_front();
-            self.spare.extend(self.copies.remove(&number));
+            self.free_buffers.extend(self.copies.remove(&number));
         }
         while self.held.front().is_some_and(|held| now - held.at > KEEP)
             || self.held.len() > self.capacity / 4
         {
-            self.spare.extend(self.held.pop_front().map(|held| held.bytes));
+            self.free_buffers.extend(self.held.pop_front().map(|held| held.bytes));
         }
     }
 }
 
-/// Reads which row this is, and of which bundles.
+/// Reads a parity datagram's row index, and the numbers of the bundles in its block.
 fn read_members<'a>(
     reader: &mut Reader,
     number: u64,

@@ -1,7 +1,8 @@
-//! Parity across the bundles of a trunk.
+//! The FEC encoder: Reed-Solomon parity across the bundles of a trunk.
 //!
-//! Bundles are gathered for a while, then dealt into blocks by length. That wastes little on padding,
-//! and spreads each block over the whole while, so that a burst of loss costs each only a part.
+//! Bundles are gathered for a short time, then interleaved into blocks by length. That wastes little on padding, and a
+//! burst of loss costs each block only some of its members. A row is one parity datagram of a block: one row of the
+//! coding matrix.
 
 use std::collections::VecDeque;
 
@@ -15,19 +16,19 @@ use crate::session::{Bundle, Store};
 /// How long bundles are gathered: three packets of a lone call. With the parity spread over a quarter
 /// as long again, a rebuilt packet is at most 53 ms late.
 const GATHER: Span = Span::from_millis(42);
-/// The same when loss comes in bursts. A block outlasts one of about half this length.
+/// The gathering time when loss is bursty. A block survives a burst of about half this length.
 const GATHER_IN_BURSTS: Span = Span::from_millis(140);
-/// A full block then, with as many rows as keep all bytes within 1.9 times the payload. Speech is a tenth of the
-/// bytes and all that most calls have, so it gets more.
+/// The shape of a full block when loss is bursty: as many rows as keep the total within 1.9 times the payload. Speech
+/// gets more parity, since it is a tenth of the bytes and all that most calls have.
 const IN_BURSTS: Shape = Shape { members: MAX_MEMBERS, rows: 17 };
 const SPEECH_IN_BURSTS: Shape = Shape { members: 21, rows: MAX_ROWS };
-/// A thin trunk loses too few datagrams in a row to know of bursts. So the rows of a block this small are
-/// always kept apart, by more than most bursts last, if there is time.
+/// The rows of a block this small are sent `ROW_SPACING` apart, if there is time, which is longer than most bursts. A
+/// low-rate trunk loses too few consecutive datagrams to detect bursty loss.
 const SMALL_BLOCK: usize = 4;
 const ROW_SPACING: Span = Span::from_millis(28);
 /// A bundle of a few audio packets is shorter than this, and most with video are longer.
 const SHORT: u16 = 640;
-/// Members are this close in number, so that each takes at most two bytes to name.
+/// The most that members' numbers may differ, so that each difference fits in a two-byte varint.
 const WIDEST: u64 = 8_000;
 
 #[derive(Clone, Copy)]
@@ -41,7 +42,7 @@ struct Member {
     number: u64,
     bundle: u32,
     len: u16,
-    /// It is speech, or short. Parity is as long as a block's longest member, so these keep to themselves.
+    /// The bundle is speech, or short. These get their own blocks, since parity is as long as the longest member.
     is_light: bool,
 }
 
@@ -61,7 +62,7 @@ pub struct Encoder {
     closes: Instant,
     residual: f32,
     in_bursts: bool,
-    /// Parity is of full use until then.
+    /// The latest time at which parity helps every member.
     useful_until: Instant,
     rows: VecDeque<Row>,
 }
@@ -90,7 +91,7 @@ impl Encoder {
         }
     }
 
-    /// Whether bundles of speech alone get more parity than others, so that it pays to make such bundles.
+    /// Whether speech-only bundles now get more parity, so that speech should be bundled separately.
     pub fn favours_speech(&self, now: Instant) -> bool {
         self.in_bursts && now < self.opened + Self::REACH
     }
@@ -116,7 +117,7 @@ impl Encoder {
         let (light, heavy) = gathered.split_at_mut(light);
         for members in [light, heavy].into_iter().filter(|members| !members.is_empty()) {
             let shape = if self.in_bursts && members[0].is_light { SPEECH_IN_BURSTS } else { IN_BURSTS };
-            self.plan_rows(now, loss, &deal(members, shape.members), shape);
+            self.plan_rows(now, loss, &interleave(members, shape.members), shape);
         }
         self.rows.make_contiguous().sort_by_key(|row| row.at);
         gathered.clear();
@@ -142,20 +143,20 @@ impl Encoder {
     }
 }
 
-/// Deals bundles, which are in order of length, into blocks of so many at `most`. Each length fills as many as it can, by turns
-/// in order of time, so that a burst costs each the same. Its leftovers join the next length.
-fn deal(mut members: &mut [Member], most: usize) -> Vec<Row> {
+/// Interleaves bundles, sorted by length, into blocks of at `most` so many. Each length class fills as many blocks as
+/// it can, round robin in sending order, so that a burst costs each block the same. Leftovers join the next class.
+fn interleave(mut members: &mut [Member], most: usize) -> Vec<Row> {
     let size = members.len().div_ceil(members.len().div_ceil(most));
     let empty = Row { at: Instant(0), row: 0, count: 0, members: [Member::default(); MAX_MEMBERS] };
     let mut blocks = Vec::new();
     while let Some(first) = members.first() {
         let alike = members.partition_point(|member| member.len / 128 == first.len / 128);
-        let (start, hands) = (blocks.len(), (alike / size).max(1));
-        let (cards, rest) = members.split_at_mut((hands * size).min(members.len()));
-        cards.sort_unstable_by_key(|member| member.number);
-        blocks.resize(start + hands, empty);
-        for (turn, &member) in cards.iter().enumerate() {
-            let block = &mut blocks[start + turn % hands];
+        let (start, new_blocks) = (blocks.len(), (alike / size).max(1));
+        let (taken, rest) = members.split_at_mut((new_blocks * size).min(members.len()));
+        taken.sort_unstable_by_key(|member| member.number);
+        blocks.resize(start + new_blocks, empty);
+        for (turn, &member) in taken.iter().enumerate() {
+            let block = &mut blocks[start + turn % new_blocks];
             block.members[usize::from(block.count)] = member;
             block.count += 1;
         }
@@ -165,7 +166,7 @@ fn deal(mut members: &mut [Member], most: usize) -> Vec<Row> {
 }
 
 impl Row {
-    /// Writes it to `out`, unless it is no longer of use.
+    /// Writes this row's parity to `out`. `None` if it is no longer needed, or can't be built.
     pub fn write(&self, store: &Store, out: &mut Vec<u8>) -> Option<()> {
         let members = &self.members[..self.count.into()];
         if members.iter().all(|member| store.get(member.bundle).is_none_or(|bundle| bundle.settled)) {
@@ -185,11 +186,11 @@ impl Row {
                 at += part.len();
             }
         }
-        (out.len() <= wire::MAX_DATAGRAM - crate::format::FRAME).then_some(())
+        (out.len() <= wire::MAX_DATAGRAM - crate::format::DATAGRAM_OVERHEAD).then_some(())
     }
 }
 
-/// A trunk that fills only one block has a few video frames in it, which are lost whole. It needs more rows.
+/// The rows per block for bursty loss. A lone block needs more: it holds a few video frames, which are lost whole.
 fn rows_in_bursts(size: usize, shape: Shape, blocks: usize) -> usize {
     let share = (size * shape.rows).div_ceil(shape.members);
     if blocks == 1 { share.max((size * 3).div_ceil(4)).min(MAX_ROWS) } else { share }

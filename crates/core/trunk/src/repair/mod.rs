@@ -1,4 +1,6 @@
-//! Making up for loss: what to spend on it, and when parity is worth sending.
+//! Forward error correction (FEC): when to send parity, and the byte budget that it shares with retransmissions.
+//!
+//! Retransmission itself is in `session/retransmit.rs`.
 
 mod decoder;
 mod encoder;
@@ -8,23 +10,23 @@ pub use encoder::Encoder;
 use reed_solomon_erasure::galois_8;
 use wire::{Instant, Rate, Span};
 
-/// The most bundles in one block of parity: as many as a datagram has room to name.
+/// The most bundles in one block: as many as a parity datagram has space to list.
 const MAX_MEMBERS: usize = 32;
 /// The most parity datagrams for one block.
 const MAX_ROWS: usize = 18;
 
-/// A call needs 99% of its packets within 300 ms, which is 100 ms before they are due. The last leg may be
-/// longer than a relay takes it to be, so it aims earlier.
-const COMFORT: Span = Span::from_millis(112);
-/// With less than this to spare, a packet takes over 300 ms even if it is not lost.
-const PAST_COMFORT: Span = Span::from_millis(90);
-/// The shares that one hop may deliver after that, and not at all. A path of four such hops stays
+/// How long before its deadline a packet should arrive. A call needs 99% of its packets within 300 ms, which is 100 ms
+/// before the deadline. The rest allows for a last leg that is longer than the relay assumes.
+const TARGET_SLACK: Span = Span::from_millis(112);
+/// With less slack than this, a packet takes over 300 ms even if it is not lost.
+const LEAST_TIMELY_SLACK: Span = Span::from_millis(90);
+/// The shares of packets that one hop may deliver after that target, and may lose. A path of four such hops stays
 /// within the 1% that a call can bear.
 const TOLERABLE_LATE: f32 = 0.002_5;
 const TOLERABLE_LOST: f32 = 0.000_3;
-/// Between bursts the measured loss falls to nothing, and the next one is no less likely.
+/// The least loss rate assumed when loss is bursty, because the measured rate falls to zero between bursts.
 const LEAST_IN_BURSTS: f32 = 0.05;
-/// Parity against bursts is dear, and is left out if resends can make up for this share.
+/// Parity against bursts is expensive, and is left out if retransmissions alone can handle this loss rate.
 const RESENDS_OUTLAST_BURSTS: f32 = 0.004;
 /// With less time than this, a block would close before it had two members.
 const LEAST_SLACK: Span = Span::from_millis(10);
@@ -35,42 +37,43 @@ fn coefficient(row: u8, member: usize) -> u8 {
     galois_8::div(1, (MAX_MEMBERS as u8 + row) ^ member as u8)
 }
 
-/// What a bundle needs of parity.
+/// How much parity a bundle needs, and how soon.
 #[derive(Clone, Copy, Debug)]
 pub struct ParityNeed {
-    /// The chance of loss that may be left after it.
+    /// The acceptable probability of loss after FEC.
     pub residual: f32,
-    /// How much later than the bundle it may be sent.
+    /// How long after the bundle its parity may be sent.
     pub slack: Span,
-    /// Loss comes in bursts, so what counts is not the chance but how long a burst a block can outlast.
+    /// Loss is bursty, so blocks are sized by the burst length that they survive, and not by probability.
     pub in_bursts: bool,
 }
 
 impl ParityNeed {
-    /// For a bundle that will arrive with `spare` time left, if it is not lost, where each resend
-    /// takes a further `round`. It is `None` if resends are enough, or nothing can help.
-    pub fn of(loss: f32, in_bursts: bool, spare: Span, round: Option<Span>) -> Option<Self> {
+    /// The need of a bundle that will arrive `time_left` before its deadline if it is not lost, where each
+    /// retransmission takes a further `round`. `None` if retransmissions are enough, or nothing can help.
+    pub fn of(loss: f32, in_bursts: bool, time_left: Span, round: Option<Span>) -> Option<Self> {
         let loss = if in_bursts { loss.max(LEAST_IN_BURSTS) } else { loss };
-        if loss < TOLERABLE_LATE || spare < LEAST_SLACK {
+        if loss < TOLERABLE_LATE || time_left < LEAST_SLACK {
             return None;
         }
         let resends_fail = |within: Span| {
             let resends = round.map_or(0, |round| (within.0 / round.0).min(8));
             (0..resends).fold(1.0, |chance, _| chance * loss)
         };
-        let mut need = Self { residual: TOLERABLE_LOST / resends_fail(spare), slack: spare, in_bursts };
-        if spare > PAST_COMFORT {
-            need.slack = (spare - COMFORT).max(LEAST_SLACK);
+        let mut need =
+            Self { residual: TOLERABLE_LOST / resends_fail(time_left), slack: time_left, in_bursts };
+        if time_left > LEAST_TIMELY_SLACK {
+            need.slack = (time_left - TARGET_SLACK).max(LEAST_SLACK);
             need.residual = need.residual.min(TOLERABLE_LATE / resends_fail(need.slack));
         }
         (need.residual < if in_bursts { RESENDS_OUTLAST_BURSTS } else { loss }).then_some(need)
     }
 }
 
-/// The bytes that resends and parity may use. They are earned by sending fresh ones.
+/// The byte budget for retransmissions and parity. Sending new data adds to it.
 pub struct Budget {
     bytes: i64,
-    /// The most that may be saved, and that resends may borrow.
+    /// The most that may be saved, and that retransmissions may overdraw.
     limit: i64,
     topped_up: Instant,
 }
@@ -80,9 +83,9 @@ impl Budget {
     const PERCENT: usize = 55;
     /// More for a bundle that has parity against bursts, which alone takes 53, and 86 for speech.
     const PERCENT_IN_BURSTS: usize = 65;
-    /// Granted whatever is sent, so that a trunk with one call or none can repair too.
+    /// A fixed rate on top, so that a trunk with one call or none can repair too.
     const ALLOWANCE: Rate = Rate::from_kbps(512);
-    /// It saves up for a long burst or a key frame's parity, and for at least a few full datagrams.
+    /// The budget holds this long at the trunk's rate, enough for a long burst or a key frame's parity.
     const SAVINGS: Span = Span::from_millis(150);
     const LEAST_SAVINGS: u64 = 12_000;
 
@@ -96,7 +99,7 @@ impl Budget {
         self.bytes += (fresh * percent / 100) as i64;
     }
 
-    /// Adds the allowance, and takes away what may not be saved by a trunk that sends at `rate`.
+    /// Adds the allowance, and caps the budget for a trunk that sends at `rate`.
     pub fn top_up(&mut self, now: Instant, rate: Rate) {
         let allowance = Self::ALLOWANCE.bytes_in(now - self.topped_up);
         self.limit = rate.bytes_in(Self::SAVINGS).max(Self::LEAST_SAVINGS) as i64;
@@ -110,7 +113,7 @@ impl Budget {
         self.bytes > 0
     }
 
-    /// A resend is known to be needed, so it may borrow, and parity waits until that is paid back.
+    /// A retransmission is certainly needed, so it may overdraw the budget. Parity waits until that is repaid.
     pub fn allows_resend(&self) -> bool {
         self.bytes > -self.limit
     }

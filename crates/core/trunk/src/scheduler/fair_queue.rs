@@ -60,7 +60,7 @@ impl FairQueue {
             flow.deficit -= cost;
             self.bytes -= size;
             let packet = flow.packets.pop_front();
-            // A turn ends with its frame, so that after a stall every stream has a picture again within one short round.
+            // A turn ends with its frame, so that after a stall every stream shows a picture within one round.
             match flow.packets.front().zip(packet.as_ref()) {
                 Some((next, sent)) if cost > 0 && !is_same_frame(sent, next) => flow.deficit = 0,
                 Some(_) => {}
@@ -87,13 +87,14 @@ impl FairQueue {
     }
 }
 
-/// The bytes that a stream may send in one turn. Video is of use only in whole frames, so a turn holds a key frame,
-/// at the minimum rate in the audio classes.
+/// The bytes that a stream may send in one turn. Video is useful only in whole frames, so a turn holds a key frame. In
+/// the audio classes that is a key frame at the minimum rate.
 fn quantum(class: TrafficClass) -> i32 {
     if class < TrafficClass::Video { 1_500 } else { 32_000 }
 }
 
-/// A sender that was stalled sends several frames at once. Each still ends with a shorter packet.
+/// Whether two packets belong to one video frame. A stalled sender sends several frames at once, but each still ends
+/// with a shorter packet.
 fn is_same_frame(one: &Queued, next: &Queued) -> bool {
     one.sent_at.earliest().0.abs_diff(next.sent_at.earliest().0) <= FrameDropper::SAME_FRAME.0
         && one.payload.len() + EVEN_SPLIT >= next.payload.len()

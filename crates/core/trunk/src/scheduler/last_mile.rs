@@ -1,4 +1,4 @@
-//! One direction of a caller's last mile: a leaf of the scheduler, with an [`Estimator`] of its own.
+//! Congestion control and pacing for one direction of a caller's last mile, with its own [`Estimator`].
 //!
 //! Audio is charged but never waits, so it fares at least as well as it would alone. Video takes what is left. It is
 //! paced only while the estimator has found a limit, and it stops while acknowledgements are overdue, as with a
@@ -24,12 +24,12 @@ const FILL: f64 = 0.8;
 /// if the queue is someone else's.
 const AUDIO_ONLY_BELOW: f64 = 0.75;
 
-/// The app is told of a fall or a rise only beyond these ratios, since each change also crosses the overlay.
+/// The app is told of a change only beyond these ratios, since each change is also signalled across the overlay.
 const STEP_DOWN: f64 = 0.95;
 const STEP_UP: f64 = 1.15;
 
-/// If the link has narrowed unnoticed, a whole key frame between two packets of audio would be heard as a gap. So a
-/// burst holds no more than this much of the demand. The rest follows the next audio, or waits as long as that may take.
+/// A burst of video holds at most this long of the demand. The rest follows the next audio packet, or goes after
+/// `AUDIO_INTERVAL`. If bandwidth has fallen unnoticed, a whole key frame ahead of audio would cause an audible gap.
 const LONGEST_BURST: Span = Span::from_millis(60);
 const LEAST_BURST_BYTES: u64 = 16_000;
 const AUDIO_INTERVAL: Span = Span::from_millis(20);
@@ -40,12 +40,12 @@ const LONGEST_WAIT: Span = Span::from_millis(150);
 /// With more random loss than this, only frames of one packet arrive whole.
 const BEYOND_REPAIR: f32 = 0.33;
 
-/// The rate is not raised while the network holds a queue this long, or while less than this share of it is used,
-/// which proves nothing (as in RFC 7661).
+/// The rate is not raised while the network's queue is longer than this, or while less than `LEAST_USE` of the rate is
+/// used, since an unused rate is not validated (as in RFC 7661).
 const STANDING_QUEUE: Span = Span::from_millis(50);
 const LEAST_USE: f64 = 0.4;
 
-/// Delay that outlasts our own video is taken for the path's at one part in this many of the time that passes.
+/// Delay that remains after our video has drained is added to the base delay, at 1/8 of the elapsed time.
 const BASE_DELAY_PACE: u64 = 8;
 
 #[derive(Default)]
@@ -54,9 +54,9 @@ pub struct LastMile {
     link: Link,
     dropper: FrameDropper,
     offered: Meter<500>,
-    /// The recent peak of that, with its headroom.
+    /// The recent peak of `offered`, times `HEADROOM`.
     demand: Rate,
-    /// What feedback has lately told of.
+    /// The bytes sent and delivered, according to recent feedback.
     sent: Meter<200>,
     delivered: Meter<200>,
     last_feedback: Instant,
@@ -65,7 +65,7 @@ pub struct LastMile {
     burst: (Instant, u64),
     /// When video last left.
     last_sent: Instant,
-    /// The extra delay that the latest feedback told of, and the part of that which is not the queue of our own video.
+    /// The extra delay in the latest feedback, and the part of it that our own video did not cause.
     delay: Span,
     base_delay: Span,
 }
@@ -75,7 +75,7 @@ impl LastMile {
         Box::new(Self { estimator: Estimator::for_one_call(), last_feedback: now, ..Self::default() })
     }
 
-    /// Says whether `payload` may go at once. If not it is queued, and [`Self::poll`] will give it back.
+    /// Returns whether `payload` may go at once. If not, it is queued, and [`Self::poll`] returns it later.
     pub fn submit(&mut self, now: Instant, to: Peer, payload: &Payload, is_window_open: bool) -> bool {
         let is_clear = is_window_open
             && !self.is_limited()
@@ -108,7 +108,7 @@ impl LastMile {
         self.link.first_waiting().map_or(Instant::NEVER, |_| self.next_turn())
     }
 
-    /// Whether it has been found to carry less than it is offered.
+    /// Whether the last mile has been found to carry less than is offered.
     pub fn is_limited(&self) -> bool {
         self.estimator.is_limited()
     }
@@ -230,8 +230,9 @@ impl LastMile {
             return self.video_limit.filter(|_| self.estimator.is_limited());
         }
         let fitting = VideoRate::fitting(self.estimator.sending_rate(now).scaled(FILL));
-        let has_room = self.estimator.available(now) >= VideoRate::LEAST.wire_rate().scaled(AUDIO_ONLY_BELOW);
-        let video = if has_room { fitting.max(VideoRate::LEAST) } else { VideoRate::NONE };
+        let has_capacity =
+            self.estimator.available(now) >= VideoRate::LEAST.wire_rate().scaled(AUDIO_ONLY_BELOW);
+        let video = if has_capacity { fitting.max(VideoRate::LEAST) } else { VideoRate::NONE };
         let is_close = |told: &VideoRate| {
             (told.payload().scaled(STEP_DOWN)..=told.payload().scaled(STEP_UP)).contains(&video.payload())
         };

@@ -1,4 +1,4 @@
-//! One link's part of the scheduler: its shaper, a queue for each class, and what it is being asked to carry.
+//! One link's part of the scheduler: its shaper, a queue for each class, and meters of its load.
 
 use wire::{Bucket, Instant, Rate, Span, TrafficClass};
 
@@ -8,7 +8,7 @@ use crate::measure::Meter;
 
 const CLASSES: usize = TrafficClass::ALL.len();
 
-/// Control messages have priority for this share of a link. Beyond it they take turns with audio.
+/// Control messages have priority for one part in this many of a link. Beyond that they share the audio class.
 const CONTROL_SHARE: u64 = 4;
 const CONTROL_BURST: Span = Span::from_millis(500);
 
@@ -20,7 +20,7 @@ const LONGEST_PROBE_SPACING: Span = Span::from_millis(200);
 /// A link needs the rate that would clear its queues in this time, on top of what is arriving.
 const CLEARING_TIME: Span = Span::from_millis(50);
 
-/// What a link has lately been asked to carry.
+/// The recent offered load on a link.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinkLoad {
     /// The rate that each class needs, highest class first.
@@ -36,7 +36,7 @@ pub struct LinkLoad {
 #[derive(Default)]
 pub struct Link {
     pub shaper: Shaper,
-    /// It had room at its last turn.
+    /// The link's shaper had capacity at its last turn.
     pub is_being_served: bool,
     /// Most links never have to queue anything.
     queues: Option<Box<[FairQueue; CLASSES]>>,
@@ -62,7 +62,7 @@ impl Link {
             Span(PROBE_BITS * PROBE_SHARE * 1_000_000 / rate.0.max(1)).min(LONGEST_PROBE_SPACING);
     }
 
-    /// Counts bytes that want to cross, and gives the class in which they may.
+    /// Counts offered bytes, and returns their class. Control traffic over its cap is demoted to audio.
     pub fn offer(&mut self, now: Instant, class: TrafficClass, bytes: usize) -> TrafficClass {
         let is_over_cap = class == TrafficClass::Control
             && self
@@ -73,8 +73,8 @@ impl Link {
         class
     }
 
-    /// Whether an acknowledgement or a probe is to be charged. They go in any case, and beyond their share they would
-    /// leave nothing for audio.
+    /// Whether to charge the link for a bare acknowledgement or probe. These are always sent, but are charged only up
+    /// to their share, so that they can't starve audio.
     pub fn charges_for_bare(&mut self, now: Instant, bytes: usize) -> bool {
         self.rate
             .is_none_or(|rate| self.acknowledgements.take(now, bytes, rate / CONTROL_SHARE, CLEARING_TIME))

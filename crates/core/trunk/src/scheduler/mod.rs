@@ -26,17 +26,17 @@ const SERVICE_INTERVAL: Span = Span::from_millis(1);
 /// How often expired packets are removed from queues that are not being served.
 const SWEEP_INTERVAL: Span = Span::from_millis(50);
 
-/// Audio comes in no bursts, so a longer wait is overload. A queue that stood until the deadline would make all of it late.
-/// A deadline rests on estimates, so any packet may wait as long.
+/// The longest that audio may queue. Audio is not bursty, so a longer wait means overload, and a standing queue would
+/// make all of it late. Other packets may wait at least this long, since deadlines are estimates.
 const AUDIO_WAIT: Span = Span::from_millis(80);
 
-/// How far ahead of the rate a shaper lets traffic run, in bursts. Small and urgent packets may run further than
-/// video, so that they never wait for it. Padding leaves room for everything else.
+/// How far ahead of the rate a shaper lets traffic run, in bursts. Small and urgent packets may run further than video,
+/// so that they never wait for it. Padding may run least, so that it delays nothing else.
 const BULK: f32 = 1.0;
 const URGENT: f32 = 2.0;
 const PADDING: f32 = 0.5;
 
-/// A queue is served once there is room for this much of a burst, so that its packets share datagrams.
+/// A queue is served once the shaper allows this much of a burst, so that its packets share datagrams.
 const BATCH: f32 = 0.5;
 
 /// A bottleneck that some of an endpoint's trunks share.
@@ -122,12 +122,12 @@ impl Scheduler {
         self.link(link).space_probes(rate);
     }
 
-    /// Says whether `payload` may go to its trunk at once. If not it is queued, and [`Self::serve`] will give it back.
+    /// Returns whether `payload` may go to its trunk at once. If not, it is queued for [`Self::serve`].
     pub fn submit(&mut self, now: Instant, id: LinkId, to: Peer, payload: &Payload) -> bool {
         let size = PAYLOAD_HEADER + payload.head.len() + payload.body.len();
         let class = self.existing(id).map_or(payload.class, |link| link.offer(now, payload.class, size));
         let is_ahead = |waiting: TrafficClass| waiting <= class;
-        if self.has_room(now, id, allowance(class), is_ahead) {
+        if self.has_capacity(now, id, allowance(class), is_ahead) {
             self.charge_payload(now, id, size);
             return true;
         }
@@ -170,7 +170,7 @@ impl Scheduler {
             .retain(|id| links[id.0 as usize].as_mut().is_some_and(|link| !link.release_if_idle(now)));
     }
 
-    /// Serves one class, link by link in turn. Says whether the machine's shaper had room for all that the links' had.
+    /// Serves one class, round robin over the links. Returns false if the machine's shaper stopped it.
     fn serve_class(&mut self, now: Instant, class: TrafficClass, send: &mut impl FnMut(Queued)) -> bool {
         let (mut turns, mut idle_turns) = (0, 0);
         while idle_turns < self.waiting.len() {
@@ -178,17 +178,17 @@ impl Scheduler {
             let link = self.links[id.0 as usize].as_mut().expect("a link with a queue exists");
             let is_its_turn = link.first_waiting() == Some(class);
             let bursts = allowance(class) - if turns < self.waiting.len() { BATCH } else { 0.0 };
-            let has_room = is_its_turn
+            let has_capacity = is_its_turn
                 && (turns < self.waiting.len() || link.is_being_served)
                 && link.shaper.is_within(now, bursts);
-            (link.is_being_served, turns) = (has_room, turns + 1);
-            if has_room && !self.machine.is_within(now, allowance(class)) {
+            (link.is_being_served, turns) = (has_capacity, turns + 1);
+            if has_capacity && !self.machine.is_within(now, allowance(class)) {
                 return false;
             }
             if is_its_turn {
-                link.shaper.set_backlogged(now, !has_room);
+                link.shaper.set_backlogged(now, !has_capacity);
             }
-            match has_room.then(|| link.queue(class).pop(now)).flatten() {
+            match has_capacity.then(|| link.queue(class).pop(now)).flatten() {
                 Some(packet) if now > packet.expires => self.expired[class as usize] += 1,
                 Some(packet) => {
                     self.charge_payload(now, id, PAYLOAD_HEADER + packet.payload.len());
@@ -196,7 +196,7 @@ impl Scheduler {
                 }
                 None => {}
             }
-            idle_turns = if has_room { 0 } else { idle_turns + 1 };
+            idle_turns = if has_capacity { 0 } else { idle_turns + 1 };
             self.waiting.rotate_left(1);
         }
         true
@@ -207,14 +207,14 @@ impl Scheduler {
         if self.waiting.is_empty() { Instant::NEVER } else { self.next_service }
     }
 
-    /// Whether a trunk may now send a retransmission or parity of this `class`. It goes before copies that wait in the same class.
+    /// Whether a retransmission or parity of this `class` may be sent now. It goes ahead of that class's queue.
     pub fn allows_repair(&mut self, now: Instant, id: LinkId, class: TrafficClass) -> bool {
-        self.has_room(now, id, URGENT, |waiting| waiting < class)
+        self.has_capacity(now, id, URGENT, |waiting| waiting < class)
     }
 
     /// Whether a link has capacity that nothing else wants.
     pub fn allows_padding(&mut self, now: Instant, id: LinkId) -> bool {
-        self.has_room(now, id, PADDING, |_| true)
+        self.has_capacity(now, id, PADDING, |_| true)
     }
 
     /// Charges for a retransmission or parity.
@@ -250,7 +250,7 @@ impl Scheduler {
         }
     }
 
-    /// Takes back the packets that wait for `peer` and are not due yet.
+    /// Removes the unexpired packets for `peer` from the queues, and appends them to `into`.
     pub fn recall(&mut self, now: Instant, peer: Peer, into: &mut Payloads) {
         self.retain(|packet| {
             if packet.to == peer && now < packet.deadline {
@@ -285,7 +285,7 @@ impl Scheduler {
     }
 
     /// Whether both shapers are within so many `bursts`, and no waiting class `is_ahead`.
-    fn has_room(
+    fn has_capacity(
         &mut self,
         now: Instant,
         id: LinkId,

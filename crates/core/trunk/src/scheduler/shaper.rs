@@ -12,7 +12,7 @@ const LEAST_BURST_BYTES: u64 = 1_500;
 /// Most credit that the shaper keeps when its thread runs late, so that a stall does not cost throughput.
 const MOST_CREDIT: Span = Span::from_millis(30);
 
-/// Acknowledgements are sent whatever the debt. It is capped at this many bursts and a datagram, so that they can't block a link for long.
+/// The cap on the debt, in bursts. Acknowledgements are sent whatever the debt, and must not block a link for long.
 const MOST_DEBT: i64 = 4;
 
 /// Debt is kept in millionths of a bit, so that a rate times microseconds needs no rounding.

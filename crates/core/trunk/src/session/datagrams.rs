@@ -1,8 +1,8 @@
-//! Turns what is to be sent into sealed datagrams that fit the path, and records them.
+//! Builds datagrams: fragments them to fit the path MTU, encrypts them, and records them as sent.
 
 use wire::{IP_UDP_OVERHEAD, Instant, Outbox, Purpose, TrafficClass};
 
-use super::flight::Answer;
+use super::loss_detection::AckRequest;
 use super::transmit::Load;
 use super::{Outflow, Session, Shared, Side};
 use crate::format::{Cargo, Label};
@@ -13,7 +13,7 @@ use crate::{Counters, LinkId};
 #[derive(Clone, Copy)]
 struct Draft<'a> {
     label: Label<'a>,
-    /// The stored bundle that it stands for, which is resent unless it is acknowledged.
+    /// The stored bundle that it carries, which is retransmitted unless this datagram is acknowledged.
     bundle: Option<u32>,
     /// Its cargo's bytes, unless they are that bundle's.
     bytes: Option<&'a [u8]>,
@@ -29,7 +29,7 @@ impl<'a> Draft<'a> {
 }
 
 impl Session {
-    /// Sends `load`, with the acknowledgement that is in `shared`. If it is nothing, the purpose is `bare`.
+    /// Sends `load`, with the acknowledgement that is in `shared`. `bare` is the purpose if there is no load.
     pub(super) fn seal(
         &mut self,
         now: Instant,
@@ -80,7 +80,7 @@ impl Session {
         true
     }
 
-    /// Charges the scheduler for the datagram with this `number`, but for fresh payloads, which paid when they were let through.
+    /// Charges the scheduler for datagram `number`, except for new payloads, which were charged when scheduled.
     fn charge(&self, now: Instant, load: Load, number: u64, size: usize, shared: &mut Shared) {
         let (scheduler, link) = (&mut shared.scheduler, self.link);
         if self.side == Side::Edge && link != LinkId::LOCAL {
@@ -99,7 +99,7 @@ impl Session {
         }
     }
 
-    /// Also gives the length of its cargo.
+    /// Drafts the datagram for `load`, and also returns the length of its cargo.
     fn draft<'a>(&self, load: Load, label: Label<'a>, parity: &'a [u8]) -> (Draft<'a>, usize) {
         let bare = Draft { label, bundle: None, bytes: None, padding: 0 };
         match load {
@@ -128,8 +128,8 @@ impl Session {
         }
     }
 
-    /// Has a standby find its MTU before it is needed: halves would double the datagrams just when a whole edge's
-    /// callers arrive at once. A caller probes if it has sent video to any edge, and the edge answers in kind.
+    /// Discovers the MTU to a standby before a failover, when fragments would double the datagrams just as a whole
+    /// edge's callers arrive. A caller probes if it has sent video to any edge, and the edge then probes back.
     pub(super) fn probe_mtu_early(&mut self, now: Instant, out: &mut Outbox, shared: &mut Shared) {
         let expects_video = self.has_heard_long || (self.side == Side::Caller && shared.counters.split > 0);
         if expects_video && self.mtu.is_untried() && self.challenge.is_none() {
@@ -137,10 +137,12 @@ impl Session {
         }
     }
 
-    /// Sends a datagram of padding that is longer than the path is known to carry, if one is due. A call of audio
-    /// alone has no use for one, and never comes here.
+    /// Sends an MTU probe, if one is due: padding that is longer than the path is known to carry. Audio-only calls
+    /// never need one.
     fn probe_mtu(&mut self, now: Instant, out: &mut Outbox, shared: &mut Shared) {
-        let Some(size) = self.mtu.poll_probe(now, self.flight.next_number(), self.patience()) else { return };
+        let Some(size) = self.mtu.poll_probe(now, self.flight.next_number(), self.loss_timeout()) else {
+            return;
+        };
         let (purpose, stamp, cargo) = (Purpose::Probe, now.0 as u32, Cargo::Nothing);
         let label = Label { purpose, urgent: false, stamp, token: None, ack: &[], cargo };
         let padding = size - label.datagram_len();
@@ -150,8 +152,8 @@ impl Session {
 
     fn write(&mut self, now: Instant, draft: Draft, out: &mut Outbox, counters: &mut Counters) {
         let number = self.flight.next_number();
-        // An edge's port is the one that a caller's NAT lets in, and a caller has other edges to try.
-        let port = self.ports.choose(number, self.side.is_relay() && self.watch.silent_since.is_some());
+        // Only relays search ports. A caller's NAT admits only the edge's own port, and a caller has other edges.
+        let port = self.ports.choose(number, self.side.is_relay() && self.liveness.silent_since.is_some());
         let mut size = 0;
         out.write_from(port, self.address, |bytes| {
             let start = bytes.len();
@@ -167,12 +169,12 @@ impl Session {
     fn record(&mut self, now: Instant, draft: &Draft, size: usize, counters: &mut Counters) {
         let Label { purpose, urgent, cargo, .. } = draft.label;
         let answer = match cargo {
-            _ if urgent => Answer::AtOnce,
-            Cargo::Nothing => Answer::Never,
-            _ => Answer::Soon,
+            _ if urgent => AckRequest::AtOnce,
+            Cargo::Nothing => AckRequest::Never,
+            _ => AckRequest::Soon,
         };
         self.flight.record(now, size + IP_UDP_OVERHEAD, draft.bundle, answer);
-        self.watch.note_sent(now, answer);
+        self.liveness.note_sent(now, answer);
         self.meter.add(now, size + IP_UDP_OVERHEAD);
         self.steady_meter.add(now, size + IP_UDP_OVERHEAD);
         if let Some(last_mile) = self.last_mile_mut() {

@@ -1,22 +1,26 @@
-//! One set of keys, and all that passes under it.
+//! A session: the state of a trunk under one set of keys.
+//!
+//! `transmit` and `receive` are its two data paths. `liveness` detects a dead peer. `acks` records what has arrived,
+//! `loss_detection` finds what was lost, and `retransmit` sends that again from the `store`.
 
+mod acks;
 mod datagrams;
-mod flight;
+mod liveness;
+mod loss_detection;
 mod pacing;
-mod receipts;
 mod receive;
-mod silence;
+mod retransmit;
 mod store;
 mod transmit;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use flight::{Answer, Flight};
-use receipts::Receipts;
+use acks::Receipts;
+pub use liveness::{DOWN_AFTER, Stall, WIDEST_MARGIN};
+use liveness::{Liveness, Observed};
+use loss_detection::{AckRequest, Flight};
 pub use receive::Rejected;
-pub use silence::{DOWN_AFTER, Stall, WIDEST_MARGIN};
-use silence::{Outlook, Watch};
 pub use store::{Bundle, Store};
 use wire::prefetch::{Pass, Way};
 use wire::{Instant, Purpose, Span};
@@ -34,17 +38,17 @@ use crate::{Counters, Health, LinkId, Payload, Peer, Quality, Settings};
 /// With no payload either way for this long, a session gives up its buffers.
 const REST_AFTER: Span = Span::from_secs(3);
 
-/// A new session makes this many round trips back to back, since the first may have met a pause.
+/// A new session measures this many RTTs back to back, since the first may include a stall.
 const FIRST_ROUND_TRIPS: u32 = 2;
 
-/// A caller that has sent no media for this long is muted. Its acknowledgements may then wait as long, so that they ride
-/// on its probes, unless they have loss or a queue to report (as in QUIC's acknowledgement frequency extension).
+/// A caller that has sent no media for this long is muted. It may then delay acknowledgements by as long, to piggyback
+/// them on its probes, unless it has loss or a queue to report (as in QUIC's acknowledgement frequency extension).
 const LAZY_ACK_DELAY: Span = Span::from_millis(200);
 
 /// Which end of which kind of trunk this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
-    /// Of two relays, the lower one `leads` wherever a tie must be broken.
+    /// Of two relays, the one with the lower ID `leads` whenever a tie must be broken.
     Relay {
         leads: bool,
     },
@@ -53,18 +57,18 @@ pub enum Side {
 }
 
 impl Side {
-    /// How long an acknowledgement may wait for a ride. Between relays that wait adds to every gap; on
-    /// an access trunk it is just over audio's 20 ms, so that a call needs no datagram but its own.
+    /// The maximum acknowledgement delay. Between relays it adds to the failure detection time. On an access trunk it
+    /// is just over audio's 20 ms, so that acknowledgements piggyback on the call's own datagrams.
     fn ack_delay(self) -> Span {
         Span::from_millis(if self.is_relay() { 5 } else { 24 })
     }
 
-    /// The least time between two datagrams that are not full. A payload on a thin trunk never waits.
+    /// The least time between two datagrams that are not full. A payload on a low-rate trunk never waits.
     fn bundling(self) -> Span {
         Span::from_millis(self.is_relay().into())
     }
 
-    /// How many datagrams the peer can make us remember: seconds of the most that it may send.
+    /// The size of the replay window, in datagrams: some seconds at the peer's highest rate.
     fn capacity(self) -> usize {
         if self.is_relay() { 1 << 20 } else { 1 << 12 }
     }
@@ -99,25 +103,25 @@ impl Shared {
     }
 }
 
-/// What only a session that sends payloads needs.
+/// The sending state, allocated only while a session sends payloads.
 struct Outflow {
     store: Store,
     /// When a bundle that was not full last left.
     flushed: Instant,
-    /// Bundles that wait to be resent.
+    /// Bundles that wait to be retransmitted.
     lost: VecDeque<u32>,
     budget: Budget,
-    /// Parity that is due waits until then, for room on the way out.
+    /// When to retry parity that the scheduler held back.
     parity_from: Instant,
     encoder: Option<Box<Encoder>>,
     sampler: Sampler,
     last_mile: Option<Box<LastMile>>,
 }
 
-/// An edge's doubt that its caller is really at the address it last wrote from.
+/// An edge's validation of a caller's new address, like QUIC's path validation (RFC 9000, section 8.2).
 struct Challenge {
     token: [u8; 8],
-    /// The bytes that may be sent there meanwhile.
+    /// The bytes that may be sent to that address until it is validated.
     credit: usize,
 }
 
@@ -132,21 +136,21 @@ pub struct Session {
     sealer: Cipher,
     opener: Cipher,
     receipts: Receipts,
-    /// A datagram has come out of turn since the last answer, so other answers may have been lost.
+    /// A datagram has arrived out of sequence since the last acknowledgement, so others may have been lost.
     has_missed: bool,
     flight: Flight,
     mtu: Mtu,
-    /// A datagram has come that not every path would carry.
+    /// A datagram longer than the base MTU has arrived.
     has_heard_long: bool,
     ports: Ports,
     reassembly: Reassembly,
-    watch: Watch,
+    liveness: Liveness,
     pub clock: Clock,
     rtt: RoundTrip,
     loss: Loss,
-    /// Six video frames, so that one key frame does not look like a surge.
+    /// The sending rate over six video frames, so that one key frame does not look like a surge.
     meter: Meter<200>,
-    /// For the owner, who wants the load without the ripple of key frames that happen to meet.
+    /// The sending rate for the owner, smoothed further to hide key frames that coincide.
     steady_meter: Meter<500>,
     /// When a payload last passed, either way.
     worked: Option<Instant>,
@@ -156,24 +160,24 @@ pub struct Session {
     decoder: Option<Box<Decoder>>,
     challenge: Option<Challenge>,
     echo: Option<[u8; 8]>,
-    /// Someone said that the peer did not know the session when this datagram came.
+    /// The datagram number in an unauthenticated notice that the peer does not know this session.
     disowned: Option<u64>,
 }
 
 impl Session {
-    /// The session of the side that sent the hello, at `asked`, and has now been welcomed.
-    pub fn welcomed(mut self, now: Instant, asked: Instant) -> Self {
-        // The welcome stands as datagram 0, so that our first acknowledgement times the path for the peer.
+    /// Completes the initiator's session: its hello was sent at `hello_sent`, and the welcome has arrived `now`.
+    pub fn welcomed(mut self, now: Instant, hello_sent: Instant) -> Self {
+        // The welcome counts as datagram 0, so that our first acknowledgement gives the peer an RTT sample.
         self.receipts.see(now, 0);
         self.receipts.fill(0);
-        self.rtt = RoundTrip::at_most(now - asked);
-        self.flight.confirmed = asked;
+        self.rtt = RoundTrip::at_most(now - hello_sent);
+        self.flight.confirmed = hello_sent;
         self
     }
 
     /// Notes that this side's welcome is being sent for the first time.
     pub fn welcome(&mut self, now: Instant) {
-        self.flight.record(now, 0, None, Answer::Never);
+        self.flight.record(now, 0, None, AckRequest::Never);
     }
 
     pub fn new(now: Instant, id: u32, side: Side, address: SocketAddr, keys: Keys, margin: Span) -> Self {
@@ -194,7 +198,7 @@ impl Session {
             has_heard_long: false,
             ports: Ports::default(),
             reassembly: Reassembly::default(),
-            watch: Watch::new(now, margin, Span::from_secs(1)),
+            liveness: Liveness::new(now, margin, Span::from_secs(1)),
             clock: Clock::new(if side.is_relay() { Hop::LINK } else { Hop::LAST_MILE }),
             rtt: RoundTrip::at_most(HORIZON),
             loss: Loss::default(),
@@ -210,7 +214,7 @@ impl Session {
         }
     }
 
-    /// Takes a payload. Says whether that may have brought the deadline forward.
+    /// Accepts a payload. Returns whether the session's deadline may now be earlier.
     pub fn send(&mut self, now: Instant, to: Peer, payload: &Payload) -> bool {
         if payload.class.is_admitted() {
             self.spoke = now;
@@ -263,18 +267,18 @@ impl Session {
     }
 
     pub fn set_idle_probe(&mut self, every: Span) {
-        self.watch.set_idle_probe(every);
+        self.liveness.set_idle_probe(every);
     }
 
     pub fn probe(&mut self, now: Instant) {
-        let outlook = outlook(self.side, &self.flight, &self.rtt, &self.loss);
-        self.watch.start_run(now, &outlook);
+        let observed = observed(self.side, &self.flight, &self.rtt, &self.loss);
+        self.liveness.start_run(now, &observed);
     }
 
-    /// The share of loss to send parity against. The callers of a dark site all come over one link at once,
-    /// and would fill it if they took it for lossy until they knew better.
+    /// The loss rate to send parity against. An access trunk sends none until it has seen loss: a failed site's callers
+    /// all arrive over one link at once, and their parity would fill it.
     fn loss_to_cover(&self) -> f32 {
-        if self.side.is_relay() || self.loss.proven() > 0.0 { self.loss.feared() } else { 0.0 }
+        if self.side.is_relay() || self.loss.proven() > 0.0 { self.loss.pessimistic() } else { 0.0 }
     }
 
     /// Sends to `address` from now on, but only challenges until the caller there has echoed `token`.
@@ -285,14 +289,14 @@ impl Session {
         self.receipts.owe(self.heard, Purpose::Probe);
     }
 
-    /// Takes word that the peer did not know the session when datagram `number` came. Says whether
-    /// that is plausible; it is forgotten if that datagram or a later one is acknowledged after all.
+    /// Handles a notice that the peer did not know the session when datagram `number` arrived. Returns whether that is
+    /// plausible. The notice is discarded if that datagram or a later one is acknowledged.
     pub fn disown(&mut self, now: Instant, number: u32) -> bool {
         let number = crate::format::widen(number, self.flight.next_number());
         let plausible = self.flight.unanswered().contains(&number);
         if plausible && self.disowned.replace(number).is_none() {
             self.probe(now);
-            self.watch.note_disowned();
+            self.liveness.note_disowned();
         }
         plausible
     }
@@ -302,7 +306,7 @@ impl Session {
     }
 
     pub fn health(&self, now: Instant) -> Health {
-        match self.watch.silent_since {
+        match self.liveness.silent_since {
             Some(since) if now - since >= DOWN_AFTER => Health::Down,
             Some(_) => Health::Silent,
             None if self.loss.is_lossy() => Health::Lossy,
@@ -310,17 +314,17 @@ impl Session {
         }
     }
 
-    /// When it fell silent; never, if it is not.
+    /// When the session went silent, or `Instant::NEVER` if it is not silent.
     pub fn silent_since(&self) -> Instant {
-        self.watch.silent_since.unwrap_or(Instant::NEVER)
+        self.liveness.silent_since.unwrap_or(Instant::NEVER)
     }
 
-    /// Takes the path to be no longer than the last session found it: a handshake may have been kept waiting.
+    /// Caps the RTT at the previous session's, since the handshake may have waited in a queue.
     pub fn inherit(&mut self, old: &Self) {
         self.rtt = RoundTrip::at_most(self.rtt.path.min(old.rtt.path));
     }
 
-    /// Whether it has yet to make its first few round trips.
+    /// Whether the session has yet to measure its first RTTs.
     fn is_new(&self) -> bool {
         self.clock.samples < FIRST_ROUND_TRIPS
     }
@@ -330,7 +334,7 @@ impl Session {
             health,
             since,
             silent_since: self.silent_since(),
-            false_alarm: self.watch.false_alarm.get(now),
+            false_alarm: self.liveness.false_alarm.get(now),
             rtt: self.rtt.path,
             loss: self.loss.proven(),
             sent: self.steady_meter.rate(now),
@@ -347,7 +351,7 @@ impl Session {
         datagram
     }
 
-    /// An unproven address may be a victim's, so it is sent no more than came from it.
+    /// Anti-amplification limit: an unvalidated address may be a victim's, so it gets no more bytes than it sent.
     fn credit(&mut self, received: usize) {
         if let Some(challenge) = &mut self.challenge {
             challenge.credit += received;
@@ -367,7 +371,7 @@ impl Session {
     }
 }
 
-/// Takes the parts, not the session, so that the watch can be changed while it is held.
-fn outlook<'a>(side: Side, flight: &'a Flight, rtt: &RoundTrip, loss: &Loss) -> Outlook<'a> {
-    Outlook { side, flight, rtt: rtt.usual, loss: loss.share() }
+/// Borrows only these fields, so that the session's `liveness` can be changed while the result is held.
+fn observed<'a>(side: Side, flight: &'a Flight, rtt: &RoundTrip, loss: &Loss) -> Observed<'a> {
+    Observed { side, flight, rtt: rtt.usual, loss: loss.share() }
 }

@@ -1,4 +1,4 @@
-//! How the session between a caller and its edge uses its [`LastMile`]. One that carries only audio has none.
+//! Pacing on an access trunk, through its [`LastMile`]. A session that carries only audio has none.
 
 use wire::{Instant, Outbox, Span, TrafficClass};
 
@@ -6,11 +6,11 @@ use super::{Session, Shared};
 use crate::scheduler::LastMile;
 use crate::{Payload, Peer};
 
-/// Video and repair stop while the queue in the network seems this long: more than a radio's jitter, or the queue of a key frame.
+/// Video and repair stop while the network's queue seems this long: more than radio jitter or one key frame causes.
 const WINDOW: Span = Span::from_millis(100);
 
-/// With no acknowledgement for this long the last mile has stopped. Audio is then sent in bundles, as by Nagle's
-/// algorithm, which saves a quarter of its bytes. It can't be held back, since only the way back may have stopped.
+/// With an acknowledgement this late, the last mile has stopped. Audio is then bundled, as by Nagle's algorithm, which
+/// saves a quarter of its bytes. It is still sent, since only the return direction may have stopped.
 const STOPPED: Span = Span::from_millis(200);
 const BUNDLING_WHILE_STOPPED: Span = Span::from_millis(80);
 
@@ -23,7 +23,7 @@ impl Session {
         self.outflow.as_mut()?.last_mile.as_deref_mut()
     }
 
-    /// Gives up what it has learned of the last mile, for another session that crosses it.
+    /// Takes the last mile's state, to move it to another session that crosses the same last mile.
     pub fn take_last_mile(&mut self) -> Option<Box<LastMile>> {
         self.outflow.as_mut()?.last_mile.take()
     }
@@ -69,20 +69,20 @@ impl Session {
             .map_or(Instant::NEVER, LastMile::deadline)
     }
 
-    /// Whether the last mile, if the session crosses one, has room for a retransmission.
-    pub(super) fn has_room_for_resend(&mut self, now: Instant) -> bool {
+    /// Whether the last mile, if the session crosses one, has capacity for a retransmission.
+    pub(super) fn has_capacity_for_resend(&mut self, now: Instant) -> bool {
         self.side.is_relay()
             || (self.is_window_open(now) && self.last_mile_mut().is_none_or(|it| it.allows_resend(now)))
     }
 
-    /// The same for parity. Most of that is never used, so it gets no share of a limited last mile.
-    pub(super) fn has_room_for_parity(&self, now: Instant) -> bool {
+    /// Whether the last mile has capacity for parity. A limited one never has, since most parity goes unused.
+    pub(super) fn has_capacity_for_parity(&self, now: Instant) -> bool {
         self.side.is_relay()
             || (self.is_window_open(now) && !self.last_mile().is_some_and(LastMile::is_limited))
     }
 
-    /// When the open bundle leaves. Audio never waits on a working last mile, but on one that has stopped it must
-    /// add as little as it can to the queue.
+    /// When the open bundle is sent. Audio never waits on a working last mile. On one that has stopped it is bundled,
+    /// to add as little as possible to the queue.
     pub(super) fn bundle_closes(&self, now: Instant, flushed: Instant) -> Instant {
         match self.overdue(now) {
             _ if self.side.is_relay() => flushed + self.side.bundling(),
@@ -98,7 +98,7 @@ impl Session {
 
     /// How late the next acknowledgement is, if one is awaited.
     fn overdue(&self, now: Instant) -> Option<Span> {
-        // Acknowledgements that keep coming are not late, however long the way back takes.
+        // Acknowledgements that keep arriving are not late, whatever the delay of the return path.
         let expected = (self.flight.awaited?.at + self.rtt.path).max(self.flight.answered_at);
         Some(now - (expected + self.flight.ack_delay))
     }

@@ -1,13 +1,13 @@
-//! A datagram's way in.
+//! A session's receive path: decrypts a datagram, processes its acknowledgement, and delivers its payloads.
 
 use wire::{Instant, Malformed, Span};
 
-use super::{LAZY_ACK_DELAY, Session, Shared, Side, outlook};
+use super::{LAZY_ACK_DELAY, Session, Shared, Side, observed};
 use crate::format::{Ack, Cargo, HEADER, Half, Label, Reader, unbundle, widen};
 use crate::repair::Decoder;
 use crate::{Feedback, LinkId, Payloads};
 
-/// A path that loses less than this share is not one that loses in bursts.
+/// Below this loss rate a path is taken to have no bursty loss.
 const CLEAN: f32 = 0.005;
 
 /// A longer delay than this is more than jitter, and the sender should hear of it soon.
@@ -28,13 +28,13 @@ impl From<Malformed> for Rejected {
 
 /// What an authentic datagram showed.
 pub struct Arrival {
-    /// The edge has seen this caller at a new address.
+    /// The edge has seen this caller at a new address, and has sent a challenge.
     pub is_challenge: bool,
-    /// No later one has come.
+    /// No datagram with a higher number has arrived.
     pub is_newest: bool,
-    /// How much longer it took than the quickest of its session.
+    /// Its one-way delay above the least of its session.
     pub held_up: Span,
-    /// What its acknowledgement told of the link.
+    /// The feedback from its acknowledgement.
     pub feedback: Option<Feedback>,
 }
 
@@ -62,16 +62,16 @@ impl Session {
         let is_routine = number == newest + 1 && self.clock.held_up(now, stamp) < NOTABLE_QUEUE;
         self.note_requests(now, &label, is_routine);
 
-        // The acknowledgement goes first, since it may be what sets the clock for these very payloads.
+        // Process the acknowledgement first, since it may give the clock offset that these payloads need.
         let (ack, answered) = (Ack::read(&mut Reader(label.ack)).ok(), self.flight.unanswered().start);
         self.has_missed |= number != newest + 1;
         let feedback = ack.and_then(|ack| self.take_ack(now, &ack, stamp, shared));
         if self.flight.unanswered().start > answered && (label.urgent || label.cargo != Cargo::Nothing) {
-            self.watch.defer(now, self.side);
+            self.liveness.defer(now, self.side);
         }
-        let outlook = outlook(self.side, &self.flight, &self.rtt, &self.loss);
+        let observed = observed(self.side, &self.flight, &self.rtt, &self.loss);
         let held_up = self.clock.held_up(now, stamp);
-        self.watch.note_held_up(now, held_up, &outlook);
+        self.liveness.note_held_up(now, held_up, &observed);
         let sent = self.clock.local(now, stamp);
         let deliver = |bundle: &[u8]| {
             unbundle(bundle, label.stamp, sent).for_each(|(sent_at, payload)| into.push(sent_at, payload));
@@ -100,7 +100,7 @@ impl Session {
         }
     }
 
-    /// Unloads the whole, if this `half` completes it. Only then does the first half count as here.
+    /// Delivers the reassembled cargo, if this `half` completes it. Only then is the first half acknowledged.
     fn take_half(
         &mut self,
         number: u64,
@@ -162,18 +162,18 @@ impl Session {
         Ok(())
     }
 
-    /// Learns all that an acknowledgement tells.
+    /// Processes an acknowledgement: updates the datagrams in flight, clock offset, RTT, loss rate and liveness.
     fn take_ack(&mut self, now: Instant, ack: &Ack, stamp: i64, shared: &mut Shared) -> Option<Feedback> {
         let unanswered = self.flight.unanswered();
         let newest = Some(widen(ack.newest, unanswered.end)).filter(|&newest| newest < unanswered.end)?;
-        // Probes count too, or the search for the MTU would take those of an idle session for lost.
+        // Probes are marked too, or MTU discovery would take those of an idle session for lost.
         for range in ack.ranges(newest) {
             let outflow = &mut self.outflow;
             self.flight.acknowledge(range, |index| outflow.iter_mut().for_each(|it| it.store.settle(index)));
         }
         let awaited = self.flight.awaited;
         let several_overdue =
-            self.watch.has_several_overdue(now, &outlook(self.side, &self.flight, &self.rtt, &self.loss));
+            self.liveness.has_several_overdue(now, &observed(self.side, &self.flight, &self.rtt, &self.loss));
         let sent = self.flight.answer(now, newest)?;
         let in_turn = !std::mem::take(&mut self.has_missed);
         self.flight.reordering = ack.reordering;
@@ -188,25 +188,25 @@ impl Session {
             && !was_new
             && !shared.stall.is_recent(now)
         {
-            // What was lost after the first of them is not why that one's answer is late.
+            // Only the first unacknowledged datagram matters: later losses did not delay its acknowledgement.
             let has_come = || ack.ranges(newest).any(|run| run.contains(&unanswered.start));
-            // In the rush after a stall datagrams overtake each other, so on a clean path a hole proves nothing.
+            // Datagrams are reordered after a stall, so on a clean path a gap does not prove loss.
             let is_only_late = ack.is_behind || (has_come() && (in_turn || self.loss.share() < CLEAN));
-            let outlook = outlook(self.side, &self.flight, &self.rtt, &self.loss);
-            // One loss on a thin trunk makes its answer a whole packet late, but the witnesses allow for that.
+            let observed = observed(self.side, &self.flight, &self.rtt, &self.loss);
+            // One loss on a low-rate trunk delays the acknowledgement by a packet; `detect_mult` allows for that.
             if is_only_late || several_overdue {
-                self.watch.note_lateness(now, &awaited, &outlook, is_only_late);
+                self.liveness.note_lateness(now, &awaited, &observed, is_only_late);
             }
         }
 
-        // A machine that falls behind makes the delay climb just as a queue does, on every path to it.
+        // A backlog on either machine raises the delay just as a queue does, on every path to that machine.
         let is_machines = ack.is_behind || shared.stall.is_recent(now);
-        self.watch.note_backlog(now, if is_machines { rtt - self.rtt.path } else { Span::ZERO });
-        // An answer that was kept all through an outage does not show that the way out is open again.
+        self.liveness.note_backlog(now, if is_machines { rtt - self.rtt.path } else { Span::ZERO });
+        // An acknowledgement that was held throughout an outage does not show that the outgoing path works again.
         let kept = sent.at < self.silent_since() && ack.held > self.flight.ack_delay * 2;
-        let timely =
-            self.rtt.sample(now, sent.at, rtt, is_machines) && !(kept && self.watch.silent_since.is_some());
-        let was_silent = self.watch.silent_since.is_some();
+        let timely = self.rtt.sample(now, sent.at, rtt, is_machines)
+            && !(kept && self.liveness.silent_since.is_some());
+        let was_silent = self.liveness.silent_since.is_some();
         let is_own_doing = self.mtu.explains_loss(unanswered.start..newest + 1)
             || self.ports.explains_loss(unanswered.start);
         if was_silent || !timely || sent.at < shared.stall.woke || is_own_doing {
@@ -216,9 +216,9 @@ impl Session {
         }
         if timely {
             shared.counters.port_changes += u64::from(self.ports.confirm(newest));
-            // Full queues drop answers in runs, so the time spent in queues is allowed once more.
+            // Full queues drop acknowledgements in runs, so the queueing delay is allowed for a second time.
             let scatter = self.rtt.usual - self.rtt.path;
-            self.watch.note_answer(now, &sent, scatter);
+            self.liveness.note_answer(now, &sent, scatter);
         } else {
             self.flight.awaited = awaited;
         }

@@ -1,4 +1,4 @@
-//! Payloads packed into bundles, from when they are handed over until they are acknowledged or useless.
+//! The send buffer: packs payloads into bundles, and keeps them for retransmission until acknowledged or expired.
 
 use std::collections::VecDeque;
 
@@ -16,7 +16,7 @@ pub struct Bundle {
     start: u64,
     begun: Instant,
     pub len: u16,
-    /// When its most pressing payload is due, and its least.
+    /// The earliest and the latest deadline of its payloads.
     pub first_deadline: Instant,
     pub last_deadline: Instant,
     /// The datagram that first carried it.
@@ -27,18 +27,18 @@ pub struct Bundle {
     pub class: TrafficClass,
     pub only_link_state: bool,
     pub only_speech: bool,
-    /// It was acknowledged, or handed back.
+    /// It was acknowledged, or reclaimed by the owner.
     pub settled: bool,
 }
 
-/// Bundles are known by a running index, which wraps.
+/// The bundles of one session, in a ring buffer. Each is identified by a running index, which wraps.
 #[derive(Default)]
 pub struct Store {
     bytes: VecDeque<u8>,
     bytes_dropped: u64,
     bundles: VecDeque<Bundle>,
     first: u32,
-    /// So many of the last bundles have not been sent. The very last is open to more payloads.
+    /// How many of the newest bundles are unsent. The very last is open to more payloads.
     unsent: usize,
 }
 
@@ -127,8 +127,8 @@ impl Store {
         [&front[start.min(split)..end.min(split)], &back[start.max(split) - split..end.max(split) - split]]
     }
 
-    /// Hands back the payloads of every bundle that was begun `since` then, and is unsettled and not yet due. Those that are unsent still go: the
-    /// peer may only have stalled, and the owner may have no room for a second try.
+    /// Returns the payloads of every unsettled, unexpired bundle that was begun at or after `since`. Unsent bundles are
+    /// still sent: the peer may only have stalled, and the owner may have no capacity for a second copy.
     pub fn reclaim(&mut self, now: Instant, since: Instant, into: &mut Payloads) {
         let mut joined = Vec::new();
         for bundle in self
@@ -151,11 +151,11 @@ impl Store {
         }
     }
 
-    /// Forgets the oldest bundles, as far as nothing more can be done with them.
+    /// Drops the oldest bundles that neither retransmission nor parity needs any more.
     pub fn prune(&mut self, now: Instant) {
         while let Some(oldest) = self.bundles.front() {
             let is_sent = self.bundles.len() > self.unsent;
-            // Even one that is overdue gets its first sending, unless its age can no longer be told.
+            // An expired bundle is still sent once, unless its age can no longer be encoded.
             let done = if is_sent {
                 oldest.settled || now > oldest.last_deadline
             } else {

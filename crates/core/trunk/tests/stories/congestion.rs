@@ -158,7 +158,7 @@ fn a_peer_that_reads_too_slowly_is_neither_a_queue_nor_a_longer_path() {
 }
 
 #[test]
-fn key_frames_through_a_narrow_access_link_leave_room_for_the_video() {
+fn key_frames_through_a_narrow_access_link_leave_bandwidth_for_the_video() {
     for (seed, mbps) in seeds().flat_map(|seed| [(seed, 2.5), (seed, 4.0), (seed, 10.0)]) {
         let mut rig = Rig::access(Conditions { rate: Some(Rate::from_mbps(mbps)), ..path(20) }, seed);
         rig.start_calls(1, 1);

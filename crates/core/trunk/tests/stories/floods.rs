@@ -106,7 +106,7 @@ impl Attack {
 }
 
 #[test]
-fn a_flood_gets_500_key_exchanges_a_second_while_a_crowd_gets_the_full_pace() {
+fn a_flood_gets_500_key_exchanges_a_second_while_real_callers_get_the_full_pace() {
     for flooder in [Flooder::OneHost, Flooder::OneCleverHost, Flooder::ForgedAddresses] {
         let mut attack = Attack::new(flooder);
         let before = attack.edge.counters().forged;

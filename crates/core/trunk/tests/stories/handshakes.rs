@@ -154,7 +154,7 @@ fn the_directory_moves_a_relay_rekeys_it_and_removes_it() {
 }
 
 #[test]
-fn a_crowd_of_callers_on_one_socket_is_let_in_at_a_steady_pace_and_a_relay_goes_first() {
+fn many_callers_on_one_socket_are_let_in_at_a_steady_pace_and_a_relay_goes_first() {
     let mut rig = Rig::strangers(path(20), Settings::default(), 1);
     let (edge, began) = rig.at(FAR);
     let (mut out, mut sessions) = (Outbox::default(), std::collections::BTreeSet::new());

@@ -136,11 +136,11 @@ fn a_trunk_leaves_a_dead_route_in_either_direction_or_both_and_stays_off_it() {
 #[test]
 fn a_trunk_that_is_dead_both_ways_falls_silent_only_once() {
     for seed in seeds() {
-        for spare in 1..8 {
-            let mut rig = Rig::relays(path(70), seed * 8 + spare);
+        for alternate in 1..8 {
+            let mut rig = Rig::relays(path(70), seed * 8 + alternate);
             rig.start_calls(10, 2);
             rig.run(ms(500));
-            rig.set_path(Conditions { dead_ports: 1 | 1 << spare, ..path(70) });
+            rig.set_path(Conditions { dead_ports: 1 | 1 << alternate, ..path(70) });
             rig.run_until(|rig| rig.health(NEAR) == Health::Silent);
             // As a relay does, which has other ways for them.
             rig.stop_calls();

@@ -209,13 +209,13 @@ fn an_idle_trunk_costs_one_probe_and_one_answer_a_period_and_forgives_their_loss
 fn a_probe_ends_in_confirmation_or_in_silence() {
     let mut rig = Rig::relays(path(20), 1);
     let peer = rig.ends[NEAR].peer.unwrap();
-    let (endpoint, asked) = rig.at(NEAR);
-    endpoint.probe(asked, peer);
-    assert!(rig.run_until(|rig| rig.quality(NEAR).confirmed >= asked) < ms(23));
+    let (endpoint, probed_at) = rig.at(NEAR);
+    endpoint.probe(probed_at, peer);
+    assert!(rig.run_until(|rig| rig.quality(NEAR).confirmed >= probed_at) < ms(23));
     rig.run(ms(100));
     cut(&mut rig);
-    let (endpoint, asked) = rig.at(NEAR);
-    endpoint.probe(asked, peer);
+    let (endpoint, probed_at) = rig.at(NEAR);
+    endpoint.probe(probed_at, peer);
     assert!(rig.run_until(|rig| rig.health(NEAR) == Health::Silent) < ms(60));
 }
 

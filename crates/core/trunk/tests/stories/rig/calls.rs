@@ -114,7 +114,7 @@ impl Rig {
             "damaged"
         );
         let age = self.now - packet.sent_at;
-        // A clock that reads under a minute can't tell of a birth long before.
+        // A clock that reads under a minute can't express a much earlier send time.
         assert!(told + self.flattery >= age.min(Span::from_secs(10)), "{age:?} old, but said to be {told:?}");
         assert_eq!(packet.ages.replace((age, told)), None, "delivered twice");
     }

@@ -1,17 +1,17 @@
-//! Finds the session that a datagram belongs to.
+//! Demultiplexing: passes each incoming datagram to its session, or to the handshake.
 
 use std::net::SocketAddr;
 
 use wire::{Instant, MAX_DATAGRAM, Purpose};
 
 use super::Endpoint;
-use crate::format::{FRAME, Opening, session_of};
+use crate::format::{DATAGRAM_OVERHEAD, Opening, session_of};
 use crate::session::{Rejected, Session, Side};
 use crate::{Event, Payloads, Peer};
 
 impl Endpoint {
-    /// Takes a datagram, and appends the payloads that it brings, each at most once. Says who sent
-    /// them, if the datagram was an authentic one within a session.
+    /// Handles a datagram, and appends its payloads to `into`, each at most once. Returns the sender, if the datagram
+    /// belongs to a session and is authentic.
     pub fn handle_datagram(
         &mut self,
         now: Instant,
@@ -21,7 +21,7 @@ impl Endpoint {
     ) -> Option<Peer> {
         self.tick(now);
         let is_opening = Purpose::of(datagram) == Purpose::Handshake;
-        let shortest = if is_opening { 0 } else { FRAME };
+        let shortest = if is_opening { 0 } else { DATAGRAM_OVERHEAD };
         match session_of(datagram).filter(|_| (shortest..=MAX_DATAGRAM).contains(&datagram.len())) {
             Some(id) if !is_opening => return self.handle_sealed(now, from, id, datagram, into),
             Some(id) => match Opening::read(datagram) {
@@ -82,7 +82,7 @@ impl Endpoint {
         let (peer, session) = (trunk.peer, trunk.session.as_mut()?);
         if trunk.side == Side::Edge && arrival.is_newest && from != session.address {
             self.shared.counters.roams += 1;
-            session.roam(from, self.dice.bytes(), datagram.len());
+            session.roam(from, self.rng.bytes(), datagram.len());
         }
         if let Peer::Relay(_) = peer {
             self.last_heard = now;
@@ -101,7 +101,7 @@ impl Endpoint {
         self.events.extend(news);
         let has_roamed = arrival.is_challenge && trunk.side == Side::Caller;
         self.schedule(now, slot);
-        // Its standby would go on sending to the old address until its next idle probe.
+        // The caller has a new address. Its standby would not learn that until the next idle probe.
         if has_roamed {
             self.probe_all_but(now, slot);
         }
@@ -116,7 +116,7 @@ impl Endpoint {
         }
     }
 
-    /// Makes an offered session the trunk's own, now that the peer has used it.
+    /// Completes a handshake: installs the offered session, now that the peer has sent a datagram under its keys.
     fn take_up_offer(&mut self, now: Instant, id: u32) -> Option<u32> {
         let offer = self.responder.offers.remove(&id)?;
         self.responder.accept_queue.forgive();

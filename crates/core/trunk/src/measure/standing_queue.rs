@@ -1,19 +1,19 @@
-//! Tells distance from a standing queue.
+//! Distinguishes propagation delay from a standing queue.
 //!
-//! No measurement can tell a queue of constant depth from a longer path. But a queue that stands either varies or
-//! overflows. So a round trip counts as distance only once it has been seen steady and almost without loss.
+//! No measurement can tell a queue of constant depth from a longer path. But a real standing queue either varies or
+//! overflows, so an RTT counts as propagation delay only once it has been steady and almost free of loss.
 
 use wire::{Instant, Span};
 
 use super::ClockFilter;
 
-/// Delays that differ by no more are the same: the jitter of a sound path.
+/// The most jitter that a steady path has.
 pub const STEADY: Span = Span::from_millis(3);
 
 /// A path that loses more than one datagram in this many may have a queue that overflows.
 const LOSS_ONE_IN: u64 = 50;
 
-/// A window lasts this long and has this many datagrams, at least: several frames of video, and as much of audio.
+/// A window's least duration and datagram count: several video frames, and as long a stretch of audio.
 const WINDOW: Span = Span::from_millis(300);
 const WINDOW_DATAGRAMS: u64 = 12;
 
@@ -21,7 +21,7 @@ const WINDOW_DATAGRAMS: u64 = 12;
 pub struct Outcome {
     /// Its least round trip.
     pub shortest: Span,
-    /// By how much delays on the way in exceeded their least, on average.
+    /// The mean inbound delay above its minimum.
     pub jitter: Span,
     pub is_steady: bool,
 }
@@ -50,7 +50,7 @@ impl Window {
         self.delays += i128::from(delay);
     }
 
-    /// Notes the bound that a datagram of ours gives. One from before the window may have crossed a quicker path.
+    /// Records the bound from an acknowledged datagram. Those sent before the window may have had a faster path.
     pub fn note_answer(&mut self, sent: Instant, bound: i64) {
         if sent >= self.began {
             self.offset.at_least(sent, bound);
@@ -59,7 +59,7 @@ impl Window {
 
     /// What it shows, once it is long enough. The datagram with number `next` is the first after it.
     ///
-    /// Only the way in is judged, since only a queue there can make packets seem younger than they are.
+    /// Only the inbound direction is judged, since only a queue there can make packets seem younger than they are.
     pub fn outcome(&self, now: Instant, next: u64) -> Option<Outcome> {
         if now - self.began < WINDOW || self.arrived < WINDOW_DATAGRAMS {
             return None;

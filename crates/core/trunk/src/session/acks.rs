@@ -1,4 +1,4 @@
-//! What has come from the peer: the guard against replays, and the source of acknowledgements.
+//! Records the datagrams received, to reject replays and to write selective acknowledgements.
 
 use std::collections::VecDeque;
 
@@ -8,24 +8,24 @@ use wire::{Instant, Purpose, Span};
 use crate::format::{Ack, HORIZON, put_varint};
 use crate::measure::Peak;
 
-/// An acknowledgement repeats this much of the past, so that a burst on the way back loses no news.
+/// How far back an acknowledgement repeats earlier ones, so that losing a burst of them loses no information.
 const COVERAGE: Span = Span::from_millis(100);
-/// Its runs stop this many bytes short of the path's MTU, which leaves room for the rest of the datagram.
+/// The bytes of the path MTU that an acknowledgement's runs leave for the rest of the datagram.
 const BESIDE_RUNS: usize = 200;
-/// Whatever is overtaken by more than this is better resent than waited for.
+/// The cap on the reordering window. Beyond it, retransmitting is better than waiting.
 const MAX_REORDERING: Span = Span::from_millis(40);
 
-/// Sixty-four numbers in a row.
+/// Bitmaps for 64 consecutive datagram numbers.
 struct Word {
-    /// The datagram itself came.
+    /// The datagram itself arrived.
     seen: u64,
-    /// That, or its bundle came by resend or parity.
+    /// Its content arrived: directly, by retransmission or from parity.
     filled: u64,
     opened: Instant,
 }
 
 pub struct Receipts {
-    /// It spans a time, not a count: one word on an idle trunk, thousands on a busy one.
+    /// The replay window. It spans a time and not a count: one word on an idle trunk, thousands on a busy one.
     words: VecDeque<Word>,
     first_word: u64,
     most_words: usize,
@@ -35,7 +35,7 @@ pub struct Receipts {
     reordering: Peak<4>,
     /// Something has come since the last acknowledgement.
     news: bool,
-    /// By when one must go, and what it would be for.
+    /// The deadline of the next acknowledgement, and the purpose to mark it with.
     owed: Option<(Instant, Purpose)>,
     acked_at: Instant,
     last_ack_len: usize,
@@ -70,7 +70,7 @@ impl Receipts {
         self.newest
     }
 
-    /// Notes an authentic datagram. Says no if it has come before, or is too old to tell.
+    /// Records an authentic datagram. Returns false if it is a duplicate, or older than the replay window.
     pub fn see(&mut self, now: Instant, number: u64) -> bool {
         self.reach(now, number / 64);
         let Some(word) = self.word(number).filter(|word| word.seen & bit(number) == 0) else { return false };
@@ -83,7 +83,7 @@ impl Receipts {
         true
     }
 
-    /// Notes that what datagram `number` carried is here. Says no if it already was, or may have been.
+    /// Records that the content of datagram `number` has arrived. Returns false if it already had, or may have.
     pub fn fill(&mut self, number: u64) -> bool {
         self.word(number).is_some_and(|word| {
             let is_new = word.filled & bit(number) == 0;
@@ -98,7 +98,7 @@ impl Receipts {
         }
     }
 
-    /// Promises an acknowledgement `by` then.
+    /// Schedules an acknowledgement for `by` at the latest.
     pub fn owe(&mut self, by: Instant, purpose: Purpose) {
         let (earlier_by, earlier_purpose) = self.owed.unwrap_or((by, purpose));
         let keeps = earlier_purpose == Purpose::Traffic || purpose == Purpose::Probe;
@@ -152,7 +152,7 @@ impl Receipts {
     fn write_runs(&self, now: Instant, most: usize, out: &mut Vec<u8>) {
         let (mut filled, mut run) = (true, 0);
         let mut left = (self.newest % 64) as u32 + 1;
-        // What came just before the last acknowledgement is told again even if that was long ago.
+        // What arrived just before the last acknowledgement is repeated, even if that was long ago.
         let since = self.acked_at.min(now) - COVERAGE;
         for word in self.words.iter().rev() {
             while left > 0 && out.len() < most {

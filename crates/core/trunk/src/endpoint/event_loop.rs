@@ -1,4 +1,4 @@
-//! Which trunks have work to do, and when.
+//! The endpoint's event loop: runs the trunks that are ready or whose timers have expired.
 
 use wire::{Instant, Outbox, Span};
 
@@ -6,7 +6,7 @@ use super::{Endpoint, Trunk};
 use crate::{Event, Peer};
 
 impl Endpoint {
-    /// Runs the timers that are due, and writes out the datagrams that are.
+    /// Runs expired timers, and writes the datagrams that are ready to `out`.
     pub fn advance(&mut self, now: Instant, out: &mut Outbox) {
         self.answer_hellos(now);
         self.responder.send_replies(out);
@@ -33,12 +33,12 @@ impl Endpoint {
         }
     }
 
-    /// When the next waiting handshake may be answered. Their pace is lost, not made up, if this is missed.
+    /// When the next queued hello may be answered. If this is missed, the lost handshake rate is not made up.
     pub fn handshake_deadline(&self) -> Instant {
         self.responder.deadline(self.now)
     }
 
-    /// Lets hellos wait `until` then, since calls that were admitted need the processor.
+    /// Postpones answering hellos until `until`, because admitted calls need the CPU.
     pub fn defer_hellos(&mut self, until: Instant) {
         self.responder.accept_queue.defer(until);
     }
@@ -61,7 +61,7 @@ impl Endpoint {
         let health = trunk.health;
         trunk.report_health(now, &mut self.events);
         trunk.stranded.take_if(|_| now - trunk.began > crate::format::HORIZON);
-        // One that has just fallen silent lasts another turn, in which the owner can reclaim its payloads.
+        // A trunk that has just gone silent is kept for one more turn, so that the owner can reclaim its payloads.
         if now >= trunk.expiry() && health == trunk.health {
             if let Peer::Access(id) = self.remove(slot).peer {
                 self.events.push_back(Event::Closed(id));
@@ -72,7 +72,7 @@ impl Endpoint {
         self.set_timer(now, slot);
     }
 
-    /// Never for `now` again, so that an advance always ends.
+    /// Sets a trunk's timer. It is always later than `now`, so that an advance terminates.
     pub(super) fn set_timer(&mut self, now: Instant, slot: u32) {
         self.timers.set(slot, self.trunks[slot].deadline(now).max(now + Span(1)));
     }

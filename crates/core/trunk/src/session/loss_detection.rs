@@ -1,4 +1,7 @@
-//! The datagrams that have been sent, until they are acknowledged or given up.
+//! Loss detection: tracks the datagrams in flight, and decides which were lost, by time as in RACK (RFC 8985).
+//!
+//! A bundle is lost when a datagram sent a reordering window later is acknowledged, or when its own acknowledgement
+//! times out. `retransmit.rs` then sends it again.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -10,28 +13,28 @@ use crate::estimator::Acknowledged;
 use crate::measure::Bursts;
 use crate::path::Mtu;
 
-/// An answer later than this is not even timed.
+/// How long a sent datagram is remembered. A later acknowledgement gives no RTT sample.
 const MEMORY: Span = Span::from_millis(2_500);
-/// Resends on no evidence but the clock, between two acknowledgements. On a thin trunk they repair the
-/// tail; on a busy one, lateness is more likely the acknowledgements' own loss, and would resend everything.
-const BLIND_RESENDS: u8 = 4;
+/// The most retransmissions by timeout between two acknowledgements. On a low-rate trunk they repair tail loss. On a
+/// busy one a timeout more likely means lost acknowledgements, and would retransmit everything.
+const MOST_TIMEOUT_RESENDS: u8 = 4;
 
-/// How soon a datagram asks to be acknowledged.
+/// How soon a datagram must be acknowledged.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Answer {
+pub enum AckRequest {
     Never,
     Soon,
     AtOnce,
 }
 
-/// What became of a datagram. An acknowledgement does not say whether a bundle came in it or in a resend.
+/// What became of a datagram. An acknowledgement does not say whether the original or a retransmission arrived.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fate {
     Unknown,
     Arrived,
-    /// Its bundle was resent on no evidence but the clock, and is not yet acknowledged.
+    /// It timed out, and is not yet acknowledged.
     Overdue,
-    /// The same, and now acknowledged: it may have been only late.
+    /// It timed out and was then acknowledged, so it may only have been late.
     Unproven,
     Lost,
 }
@@ -39,16 +42,17 @@ enum Fate {
 #[derive(Clone, Copy)]
 pub struct Sent {
     pub at: Instant,
-    /// The low bits of the total of bytes sent, up to and with this datagram.
+    /// The total of bytes sent, up to and including this datagram. It wraps.
     pub bytes: u32,
     /// Its own length, with the IP and UDP headers.
     len: u16,
     fate: Fate,
-    /// Its bundle, while that is not known to have come.
+    /// The index of its bundle, until that is acknowledged.
     pub bundle: Option<u32>,
-    pub answer: Answer,
+    pub answer: AckRequest,
 }
 
+/// The datagrams that have been sent, until they are acknowledged or given up.
 #[derive(Default)]
 pub struct Flight {
     sent: VecDeque<Sent>,
@@ -62,14 +66,14 @@ pub struct Flight {
     pub confirmed: Instant,
     /// When it was acknowledged.
     pub answered_at: Instant,
-    /// The first datagram after it that asked for an answer.
+    /// The first datagram after it that requested an acknowledgement.
     pub awaited: Option<Sent>,
-    /// Those below this have been found to be either lost or not.
+    /// Datagrams below this number have been judged either lost or delivered.
     judged: u64,
-    blind_resends: u8,
-    /// How long the peer may keep an acknowledgement waiting.
+    timeout_resends: u8,
+    /// The peer's maximum acknowledgement delay.
     pub ack_delay: Span,
-    /// How far the peer says that datagrams are overtaken.
+    /// The reordering window that the peer reports.
     pub reordering: Span,
     pub bursts: Bursts,
 }
@@ -92,7 +96,7 @@ impl Flight {
         self.answered..self.next_number()
     }
 
-    pub fn record(&mut self, now: Instant, bytes: usize, bundle: Option<u32>, answer: Answer) {
+    pub fn record(&mut self, now: Instant, bytes: usize, bundle: Option<u32>, answer: AckRequest) {
         self.bytes_sent = self.bytes_sent.wrapping_add(bytes as u32);
         let sent =
             Sent { at: now, bytes: self.bytes_sent, len: bytes as u16, fate: Fate::Unknown, bundle, answer };
@@ -101,12 +105,12 @@ impl Flight {
             self.first += 1;
         }
         self.sent.push_back(sent);
-        if answer != Answer::Never {
+        if answer != AckRequest::Never {
             self.awaited.get_or_insert(sent);
         }
     }
 
-    /// Notes that `range` has come, and passes on the bundles that it carried.
+    /// Marks `range` as acknowledged, and passes the bundles that it carried to `settle`.
     pub fn acknowledge(&mut self, range: Range<u64>, mut settle: impl FnMut(u32)) {
         let positions = self.position(range.start)..self.position(range.end);
         for sent in self.sent.range_mut(positions) {
@@ -119,27 +123,27 @@ impl Flight {
         }
     }
 
-    /// Notes the highest number that has come, and gives its record if that is news.
+    /// Records the highest number acknowledged, and returns that datagram if it is newly acknowledged.
     pub fn answer(&mut self, now: Instant, newest: u64) -> Option<Sent> {
         let sent =
             *self.sent.get(newest.checked_sub(self.first)? as usize).filter(|_| newest >= self.answered)?;
-        (self.answered, self.confirmed, self.blind_resends) = (newest + 1, sent.at, 0);
+        (self.answered, self.confirmed, self.timeout_resends) = (newest + 1, sent.at, 0);
         self.answered_at = now;
         (self.acknowledged.datagrams, self.acknowledged.bytes_sent) = (newest as u32, sent.bytes);
-        let awaited = self.asking_since(Instant(0)).next();
+        let awaited = self.ack_eliciting_since(Instant(0)).next();
         self.awaited = awaited;
         Some(sent)
     }
 
-    /// The unanswered datagrams that asked for an answer, from `since` on.
-    pub fn asking_since(&self, since: Instant) -> impl Iterator<Item = Sent> {
+    /// The unacknowledged datagrams sent from `since` on that requested an acknowledgement.
+    pub fn ack_eliciting_since(&self, since: Instant) -> impl Iterator<Item = Sent> {
         let unanswered = self.sent.range(self.position(self.answered)..);
-        unanswered.filter(move |sent| sent.answer != Answer::Never && sent.at >= since).copied()
+        unanswered.filter(move |sent| sent.answer != AckRequest::Never && sent.at >= since).copied()
     }
 
-    /// The next bundle found lost: because one sent well after it has come, or because its answer has
-    /// taken longer than `patience`. The `mtu` is told the fate of each datagram as it is forgotten.
-    pub fn poll_lost(&mut self, now: Instant, patience: Span, loss: f32, mtu: &mut Mtu) -> Option<u32> {
+    /// The next lost bundle: a datagram sent well after it has been acknowledged, or its own acknowledgement has taken
+    /// longer than `loss_timeout`. Also tells `mtu` the fate of each datagram as its record is dropped.
+    pub fn poll_lost(&mut self, now: Instant, loss_timeout: Span, loss: f32, mtu: &mut Mtu) -> Option<u32> {
         self.judged = self.judged.max(self.first);
         while self.sent.get(self.position(self.judged)).is_some_and(|sent| sent.bundle.is_none()) {
             self.judged += 1;
@@ -149,16 +153,16 @@ impl Flight {
             mtu.note(usize::from(sent.len).saturating_sub(IP_UDP_OVERHEAD), sent.fate == Fate::Arrived);
         }
         self.first += done as u64;
-        if now < self.loss_deadline(patience) {
+        if now < self.loss_deadline(loss_timeout) {
             return None;
         }
         let lost = &mut self.sent[(self.judged - self.first) as usize];
         if self.judged >= self.answered {
-            self.blind_resends += 1;
+            self.timeout_resends += 1;
             lost.fate = Fate::Overdue;
         } else {
             self.bursts.note(now, self.judged, loss);
-            // A resend will have it acknowledged after all, which says nothing of what the path delivers.
+            // Its retransmission will acknowledge this number too, which must not count as delivered bytes.
             lost.fate = Fate::Lost;
         }
         self.judged += 1;
@@ -166,15 +170,15 @@ impl Flight {
     }
 
     /// When [`Self::poll_lost`] will next give something, if no acknowledgement comes first.
-    pub fn loss_deadline(&self, patience: Span) -> Instant {
+    pub fn loss_deadline(&self, loss_timeout: Span) -> Instant {
         let mut unjudged = (self.judged.max(self.first)..).zip(self.sent.range(self.position(self.judged)..));
         let Some((number, sent)) = unjudged.find(|(_, sent)| sent.bundle.is_some()) else {
             return Instant::NEVER;
         };
         if number < self.answered && self.confirmed > sent.at + self.reordering + Span::from_millis(1) {
             sent.at
-        } else if number < self.answered || self.blind_resends < BLIND_RESENDS {
-            sent.at + patience + self.reordering
+        } else if number < self.answered || self.timeout_resends < MOST_TIMEOUT_RESENDS {
+            sent.at + loss_timeout + self.reordering
         } else {
             Instant::NEVER
         }

@@ -1,0 +1,318 @@
+//! Liveness detection, as in BFD (RFC 5880): notices a dead neighbour or path, and decides when to probe.
+//!
+//! A trunk goes silent when an acknowledgement is overdue by the margin, and so many datagrams are unacknowledged that
+//! the measured loss can't explain it. That number is BFD's detect multiplier, but here it adapts to the loss rate.
+//! Unlike BFD, there is no separate protocol: media datagrams serve as the checks, and probes are added when there are
+//! too few. The owner learns the result from `Event::Health`.
+
+use wire::{Instant, Span};
+
+use super::Side;
+use super::loss_detection::{AckRequest, Flight, Sent};
+use crate::measure::Peak;
+
+/// A trunk that has been silent for this long is down.
+pub const DOWN_AFTER: Span = Span::from_secs(2);
+/// The margin grows to these multiples of the worst recent lateness, by its cause. Loss bursts have a long tail.
+const AFTER_DELAY: f64 = 1.25;
+const AFTER_LOSS: f64 = 3.0;
+/// The cap on the margin, except in a backlog. With any more, the gap is audible anyway.
+pub const WIDEST_MARGIN: Span = Span::from_millis(130);
+/// A machine's backlog is deep when it delays acknowledgements by more than this.
+const DEEP_BACKLOG: Span = Span::from_millis(90);
+/// A deep backlog is standing once it has lasted for this long and for so many consecutive acknowledgements.
+const STANDING: (Span, u8) = (Span::from_millis(60), 4);
+/// The margin during a standing backlog, which still allows repair well within a second. A failure would be audible
+/// anyway, and the traffic of a false failover would deepen the backlog.
+const MARGIN_IN_BACKLOG: Span = Span::from_millis(250);
+/// Lateness beyond this was an outage, and does not widen the margin.
+const LONGEST_HICCUP: Span = Span::from_millis(160);
+/// The accepted probability that loss alone causes a false alarm: once in 40 minutes of one call.
+const FALSE_ALARM: f32 = 1e-5;
+const LEAST_DETECT_MULT: usize = 3;
+/// The least detect multiplier of an idle trunk, which has too few samples to know its loss, and is not urgent.
+const LEAST_DETECT_MULT_IF_IDLE: usize = 4;
+const MOST_DETECT_MULT: usize = 16;
+/// The interval between probes in a liveness check that the owner requested.
+const RUN_SPACING: Span = Span::from_millis(5);
+/// The interval between probes while the loss rate or the RTT needs more samples.
+const SAMPLING_SPACING: Span = Span::from_millis(125);
+/// The first and the longest interval between the probes of a silent trunk, which back off.
+const SILENT_SPACING: (Span, Span) = (Span::from_millis(20), Span::from_millis(250));
+/// The least interval between a caller's probes on a silent trunk, since they may be filling its own queue. It is
+/// longer if the trunk's idle probes are rare.
+const CALLERS_SILENT_SPACING: Span = Span::from_millis(75);
+
+/// Tracks this machine's own stalls, so that they are not taken for failures of its peers.
+#[derive(Clone, Copy, Default)]
+pub struct Stall {
+    /// Until then, an acknowledgement may be late because of our own stall.
+    pub excuses_until: Instant,
+    /// The end of the last stall that was long enough for our socket to drop acknowledgements.
+    pub woke: Instant,
+}
+
+impl Stall {
+    /// More than a timer's usual lateness on a busy machine.
+    const SHORT: Span = Span::from_millis(8);
+    const LONG: Span = Span::from_millis(100);
+
+    /// Whether the machine may still be working off what a stall left waiting.
+    pub fn is_recent(self, now: Instant) -> bool {
+        now < self.excuses_until
+    }
+
+    /// Notes that input was left waiting, although no deadline may have been missed.
+    pub fn note_backlog(&mut self, now: Instant) {
+        self.excuses_until = self.excuses_until.max(now + Self::SHORT);
+    }
+
+    /// Notes that a timer set for `deadline` runs `now`. Returns whether that shows a new stall.
+    pub fn note(&mut self, now: Instant, deadline: Instant) -> bool {
+        let late = now - deadline;
+        if late < Self::SHORT {
+            return false;
+        }
+        let is_new = now >= self.excuses_until;
+        self.excuses_until = now + late.min(Self::LONG / 2);
+        if late >= Self::LONG {
+            self.woke = now;
+        }
+        is_new
+    }
+}
+
+/// The session's state that liveness detection reads.
+pub struct Observed<'a> {
+    pub side: Side,
+    pub flight: &'a Flight,
+    pub rtt: Span,
+    pub loss: f32,
+}
+
+impl Observed<'_> {
+    /// When the acknowledgement of `sent` should arrive.
+    fn expected(&self, sent: &Sent) -> Instant {
+        sent.at + self.rtt + if sent.answer == AckRequest::Soon { self.flight.ack_delay } else { Span::ZERO }
+    }
+
+    /// The detect multiplier: how many datagrams must be unacknowledged before loss can't explain it.
+    fn detect_mult(&self) -> usize {
+        let either_way = 1.0 - (1.0 - self.loss) * (1.0 - self.loss);
+        let chances = std::iter::successors(Some(1.0), |chance| Some(chance * either_way));
+        let is_idle = self.flight.awaited.is_none_or(|awaited| awaited.answer == AckRequest::AtOnce);
+        let fewest = if is_idle { LEAST_DETECT_MULT_IF_IDLE } else { LEAST_DETECT_MULT };
+        chances.take(MOST_DETECT_MULT).take_while(|&chance| chance > FALSE_ALARM).count().max(fewest)
+    }
+
+    /// When `detect_mult` datagrams, sent from `since` on, should all have been acknowledged.
+    fn detect_time(&self, since: Instant) -> Instant {
+        // Look at extra datagrams, since a later probe may be acknowledged before earlier media.
+        let (needed, mut times) = (self.detect_mult(), [Instant::NEVER; 2 * MOST_DETECT_MULT]);
+        for (time, sent) in times.iter_mut().zip(self.flight.ack_eliciting_since(since)) {
+            *time = self.expected(&sent);
+        }
+        *times.select_nth_unstable(needed - 1).1
+    }
+}
+
+/// The liveness detector of one session. [`Self::review`] makes the decision.
+pub struct Liveness {
+    pub silent_since: Option<Instant>,
+    pub false_alarm: Peak<2>,
+    least_margin: Span,
+    margin: Span,
+    /// The margin learned from recent lateness. It is held long enough to cover about thirty bursts of loss.
+    for_bursts: Peak<4>,
+    /// Since when, and for how many consecutive acknowledgements, the backlog has been deep.
+    backlog: Option<(Instant, u8)>,
+    for_backlog: Peak<1>,
+    answered_at: Instant,
+    /// When a datagram that requests an acknowledgement was last sent.
+    ack_requested_at: Instant,
+    pub probed_at: Instant,
+    pub idle_probe: Span,
+    /// The start of the wait for the next idle probe.
+    idle_since: Instant,
+    /// A run of probes that the owner requested: when it began, and how many are left.
+    run: (Instant, u8),
+    /// While an acknowledgement is overdue: when to probe, and when to declare the trunk silent.
+    suspicion: Option<(Instant, Instant)>,
+    followed_up: bool,
+}
+
+impl Liveness {
+    pub fn new(now: Instant, margin: Span, idle_probe: Span) -> Self {
+        Self {
+            silent_since: None,
+            false_alarm: Peak::default(),
+            least_margin: margin,
+            margin,
+            for_bursts: Peak::default(),
+            backlog: None,
+            for_backlog: Peak::default(),
+            answered_at: now,
+            ack_requested_at: now,
+            probed_at: Instant(0),
+            idle_probe,
+            idle_since: now,
+            run: (now, 0),
+            suspicion: None,
+            followed_up: false,
+        }
+    }
+
+    pub fn set_idle_probe(&mut self, every: Span) {
+        self.idle_probe = every.max(RUN_SPACING);
+    }
+
+    pub fn start_run(&mut self, now: Instant, observed: &Observed) {
+        self.run = (now, observed.detect_mult() as u8);
+    }
+
+    pub fn note_sent(&mut self, now: Instant, answer: AckRequest) {
+        if answer != AckRequest::Never {
+            (self.ack_requested_at, self.idle_since) = (now, now);
+        }
+        if answer == AckRequest::AtOnce {
+            self.probed_at = now;
+            self.run.1 = self.run.1.saturating_sub(1);
+            self.followed_up |= self.suspicion.is_some();
+        }
+    }
+
+    /// Whether the acknowledgements of more than one datagram are overdue.
+    pub fn has_several_overdue(&self, now: Instant, observed: &Observed) -> bool {
+        let second = observed.flight.ack_eliciting_since(Instant(0)).nth(1);
+        second.is_some_and(|second| now > observed.expected(&second) + RUN_SPACING)
+    }
+
+    /// Halves the margin after an unknown-session notice, which is further evidence of a failure.
+    pub fn note_disowned(&mut self) {
+        self.margin = self.least_margin / 2;
+    }
+
+    /// Widens the margin by the lateness of the acknowledgement of `awaited`. Lateness after a loss is ignored if
+    /// probes were sent meanwhile, since it then reflects our own probe timing.
+    pub fn note_lateness(&mut self, now: Instant, awaited: &Sent, observed: &Observed, is_only_late: bool) {
+        let late = now - observed.expected(awaited).max(self.answered_at);
+        if late > LONGEST_HICCUP {
+            return;
+        }
+        if let Some(since) = self.silent_since.filter(|_| is_only_late) {
+            self.false_alarm.note(now, now - since);
+        }
+        // Only callers adapt to delay: their failover loads the next edge. Between relays a false alarm is cheap.
+        if is_only_late && observed.side == Side::Caller {
+            self.for_bursts.note(now, late.scaled(AFTER_DELAY));
+        } else if !is_only_late && !self.followed_up {
+            self.for_bursts.note(now, late.scaled(AFTER_LOSS));
+        }
+    }
+
+    /// Records how long an acknowledgement was `held_up` by a backlog on either machine.
+    pub fn note_backlog(&mut self, now: Instant, held_up: Span) {
+        let (since, answers) = self.backlog.unwrap_or((now, 0));
+        self.backlog = (held_up > DEEP_BACKLOG).then_some((since, answers.saturating_add(1)));
+        if self.backlog.is_some_and(|(_, answers)| answers >= STANDING.1) && now - since >= STANDING.0 {
+            self.for_backlog.note(now, MARGIN_IN_BACKLOG);
+        }
+    }
+
+    /// Records a timely acknowledgement of `sent`, which ends any silence. The margin is raised to cover `scatter`.
+    pub fn note_answer(&mut self, now: Instant, sent: &Sent, scatter: Span) {
+        (self.silent_since, self.suspicion, self.followed_up, self.answered_at) = (None, None, false, now);
+
+        let allowance = self.for_bursts.get(now);
+        self.margin = allowance.max(scatter).min(WIDEST_MARGIN).max(self.least_margin);
+        self.margin = self.margin.max(self.for_backlog.get(now));
+        if sent.at >= self.run.0 {
+            self.run.1 = 0;
+        }
+    }
+
+    /// Records a datagram that was `held_up` in an inbound queue. If it was sent before the awaited acknowledgement
+    /// could have been, that acknowledgement is behind it in the same queue, and is not yet late.
+    pub fn note_held_up(&mut self, now: Instant, held_up: Span, observed: &Observed) {
+        if observed.flight.awaited.is_some_and(|awaited| now - held_up < observed.expected(&awaited)) {
+            self.answered_at = now;
+        }
+    }
+
+    /// Postpones the idle probe, since the peer's datagram has just checked the path for both ends. One end waits
+    /// longer than the other, so that only one keeps probing.
+    pub fn defer(&mut self, now: Instant, side: Side) {
+        let leads = side == Side::Relay { leads: true };
+        self.idle_since = now + if leads { Span::ZERO } else { self.idle_probe / 4 };
+    }
+
+    /// Checks the unacknowledged datagrams. Returns whether the trunk has just gone silent.
+    pub fn review(&mut self, now: Instant, observed: &Observed, stall: Stall) -> bool {
+        let Some(awaited) = observed.flight.awaited.filter(|_| self.silent_since.is_none()) else {
+            return false;
+        };
+        if now < self.overdue(&awaited, observed) {
+            return false;
+        }
+        let detect_time = observed.detect_time(stall.woke);
+        let overdue_since = observed.expected(&awaited).max(self.answered_at).max(stall.woke + observed.rtt);
+        let verdict = (overdue_since + self.margin).max(detect_time + self.grace(observed.side));
+        // Our own stall postpones the verdict, but only so far: an always-late machine must still reach one.
+        let verdict = verdict.max(
+            stall
+                .excuses_until
+                .min(verdict + if observed.side.is_relay() { Stall::SHORT } else { Stall::LONG }),
+        );
+        if now >= verdict {
+            (self.silent_since, self.suspicion, self.run.1) = (Some(now), None, 0);
+            return true;
+        }
+        let probe = now.max(self.probed_at + self.grace(observed.side));
+        let would_help = probe + observed.rtt < detect_time && observed.side != Side::Edge;
+        self.suspicion = Some((if would_help { probe } else { Instant::NEVER }, verdict));
+        false
+    }
+
+    /// When [`Self::review`] is next needed.
+    pub fn review_at(&self, observed: &Observed) -> Instant {
+        match (self.silent_since, self.suspicion, &observed.flight.awaited) {
+            (None, Some((_, verdict)), _) => verdict,
+            (None, None, Some(awaited)) => self.overdue(awaited, observed),
+            _ => Instant::NEVER,
+        }
+    }
+
+    /// When to probe next. `needs_samples` says that the loss rate or the RTT is uncertain.
+    pub fn probe_at(&self, side: Side, needs_samples: bool) -> Instant {
+        let run = if self.run.1 > 0 { self.probed_at + RUN_SPACING } else { Instant::NEVER };
+        let routine = match self.silent_since {
+            _ if side == Side::Edge => Instant::NEVER,
+            Some(since) => {
+                let (least, most) = SILENT_SPACING;
+                let (least, most) = match side {
+                    Side::Caller => {
+                        let every = (self.idle_probe / 40).clamp(CALLERS_SILENT_SPACING, most);
+                        (every, every)
+                    }
+                    _ if self.ack_requested_at - since > DOWN_AFTER => (least, most.max(self.idle_probe)),
+                    _ => (least, most),
+                };
+                self.ack_requested_at + ((self.ack_requested_at - since) / 4).clamp(least, most)
+            }
+            None if needs_samples => self.ack_requested_at + self.idle_probe.min(SAMPLING_SPACING),
+            None => self.idle_since + self.idle_probe,
+        };
+        run.min(routine).min(self.suspicion.map_or(Instant::NEVER, |(probe, _)| probe))
+    }
+
+    /// When the acknowledgement of `awaited` becomes overdue.
+    fn overdue(&self, awaited: &Sent, observed: &Observed) -> Instant {
+        observed.expected(awaited).max(self.answered_at) + self.grace(observed.side)
+    }
+
+    /// The lateness tolerated in each acknowledgement. A caller's is short, because its acknowledgement delay is
+    /// already long, and its probes cost the overlay nothing.
+    fn grace(&self, side: Side) -> Span {
+        (if side == Side::Caller { self.margin / 6 } else { self.margin / 2 }).max(Span::from_millis(1))
+    }
+}
