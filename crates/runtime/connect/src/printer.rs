@@ -44,7 +44,7 @@ struct Label {
 /// Prints the messages of a call that has a state file.
 pub struct Printer {
     slip: &'static Slip,
-    /// The message that the last life printed and did not record, which will come again, and its fingerprint.
+    /// The message that the last incarnation printed and did not record, which will come again, and its fingerprint.
     repeat: Option<(Label, u64)>,
 }
 
@@ -76,7 +76,7 @@ impl Printer {
         self.repeat.map(|(label, _)| label.seq)
     }
 
-    /// Writes the `line` for message `seq`, which was just taken from the `call`, unless the last life did.
+    /// Writes the `line` for message `seq`, which was just taken from the `call`, unless the last incarnation did.
     /// It waits for a reader who is far behind.
     pub fn print(
         &mut self,

@@ -1,4 +1,4 @@
-//! A relay's life: start, follow its files, and drain when it is told to stop.
+//! A relay's life cycle: start, follow its files, and drain when it is told to stop.
 
 use std::collections::BTreeMap;
 use std::path::Path;

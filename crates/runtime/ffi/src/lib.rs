@@ -136,14 +136,14 @@ pub unsafe extern "C" fn meshline_send_message(
 /// Its data is valid until this is called again.
 ///
 /// # Safety
-/// `packet` points to room for one.
+/// `packet` points to memory for one.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn meshline_next_media(call: &Call, timeout_ms: i32, packet: *mut Packet) -> Status {
     let (mut payload, was_over) = (call.payload.lock().expect("a panic aborts"), call.call.is_over());
     let Some(next) = call.call.next_media(timeout(timeout_ms)) else { return nothing(was_over, timeout_ms) };
     let age_us = next.sent.elapsed().as_micros() as u32;
     *payload = next.payload;
-    // SAFETY: there is room, as the caller promised.
+    // SAFETY: the memory is there, as the caller promised.
     unsafe {
         packet.write(Packet {
             stream: next.stream.into(),
@@ -159,12 +159,12 @@ pub unsafe extern "C" fn meshline_next_media(call: &Call, timeout_ms: i32, packe
 /// called again, which also says that the event has been dealt with.
 ///
 /// # Safety
-/// `event` points to room for one.
+/// `event` points to memory for one.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn meshline_next_event(call: &Call, timeout_ms: i32, event: *mut Event) -> Status {
     let (mut lent, was_over) = (call.lent.lock().expect("a panic aborts"), call.call.is_over());
     let Some(next) = call.call.next_event(timeout(timeout_ms)) else { return nothing(was_over, timeout_ms) };
-    // SAFETY: there is room, as the caller promised.
+    // SAFETY: the memory is there, as the caller promised.
     unsafe { event.write(lent.lend(next)) };
     Status::Ok
 }

@@ -44,7 +44,7 @@ pub struct Limits {
     /// A fragment is kept at least this long after it was last acknowledged.
     pub retention_s: u64,
     /// For this long after a sender's last fragment expires, a fetch is told which fragments are gone.
-    /// It must be no shorter than the life of a token.
+    /// It must be no shorter than the lifetime of a token.
     pub memory_s: u64,
     /// How many fragments one sender may have waiting.
     pub quota: u64,

@@ -30,7 +30,7 @@ const BATCH: usize = 1_024;
 const SWEEP: usize = 4 * BATCH;
 /// How often an idle file expires its entries and saves its clock.
 const TICK: Duration = Duration::from_secs(1);
-/// Added to every entry's life, because its commit comes between reading the clock and acknowledging.
+/// Added to every entry's lifetime, because its commit comes between reading the clock and acknowledging.
 const GRACE: Duration = crate::job::PATIENCE;
 
 pub struct Embedded {

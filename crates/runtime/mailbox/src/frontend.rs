@@ -1,4 +1,4 @@
-//! The front desk: takes requests from any thread, and queues them for a backend on a thread of its own.
+//! The frontend: takes requests from any thread, and queues them for a backend on a thread of its own.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use wire::Leg;
 use wire::mail::{Claim, MessageFragment, Reply, Request};
 
-/// A request is given up after this long. It rides out an election, and askers have retried by then.
+/// A request is given up after this long. It rides out an election, and requesters have retried by then.
 pub const PATIENCE: Duration = Duration::from_secs(3);
 
 type Then = Box<dyn FnOnce(Vec<Reply>) + Send>;
@@ -25,7 +25,7 @@ pub struct Tally {
 /// A put's sender, fragment and claim.
 pub type Posting<'a> = (Leg, &'a MessageFragment, Option<Claim>);
 
-/// One request on its way. Dropping it answers with nothing, so no path can leave an asker hanging.
+/// One request on its way. Dropping it answers with nothing, so no path can leave a requester waiting.
 pub struct Job {
     pub asker: Leg,
     pub request: Request,

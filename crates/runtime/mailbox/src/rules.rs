@@ -66,7 +66,7 @@ impl Ledger {
         !self.misses(from, fragments) && fragments.iter().all(|fragment| self.contains(fragment.number))
     }
 
-    /// The answer to a fetch, given the first `fragments` at or after `from` and the asker's `own` ledger,
+    /// The answer to a fetch, given the first `fragments` at or after `from` and the requester's `own` ledger,
     /// all read together with this one.
     pub fn answer(&self, from: u64, fragments: Vec<MessageFragment>, own: &Self) -> Vec<Reply> {
         let (found, expired) = (begins_at(&fragments, from), self.misses(from, &fragments));
@@ -89,7 +89,7 @@ pub struct Account {
 }
 
 impl Account {
-    /// Books `fragment`, given the body that is `present` under its number. If this succeeds the fragment
+    /// Records `fragment`, given the body that is `present` under its number. If this succeeds the fragment
     /// and the ledger are to be written, even for a repeat: retention counts from the last `Stored`.
     pub fn admit(
         &mut self,

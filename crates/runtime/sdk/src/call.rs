@@ -66,7 +66,7 @@ impl Call {
         };
         let shared = Arc::new(Shared::new(Caller::new(START, credential, options, seed), waker));
         if let Some(saver) = saver.as_ref().filter(|_| resumed.is_none()) {
-            // So that the next life knows of this one, whatever the app does before a save.
+            // So that the next incarnation knows of this one, whatever the app does before a save.
             saver.record(&shared);
         }
 
@@ -85,7 +85,7 @@ impl Call {
         Ok(())
     }
 
-    /// What the state file held, if this is not the party's first life.
+    /// What the state file held, if this is not the party's first incarnation.
     pub fn resumed_from(&self) -> Option<&Checkpoint> {
         self.resumed.as_ref()
     }

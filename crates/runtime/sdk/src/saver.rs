@@ -26,7 +26,7 @@ impl Saver {
             if !checkpoint.belongs_to(credential) {
                 return Err(wrong(&"it belongs to another call or party"));
             }
-            // The last life may have died before syncing it, and this one is about to rely on it.
+            // The last incarnation may have died before syncing it, and this one is about to rely on it.
             file.append(wire::encode(checkpoint)).map_err(|error| wrong(&error))?;
         }
         Ok((Self(Mutex::new(file)), saved))

@@ -33,7 +33,7 @@ impl Inner {
         let next = self.events.iter().position(|event| !(self.cannot_save && event.is_delivery()))?;
         let event = self.events.remove(next)?;
         if matches!(event, Event::Ended(_)) {
-            // They have had no receipt, and are left to the next life.
+            // They have had no receipt, and are left to the next incarnation.
             self.events.clear();
         }
         Some(event)
@@ -65,7 +65,7 @@ pub struct Shared {
     pub waker: mio::Waker,
 }
 
-/// The machine's clock starts here, so that a packet can have been born before the call was joined.
+/// The machine's clock starts here, so that a packet can have a send time before the call was joined.
 pub const START: wire::Instant = wire::Instant(3_600_000_000);
 
 impl Shared {

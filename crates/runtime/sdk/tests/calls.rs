@@ -89,7 +89,8 @@ fn after_a_restart_only_the_message_in_hand_comes_again() {
     assert_eq!(next_message(&a), (2, b"after".to_vec()));
 }
 
-/// A message can be handed over before the first save. A life that left no state would seem never to have printed it.
+/// A message can be handed over before the first save. An incarnation that left no state would seem never to have
+/// printed it.
 #[test]
 fn a_party_has_state_to_resume_from_before_it_hears_anything() {
     let (fleet, folder) = (Fleet::start(), tempfile::tempdir().unwrap());

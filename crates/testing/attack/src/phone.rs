@@ -29,7 +29,7 @@ pub struct Phone {
     /// The longest that it has heard nothing, since it first heard something.
     pub longest_gap: Span,
     last_heard: Option<Instant>,
-    /// When each packet that it has sent was born, and which of its frame it was.
+    /// The send time of each packet that it has sent, and which of its frame it was.
     pub(crate) said: Vec<(Instant, u8)>,
     pub(crate) heard: BTreeSet<(Instant, u8)>,
     /// Which frames of the other party's audio a stolen relay passed off as new, and when.
@@ -67,7 +67,7 @@ impl Phone {
         self.last_heard.is_some()
     }
 
-    /// Notes that a stolen relay has said that this `sealed` audio, meant for `to`, was born `now`.
+    /// Notes that a stolen relay has said that this `sealed` audio, meant for `to`, was sent `now`.
     pub(crate) fn note_lie(&mut self, now: Instant, to: Leg, sealed: &[u8]) {
         // Each frame is one packet of audio, whose number is in the clear after three flags.
         let frame = sealed.first_chunk().map(|head| u32::from_be_bytes(*head) << 3 >> 3);

@@ -39,7 +39,7 @@ pub struct World {
     pub directory: Arc<Directory>,
     /// Every datagram sent, while there is one.
     pub tap: Option<Vec<Datagram>>,
-    /// What offices were asked.
+    /// The requests that store proxies were given.
     pub mail: Vec<(Handle, MailJob)>,
     hosts: BTreeMap<Handle, Host>,
     /// They run no timers, and lose what is sent to them.

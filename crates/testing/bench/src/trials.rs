@@ -20,11 +20,11 @@ const GROWTH: (f64, f64) = (1.12, 3.0);
 /// The calls that talk all through a burst: about a quarter of what four lanes can carry.
 const TALKERS: usize = 1_000;
 
-/// A crowd's callers share sockets, so that a usual limit on open files is enough.
+/// A load generator's callers share sockets, so that a usual limit on open files is enough.
 const CROWD_PER_SOCKET: usize = 8;
 const CROWD_LIMIT: Span = Span::from_secs(30);
 
-/// A crowd that joins in one wave would stall its own generator.
+/// Callers that join in one wave would stall their own load generator.
 const CROWD_WAVES: usize = 10;
 
 /// Adds calls until they are no longer carried, and gives the reading of the most that were. One hiccup

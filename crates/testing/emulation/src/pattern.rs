@@ -68,7 +68,7 @@ impl Video {
                 return Output::Withheld(withheld);
             }
         }
-        // The last packet of a frame must have room for its label.
+        // The last packet of a frame must have space for its label.
         let is_short_tail = (VIDEO_PACKET + 1..VIDEO_PACKET + MIN_PAYLOAD).contains(&self.bytes_left);
         let bytes =
             if is_short_tail { self.bytes_left - MIN_PAYLOAD } else { self.bytes_left.min(VIDEO_PACKET) };

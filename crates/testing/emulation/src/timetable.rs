@@ -11,7 +11,7 @@ use wire::{Instant, RelayId};
 use crate::{Action, Call, Faults, News, Unresolved, Witness, Workload};
 
 /// It takes every call to be admitted and to run its length. So one that is refused or dropped is not tried
-/// again at once: its seat stays empty until it would have ended.
+/// again at once: its slot stays empty until it would have ended.
 #[derive(Debug, Default)]
 pub struct Timetable {
     /// In the order in which they join.

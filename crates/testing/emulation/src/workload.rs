@@ -73,13 +73,13 @@ struct Placed {
     admitted: bool,
 }
 
-/// Each group has `count` seats, and tries to keep a call in every one.
+/// Each group has `count` slots, and tries to keep a call in every one.
 #[derive(Debug)]
 pub struct Workload {
     world: World,
     groups: Vec<(Group, Dice)>,
     end: Instant,
-    /// When each empty seat is next filled, and its group.
+    /// When each empty slot is next filled, and its group.
     vacancies: BinaryHeap<Reverse<(Instant, usize)>>,
     placed: BTreeMap<u32, Placed>,
     /// Calls to be placed again, in the order in which they join.

@@ -39,7 +39,7 @@ const HOSTS: u8 = 1;
 const EXTERNALS: u8 = 2;
 const ALIASES: u8 = 3;
 
-/// A block has room for this many lanes.
+/// A block has space for this many lanes.
 pub const MAX_LANES: u8 = (RELAYS - SWITCHES) as u8;
 
 /// And 127/8 for this many sites.

@@ -17,7 +17,7 @@ use crate::{Store, time};
 /// How often processes are looked after. A restart waits for this at most.
 const ROUND: Span = Span::from_millis(10);
 
-/// Calls are handed to the crowds so far ahead that a census does not make them late.
+/// Calls are handed to the load generators so far ahead that a census does not make them late.
 const LOOKAHEAD: Span = Span::from_millis(250);
 
 /// A cell that has no leader just now should have one within three election timeouts.

@@ -1,7 +1,7 @@
 //! Runs a scenario on real processes and sockets, over a wide-area network that is emulated outside them.
 //!
 //! ```text
-//!  crowd threads            relay processes           switch threads          outside callers
+//!  loadgen threads          relay processes           switch threads          outside callers
 //!  callers + access legs ─── meshline relay ─────────── links, queues ──────── meshline connect
 //!                                  │
 //!                               tunnels ─── meshline store (etcd)

@@ -20,10 +20,10 @@ const PER_SWITCH: f64 = 50_000.0;
 const PER_TRANSIT_LANE: f64 = 220_000.0;
 
 /// Up to this many packets a second, each caller has its own address and costs its edge what a real one
-/// would. Beyond it, one kernel can't carry them one by one, and a crowd's callers share an address.
+/// would. Beyond it, one kernel can't carry them one by one, and a load generator's callers share an address.
 const MOST_UNSHARED: f64 = 600_000.0;
 
-/// What a call takes in the lab and its relays together, with room for a failure; and the least that a
+/// What a call takes in the lab and its relays together, with headroom for a failure; and the least that a
 /// machine has for each core.
 const MEMORY_PER_CALL: usize = 256 << 10;
 const MEMORY_PER_CORE: usize = 256 << 20;

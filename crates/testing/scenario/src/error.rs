@@ -147,7 +147,7 @@ impl Key {
     }
 }
 
-/// Any time or rate between these two fits in microseconds, or in bits a second, with room to add.
+/// Any time or rate between these two fits in microseconds, or in bits a second, with headroom to add.
 const SMALLEST: f64 = 1e-3;
 const LARGEST: f64 = 1e9;
 

@@ -1,6 +1,6 @@
 //! How the world is split into islands, and the addresses that lead to them.
 //!
-//! Each site is an island, with its relays and all that leaves it. Its callers are in one or more crowds,
+//! Each site is an island, with its relays and all that leaves it. Its callers are in one or more load generators,
 //! which talk only to that site, and each store cell is an island too. The split follows from the scenario
 //! alone, never from the number of threads.
 
@@ -17,20 +17,20 @@ use crate::engine::Ferry;
 /// Apart from crossing links, etcd answers a synced write in some 5 ms. Half is charged each way.
 pub const HALF_SERVICE: Span = Span::from_micros(2_500);
 
-/// A crowd sends about as much as this many parties with audio alone. Smaller crowds would gain nothing,
-/// because their site carries all of its crowds and is the slower island.
+/// A load generator sends about as much as this many parties with audio alone. Smaller load generators would gain
+/// nothing, because their site carries all of its load generators and is the slower island.
 const LOADGEN_LOAD: f64 = 500.0;
 
 /// A party with video sends about four times the packets.
 const VIDEO_LOAD: f64 = 4.0;
 
-/// More crowds for one site would outnumber the cores.
+/// More load generators for one site would outnumber the cores.
 const MOST_LOADGENS: usize = 32;
 
 /// Enough draws to find a site's share of a group's calls to within a few percent of the whole.
 const DRAWS: u32 = 1_000;
 
-/// The first bytes of addresses. A caller's is that of the first crowd, plus the number of its own.
+/// The first bytes of addresses. A caller's is that of the first load generator, plus the number of its own.
 const FLUID_MODELS: u8 = 8;
 const CELLS: u8 = 9;
 const RELAYS: u8 = 10;
@@ -56,9 +56,9 @@ pub enum Address {
 pub struct Placement {
     /// Its home.
     pub site: SiteId,
-    /// Which of that site's crowds.
+    /// Which of that site's load generators.
     pub loadgen: u8,
-    /// Its place in the crowd.
+    /// Its place in the load generator.
     pub number: u16,
     /// Differs for each caller that has had the place, so that none gets another's datagrams.
     pub port: u16,
@@ -107,7 +107,7 @@ pub fn v4(address: SocketAddr) -> SocketAddrV4 {
     }
 }
 
-/// The numbers of the islands: the sites, then the cells, then each site's crowds.
+/// The numbers of the islands: the sites, then the cells, then each site's load generators.
 #[derive(Debug)]
 pub struct Layout {
     loadgens: Vec<Range<usize>>,

@@ -45,7 +45,7 @@ pub struct LoadGenerator {
 }
 
 impl LoadGenerator {
-    /// The crowd with this number at `site`.
+    /// The load generator with this number at `site`.
     pub fn new(scenario: &Scenario, fleet: Arc<Fleet>, site: SiteId, loadgen: u8) -> Self {
         Self {
             log: Log::default(),

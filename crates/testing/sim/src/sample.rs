@@ -65,7 +65,7 @@ impl Sample {
     }
 }
 
-/// Those that fill a group's seats, and those that replace them.
+/// Those that fill a group's slots, and those that replace them.
 fn calls_placed(scenario: &Scenario, group: &Group) -> f64 {
     let seated = scenario.duration - group.start - group.ramp / 2;
     f64::from(group.count) * (1.0 + group.mean_length.map_or(0.0, |mean| seated.0 as f64 / mean.0 as f64))

@@ -1,4 +1,4 @@
-//! When a relay, a crowd or a site's network is held up by its host. None of them is told.
+//! When a relay, a load generator or a site's network is held up by its host. None of them is told.
 
 use emulation::{Dice, Use};
 use scenario::{Scenario, Stall, Stalled};

@@ -98,7 +98,7 @@ impl World {
             .filter_map(|part| if let Part::Site(site) = part { Some(&mut **site) } else { None })
     }
 
-    /// Every crowd.
+    /// Every load generator.
     pub fn loadgens(&mut self) -> impl Iterator<Item = &mut LoadGenerator> {
         self.engine.islands.iter_mut().filter_map(|part| {
             if let Part::LoadGenerator(loadgen) = part { Some(&mut **loadgen) } else { None }

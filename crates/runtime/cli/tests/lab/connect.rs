@@ -66,7 +66,7 @@ fn an_app_turns_its_camera_on_and_is_told_how_the_call_is_going() {
     a.event("restored");
 }
 
-/// A party with a state file, and all that it printed in all its lives.
+/// A party with a state file, and all that it printed in all its incarnations.
 struct Survivor<'a> {
     credential: &'a Path,
     party: Party,

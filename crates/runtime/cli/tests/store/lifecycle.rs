@@ -138,7 +138,8 @@ fn a_disk_from_before_the_cell_was_restored_does_not_host_it() {
     );
 }
 
-/// The highest log must not be taken for another history's because the seats that both others have are gone from it.
+/// The highest log must not be taken for another history's because the memberships that both others have are gone from
+/// it.
 #[test]
 fn members_that_were_removed_before_a_snapshot_are_not_strangers() {
     let etcd = PathBuf::from(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/rigged-etcd"));

@@ -61,7 +61,7 @@ fn a_learner_whose_leader_died_comes_to_the_gate() {
 /// A host that has just started names the members of its last snapshot, until it has replayed its log.
 #[test]
 fn a_blank_guest_gets_its_seat_from_a_host_that_is_still_replaying() {
-    // These take about 490 entries. So 4 MB lie between the one snapshot and the guest's change of seat.
+    // These take about 490 entries. So 4 MB lie between the one snapshot and the guest's change of membership.
     lose_a_disk_that_had_changed_seats(rig(1_000, lending_nothing), 10_000);
 }
 

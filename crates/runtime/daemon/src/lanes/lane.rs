@@ -145,7 +145,7 @@ impl Lane {
         outbox.clear();
     }
 
-    /// Mail that goes unanswered, for want of a store or of room in a queue, is asked again by its caller.
+    /// Mail that goes unanswered, because there is no store or a queue is full, is asked again by its caller.
     fn post(&self, MailJob { cell, leg, request, reply_to }: MailJob) {
         let Some(mailbox) = self.services.mailboxes.get(&cell) else { return };
         let lane_handle = self.lane_handle.clone();

@@ -1,4 +1,4 @@
-//! The packet path, and the doors through which the rest of the process reaches it.
+//! The packet path, and the handles through which the rest of the process reaches it.
 //!
 //! Lanes share nothing. Whoever wants something of one sends it a closure, which it runs between
 //! two batches of datagrams; whatever it has to tell goes into a queue that it never waits for.

@@ -12,7 +12,7 @@ const SLOTS: usize = 32;
 /// The longest run is 64 KiB. The odd extra keeps the buffers from sharing the same cache sets.
 const SLOT_BYTES: usize = (64 << 10) + 23 * 64;
 
-/// Room for one batch of input. One serves any number of sockets, in turn.
+/// A buffer for one batch of input. One serves any number of sockets, in turn.
 pub struct Inbox {
     /// Only the pages that datagrams reach are ever backed by memory.
     bytes: Vec<u8>,

@@ -21,7 +21,7 @@ const RUN_DATAGRAMS: usize = 64;
 /// A run crosses the kernel as one IP packet, whose length has 16 bits and counts the headers.
 const RUN_BYTES: usize = 65_000;
 
-/// Room for one batch of output. One serves any number of sockets, in turn.
+/// A buffer for one batch of output. One serves any number of sockets, in turn.
 #[derive(Default)]
 pub struct Sender {
     /// For each datagram of a batch, a hash of its peer above its place in the batch.
@@ -90,7 +90,7 @@ impl Run {
 
 impl Sender {
     /// Sends `datagrams`, each peer's in order, and says how many the kernel refused. Those are lost, as
-    /// they could have been a hop later: waiting for room would only make all the others late.
+    /// they could have been a hop later: waiting for buffer space would only make all the others late.
     pub fn send<'a>(
         &mut self,
         socket: &Socket,

@@ -16,7 +16,7 @@ use crate::job::PATIENCE;
 /// etcd deletes a lease's keys in one step, and takes no writes meanwhile: 300,000 stall it for 3 s.
 const MAX_KEYS: usize = 2_000;
 
-/// A lease takes keys for this fraction of their life, which is how much too long they may be kept.
+/// A lease takes keys for this fraction of their lifetime, which is how much too long they may be kept.
 const WINDOWS_IN_A_LIFETIME: u32 = 16;
 
 /// Hands out leases for keys that must live for one given time.
@@ -34,7 +34,7 @@ pub struct Lease {
 }
 
 impl Lease {
-    /// Whether a key acknowledged now gets its full life. It doesn't if the proxy stalled meanwhile.
+    /// Whether a key acknowledged now gets its full lifetime. It doesn't if the proxy stalled meanwhile.
     pub fn is_fresh(self) -> bool {
         Instant::now() < self.closes + PATIENCE
     }
@@ -50,13 +50,13 @@ impl Leases {
         }
     }
 
-    /// A fragment can outstay its life by a window, and its ledger must outlast it all the same.
+    /// A fragment can outstay its lifetime by a window, and its ledger must outlast it all the same.
     pub fn for_ledgers(limits: Limits) -> Self {
         let fragments = Self::for_fragments(limits);
         Self { lifetime: limits.ledger_lifetime() + fragments.window, ..fragments }
     }
 
-    /// A lease with room for `keys`.
+    /// A lease that can take `keys`.
     pub async fn take(&self, client: &Client, keys: usize) -> Result<Lease, Status> {
         let mut open = self.open.lock().await;
         if let Some((lease, taken)) = &mut *open

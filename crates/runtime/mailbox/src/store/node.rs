@@ -1,4 +1,4 @@
-//! The etcd process: its settings, and its tie to the gate's life.
+//! The etcd process: its settings, and its tie to the gate's lifetime.
 
 use std::fmt::Display;
 use std::fs::{self, DirBuilder, File};
@@ -43,9 +43,9 @@ pub enum Start {
     /// With an empty disk, as a founder of a new cell. etcd derives the founders' identifiers from this
     /// number, which is drawn afresh so that they are strangers to the disks of an earlier founding.
     Found(u64),
-    /// With an empty disk, in the seat that the cell has for its address.
+    /// With an empty disk, in the membership that the cell has for its address.
     Blank {
-        /// The place of a node that has no seat at present.
+        /// The place of a node that has no membership at present.
         without: Option<usize>,
     },
 }

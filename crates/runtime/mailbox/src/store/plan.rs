@@ -5,7 +5,7 @@
 //! without the host's vote, which goes to no shorter log.
 //!
 //! That holds among logs of one history. A cell that is founded anew, or restored from backups, begins another,
-//! and a disk from the one that it left may have the highest log. But every start seats a member under a new
+//! and a disk from the one that it left may have the highest log. But every start adds a member under a new
 //! identifier, so such a log has never heard of a member that the others have. It then counts as empty.
 
 use std::cmp::Reverse;
@@ -79,7 +79,7 @@ fn of_one_history(mut logs: [Option<&Log>; 3]) -> Result<[Option<&Log>; 3], &'st
     loop {
         let host = highest(logs)?;
         let strangers = &logs[host].expect("the host has a log").strangers;
-        // A copy that has no seat yet only repeats its lender, so it has no say.
+        // A copy that has no membership yet only repeats its lender, so it has no say.
         let has_a_say = |log: &&Log| may_hold_fragments(log) && log.member != NO_MEMBERSHIP;
         let others = [(host + 1) % 3, (host + 2) % 3];
         let is_foreign = others.map(|place| {

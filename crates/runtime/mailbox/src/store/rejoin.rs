@@ -1,4 +1,4 @@
-//! How a node gets a seat while the other two carry on without it.
+//! How a node gets a membership while the other two carry on without it.
 
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -15,11 +15,11 @@ const SLOWEST_STEP: Duration = Duration::from_secs(2);
 /// How often progress is checked: a small part of the half second that a rejoin takes.
 const CHECK: Duration = Duration::from_millis(50);
 
-/// A seat without a vote.
+/// A membership without a vote.
 #[derive(Clone, Copy)]
 pub struct Learner {
     pub id: u64,
-    /// The cell had committed this much when the seat was made.
+    /// The cell had committed this much when the membership was made.
     catch_up_to: u64,
 }
 
@@ -36,7 +36,7 @@ pub fn when_identifiers_are_new() -> Instant {
     Instant::now() + (Duration::from_secs(1) - Duration::from_nanos(into_second.into()))
 }
 
-/// Trades the node's old seat for a learner's. Its own etcd must be dead. Any step may be cut short
+/// Trades the node's old membership for a learner's. Its own etcd must be dead. Any step may be cut short
 /// by a crash, and the whole done again.
 pub async fn enrol(others: [&Client; 2], peer_url: &str) -> Result<Learner, Status> {
     let cell = others[0];
@@ -48,7 +48,7 @@ pub async fn enrol(others: [&Client; 2], peer_url: &str) -> Result<Learner, Stat
         }
     }
     let id = step(cell.add_learner(peer_url.into())).await?;
-    // etcd asks either of the others which seat is its own, so both must know.
+    // etcd asks either of the others which membership is its own, so both must know.
     step(async {
         while !others[1].members().await?.iter().any(|member| member.id == id) {
             sleep(CHECK).await;
@@ -68,7 +68,7 @@ impl Learner {
         loop {
             sleep(CHECK).await;
             let log = Wal::read(&member_dir).ok().flatten().map(|wal| wal.log).unwrap_or_default();
-            // A log that knows of this seat is the cell's, and not merely long.
+            // A log that knows of this membership is the cell's, and not merely long.
             let has_caught_up = log.learners.contains(&self.id) && log.index >= self.catch_up_to;
             // The leader makes a check of its own, and refuses a learner that has fallen behind again.
             if log.voters.contains(&self.id) || has_caught_up && step(cell.promote(self.id)).await.is_ok() {

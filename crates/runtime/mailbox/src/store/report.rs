@@ -12,7 +12,7 @@ pub struct Report {
     pub place: usize,
     /// Whether it has a witness file.
     pub witness: bool,
-    /// Whether it set out to trade its seat for a learner's, and has not served since. Only a hint.
+    /// Whether it set out to trade its membership for a learner's, and has not served since. Only a hint.
     pub rejoining: bool,
     /// Whether its disk has a log that it could not read, and so says nothing of in `phase`.
     #[serde(default)]

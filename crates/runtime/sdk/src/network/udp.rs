@@ -48,7 +48,8 @@ impl Socket {
         Ok((addr, buffer[..len].chunks_mut(stride.max(1))))
     }
 
-    /// Says whether there is a route. With no room or too small an MTU the datagram is lost, which the trunk deals with.
+    /// Says whether there is a route. With a full buffer or too small an MTU the datagram is lost, which the trunk
+    /// deals with.
     pub fn send(&self, destination: SocketAddr, contents: &[u8]) -> bool {
         let transmit = Transmit { destination, contents, ecn: None, segment_size: None, src_ip: None };
         let outcome = match &self.state {

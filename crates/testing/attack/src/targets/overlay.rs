@@ -10,7 +10,7 @@ use crate::{Handle, World, directory, identity, relay};
 /// London has two, so that either can be captured and leave the other to fool.
 const RELAYS: [RelayId; 4] = [relay(0, 0), relay(0, 1), relay(1, 0), relay(2, 0)];
 
-/// Long enough for grants and claims to be swept, and for each leg's review.
+/// Long enough for grants and refreshed reservations to be swept, and for each leg's review.
 const AFTERMATH: Span = Span::from_millis(1_200);
 
 /// Waits end after this much in all, so that no input takes long.

@@ -12,7 +12,7 @@ const USABLE_SHARE: f64 = 0.7;
 /// ...and for this long after that has widened.
 const RAMP_UP: Time = 5 * SECOND;
 
-/// Before any run, and after: with room to add to them.
+/// Before any run, and after: with headroom to add to them.
 const ALWAYS: Period = Period { start: Time::MIN / 4, end: Time::MAX / 4 };
 
 /// A time in which one party had one profile.
@@ -78,7 +78,7 @@ impl<'a> LastMiles<'a> {
         })
     }
 
-    /// The share of its full `video` that `sender` may withhold `now`, since the last miles had no room for it.
+    /// The share of its full `video` that `sender` may withhold `now`, since the last miles had no capacity for it.
     pub fn excused_share(&self, sender: Party, now: Time, video: VideoRate) -> f64 {
         let recently = Period { start: self.joined.max(now - RAMP_UP), end: now + 1 };
         let [own, far] = [sender, sender.other()].map(|party| self.spells[party as usize].iter());

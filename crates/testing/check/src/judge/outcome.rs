@@ -16,7 +16,7 @@ pub type Delays = Histogram<{ MS / 10 }>;
 
 pub struct Outcome<'a> {
     pub head: &'a Head<'a>,
-    /// Over its whole life, unless it was never admitted or is wholly left out.
+    /// Over its whole lifetime, unless it was never admitted or is wholly left out.
     pub whole: Option<Experience>,
     /// In each fault's window, if the fault hit it or it was up then.
     pub windows: Vec<Option<Experience>>,
@@ -30,7 +30,7 @@ pub struct Outcome<'a> {
     pub unrecovered: Option<Gap>,
     /// What made it unusable, though no fault hit it.
     pub crowded_out: Option<Culprit>,
-    /// Over its whole life.
+    /// Over its whole lifetime.
     pub audio_usable: bool,
 }
 
@@ -128,7 +128,7 @@ impl<'a> Outcome<'a> {
         }
     }
 
-    /// Over its whole life, or in one fault's window.
+    /// Over its whole lifetime, or in one fault's window.
     pub fn during(&self, fault: Option<usize>) -> Option<Experience> {
         fault.map_or(self.whole, |fault| self.windows[fault])
     }

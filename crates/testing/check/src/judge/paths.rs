@@ -15,7 +15,7 @@ use crate::Target;
 /// The delay where there is no way through. Several can be added without overflow.
 const BLOCKED: Time = Time::MAX / 8;
 
-/// One packet of audio, with nothing but its IP and UDP headers. A queue with less room than this drops them all.
+/// One packet of audio, with nothing but its IP and UDP headers. A queue with less space than this drops them all.
 const LEAST_DATAGRAM: u64 = 128;
 
 pub struct Paths {

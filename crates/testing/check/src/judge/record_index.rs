@@ -1,4 +1,4 @@
-//! Every page of every tape, sorted by call, so that calls can be judged one at a time.
+//! Every page of every recording, sorted by call, so that calls can be judged one at a time.
 
 use rayon::prelude::*;
 use wire::Party;
@@ -33,7 +33,7 @@ pub struct Dossier<'a> {
 }
 
 impl<'a> RecordIndex<'a> {
-    /// Whatever is wrong with the tapes is added to `invalid`.
+    /// Whatever is wrong with the recordings is added to `invalid`.
     pub fn new(machines: &[Machine<'a>], invalid: &mut Vec<String>) -> Self {
         let mut pages = Vec::new();
         for (machine, (_, recordings)) in (0..).zip(machines) {

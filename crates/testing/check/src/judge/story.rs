@@ -1,4 +1,4 @@
-//! The life of one call, from its parties' entries.
+//! The history of one call, from its parties' entries.
 
 use std::collections::BTreeMap;
 
@@ -142,7 +142,7 @@ impl Story {
 
 impl Side {
     fn read(joined: Time, entries: Vec<(Time, Entry)>) -> Self {
-        /// Later than any run's end, with room to add to it.
+        /// Later than any run's end, with headroom to add to it.
         const NEVER: Time = Time::MAX / 2;
 
         let mut side = Self { joined, ..Self::default() };

@@ -83,7 +83,7 @@ impl Terms {
         !self.unfair_to_send.contains(sent)
     }
 
-    /// Whether any of the call's life in `period` is not left out.
+    /// Whether any of the call's lifetime in `period` is not left out.
     pub fn judges(&self, period: Period) -> bool {
         let both = Period {
             start: period.start.max(self.incarnation.start),

@@ -32,7 +32,7 @@ pub fn clear(dir: &Path) -> io::Result<()> {
         .try_for_each(fs::remove_file)
 }
 
-/// Saves the run, and those of the tapes that are still in memory.
+/// Saves the run, and those of the recordings that are still in memory.
 pub fn save(dir: &Path, run: &Run, recordings: &[Recording]) -> Result<(), Error> {
     let records = dir.join(RECORDS);
     for (index, bytes) in recordings.iter().filter_map(Recording::unsaved).enumerate() {

@@ -10,10 +10,10 @@ use wire::Party;
 pub(super) const RECORDS: &str = "records";
 pub(super) const RECORDING: &str = "tape";
 
-/// Begins every tape. The digit is the version of the format.
+/// Begins every recording. The digit is the version of the format.
 const MAGIC: &[u8] = b"meshline tape 1\n";
 
-/// Ends every tape, so that one which was cut short at a page's edge is not taken for whole.
+/// Ends every recording, so that one which was cut short at a page's edge is not taken for whole.
 const END: &[u8] = b"end\n";
 
 /// Written at once, this takes a load generator's thread well under a millisecond.
@@ -104,7 +104,7 @@ enum Medium {
 
 impl Recording {
     pub(crate) fn map(file: &File) -> io::Result<Self> {
-        // SAFETY: a tape is written once, before it is mapped. A later run unlinks it and never rewrites it.
+        // SAFETY: a recording is written once, before it is mapped. A later run unlinks it and never rewrites it.
         Ok(Self(Medium::File(unsafe { Mmap::map(file) }?)))
     }
 

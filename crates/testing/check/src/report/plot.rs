@@ -9,7 +9,7 @@ use super::words::{Escaped, number, value};
 pub const WIDE: [f64; 2] = [1_080.0, 200.0];
 pub const SMALL: [f64; 2] = [330.0, 150.0];
 
-/// Room for the labels of the two axes, and for the faults' numbers above.
+/// Space for the labels of the two axes, and for the faults' numbers above.
 const LEFT: f64 = 54.0;
 const RIGHT: f64 = 14.0;
 const TOP: f64 = 20.0;

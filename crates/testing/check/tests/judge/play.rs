@@ -121,7 +121,7 @@ impl Play {
         self.run.faults.push_mut(struck)
     }
 
-    /// The tape of these parties of every call.
+    /// The recording of these parties of every call.
     pub fn recording(&mut self, mut recorder: Recorder, parties: &[Party]) -> Recording {
         for call in &mut self.calls {
             parties.iter().for_each(|&party| call[party as usize].close(&mut recorder));

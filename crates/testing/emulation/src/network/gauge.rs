@@ -28,7 +28,7 @@ impl Gauge {
         self.zero = Zero(Some(zero));
     }
 
-    /// Counts a datagram that must `wait`, or that found no room. It counts as carried when it leaves.
+    /// Counts a datagram that must `wait`, or that found the queue full. It counts as carried when it leaves.
     pub fn count(&mut self, now: Instant, bytes: u64, wait: Option<Span>) -> Option<Span> {
         match (self.zero.since(now), wait) {
             (Some(since), Some(wait)) => self.meter.carried(since + wait, bytes),

@@ -12,7 +12,7 @@ use super::stream::{Poured, Stream};
 /// this much of that is spent waiting, which keeps order. More is a late thread, and not a longer queue.
 const OUT_OF_TURN: Span = Span::from_millis(1);
 
-/// With a stream, a queue this near its limit is full: the stream takes up any room at once.
+/// With a stream, a queue this near its limit is full: the stream takes up any free space at once.
 const BRIM: Span = Span::from_millis(1);
 
 /// A first-in, first-out queue, kept as the moment at which it will be empty.
@@ -140,7 +140,7 @@ impl Queue {
         Some(self.wait(now).min(self.limit))
     }
 
-    /// Adds what the stream has brought until `now`, and spills what there is no room for.
+    /// Adds what the stream has brought until `now`, and spills what does not fit.
     fn settle(&mut self, now: Instant) {
         let since = std::mem::replace(&mut self.stream.settled, now);
         if self.stream.rate == Rate::ZERO {

@@ -57,7 +57,7 @@ pub struct Host {
     paused: bool,
     /// When it last crashed, since time 0.
     crashed: Span,
-    /// The CPU time of its earlier lives.
+    /// The CPU time of its earlier incarnations.
     spent: Span,
 }
 
@@ -79,7 +79,7 @@ impl Host {
         })
     }
 
-    /// That of its latest life.
+    /// That of its latest incarnation.
     pub fn pid(&self) -> u32 {
         self.process.pid()
     }

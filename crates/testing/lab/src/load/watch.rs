@@ -37,7 +37,7 @@ struct Watcher {
     client: Client,
     names: Arc<Names>,
     cargoes: Vec<Cargo>,
-    /// Each time between two readings in one life of the relay.
+    /// Each time between two readings in one incarnation of the relay.
     stints: Vec<Stint>,
 }
 

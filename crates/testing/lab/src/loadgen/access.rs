@@ -1,4 +1,4 @@
-//! The access legs of one crowd's callers: their socket, and their part of the emulated network.
+//! The access legs of one load generator's callers: their socket, and their part of the emulated network.
 //!
 //! Since the delay is imposed here, a datagram crosses the kernel once between a caller and its edge.
 

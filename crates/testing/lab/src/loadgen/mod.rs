@@ -1,4 +1,4 @@
-//! The load generator. A crowd is one thread that runs both parties of many calls, and their access legs.
+//! Load generators. Each is one thread that runs both parties of many calls, and their access legs.
 
 mod access;
 mod placements;
@@ -34,10 +34,10 @@ fn tick(shared_addresses: bool) -> Span {
 /// long before the generator counts as late. Their set-up is timed from when they really join.
 const JOINING_GRACE: Span = Span::from_secs(3);
 
-/// A crowd with no callers looks for new ones this often.
+/// A load generator with no callers looks for new ones this often.
 const IDLE: Span = Span::from_millis(5);
 
-/// What lies between a crowd's callers and their edges. A caller is known to it by an address in 127/8.
+/// What lies between a load generator's callers and their edges. A caller is known to it by an address in 127/8.
 pub trait Legs: Send + 'static {
     /// Takes a datagram from the caller at `from`, and gives the ends that its answers will have.
     fn send(&mut self, now: Instant, from: Ipv4Addr, to: SocketAddr, datagram: &[u8]) -> Option<Ends>;
@@ -64,7 +64,7 @@ pub struct Delivery {
 /// Gives the credentials of those of a call's parties that are played here.
 pub type Casting = Arc<dyn Fn(&Call) -> Vec<Credential> + Send + Sync>;
 
-/// How many crowds there are, and what they have in common.
+/// How many load generators there are, and what they have in common.
 pub struct Muster {
     pub loadgens: usize,
     pub lanes: u8,
@@ -82,13 +82,13 @@ enum Order {
 /// What becomes of what the parties experience.
 #[derive(Clone)]
 pub enum Audience {
-    /// It is recorded, in memory: a write to a disk that etcd keeps syncing could hold up the whole crowd.
+    /// It is recorded, in memory: a write to a disk that etcd keeps syncing could hold up the whole load generator.
     Records,
     /// Some of it is passed on as it happens, and none is kept.
     Live(Sender<Vec<emulation::Glimpse>>),
 }
 
-/// What one crowd has to tell.
+/// What one load generator has to tell.
 #[derive(Default)]
 struct Bulletin {
     news: Vec<News>,
@@ -96,12 +96,12 @@ struct Bulletin {
     parties: usize,
 }
 
-/// All the crowds.
+/// All the load generators.
 pub struct LoadGenerators {
     loadgens: Vec<(Sender<Order>, Arc<Mutex<Bulletin>>)>,
     threads: Threads<io::Result<Recording>>,
     lanes: u8,
-    /// The crowd of each call, by the call's number.
+    /// The load generator of each call, by the call's number.
     dealt: FxHashMap<u32, usize>,
 }
 
@@ -115,7 +115,7 @@ impl LoadGenerators {
         Self::gather(&muster, script, audience, || Access::bind(world.network.clone(), shared_addresses))
     }
 
-    /// Starts crowds that reach their edges through `legs`.
+    /// Starts load generators that reach their edges through `legs`.
     pub fn gather<L: Legs>(
         muster: &Muster,
         script: &Arc<Script>,
@@ -148,7 +148,7 @@ impl LoadGenerators {
 
     /// Has a call join at its time. Calls must come in the order in which they join.
     pub fn place(&mut self, call: Call) {
-        // A crowd that keeps to one lane talks to fewer sockets, and so in longer runs.
+        // A load generator that keeps to one lane talks to fewer sockets, and so in longer runs.
         let (lane, lanes) = (usize::from(call.id().lane(self.lanes)), usize::from(self.lanes));
         self.dealt.insert(call.number, (lane + lanes * self.dealt.len()) % self.loadgens.len());
         self.order(call.number, Order::Place(call));
@@ -192,7 +192,7 @@ impl LoadGenerators {
 
     fn order(&self, call: u32, order: Order) {
         let Some(&loadgen) = self.dealt.get(&call) else { return };
-        // A crowd stops listening only by panicking, which `finish` passes on.
+        // A load generator stops listening only by panicking, which `finish` passes on.
         let _ = self.loadgens[loadgen].0.send(order);
     }
 }

@@ -1,4 +1,4 @@
-//! The parties in one crowd: where each is, which datagrams are its own, and when it must be woken.
+//! The parties in one load generator: where each is, which datagrams are its own, and when it must be woken.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
@@ -47,7 +47,7 @@ pub struct Placements {
     outbox: Outbox,
 }
 
-/// In `alarms`: the seat is among the stirred.
+/// In `alarms`: the party is among those to be woken.
 const STIRRED: Instant = Instant(0);
 
 impl Placements {

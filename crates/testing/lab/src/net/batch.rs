@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::wheel::Slot;
 
-/// The room that an emptied batch keeps however little it held: one tick at 4 Gbit/s.
+/// The space that an emptied batch keeps however little it held: one tick at 4 Gbit/s.
 const KEPT: usize = 128 << 10;
 
 /// The two ends of a datagram. The lab's own port goes without saying: each of its sockets has one.
@@ -64,7 +64,7 @@ impl<L: Copy> Batch<L> {
 
 impl<L> Slot for Batch<L> {
     fn clear(&mut self) {
-        // Every slot of a wheel sees a burst sooner or later, and they can't all keep room for one.
+        // Every slot of a wheel sees a burst sooner or later, and they can't all keep space for one.
         self.bytes.shrink_to(KEPT.max(self.bytes.len() * 4));
         self.bytes.clear();
         self.entries.clear();

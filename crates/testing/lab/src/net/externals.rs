@@ -14,7 +14,7 @@ pub struct ExternalCaller {
     pub home: Option<SiteId>,
 }
 
-/// The latest 65,536 guests, by number. One that is forgotten gets a new number, as behind any NAT.
+/// The latest 65,536 external callers, by number. One that is forgotten gets a new number, as behind any NAT.
 #[derive(Default)]
 pub struct ExternalCallers {
     numbers: FxHashMap<ExternalCaller, u16>,

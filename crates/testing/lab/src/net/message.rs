@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use libc::{c_int, in_pktinfo, iovec, mmsghdr, sockaddr_in};
 use wire::Span;
 
-/// Room for the kernel's notes on one message, aligned as they must be.
+/// A buffer for the kernel's notes on one message, aligned as they must be.
 pub type Notes = [u64; 16];
 
 /// What the kernel says about a message that it has received.
@@ -57,7 +57,7 @@ impl Facts {
 /// # Safety
 /// `header` must have come from [`header`], with zeroed notes that are still there.
 pub unsafe fn note(header: &mut libc::msghdr, from: Ipv4Addr, segment: Option<u16>) {
-    /// Appends one note at `at`, and returns the room that it takes.
+    /// Appends one note at `at`, and returns the space that it takes.
     unsafe fn write<T>(at: *mut u8, level: c_int, kind: c_int, value: T) -> usize {
         let note = at.cast::<libc::cmsghdr>();
         // SAFETY: `at` is aligned, and both notes together take under half of `Notes`.
@@ -71,7 +71,7 @@ pub unsafe fn note(header: &mut libc::msghdr, from: Ipv4Addr, segment: Option<u1
     let source = address_of(SocketAddrV4::new(from, 0)).sin_addr;
     let source = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: source, ipi_addr: source };
     let notes = header.msg_control.cast::<u8>();
-    // SAFETY: the second note starts where the first one's room ends.
+    // SAFETY: the second note starts where the first one's space ends.
     unsafe {
         let used = write(notes, libc::IPPROTO_IP, libc::IP_PKTINFO, source);
         let more = segment.map_or(0, |size| write(notes.add(used), libc::SOL_UDP, libc::UDP_SEGMENT, size));

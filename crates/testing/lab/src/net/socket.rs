@@ -20,7 +20,7 @@ use crate::time;
 /// Messages taken in one system call. Beyond this the call's own cost no longer shows.
 const BATCH: usize = 64;
 
-/// Room for one message: a run of datagrams that the kernel has joined is at most one IP packet.
+/// A buffer for one message: a run of datagrams that the kernel has joined is at most one IP packet.
 const MESSAGE: usize = 1 << 16;
 
 /// The most datagrams in one run, in the oldest kernels that have GSO, and the most bytes in UDP.
@@ -40,7 +40,7 @@ pub struct Arrival<'a> {
 pub struct Socket {
     socket: socket2::Socket,
     joins_runs: bool,
-    /// The kernel's count of messages that found no room.
+    /// The kernel's count of messages that found the buffer full.
     overflowed: u32,
     losses: u64,
     inbox: Vec<u8>,
@@ -79,7 +79,7 @@ impl Socket {
         Ok(self.socket.local_addr()?.as_socket().map_or(0, |address| address.port()))
     }
 
-    /// How many messages were lost here since the last call, for want of room or of a willing kernel.
+    /// How many messages were lost here since the last call, because a buffer was full or the kernel refused.
     pub fn take_losses(&mut self) -> u64 {
         std::mem::take(&mut self.losses)
     }

@@ -20,7 +20,7 @@ pub struct Wheel<S> {
     tick: Span,
     /// The number of the tick at the front of `slots`.
     first: u64,
-    /// A tick with nothing due holds no memory. Otherwise each of a long delay's thousands would in time keep room
+    /// A tick with nothing due holds no memory. Otherwise each of a long delay's thousands would in time keep space
     /// for the largest burst, and the page faults of that growth make the thread late just when traffic surges.
     slots: VecDeque<Option<S>>,
     spare: Vec<S>,

@@ -1,4 +1,4 @@
-//! What the threads share, and how each finds an island that has room to run.
+//! What the threads share, and how each finds an island that is free to advance.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -13,7 +13,7 @@ const PATIENCE: u32 = 30;
 const NAP: Duration = Duration::from_micros(50);
 
 /// An island tells of its progress this many times in the time that its quickest ferry takes. Were it to
-/// use all its room at once, two neighbours would leapfrog, each waiting for the other.
+/// advance all the way at once, two neighbours would leapfrog, each waiting for the other.
 const STRIDES_PER_CROSSING: u64 = 3;
 
 pub(super) const PANICKED: &str = "another thread of the simulation panicked";
@@ -115,7 +115,7 @@ impl<I: Island> Harbour<I> {
         senders.map(|&(sender, takes)| self.reached(sender) + takes).fold(goal, u64::min)
     }
 
-    /// Runs an island for as long as it has room, and says whether it had any.
+    /// Runs an island for as long as it may advance, and says whether it could.
     fn try_run(&self, number: usize, goal: u64) -> bool {
         let berth = &self.berths[number];
         let mut horizon = self.horizon(number, goal);

@@ -2,7 +2,7 @@
 //!
 //! The world is split into islands that affect each other only by datagrams, and each ferry between two
 //! islands takes some least time. So an island may run ahead as far as the earliest tick at which anything
-//! could still reach it, and any thread may take any island that has room to run. There is no global
+//! could still reach it, and any thread may take any island that is free to advance. There is no global
 //! queue or lock, and what happens never depends on which thread ran what.
 
 mod alarms;
@@ -23,7 +23,7 @@ use rayon::{BroadcastContext, ThreadPoolBuilder};
 
 /// A part of the world that one thread runs at a time.
 pub trait Island: Send + 'static {
-    /// Lives through one tick, in which `arrivals` come.
+    /// Runs one tick, in which `arrivals` come.
     fn tick(&mut self, now: Tick, arrivals: &mut Sack, post: &mut Post);
 }
 

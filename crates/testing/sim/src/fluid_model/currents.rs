@@ -17,7 +17,7 @@ const WATCH: Span = Span::from_secs(1);
 /// A queue this long is such a sign. No gateway acts on less.
 const BACKLOG: Span = Span::from_millis(1);
 
-/// Spare frames may fill a link this far, as gateways allow.
+/// Best-effort packets may fill a link this far, as gateways allow.
 const SPARE_FILL: f64 = 0.97;
 
 /// The least share of a gateway's rate that is left for measured calls, so that their key frames meet no queue.
@@ -38,9 +38,10 @@ pub struct Current {
 pub(super) struct Strand {
     pub gateway: u8,
     forwarding: Forwarding,
-    /// What has room reserved, and what is spare.
+    /// What has bandwidth reserved, and what is best effort.
     offered: [i64; 2],
-    /// What has room reserved and is meant for it, whether or not that is then sent round, by band of hash buckets.
+    /// What has bandwidth reserved and is meant for it, whether or not that is then sent round, by band of hash
+    /// buckets.
     meant: [i64; routing::BANDS],
     sent: Rate,
 }
@@ -338,7 +339,7 @@ impl Currents {
             let (share, pads) = strand.forwarding.limit.unwrap_or((even.scaled(SPARE_FILL), false));
             let left = (share - reserved).scaled(1.0 - self.sample_share);
             strand.sent = reserved + if pads { left } else { spare.min(left) };
-            // Where room is scarce, the sample's replays must not have what all calls would compete for.
+            // Where capacity is scarce, the sample's replays must not have what all calls would compete for.
             let is_scarce = (reserved + spare) * 2 > share;
             let share_left = if is_scarce { (2.0 * self.share_of_hit).clamp(LEAST_LEFT, 1.0) } else { 0.5 };
             // Audio and video are not told apart, which is right for a link that has a way round.

@@ -65,7 +65,7 @@ pub struct Extras {
     pub(super) placements: Vec<Option<Extra>>,
     free: Vec<u32>,
     expected: VecDeque<(Call, Party)>,
-    /// Each names a seat, and the call that it was for.
+    /// Each names a slot, and the call that it was for.
     chores: BinaryHeap<Reverse<(Instant, u32, u32, Chore)>>,
     dismissed: Vec<u32>,
     access: Span,

@@ -28,7 +28,7 @@ const FOLLOW_TICKS: u64 = 10;
 /// They are added to the report's counters this often, which divides its windows evenly.
 const TALLY_TICKS: u64 = 500;
 
-/// What one site's fluid model tells another's. It travels as fast as media would, and takes up no room.
+/// What one site's fluid model tells another's. It travels as fast as media would, and takes no bandwidth.
 #[derive(Serialize, Deserialize)]
 enum Word {
     /// These currents into the site have changed by so many kbit/s.

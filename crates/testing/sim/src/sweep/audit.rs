@@ -9,7 +9,8 @@ use wire::{RelayId, Span};
 use crate::simulation::Simulation;
 use crate::world::World;
 
-/// An edge holds a silent caller's room for 30 s, and a claim that is not repeated takes a few more to lapse.
+/// An edge holds a silent caller's reservation for 30 s, and a reservation that is not refreshed takes a few more to
+/// lapse.
 const LONGEST_RETURN: Span = Span::from_secs(45);
 
 /// Follows the ledgers of one run.
@@ -44,7 +45,7 @@ impl<'a> Audit<'a> {
         }
     }
 
-    /// Once every call has ended, all room comes back.
+    /// Once every call has ended, all capacity comes back.
     pub fn check_return(&mut self, simulation: &mut Simulation) {
         let patience = simulation.world.now() + LONGEST_RETURN;
         while let Some((leader, ledger)) = ledgers(&mut simulation.world).first() {

@@ -77,7 +77,7 @@ impl Inventor {
         }
     }
 
-    /// In a `tight` world, links or relays have room for only some of the calls.
+    /// In a `tight` world, links or relays have capacity for only some of the calls.
     pub fn world(&mut self, tight: bool) -> World {
         let (relay_mbps, link_mbps) = match (tight, self.dice.chance(0.7)) {
             (false, _) => (200.0, 100.0),

@@ -57,7 +57,7 @@ impl Inventor {
         }
     }
 
-    /// Too narrow for full video, in one direction or both, but with room for some.
+    /// Too narrow for full video, in one direction or both, but with capacity for some.
     fn narrow(&mut self) -> Access {
         let (queue, queue_ms) = self.queue();
         let (up_mbps, down_mbps) = (Some(self.between(0.6, 1.6)), Some(self.pick(&[1.2, 20.0])));

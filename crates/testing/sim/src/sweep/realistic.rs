@@ -12,9 +12,9 @@ const RISK: &str = "cable";
 /// How the sites are joined.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Shape {
-    /// As in the first sweep, with room for every call.
+    /// As in the first sweep, with capacity for every call.
     Mesh,
-    /// The same, with room for only some.
+    /// The same, with capacity for only some.
     TightMesh,
     /// A mesh of gigabit links, on which a sender can overrun a bottleneck a thousand times.
     Gigabit,

@@ -1,4 +1,4 @@
-//! Bugs that the sweep found in worlds whose relays have room for only a few video calls.
+//! Bugs that the sweep found in worlds whose relays have capacity for only a few video calls.
 
 #[path = "../common/pinned.rs"]
 mod pinned;
@@ -26,7 +26,7 @@ fn a_replay_does_not_make_callers_take_their_edge_for_dead() {
     holds(include_str!("replay-buries-acknowledgements.toml"));
 }
 
-/// A claim was lost and sent again, and the next one was recorded first, with its legs' grants still standing.
+/// A refresh was lost and sent again, and the next one was recorded first, with its legs' grants still in force.
 #[test]
 fn a_claim_that_overtakes_another_does_not_overbook_the_ledger() {
     holds(include_str!("claims-out-of-order.toml"));

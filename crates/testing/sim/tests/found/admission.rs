@@ -1,15 +1,15 @@
-//! Room that was given out wrongly, and admitted calls that suffered for others.
+//! Capacity that was given out wrongly, and admitted calls that suffered for others.
 
 use super::*;
 
-/// When a partition healed, new calls were given the room before those that had been cut off could ask for it.
+/// When a partition healed, new calls were given the capacity before those that had been cut off could ask for it.
 #[test]
 fn calls_that_a_failure_stranded_get_room_before_new_ones() {
     let report = run(include_str!("new-calls-after-a-partition.toml"));
     assert_eq!(report.promises.admission, Verdict::Held, "{report}");
 }
 
-/// Shedding had made room in a congested link's ledger, and a call that was well elsewhere moved there.
+/// Shedding had freed capacity in a congested link's ledger, and a call that was well elsewhere moved there.
 #[test]
 fn a_congested_link_draws_no_call_that_was_not_on_it() {
     let report = run(include_str!("drawn-to-a-congested-link.toml"));
@@ -23,14 +23,14 @@ fn a_video_call_is_not_sent_where_its_key_frames_would_be_slow() {
     assert_eq!(report.promises.admission, Verdict::Held, "{report}");
 }
 
-/// A call's second ask overtook its first, which then took its grant away. The room was given out again.
+/// A call's second request overtook its first, which then took its grant away. The capacity was given out again.
 #[test]
 fn an_ask_that_was_overtaken_does_not_undo_the_grant_that_followed_it() {
     let text = include_str!("asks-out-of-order.toml");
     assert_eq!(failures(text), [""; 0]);
 }
 
-/// A brief queue was taken for congestion, and the calls that left took more room than their backups had.
+/// A brief queue was taken for congestion, and the calls that left took more capacity than their backups had.
 #[test]
 fn calls_that_begin_together_are_not_taken_for_congestion() {
     let text = include_str!("calls-begin-together.toml");
@@ -61,7 +61,7 @@ fn what_a_failure_brings_to_a_link_does_not_hold_up_its_own_calls() {
     assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
 }
 
-/// One video call was most of a link's load, and the threshold took 2.5 s to creep up to its lot.
+/// One video call was most of a link's load, and the threshold took 2.5 s to creep up to its hash bucket.
 #[test]
 fn a_congested_link_with_few_calls_sheds_those_that_matter() {
     let report = run(include_str!("one-heavy-call.toml"));
@@ -89,7 +89,7 @@ fn video_is_not_admitted_to_a_link_that_is_too_thin_for_its_length() {
     assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
 }
 
-/// The site had room, but on a relay that had only just woken, and to which no caller could be sent.
+/// The site had capacity, but on a relay that had only just woken, and to which no caller could be sent.
 #[test]
 fn a_full_edge_does_not_count_on_a_mate_that_is_not_ready() {
     let report = run(include_str!("no-mate-to-take-it.toml"));

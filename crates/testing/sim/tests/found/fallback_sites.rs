@@ -51,7 +51,7 @@ fn a_caller_away_from_home_changes_site_when_its_edge_is_cut_off() {
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 
-/// Callers away from home who were denied room for video held none for their audio, and it was given to others.
+/// Callers away from home who were denied capacity for video held none for their audio, and it was given to others.
 #[test]
 fn a_caller_that_is_denied_video_still_holds_room_for_its_audio() {
     let report = run(include_str!("audio-of-denied-lodgers.toml"));

@@ -16,14 +16,14 @@ fn a_congested_link_is_not_left_for_a_path_on_which_everything_is_late() {
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 
-/// Audio left a congested link as spare frames, which the next gateway had no room for.
+/// Audio left a congested link as best-effort packets, which the next gateway had no capacity for.
 #[test]
 fn audio_leaves_a_congested_link_only_for_room_that_is_its_own() {
     let report = run(include_str!("audio-sent-round-as-spare.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 
-/// A slow machine looks like a queue on every link. Video was sent round one link, as spare, and dropped at the
+/// A slow machine looks like a queue on every link. Video was sent round one link, as best effort, and dropped at the
 /// next for as long as both turned calls away.
 #[test]
 fn a_moment_of_congestion_on_every_link_costs_no_call_a_second() {
@@ -38,7 +38,8 @@ fn callers_stop_their_parity_when_it_is_what_fills_the_link() {
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 
-/// Displaced video queued at a thin link's gate until it was late, and the trickle that is always kept queued with it.
+/// Displaced video queued at a thin link's scheduler until it was late, and the minimum video rate, which is always
+/// kept, queued with it.
 #[test]
 fn the_trickle_of_video_does_not_wait_behind_the_rest() {
     let report = run(include_str!("trickle-behind-the-gate.toml"));
@@ -70,7 +71,8 @@ fn no_audio_stream_is_locked_out_of_the_only_link() {
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 
-/// The second fall is to under a third of audio and trickle, some 300 kbit/s, where a queue holds three packets of video.
+/// The second fall is to under a third of audio and minimum video, some 300 kbit/s, where a queue holds three packets
+/// of video.
 #[test]
 fn no_stream_is_locked_out_of_a_link_that_collapses_while_its_video_is_shed() {
     for seed in 1..=5 {

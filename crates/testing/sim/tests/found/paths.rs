@@ -45,7 +45,8 @@ fn every_gateway_tries_a_doubted_link_at_once_when_there_is_no_way_round() {
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 
-/// A call that had fled a lossy relay was routed through it, and another held room there. Both waited for room elsewhere.
+/// A call that had fled a lossy relay was routed through it, and another held a reservation there. Both waited for
+/// capacity elsewhere.
 #[test]
 fn a_path_that_loses_half_is_left_without_asking() {
     for text in [include_str!("through-the-lossy-relay.toml"), include_str!("room-on-a-lossy-path.toml")] {

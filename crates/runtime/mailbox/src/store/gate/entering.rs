@@ -21,7 +21,7 @@ impl StartupGate {
         self.announce(Phase::Inside { invitation: None });
         self.while_inside(&self.others, async {
             let lenders = self.nearest_first().await;
-            // Before the seat is made, since the leader's first message starts from there.
+            // Before the membership is made, since the leader's first message starts from there.
             let has_log = self.catch_up_or_start_over(&lenders).await?;
             sleep_until(self.membership_after).await;
             let others = lenders.map(|other| &self.clients[other]);

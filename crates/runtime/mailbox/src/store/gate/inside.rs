@@ -68,8 +68,8 @@ impl StartupGate {
         }
     }
 
-    /// A blank guest exits with an empty log if it asks for its seat too soon: before the host can answer,
-    /// or while the host is still replaying its log and names a seat since removed.
+    /// A blank guest exits with an empty log if it asks for its membership too soon: before the host can answer,
+    /// or while the host is still replaying its log and names a membership since removed.
     fn has_asked_too_soon(&self, entry: &Entry) -> bool {
         matches!(entry, Entry::Guest(Start::Blank { .. }))
             && matches!(Wal::read(&self.config.member_dir()), Ok(None))
@@ -94,8 +94,8 @@ impl StartupGate {
 
     /// Says whether what etcd has received so far has brought the log within a lender's reach.
     ///
-    /// If so the node must go back to the gate for a new seat. To this one the leader would repeat, without end, what
-    /// the log now has. So a guest, whose seat the cell can't do without, borrows nothing here.
+    /// If so the node must go back to the gate for a new membership. To this one the leader would repeat, without end,
+    /// what the log now has. So a guest, whose membership the cell can't do without, borrows nothing here.
     async fn borrow_the_rest(&self) -> bool {
         // One that waits at the gate is no lender, since nothing is known of its disk.
         let inside = self.look().await.into_iter().flatten().filter(|other| other.visit().is_none());

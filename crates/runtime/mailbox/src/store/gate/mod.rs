@@ -71,7 +71,7 @@ pub struct StartupGate {
     failures_as_host: u32,
     /// Whether the disk may be damaged or full, and so is not kept if the cell can do without it.
     doubts_disk: bool,
-    /// It takes no seat before this, so that the seat's identifier is new.
+    /// It takes no membership before this, so that the membership's identifier is new.
     membership_after: Instant,
     _chores: JoinSet<()>,
 }

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 /// later. A node that lacks more is sure to be sent a snapshot, which etcd sends only once.
 const REACH: usize = 10_000;
 
-/// The member whose log a copy is, until it is given a seat.
+/// The member whose log a copy is, until it is given a membership.
 pub const NO_MEMBERSHIP: u64 = 0;
 
 /// What a disk holds. Logs are compared by term and then index, as in a Raft election.

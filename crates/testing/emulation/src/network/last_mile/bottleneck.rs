@@ -24,7 +24,7 @@ pub(super) struct Bottleneck {
 }
 
 impl Bottleneck {
-    /// Takes a datagram, if there is room. All that had left by `now` must have been popped.
+    /// Takes a datagram, if it fits. All that had left by `now` must have been popped.
     pub fn push(&mut self, now: Instant, crossing: Crossing, conditions: Conditions) {
         let bytes = crossing.wire_bytes();
         if !self.admits(now, bytes, conditions) {
