@@ -1,11 +1,11 @@
-//! Which calls pass through this relay. Transit keeps nothing for a call, so it must be asked to look.
+//! A census of the calls that pass through this relay. Transit keeps no state per call, so it runs only on request.
 
 use rustc_hash::FxHashSet;
 use wire::{Address, CallId, Header, SiteId};
 
 use crate::Sighting;
 
-/// What a relay has seen: each call, whether for its own caller, and the site that it went to.
+/// The calls that a relay has seen: for each, whether it has a caller here, and the site that it was sent to.
 ///
 /// A busy relay fills it at every packet, so all sorting is left to whoever reads it, on another thread.
 #[derive(Default)]
@@ -16,7 +16,7 @@ impl Census {
         self.0 = Some(FxHashSet::default());
     }
 
-    /// Other classes are copies and strays, which a call does not depend on.
+    /// Records a packet of admitted media. Other classes are copies or best effort, which a call does not depend on.
     pub(crate) fn saw(&mut self, header: &Header, own_caller: bool, link: Option<SiteId>) {
         if let Some(seen) = &mut self.0
             && let Address::Caller(leg, _) = header.to
@@ -27,7 +27,7 @@ impl Census {
         }
     }
 
-    /// One for each call, in order.
+    /// One sighting for each call, sorted by call.
     pub fn sightings(self) -> Vec<Sighting> {
         let mut seen = Vec::from_iter(self.0.unwrap_or_default());
         seen.sort_unstable_by_key(|&(call, _, link)| (call, link));

@@ -1,4 +1,4 @@
-//! Who hears of what: hands each event of a trunk, each signal and each change of link state to the role that it concerns.
+//! Event dispatch: passes each trunk event, signal and link-state change to the role that handles it.
 
 use routing::{Change, LinkStatus};
 use trunk::{Health, Peer};
@@ -49,7 +49,7 @@ impl Relay {
         self.replay.on_health(now, &mut self.parts.switch(), relay, health);
     }
 
-    /// `relay` has started afresh, and remembers nothing that it was sent.
+    /// `relay` has restarted, and has lost all that it was sent.
     fn on_restart(&mut self, now: Instant, relay: RelayId) {
         let Parts { view, neighbours, links, .. } = &mut self.parts;
         neighbours.set_leaving(now, relay, false);
@@ -80,14 +80,15 @@ impl Relay {
         let Some(wait) = load.cpu_overload.review(now, &mut neighbours.endpoint) else { return };
         if !was_on {
             out.notice(Notice::CpuOverloaded { behind_ms: wait.as_millis_f64() as u32 });
-            // No new call may come in while an admitted one goes without, and the next tick may be late.
+            // Report the overload now: new calls must be refused while admitted ones lose video,
+            // and the next tick may be late.
             load.measure(now, view, neighbours, out);
             load.report(now, load.own.callers, view, neighbours, links, out);
         }
         self.edge.on_overload(now, |call| load.cpu_overload.sheds(call));
     }
 
-    /// Sends what the roles have said so far, some of it perhaps to each other, and gives the next signal for them.
+    /// Sends the roles' queued messages, some of which may be for this relay, and returns the next signal received.
     fn next_signal(&mut self, now: Instant) -> Option<Envelope> {
         self.parts.send_messages(now);
         self.parts.out.inbox.pop_front()

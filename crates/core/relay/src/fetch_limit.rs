@@ -1,4 +1,4 @@
-//! Limits the mailbox fetches of each call leg, so that small requests can't draw a flood across the overlay.
+//! A rate limit on each call leg's mailbox fetches, so that small requests can't be amplified into a flood.
 //!
 //! It runs at the store proxy, which sees a leg's fetches whichever edge or session they came through.
 //! A fetch pays in advance for the largest answer, and is refunded what its answer did not use.
@@ -16,7 +16,7 @@ const BURST: Span = Span::from_secs(4);
 
 const LARGEST_ANSWER: usize = FETCH_LIMIT * MAX_FRAGMENT;
 
-/// What even an empty answer costs: its last frame, and a read of the store.
+/// What even an empty answer costs: its last packet, and a read of the store.
 const EMPTY_ANSWER: usize = 200;
 
 /// A token bucket for each leg that has fetched lately.

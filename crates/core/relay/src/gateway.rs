@@ -1,4 +1,6 @@
-//! A gateway's duty to its site leader: to read its links from its trunks, and report.
+//! The gateway role's measurements: it derives link metrics from its trunks, and reports them to the site leader.
+//!
+//! This is where a link is reported down. A single dead gateway is handled in `links`.
 
 use std::collections::BTreeMap;
 
@@ -11,13 +13,13 @@ use crate::links::Bandwidth;
 use crate::parts::Control;
 use crate::signal::{Local, Signal};
 
-/// News is reported at once, and everything this often.
+/// The time between full reports. Changes are reported at once.
 const REPORT_EVERY: Span = Span::from_secs(1);
 
 /// A relay that has just started gives its handshakes this long before it calls a link down.
 const GRACE: Span = Span::from_secs(2);
 
-/// More than jitter takes off a link's delay.
+/// A fall in a link's delay that is too large to be jitter.
 const QUICKER: Span = Span::from_millis(10);
 
 /// Readings in one signal; each takes at most twelve bytes.
@@ -35,7 +37,7 @@ impl Gateway {
         Self { started: now, reported: BTreeMap::new(), reported_to: None, next_report: now }
     }
 
-    /// Reports what is news of the link to `only`, or of every link; and all, if the site leader is new.
+    /// Reports changes on the link to `only`, or on every link. A full report goes when due, or to a new site leader.
     pub fn report(&mut self, now: Instant, cx: &mut Control, only: Option<SiteId>) {
         let leader = cx.neighbours.leader(now);
         let all = self.reported_to.replace(leader) != Some(leader) || now >= self.next_report;
@@ -60,12 +62,12 @@ impl Gateway {
         }
     }
 
-    /// The link as its best trunks show it: one sick far gateway says nothing about the link.
+    /// The link's metrics, from its healthiest trunks: one failing far gateway says nothing about the link.
     fn read(&self, now: Instant, cx: &Control, far: SiteId) -> Option<Reading> {
         let (link, neighbours) = (&cx.links[far], cx.neighbours);
         let trunks = || link.far.ranked.iter().filter_map(|&relay| neighbours.quality(relay));
         let best = trunks().map(|trunk| trunk.health).min().filter(|&best| best < trunk::Health::Silent);
-        // A draining relay disowns its links, so that calls leave its site if it was the only gateway.
+        // A draining relay reports its links down, so that calls leave its site if it was the only gateway.
         let Some(best) = best.filter(|_| !neighbours.is_leaving(now, cx.view.me)) else {
             let down = Reading { far, link_metrics: LinkMetrics::DOWN, sent: Rate::ZERO };
             return (now >= self.started + GRACE).then_some(down);
@@ -81,7 +83,7 @@ impl Gateway {
                 Span::ZERO
             };
             let delay = trunk.rtt / 2 + queue;
-            // No queue makes a link quicker, so that much is news even then.
+            // Congestion can't lower a link's delay, so such a fall is reported even then.
             let mut link_metrics = match uncongested {
                 Some(before) if delay + QUICKER < before.delay() => {
                     LinkMetrics::up(delay, before.loss(), 0.0)

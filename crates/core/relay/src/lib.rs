@@ -1,12 +1,19 @@
-//! One relay, as a state machine: it takes the time and datagrams, and gives back datagrams, events
-//! and its next deadline. The daemon and the simulator both run this very code.
+//! One relay, as a state machine without I/O: it takes the time and datagrams, and returns datagrams, events and its
+//! next deadline. The *shell* that does the I/O is the daemon or the simulator, and both run this same code.
 //!
-//! A packet goes one way. A trunk receives it, the `edge` writes its header if it is a caller's, the `switch`
-//! chooses its next hop, and a trunk's scheduler queues and sends it. If that hop goes silent, `replay` takes it back.
+//! A trunk receives a packet, the `edge` writes its header if it is from a caller, the `switch` chooses its next hop,
+//! and a trunk's scheduler queues and sends it. If that hop goes silent, `replay` sends it by another way.
 //!
-//! Every relay plays every role. As an `edge` it looks after callers, as a `gateway` it measures links, as its site's
-//! `leader` it shares link state and grants room, and as a `meeting` place it introduces edges to each other.
-//! `parts` holds what they share, and `dispatch` says who hears of what.
+//! Every relay plays every role. As an `edge` it serves callers, as a `gateway` it measures links, as its site's
+//! `leader` it publishes link state and grants reservations, and as a `meeting` place it introduces edges to each
+//! other. `parts` holds the state that they share, and `dispatch` passes events to them.
+//!
+//! - A dead relay is noticed by its trunk and ranked last in `neighbours`. `links/gateway_choice` then avoids a dead
+//!   gateway, and `links/liveness` decides whether the whole link has failed.
+//! - A backup path is chosen in `edge/admission` for a new call, and in `edge/failover` after that.
+//! - A call is refused in `edge/admission`, when a `leader` denies its reservation or its edge is full.
+//! - A late packet is dropped in `switch/forward`, `switch/detour` or `replay`, or expires in a trunk's queue.
+//!   `switch/drops` lists the switch's reasons for a drop.
 
 mod census;
 mod dispatch;
@@ -62,15 +69,15 @@ use self::webrtc::SocketWait;
 
 use crate::ice_agent::WebRtc;
 
-/// A shell reads datagrams for no longer than this before it lets the relay advance, and sends what that gives. It is
-/// a time and not a count, since a relay that gets a third of a core must still answer well within a trunk's margin.
+/// The longest that a shell may read datagrams before it advances the relay and sends the output. It is a time and not
+/// a count, since a relay that gets a third of a core must still acknowledge well within a trunk's margin.
 pub const READING: Span = Span::from_millis(5);
 
-/// The pace of the chores that no failure waits for.
+/// The period of background work. Failure handling never waits for it.
 const TICK: Span = Span::from_millis(100);
 
-/// After hearing from no relay for this long, this one may have been paused or cut off, and replaced.
-/// It is well under the time for which a new site leader grants nothing.
+/// After hearing from no relay for this long, this one may have been paused or cut off, and replaced as leader. It is
+/// well under a new site leader's resync time.
 const ABSENCE: Span = Span::from_millis(1_500);
 
 /// A draining relay is done when it has carried no media for this long, or in any case after `LONGEST_DRAIN`.
@@ -87,7 +94,7 @@ pub struct Setup {
     pub directory: Arc<Directory>,
     /// The first seals tickets, and any of them opens one.
     pub fleet_secrets: Vec<Secret>,
-    /// Its choices.
+    /// How it steers, protects and repairs calls.
     pub policy: Policy,
     /// The wall clock, in seconds since 1970. It is read only this once, for tokens' expiry.
     pub unix_time: u64,
@@ -147,7 +154,7 @@ impl Relay {
         }
     }
 
-    /// Takes datagrams that have come together, which at a busy edge is much quicker than one by one.
+    /// Handles a batch of datagrams, which at a busy edge is much quicker than handling them one by one.
     pub fn handle_datagrams<'a>(
         &mut self,
         now: Instant,
@@ -206,13 +213,13 @@ impl Relay {
         self.handle_signals(now);
     }
 
-    /// Does the part of [`Self::advance`] that hellos make, tokens and all, so that a shell can time it.
+    /// Does the handshake work of [`Self::advance`], including token checks, so that a shell can time it separately.
     pub fn answer_hellos(&mut self, now: Instant) {
         self.parts.neighbours.endpoint.answer_hellos(now);
         self.handle_trunk_events(now);
     }
 
-    /// When there is next any such work.
+    /// When [`Self::answer_hellos`] next has work to do.
     pub fn handshake_deadline(&self) -> Instant {
         self.parts.neighbours.endpoint.handshake_deadline()
     }
@@ -257,8 +264,8 @@ impl Relay {
         own.into_iter().fold(self.parts.neighbours.endpoint.deadline().min(self.paced_deadline()), Ord::min)
     }
 
-    /// The deadline of the work that must not wait: what the last advance left over, a replay, packets
-    /// that wait their turn, and handshakes. All else may be done a millisecond or two late, together with the next input.
+    /// The deadline of the work that must not wait: what the last advance left over, a replay, packets in the
+    /// scheduler, and handshakes. All else may be done a millisecond or two late, together with the next input.
     pub fn firm_deadline(&self) -> Instant {
         let paced = self.paced_deadline().min(self.handshake_deadline());
         Some(self.deadline()).filter(|&deadline| deadline <= self.now).unwrap_or(paced)
@@ -269,13 +276,13 @@ impl Relay {
         self.parts.out.events.pop_front()
     }
 
-    /// Takes the share of its time for which the shell has been busy with it in the last [`BUSY_EVERY`].
-    /// [`Self::answer_hellos`] must be left out: anyone can ask for that work, and it gives way to calls.
+    /// Records the share of the last [`BUSY_EVERY`] that the shell spent running this relay. [`Self::answer_hellos`]
+    /// must be left out: anyone can cause that work, and it has lower priority than calls.
     pub fn note_busy(&mut self, share: f64) {
         self.parts.load.note_busy(share);
     }
 
-    /// Follows a new directory.
+    /// Applies a new directory.
     pub fn set_directory(&mut self, now: Instant, directory: Arc<Directory>) {
         self.parts.webrtc.agent.set_directory(directory.clone());
         self.parting.reload(now, &mut self.parts, directory);
@@ -288,7 +295,7 @@ impl Relay {
         self.parts.webrtc.agent.set_fleet_secrets(&secrets);
     }
 
-    /// Sends callers and neighbours elsewhere, and carries what still comes meanwhile.
+    /// Starts a graceful shutdown: sends callers and neighbours elsewhere, and forwards what still comes meanwhile.
     pub fn drain(&mut self, now: Instant) {
         if self.draining_since.is_none() {
             (self.draining_since, self.next_tick, self.parts.out.last_media) = (Some(now), now, now);

@@ -1,5 +1,7 @@
-//! Where a call's two edges find each other. It is a noticeboard and no more: an edge that has lost
-//! the other keeps pinning its own whereabouts here, so a successor's empty board fills within a second.
+//! The meeting place role: a rendezvous point where a call's two edges find each other.
+//!
+//! It keeps only soft state. An edge that has lost the other keeps registering its own location here, so a successor
+//! has every entry again within a second.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +11,7 @@ use crate::edge::Hello;
 use crate::outputs::Outputs;
 use crate::signal::Signal;
 
-/// A notice outlasts one lost repeat.
+/// How long an entry is kept: long enough to survive one lost repeat.
 const NOTICE_LIFETIME: Span = Span::from_millis(2_500);
 
 #[derive(Default)]

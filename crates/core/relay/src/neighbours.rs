@@ -1,7 +1,7 @@
-//! The relays that this one keeps trunks to, and how far each is trusted.
+//! Neighbour liveness: which of the relays at the far ends of this one's trunks are healthy, lossy or dead.
 //!
-//! There is no membership protocol. A relay is alive if its trunk is answered, and whoever needs a
-//! dead one finds that out in a few tens of milliseconds by sending to it.
+//! There is no membership protocol. A relay is alive if it acknowledges what its trunk sends, so whoever sends to a
+//! dead one detects that in a few tens of milliseconds. Idle trunks are probed, as in BFD.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,36 +11,36 @@ use wire::{Directory, Instant, Rate, RelayId, STALL, Span};
 
 use crate::load::{self, LoadReport};
 
-/// The key for which a site's heaviest relay is its site leader.
+/// The rendezvous hashing key that picks a site's leader.
 pub(crate) const LEADER: u64 = 0;
 
 /// For this long, a relay that has returned is used only if nothing better is left.
 const PROBATION: Span = Span::from_secs(5);
 
-/// A site's leader is replaced only after this much silence, like OSPF's dead interval. A trunk suspects its peer
-/// much sooner, and often wrongly on a busy host. No media waits for a leader, but each change delays new calls.
+/// A site's leader is replaced only after this much silence, like OSPF's dead interval. A trunk suspects its peer much
+/// sooner, and often wrongly on a busy machine. No media waits for a leader, but each change delays new calls.
 const LEADER_DEAD_AFTER: Span = Span::from_millis(400);
 
-/// A relay that has said that it is draining has gone by then.
+/// How long a neighbour's `Leaving` or `StruckOff` signal is remembered. A draining relay has exited by then.
 const FAREWELL: Span = Span::from_secs(6);
 
-/// A neighbour that has only restarted knows this relay again within two round trips and this.
+/// How long, beyond two RTTs, a neighbour that has only restarted may take to recognise this relay again.
 const SHUNNED_AFTER: Span = Span::from_millis(100);
 
-/// What each relay may spend on probing idle trunks, each second. With the answers, 8,400 idle
-/// relays send 340,000 probes a second, however many sites and relays there are.
+/// The probes that each relay may send on idle trunks, each second. With the answers, 8,400 idle relays send 340,000
+/// probes a second, however many sites and relays there are.
 const PROBES_INSIDE_SITE: u64 = 8;
 const PROBES_ACROSS_LINKS: u64 = 12;
 
 /// No trunk is probed more often than this, unless callers rely on this relay to watch their edge.
 const FASTEST_PROBE: Span = Span::from_millis(200);
-const WITNESS_PROBE: Span = Span::from_millis(20);
+const WATCHED_PROBE: Span = Span::from_millis(20);
 
 /// A probe and the answer to the far end's, with their headers. They may take 0.4% of a link.
 const PROBE_BYTES: u64 = 2 * 80;
 const PROBE_SHARE: u64 = 250;
 
-/// How good a choice a relay is; the first is best.
+/// A neighbour's rank as a next hop, by its health. The first is best.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Tier {
     Settled,
@@ -75,15 +75,15 @@ pub(crate) struct Neighbours {
     pub siblings: Vec<RelayId>,
     /// The far gateways of the links that this relay serves.
     pub across: Vec<RelayId>,
-    /// What each last said of its load, and when.
+    /// Each neighbour's last load report, and when it came.
     pub loads: BTreeMap<RelayId, (LoadReport, Instant)>,
     /// When a trunk last fell silent.
     last_silence: Instant,
     me: RelayId,
-    /// The siblings that are the edges of callers for which this relay is a witness.
+    /// The siblings that this relay watches closely, as the standby of their callers.
     watched: BTreeSet<RelayId>,
     leaving: BTreeMap<RelayId, Instant>,
-    /// How many neighbours said, at the last look, that they did not know this relay.
+    /// How many neighbours did not recognise this relay at the last check.
     strangers: usize,
     shunned_since: Option<Instant>,
     /// When each neighbour last said that its directory does not list this relay.
@@ -149,7 +149,7 @@ impl Neighbours {
             self.endpoint.link(
                 now,
                 sibling,
-                if self.watched.contains(&sibling) { WITNESS_PROBE } else { usual },
+                if self.watched.contains(&sibling) { WATCHED_PROBE } else { usual },
             );
         }
     }
@@ -181,7 +181,7 @@ impl Neighbours {
         lossy.next().is_some_and(|first| lossy.any(|other| other != first))
     }
 
-    /// When the silence of `relay` has lasted, or will have, for longer than a stall does.
+    /// When `relay` was, or will be, declared dead: once it has been silent for longer than a stall lasts.
     pub fn given_up_at(&self, relay: RelayId) -> Instant {
         match self.quality(relay) {
             Some(trunk) if trunk.health < Health::Silent => Instant::NEVER,
@@ -223,7 +223,7 @@ impl Neighbours {
         self.holder(now, LEADER)
     }
 
-    /// The relay of this site that holds the role named by `key`: the heaviest that answers.
+    /// The relay of this site that holds the role named by `key`: the first live one by rendezvous hashing.
     pub fn holder(&self, now: Instant, key: u64) -> RelayId {
         let patience = if key == LEADER { LEADER_DEAD_AFTER } else { Span::ZERO };
         let is_alive = |sibling| match self.health(sibling) {
@@ -240,8 +240,8 @@ impl Neighbours {
         best.2
     }
 
-    /// Whether it is likelier that this relay is cut off, or deaf, than that the others have failed: all its
-    /// siblings are silent, and nobody at all has been heard since the last trunk fell silent.
+    /// Whether this relay seems to be isolated itself: all its siblings are silent, and no relay at all has been heard
+    /// since the last trunk fell silent.
     pub fn is_alone(&self) -> bool {
         !self.siblings.is_empty()
             && self.endpoint.last_heard() < self.last_silence
@@ -254,7 +254,8 @@ impl Neighbours {
         healths.clone().all(|health| health != Health::Good) && healths.any(|health| health == Health::Lossy)
     }
 
-    /// Whether packets are being lost to a far `gateway`, and not to another across the same link. A queue would treat both alike.
+    /// Whether packets are being lost to a far `gateway`, and not to another across the same link. A queue
+    /// would treat both alike.
     pub fn is_lossy_alone(&self, gateway: RelayId) -> bool {
         let Some(lossy) = self.quality(gateway).filter(|trunk| trunk.health == Health::Lossy) else {
             return false;
@@ -268,7 +269,7 @@ impl Neighbours {
         self.struck_off_by.insert(by, now);
     }
 
-    /// Whether most neighbours say that this relay is struck off, or go on saying that they don't know it.
+    /// Whether this relay has been removed from the directory: most neighbours say so, or keep failing to recognise it.
     /// Its callers still reach it, so nothing else would tell them to leave.
     pub fn is_struck_off(&mut self, now: Instant) -> bool {
         let all = self.siblings.iter().chain(&self.across);
@@ -286,7 +287,7 @@ impl Neighbours {
         }
         let is_shunned = count > 1 && count * 2 > all.count();
         self.shunned_since = is_shunned.then(|| self.shunned_since.unwrap_or(now));
-        // Neighbours that have only restarted would not have said so in words.
+        // Neighbours that have only restarted would not have sent `StruckOff`.
         let was_told = is_shunned && !self.struck_off_by.is_empty();
         was_told
             || self

@@ -1,4 +1,4 @@
-//! What a relay tells its shell: events as they happen, and its state when asked.
+//! The types that a relay gives its shell: events, counters and status reports.
 
 use std::fmt;
 
@@ -10,7 +10,7 @@ use wire::{CallId, CellId, Leg, Party, RelayId, SiteId, VideoRate, mail};
 /// Something for the shell to act on or to log.
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// This relay is an office of the job's cell: run it, and give the replies to `handle_mail`.
+    /// A job for this relay as a store proxy: run it, and give the replies to `handle_mail`.
     Mail(MailJob),
     /// For the page of this leg, if it has a socket here.
     Page(Leg, ForPage),
@@ -25,9 +25,9 @@ pub enum Event {
 pub struct MailJob {
     /// Which store.
     pub cell: CellId,
-    /// Who asks, as their edge has checked.
+    /// The leg that made the request, as authenticated by its edge.
     pub leg: Leg,
-    /// What.
+    /// The request.
     pub request: mail::Request,
     /// Where the replies go.
     pub reply_to: ReplyTo,
@@ -56,11 +56,11 @@ pub struct CallRecord {
 pub enum Ending {
     /// One of the parties hung up.
     HungUp,
-    /// The caller took its leave.
+    /// The caller closed its session.
     Left,
     /// It went to another edge, or to a new session with this one.
     Moved,
-    /// Nothing more was heard of it.
+    /// The caller's session timed out or was closed by the relay.
     Vanished,
 }
 
@@ -83,7 +83,7 @@ pub struct CallStatus {
     pub call: String,
     /// Which end.
     pub party: Party,
-    /// The video that is reserved for it, or that it asks for until it is admitted.
+    /// The video rate that is reserved for it, or that it requests until it is admitted.
     pub video_kbps: VideoRate,
     /// `waiting`, `admitted`, `refused` or `hung-up`.
     pub stage: String,
@@ -99,15 +99,15 @@ pub struct CallStatus {
     pub backup: Option<Vec<Hop>>,
     /// How long this relay has been its edge.
     pub seconds: f64,
-    /// The round trip to the caller.
+    /// The RTT to the caller.
     pub access_rtt_ms: f64,
     /// The share of datagrams to the caller that are lost before repair.
     pub access_loss: f32,
-    /// Media frames from the caller.
+    /// Media packets from the caller.
     pub packets_up: u64,
-    /// Frames to the caller.
+    /// Packets to the caller.
     pub packets_down: u64,
-    /// Frames from the caller that were over its reservation.
+    /// Packets from the caller that were over its reservation.
     pub packets_policed: u64,
     /// Changes of path.
     pub reroutes: u32,
@@ -122,13 +122,13 @@ pub struct Hop {
     pub to: String,
     /// Whether it may be used.
     pub link_status: LinkStatus,
-    /// One way.
+    /// The one-way latency.
     pub delay_ms: f64,
     /// The share of packets lost before repair.
     pub loss: f32,
     /// The share of its capacity in use.
     pub load: f32,
-    /// The percentage of calls that it turns away for congestion.
+    /// The percentage of calls that it sheds because of congestion.
     pub shed: u8,
 }
 
@@ -183,35 +183,35 @@ pub struct Sighting {
 /// Running totals.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Counters {
-    /// Frames sent to other relays.
+    /// Packets sent to other relays.
     pub forwarded: u64,
-    /// Frames sent to callers.
+    /// Packets sent to callers.
     pub delivered: u64,
-    /// Frames sent round a link.
+    /// Packets sent on a detour round a link.
     pub detoured: u64,
-    /// Frames sent again after a trunk fell silent.
+    /// Packets replayed after a trunk fell silent.
     pub replayed: u64,
-    /// Frames dropped because they could no longer arrive in time.
+    /// Packets dropped because they could no longer arrive in time.
     pub late: u64,
-    /// Frames dropped for want of any way on.
+    /// Packets dropped because there was no next hop.
     pub stranded: u64,
-    /// Packets of video dropped for lack of processor time.
+    /// Packets of video dropped for lack of CPU time.
     pub overloaded: u64,
     /// Packets of admitted audio that expired in the scheduler's queues.
     pub expired_audio: u64,
-    /// Packets of admitted video that did.
+    /// Packets of admitted video that expired there.
     pub expired_video: u64,
-    /// Copies, messages and best-effort packets that did.
+    /// Copies, messages and best-effort packets that expired there.
     pub expired_other: u64,
     /// Packets that callers sent beyond their reservations. The first of them are still carried, as best effort.
     pub policed: u64,
-    /// Those of them that were dropped.
+    /// Policed packets that were dropped.
     pub over_limit: u64,
     /// Packets of media dropped because their caller had no admitted call at this edge.
     pub unadmitted: u64,
-    /// Packets dropped because their caller had been sent them already.
+    /// Duplicate packets dropped on the way to a caller.
     pub repeats: u64,
-    /// Authentic datagrams with contents that made no sense.
+    /// Authentic datagrams whose contents could not be parsed or were invalid.
     pub malformed: u64,
     /// Tokens that were forged or expired.
     pub bad_tokens: u64,
@@ -219,7 +219,7 @@ pub struct Counters {
     pub bad_tickets: u64,
     /// Callers that attached here although their credentials should not name this relay.
     pub strays: u64,
-    /// Link state that its sender had no right to give.
+    /// Link state dropped because its sender was not authorised to send it.
     pub bad_link_state: u64,
     /// Signals from relays that were acted on.
     pub signals: u64,
@@ -242,7 +242,7 @@ pub struct Status {
     pub uptime_s: f64,
     /// Whether calls can be placed.
     pub ready: bool,
-    /// Whether it is on its way out.
+    /// Whether it is draining before it stops.
     pub draining: bool,
     /// Whether it is its site's leader.
     pub leader: bool,
@@ -252,9 +252,9 @@ pub struct Status {
     pub standbys: u64,
     /// Its own totals.
     pub counters: Counters,
-    /// Those of its trunks.
+    /// The totals of its trunks.
     pub trunk_counters: trunk::Counters,
-    /// Those of its ICE agent.
+    /// The totals of its ICE agent.
     pub ice_counters: ice::Counters,
     /// Its trunks to other relays.
     pub trunks: Vec<TrunkStatus>,
@@ -269,22 +269,22 @@ pub struct TrunkStatus {
     pub peer: String,
     /// `good`, `lossy`, `silent` or `down`.
     pub health: String,
-    /// The round trip.
+    /// The RTT.
     pub rtt_ms: f64,
     /// The share of datagrams lost before repair.
     pub loss: f32,
-    /// What is being sent.
+    /// The sending rate.
     pub mbps: f64,
 }
 
-/// The room reserved on a link, or on a site's relays.
+/// The bandwidth reserved on a link, or on a site's relays.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ledger {
     /// The site that the link leads to, or nothing for this site's relays.
     pub to: Option<String>,
-    /// What may be given out.
+    /// The most that may be reserved.
     pub capacity_mbps: f64,
-    /// What primaries hold.
+    /// What is reserved for primary paths.
     pub primary_mbps: f64,
     /// That, plus the backups that the worst single failure would trigger.
     pub peak_mbps: f64,
@@ -312,7 +312,7 @@ pub struct PageStatus {
     pub is_heard: bool,
     /// Why it was not admitted.
     pub refusal: Option<Refusal>,
-    /// Only the party's edge knows this.
+    /// The party's route. Only its edge knows this.
     pub route: Option<PageRoute>,
 }
 

@@ -1,4 +1,4 @@
-//! Calls whose media the relay steers but does not touch.
+//! Offloaded calls: the relay admits and routes them, but something else carries their media.
 //!
 //! The shell vouches for such a caller, so there is no trunk or token. The leg is then found, admitted,
 //! ticketed and rerouted like any other, and no other relay can tell the difference. Whatever carries its
@@ -14,7 +14,7 @@ use crate::parts::Parts;
 /// A caller that the shell vouches for, and what it would say in [`wire::access::Up::Attach`].
 #[derive(Clone, Debug)]
 pub struct Offloaded {
-    /// The shell's own name for it, which comes back with its orders.
+    /// The shell's own identifier for it, which comes back with its orders.
     pub tag: u32,
     /// Who it is.
     pub leg: Leg,
@@ -22,9 +22,9 @@ pub struct Offloaded {
     pub video: VideoRequest,
     /// Its home site, and the other party's.
     pub homes: [SiteId; 2],
-    /// Orders this among its other moves.
+    /// The sequence number of this move among the caller's others.
     pub epoch: Epoch,
-    /// The relay that it would turn to.
+    /// The relay that it would fail over to.
     pub standby: Option<RelayId>,
     /// Its latest ticket, if it was ever admitted.
     pub ticket: Option<Ticket>,
@@ -41,20 +41,20 @@ pub struct Orders {
     pub outcome: Result<(Dispatch, Ticket), Refusal>,
 }
 
-/// What an edge would write on each of a leg's frames.
+/// What an edge would write in the header of each of a leg's packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Dispatch {
     /// Its paths.
     pub route: Route,
     /// The other party's edge.
     pub far_edge: RelayId,
-    /// Without room of its own, its video is spare.
+    /// Whether its route is reserved. If not, its video is carried in the lower, protection class.
     pub is_reserved: bool,
     /// Its video rate.
     pub video: VideoStatus,
     /// What the other party has reserved.
     pub far_video: VideoRate,
-    /// A spare copy of its audio takes the backup.
+    /// A best-effort copy of its audio is sent on the backup.
     pub is_audio_doubled: bool,
 }
 
@@ -65,14 +65,14 @@ pub struct Forwarding {
     pub across: bool,
     /// It is sent round the link.
     pub round: bool,
-    /// Calls whose lot is below this go round in any case, if they can.
+    /// Calls whose hash bucket is below this go round in any case, if they can.
     pub shed: u8,
     /// While the link is limited: the rate at which the gateway sends, and whether it pads up to that.
     pub limit: Option<(Rate, bool)>,
 }
 
 impl Forwarding {
-    /// That of a link with nothing wrong.
+    /// The forwarding on a healthy link.
     pub const CLEAR: Self = Self { across: true, round: false, shed: 0, limit: None };
 }
 
@@ -83,7 +83,7 @@ impl Relay {
         self.handle_signals(now);
     }
 
-    /// Lets an offloaded leg go.
+    /// Stops being the edge of an offloaded leg.
     pub fn detach(&mut self, now: Instant, leg: Leg) {
         self.edge.detach_offloaded(now, &mut self.parts, leg);
         self.handle_signals(now);
@@ -110,12 +110,12 @@ impl Relay {
         }
     }
 
-    /// One of the ways by which it would send media for `to` round its link to `far`, for want of a backup.
+    /// One of the detours round the link to `far`, for media that is bound for `to` and has no backup.
     pub fn way_round(&mut self, far: SiteId, to: SiteId, variant: usize) -> Option<Path> {
         self.parts.links.way_round(&self.parts.view, to, far, variant)
     }
 
-    /// Tells of the offloaded media on the link to `far`, if there is any.
+    /// Records the offloaded media on the link to `far`, if there is any.
     pub fn note_offloaded(&mut self, far: SiteId, offload: Option<Offload>) {
         if let Some(bandwidth) = self.parts.links.get_mut(far).and_then(|link| link.bandwidth()) {
             bandwidth.offload = offload.map(Box::new);

@@ -1,4 +1,4 @@
-//! What the roles have to say. None of them sends anything itself: the switch takes it from here.
+//! The roles' output queues. No role sends anything itself: the switch takes its messages from here.
 
 use std::collections::VecDeque;
 
@@ -24,8 +24,8 @@ pub(crate) enum Message {
 pub(crate) enum To {
     /// On the best path.
     Routed(SiteId, Address),
-    /// On the site's own link, unless that is in trouble. It is for what can wait and every site sends to every
-    /// other, which on the best paths would all crowd onto a few links.
+    /// On the direct link, unless that is degraded. It is for signals that can wait and that every site sends to every
+    /// other, which on the best paths would all load the same few links.
     Direct(SiteId, Address),
     /// On the trunk to it, whatever the link state says.
     Neighbour(RelayId),

@@ -1,7 +1,7 @@
 //! Web pages, whose call control comes over a WebSocket. `docs/pages.md` has the protocol.
 //!
-//! The shell holds the sockets and checks their tokens. The relay keeps nothing for a page: it passes each
-//! request on, and gives what comes for a leg to the shell as an [`Event::Page`].
+//! The shell holds the sockets and checks their tokens. The relay keeps no state for a page: it passes each request on,
+//! and gives what comes for a leg to the shell as an [`Event::Page`].
 
 use ice::Admission;
 use wire::{Claims, Instant, Leg, RelayId, mail};
@@ -20,7 +20,7 @@ impl Relay {
         }
     }
 
-    /// Passes a page's note to the relay where it takes the other page to be, or else to every one where it can be.
+    /// Passes a page's note to the relay `to` where the other page is thought to be, or else to all that page's edges.
     pub fn handle_page_note(&mut self, now: Instant, page: &Claims, to: Option<RelayId>, body: &[u8]) {
         let (directory, leg) = (self.parts.view.directory.clone(), page.leg().other());
         let relays: Vec<_> = match to.filter(|&to| directory.member(to).is_some()) {

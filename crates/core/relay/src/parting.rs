@@ -1,8 +1,8 @@
-//! What happens when a new directory leaves out relays that are still running.
+//! Graceful removal of relays that a new directory leaves out while they are still running.
 //!
-//! They were not drained, and may never be given that directory. So the trunks on which they carry calls
-//! are kept for a moment, in which they are told, and send their callers elsewhere with nothing lost. All their
-//! other trunks end at once, and no new frame is routed by way of them.
+//! They were not drained, and may never be given that directory. So the trunks on which they carry calls are kept for a
+//! grace period, in which they are told and send their callers elsewhere with nothing lost. All their other trunks
+//! close at once, and no new packet is routed through them.
 
 use std::sync::Arc;
 
@@ -15,10 +15,11 @@ use crate::signal::Signal;
 /// were stolen is heard for this much longer.
 const GRACE: Span = Span::from_secs(2);
 
-/// More than probes and signals take, and less than the acknowledgements of one audio stream.
+/// The rate below which a trunk carries no calls: more than probes and signals, less than one audio
+/// stream's acknowledgements.
 const IDLE: Rate = Rate::from_kbps(20);
 
-/// The relays that were struck off lately.
+/// The relays that were lately removed from the directory.
 #[derive(Default)]
 pub(crate) struct Parting {
     relays: Vec<RelayId>,
@@ -26,7 +27,7 @@ pub(crate) struct Parting {
 }
 
 impl Parting {
-    /// Follows a new directory.
+    /// Applies a new directory.
     pub fn reload(&mut self, now: Instant, parts: &mut Parts, directory: Arc<Directory>) {
         let carries_calls =
             |&relay: &RelayId| parts.neighbours.quality(relay).is_some_and(|trunk| trunk.sent > IDLE);
@@ -45,7 +46,7 @@ impl Parting {
         self.see_off(now, parts);
     }
 
-    /// Tells the relays that were struck off, or drops their trunks if their time is up.
+    /// Tells the removed relays that they are struck off, or closes their trunks if the grace period is over.
     pub fn see_off(&mut self, now: Instant, parts: &mut Parts) {
         if now >= self.until && !std::mem::take(&mut self.relays).is_empty() {
             parts.neighbours.endpoint.set_directory(now, parts.view.directory.clone());

@@ -52,7 +52,7 @@ impl Parts {
         self.neighbours.follow(now, &self.view.directory, &served.collect::<Vec<_>>());
     }
 
-    /// Sends what the roles have said so far.
+    /// Sends the messages that the roles have queued.
     pub fn send_messages(&mut self, now: Instant) {
         while let Some(message) = self.out.messages.pop_front() {
             match message {

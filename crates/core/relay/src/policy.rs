@@ -1,4 +1,4 @@
-//! The choices that were built both ways. The defaults are the ones that won; `journal/` has the figures.
+//! Policy options, for the mechanisms that have alternatives. The defaults measured best; `journal/` has the figures.
 
 use serde::{Deserialize, Serialize};
 use trunk::Repair;
@@ -16,7 +16,7 @@ pub struct Policy {
     pub repair: Repair,
     /// How late an acknowledgement must be before a trunk is suspected, if not the trunk's own default.
     pub margin_ms: Option<f64>,
-    /// How much extra delay is worth taking to avoid a hop that is too long to repair unheard.
+    /// How much extra latency is worth taking to avoid a hop that is too long to repair without an audible gap.
     pub long_hop_cost_ms: f64,
     /// Whether a long hop sends each call to two far gateways by turns, so that losing one leaves no gap.
     pub braid: bool,
@@ -30,9 +30,9 @@ pub struct Policy {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Steering {
-    /// A primary and a backup, with room reserved on both.
+    /// A primary and a backup, with bandwidth reserved on both.
     Reserved,
-    /// Always the best path by the latest link state, with nothing reserved: this is what stampedes.
+    /// Always the best path by the latest link state, with nothing reserved. All calls then move at once.
     Naive,
     /// Always the direct link, as if there were no overlay.
     Direct,
@@ -42,11 +42,11 @@ pub enum Steering {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Protection {
-    /// The link's gateway sends frames round it.
+    /// Fast reroute: the link's gateway sends packets round it.
     Detour,
     /// Audio always takes the backup too, and gateways make no detours.
     DualAudio,
-    /// Detours, and audio on both paths for the calls that cross a hop too long to repair unheard.
+    /// Detours, and audio on both paths for the calls that cross a hop too long to repair without an audible gap.
     Mixed,
 }
 

@@ -1,4 +1,4 @@
-//! Asking for the memory of the callers that the next few datagrams or packets concern. See [`wire::prefetch`].
+//! Cache prefetching of the callers' state that the next few datagrams or packets will need. See [`wire::prefetch`].
 
 use wire::prefetch::{BATCH, Pass, Way};
 use wire::{Header, Leg};
@@ -6,7 +6,7 @@ use wire::{Header, Leg};
 use crate::edge::Edge;
 use crate::parts::Parts;
 
-/// From a table to a trunk, its outflow, and that one's queues.
+/// How many pointers are followed: from a table to a trunk, its outflow, and the outflow's queues.
 const DEPTH: u8 = 4;
 
 /// The slots of a batch's callers.
@@ -19,7 +19,7 @@ fn slots<T>(batch: impl IntoIterator<Item = T>, slot_of: impl Fn(T) -> Option<us
 }
 
 impl Parts {
-    /// For the callers that these `datagrams` are from, and for the other parties of theirs that are here too.
+    /// Prefetches the callers that these `datagrams` are from, and their other parties if those are here too.
     pub fn prefetch_senders<'a>(&self, edge: &Edge, datagrams: impl Iterator<Item = &'a [u8]>) {
         let endpoint = &self.neighbours.endpoint;
         let senders = slots(datagrams, |datagram| endpoint.slot_of(datagram));
@@ -32,7 +32,7 @@ impl Parts {
         self.prefetch_ports(senders.map(|slot| edge.leg_at(slot?).map(Leg::other)));
     }
 
-    /// For the callers here that these `packets` are for.
+    /// Prefetches the local callers that these `packets` are for.
     pub fn prefetch_receivers<'a>(&self, packets: impl Iterator<Item = &'a [u8]>) {
         self.prefetch_ports(packets.map(Header::peek_caller));
     }

@@ -1,8 +1,10 @@
-//! What happens when a neighbour goes silent: fast reroute, on the word of liveness detection (as with BFD).
+//! Recovery when a neighbour, such as a gateway, goes silent: its unacknowledged packets are sent again by another way.
 //!
-//! New packets avoid the neighbour at once, which costs nothing. Copies cost processor time, which is what a late host
-//! lacks, so they begin only when the silence has outlasted that neighbour's recent false alarms. The last moment's
-//! packets are replayed first, which ends each stream's gap, and the rest if the silence goes on.
+//! This is fast reroute, triggered by the trunk's liveness detection (as with BFD).
+//!
+//! New packets avoid the neighbour at once, which costs nothing. Copies cost CPU time, which a stalled machine already
+//! lacks, so they begin only when the silence has outlasted that neighbour's recent false alarms. The newest packets
+//! are replayed first, which ends each stream's gap, and the rest if the silence goes on.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -13,28 +15,31 @@ use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span, Timestamp};
 use crate::switch::{Packet, SIGNAL_PATIENCE, Switch};
 use crate::view::View;
 
-/// The longest that copies wait. With more, a failure would be heard.
+/// The longest that copies wait. With more, a failure would cause an audible gap.
 const LONGEST_HOLD: Span = Span::from_millis(70);
 
 /// What was sent in this long before a silence is replayed first. It holds a packet of every video stream.
 const LAST_MOMENT: Span = Span::from_millis(35);
 
-/// The rest waits at least this long, which outlasts most stalls, less the trunk's round trip beyond the second span.
+/// The rest waits at least `HOLD`, which outlasts most stalls, less any part of the trunk's RTT
+/// above `SHORT_ROUND_TRIP`.
 const HOLD: Span = Span::from_millis(45);
 const SHORT_ROUND_TRIP: Span = Span::from_millis(110);
 
-/// A packet should be replayed this long before it is due: then it arrives 20 ms short of the 300 that make a call unusable.
+/// How long before its deadline a packet should be replayed, to arrive 20 ms short of the 300 that
+/// make a call unusable.
 const COMFORT: Span = Span::from_millis(120);
 
-/// A replay is spread over this many turns, a millisecond apart: quick enough to be heard in time,
-/// and slow enough not to flood the sibling that has just taken on the live traffic too.
+/// A replay is paced over at least this many turns, a millisecond apart: quick enough to arrive in time, and slow
+/// enough not to flood the sibling that has just taken on the live traffic too.
 const TURNS: usize = 40;
-/// Or over as many as its oldest packets can wait, up to these. Then it only doubles what every relay and caller
-/// further on must handle, where a quick one more than triples it, and makes a busy sibling look silent too.
+/// The most turns, used if the oldest packets can wait. A slow replay only doubles the load on every relay and caller
+/// downstream, where a quick one more than triples it, and makes a busy sibling look silent too.
 const MOST_TURNS: usize = 120;
-/// A busy relay makes up so many turns that it has missed, or its replay would drag on until the packets were late.
+/// The most missed turns that a busy relay makes up at once. Without that, its replay would last
+/// until packets were late.
 const MOST_MADE_UP: u64 = 8;
-/// Packets are of many paths, so that many of the oldest are asked.
+/// How many of the oldest packets are sampled for the earliest deadline, which differs from path to path.
 const SAMPLE: usize = 256;
 const TURN: Span = Span::from_millis(1);
 const LEAST_PER_TURN: usize = 64;
@@ -72,7 +77,7 @@ impl Replay {
         } else if health == Health::Down {
             self.reclaim(now, switch, relay, None);
         } else if let Some(link) = switch.links.get(relay.site) {
-            // While no far gateway answered, packets went to those that still don't, too.
+            // While no far gateway answered, packets also went to those that are still silent. Replay them now.
             for sibling in link.far.ranked.clone() {
                 if switch.neighbours.health(sibling) >= Health::Silent
                     && !self.held.iter().any(|it| it.1 == sibling)
@@ -93,8 +98,8 @@ impl Replay {
         }
     }
 
-    /// The link to `far` has been overflowing for a round trip, and has no room for resends. So what it has not
-    /// acknowledged is sent round it.
+    /// Replays on a detour what the link to `far` has not acknowledged. It has been overflowing for an RTT, and has no
+    /// capacity for retransmissions.
     pub fn on_overflow(&mut self, now: Instant, switch: &mut Switch, far: SiteId) {
         for relay in switch.links[far].far.ranked.clone() {
             self.reclaim(now, switch, relay, Some(far));
@@ -131,7 +136,8 @@ impl Replay {
                 bytes: bytes.to_vec(),
                 avoids,
             }));
-            // The newest end every call's gap, and are the surest to be lost: of the oldest, often only the answer is.
+            // Newest first: they end every call's gap, and are the surest to be lost. Of the
+            // oldest, often only the acknowledgement is.
             packets.make_contiguous().sort_by_key(|packet| Reverse(packet.sent_at.at));
             let patience =
                 packets.iter().rev().take(SAMPLE).filter_map(|Unanswered { sent_at, bytes, .. }| {

@@ -1,7 +1,7 @@
-//! What relays say to each other. Signals cross the overlay in packets, as media does.
+//! Signals: the control messages between relays. They cross the overlay in packets, as media does.
 //!
-//! Hops repair their loss, but any signal may still be lost, repeated or overtaken. So each states a
-//! whole fact, and is said again until it is answered or for as long as it is true.
+//! Hops repair their loss, but any signal may still be lost, duplicated or reordered. So each states a whole fact, and
+//! is repeated until it is answered or for as long as it is true.
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
@@ -29,12 +29,12 @@ pub(crate) enum Signal {
     Local(Local),
     /// Site leader to site leader: an encoded [`Lsa`], signed by the author.
     LsaSeq { lsa: Vec<u8>, signature: Vec<u8> },
-    /// Site leader to site leader: "I hold this sequence number of your row; yours must be later."
+    /// Site leader to site leader: "I hold this sequence number of your LSA; yours must be higher."
     Outdated { seq: u64 },
 
     /// Edge to site leader.
     ReservationRequest(ReservationRequest),
-    /// Site leader to edge. The ask was granted if nothing is short.
+    /// Site leader to edge. The request was granted if nothing is short.
     Answer { request: ReservationRequest, short: Vec<Shortage> },
     /// Edge to site leader: "I won't use what this was granted."
     Withdraw(ReservationRequest),
@@ -48,9 +48,9 @@ pub(crate) enum Signal {
     /// Meeting place to edge: what the other party's edge left there.
     Introduce(Hello),
 
-    /// Edge to office.
+    /// Edge to store proxy.
     Mail { cell: CellId, leg: Leg, request: mail::Request },
-    /// Office to edge.
+    /// Store proxy to edge.
     MailReply { leg: Leg, reply: mail::Reply },
 
     /// To its siblings, and the far gateways that choose among them: "I am busy."
@@ -68,11 +68,11 @@ pub(crate) enum Signal {
 pub(crate) enum Local {
     /// Gateway to site leader.
     Readings(Vec<Reading>),
-    /// Site leader to gateway: "another gateway has bad news of the link to this site; look now."
+    /// To a gateway: "another gateway has trouble on the link to this site; probe it now."
     Look(SiteId),
     /// Site leader to all.
     Deltas(Vec<Delta>),
-    /// The sequence numbers that the author holds, by site. The answer is the rows that it lacks.
+    /// The sequence numbers that the author holds, by site. The answer is the LSAs that it lacks.
     Digest(Vec<u64>),
     /// In answer to a digest.
     Lsa(Lsa),
@@ -83,8 +83,8 @@ pub(crate) enum Local {
 }
 
 impl Envelope {
-    /// Whether `body` is a signal that only its author may hand over, and `via` is someone else. Every relay
-    /// checks it, and not only the last: else the one in whose name it was forged could be made to pass it on.
+    /// Whether `body` is a signal that must come straight from its author, and `via` is another relay. Every hop checks
+    /// this, not only the last: otherwise a forgery could be routed through the relay that it names as its author.
     pub fn is_hearsay(body: &[u8], via: RelayId) -> bool {
         // Only the start of a signal is read, so that passing one on is cheap and works for those of later versions.
         static FIRST_HAND: LazyLock<[u32; 4]> = LazyLock::new(|| {
@@ -107,7 +107,7 @@ impl Signal {
         wire::decode(&wire::encode(self)).expect("a signal begins with that number")
     }
 
-    /// Stored messages and pages' notes have no reservation, and must not take the priority of the relays' own.
+    /// Its traffic class. Mailbox traffic and pages' notes have no reservation, so they are best effort.
     pub fn class(&self) -> TrafficClass {
         if matches!(self, Self::Mail { .. } | Self::MailReply { .. } | Self::Note { .. }) {
             TrafficClass::BestEffort

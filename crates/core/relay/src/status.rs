@@ -1,4 +1,4 @@
-//! A relay's answers to its operators' questions.
+//! Status queries for operators: readiness, trunks, links and calls.
 
 use routing::Trip;
 use wire::{CallId, Instant, Rate, Route, SiteId, Span, TrafficClass};
@@ -8,7 +8,7 @@ use crate::parts::Parts;
 use crate::view::View;
 use crate::{CallStatus, Census, Counters, Hop, Relay, Status, TrunkStatus};
 
-/// A relay is not ready until its site's leader can have heard the claims that were made before it.
+/// A relay is not ready until its site's leader can have had a refresh of every reservation made before it started.
 const WARM_UP: Span = Span::from_millis(2_800);
 
 /// After this long it no longer waits to hear from every site.
@@ -95,7 +95,7 @@ impl Relay {
         self.edge.describe_all(now, &self.parts)
     }
 
-    /// The route that a new call from this site would ask for first.
+    /// The route that a new call from this site would request first.
     pub fn route_to(&self, to: SiteId) -> Option<Route> {
         let trip = Trip {
             call: CallId(0),

@@ -14,7 +14,7 @@ pub(crate) struct View {
     pub table: Table,
     /// What this relay may send in all.
     pub rate: Rate,
-    /// That of this site.
+    /// The bandwidth model of this site.
     pub bandwidth_model: SiteBandwidthModel,
     topology: Topology,
     signal_paths: Cached,
@@ -32,7 +32,7 @@ impl Cached {
 }
 
 impl View {
-    /// It must then [follow](Self::follow) the same `directory`.
+    /// Makes an empty view, which must then [follow](Self::follow) the same `directory`.
     pub fn new(me: RelayId, directory: Arc<Directory>, policy: Policy) -> Self {
         let (table, rate, bandwidth_model, signal_paths) = Default::default();
         Self {
@@ -73,7 +73,7 @@ impl View {
         self.signal_paths().path_to(site).unwrap_or(direct)
     }
 
-    /// The store proxy of `cell` to ask: the nearest at first, and then each in turn.
+    /// The store proxy of `cell` to use: the nearest at first, and then each in turn.
     pub fn store_proxy(&mut self, cell: CellId, call: CallId, attempt: u8) -> Option<RelayId> {
         let mut proxies = self.directory.cells.get(&cell)?.proxies.clone();
         let paths = self.signal_paths();

@@ -15,11 +15,11 @@ use crate::{Ending, Relay};
 /// A shell that is this late for its deadline has stalled. Timers are never so late on a machine that keeps up.
 const STALLED: Span = Span::from_millis(8);
 
-/// What a stall left at the socket has been read within this time. A backlog that stays longer is of later input.
+/// How long it takes to read what a stall left at the socket. A backlog that lasts longer is of later input.
 const CATCHING_UP: Span = Span::from_millis(100);
 
-/// Bounds how long a datagram has waited at the socket. A trunk's carry the time of sending, but SRTP does not,
-/// and what waited through a pause must not pass for fresh.
+/// Bounds how long a datagram has waited at the socket. A trunk's datagrams carry their time of sending, but SRTP does
+/// not, and a packet that waited through a pause must not be taken for fresh.
 #[derive(Default)]
 pub(crate) struct SocketWait {
     /// When the socket was last seen empty, and when the shell was due back.

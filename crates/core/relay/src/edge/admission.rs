@@ -1,5 +1,7 @@
-//! Asking for room. A call is admitted when the site leader of every site on its primary and its backup
-//! has granted it; a shortage sends it to the next best route, and it is refused when none is left.
+//! Admission control: where a new call gets its primary and backup paths, or is refused.
+//!
+//! A call is admitted when the leader of every site on both paths has granted its reservation request. If a resource is
+//! full the edge tries the next best route, and it refuses the call when none is left.
 
 use routing::{Requester, Reservation, ReservationRequest, Stream, Trip};
 use wire::access::{Reason, Refusal};
@@ -12,31 +14,31 @@ use super::{CallLeg, Context};
 use crate::Steering;
 use crate::signal::Signal;
 
-/// An ask is given its route's round trip and this much more, which grows with each silence.
+/// A request times out after its route's RTT plus this slack, which grows with each timeout.
 const ANSWER_SLACK: Span = Span::from_millis(120);
 const LONGEST_WAIT: Span = Span::from_millis(1_200);
 
-/// A call waits this long for paths and answers: enough for two site leaders in a row to take office.
+/// How long a call waits for paths and answers: enough for two changes of site leader in a row.
 pub(super) const PATIENCE: Span = Span::from_secs(6);
 
-/// A call is refused after this many routes were short, so that a refusal is prompt.
+/// A call is refused after this many routes were full, so that a refusal is prompt.
 pub(super) const MOST_ROUTES: u8 = 12;
 
 /// How soon a call looks again for a path when there is none.
 const NO_PATH_RETRY: Span = Span::from_millis(250);
 
-/// By then, calls that have ended have given their room back.
+/// When a refused caller should try again. By then, calls that have ended have released their reservations.
 const RETRY_AFTER: Span = Span::from_secs(5);
 
-/// A leg's dealings with the site leaders.
-pub(super) struct Asking {
+/// The state of a leg's reservation requests to the site leaders.
+pub(super) struct RequestState {
     open: Option<Box<Open>>,
     turn: Turn,
     attempt: u32,
     first_try: Option<Instant>,
     silences: u8,
     denials: u8,
-    /// Nothing is asked before this.
+    /// No request is sent before this time.
     pub not_before: Instant,
 }
 
@@ -47,7 +49,7 @@ struct Open {
     until: Instant,
 }
 
-/// Where a leg stands with its edge's [window](super::window).
+/// A leg's place in its edge's [request window](super::request_window).
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Turn {
     Unwanted,
@@ -55,7 +57,7 @@ enum Turn {
     Now,
 }
 
-impl Asking {
+impl RequestState {
     pub fn new(cx: &mut Context) -> Self {
         Self {
             open: None,
@@ -73,12 +75,12 @@ impl Asking {
         self.open.as_ref().map(|open| open.until).or(wait).unwrap_or(Instant::NEVER)
     }
 
-    /// Whether a new ask may be made.
+    /// Whether a new request may be sent now.
     pub fn is_free(&mut self, cx: &mut Context) -> bool {
         self.is_idle(cx) && cx.now >= self.not_before
     }
 
-    /// Whether no ask is open. One that has gone unanswered is given up.
+    /// Whether no request is outstanding. One that has timed out is abandoned here.
     pub fn is_idle(&mut self, cx: &mut Context) -> bool {
         if self.open.as_ref().is_some_and(|open| cx.now >= open.until) {
             self.silences = self.silences.saturating_add(1);
@@ -117,7 +119,8 @@ impl Asking {
 }
 
 impl CallLeg {
-    /// Party A's edge asks for both directions, and party B's takes its word.
+    /// Takes the next step towards admission. Party A's edge reserves both directions, and party
+    /// B's follows its result.
     pub fn seek_admission(&mut self, cx: &mut Context) {
         let Some(peer) = self.contact.peer else { return };
         match (self.stage, peer.stage) {
@@ -128,30 +131,30 @@ impl CallLeg {
                 );
             }
             (_, Stage::Refused(refusal)) => self.refuse(cx, refusal.reason),
-            (_, Stage::HungUp) => self.asking.abandon(cx),
+            (_, Stage::HungUp) => self.requests.abandon(cx),
             _ if self.pass.leg.party == Party::B || self.pass.is_stray => {}
-            (Stage::Crowded, _) | (_, Stage::Crowded) => self.refuse_for_want_of_room(cx),
-            _ if self.asking.is_free(cx) => self.try_a_route(cx, self.trip(cx, peer.location.edge.site)),
+            (Stage::EdgeFull, _) | (_, Stage::EdgeFull) => self.refuse_for_capacity(cx),
+            _ if self.requests.is_free(cx) => self.try_a_route(cx, self.trip(cx, peer.location.edge.site)),
             _ => {}
         }
     }
 
     fn try_a_route(&mut self, cx: &mut Context, trip: Trip) {
-        let is_out_of_time = cx.now >= *self.asking.first_try.get_or_insert(cx.now) + PATIENCE;
+        let is_out_of_time = cx.now >= *self.requests.first_try.get_or_insert(cx.now) + PATIENCE;
         let (video, far) = (self.video(), self.rates.far);
         let route = match cx.view.policy.steering {
-            Steering::Reserved if self.asking.denials >= MOST_ROUTES => Err(Reason::Capacity),
+            Steering::Reserved if self.requests.denials >= MOST_ROUTES => Err(Reason::Capacity),
             Steering::Reserved => cx.view.planner().route(trip, cx.edge_state.shortages.of(video.max(far))),
             Steering::Naive | Steering::Direct => {
-                return super::steering::unreserved_route(cx, trip)
+                return super::failover::unreserved_route(cx, trip)
                     .into_iter()
                     .for_each(|route| self.admit(cx, Reservation { route, video }));
             }
         };
         match route {
-            Err(Reason::Capacity) => self.refuse_for_want_of_room(cx),
+            Err(Reason::Capacity) => self.refuse_for_capacity(cx),
             _ if is_out_of_time => self.refuse(cx, Reason::Unreachable),
-            Err(_) => self.asking.not_before = cx.now + NO_PATH_RETRY,
+            Err(_) => self.requests.not_before = cx.now + NO_PATH_RETRY,
             Ok(route) => {
                 let [stream, back] = [video, far].map(|video| Stream { video, held: None });
                 self.request_as_new(cx, route, stream, Some(back));
@@ -159,7 +162,7 @@ impl CallLeg {
         }
     }
 
-    /// Until it is admitted, a leg plans for both directions.
+    /// What the planner needs to route this leg. Until it is admitted, a leg plans for both directions.
     pub fn trip(&self, cx: &Context, to: SiteId) -> Trip {
         self.trip_at(
             cx,
@@ -178,19 +181,19 @@ impl CallLeg {
             access,
             // A key frame, and half of another that happens to be ahead of it.
             burst_bits: video.key_frame_bits() * 3 / 2,
-            denials: self.asking.denials,
+            denials: self.requests.denials,
         }
     }
 
-    /// Asks to move an admitted leg from the route that is `held` to `route`, at the same rate.
+    /// Requests a move of an admitted leg from the route that is `held` to `route`, at the same rate.
     pub fn request(&mut self, cx: &mut Context, route: Route, held: Route) {
         let Some(RouteState { video, is_reserved, .. }) = self.route_state else { return };
         let requester = if is_reserved { Requester::Settled } else { Requester::Stranded };
-        let turn = std::mem::replace(&mut self.asking.turn, Turn::Queued(requester));
+        let turn = std::mem::replace(&mut self.requests.turn, Turn::Queued(requester));
         if turn == Turn::Now
             || (turn != Turn::Queued(requester) && cx.edge_state.window.admit(self.id, requester))
         {
-            self.asking.turn = Turn::Unwanted;
+            self.requests.turn = Turn::Unwanted;
             let stream = Stream { video, held: Some(Reservation { route: held, video }) };
             self.send_request(cx, route, stream, None, requester);
         }
@@ -198,14 +201,14 @@ impl CallLeg {
 
     /// The window has space for this leg's request, if it still wants to make one.
     pub fn take_turn(&mut self, cx: &mut Context) {
-        self.asking.turn = Turn::Now;
+        self.requests.turn = Turn::Now;
         if matches!(self.stage, Stage::Admitted(_)) {
             self.steer(cx);
         }
-        self.asking.turn = Turn::Unwanted;
+        self.requests.turn = Turn::Unwanted;
     }
 
-    /// Asks for what the call never had, and so must give way to all that is admitted.
+    /// Requests new bandwidth, for a new call or an increase. It has lower priority than all that is admitted.
     pub fn request_as_new(&mut self, cx: &mut Context, route: Route, stream: Stream, back: Option<Stream>) {
         self.send_request(cx, route, stream, back, Requester::New);
     }
@@ -218,11 +221,11 @@ impl CallLeg {
         back: Option<Stream>,
         requester: Requester,
     ) {
-        let asking = &mut self.asking;
-        asking.attempt = asking.attempt.wrapping_add(1);
+        let requests = &mut self.requests;
+        requests.attempt = requests.attempt.wrapping_add(1);
         let request = ReservationRequest {
             leg: self.pass.leg,
-            attempt: asking.attempt,
+            attempt: requests.attempt,
             route,
             stream,
             back,
@@ -234,9 +237,9 @@ impl CallLeg {
         }
         let paths: Vec<_> = unanswered.iter().map(|&site| cx.view.path_to(site)).collect();
         let farthest = paths.iter().map(|path| cx.view.table.delay(path)).max().unwrap_or_default();
-        let wait = LONGEST_WAIT.min(farthest * 2 + ANSWER_SLACK * (u64::from(asking.silences) + 1));
+        let wait = LONGEST_WAIT.min(farthest * 2 + ANSWER_SLACK * (u64::from(requests.silences) + 1));
         unanswered.iter().for_each(|&site| cx.out.tell_leader(site, Signal::ReservationRequest(request)));
-        asking.open = Some(Box::new(Open { request, unanswered, sent: cx.now, until: cx.now + wait }));
+        requests.open = Some(Box::new(Open { request, unanswered, sent: cx.now, until: cx.now + wait }));
         if requester != Requester::New {
             cx.edge_state.window.on_sent();
         }
@@ -250,27 +253,27 @@ impl CallLeg {
         is_granted: bool,
     ) {
         self.on_remote_access_answer(cx, request, is_granted);
-        let Some(open) = self.asking.open.as_mut().filter(|open| open.request == *request) else { return };
+        let Some(open) = self.requests.open.as_mut().filter(|open| open.request == *request) else { return };
         open.unanswered.retain(|&site| site != from);
         let path = cx.view.path_to(from);
         cx.edge_state
             .window
             .on_answer(cx.now - open.sent - cx.view.table.delay(&path) * 2, open.unanswered.is_empty());
         if !is_granted {
-            self.asking.denials = self.asking.denials.saturating_add(1);
-            self.asking.abandon(cx);
+            self.requests.denials = self.requests.denials.saturating_add(1);
+            self.requests.abandon(cx);
         } else if open.unanswered.is_empty() {
-            // The answers took a round trip, and the route may have come to grief meanwhile.
+            // The answers took a round trip, and the route may have failed or filled meanwhile.
             if request.requester == Requester::New && !cx.view.planner().welcomes(&request.route.primary) {
-                return self.asking.abandon(cx);
+                return self.requests.abandon(cx);
             }
-            self.asking.close(cx);
+            self.requests.close(cx);
             self.on_grant(cx, request);
         }
     }
 
     fn on_grant(&mut self, cx: &mut Context, request: &ReservationRequest) {
-        (self.asking.silences, self.asking.denials) = (0, 0);
+        (self.requests.silences, self.requests.denials) = (0, 0);
         if self.route_state.is_none() {
             request.back.inspect(|back| self.rates.far = back.video);
             return self.admit(cx, request.reservation());
@@ -281,28 +284,30 @@ impl CallLeg {
         }
     }
 
-    /// If the party wants more than was `granted`, that goes on as an increase.
+    /// Admits the leg. If the party wants more than was `granted`, the rest is requested as an increase.
     fn admit(&mut self, cx: &mut Context, granted: Reservation) {
-        self.asking.abandon(cx);
+        self.requests.abandon(cx);
         cx.out.counters.admitted += 1;
         self.rates.increase.take_if(|wanted| wanted.video <= granted.video);
         self.enter(cx, Stage::Admitted(granted.route));
-        self.set_out(cx, granted);
+        self.start_route(cx, granted);
         if let Some(backup) = &granted.route.backup {
             self.startup_copies = StartupCopies::begin(cx, granted.video, backup);
         }
     }
 
-    /// An edge that the caller has left may have admitted the call. Once the other party's edge has answered
-    /// this one, it has either said so or will not listen to the old one.
-    fn refuse_for_want_of_room(&mut self, cx: &mut Context) {
-        if self.contact.is_known || cx.now >= *self.asking.first_try.get_or_insert(cx.now) + PATIENCE {
+    /// Refuses the call for lack of capacity, once the other party's edge has answered or the wait has timed out.
+    ///
+    /// An edge that the caller has left may have admitted the call. Once the other party's edge has answered this one,
+    /// it has either reported that admission or will ignore the old edge.
+    fn refuse_for_capacity(&mut self, cx: &mut Context) {
+        if self.contact.is_known || cx.now >= *self.requests.first_try.get_or_insert(cx.now) + PATIENCE {
             self.refuse(cx, Reason::Capacity);
         }
     }
 
     fn refuse(&mut self, cx: &mut Context, reason: Reason) {
-        self.asking.abandon(cx);
+        self.requests.abandon(cx);
         cx.out.counters.refused += 1;
         self.enter(cx, Stage::Refused(Refusal { reason, retry_after: RETRY_AFTER }));
     }

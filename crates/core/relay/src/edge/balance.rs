@@ -1,11 +1,11 @@
-//! Balancing a site's callers over its edges.
+//! Load balancing of a site's callers over its edges.
 //!
-//! The site's reservations count its relays together, but credentials spread callers by a hash, which is even only on
-//! average. So an edge with more than its share asks newcomers to move to a sibling with less. They lose nothing
-//! by it, for the old edge carries their media until they have gone.
+//! Reservations count a site's relays together, but credentials spread callers by a hash, which is even only on
+//! average. So an edge with more than its share tells new callers to move to a sibling with less. The move loses no
+//! packets, because the old edge carries their media until they have gone.
 //!
-//! An edge can still have more than it can carry, as when two siblings die. The callers that came last are then told to
-//! send and receive minimal video, which spares the other calls and all audio.
+//! An edge can still be overloaded, as when two siblings die. The callers that came last are then limited to the
+//! minimum video rate in both directions, which protects the other calls and all audio.
 
 use std::cmp::Reverse;
 
@@ -19,27 +19,28 @@ use crate::load::LOAD_STEP;
 use crate::neighbours::Tier;
 use crate::signal::Signal;
 
-/// A move or a restart has settled after this long. Until then a caller is a newcomer, one that was asked to move
-/// is on its way, and a sibling that has just returned, or has just lost a caller to this edge, is not trusted.
+/// How long a move or a restart takes to settle. Until then a caller counts as new, one that was told to move counts as
+/// leaving, and a sibling that has just returned, or has just lost a caller to this edge, is sent no callers.
 const SETTLING: Span = Span::from_millis(1_600);
 
-/// A caller that did not move is left alone for this long, so that others are asked instead.
+/// A caller that did not move is not told again for this long, so that others are tried instead.
 const REQUEST_AGAIN: Span = Span::from_secs(6);
 
 /// One leg's part of the [`EdgeLoad`].
 #[derive(Default)]
 pub(super) struct LegLoad {
     reserved: Rate,
-    /// When that last rose.
+    /// When `reserved` last rose.
     since: Instant,
-    /// Where it was last asked to move and when, and what it counts for there until the move has settled.
+    /// The sibling that the caller was last told to move to, and when. `leaving` counts there until
+    /// the move has settled.
     asked: Option<(RelayId, Instant)>,
     leaving: Rate,
-    /// It came when the edge was full already, so its video yields to that of the others.
+    /// The leg came when the edge was already full, so its video has lower priority than that of the others.
     is_surplus: bool,
-    /// It came from another edge.
+    /// The leg was resumed from another edge.
     pub has_fled: bool,
-    /// What it saves the edge while its video is held to the minimum, in both directions.
+    /// The bandwidth saved, in both directions, while its video is limited to the minimum.
     withheld: Option<Rate>,
 }
 
@@ -51,7 +52,7 @@ impl LegLoad {
 
 /// Whether this edge can't take a call with this much `video`, whatever capacity its site has.
 pub(super) fn is_full(cx: &Context, video: VideoRate) -> bool {
-    // One that does not quite fit can be sent to a sibling, if they are all ready to take it.
+    // A call that does not fit here can move to a sibling, if all siblings are ready.
     let fits = cx.edge_state.load.staying() + price(cx, video) * 2 <= cx.view.bandwidth_model.each;
     let can_move = || cx.neighbours.siblings.iter().all(|&sibling| is_ready(cx, sibling));
     cx.view.policy.steering == Steering::Reserved && (cx.load.own.is_full() || !(fits || can_move()))
@@ -68,11 +69,11 @@ fn is_ready(cx: &Context, sibling: RelayId) -> bool {
 }
 
 impl CallLeg {
-    /// Counts what the leg takes now, and asks its caller to move if that would balance the site.
+    /// Updates the leg's load, and tells its caller to move if that would balance the site.
     pub fn balance(&mut self, cx: &mut Context) {
         self.count_load(cx);
         cx.report_load();
-        // A move is a small risk, so only a newcomer is asked, or a caller for which there is no capacity.
+        // A move is a small risk, so only a new caller is moved, or one for which there is no capacity.
         if self.route_state.is_some()
             && self.pass.offloaded.is_none()
             && cx.view.policy.steering == Steering::Reserved
@@ -87,7 +88,7 @@ impl CallLeg {
         self.throttle(cx);
     }
 
-    /// Holds the leg's video to the minimum, for as long as the edge lacks the bandwidth or the processor time for it.
+    /// Limits the leg's video to the minimum while the edge lacks the bandwidth or the CPU time for it.
     fn throttle(&mut self, cx: &mut Context) {
         let saving = self.load.reserved - self.reserved_at_most(cx, VideoRate::LEAST);
         let (leg, edge) = (&mut self.load, &mut cx.edge_state.load);
@@ -110,8 +111,10 @@ impl CallLeg {
         !self.load.is_throttled() && self.video().max(self.rates.far) > VideoRate::LEAST
     }
 
-    /// The caller has left. Its ticket may be too old to say that the other party has just moved too, and the sibling
-    /// that it was sent to may not be the standby, which would have heard. Neither edge would then know of the other.
+    /// Tells the sibling that the caller was sent to where the other party is.
+    ///
+    /// The caller's ticket may be too old to show that the other party has just moved too, and only the standby would
+    /// have heard of that. Neither new edge would then know of the other.
     pub fn brief_successor(&self, cx: &mut Context) {
         if let Some(((sibling, _), peer)) = self.load.asked.zip(self.contact.peer) {
             cx.out.tell(sibling, Signal::Hello(peer));
@@ -152,7 +155,8 @@ impl CallLeg {
         }
     }
 
-    /// Where the caller should move, and what that takes there. Within one site, party B only follows party A.
+    /// The edge that the caller should move to, and the load that it adds there. Within one site,
+    /// party B follows party A.
     fn better_edge(&self, cx: &Context) -> Option<(RelayId, Rate)> {
         if let Some(far) = self.local_far_edge(cx).filter(|_| self.pass.leg.party == Party::B) {
             let is_wanted = far != cx.view.me && cx.load.own.is_busy();

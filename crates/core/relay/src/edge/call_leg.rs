@@ -1,4 +1,4 @@
-//! A leg whose edge this relay is: its stage in life, and its media.
+//! A call leg at its edge: its admission state, its timers, and the headers of its media.
 
 use routing::Reservation;
 use trunk::{AccessId, Peer};
@@ -6,12 +6,12 @@ use wire::access::{Epoch, State, Ticket, VideoRequest, VideoStatus};
 use wire::{Address, Header, Instant, Kind, Location, Path, RelayId, SiteId, Span, TrafficClass, VideoRate};
 
 use super::Context;
-use super::admission::Asking;
-use super::allowance::Allowance;
+use super::admission::RequestState;
 use super::balance::LegLoad;
 use super::contact::Contact;
 use super::hello::{Hello, Stage};
 use super::pass::Pass;
+use super::policer::Allowance;
 use super::rate::Rates;
 use super::remote_access::RemoteAccess;
 use super::route_state::RouteState;
@@ -23,14 +23,14 @@ use crate::switch::Ports;
 use crate::view::View;
 use crate::{CallRecord, CallStatus, Ending, Event};
 
-/// Every leg is looked at about this often, even if nothing happens to it.
+/// Every leg is reviewed about this often, even if nothing happens to it.
 const REVIEW: Span = Span::from_secs(1);
 
 /// A refusal is kept for this long, so that the other party hears of it too.
 const REFUSAL_LIFETIME: Span = Span::from_secs(2);
 
-/// A caller that is moving to another edge may never see its refusal, and be admitted there. So the other
-/// party is not told until this one has left, or for this long, in which news of such a move gets ahead.
+/// The longest that a refusal is hidden from the other party, unless the refused caller leaves first. A caller that is
+/// moving to another edge may never see its refusal, and be admitted there. News of that move must arrive first.
 const REFUSAL_DOUBT: Span = Span::from_secs(1);
 
 pub(super) struct CallLeg {
@@ -40,24 +40,24 @@ pub(super) struct CallLeg {
     pub location: Location,
     pub stage: Stage,
     pub contact: Contact,
-    pub asking: Asking,
+    pub requests: RequestState,
     pub remote_access: Option<Box<RemoteAccess>>,
     pub rates: Rates,
     /// The number of the caller's latest request for a rate.
     video_request: Option<u32>,
     pub load: LegLoad,
     pub startup_copies: StartupCopies,
-    /// How its media crosses the overlay, while it is admitted.
+    /// The leg's paths and reserved rate, while it is admitted.
     pub route_state: Option<RouteState>,
-    /// What this edge claims for it, and when it may begin to.
-    pub claimed: Option<Reservation>,
-    pub claim_from: Instant,
+    /// The reservation that this edge refreshes for the leg, and when it may begin to.
+    pub refreshed: Option<Reservation>,
+    pub refresh_from: Instant,
     /// The caller's status and ticket are out of date.
     pub has_news: bool,
     pub reroutes: u32,
-    /// It was refused, and its caller may not know.
+    /// The leg was refused, and its caller may not know yet.
     pub is_refusal_in_doubt: bool,
-    /// This is the last relay at its home, and its call would not work from any other site.
+    /// This is the last relay at the caller's home site, and the call would not work from any other site.
     pub has_no_fallback_site: bool,
     pub next_advice: Instant,
     pub started: Instant,
@@ -77,7 +77,8 @@ impl CallLeg {
         wanted: VideoRate,
     ) -> Self {
         let mut remembered = admission.as_ref().and_then(|admission| admission.peer);
-        // The call may have ended long ago, so it needs the other edge's word, or else new room.
+        // A stale ticket's call may have ended long ago, so the other edge must confirm it, or it
+        // must be admitted again.
         if admission.take_if(|admission| admission.is_stale(cx.unix_time())).is_some() {
             cx.out.counters.bad_tickets += 1;
             remembered.iter_mut().for_each(|peer| peer.stage = Stage::Waiting);
@@ -92,17 +93,17 @@ impl CallLeg {
             pass,
             epoch,
             location: Location { edge: cx.view.me, standby: None },
-            stage: if super::balance::is_full(cx, video) { Stage::Crowded } else { Stage::Waiting },
+            stage: if super::balance::is_full(cx, video) { Stage::EdgeFull } else { Stage::Waiting },
             contact: Contact::new(cx, newer.or(remembered)),
-            asking: Asking::new(cx),
+            requests: RequestState::new(cx),
             remote_access: RemoteAccess::needed(cx, id, &pass, video.max(far), admission.as_ref()),
             rates: Rates { far, ..Rates::default() },
             video_request: None,
             load: LegLoad::default(),
             startup_copies: StartupCopies::default(),
             route_state: None,
-            claimed: None,
-            claim_from: cx.now,
+            refreshed: None,
+            refresh_from: cx.now,
             has_news: true,
             reroutes: 0,
             is_refusal_in_doubt: false,
@@ -121,7 +122,7 @@ impl CallLeg {
             call_leg.load.has_fled = true;
             call_leg.stage = Stage::Admitted(route_state.route);
             if pass.offloaded.is_none() {
-                call_leg.claim_from = cx.now + routing::HANDOVER;
+                call_leg.refresh_from = cx.now + routing::HANDOVER;
             }
             call_leg.resume(cx, route_state.at(video.min(pass.video_limit)));
         } else {
@@ -143,7 +144,7 @@ impl CallLeg {
         self.has_news = true;
     }
 
-    /// Takes up the caller's request, unless it is a repeat.
+    /// Handles the caller's request for a video rate, unless it is a duplicate.
     pub fn on_video_request(&mut self, cx: &mut Context, request: VideoRequest) {
         if self.video_request.replace(request.number) != Some(request.number) {
             self.want_video(cx, request.video, request.is_joint);
@@ -166,7 +167,7 @@ impl CallLeg {
         self.contact.changed(cx.now);
     }
 
-    /// The caller has left or hung up, so if it was refused, the other party can be too.
+    /// Lets the other party know of a refusal that was being hidden from it.
     pub fn pass_on_refusal(&mut self, cx: &mut Context) {
         if std::mem::take(&mut self.is_refusal_in_doubt) {
             self.contact.changed(cx.now);
@@ -174,9 +175,9 @@ impl CallLeg {
         }
     }
 
-    /// Gives back all room, and leaves a record if there was a call.
+    /// Releases the leg's reservations, and emits a call record if it was admitted.
     pub fn end(&mut self, cx: &mut Context, ending: Ending) {
-        self.asking.abandon(cx);
+        self.requests.abandon(cx);
         if self.route_state.is_some() {
             let record = CallRecord {
                 status: self.describe(cx.now, cx.view, cx.neighbours, cx.ports, cx.webrtc),
@@ -189,13 +190,13 @@ impl CallLeg {
         self.balance(cx);
     }
 
-    /// Does whatever is due. Returns when to come again, or nothing if the leg is over.
+    /// Runs the leg's timers. Returns the next deadline, or `None` if the leg is over.
     pub fn attend(&mut self, cx: &mut Context) -> Option<Instant> {
         if matches!(self.stage, Stage::Waiting | Stage::Admitted(_)) {
             self.seek_remote_access(cx);
         }
         self.advise_fallback_site(cx);
-        // Until the other party's edge hears of it, the call can't be admitted.
+        // Hold the call back from the other party's edge, so that it can't be admitted before it has remote access.
         if let Some(next) = self
             .awaits_remote_access()
             .filter(|_| self.contact.peer.is_none_or(|peer| peer.stage == Stage::Waiting))
@@ -203,7 +204,7 @@ impl CallLeg {
             return Some(next);
         }
         match self.stage {
-            Stage::Waiting | Stage::Crowded => self.seek_admission(cx),
+            Stage::Waiting | Stage::EdgeFull => self.seek_admission(cx),
             Stage::Admitted(_) => self.steer(cx),
             Stage::Refused(_) if cx.now >= self.stage_since + REFUSAL_LIFETIME => return None,
             Stage::Refused(_) if cx.now >= self.stage_since + REFUSAL_DOUBT => self.pass_on_refusal(cx),
@@ -211,17 +212,19 @@ impl CallLeg {
         }
         self.balance(cx);
         self.review_receivable(cx);
-        let next =
-            self.keep_in_touch(cx).min(self.asking.deadline(cx.now)).min(self.remote_access_deadline(cx.now));
+        let next = self
+            .keep_in_touch(cx)
+            .min(self.requests.deadline(cx.now))
+            .min(self.remote_access_deadline(cx.now));
         let next = if self.is_refusal_in_doubt { next.min(self.stage_since + REFUSAL_DOUBT) } else { next };
-        let next = if cx.now < self.claim_from { next.min(self.claim_from) } else { next };
-        // Good news wakes no leg, so one that can't be heard looks for it more often.
+        let next = if cx.now < self.refresh_from { next.min(self.refresh_from) } else { next };
+        // A link that improves wakes no leg, so a leg whose packets are late is reviewed more often.
         let review =
             if self.route_state.is_some_and(|route_state| route_state.is_late) { REVIEW / 4 } else { REVIEW };
         Some(next.min(cx.in_about(review)))
     }
 
-    /// What the caller has not been told yet.
+    /// The status to send to the caller, if it has changed.
     pub fn news(&mut self, cx: &Context) -> Option<State> {
         let names = |path: Path| {
             path.sites().iter().map(|&site| cx.view.directory.site_name(site).to_owned()).collect()
@@ -262,7 +265,8 @@ impl CallLeg {
             return cx.out.counters.unadmitted += u64::from(kind.is_media());
         };
         let to = Address::Caller(self.pass.leg.other(), peer.location);
-        let is_assured = !self.pass.is_stray && (kind != Kind::Control || allowance.assures(cx.now, bytes));
+        let is_assured =
+            !self.pass.is_stray && (kind != Kind::Control || allowance.prioritises_control(cx.now, bytes));
         let class = if is_assured { kind.class() } else { TrafficClass::BestEffort };
         let Some(route_state) =
             self.route_state.filter(|route_state| route_state.leads_to(peer.location.edge.site))
@@ -303,7 +307,8 @@ impl CallLeg {
         if let Some(path) =
             route_state.hedge(cx.view.planner()).filter(|_| header.class == TrafficClass::Audio)
         {
-            // Gateways must try the broken link itself. They could only send it round the late way again.
+            // Forbid detours, so that gateways try the broken link itself. A detour would only take
+            // the slow path again.
             let header = Header {
                 path,
                 backup: None,
@@ -315,7 +320,7 @@ impl CallLeg {
         }
     }
 
-    /// The class of a media packet, or nothing if it is too far beyond the leg's reservation to carry.
+    /// The class of a media packet, or `None` if it is so far beyond the leg's reservation that it is dropped.
     fn police(
         &mut self,
         cx: &mut Context,
@@ -354,7 +359,7 @@ impl CallLeg {
         let access = neighbours.endpoint.quality(Peer::Access(self.id));
         let access_rtt = access.map(|trunk| trunk.rtt).or(webrtc.agent.round_trip(now, self.pass.leg));
         let stage = match self.stage {
-            Stage::Waiting | Stage::Crowded => "waiting",
+            Stage::Waiting | Stage::EdgeFull => "waiting",
             Stage::Admitted(_) => "admitted",
             Stage::Refused(_) => "refused",
             Stage::HungUp => "hung-up",

@@ -1,5 +1,6 @@
-//! A caller with a session here. Until it attaches, this relay is its standby: it delivers whatever
-//! reaches it, and holds nothing else.
+//! A client session: one authenticated caller at this relay.
+//!
+//! Until the caller attaches, this relay is its standby: it delivers packets that reach it, and has no call leg.
 
 use trunk::AccessId;
 use wire::access::{Down, Epoch, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
@@ -8,9 +9,9 @@ use wire::{
     mail,
 };
 
-use super::allowance::Allowance;
 use super::hello::Stage;
 use super::pass::Pass;
+use super::policer::Allowance;
 use super::{CallLeg, Context, Hello};
 use crate::outputs::Message;
 use crate::parts::Parts;
@@ -18,8 +19,8 @@ use crate::signal::Signal;
 use crate::switch::{Port, Repeats};
 use crate::{Ending, Offloaded};
 
-/// How often a caller that sends through the wrong relay is told so.
-const SCOLD_EVERY: Span = Span::from_millis(50);
+/// The least time between `Detached` messages to a caller that sends through the wrong relay.
+const DETACHED_EVERY: Span = Span::from_millis(50);
 
 pub(super) struct ClientSession {
     pub id: AccessId,
@@ -32,10 +33,10 @@ pub(super) struct ClientSession {
     pass: Pass,
     epoch: Option<Epoch>,
     revision: u32,
-    /// The other party's latest whereabouts, kept by a standby in case both parties move at once.
+    /// The other party's latest location, kept by a standby in case both parties move at once.
     overheard: Option<Box<Hello>>,
     allowance: Allowance,
-    scolded: Instant,
+    told_detached: Instant,
     is_sent_away: bool,
 }
 
@@ -96,12 +97,12 @@ impl ClientSession {
             revision: 0,
             overheard: None,
             allowance: Allowance::default(),
-            scolded: Instant(0),
+            told_detached: Instant(0),
             is_sent_away: false,
         }
     }
 
-    /// Has the leg's frames delivered to this session, and returns the one that had them before.
+    /// Directs the leg's packets to this session, and returns the session that had them before.
     pub fn open_port(&self, cx: &mut Context) -> Option<AccessId> {
         if self.is_void(cx) || cx.ports.get(&self.pass.leg).is_some_and(|port| port.id == self.id) {
             return None;
@@ -124,11 +125,12 @@ impl ClientSession {
         cx.ports.insert(self.pass.leg, port).map(|earlier| earlier.id)
     }
 
-    /// Tells the caller's trunk what is known of its path. Gives the link that it crosses, if it is away from home.
+    /// Tells the caller's trunk what is known of its path. If the caller is away from home, returns
+    /// that link's base RTT.
     fn describe_path(&self, cx: &mut Context, last_mile: Option<BaseRtt>) -> Option<BaseRtt> {
         let (here, home) = (cx.view.me.site, self.pass.homes[0]);
         let link = (here != home).then(|| {
-            // Link state tells the present delay, which may have a queue in it. Of a dark site it may tell nothing.
+            // Link state gives the present delay, which may include queueing. For a dark site it may give none.
             let advertised = Some(cx.view.table.said(here, home).delay() * 2).filter(|&rtt| rtt > Span::ZERO);
             cx.neighbours
                 .endpoint
@@ -139,7 +141,7 @@ impl ClientSession {
         link
     }
 
-    /// Takes on what the leg's last session had used up.
+    /// Takes over the token buckets of the leg's previous session.
     pub fn inherit(&mut self, cx: &mut Context) {
         if let Some(allowance) = cx.edge_state.debts.remove(&self.pass.leg) {
             self.allowance = allowance;
@@ -174,7 +176,7 @@ impl ClientSession {
     }
 
     pub fn on_packet(&mut self, cx: &mut Context, kind: Kind, body: &[u8]) -> Stay {
-        if !kind.is_media() && !self.allowance.heeds(cx.now, body.len()) {
+        if !kind.is_media() && !self.allowance.accepts_control(cx.now, body.len()) {
             cx.out.counters.policed += 1;
             cx.out.counters.over_limit += 1;
             return Stay::Yes;
@@ -187,8 +189,8 @@ impl ClientSession {
             (_, Some(call_leg)) => call_leg.write_headers(cx, &mut self.allowance, kind, body.len()),
             (_, None) => {
                 cx.out.counters.unadmitted += u64::from(kind.is_media());
-                if cx.now >= self.scolded + SCOLD_EVERY {
-                    self.scolded = cx.now;
+                if cx.now >= self.told_detached + DETACHED_EVERY {
+                    self.told_detached = cx.now;
                     cx.out.tell_caller(self.id, Down::Detached);
                 }
             }
@@ -214,7 +216,7 @@ impl ClientSession {
         Stay::Yes
     }
 
-    /// Notes the caller's epoch, unless the message that gives it was overtaken.
+    /// Records the caller's epoch. Returns false if the message is older than one already seen.
     fn advance_to(&mut self, epoch: Epoch) -> bool {
         let is_current = !self.epoch.is_some_and(|latest| epoch.is_before(latest));
         if is_current {
@@ -241,7 +243,7 @@ impl ClientSession {
                     .tell(cx, State::Refused(Refusal { reason: Reason::Expired, retry_after: Span::ZERO }));
             }
             cx.out.counters.strays += u64::from(self.pass.is_stray);
-            // A new call may give up on being sent away, so the other party must not be admitted on this.
+            // A new caller may give up when it is sent away, so this attach must not get the other party admitted.
             if (self.pass.is_stray || (self.is_sent_away && !hung_up)) && admission.is_none() {
                 return self.send_away(cx);
             }
@@ -268,8 +270,10 @@ impl ClientSession {
         self.attend(cx);
     }
 
-    /// Not yet if it awaits admission: it might give up on a call that the other party is being told is admitted.
-    /// Nor if it has nowhere to go, since a relay that drains may be only restarting.
+    /// Tells the caller to move to another edge.
+    ///
+    /// Not while it awaits admission: it might give up on a call that the other party is being told is admitted. Nor if
+    /// it has nowhere to go, since a relay that drains may be only restarting.
     pub fn send_away(&mut self, cx: &mut Context) {
         if self
             .call_leg
@@ -284,7 +288,7 @@ impl ClientSession {
     fn detach(&mut self, cx: &mut Context, ending: Ending) {
         if let Some(mut call_leg) = self.call_leg.take() {
             self.overheard = call_leg.contact.peer.map(Box::new);
-            let held = call_leg.claimed.filter(|_| ending != Ending::Vanished && !self.is_offloaded());
+            let held = call_leg.refreshed.filter(|_| ending != Ending::Vanished && !self.is_offloaded());
             call_leg.end(cx, ending);
             call_leg.brief_successor(cx);
             if let Some(held) = held {
@@ -304,7 +308,7 @@ impl ClientSession {
         }
     }
 
-    /// Does whatever is due for the leg, tells the caller if that changed anything, and sets the alarm.
+    /// Runs the leg's timers, sends the caller any new status, and sets the next alarm.
     pub fn attend(&mut self, cx: &mut Context) {
         self.report_on_edge(cx);
         let Some(call_leg) = &mut self.call_leg else { return };

@@ -1,7 +1,7 @@
-//! How a call's two edges keep track of each other.
+//! Signalling between a call's two edges, by which each tracks the other party's location and state.
 //!
-//! Each tells the other where its caller is, again at every change, until the other has answered. Only
-//! an edge that has no address to write to, or gets no answer there, goes to the meeting places.
+//! Each edge sends a hello at every change, and retransmits it until it is acknowledged. An edge uses the meeting
+//! places only if it has no reliable address for the other, or gets no answer there.
 
 use trunk::{Peer, Quality};
 use wire::{Address, Instant, Location, RelayId, STALL, SiteId, Span, mix};
@@ -10,25 +10,25 @@ use super::hello::{Hello, Stage};
 use super::{CallLeg, Context};
 use crate::signal::Signal;
 
-/// The first wait for an answer is a little over the longest usual round trip; later ones are longer.
+/// The first retransmission timeouts are a little over the longest usual RTT; later ones are longer.
 const FIRST_RETRY: Span = Span::from_millis(350);
 const LATER_RETRIES: Span = Span::from_secs(1);
 
-/// A caller sends something each second, so after this long the other party may have moved unheard.
+/// A caller sends something each second, so after this long without packets the other party may have moved.
 const STARVED: Span = Span::from_secs(3);
 
-/// An edge speaks for a caller only if it has heard from it this lately, and it is not silent for longer than
-/// a stall. It may have been left behind, or be of a life that has ended.
+/// An edge sends hellos only for a caller that it has heard within this time, and that has not been silent for longer
+/// than a stall. Otherwise the caller may have moved on, or restarted.
 const PRESENT: Span = Span::from_secs(2);
 
 pub(super) struct Contact {
     pub peer: Option<Hello>,
     version: u32,
-    /// The other edge has this version.
+    /// The other edge has acknowledged this version.
     pub is_known: bool,
-    /// What it knows of the other party is from a ticket or a meeting place.
+    /// `peer` came from a ticket or a meeting place, and not from the other edge itself.
     is_hearsay: bool,
-    /// When the other edge itself last spoke.
+    /// When a hello last came from the other edge itself.
     last_word: Instant,
     owes_answer: bool,
     tries: u8,
@@ -49,7 +49,7 @@ impl Contact {
         }
     }
 
-    /// There is something new to tell.
+    /// Starts a new version, to be sent at once.
     pub fn changed(&mut self, now: Instant) {
         self.version = self.version.wrapping_add(1);
         (self.is_known, self.tries, self.next_try) = (false, 0, now);
@@ -62,7 +62,7 @@ impl CallLeg {
         if known.is_some_and(|known| hello.epoch.is_before(known.epoch)) {
             return;
         }
-        // A notice at the meeting place may be seconds old, so it must not displace the edge's own word.
+        // An entry at the meeting place may be seconds old, so it must not replace a hello from the edge itself.
         let is_in_touch =
             (self.contact.is_known && !self.is_starved(cx)) || cx.now < self.contact.last_word + FIRST_RETRY;
         if !first_hand && known.is_some_and(|known| is_in_touch || known.epoch == hello.epoch) {
@@ -81,7 +81,7 @@ impl CallLeg {
             (contact.is_known, contact.tries, contact.next_try) = (false, 0, cx.now);
         }
         contact.owes_answer |= first_hand && hello.wants_answer;
-        // A party that has restarted without its ticket says what it wants, which is not yet what it holds.
+        // A party that has restarted without its ticket reports the rate that it wants, which is not yet reserved.
         let is_reserved = matches!(hello.stage, Stage::Admitted(_));
         let far = if is_reserved || self.route_state.is_none() { hello.video } else { self.rates.far };
         let has_new_rate = std::mem::replace(&mut self.rates.far, far) != far
@@ -89,7 +89,7 @@ impl CallLeg {
         self.has_news |= (has_moved || has_new_rate) && self.route_state.is_some();
     }
 
-    /// Sends what is due to the other edge and the meeting places, and returns when more will be.
+    /// Sends the hellos that are due to the other edge and the meeting places, and returns the next deadline.
     pub fn keep_in_touch(&mut self, cx: &mut Context) -> Instant {
         let is_lost = !self.contact.is_known || self.is_starved(cx);
         let is_due = is_lost && cx.now >= self.contact.next_try;
@@ -103,7 +103,8 @@ impl CallLeg {
             for relay in self.addressees(cx) {
                 cx.out.tell(relay, Signal::Hello(hello));
             }
-            // What drove this party from a site drove the other too, and one that is away may have gone home.
+            // A failure that moved this party from a site moved the other too, and a party that was
+            // away may have gone home.
             let may_have_moved = |Hello { location: Location { edge, .. }, .. }| {
                 (self.contact.is_hearsay && edge.site != self.pass.homes[1])
                     || (self.pass.is_away(cx) && edge.site == self.home())
@@ -117,10 +118,11 @@ impl CallLeg {
         if is_lost { self.contact.next_try } else { Instant::NEVER }
     }
 
-    /// Where the other party is. A caller that has restarted without its ticket can't say, and the other edge
-    /// won't come to a meeting place until it has missed it. So the first hello goes wherever that may be. The same
-    /// goes for a ticket by which the other party is away from home, since it may have gone back; and for
-    /// any ticket, once the edge that it names has not answered.
+    /// The relays to send a hello to: the other party's edge and standby, and once to all its edges at home.
+    ///
+    /// The wider hello is sent first if there is no address, as after a restart without a ticket: the other edge won't
+    /// use a meeting place until it misses packets. It is also sent first if a ticket places the other party away from
+    /// home, since it may have gone back; and second, for any other ticket whose edge has not answered.
     fn addressees(&self, cx: &Context) -> Vec<RelayId> {
         let (location, home) = (self.contact.peer.map(|peer| peer.location), self.pass.homes[1]);
         let mut relays: Vec<_> =
@@ -157,11 +159,11 @@ impl CallLeg {
         }
     }
 
-    /// Both parties' home sites, so that the later to join finds the other next door. If neither can
-    /// be reached, it is a site that the call's hash picks.
+    /// The sites at which to look for the other edge: both parties' homes, so that the later to join finds the other
+    /// nearby. If neither can be reached, the call's hash picks a site.
     ///
-    /// A large world takes seconds to learn that a site is dark, so a party that had to leave home also
-    /// goes where both would turn.
+    /// A large network takes seconds to learn that a site is dark, so a party that had to leave home also tries the
+    /// fallback sites of both homes.
     fn meeting_places(&self, cx: &mut Context) -> Vec<SiteId> {
         let (directory, is_away) = (cx.view.directory.clone(), self.pass.is_away(cx));
         let paths = cx.view.signal_paths();

@@ -1,4 +1,4 @@
-//! What the legs at one edge share, and what each is handed when its turn comes.
+//! The state that all legs at one edge share, and the context that a leg is given when it runs.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -6,10 +6,10 @@ use routing::LocalReservations;
 use rustc_hash::FxHashMap;
 use wire::{Instant, Issuer, Leg, PublicKey, Rate, RelayId, Secret, Span, WallClock, mix};
 
-use super::allowance::Allowance;
+use super::policer::Allowance;
+use super::request_window::RequestWindow;
 use super::shortages::Shortages;
 use super::ticket::TicketSealer;
-use super::window::RequestWindow;
 use crate::Orders;
 use crate::ice_agent::WebRtc;
 use crate::links::Links;
@@ -25,7 +25,7 @@ pub(super) struct EdgeState {
     pub local_reservations: LocalReservations,
     pub load: EdgeLoad,
     pub shortages: Shortages,
-    /// The allowances of legs that have just left.
+    /// The token buckets of legs that have just left, kept until they have refilled.
     pub debts: FxHashMap<Leg, Allowance>,
     pub best_paths: Cached,
     pub seal: TicketSealer,
@@ -35,7 +35,7 @@ pub(super) struct EdgeState {
     dice: u64,
     pub is_draining: bool,
     pub window: RequestWindow,
-    /// When a new leg may next have an escort, if none had been saved up.
+    /// The rate limit on start-up copies: when the next leg may have them, if no burst were allowed.
     pub next_startup_copies: Instant,
     pub orders: VecDeque<Orders>,
 }
@@ -64,7 +64,7 @@ impl EdgeState {
     }
 }
 
-/// All that a leg may touch.
+/// All that a leg may read or change.
 pub(super) struct Context<'a> {
     pub now: Instant,
     pub view: &'a mut View,
@@ -99,7 +99,7 @@ impl<'a> Context<'a> {
         self.edge_state.dice
     }
 
-    /// Some time between half and one and a half times `span` from now, so that legs don't act in step.
+    /// A random time between half and one and a half times `span` from now, so that legs don't synchronise.
     pub fn in_about(&mut self, span: Span) -> Instant {
         self.now + span / 2 + Span(self.roll() % span.0)
     }
@@ -117,16 +117,17 @@ fn fleet_issuers(secrets: &[Secret]) -> Vec<PublicKey> {
 #[derive(Default)]
 pub(super) struct EdgeLoad {
     pub(super) reserved: Rate,
-    /// Of that, what is on its way to each sibling.
+    /// The part of `reserved` that is moving to each sibling.
     pub(super) leaving: BTreeMap<RelayId, Rate>,
-    /// Of that, what is not in use because video is held to the minimum.
+    /// The part of `reserved` that is unused because video is limited to the minimum.
     pub(super) withheld: Rate,
-    /// When a caller last came from each. It may be losing packets, which an idle trunk is slow to show.
+    /// When a caller last came from each sibling. That sibling may be losing packets, which an idle
+    /// trunk is slow to show.
     pub arrivals: BTreeMap<RelayId, Instant>,
 }
 
 impl EdgeLoad {
-    /// What will be left when those that were asked to move have done so.
+    /// What will be reserved once the callers that were told to move have gone.
     pub fn staying(&self) -> Rate {
         self.reserved - self.leaving.values().copied().sum()
     }

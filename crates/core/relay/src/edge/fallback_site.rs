@@ -1,8 +1,8 @@
-//! Where a caller should be while its site is dark.
+//! Choosing a fallback site: where a caller should attach while its home site is dark.
 //!
-//! A caller with no other relay at home turns to the site that is nearest on the map, knowing nothing of the links
-//! or of the other party. From there the call may be too slow. Its edge knows, and says so: at home while there is
-//! still time, and elsewhere for those who have had to choose without advice.
+//! A caller with no other relay at home turns to the nearest site on the map, knowing nothing of the links or of the
+//! other party. From there the call may be too slow. Its edge has the link state, so it advises a better site: in
+//! advance while the caller is at home, or afterwards if the caller had to choose without advice.
 
 use routing::{FallbackSite, Trip};
 use wire::access::Down;
@@ -11,20 +11,20 @@ use wire::{SiteId, Span};
 use super::{CallLeg, Context};
 use crate::view::View;
 
-/// Callers that flee together also replay what was lost, so they need the rest of the link for that.
+/// The share of a link that callers may fill when they fail over together. Their replays need the rest.
 const FITTING: f64 = 0.7;
 
-/// Time for a caller to dial the site that it was advised to, and to say so.
+/// The time between repeats of the advice: enough for a caller to dial that site, and to report it.
 const REPEAT: Span = Span::from_secs(1);
 
 impl CallLeg {
-    /// Whether this edge's callers would overfill the link to this one's standby, if they all fled over it.
+    /// Whether this edge's callers would overload the link to this leg's fallback site, if they all failed over to it.
     pub fn is_fallback_site_narrow(&self, cx: &Context) -> bool {
-        let room = |site| cx.view.directory.capacity(self.pass.homes[0], site).scaled(FITTING);
-        self.fallback_site(cx).is_some_and(|site| cx.edge_state.load.staying() > room(site))
+        let usable = |site| cx.view.directory.capacity(self.pass.homes[0], site).scaled(FITTING);
+        self.fallback_site(cx).is_some_and(|site| cx.edge_state.load.staying() > usable(site))
     }
 
-    /// The advice is repeated until the caller's edge and standby show that it was taken.
+    /// Advises the caller of a better fallback site, repeatedly until its edge and standby show that it has moved.
     pub fn advise_fallback_site(&mut self, cx: &mut Context) {
         let ([home, far_home], here) = (self.pass.homes, cx.view.me.site);
         let is_new = self.awaits_remote_access().is_some();

@@ -5,43 +5,43 @@ use serde::{Deserialize, Serialize};
 use wire::access::{AllowedVideo, Epoch, Refusal};
 use wire::{Leg, Location, Route, Span, VideoRate};
 
-/// Where one party is, and how its call stands.
+/// One party's location and call state, sent by its edge to the other party's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Hello {
     pub leg: Leg,
     pub location: Location,
     pub epoch: Epoch,
     pub stage: Stage,
-    /// What is reserved for the party or, until it is admitted, what it asks for.
+    /// The rate reserved for the party or, until it is admitted, the rate that it requests.
     pub video: VideoRate,
-    /// What the author knows to be reserved for the reader's party.
+    /// The rate that the sender knows to be reserved for the receiver's party.
     pub far_video: VideoRate,
-    /// The most of the reader's video that can reach the party, if there is such a limit.
+    /// The most video that the party can receive, if there is a limit.
     pub receivable: Option<AllowedVideo>,
     pub proposal: Option<Proposal>,
     pub verdict: Option<Verdict>,
     /// Changes with any of the above.
     pub(super) version: u32,
-    /// One way between the party and its edge.
+    /// The one-way latency between the party and its edge.
     pub access: Span,
-    /// The version that the author has of the reader's.
+    /// The latest version that the sender has received from the other edge: an acknowledgement.
     pub(super) heard: Option<u32>,
     pub(super) wants_answer: bool,
 }
 
-/// Where a leg stands, as its edge tells the other party's.
+/// A leg's admission state, as its edge reports it to the other party's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Stage {
     Waiting,
     /// Waiting, at an edge that can take no more calls.
-    Crowded,
-    /// On this route, at first.
+    EdgeFull,
+    /// Admitted, with the route that it started on.
     Admitted(Route),
     Refused(Refusal),
     HungUp,
 }
 
-/// A joint increase, as one edge tells the other.
+/// A request for a joint increase, sent from one edge to the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Proposal {
     pub(super) id: u32,

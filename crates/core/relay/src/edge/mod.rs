@@ -1,44 +1,44 @@
-//! The relay as callers see it. All that is kept for each call is kept here, at its two ends.
+//! The edge role: the relay as callers see it. All state per call is kept here, at the call's two ends.
 //!
-//! - `client`: a caller with a session; it is a standby's guest until it attaches
+//! - `client`, `pass`: a caller's session; this relay is its standby until it attaches
 //! - `call_leg`: an attached caller's leg, and its media
 //! - `edge_state`: what all legs share
-//! - `allowance`: what a leg may send
-//! - `contact`: keeping in touch with the other party's edge
-//! - `admission`: asking the site leaders for room
-//! - `window`: flow control for the requests of calls that are under way
+//! - `admission`, `shortages`: admitting or refusing a new call, and its first primary and backup
+//! - `failover`, `route_state`: switching to the backup path, choosing a new one, and moving back
+//! - `policer`: rate limits on what a leg may send
+//! - `contact`, `hello`: signalling with the other party's edge
+//! - `request_window`: flow control for the reservation requests of admitted calls
 //! - `rate`: raising and lowering a leg's video rate
 //! - `startup_copies`: copies of a new leg's media, on its backup
-//! - `balance`: sending callers to a sibling that has less load
-//! - `remote_access`: room for a caller whose own site is dark
+//! - `balance`: moving callers to a sibling that has less load
+//! - `remote_access`: bandwidth for a caller that is attached away from its home site
 //! - `fallback_site`: where a caller should go if its site goes dark
-//! - `steering`: leaving a bad path at once, and coming back slowly
 //! - `offloaded`: legs whose media is carried by other means
 //! - `webrtc`: legs of stock WebRTC clients
-//! - `witness`: telling a standby's callers that their edge has failed
-//! - `ticket`: what lets another edge carry on
+//! - `standby_watch`: telling callers that their edge has failed
+//! - `ticket`: proof of admission, with which another edge resumes a call
 
 mod admission;
-mod allowance;
 mod balance;
 mod call_leg;
 mod client;
 mod contact;
 mod edge_state;
+mod failover;
 mod fallback_site;
 mod hello;
 mod offloaded;
 mod pass;
+mod policer;
 mod rate;
 mod remote_access;
+mod request_window;
 mod route_state;
 mod shortages;
+mod standby_watch;
 mod startup_copies;
-mod steering;
 mod ticket;
 mod webrtc;
-mod window;
-mod witness;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
@@ -57,23 +57,23 @@ use crate::signal::Signal;
 use crate::switch::Port;
 use crate::{CallStatus, Ending, Notice, TICK};
 
-/// So many legs are attended to in one go, so that moving 40,000 calls does not hold up their media.
+/// The most legs that run in one batch, so that moving 40,000 calls does not delay their media.
 const BATCH: usize = 32;
 
-/// A caller whose token is void stays this long, to be told so and to ask another edge.
+/// How long a session with a void token is kept, so that its caller can be told and can try another edge.
 const VOID_STAY: Span = Span::from_secs(4);
 
 pub(crate) struct Edge {
-    /// By the slot of their trunk.
+    /// The sessions, indexed by the slot of their trunk.
     clients: Vec<Option<ClientSession>>,
     alarms: BinaryHeap<Reverse<(Instant, AccessId)>>,
-    /// Guests with void tokens, and when they must go. They unseat no earlier session, so they could pile up.
-    overstayers: VecDeque<(Instant, AccessId)>,
+    /// Sessions with void tokens, and when to close them. They replace no earlier session, so they could pile up.
+    void_sessions: VecDeque<(Instant, AccessId)>,
     edge_state: EdgeState,
     ticks: u64,
     /// When it last told its callers that it is lossy.
     reported: Instant,
-    /// The counts of reroutes and resumptions that have been made known.
+    /// The counts of reroutes and resumptions at the last notice.
     noticed: (u64, u64),
 }
 
@@ -82,7 +82,7 @@ impl Edge {
         Self {
             clients: Vec::new(),
             alarms: BinaryHeap::new(),
-            overstayers: VecDeque::new(),
+            void_sessions: VecDeque::new(),
             edge_state: EdgeState::new(now, WallClock::read(now, unix_time), fleet_secrets, dice),
             ticks: dice >> 8,
             reported: Instant::default(),
@@ -98,14 +98,14 @@ impl Edge {
         }
     }
 
-    /// A caller has shown its token.
+    /// Opens a session for a caller that has presented a token, if that is authentic and the relay is not draining.
     pub fn on_greeting(&mut self, now: Instant, parts: &mut Parts, id: AccessId, token: &[u8]) {
         let client = ClientSession::greet(parts, id, token, &self.edge_state.fleet_issuers);
         let Some(client) = client.filter(|_| !self.edge_state.is_draining) else {
             return parts.neighbours.endpoint.close(id);
         };
         if client.is_void(&Context::new(now, parts, &mut self.edge_state)) {
-            self.overstayers.push_back((now + VOID_STAY, id));
+            self.void_sessions.push_back((now + VOID_STAY, id));
         }
         parts.neighbours.endpoint.accept(now, id);
         self.register(now, parts, client);
@@ -125,7 +125,8 @@ impl Edge {
         }
     }
 
-    /// A caller has proved its address and keys, so frames may go to it. Any earlier session of its leg is over.
+    /// A caller has proved its address and keys, so packets may be sent to it. Any earlier session
+    /// of its leg is closed.
     pub fn on_proof(&mut self, now: Instant, parts: &mut Parts, id: AccessId) {
         let earlier = self.with(now, parts, id, |client, cx| client.open_port(cx)).flatten();
         if let Some(earlier) = earlier {
@@ -190,7 +191,7 @@ impl Edge {
         }
     }
 
-    /// Wakes the legs whose video must now fall to the minimum, for lack of processor time.
+    /// Wakes the legs whose video must now fall to the minimum, for lack of CPU time.
     pub fn on_overload(&mut self, now: Instant, sheds: impl Fn(CallId) -> bool) {
         self.wake(now, |call_leg| call_leg.has_full_video() && sheds(call_leg.pass.leg.call));
     }
@@ -222,7 +223,7 @@ impl Edge {
         self.alarms.peek().map_or(Instant::NEVER, |Reverse((at, _))| *at)
     }
 
-    /// Attends to some of the legs whose time has come.
+    /// Runs a batch of the legs whose timers have expired, or whose requests may now be sent.
     pub fn advance(&mut self, now: Instant, parts: &mut Parts) {
         for _ in 0..BATCH {
             let Some(id) = self.edge_state.window.poll_turn() else { break };
@@ -243,7 +244,7 @@ impl Edge {
     }
 
     pub fn tick(&mut self, now: Instant, parts: &mut Parts) {
-        // Each tick refreshes the claims at a different share of the sites, to spread the signals.
+        // Each tick refreshes the reservations at a different share of the sites, to spread the signals.
         let phases = routing::REFRESH.0 / TICK.0;
         self.ticks += 1;
         let phase = self.ticks % phases;
@@ -260,7 +261,7 @@ impl Edge {
         self.edge_state.window.follow(&parts.view.directory);
         self.edge_state.orders.shrink_to_fit();
         self.edge_state.debts.retain(|_, allowance| allowance.is_in_debt(now));
-        while let Some((_, id)) = self.overstayers.pop_front_if(|(until, _)| now >= *until) {
+        while let Some((_, id)) = self.void_sessions.pop_front_if(|(until, _)| now >= *until) {
             self.on_closed(now, parts, id, Ending::Vanished);
         }
         if parts.neighbours.is_struck_off(now) {
@@ -279,10 +280,10 @@ impl Edge {
         self.edge_state.is_draining = true;
     }
 
-    /// How many callers it is the edge of, and how many the standby.
+    /// The number of callers whose edge this relay is, and the number whose standby it is.
     pub fn population(&self) -> (u64, u64) {
-        let count = |hosted| {
-            self.clients.iter().flatten().filter(|client| client.call_leg.is_some() == hosted).count()
+        let count = |is_attached| {
+            self.clients.iter().flatten().filter(|client| client.call_leg.is_some() == is_attached).count()
         };
         (count(true) as u64, count(false) as u64)
     }
@@ -343,7 +344,7 @@ impl Edge {
         });
     }
 
-    /// Lets `act` at one guest, and sets the alarm that it leaves.
+    /// Runs `act` on one client session, and schedules its alarm if that has changed.
     fn with<T>(
         &mut self,
         now: Instant,

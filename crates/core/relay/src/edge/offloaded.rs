@@ -1,4 +1,4 @@
-//! The edge's side of [`crate::offload`]: guests that have no trunk.
+//! The edge's side of [`crate::offload`]: client sessions that have no trunk.
 
 use wire::{Instant, Leg};
 
@@ -41,7 +41,7 @@ impl Edge {
 }
 
 impl CallLeg {
-    /// What [`CallLeg::news`] is for a caller with a trunk.
+    /// Passes an offloaded leg's new status to the shell, as [`CallLeg::news`] does for a caller with a trunk.
     pub fn give_orders(&mut self, cx: &mut Context, tag: u32) {
         if !std::mem::take(&mut self.has_news) {
             return;

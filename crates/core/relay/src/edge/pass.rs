@@ -13,8 +13,8 @@ pub(super) struct Pass {
     pub homes: [SiteId; 2],
     pub(super) cell: Option<CellId>,
     pub(super) expires: u64,
-    /// Its credential should not name this relay. One token can be shown at every edge in the world, so
-    /// here it can't start a call or hold room, and a call that moves here travels as spare frames.
+    /// The caller's credential should not name this relay. One token can be shown at every edge in the world, so here
+    /// it can't start a call or reserve bandwidth, and a call that moves here is carried as best effort.
     pub is_stray: bool,
     /// The shell's tag, if the leg is offloaded.
     pub offloaded: Option<u32>,

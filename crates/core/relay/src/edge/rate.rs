@@ -3,7 +3,7 @@
 //! Lowering takes effect at once. An increase is admitted as a new call is, by the leader of each site on the
 //! route, and on another route if the present one is full. A refusal leaves the leg as it was.
 //!
-//! A *joint* increase is granted to both parties or to neither. As at admission, party A's edge asks for both
+//! A *joint* increase is granted to both parties or to neither. As at admission, party A's edge reserves both
 //! directions, and tells party B's the result.
 
 use routing::{Reservation, Stream, Trip};
@@ -23,7 +23,7 @@ pub(super) struct Rates {
     pub increase: Option<Increase>,
     /// What the other party has reserved.
     pub far: VideoRate,
-    /// The most of that which the party says it can receive, and what the other party's edge is told.
+    /// The most video that the party says it can receive, and the limit that is sent to the other party's edge.
     pub caller_receivable: Option<VideoRate>,
     pub receivable: Option<AllowedVideo>,
     /// Party A's last answer to a joint increase of party B's.
@@ -35,12 +35,12 @@ pub(super) struct Increase {
     id: u32,
     pub video: VideoRate,
     is_joint: bool,
-    /// When it is refused for lack of an answer. It is set once the leg is admitted.
+    /// When the increase times out and is refused. It is set once the leg is admitted.
     until: Option<Instant>,
 }
 
 impl CallLeg {
-    /// The video that the party may send now, and what holds it there.
+    /// The video rate that the party may send now, and what limits it.
     pub fn allowed_video(&self) -> AllowedVideo {
         let reserved = self.route_state.map_or(VideoRate::NONE, |route_state| route_state.video);
         let is_shed =
@@ -74,7 +74,7 @@ impl CallLeg {
         if self.rates.increase.is_none() && video == self.video() {
             return;
         }
-        self.asking.abandon(cx);
+        self.requests.abandon(cx);
         self.end_increase(cx);
         match self.route_state {
             Some(route_state) if video <= route_state.video => {
@@ -89,7 +89,7 @@ impl CallLeg {
         self.rates.increase.is_some()
     }
 
-    /// What is reserved for the leg or, until it is admitted, what it asks for.
+    /// The rate reserved for the leg or, until it is admitted, the rate that it requests.
     pub fn video(&self) -> VideoRate {
         let wanted = self.rates.increase.map(|increase| increase.video);
         self.route_state.map(|route_state| route_state.video).or(wanted).unwrap_or_default()
@@ -116,12 +116,12 @@ impl CallLeg {
             self.set_route_state(cx, Some(route_state.at(video)));
             self.end_increase(cx);
         } else if let Some(Verdict { route, .. }) = verdict {
-            self.asking.abandon(cx);
+            self.requests.abandon(cx);
             route.inspect(|route| self.take_granted(cx, Reservation { route: route.reversed(), video }));
             self.end_increase(cx);
         } else if cx.now >= until {
             self.refuse_increase(cx);
-        } else if self.asking.is_idle(cx) {
+        } else if self.requests.is_idle(cx) {
             match proposal {
                 Some(proposal) if self.pass.leg.party == Party::A => {
                     self.request_increase(cx, route_state, video, Some(proposal));
@@ -163,7 +163,7 @@ impl CallLeg {
 
     /// The present route, unless that is known to be full or has lost its backup. Otherwise a new call's route.
     fn route_for_increase(&self, cx: &Context, route_state: RouteState, video: VideoRate) -> Option<Route> {
-        let to = self.contact.peer.filter(|_| self.asking.denials() < MOST_ROUTES)?.location.edge.site;
+        let to = self.contact.peer.filter(|_| self.requests.denials() < MOST_ROUTES)?.location.edge.site;
         let (planner, is_full) = (cx.view.planner(), cx.edge_state.shortages.of(video));
         let Route { primary, backup } = route_state.route;
         let trip = Trip { admitted: false, ..self.trip_at(cx, to, video) };
@@ -177,7 +177,7 @@ impl CallLeg {
         planner.may_step(&primary, &route.primary).then_some(route)
     }
 
-    /// A leg that has lost its reservation must get that back before it may have more.
+    /// Whether the leg may grow to `video` at this edge. One that has lost its reservation must get that back first.
     fn can_carry(&self, cx: &Context, video: VideoRate) -> bool {
         self.route_state.is_some_and(|route_state| route_state.is_reserved && !route_state.is_video_shed)
             && !super::balance::is_full(cx, video)
@@ -194,14 +194,14 @@ impl CallLeg {
         if let Some(proposal) = self.far_proposal().filter(|_| is_joint && self.pass.leg.party == Party::A) {
             self.rates.verdict = Some(Verdict { id: proposal.id, route: None });
         }
-        self.asking.abandon(cx);
+        self.requests.abandon(cx);
         self.end_increase(cx);
     }
 
-    /// Both the caller and the other party's edge must hear how the rate stands now.
+    /// Ends the pending increase, and reports the present rate to the caller and to the other party's edge.
     fn end_increase(&mut self, cx: &Context) {
         (self.rates.increase, self.has_news) = (None, true);
-        self.asking.forgive();
+        self.requests.forgive();
         self.contact.changed(cx.now);
     }
 }

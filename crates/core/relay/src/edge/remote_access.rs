@@ -1,8 +1,8 @@
-//! Room for a caller that is attached away from its home site.
+//! Bandwidth reservation for a caller that is attached away from its home site.
 //!
-//! Its access leg then crosses the link between the two sites, where nothing was reserved for it. So it asks
-//! this site's leader for room on that link. Without it a new call is refused, and an admitted one
-//! keeps its audio but not its video, so that a dark site's callers don't drown each other.
+//! Its access leg then crosses the link between the two sites, where nothing was reserved for it. So the edge requests
+//! bandwidth on that link from this site's leader. Without it a new call is refused, and an admitted one keeps its
+//! audio but only minimum video, so that a dark site's callers don't congest the link.
 
 use routing::{Requester, Reservation, ReservationRequest, Stream};
 use trunk::{AccessId, Peer};
@@ -16,26 +16,27 @@ use super::{CallLeg, Context};
 use crate::Steering;
 use crate::signal::Signal;
 
-/// How soon it asks again, whether it was denied or not answered.
+/// How soon a request is repeated, whether it was denied or not answered.
 const REQUEST_AGAIN: Span = Span::from_secs(1);
 
-/// The ledger knows nothing of the caller's own direction, or of what a failure adds. So video is also given up,
-/// for the second span, when the round trip to the caller has grown by the first.
+/// Video is given up for `GIVEN_UP` when the queueing delay to the caller reaches `QUEUED`. The ledger alone is not
+/// enough, since it counts neither the direction from the caller nor the extra traffic of a failure.
 const QUEUED: Span = Span::from_millis(70);
 const GIVEN_UP: Span = Span::from_secs(3);
 
-/// How often that is looked for.
+/// How often the queueing delay is checked.
 const WATCH: Span = Span::from_millis(150);
 
-/// A new call, or video from afar or in a crowd, asks only after this long, by when those with a better claim have come and asked.
+/// How long low-priority requests wait, so that the others are granted first. They are those of new calls, of video
+/// from a distant site, and of callers that would together overload the link.
 const GIVING_WAY: Span = Span::from_millis(400);
 
-/// Always the same, so that each ask replaces the last, and a caller that keeps attaching piles up no grants.
+/// A fixed attempt number, so that each request replaces the last and repeated attaches pile up no grants.
 const ATTEMPT: u32 = u32::MAX;
 
 pub(super) struct RemoteAccess {
-    /// The link is asked for in one direction only, since the site leader of the other may be dead.
-    /// It stands for both, at the greater of their rates.
+    /// The request is for one direction of the link only, since the leader of the other site may be dead. It stands for
+    /// both directions, at the greater of their rates.
     request: ReservationRequest,
     tenure: Tenure,
     next_request: Instant,
@@ -45,7 +46,7 @@ pub(super) struct RemoteAccess {
 enum Tenure {
     Awaited,
     Granted,
-    /// It goes on sending audio and a trickle of video, and holds room for that whether or not there is any.
+    /// The leg goes on with audio and minimum video, and reserves bandwidth for that even if the link is full.
     Denied,
 }
 
@@ -87,7 +88,7 @@ impl RemoteAccess {
 }
 
 impl CallLeg {
-    /// Asks for room on the link home, if the leg needs it and it is time, or gives up room that is not there.
+    /// Requests bandwidth on the link to the home site when that is due, or gives up video if the link is congested.
     pub fn seek_remote_access(&mut self, cx: &mut Context) {
         self.resize_remote_access(cx);
         let Some(remote_access) = &mut self.remote_access else { return };
@@ -134,7 +135,7 @@ impl CallLeg {
             return;
         }
         if !is_granted && self.stage == Stage::Waiting {
-            return self.enter(cx, Stage::Crowded);
+            return self.enter(cx, Stage::EdgeFull);
         }
         self.reserve_remote_access(
             cx,
@@ -142,7 +143,7 @@ impl CallLeg {
         );
     }
 
-    /// When a new call that must have room on the link home, before anything else, will next ask for it.
+    /// The time of the next request, if this is a new call that still waits for bandwidth on the link to its home site.
     pub fn awaits_remote_access(&self) -> Option<Instant> {
         let remote_access = self.remote_access.as_ref().filter(|it| it.tenure == Tenure::Awaited)?;
         (self.stage == Stage::Waiting).then_some(remote_access.next_request)
@@ -152,7 +153,7 @@ impl CallLeg {
         self.remote_access.iter_mut().for_each(|remote_access| remote_access.next_request = until);
     }
 
-    /// When the way to the caller should next be looked at.
+    /// When the queueing delay to the caller should next be checked.
     pub fn remote_access_deadline(&self, now: Instant) -> Instant {
         let has_video = self
             .remote_access
@@ -161,7 +162,7 @@ impl CallLeg {
         if has_video { now + WATCH } else { Instant::NEVER }
     }
 
-    /// Whether the link to the caller has no room for its video.
+    /// Whether the link to the caller has no capacity for its video.
     pub fn is_remote_access_denied(&self) -> bool {
         self.remote_access.as_ref().is_some_and(|remote_access| remote_access.tenure == Tenure::Denied)
     }
@@ -171,7 +172,7 @@ impl CallLeg {
         self.remote_access = None;
     }
 
-    /// The one place where a tenure changes, so that the holdings and the port always match.
+    /// The one place where a tenure changes, so that the local reservations and the port always match it.
     fn reserve_remote_access(&mut self, cx: &mut Context, tenure: Tenure) {
         let Some(remote_access) = self.remote_access.as_mut().filter(|it| it.tenure != tenure) else {
             return;

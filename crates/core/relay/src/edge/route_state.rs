@@ -4,28 +4,28 @@ use routing::{Planner, Reservation, Trip};
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Path, Route, SiteId, Span, VideoRate};
 
-/// How long a leg stays put after its first displacement, its second, and later ones.
+/// The hold-down times after a leg's first failover, its second, and later ones.
 pub(super) const STAY: [Span; 3] = [Span::from_secs(2), Span::from_secs(25), Span::from_secs(60)];
 
-/// How a leg's media crosses the overlay. It travels in the ticket, but for what each edge works out afresh.
+/// A leg's paths and reserved rate. The ticket carries all but the skipped fields, which each edge works out afresh.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RouteState {
     pub route: Route,
     /// The video that is reserved on it.
     pub video: VideoRate,
-    /// It is false after a move that could not wait for a grant. Video is then carried as spare.
+    /// False after a move that could not wait for a grant. Video is then carried in the lower, protection class.
     pub is_reserved: bool,
     pub is_video_shed: bool,
     pub is_audio_doubled: bool,
     /// Little or nothing that it sends arrives in time.
     #[serde(skip)]
     pub is_late: bool,
-    /// If its caller has to leave home, its video waits until there is known to be room on the way.
+    /// If the caller has to leave its home site, its video waits for a grant on the link to the fallback site.
     #[serde(skip)]
     pub is_fallback_site_narrow: bool,
     /// What the primary cost when it was taken, and the backup likewise.
     pub(super) costs: (Span, Span),
-    /// The primary that a failure drove it from, until it returns or finds a better.
+    /// The primary from before a failover, kept until the leg returns to it or finds a better one.
     pub(super) home: Option<Path>,
     pub(super) displacements: u8,
     #[serde(skip)]
@@ -45,8 +45,9 @@ impl RouteState {
         self.route.primary.sites().last() == Some(&site)
     }
 
-    /// The broken path that is still worth a copy, since this one is late. It may only have grown slow, or be cut
-    /// the other way; and if it mends, it is heard a round trip before the news of that.
+    /// The broken original path, if the present one is late and so a copy is worth sending there.
+    /// That path may only have become slow, or be cut in the other direction; and if it recovers,
+    /// copies arrive an RTT before the news does.
     pub fn hedge(&self, planner: Planner) -> Option<Path> {
         let ends = |path: &Path| (path.sites().first().copied(), path.sites().last().copied());
         let home = self.home.filter(|&home| self.is_late && home != self.route.primary)?;

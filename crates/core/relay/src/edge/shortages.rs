@@ -4,11 +4,11 @@ use routing::{ReservationRequest, Resource, Role, Shortage};
 use rustc_hash::FxHashMap;
 use wire::{Instant, Path, Span, VideoRate};
 
-/// What a site leader said was full is not asked for again for this long.
+/// How long a resource is avoided after a site leader has reported it full.
 const SHORTAGE_LIFETIME: Span = Span::from_millis(700);
 
-/// What site leaders have lately said is full, and for what rate. One call's answer saves the others a round trip.
-/// Audio has entries of its own, so that its refusals and video's do not overwrite each other.
+/// A cache of the resources that site leaders have reported full, and at what rate. It saves other calls a round trip.
+/// Audio has its own entries, so that its refusals and video's do not overwrite each other.
 #[derive(Default)]
 pub(super) struct Shortages(FxHashMap<(Resource, bool, Option<Path>), (VideoRate, Instant)>);
 

@@ -1,23 +1,24 @@
-//! A call may be admitted into a failure that nobody has noticed yet: its primary may be filling, or losing packets,
-//! while the grants are on their way. No ledger can know that. So at first its media also takes the backup, as spare
-//! frames, and the receiver keeps whichever copy comes first.
+//! Start-up copies: a new call's media is also sent on its backup path, as best effort, for a short time.
+//!
+//! A call may be admitted into a failure that nobody has detected yet: its primary may be filling, or losing packets,
+//! while the grants are on their way. The receiver keeps whichever copy comes first.
 
 use wire::{Instant, Kind, Path, Span, VideoRate};
 
 use super::Context;
 use crate::Protection;
 
-/// As long as a thin trunk may need to notice, and the news to come back.
+/// How long copies are sent: time for a lightly loaded trunk to detect a failure, and for the edge to hear of it.
 const LASTS: Span = Span::from_millis(1_500);
 
-/// An edge begins one escort of audio in the first time, and one of video in the second, and may save up the third.
-/// That is enough for the calls that come and go among 700 callers, and too few to add to a surge.
+/// The rate limit: one leg with audio copies per `BETWEEN_AUDIO`, or with video per `BETWEEN_VIDEO`, and a burst of
+/// `SAVED`. That is enough for the calls that come and go among 700 callers, and too few to add to a surge.
 const BETWEEN_AUDIO: Span = Span::from_millis(125);
 const BETWEEN_VIDEO: Span = Span::from_millis(400);
 const SAVED: Span = Span::from_millis(800);
 
 /// Video is copied only where the relay and every link could carry this many streams.
-const ROOMY: u64 = 30;
+const LEAST_STREAMS: u64 = 30;
 
 /// Until when a leg's audio is copied, and whether its video is too.
 #[derive(Clone, Copy, Default)]
@@ -35,7 +36,7 @@ impl StartupCopies {
         }
         let links = backup.links().map(|(from, to)| view.directory.capacity(from, to));
         let has_video =
-            video.is_some() && links.chain([view.rate]).all(|rate| rate >= video.wire_rate() * ROOMY);
+            video.is_some() && links.chain([view.rate]).all(|rate| rate >= video.wire_rate() * LEAST_STREAMS);
         edge_state.next_startup_copies =
             edge_state.next_startup_copies.max(*now) + if has_video { BETWEEN_VIDEO } else { BETWEEN_AUDIO };
         Self { until: *now + LASTS, has_video }

@@ -17,16 +17,16 @@ pub(super) struct TicketContents {
     pub leg: Leg,
     pub route_state: RouteState,
     pub peer: Option<Hello>,
-    /// When, in seconds since 1970.
+    /// When the ticket was written, in seconds since 1970.
     pub written: u64,
-    /// Who wrote it.
+    /// The edge that wrote it.
     pub edge: Option<RelayId>,
-    /// As that edge found, which was the one to know.
+    /// As computed by that edge, which alone knew the load of its callers.
     pub is_fallback_site_narrow: bool,
 }
 
-/// A caller gets a new ticket every ten seconds, and its room is kept for thirty. The rest is for clocks
-/// that disagree. Without a limit, tickets could be hoarded while there is room and spent when there is none.
+/// How long a ticket is valid. A caller gets a new one every ten seconds, and its reservation is kept for thirty; the
+/// rest allows for clock skew. Without a limit, tickets could be collected now and used when the network is full.
 const FRESH_FOR_S: u64 = 300;
 
 impl TicketContents {
@@ -35,7 +35,7 @@ impl TicketContents {
     }
 }
 
-/// The first key seals and any of them opens, so that a fleet can change its secret gradually.
+/// Authenticates tickets with HMAC. The first key seals and any key opens, so that secrets can be rotated gradually.
 pub(super) struct TicketSealer(Vec<hmac::Key>);
 
 /// The length of an HMAC-SHA-256.

@@ -1,7 +1,7 @@
-//! What lets a new site leader admit calls before it has heard all claims again.
+//! Graceful restart: lets a new site leader admit calls before every reservation has been refreshed with it.
 //!
-//! A copy of the ledgers would lack the last moment's grants. But a site leader can say which of its ledgers are over
-//! half full, and say so at the moment that one becomes so. Its successor may then give out a quarter of any other.
+//! A copy of the ledgers would lack the latest grants. But a site leader can tell its siblings which ledgers are
+//! *tight* (over half full), at the moment that one becomes so. Its successor may then grant a quarter of any other.
 
 use std::collections::BTreeSet;
 
@@ -11,15 +11,15 @@ use wire::{Instant, Span};
 use crate::parts::Control;
 use crate::signal::{Local, Signal};
 
-/// A site leader's word holds for a successor that takes office within this long: the next word, and finding out.
+/// How long a leader's list is valid for a successor: time for the next list to be missed, and for the failover.
 const LIFETIME: Span = Span(REFRESH.0 * 5 / 2);
 
 #[derive(Default)]
 pub(super) struct GracefulRestart {
     heard: Option<(Instant, BTreeSet<Resource>)>,
-    /// How many ledgers this relay last called tight, and when it must speak again.
+    /// How many tight ledgers this relay last announced, and when the next announcement is due.
     said: usize,
-    next_word: Instant,
+    next_announcement: Instant,
 }
 
 impl GracefulRestart {
@@ -31,24 +31,24 @@ impl GracefulRestart {
         self.heard = None;
     }
 
-    /// The ledgers that may have been over half full for a site leader that took office `since`, if that is known.
+    /// The ledgers that may have been over half full for a site leader whose term began at `since`, if that is known.
     pub fn tight(&self, since: Instant) -> Option<&BTreeSet<Resource>> {
         self.heard.as_ref().filter(|(at, _)| since < *at + LIFETIME).map(|(_, tight)| tight)
     }
 
     /// Whether the siblings should be told again.
     pub fn is_due(&self, now: Instant) -> bool {
-        now >= self.next_word
+        now >= self.next_announcement
     }
 
-    /// Whether `tight`, which only grows between two words, has done so.
+    /// Whether `tight` has grown since the last announcement. It can't shrink between two of them.
     pub fn is_news(&self, tight: &BTreeSet<Resource>) -> bool {
         tight.len() > self.said
     }
 
-    /// Tells the site's other relays.
+    /// Announces the `tight` ledgers to the site's other relays.
     pub fn leave(&mut self, now: Instant, cx: &mut Control, tight: &BTreeSet<Resource>) {
-        (self.said, self.next_word) = (tight.len(), now + REFRESH);
+        (self.said, self.next_announcement) = (tight.len(), now + REFRESH);
         for &sibling in &cx.neighbours.siblings {
             cx.out.tell(sibling, Signal::Local(Local::Tight(tight.clone())));
         }

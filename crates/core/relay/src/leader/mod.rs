@@ -1,8 +1,8 @@
-//! The one relay in each site that speaks for it: it publishes the site's link state, and keeps the
-//! ledgers of the site's relays and of its links out.
+//! The site leader role: one relay in each site publishes its link-state advertisement (LSA), and grants or denies
+//! reservations on the site's relays and outgoing links.
 //!
-//! Nobody is elected. The site leader is the heaviest relay that answers, and all that it knows is soft
-//! state that a successor hears again. No call's media, and no repair, ever waits for it.
+//! There is no election. The leader is the first live relay by rendezvous hashing, and all that it knows is soft state
+//! that is refreshed with its successor. No call's media, and no repair, ever waits for it.
 
 mod graceful_restart;
 mod priority;
@@ -26,24 +26,24 @@ use crate::signal::{Local, Signal};
 use crate::view::View;
 use crate::{Ledger, Notice, Steering};
 
-/// Until every edge has had two chances to repeat its claims, a new site leader grants only by its [`GracefulRestart`].
+/// The resync time, in which every edge can refresh twice. Until then a new leader grants only by [`GracefulRestart`].
 const RESYNC: Span = Span(REFRESH.0 * 11 / 5);
 
-/// It publishes nothing for this long, so that a moment's false suspicion makes no second voice.
+/// A new leader publishes nothing for this long, so that a brief false suspicion does not give the site two authors.
 const HESITATION: Span = Span::from_millis(300);
 
-/// Sequence numbers are at least this far apart, however fast links change.
+/// The least time between LSAs, however fast links change.
 const LEAST_GAP: Span = Span::from_millis(20);
 
-/// Every site leader checks the signature of every sequence number. So after a few in a row, each costs a site this
-/// long for each site that hears it, and no storm can send a site leader over 500 a second.
+/// LSA throttling. After a short burst, LSAs are this far apart for each site in the network. Every leader checks the
+/// signature of every LSA, and this limits it to 500 a second in any storm.
 const BUSY_GAP_PER_SITE: Span = Span::from_millis(2);
 const LSAS_IN_A_BURST: u64 = 4;
 
-/// News is sent again this soon, in case the failure that it tells of swallowed it.
+/// A changed LSA is sent again this soon, in case it was lost in the failure that it reports.
 const ECHO: Span = Span::from_millis(300);
 
-/// Without news, a site publishes each second, or less often in a large world: at this cost for each site.
+/// The time between LSAs when nothing changes: a second, or `QUIET_GAP_PER_SITE` for each site if that is longer.
 const QUIET_GAP: Span = Span::from_secs(1);
 const QUIET_GAP_PER_SITE: Span = Span::from_millis(25);
 
@@ -58,13 +58,13 @@ struct Term {
     survey: Survey,
     reservation_table: ReservationTable,
     priority: Priority,
-    /// The highest sequence number of this site's row that another site is known to hold.
+    /// The highest sequence number of this site's LSA that another site is known to hold.
     known_seq: u64,
-    /// No sequence number is published before this.
+    /// No LSA is published before this time.
     paced_until: Instant,
-    /// Until then it keeps its sequence numbers to itself.
+    /// No LSA is published before this time either, since this relay was lately cut off.
     mute_until: Instant,
-    /// When those that were published will have been paid for.
+    /// When the token bucket that throttles LSAs will be full again.
     paid_by: Instant,
     next_lsa: Instant,
     has_news: bool,
@@ -85,7 +85,7 @@ impl Leader {
         self.term.as_ref().is_some_and(|term| now < term.since + RESYNC)
     }
 
-    /// Takes office or leaves it, as the health of this site's other relays dictates.
+    /// Starts or ends a term as leader, according to the health of this site's other relays.
     pub fn review(&mut self, now: Instant, cx: &mut Control) {
         let leading = cx.neighbours.leader(now) == cx.view.me;
         if leading != self.is_leading() {
@@ -95,7 +95,7 @@ impl Leader {
         }
     }
 
-    /// This relay was paused or cut off, so another may have granted room meanwhile.
+    /// Starts a new term after this relay was paused or cut off, since another may have granted reservations meanwhile.
     pub fn start_over(&mut self, now: Instant, cx: &Control) {
         if let Some(term) = &mut self.term {
             *term = Term::new(now, cx);
@@ -108,7 +108,7 @@ impl Leader {
         self.graceful_restart.hear(now, tight);
     }
 
-    /// Says the same to whoever may be next, if it knows.
+    /// Tells the siblings which ledgers are tight, if this relay is leading and has finished its resync.
     fn hand_over(&mut self, now: Instant, cx: &mut Control) {
         if !self.is_resync(now)
             && let Some(term) = &mut self.term
@@ -128,7 +128,8 @@ impl Leader {
         term.survey(now, cx);
     }
 
-    /// Whether `lsa` is a sibling's idea of this site's links, which this site leader knows better. It is outbid.
+    /// Whether to ignore `lsa` because it is of this site, whose links this leader knows better. If so, its own next
+    /// LSA gets a higher sequence number.
     pub fn overrules(&mut self, now: Instant, cx: &Control, lsa: &Lsa) -> bool {
         let knows_better =
             lsa.site == cx.view.me.site && self.term.as_ref().is_some_and(|it| it.has_published);
@@ -139,14 +140,14 @@ impl Leader {
     }
 
     pub fn on_outdated(&mut self, now: Instant, seq: u64) {
-        // No honest sequence number gets near the top of the range, and one that did could never be outbid.
+        // No honest sequence number gets near the top of the range, and one that did could never be superseded.
         if let Some(term) = self.term.as_mut().filter(|term| (term.known_seq..1 << 48).contains(&seq)) {
             term.known_seq = seq;
             term.hurry(now);
         }
     }
 
-    /// An ask that can't be answered yet is ignored; the edge asks again.
+    /// Grants or denies a reservation request. One that can't be answered yet is ignored, and the edge sends it again.
     pub fn on_request(&mut self, now: Instant, cx: &mut Control, edge: RelayId, request: ReservationRequest) {
         let (is_resync, site) = (self.is_resync(now), cx.view.me.site);
         let Some(Term { since, reservation_table, priority, .. }) = &mut self.term else { return };
@@ -199,7 +200,7 @@ impl Leader {
             self.hand_over(now, cx);
         }
         let Some(term) = &mut self.term else { return };
-        // Its trunks will come back one by one, and it must not speak of the rest meanwhile.
+        // After isolation its trunks come back one by one, and it must not advertise the rest as down meanwhile.
         if cx.neighbours.is_alone() {
             term.mute_until = now + HESITATION;
         }
@@ -221,7 +222,7 @@ impl Leader {
         self.term.as_ref().map_or(Instant::NEVER, |term| term.next_lsa.min(term.survey.deadline()))
     }
 
-    /// Sends this site's row to every other site leader, if a sequence number is due.
+    /// Sends this site's LSA to every other site leader, if one is due.
     pub fn publish(&mut self, now: Instant, cx: &mut Control, sharing: &mut Sharing) {
         if let Some(term) = self.term.as_mut().filter(|term| now >= term.survey.deadline()) {
             term.survey(now, cx);
@@ -250,8 +251,8 @@ impl Leader {
                 _ => {}
             }
         }
-        // If the fault is this relay's own, its siblings have another site leader, who knows better. The row is not even
-        // kept, since a sibling's next digest would fetch it.
+        // If the fault is this relay's own, its siblings have another site leader, which knows better. The LSA is not
+        // even stored, since a sibling's next digest would fetch it.
         if now < term.mute_until || cx.neighbours.is_alone() {
             term.next_lsa = term.mute_until.max(term.paced_until);
             return;
@@ -308,7 +309,8 @@ impl Term {
         let tier = |relay| cx.neighbours.tier(now, relay);
         let may_be_sick = !cx.neighbours.siblings.iter().any(|&sibling| tier(sibling).is_sound());
         let credit = |gateway, seen: LinkMetrics| match tier(gateway) {
-            // It also misses their answers for a moment, which must not leave its own readings as the only ones.
+            // It also misses their acknowledgements for a moment, which must not leave its own
+            // readings as the only ones.
             Tier::Silent if may_be_sick && now < cx.neighbours.given_up_at(gateway) => Some(1),
             Tier::Silent | Tier::Down => None,
             _ if gateway == cx.view.me && may_be_sick && seen.is_lossy() => Some(2),
@@ -325,7 +327,7 @@ impl Term {
     }
 }
 
-/// A survey that carries on from the site's last published row.
+/// A survey that continues from the site's last published LSA.
 fn last_survey(now: Instant, cx: &Control) -> Survey {
     Survey::resume(now, cx.view.table.lsas().get(cx.view.me.site.index()).unwrap_or(&Lsa::default()))
 }

@@ -1,7 +1,8 @@
-//! Set-up priorities, as in RSVP-TE (RFC 3209): stranded calls first, then those that would like to move, then new ones.
+//! Set-up priorities, as in RSVP-TE (RFC 3209): stranded calls first, then those that would like to move,
+//! then new ones.
 //!
-//! A failure leaves some admitted calls without a reservation, and their requests trickle in over a second or so.
-//! Nothing is pre-empted, so new calls are held back meanwhile from what the stranded ones may need.
+//! A failure leaves some admitted calls *stranded*, without a reservation, and their requests arrive over a second or
+//! so. Nothing is pre-empted, so new calls are held back meanwhile from what the stranded ones may need.
 
 use std::collections::BTreeMap;
 
@@ -10,27 +11,27 @@ use wire::{Instant, Span};
 
 use crate::parts::Control;
 
-/// Stranded calls have all asked within this long of the news, or of each other.
+/// How long new calls are held back. Stranded calls all send requests within this long of the news, or of each other.
 const HOLD_DOWN: Span = Span::from_millis(1_200);
 
-/// A stranded call that was denied asks again within this long.
+/// How long a resource is kept for a stranded call that was denied it. The call tries again within this time.
 const WAITING_LIST: Span = Span::from_millis(2_500);
 
-/// What a request is told.
+/// The answer to a request: granted now, left until later, or denied.
 pub(super) enum Turn {
     Now,
-    /// Nothing, so that it asks again.
+    /// No answer is sent, so that the edge tries again.
     Later,
     Never(Vec<Shortage>),
 }
 
 #[derive(Default)]
 pub(super) struct Priority {
-    /// Until then, new calls wait for whatever is over half reserved.
+    /// Until this time, new calls wait for any resource that is over half reserved.
     hold_down_until: Instant,
     /// Links that have just failed or healed. Gateways still send round them, where a new call has no reservation.
     unsettled: BTreeMap<Resource, Instant>,
-    /// What stranded calls were denied.
+    /// The resources that stranded calls were denied, and until when they are kept for them.
     wanted: BTreeMap<Resource, Instant>,
 }
 
@@ -41,7 +42,7 @@ impl Priority {
         self.unsettled.insert(link, now + HOLD_DOWN);
     }
 
-    /// Says whether the reservation table's answer to `request` stands: that these resources are `short`, or none.
+    /// Decides the answer to `request`, given the resources that the reservation table found `short`, if any.
     pub fn review(
         &mut self,
         now: Instant,
@@ -61,7 +62,7 @@ impl Priority {
         if short.is_empty() { Turn::Now } else { Turn::Never(short) }
     }
 
-    /// For a request that fits, but could do without.
+    /// Decides the answer to a request that fits, but is not that of a stranded call.
     fn turn_of(
         &self,
         now: Instant,

@@ -1,8 +1,8 @@
-//! How link state reaches every relay.
+//! Link-state distribution: how LSAs reach every relay.
 //!
-//! Between sites there is no flood: each site leader sends its signed row straight to every other, over
-//! the overlay, which takes it round cut links. Inside a site the leader passes on only what changed,
-//! bundled and paced, and a digest each second mends whatever was missed, in either direction.
+//! There is no flooding between sites: each site leader sends its signed LSA straight to every other, over the overlay,
+//! which routes it round failed links. Inside a site the leader passes on only the changes (deltas), bundled and paced.
+//! A digest of sequence numbers each second repairs whatever was missed, in either direction.
 
 use routing::{Delta, Lsa};
 use wire::{Instant, RelayId, Span};
@@ -10,17 +10,17 @@ use wire::{Instant, RelayId, Span};
 use crate::parts::Control;
 use crate::signal::{Local, Signal};
 
-/// Changes that can move a call wait at most this long for company. It caps a burst of news at 25
+/// The longest that a change which can move a call waits to be bundled. It caps a burst at 25
 /// bundles a second to each relay.
 const URGENT_PACE: Span = Span::from_millis(40);
 
-/// Changes of load, small changes of delay, and bare sequence number numbers, wait this long.
+/// How long other changes wait: load, small changes of delay, and a new sequence number alone.
 const LAZY_PACE: Span = Span::from_millis(500);
 
-/// A relay that missed the last change before a calm is no longer behind than site leaders are between sequence numbers.
+/// The time between digests. A relay that missed the last delta is then out of date for no longer than one LSA refresh.
 const DIGEST_EVERY: Span = Span::from_secs(1);
 
-/// A relay that is catching up gets this many rows for a digest, and sends another this soon.
+/// A relay that is catching up gets this many LSAs for a digest, and sends another digest within `CATCH_UP`.
 const LSAS_PER_DIGEST: usize = 24;
 const CATCH_UP: Span = Span::from_millis(100);
 
@@ -37,7 +37,7 @@ pub(crate) struct Sharing {
 }
 
 impl Sharing {
-    /// Another site's leader has sent its row. Only that site can sign it.
+    /// Handles an LSA from another site's leader. It must be signed by a relay of that site.
     pub fn on_lsa_seq(
         &mut self,
         now: Instant,
@@ -60,7 +60,7 @@ impl Sharing {
         }
     }
 
-    /// Takes a row, and queues what it changed for the rest of the site.
+    /// Stores an LSA, and queues its delta for the rest of the site.
     pub fn learn(&mut self, now: Instant, cx: &mut Control, lsa: &Lsa) {
         let is_urgent = cx.view.table.is_urgent(lsa);
         let Some(delta) = cx.view.table.insert(lsa) else { return };
@@ -128,11 +128,12 @@ impl Sharing {
         }
         self.last_bundle = now;
         let size = |delta: &Delta| 20 + 5 * delta.links.len();
-        // A delta too large for a bundle is a site's first row. The digests fetch it whole.
+        // A delta too large for a bundle is a site's first LSA. The digests fetch it whole.
         let mut unsent = self.unsent.drain(..).filter(|delta| size(delta) <= BUNDLE_BYTES).peekable();
         while unsent.peek().is_some() {
-            let mut room = BUNDLE_BYTES;
-            let mut fits = |delta: &Delta| room.checked_sub(size(delta)).map(|left| room = left).is_some();
+            let mut bytes_left = BUNDLE_BYTES;
+            let mut fits =
+                |delta: &Delta| bytes_left.checked_sub(size(delta)).map(|left| bytes_left = left).is_some();
             let bundle: Vec<_> = std::iter::from_fn(|| unsent.next_if(&mut fits)).collect();
             for &sibling in &cx.neighbours.siblings {
                 cx.out.tell(sibling, Signal::Local(Local::Deltas(bundle.clone())));

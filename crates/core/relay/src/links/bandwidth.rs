@@ -1,4 +1,4 @@
-//! One gateway's view of how much its link can carry, and of what follows from that.
+//! Congestion control for one link, at one of its gateways: its available bandwidth, shaper rate and load shedding.
 //!
 //! The [`Estimator`] gives one rate for the whole link. That sets this gateway's [share](super::shares) in the
 //! scheduler, the calls that must leave ([`Shedding`]), and what the site's leader may admit. A link's gateways
@@ -11,20 +11,21 @@ use wire::{Instant, Rate, RelayId, Span, TrafficClass};
 use super::Report;
 use super::shares::{self, Declared};
 
-/// The gateways together send at this share of the link's rate, so that its queue drains if they are a little out.
+/// The share of the link's rate at which its gateways together send, so that its queue drains despite small errors.
 const FILL: f64 = 0.99;
 
-/// A gateway asks for a larger share when its packets wait this long.
+/// A gateway requests a larger share when its queueing delay exceeds this.
 const SHORT: Span = Span::from_millis(5);
 
 /// Reports are at least this far apart for each sibling, so that a wide link costs a gateway no more than a narrow one.
 const REPORT_SPACING: Span = Span::from_millis(5);
 
-/// While a link is limited and nothing changes, they are this far apart. One that is older than the second span is stale.
+/// The time between reports while a link is limited and nothing changes, and the age at which a report is stale.
 const REPORT_INTERVAL: Span = Span::from_millis(100);
 const REPORT_LIFETIME: Span = Span::from_millis(500);
 
-/// A limit is forgotten once the link has carried so many times what its calls need, and room for a few more.
+/// A limit is lifted once the link has carried `HEADROOM` times what its calls need, and at least
+/// `LEAST_HEADROOM` more.
 const HEADROOM: f64 = 1.15;
 const LEAST_HEADROOM: Rate = Rate::from_kbps(2_000);
 
@@ -49,9 +50,9 @@ pub(crate) struct Situation<'a> {
 pub(crate) struct Decision {
     /// The scheduler's rate for the link.
     pub rate: Rate,
-    /// Whether to pad up to it.
+    /// Whether to probe for bandwidth by padding up to that rate.
     pub probes: bool,
-    /// For the siblings.
+    /// A report to send to the siblings.
     pub report: Option<Report>,
     /// What the link has not acknowledged should be sent round it.
     pub has_overflowed: bool,
@@ -63,16 +64,16 @@ pub(crate) struct Bandwidth {
     declared: Declared,
     heard: Vec<(RelayId, Instant, Report)>,
     reported: Instant,
-    /// The estimate has changed, and a sibling has asked, since then.
+    /// Since the last report: whether the estimate has changed, and whether a sibling has requested a report.
     has_news: bool,
     is_asked: bool,
     /// Admitted audio and video, by band of hash buckets.
     offered: [[Meter<250>; BANDS]; 2],
     stuck: Meter<250>,
     shedding: Shedding,
-    /// Calls under this threshold are sent round the link by this gateway, without waiting for their edges.
+    /// Calls whose hash bucket is below this are sent round the link by this gateway, without waiting for their edges.
     diverted: u8,
-    /// At the last review.
+    /// The link's available bandwidth at the last review.
     available: Rate,
     /// While the link is limited, there is no need to probe for more than this.
     enough: Rate,
@@ -129,7 +130,8 @@ impl Bandwidth {
         self.has_news || (self.estimator.is_suspicious() && !was_suspicious)
     }
 
-    /// A relay at either end may be losing packets, so a cut for loss that is still being tested is undone.
+    /// Undoes a rate cut for loss that is not yet confirmed, because a relay at either end may be
+    /// the cause of the loss.
     pub fn excuse_loss(&mut self, now: Instant) {
         let before = self.estimator.share(now);
         self.estimator.excuse_loss(now, 0.0);
@@ -183,12 +185,12 @@ impl Bandwidth {
         self.available
     }
 
-    /// What offloaded media sends in this gateway's name.
+    /// The rate of the offloaded media that counts as this gateway's.
     pub fn offloaded(&self) -> Rate {
         self.offload.as_ref().map_or(Rate::ZERO, |offload| offload.sent)
     }
 
-    /// The threshold to publish.
+    /// The shedding threshold to advertise in the link state.
     pub fn shed_percent(&self) -> u8 {
         self.shedding.percent()
     }
@@ -287,10 +289,10 @@ fn fresh(heard: &[(RelayId, Instant, Report)], now: Instant) -> impl Iterator<It
     heard.iter().filter(move |(_, at, _)| now < *at + REPORT_LIFETIME).map(|(.., report)| report)
 }
 
-/// The offloaded media on one link, in one gateway's name. It counts in the link's load like any other.
+/// The offloaded media on one link that counts as one gateway's. It adds to the link's load like any other.
 #[derive(Clone, Copy, Debug)]
 pub struct Offload {
-    /// What wants to cross, including what is then sent round.
+    /// The offered load, including what is then sent round the link.
     pub offered: routing::Offered,
     /// What is sent.
     pub sent: Rate,

@@ -17,11 +17,11 @@ pub(crate) struct Link {
     pub near: Gateways,
     pub far: Gateways,
     pub capacity: Rate,
-    /// What each far gateway can give out, if they are their whole site.
-    pub(super) far_room: Rate,
+    /// The bandwidth that each far gateway can reserve, if all relays of the far site are gateways.
+    pub(super) far_capacity: Rate,
     /// Whether this relay is one of its gateways.
     pub is_served: bool,
-    /// From when it is first used. Most links of a large world never carry a call.
+    /// Created on first use, since most links of a large network never carry a call.
     pub bandwidth: Option<Box<Bandwidth>>,
     pub(super) choice: Choice,
     pub(super) doubted_since: Option<Instant>,
@@ -36,7 +36,7 @@ impl Link {
             self.far = Gateways::of(directory, far, me.site).facing(rank.unwrap_or(0));
             self.capacity = directory.capacity(me.site, far);
             if self.far.whole_site {
-                self.far_room = SiteBandwidthModel::of(directory, far).each;
+                self.far_capacity = SiteBandwidthModel::of(directory, far).each;
             }
             self.is_served = rank.is_some() && !self.far.ranked.is_empty();
             self.bandwidth.take_if(|_| !self.is_served);
@@ -76,21 +76,21 @@ pub(super) fn trunks(far: &Gateways, neighbours: &Neighbours) -> impl Iterator<I
     far.ranked.iter().filter_map(|&far| neighbours.quality(far))
 }
 
-/// The gateways in use, so that a packet needs no look at any trunk.
+/// The gateways in use, cached so that forwarding a packet reads no trunk's state.
 #[derive(Default)]
 pub(super) struct Choice {
     pub(super) until: Instant,
     pub near: Vec<RelayId>,
     pub(super) far: Vec<RelayId>,
-    /// Far gateways that are fit to be sent what is addressed to them.
+    /// Far gateways that are healthy enough to be sent the packets addressed to them.
     pub(super) sound: Vec<RelayId>,
     pub far_tier: Tier,
-    /// The hop is long, and the far gateways have room for the strands that they must pass to each other.
+    /// The hop is long, and the far gateways have the capacity to pass braided packets on to each other.
     pub(super) is_braided: bool,
     pub(super) round_robin: RoundRobin,
-    /// When the last far gateway was, or will be, given up.
+    /// When the last far gateway was, or will be, declared dead.
     pub cut_at: Option<Instant>,
-    /// The other gateways at this end, but for those that have been given up.
+    /// The other gateways at this end, except those that have been declared dead.
     pub siblings: Vec<RelayId>,
     /// This relay's place among the near gateways, if each of them keeps to one far gateway.
     pub(super) partner: Option<usize>,

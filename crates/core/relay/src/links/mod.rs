@@ -1,18 +1,18 @@
 //! The links out of this site, as one relay sees them.
 //!
-//! - `link`: one of them
-//! - `choice`, `round_robin`: which gateways to use at each end
-//! - `trust`: whether it has failed, or only stalled
-//! - `bandwidth`: how much it can carry, and which calls must leave it
-//! - `shares`: how its gateways divide that
+//! - `link`: the state of one link
+//! - `gateway_choice`, `round_robin`: which gateways to use at each end, avoiding dead ones
+//! - `liveness`: whether a silent gateway means that the link has failed
+//! - `bandwidth`: how much a link can carry, and which calls must leave it
+//! - `shares`, `report`: how its gateways divide that bandwidth
 
 mod bandwidth;
-mod choice;
+mod gateway_choice;
 mod link;
+mod liveness;
 mod report;
 mod round_robin;
 mod shares;
-mod trust;
 
 use std::ops::{Index, IndexMut};
 
@@ -23,8 +23,8 @@ pub(crate) use self::bandwidth::Bandwidth;
 pub use self::bandwidth::Offload;
 use self::bandwidth::Situation;
 pub(crate) use self::link::{DETOURS, Link};
+pub(crate) use self::liveness::Trust;
 pub(crate) use self::report::Report;
-pub(crate) use self::trust::Trust;
 use crate::neighbours::Neighbours;
 use crate::outputs::Outputs;
 use crate::signal::{Local, Signal};
@@ -39,10 +39,10 @@ pub(crate) const USABLE_AGE: Span = Span::from_millis(285);
 #[derive(Default)]
 pub(crate) struct Links {
     by_site: Vec<Link>,
-    /// Those that need more than the relay's tick, and when.
+    /// The links that are limited, and so need reviews more often than the relay's tick; and when the next is due.
     limited: Vec<SiteId>,
     next_review: Instant,
-    /// Those whose threshold has changed since the gateway last reported.
+    /// The links whose shedding threshold has changed since the gateway last reported.
     pub changed: Vec<SiteId>,
 }
 
@@ -67,7 +67,7 @@ impl Links {
         (0..=u8::MAX).map(SiteId).zip(&self.by_site)
     }
 
-    /// The far gateway `relay` has been silent for longer than its false alarms last.
+    /// Suspects the link to the far gateway `relay`, which has been silent for longer than its false alarms last.
     pub fn doubt(
         &mut self,
         now: Instant,
@@ -79,8 +79,9 @@ impl Links {
         let far = relay.site;
         let Some(link) = self.get_mut(far).filter(|link| link.is_served) else { return };
         link.doubt(now, relay, neighbours);
-        // With no quick way round the link, only the ingress edges can mend its failure. They hear of that once every
-        // gateway has tried it, so the others begin now, and not a round trip later when the site leader asks.
+        // With no quick detour, only the ingress edges can repair the link's failure. They hear of
+        // it once every gateway has probed the link, so the others begin now, and not an RTT later
+        // when the site leader tells them to.
         if !link.is_cut() && !link.siblings().is_empty() && !self.has_way_round(view, far) {
             self[far]
                 .siblings()
@@ -89,7 +90,7 @@ impl Links {
         }
     }
 
-    /// Chooses gateways afresh, since `relay` has become more fit or less.
+    /// Chooses gateways again, since the health of `relay` has changed.
     pub fn reconsider(&mut self, now: Instant, relay: RelayId, me: RelayId, neighbours: &Neighbours) {
         if relay.site == me.site {
             self.by_site.iter_mut().for_each(Link::reconsider);
@@ -115,7 +116,7 @@ impl Links {
         self.way_round(view, far, far, 0).is_some_and(|path| view.table.delay(&path) < USABLE_AGE / 2)
     }
 
-    /// The trunk to a far `gateway` has been told how its datagrams fared. Says whether the link needs a review now.
+    /// Handles delivery feedback from the trunk to a far `gateway`. Returns whether the link needs a review now.
     pub fn on_feedback(
         &mut self,
         now: Instant,
@@ -146,12 +147,13 @@ impl Links {
         self.limited.iter().copied().chain(waiting).collect()
     }
 
-    /// When any is next due, beyond the scheduler's own deadline.
+    /// When the next review is due, apart from the scheduler's own deadline.
     pub fn deadline(&self) -> Instant {
         if self.limited.is_empty() { Instant::NEVER } else { self.next_review }
     }
 
-    /// Brings the scheduler's rate for a link up to date. Says whether what it has not acknowledged should be sent round it.
+    /// Updates the scheduler's rate for a link. Returns whether its unacknowledged packets should
+    /// be replayed on a detour.
     pub fn review(
         &mut self,
         now: Instant,

@@ -7,7 +7,7 @@ use wire::Rate;
 
 use super::shares::Needs;
 
-/// What a gateway tells the others of its link.
+/// What a gateway tells the link's other gateways at its site.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub(super) needs: Needs,

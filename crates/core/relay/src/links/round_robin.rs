@@ -4,7 +4,7 @@ use wire::{Instant, Rate, RelayId};
 
 use crate::neighbours::Neighbours;
 
-/// Each gateway, its weight, and the bytes that it has been dealt. It is empty unless one of them is busy.
+/// Each gateway, its weight, and the bytes assigned to it. It is empty unless one of them is busy.
 #[derive(Default)]
 pub(super) struct RoundRobin(Vec<(RelayId, f32, f32)>);
 
@@ -18,16 +18,16 @@ impl RoundRobin {
         }
     }
 
-    pub fn is_dealing(&self) -> bool {
+    pub fn is_active(&self) -> bool {
         !self.0.is_empty()
     }
 
     /// The gateway whose turn it is, `except` one.
-    pub fn deal(&mut self, bytes: usize, except: Option<RelayId>) -> Option<RelayId> {
-        let fill = |&(_, weight, dealt): &(RelayId, f32, f32)| (dealt + bytes as f32) / weight;
+    pub fn pick(&mut self, bytes: usize, except: Option<RelayId>) -> Option<RelayId> {
+        let fill = |&(_, weight, assigned): &(RelayId, f32, f32)| (assigned + bytes as f32) / weight;
         let others = self.0.iter_mut().filter(|(relay, ..)| Some(*relay) != except);
-        let (relay, _, dealt) = others.min_by(|a, b| fill(a).total_cmp(&fill(b)))?;
-        *dealt += bytes as f32;
+        let (relay, _, assigned) = others.min_by(|a, b| fill(a).total_cmp(&fill(b)))?;
+        *assigned += bytes as f32;
         Some(*relay)
     }
 }

@@ -1,8 +1,8 @@
 //! How a link's gateways divide its rate.
 //!
-//! Their loads are uneven: in a small site each carries its own callers. So a gateway that is short says what each
-//! traffic class needs, the others answer with their own needs, and each works out the same division, with the
-//! scheduler's priorities. While none is short, nothing is said.
+//! Their loads are uneven: in a small site each carries its own callers. So a gateway that lacks bandwidth reports what
+//! each traffic class needs, the others answer with their own needs, and each computes the same division, with the
+//! scheduler's priorities. While none lacks bandwidth, no reports are needed.
 
 use wire::{Instant, Rate, TrafficClass};
 

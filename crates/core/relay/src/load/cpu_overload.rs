@@ -1,48 +1,50 @@
-//! More work than the processor can do, although every call was admitted.
+//! CPU overload control: shedding video when admitted calls need more work than the processor can do.
 //!
-//! Left to itself the socket's queue grows until every packet is late, audio and acknowledgements with the rest. Then
-//! each neighbour finds this relay silent, and sends it all again. So a relay that is falling further behind does
-//! less, as a link that has lost capacity does: handshakes wait, replayed video is dropped, and some calls, chosen by
-//! hash, lose their video. Its own callers are told to fall to the minimum rate, which also saves reading their packets.
-//! Video in transit is dropped, until its receivers ask for the same.
+//! Otherwise the socket's queue grows until every packet is late, including audio and acknowledgements. Each neighbour
+//! then finds this relay silent, and sends it all again. So a relay that is falling further behind sheds load, as a
+//! congested link does: handshakes wait, replayed video is dropped, and some calls, chosen by hash, lose their video.
+//! Its own callers are told to fall to the minimum rate, which also saves reading their packets. Video in transit is
+//! dropped, until its receivers request the minimum too.
 
 use trunk::Endpoint;
 use wire::{Address, CallId, Instant, Kind, RelayId, Span, TrafficClass};
 
 use crate::switch::Packet;
 
-/// The least wait in this long is what counts, so that one stall is not taken for a queue that stands.
+/// The sampling interval. The least wait in each counts, so that one stall is not taken for a standing queue.
 const LOOK: Span = Span::from_millis(50);
 
-/// Nothing is dropped until input waits for longer than a stall lasts. Then an ocean's packets are nearly too old.
+/// The input wait at which shedding starts. It is longer than a stall, and makes packets that cross
+/// an ocean nearly late.
 const TOO_LONG: Span = Span::from_millis(130);
 
-/// From then on the wait is held at this, which a call can bear at both of its edges.
+/// The target wait while shedding. A call can bear this much at both of its edges.
 const BEARABLE: Span = Span::from_millis(70);
 
-/// For each millisecond beyond that, so many percent of calls lose their video while it lasts, and so many more at
-/// each look. Dropping all video saves about half of the work, so the first clears an excess in a third of a second.
+/// The gains of a PI controller: the percentage of calls shed for each millisecond above the
+/// target, at once and cumulatively at each sample. Dropping all video saves about half of the
+/// work, so the first clears an excess in a third of a second.
 const AT_ONCE: f64 = 0.6;
 const EACH_LOOK: f64 = 0.06;
 
-/// What is kept of the second at each look that finds nothing waiting. After a mere burst, video is soon back.
+/// The factor by which the integral term decays at each sample with no wait, so that video soon returns after a burst.
 const FADE: f64 = 0.7;
 
 #[derive(Default)]
 pub(crate) struct CpuOverload {
     next_look: Instant,
-    /// Input has been left unread since the last look.
+    /// Input has been left unread since the last sample.
     pub has_backlog: bool,
-    /// How long input waited at the last look, and at the one before.
+    /// The input wait at the last sample, and at the one before.
     waits: [Span; 2],
-    /// The percentage of calls that go without video, and the part of it that it takes just to keep up.
+    /// The percentage of calls whose video is shed, and its integral term: the part that is needed just to keep up.
     percent: f64,
     lasting: f64,
 }
 
 impl CpuOverload {
-    /// Whether relay `me` drops a packet to save the work of sending it. What its own callers sent, or were sent, before
-    /// they could be told to slow down is carried.
+    /// Whether relay `me` drops a packet to save the work of sending it. What its own callers sent, or were
+    /// sent, before they could be told to slow down is carried.
     pub fn drops(&self, &Packet { header, via, .. }: &Packet, me: RelayId) -> bool {
         let Address::Caller(leg, location) = header.to else { return false };
         let is_transit = via != me && location.edge != me;
@@ -55,7 +57,7 @@ impl CpuOverload {
             }
     }
 
-    /// Whether there is no time for more of this call's video than the minimum.
+    /// Whether this call's video is limited to the minimum for lack of CPU time.
     pub fn sheds(&self, call: CallId) -> bool {
         f64::from(call.hash_bucket()) < self.percent
     }
@@ -64,12 +66,12 @@ impl CpuOverload {
         self.percent > 0.0
     }
 
-    /// Looks at how far behind this relay is, if it is time to. If it now sheds the video of more calls, gives the wait.
+    /// Samples the input wait, if that is due. Returns the wait if the video of more calls is now shed.
     pub fn review(&mut self, now: Instant, endpoint: &mut Endpoint) -> Option<Span> {
         if now < self.next_look {
             return None;
         }
-        // What holds up the datagrams of every neighbour alike is the wait to be read.
+        // A delay that is common to every neighbour's datagrams is the wait in this relay's socket.
         let wait = endpoint.take_least_held_up().unwrap_or(self.waits[0]);
         let wait = if std::mem::take(&mut self.has_backlog) { wait } else { Span::ZERO };
         let before = self.percent;
@@ -81,7 +83,8 @@ impl CpuOverload {
         (self.percent > before).then_some(wait)
     }
 
-    /// Takes the `wait` that input has had since the last look. After a stall it shrinks, and nothing need be done.
+    /// Updates the controller with a sample of the input `wait`. A wait that is shrinking, as after
+    /// a stall, starts nothing.
     fn look(&mut self, wait: Span) {
         let [last, earlier] = self.waits;
         self.waits = [wait, last];

@@ -1,8 +1,8 @@
 //! One load figure for each relay, by which calls are admitted and balanced.
 //!
-//! It is the greatest of three shares: of bandwidth reserved for its own callers, of bandwidth in use, and of
-//! processor time. At 1 the relay is full. It then takes no new call as an edge, and its site takes none on a link
-//! whose gateways are mostly full. Admitted calls, and those that flee to it, are served as ever.
+//! It is the greatest of three shares: of bandwidth reserved for its own callers, of bandwidth in use, and of CPU time.
+//! At 1 the relay is full. It then refuses new calls as an edge, and its site refuses them on a link whose gateways are
+//! mostly full. Admitted calls, and those that fail over to it, are still served.
 //!
 //! A busy relay reports its load to its siblings, and to the far gateways that choose among them. Others say nothing.
 
@@ -20,8 +20,8 @@ use crate::outputs::Outputs;
 use crate::signal::Signal;
 use crate::view::View;
 
-/// A relay is full when it sends this share of its rate, whatever is reserved: reservations do not count parity.
-/// A link's figure is smoother, and needs less margin over the 0.88 that is given out.
+/// A relay is full when it sends this share of its rate, whatever is reserved: reservations do not count parity. A
+/// link's figure is smoother, and needs less margin over the 0.88 that may be reserved.
 const FULL_RELAY: f64 = 0.94;
 const FULL_LINK: f32 = 0.9;
 
@@ -29,14 +29,14 @@ const FULL_LINK: f32 = 0.9;
 /// So a relay that has been overloaded stays full for a second.
 const DECAY: f64 = 0.25;
 
-/// Load that differ by less than this are alike: the change is not reported early, and no caller is moved for it.
+/// The least difference in load that matters. A smaller change is not reported early, and moves no caller.
 pub(crate) const LOAD_STEP: f64 = 0.025;
 
-/// How often the shell says how busy the processor has been. The least of a second's readings counts, since a
-/// replay, or the arrival of a dead sibling's callers, is over sooner.
+/// How often the shell reports CPU use. The least of a second's readings counts, since a replay, or the arrival of a
+/// dead sibling's callers, is over sooner.
 pub const BUSY_EVERY: Span = Span::from_millis(250);
 
-/// The share of a core that waking on the beat costs, however many calls there are.
+/// The share of a core that periodic wake-ups cost, however many calls there are.
 const WAKING: f64 = 0.15;
 
 /// This relay's load.
@@ -49,7 +49,7 @@ pub(crate) struct Load {
     sent: (u64, Instant),
     sending: Rate,
     processor: [f64; 4],
-    /// The greater of the two, as a load.
+    /// The greater of bandwidth use and CPU use, as a load.
     measured: f64,
 }
 

@@ -16,7 +16,8 @@ pub(crate) const REPEAT: Span = Span::from_secs(1);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LoadReport {
     pub(super) load: f64,
-    /// What is reserved for its own callers. Transit is shared out by this, which it can't change and so can't oscillate.
+    /// The bandwidth reserved for its own callers. Transit is balanced by this figure, which transit does not change,
+    /// so the balance can't oscillate.
     pub callers: Rate,
 }
 

@@ -1,11 +1,11 @@
-//! The ways round a link that can't be trusted, and round an edge that is gone.
+//! Fast reroute: detours round a suspect, failed or congested link, and redirection from a dead edge to its standby.
 //!
-//! They cover the time until the ingress edge hears of the failure, and need no word from anyone.
+//! They cover the time until the ingress edge hears of the failure, and need no signalling.
 
 use trunk::LinkId;
 use wire::{Address, Header, Instant, Kind, LIFETIME, Leg, Location, Path, SiteId, Span, TrafficClass};
 
-use super::fate::Fate;
+use super::drops::Fate;
 use super::{Packet, Switch};
 use crate::links::{DETOURS, Link, USABLE_AGE};
 
@@ -13,8 +13,8 @@ use crate::links::{DETOURS, Link, USABLE_AGE};
 const LONG_QUEUE: Span = Span::from_millis(90);
 
 impl Switch<'_> {
-    /// Sends a packet round the link to `next`: on its own backup, where room is held for it, or else
-    /// in a protection class on one of the quickest other paths.
+    /// Sends a packet round the link to `next`: on its own backup, where bandwidth is reserved for it, or else in a
+    /// protection class on one of the quickest other paths.
     pub(super) fn detour(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         if packet.header.kind.is_media() && !self.view.policy.makes_detours() {
             return Fate::Stranded;
@@ -26,9 +26,9 @@ impl Switch<'_> {
         turned.max(self.go_round(now, packet, next, packet.sent_at.at + LIFETIME))
     }
 
-    /// The link to a caller's site is silent, which may mean that the site is dark. The caller can then be
-    /// reached at its standby, if that is at another site, or else at its fallback relay. The fallback gets a
-    /// copy only of a packet that has been turned away before, since one silent link is most likely a cut.
+    /// Sends a copy to where a caller would fail over, since the link to its site is silent and the site may be dark.
+    /// That is its standby, if at another site, or else its fallback relay. The fallback relay gets a copy only of a
+    /// packet that has been detoured before, since one silent link has most likely failed alone.
     fn copy_elsewhere(&mut self, now: Instant, packet: Packet, leg: Leg, at: Location) -> Fate {
         let site = at.edge.site;
         let fallback =
@@ -50,8 +50,8 @@ impl Switch<'_> {
 
     /// Sends a packet round a link that is only congested, if that is sure to be better than crossing it.
     pub(super) fn relieve(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
-        // Video that stays gets only what others leave. Audio keeps its priority, which is no help if no call should
-        // stay, or if there is too much audio.
+        // Video that stays gets only the bandwidth that others leave. Audio keeps its priority, which is no help if all
+        // calls are being shed, or if there is too much audio.
         let is_doomed = packet.header.class == TrafficClass::Video
             || self.links[next].diverts(99)
             || self.neighbours.endpoint.has_waiting(LinkId::to_site(next), TrafficClass::Audio);
@@ -61,13 +61,14 @@ impl Switch<'_> {
         let by = packet.sent_at.at + USABLE_AGE;
         match (backup, packet.diverted().filter(|_| self.view.policy.makes_detours())) {
             (Some(backup), Some(packet)) => self.send_round(now, packet, backup, by),
-            // Without a reservation it may be dropped further on, which is a gain only for one that would be dropped here.
+            // Without a reservation it may be dropped further on, which is a gain only for one that would be
+            // dropped here.
             (None, Some(_)) if is_doomed => self.go_round(now, packet, next, by),
             _ => Fate::Stranded,
         }
     }
 
-    /// Media goes only if it would reach the far site `by` then.
+    /// Tries the packet's backup, and then other detours. Media is sent only if it would reach the far site `by` then.
     fn go_round(&mut self, now: Instant, packet: Packet, next: SiteId, by: Instant) -> Fate {
         let Some(packet) = packet.diverted() else { return Fate::Stranded };
         let own = packet.header.backup.filter(|backup| self.is_open(&packet.header, backup));
@@ -95,8 +96,8 @@ impl Switch<'_> {
 
     /// The class in which a packet waits for the link to `next`.
     ///
-    /// Admitted video on a full link leaves a tenth, in which a failure's backlog would expire. So video that has
-    /// been sent round a failure takes turns with it, for as long as the link's queue is short.
+    /// Admitted video on a full link leaves a tenth of it free, in which a failure's backlog would expire. So detoured
+    /// video shares the class of admitted video, for as long as the link's queue is short.
     pub(super) fn class_on_link(&self, header: &Header, next: SiteId) -> TrafficClass {
         let is_rescued = header.class == TrafficClass::VideoProtection && header.detours > 0;
         if is_rescued && !self.is_backlogged(next) { TrafficClass::Video } else { header.class }

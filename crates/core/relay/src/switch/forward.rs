@@ -1,4 +1,4 @@
-//! The next step for one packet.
+//! Forwarding: picks one packet's next hop and deadline, or drops it if it is already too late.
 
 use routing::Table;
 use trunk::{Health, Payload, Peer};
@@ -7,19 +7,20 @@ use wire::{
     TrafficClass,
 };
 
-use super::fate::Fate;
+use super::drops::Fate;
 use super::{Packet, Repeats, SIGNAL_PATIENCE, Switch};
 use crate::links::Trust;
 use crate::signal::Envelope;
 
-/// What is assumed of the last leg, from the far edge to its caller.
+/// The latency assumed from the far edge to its caller.
 const ACCESS_DELAY: Span = Span::from_millis(15);
 
-/// The estimate of an age may be too high. The receiver may know better, and has the last word.
+/// The age at which the switch drops media as late. It has a margin, since the estimate of an age may be too high; the
+/// receiver makes the final check.
 const SURELY_LATE: Span = Span(LIFETIME.0 + Span::from_millis(100).0);
 
 impl Packet<'_> {
-    /// The same for all packets of a call, so that they keep to the same gateways.
+    /// The flow hash that picks gateways. It is the same for all packets of a call, so that they keep to the same ones.
     pub fn flow(&self) -> u64 {
         let key = match self.header.to {
             Address::Caller(leg, _) => leg.call.0,
@@ -28,7 +29,7 @@ impl Packet<'_> {
         routing::flow(key, self.header.path.sites()[0])
     }
 
-    /// The same for all packets of one stream, which the scheduler serves in turn with others.
+    /// The scheduler's key for fair queueing. It is the same for all packets of one stream.
     fn stream(&self) -> u32 {
         let sender = match self.header.to {
             Address::Caller(leg, _) => leg.call.0 ^ leg.party as u64,
@@ -38,7 +39,7 @@ impl Packet<'_> {
         wire::mix(sender, self.header.kind as u64) as u32
     }
 
-    /// This packet as a second copy, or on a path where nothing is reserved for it.
+    /// This packet in its protection class, for a second copy or a path where nothing is reserved for it.
     pub fn demoted(mut self) -> Self {
         self.header.class = self.header.class.protection();
         self
@@ -49,7 +50,7 @@ impl Packet<'_> {
         self.via.site == me.site && self.via != me
     }
 
-    /// The last moment at which it is any use at the site `ahead` places along its path.
+    /// The latest time at which the packet is still useful at the site `ahead` places along its path.
     pub fn deadline(&self, now: Instant, table: &Table, ahead: usize) -> Instant {
         if !self.header.kind.is_media() {
             return now + SIGNAL_PATIENCE;
@@ -58,7 +59,7 @@ impl Packet<'_> {
         self.sent_at.at + LIFETIME - ACCESS_DELAY - beyond.sum::<Span>()
     }
 
-    /// This packet after one more departure from its plan, unless it has had too many.
+    /// This packet with one more detour counted, unless it has had too many. The count stops loops, as a TTL does.
     pub(super) fn diverted(mut self) -> Option<Self> {
         self.header.detours += 1;
         (self.header.detours <= Header::MAX_DETOURS).then_some(self)
@@ -76,7 +77,7 @@ impl Switch<'_> {
             self.out.counters.bad_link_state += 1;
             return;
         }
-        // The receiver strikes off the site behind, so that the sender can replay a packet just as it was.
+        // The receiver removes the previous site from the path, so that the sender can replay a packet unchanged.
         if via.site != self.view.me.site {
             (header.path, header.backup) = (header.path.rest(), None);
         }
@@ -161,7 +162,7 @@ impl Switch<'_> {
     fn across_or_round(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         match self.links[next].trust(now, self.neighbours) {
             Trust::Clear => self.send_across(now, packet, next),
-            // Either the sibling or the detour will do, and waiting to learn which costs a round trip.
+            // Either another far gateway or the detour will deliver it, and waiting to learn which costs an RTT.
             Trust::Doubted => self.across_and_round(now, packet, next),
             // If it is the far site that has died, its callers need the link to reach this one.
             Trust::Cut => {
@@ -173,7 +174,7 @@ impl Switch<'_> {
     fn across_and_round(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         match self.detour(now, packet, next) {
             Fate::Sent if packet.header.class > TrafficClass::Video => Fate::Sent,
-            // With another on its way, this one is not worth resending or replaying.
+            // With a copy on the detour, this one is not worth retransmitting or replaying.
             Fate::Sent => self.send_across_until(now, packet, next, now).max(Fate::Sent),
             fate => fate.max(self.send_across(now, packet, next)),
         }
@@ -250,13 +251,13 @@ impl Switch<'_> {
             return Fate::Stranded;
         };
         (port.last_packet, port.packets) = (now, port.packets + 1);
-        // A best-effort copy may yet be dropped, so it does not stand for the packet.
+        // A best-effort copy may yet be dropped, so it is not recorded as the packet's delivery.
         let counts = header.class != TrafficClass::BestEffort;
         if (header.kind == Kind::Video || header.kind == Kind::Audio && !counts) && !port.is_webrtc {
             port.repeats.get_or_insert_with(|| Repeats::until(now)).keep(now);
         }
         port.repeats.take_if(|it| it.is_idle(now));
-        // A repeat has come as far as it need, and is not to be turned to the standby.
+        // A duplicate counts as sent, so that it is not redirected to the standby.
         if header.kind.is_media() && port.repeats.as_mut().is_some_and(|it| it.is_repeat(body, counts)) {
             self.out.counters.repeats += 1;
             return Fate::Sent;

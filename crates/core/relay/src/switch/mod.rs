@@ -2,16 +2,17 @@
 //!
 //! It is given packets by the trunks, the edge and the replay, and hands each to a trunk's scheduler.
 //!
-//! - `forward`, `fate`: the next step for one packet, and what became of it
-//! - `detour`: the way round a link that can't be trusted
-//! - `repeats`: keeping second copies off the way to a caller
-//! - `webrtc`: the last step to a stock WebRTC client
+//! - `forward`, `packet`: the next hop for one packet, and its deadline
+//! - `drops`: the reasons for dropping a packet, and their counters
+//! - `detour`: fast reroute round a suspect, failed or congested link
+//! - `duplicates`: filtering second copies on the way to a caller
+//! - `webrtc`: the last hop to a stock WebRTC client
 
 mod detour;
-mod fate;
+mod drops;
+mod duplicates;
 mod forward;
 mod packet;
-mod repeats;
 mod webrtc;
 
 use routing::LinkStatus;
@@ -20,8 +21,8 @@ use trunk::{AccessId, Payload, Peer};
 use wire::access::Down;
 use wire::{Address, Header, Instant, Kind, Leg, Path, SiteId, Span, Timestamp, TrafficClass};
 
+pub(crate) use self::duplicates::Repeats;
 pub(crate) use self::packet::Packet;
-pub(crate) use self::repeats::Repeats;
 use crate::ice_agent::WebRtc;
 use crate::links::Links;
 use crate::load::CpuOverload;
@@ -43,11 +44,11 @@ pub(crate) struct Port {
     pub is_webrtc: bool,
     pub last_packet: Instant,
     pub packets: u64,
-    /// Kept while it is sent video or copies, or if the way to it crosses a link.
+    /// The duplicate filter. It is kept while the caller is sent video or copies, or if the way to it crosses a link.
     pub repeats: Option<Box<Repeats>>,
-    /// That link has no capacity for its video, but at the minimum rate.
+    /// The link to the caller has no capacity for its video, except at the minimum rate.
     pub is_thinned: bool,
-    /// This relay has no room for it, so its video has no priority.
+    /// This relay has no capacity for the caller, so its video has lower priority.
     pub is_surplus: bool,
 }
 

@@ -1,10 +1,10 @@
-//! The last step of a packet for a WebRTC party. It waits its turn in the scheduler, and then leaves as it came.
+//! The last hop to a WebRTC party. The packet is queued in the scheduler, and then sent unchanged.
 
 use ice::Delivery;
 use trunk::{LinkId, Payload};
 use wire::{Address, Instant, Leg, Location};
 
-use super::fate::Fate;
+use super::drops::Fate;
 use super::{Packet, Switch};
 
 impl Switch<'_> {

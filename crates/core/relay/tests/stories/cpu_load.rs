@@ -46,7 +46,7 @@ fn neither_a_burst_nor_one_busy_gateway_closes_a_site() {
     assert_eq!(path(&mut three_sites(100.0), &[relay(1, 0)], &[1.0; 8]), THROUGH_PARIS);
 }
 
-/// This shell counts hellos as work, which the daemon does not. Even so they leave room for calls.
+/// This shell counts hellos as work, which the daemon does not. Even so they leave capacity for calls.
 #[test]
 fn a_flood_of_hellos_makes_no_relay_refuse_a_call() {
     const HANDSHAKE: Span = Span::from_micros(370);

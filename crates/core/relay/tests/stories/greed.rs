@@ -74,7 +74,7 @@ fn attaching_again_and_again_wins_no_fresh_allowance() {
 }
 
 #[test]
-fn one_token_holds_room_only_at_the_few_edges_that_its_credential_could_name() {
+fn one_token_holds_bandwidth_only_at_the_few_edges_that_its_credential_could_name() {
     let mut world = World::new(directory(&[12, 1, 2, 2], 1_000.0));
     let plot = Plot::hatch(&mut world, VideoRate::USUAL, [0, 1]);
     let everywhere: Vec<_> = world.directory.relays().collect();
@@ -114,7 +114,7 @@ fn a_bogus_standby_is_ignored_or_costs_a_few_hops() {
         let now = world.now;
         assert_eq!(world.relay(plot.edge(0)).call(now, call)[0].standby, believed);
     }
-    // Neither relay now has the caller, so each turns its frames to the other.
+    // Neither relay now has the caller, so each turns its packets to the other.
     world.rogue(a).tell(&Up::Leave);
     world.run(ms(100));
     (0..20).for_each(|_| world.rogue(b).say(Kind::Audio, &[0; 100]));

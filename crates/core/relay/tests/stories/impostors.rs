@@ -109,7 +109,7 @@ fn a_relay_that_restarts_with_the_same_files_repeats_no_nonce_and_takes_no_old_d
             assert_eq!(
                 *first,
                 (incarnation, datagram),
-                "only a handshake is repeated, as it was and in the same life"
+                "only a handshake is repeated, as it was and in the same incarnation"
             );
         }
     }

@@ -86,7 +86,7 @@ fn a_relay_whose_neighbours_all_restart_at_once_keeps_its_callers() {
 
 #[test]
 fn the_last_site_can_be_removed_while_video_waits_for_the_link_to_it() {
-    // Frames wait for only part of the time, so the reload comes at every phase of them.
+    // Packets wait for only part of the time, so the reload comes at every phase of them.
     for wait in (0..20).step_by(2) {
         let mut world = World::new(directory(&[1, 1, 1], 40.0));
         let staying = world.call(VideoRate::NONE, [0, 1]);

@@ -82,14 +82,14 @@ fn two_parties_that_restart_at_about_the_same_time_soon_hear_each_other() {
     }
 }
 
-/// Each new life's edge was answered by the edge of the other's last, and believed it.
+/// Each new incarnation was answered by the edge of the other party's previous one, and believed it.
 #[test]
 fn an_edge_does_not_speak_for_a_caller_that_has_fallen_silent() {
     let mut world = World::new(directory(&[3, 3], 100.0));
     let credentials = world.mint(VideoRate::NONE, [0, 1]);
     let [a, b] = credentials.each_ref().map(|credential| world.join(credential, VideoRate::NONE));
     world.run(Span::from_secs(1));
-    // Party B ends up at an edge that its next life will not dial.
+    // Party B ends up at an edge that its next incarnation will not dial.
     let first_two = [0, 1].map(|rank| address(credentials[1].edges[rank].id));
     first_two.into_iter().for_each(|edge| world.pause(edge));
     world.run(Span::from_secs(2));

@@ -1,24 +1,26 @@
-//! What one leg may send. It outlives the leg's sessions, so that leaving and coming back wins nothing.
+//! The policer: token buckets that limit what one leg may send, and set each packet's traffic class.
+//!
+//! The buckets outlive the leg's sessions, so that reconnecting does not refill them.
 
 use wire::{Bucket, Instant, Kind, Rate, Span, TrafficClass, VideoRate};
 
-/// A leg may run this far ahead of its reservation: a key frame, and a replay from its last edge on top.
+/// The burst allowed above a leg's reserved rate: a key frame, plus a replay of what it sent to its previous edge.
 const BURST: Span = Span::from_millis(600);
 
-/// Audio may run this much further, so that a leg which sends too much video loses only video.
+/// Extra burst for audio, so that a leg which sends too much video loses only video.
 const AUDIO_HEADROOM: Span = Span::from_millis(100);
 
-/// Audio goes ahead of everything, so only this much of a reservation may be spent on it: Opus at 128 kbit/s.
+/// The most that may be sent as audio, since audio has priority over video: Opus at 128 kbit/s, with headers.
 const SPEECH: Rate = Rate::from_kbps(176);
 
-/// Video at the minimum rate has the priority of audio. With its headers it takes this, and a key frame is the burst.
+/// The minimum video rate with its headers. Such video has the priority of audio, and its burst is one key frame.
 const MINIMUM_VIDEO: Rate = Rate::from_kbps(96);
 const MINIMUM_VIDEO_BURST: Span = Span::from_millis(300);
 
 /// Beyond its reservation, a leg may send this much as best effort: enough for the richest audio codecs.
 const EXCESS: Rate = Rate::from_kbps(384);
 
-/// What a frame costs a link beyond its body, as reservations count it.
+/// The bytes that a packet takes on a link beyond its body, as reservations count them.
 const PACKET_OVERHEAD: usize = 85;
 
 /// What a caller may send besides media. The burst holds several of the largest control messages.
@@ -28,7 +30,7 @@ const CONTROL_BURST: Span = Span::from_secs(2);
 /// Each signal counts as at least this many bytes, since it costs more than its size.
 const SIGNAL_BYTES: usize = 200;
 
-/// No room is reserved for control, so all but this much travels as best effort. The burst is one largest message.
+/// No bandwidth is reserved for control, so all above this rate is best effort. The burst is one largest message.
 const SURE_CONTROL: Rate = Rate::from_kbps(32);
 const SURE_CONTROL_BURST: Span = Span::from_millis(4_500);
 
@@ -43,7 +45,8 @@ pub(super) struct Allowance {
 }
 
 impl Allowance {
-    /// The class of a media packet that is within the leg's reservation of `video`. That may be cut to the `minimum` for now.
+    /// The class of a media packet, or `None` if it exceeds the leg's reservation of `video`. `minimum` says that video
+    /// is now limited to the minimum rate.
     pub fn classify(
         &mut self,
         now: Instant,
@@ -52,8 +55,8 @@ impl Allowance {
         kind: Kind,
         bytes: usize,
     ) -> Option<TrafficClass> {
-        let (bytes, has_claim) = (bytes + PACKET_OVERHEAD, kind == Kind::Audio || video.is_some());
-        if !(has_claim && self.reserved.take(now, bytes, video.wire_rate(), depth(kind))) {
+        let (bytes, is_covered) = (bytes + PACKET_OVERHEAD, kind == Kind::Audio || video.is_some());
+        if !(is_covered && self.reserved.take(now, bytes, video.wire_rate(), depth(kind))) {
             return None;
         }
         let is_small = match kind {
@@ -69,17 +72,17 @@ impl Allowance {
         self.excess.take(now, bytes + PACKET_OVERHEAD, EXCESS, depth(kind))
     }
 
-    /// Whether a payload that is not media is heeded at all.
-    pub fn heeds(&mut self, now: Instant, bytes: usize) -> bool {
+    /// Whether a payload that is not media is within its rate limit. If not, it is dropped.
+    pub fn accepts_control(&mut self, now: Instant, bytes: usize) -> bool {
         self.control.take(now, bytes.max(SIGNAL_BYTES), CONTROL, CONTROL_BURST)
     }
 
-    /// Whether a control frame has the same right of way as admitted media.
-    pub fn assures(&mut self, now: Instant, bytes: usize) -> bool {
+    /// Whether a control packet keeps its priority. If not, it is sent as best effort.
+    pub fn prioritises_control(&mut self, now: Instant, bytes: usize) -> bool {
         self.sure_control.take(now, bytes + PACKET_OVERHEAD, SURE_CONTROL, SURE_CONTROL_BURST)
     }
 
-    /// Whether a new one would allow more.
+    /// Whether any bucket, other than that of minimum video, has yet to refill.
     pub fn is_in_debt(&self, now: Instant) -> bool {
         let Self { reserved, speech, excess, control, sure_control, .. } = self;
         [reserved, speech, excess, control, sure_control].iter().any(|it| it.debt(now) > Span::ZERO)

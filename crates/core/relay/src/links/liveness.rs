@@ -1,4 +1,7 @@
-//! Whether a link can be trusted: from a far gateway's first silence to giving it up.
+//! Liveness detection for a link: decides whether a silent far gateway has died alone, or the whole link has failed.
+//!
+//! Each trunk detects its own peer's silence, as BFD does. The link is then suspect, and its other gateways are probed.
+//! An acknowledgement from any of them clears it. If none answers for longer than a stall, it is cut.
 
 use trunk::Peer;
 use wire::{Instant, RelayId, Span};
@@ -6,11 +9,11 @@ use wire::{Instant, RelayId, Span};
 use super::link::{Link, trunks};
 use crate::neighbours::{Neighbours, Tier};
 
-/// An acknowledgement for something sent this long before the silence was noticed, plus a round trip,
-/// was sent after the trouble began, since no trunk is suspected sooner.
+/// The least time that a trunk takes to suspect its peer, beyond an RTT. So a packet sent within an RTT plus this of
+/// the suspicion was sent after the failure, and its acknowledgement proves that the link works.
 const AFTER_THE_TROUBLE: Span = Span::from_millis(12);
 
-/// What a gateway makes of its link.
+/// A link's liveness, as one of its gateways sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Trust {
     Clear,
@@ -21,7 +24,7 @@ pub(crate) enum Trust {
 }
 
 impl Link {
-    /// The trunk to `far` has fallen silent. Its siblings are asked at once whether the link has too.
+    /// Suspects the link because the trunk to `far` is silent, and probes the other far gateways at once.
     pub fn doubt(&mut self, now: Instant, far: RelayId, neighbours: &mut Neighbours) {
         let rtt = neighbours.quality(far).map_or(Span::ZERO, |trunk| trunk.rtt);
         self.doubted_since = Some(now - rtt - AFTER_THE_TROUBLE);

@@ -1,4 +1,4 @@
-//! A standby as the witness of its callers' edge.
+//! Detecting a failed edge: a standby watches its callers' edge, and tells them when it fails.
 //!
 //! A caller can't tell its edge's death from a stall of its own network. The standby has a trunk to that edge across
 //! the site's own network, so it knows sooner and more surely.
@@ -12,10 +12,10 @@ use wire::{Instant, RelayId, Span};
 use super::{ClientSession, Context, Edge};
 use crate::parts::Parts;
 
-/// A report waits this long, less the caller's round trip, in case the edge's host has only stalled.
+/// How long a report is delayed, less the caller's RTT, in case the edge's machine has only stalled.
 const PATIENCE: Span = Span::from_millis(50);
 
-/// How often it is repeated while the trouble lasts.
+/// How often a report is repeated while the failure lasts.
 const REPEAT: Span = Span(FAILING_FOR.0 / 2);
 
 impl Edge {
@@ -28,7 +28,7 @@ impl Edge {
         }
     }
 
-    /// Tells its own callers if this relay is lossy, since they would blame their last miles.
+    /// Tells this relay's own callers if it is losing packets, since they would otherwise blame their last miles.
     pub fn review_own_loss(&mut self, now: Instant, parts: &mut Parts) {
         if now < self.reported + REPEAT || !parts.neighbours.is_lossy() {
             return;

@@ -1,7 +1,8 @@
-//! Keeping an admitted leg on a good path.
+//! Path failover: where an admitted leg switches to its backup, chooses a new backup, and later moves back.
 //!
-//! It leaves a bad primary at once, for the backup whose room it holds already, and asks for a new
-//! backup afterwards. Every other move waits for a grant, and waits longer each time the leg was displaced.
+//! A leg leaves a bad primary at once for its backup, which is already reserved, and then requests a new backup. Only a
+//! leg with no usable backup takes an unreserved path. Every other move waits for a grant, and for a hold-down time
+//! that grows with each failover.
 
 use routing::{Reservation, Resource, Trip};
 use wire::{Path, Route, Span};
@@ -10,29 +11,29 @@ use super::route_state::{RouteState, STAY};
 use super::{CallLeg, Context};
 use crate::{Protection, Steering};
 
-/// A primary is left for its backup when it has got this much worse, and the backup is clearly better.
+/// An unusable primary is left when its cost has risen by `WORSENED`, and the backup's is lower by `CLEARLY_BETTER`.
 const WORSENED: Span = Span::from_millis(25);
 const CLEARLY_BETTER: Span = Span::from_millis(10);
 
-/// It is left without asking only when it has got this much worse, as by 12% of loss. Less can be a thin trunk's bad
-/// luck, and calls that fled for that would take the room which all backups share.
+/// A usable primary is left without a request only when its cost has risen by this much, as with 12% loss. Less can be
+/// noise on a lightly loaded trunk, and calls that moved for it would use up the capacity that all backups share.
 const MUCH_WORSE: Span = Span::from_millis(50);
 
-/// A leg moves of its own accord for this much gain; for any, to go back to where a failure drove it from.
+/// The least gain for which a leg moves to a better path, and the least for which it returns to its original one.
 const WORTH_MOVING: Span = Span::from_millis(15);
 const WORTH_RETURNING: Span = Span::from_millis(1);
 
-/// For this much gain it does not wait.
+/// A gain for which a leg moves even during its hold-down time.
 const CAN_NOT_WAIT: Span = Span::from_millis(70);
 
-/// After a failure, legs ask for new backups over about this long, and not all at once.
+/// After a failure, requests for new backups are spread over about this long.
 const REPROTECT: Span = Span::from_millis(300);
 
-/// How long a leg waits before it looks again for what it could not find.
+/// How long a leg waits after a failed search for a better path or a backup.
 const LOOK_AGAIN: Span = Span::from_millis(1_500);
 
-/// A detour goes unheard if the hop's round trip and the detour's extra delay come to less than this:
-/// 200 ms, less 20 between audio packets and about 50 to detect the failure.
+/// A detour causes no audible gap if the hop's RTT plus the detour's extra latency is less than this: 200 ms, less 20
+/// between audio packets and about 50 to detect the failure.
 const UNHEARD: Span = Span::from_millis(130);
 
 /// The route of the policies that reserve nothing.
@@ -46,7 +47,7 @@ pub(super) fn unreserved_route(cx: &Context, trip: Trip) -> Option<Route> {
 
 impl CallLeg {
     /// Starts a newly admitted leg on what it was granted.
-    pub fn set_out(&mut self, cx: &mut Context, Reservation { route, video }: Reservation) {
+    pub fn start_route(&mut self, cx: &mut Context, Reservation { route, video }: Reservation) {
         let route_state = RouteState {
             route,
             video,
@@ -63,25 +64,25 @@ impl CallLeg {
         self.resume(cx, route_state);
     }
 
-    /// Carries on with a course that was set here or at another edge.
+    /// Continues with a route state that was set here or at another edge.
     pub fn resume(&mut self, cx: &mut Context, route_state: RouteState) {
         let is_reserved = route_state.is_reserved && !self.pass.is_stray;
         self.set_route_state(
             cx,
             Some(RouteState { is_reserved, stay_until: cx.now + route_state.stay(), ..route_state }),
         );
-        self.asking.not_before = cx.in_about(REPROTECT).max(self.claim_from);
-        self.escape(cx);
+        self.requests.not_before = cx.in_about(REPROTECT).max(self.refresh_from);
+        self.fail_over(cx);
     }
 
     pub fn steer(&mut self, cx: &mut Context) {
-        self.claim(cx);
-        self.escape(cx);
+        self.update_refresh(cx);
+        self.fail_over(cx);
         self.seek_increase(cx);
         if cx.view.policy.steering == Steering::Reserved
             && !self.pass.is_stray
-            && self.asking.is_free(cx)
-            && let Some((route_state, trip)) = self.bearings(cx)
+            && self.requests.is_free(cx)
+            && let Some((route_state, trip)) = self.route_and_trip(cx)
         {
             self.improve(cx, route_state, trip);
         }
@@ -90,14 +91,14 @@ impl CallLeg {
     /// The site leaders have granted a new route or rate to a leg that is under way.
     pub fn take_granted(&mut self, cx: &mut Context, Reservation { route, video }: Reservation) {
         let Some(route_state) = self.route_state else { return };
-        // Each route that is claimed settles one grant, and the handover has left one too.
-        self.claim_from = cx.now;
-        self.claim(cx);
+        // Each route that is refreshed settles one grant, and the handover has left one too.
+        self.refresh_from = cx.now;
+        self.update_refresh(cx);
         let home = route_state.home.filter(|_| route.primary == route_state.route.primary);
         self.follow(cx, RouteState { is_reserved: true, video, home, ..route_state }, route);
     }
 
-    /// The one place where a course changes, so that the holdings always match.
+    /// The one place where the route state changes, so that the local reservations always match it.
     pub fn set_route_state(&mut self, cx: &mut Context, mut route_state: Option<RouteState>) {
         if let Some(route_state) = &mut route_state {
             route_state.is_audio_doubled = doubles_audio(cx, &route_state.route);
@@ -112,7 +113,7 @@ impl CallLeg {
                 && trip.is_some_and(|trip| planner.is_too_late_for_video(trip, primary));
         }
         let before = std::mem::replace(&mut self.route_state, route_state);
-        self.claim(cx);
+        self.update_refresh(cx);
         if before.zip(route_state).is_some_and(|(before, after)| before.route.primary != after.route.primary)
         {
             self.reroutes += 1;
@@ -121,24 +122,24 @@ impl CallLeg {
         self.has_news |= before != route_state;
     }
 
-    /// Has the edge claim the room that the course holds, unless its last edge may still be claiming that.
-    pub fn claim(&mut self, cx: &mut Context) {
+    /// Updates the reservation that this edge refreshes for the leg. There is none while its last edge may still do so.
+    pub fn update_refresh(&mut self, cx: &mut Context) {
         let held =
-            self.route_state.filter(|route_state| route_state.is_reserved && cx.now >= self.claim_from);
+            self.route_state.filter(|route_state| route_state.is_reserved && cx.now >= self.refresh_from);
         let held = held.map(|route_state| route_state.reservation());
-        if held != self.claimed {
-            self.claimed.inspect(|&held| cx.edge_state.local_reservations.release(held));
-            self.claimed = held.inspect(|&held| cx.edge_state.local_reservations.hold(self.pass.leg, held));
+        if held != self.refreshed {
+            self.refreshed.inspect(|&held| cx.edge_state.local_reservations.release(held));
+            self.refreshed = held.inspect(|&held| cx.edge_state.local_reservations.hold(self.pass.leg, held));
         }
     }
 
-    fn bearings(&self, cx: &Context) -> Option<(RouteState, Trip)> {
+    fn route_and_trip(&self, cx: &Context) -> Option<(RouteState, Trip)> {
         Some((self.route_state?, self.trip(cx, self.contact.peer?.location.edge.site)))
     }
 
-    /// Makes the moves that can't wait for anyone's answer.
-    fn escape(&mut self, cx: &mut Context) {
-        let Some((route_state, trip)) = self.bearings(cx) else { return };
+    /// Fails over at once if the primary is bad, without waiting for a grant: to the backup, or else to any path.
+    fn fail_over(&mut self, cx: &mut Context) {
+        let Some((route_state, trip)) = self.route_and_trip(cx) else { return };
         if cx.view.policy.steering != Steering::Reserved {
             return unreserved_route(cx, trip)
                 .into_iter()
@@ -148,7 +149,7 @@ impl CallLeg {
         let Route { primary, backup } = route_state.route;
         let cost = |path: &Path| planner.cost_of_staying(path, trip.call);
         let (staying, leaving) = (cost(&primary), backup.as_ref().and_then(cost));
-        // A path that delivers little in time is as bad as a broken one, and an ask would cost a second more.
+        // A path that delivers little in time is as bad as a broken one, and a request would cost a second more.
         let is_lost = planner.is_broken(&primary)
             || planner.is_needlessly_late(trip, &primary)
             || planner.is_needlessly_lossy(trip, &primary);
@@ -176,17 +177,17 @@ impl CallLeg {
             }
         } else {
             let route = Route { primary, backup: backup.filter(|backup| !planner.is_broken(backup)) };
-            let has_no_room =
+            let lacks_capacity =
                 self.is_remote_access_denied() || (!route_state.is_reserved && self.is_full(cx, &primary));
             let is_video_shed =
-                route_state.video.is_some() && (has_no_room || planner.sheds_video(&primary, trip.call));
+                route_state.video.is_some() && (lacks_capacity || planner.sheds_video(&primary, trip.call));
             self.set_route_state(cx, Some(RouteState { route, is_video_shed, ..route_state }));
         }
     }
 
     fn displace(&mut self, cx: &mut Context, mut route_state: RouteState, primary: Path) {
-        self.asking.abandon(cx);
-        self.asking.not_before = cx.in_about(REPROTECT);
+        self.requests.abandon(cx);
+        self.requests.not_before = cx.in_about(REPROTECT);
         route_state.home = route_state.home.or(Some(route_state.route.primary));
         route_state.displacements = route_state.displacements.saturating_add(1);
         route_state.stay_until = cx.in_about(STAY[0]) + (route_state.stay() - STAY[0]);
@@ -208,7 +209,7 @@ impl CallLeg {
         );
     }
 
-    /// Asks for whatever the leg lacks: room where it is, a better primary, or a backup.
+    /// Requests whatever the leg lacks: a reservation on its present path, a better primary, or a backup.
     fn improve(&mut self, cx: &mut Context, route_state: RouteState, trip: Trip) {
         let Route { primary, backup } = route_state.route;
         let here = Route { primary, backup: None };
@@ -230,7 +231,7 @@ impl CallLeg {
         match planner.backup(trip, &primary, cx.edge_state.shortages.of(self.video())) {
             Ok(Some(other)) if Some(other) == backup => self.follow(cx, route_state, route_state.route),
             Ok(Some(other)) => self.request(cx, Route { backup: Some(other), ..here }, held),
-            Ok(None) | Err(_) => self.asking.not_before = cx.in_about(LOOK_AGAIN),
+            Ok(None) | Err(_) => self.requests.not_before = cx.in_about(LOOK_AGAIN),
         }
     }
 
@@ -246,15 +247,16 @@ impl CallLeg {
         let best = cx.edge_state.best_paths.get(planner.table, || planner.best(trip.from));
         best.cost_to(trip.to).filter(|&cost| pays(cost, route_state.home.is_some()))?;
 
-        // What is full for a new call need not be for this one, if it is where its own room is.
+        // A resource that is full for a new call may not be for this one, if it already has a reservation there.
         let is_own = |resource| {
             [primary, route_state.route.backup.unwrap_or_default()]
                 .iter()
                 .flat_map(routing::resources)
                 .any(|own| own == resource)
-                && !self.asking.was_denied()
+                && !self.requests.was_denied()
         };
-        // A lot says which of a congested link's own calls may stay, or come back. It invites no others.
+        // The hash bucket decides which of a congested link's own calls may stay or return. No
+        // other call may move onto it.
         let is_closed = |resource| {
             matches!(resource, Resource::Link(from, to) if planner.is_congested(from, to))
                 && ![primary, route_state.home.unwrap_or_default()]
@@ -275,11 +277,11 @@ impl CallLeg {
                     .is_some_and(|cost| pays(cost, route_state.home == Some(route.primary)))
         });
         let Some(mut route) = route else {
-            self.asking.forgive();
-            self.asking.not_before = cx.in_about(LOOK_AGAIN);
+            self.requests.forgive();
+            self.requests.not_before = cx.in_about(LOOK_AGAIN);
             return None;
         };
-        // The path being left makes a good backup, since its room is held already.
+        // The path being left makes a good backup, since it is already reserved.
         let is_sound = staying.is_some_and(|cost| cost <= route_state.costs.0 + WORSENED);
         if is_sound && planner.are_disjoint(&route.primary, &primary) {
             route.backup = Some(primary);
@@ -304,7 +306,8 @@ fn doubles_audio(cx: &Context, route: &Route) -> bool {
     match cx.view.policy.protection {
         Protection::Detour => false,
         Protection::DualAudio => true,
-        // The call would come to live by the copies on a much quicker backup, and those are the first to be dropped.
+        // With a much quicker backup the call would come to depend on the copies, and those are the
+        // first to be dropped.
         Protection::Mixed => longest_hop * 2 + backup > primary + UNHEARD && primary < backup + UNHEARD,
     }
 }

@@ -1,23 +1,25 @@
-//! What became of a packet. Each step returns it, and it is counted once, when every way has been tried.
+//! Why the switch drops a packet: no next hop, too late, or CPU overload.
+//!
+//! Each forwarding step returns a [`Fate`], which is counted once, when every way has been tried.
 
 use super::Switch;
 
-/// Of several tries, the one that comes last in this order is what counts.
+/// What became of a packet. Of several tries, the one that comes last in this order is what counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[must_use]
 pub(super) enum Fate {
-    /// There was no way on.
+    /// There was no next hop.
     Stranded,
     /// It could no longer arrive in time.
     Late,
-    /// This relay has no processor time for it.
+    /// This relay has no CPU time for it.
     Overloaded,
-    /// It has gone, or waits for its turn to.
+    /// It was sent, or is queued to be.
     Sent,
 }
 
 impl Fate {
-    /// That of a packet which was given to a trunk, if there was one.
+    /// The fate of a packet that was offered to a trunk, which did or did not take it.
     pub fn of(was_taken: bool) -> Self {
         if was_taken { Self::Sent } else { Self::Stranded }
     }
@@ -26,7 +28,7 @@ impl Fate {
         self == Self::Sent
     }
 
-    /// Tries another way, unless it has gone already.
+    /// Tries another way, unless the packet has been sent already.
     pub fn or_else(self, other: impl FnOnce() -> Self) -> Self {
         if self.is_sent() { self } else { self.max(other()) }
     }

@@ -1,9 +1,9 @@
 //! Flow control for the reservation requests of calls that are under way.
 //!
-//! A failure, or a hub's return, can make half a million legs want a new route at once. A fixed rate for each site
-//! does not protect the hub's leader, which hears from all of them. So each edge keeps a window of open requests,
-//! as TCP does of segments: it grows while answers are prompt, and halves when one is not.
-//! No media waits for these requests, and new calls do not count against the window.
+//! A failure, or a hub's return, can make half a million legs want a new route at once. A fixed rate for each site does
+//! not protect the hub's leader, which hears from all of them. So each edge keeps a window of outstanding requests,
+//! like TCP's congestion window: it grows while answers are prompt, and its growth is halved when one is not. No media
+//! waits for these requests, and new calls do not count against the window.
 
 use std::collections::VecDeque;
 
@@ -14,18 +14,18 @@ use wire::{Directory, Span};
 /// The initial windows of all edges add up to this. One leader answers so many requests in about 100 ms.
 const WORLD_WINDOW: usize = 8_000;
 
-/// With fewer, one unanswered request would hold up all the others.
+/// The smallest window. With fewer, one unanswered request would block all the others.
 const LEAST_WINDOW: usize = 2;
 
-/// The window grows by a quarter in each round trip. If it doubled, the last step would overshoot by more than a
-/// leader may be silent.
+/// The window grows by a quarter in each RTT. If it doubled, the last step could stall a leader for so long that it
+/// would be taken for dead.
 const ANSWERS_TO_GROW: usize = 4;
 
-/// An answer that took this much longer than the round trip has met a queue. The leader is an edge too, and at 50 ms
+/// An answer that takes this much longer than the RTT is a sign of congestion. The leader is an edge too, and at 50 ms
 /// its own callers would take it for dead.
 const LONGEST_QUEUE: Span = Span::from_millis(15);
 
-/// New calls are held back until every stranded one has a reservation again, so those get so many windows.
+/// Stranded legs may fill this many windows, since new calls are held back until they all have reservations again.
 const STRANDED_WINDOWS: usize = 4;
 
 #[derive(Default)]
@@ -73,8 +73,8 @@ impl RequestWindow {
         self.open -= 1;
     }
 
-    /// A leader has answered some request of this edge, having kept it waiting so long.
-    /// A window that nobody waits for has proved nothing, and shrinks too.
+    /// A leader has answered a request of this edge after a delay of `queued`. A window that is not in full use shrinks
+    /// too, since its size has not been tested.
     pub fn on_answer(&mut self, queued: Span, is_last: bool) {
         if queued > LONGEST_QUEUE || self.waiting.is_empty() {
             self.on_congestion();

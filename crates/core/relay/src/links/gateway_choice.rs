@@ -1,4 +1,6 @@
-//! Which gateways to use, at this end of a link and at the other.
+//! Gateway selection and failover: which gateways carry a link's packets at each end, avoiding dead or lossy ones.
+//!
+//! Flows are hashed over the healthiest gateways, as in ECMP.
 
 use routing::Gateways;
 use wire::{Address, Header, Instant, RelayId, Span};
@@ -8,14 +10,14 @@ use super::link::Choice;
 use crate::neighbours::{Neighbours, Tier};
 use crate::switch::Packet;
 
-/// Choices are made again at every change of health, and this often for the sake of probation.
+/// Gateways are chosen again at every change of health, and this often so that the end of a probation is noticed.
 const CHOICE_LIFETIME: Span = Span::from_millis(250);
 
-/// Beyond this round trip, the death of a far gateway would be heard: 200 ms, less 33 between video
-/// packets, less about 50 to detect it on a thin trunk.
+/// Above this RTT, the death of a far gateway would cause an audible gap: 200 ms, less 33 between video packets, less
+/// about 50 to detect it on a lightly loaded trunk.
 const LONG_HOP: Span = Span::from_millis(115);
 
-/// A braid changes strand with each audio packet.
+/// A braid sends a call to two far gateways by turns. It changes between them this often: with each audio packet.
 const STRAND: Span = Span::from_millis(20);
 
 impl Link {
@@ -36,9 +38,9 @@ impl Link {
         choice.far_tier = best_of(&self.far, now, neighbours, &mut choice.far);
         choice.sound.clear();
         choice.sound.extend(self.far.ranked.iter().filter(|&&far| neighbours.tier(now, far).is_sound()));
-        choice.round_robin.reset(now, &choice.far, self.far_room, neighbours);
+        choice.round_robin.reset(now, &choice.far, self.far_capacity, neighbours);
         let is_full = |&far: &RelayId| neighbours.load_of(now, far).is_nearly_full();
-        let is_short_handed = choice.round_robin.is_dealing() && choice.sound.len() < self.far.ranked.len();
+        let is_short_handed = choice.round_robin.is_active() && choice.sound.len() < self.far.ranked.len();
         choice.is_braided = neighbours.quality(choice.far[0]).is_some_and(|trunk| trunk.rtt > LONG_HOP)
             && !(is_short_handed || choice.far.iter().any(is_full));
         let paired = !self.far.whole_site && choice.near.len() >= choice.far.len();
@@ -69,8 +71,8 @@ impl Link {
         self.choice.far.get(usize::from(me.index).checked_rem(self.choice.far.len())?).copied()
     }
 
-    /// The far gateway for a packet. In a small site it is the very relay that the packet is for, which
-    /// saves a hop; if that is a caller's edge and is unfit, the packet is turned to the standby.
+    /// The far gateway for a packet. In a small site it is the packet's destination relay, which saves a hop. If that
+    /// is a caller's edge and is unhealthy, the packet is readdressed to the standby.
     pub fn far_gateway(&mut self, packet: &mut Packet, braid: bool) -> RelayId {
         let Choice { far, sound, partner, is_braided, round_robin, .. } = &mut self.choice;
         let place = partner.unwrap_or(packet.flow() as usize);
@@ -81,9 +83,9 @@ impl Link {
         let second_strand = braid && *is_braided && is_media && packet.sent_at.at.0 / STRAND.0 % 2 == 1;
         if is_media
             && (addressee.is_none() || second_strand)
-            && let Some(dealt) = round_robin.deal(packet.body.len(), addressee)
+            && let Some(assigned) = round_robin.pick(packet.body.len(), addressee)
         {
-            return dealt;
+            return assigned;
         }
         let first = addressee.unwrap_or(far[place % far.len()]);
         let mut others = (1..=far.len()).map(|step| far[(place + step) % far.len()]);

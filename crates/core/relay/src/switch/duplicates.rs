@@ -1,11 +1,11 @@
-//! Keeps second copies of packets off the way to a caller.
+//! Duplicate filtering: drops second copies of packets before they are sent to a caller.
 //!
-//! A failure, or a new call's escort, multiplies packets. The caller would drop the copies, but only after they had
-//! crossed its last mile, and perhaps a link too.
+//! Replays, detours and start-up copies all duplicate packets. The caller would drop the copies, but only after they
+//! had crossed its last mile, and perhaps a link too.
 
 use wire::{Instant, Span};
 
-/// How long they are remembered after the last sign that it is worth while.
+/// How long the filter is kept after the last video packet or copy.
 const KEPT_FOR: Span = Span::from_secs(1);
 
 /// A caller is sent a few hundred packets a second, and a copy comes within a few tenths of one.
@@ -23,7 +23,8 @@ impl Repeats {
         Box::new(Self { until, marks: [0; REMEMBERED] })
     }
 
-    /// Notes a copy, or video, whose copies would be large. Audio alone is not worth the memory.
+    /// Keeps the filter alive, on seeing a copy, or video, whose copies would be large. Audio alone
+    /// is not worth the memory.
     pub(super) fn keep(&mut self, now: Instant) {
         self.until = self.until.max(now + KEPT_FOR);
     }

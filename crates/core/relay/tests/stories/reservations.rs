@@ -1,4 +1,4 @@
-//! Room comes back when its holder has gone, and is never given out twice.
+//! Reserved bandwidth is released when its holder has gone, and is never granted twice.
 
 use attack::{World, address, directory, relay};
 use wire::{RelayId, SiteId, Span, VideoRate};
@@ -31,7 +31,7 @@ fn a_leader_that_goes_deaf_does_not_tell_the_world_that_its_links_are_down() {
 }
 
 #[test]
-fn room_is_returned_soon_after_a_hang_up() {
+fn bandwidth_is_returned_soon_after_a_hang_up() {
     let mut world = three_sites(100.0);
     let [a, _] = world.call(VideoRate::USUAL, [0, 1]);
     assert_eq!(streams_held(&world), 2.0);
@@ -43,7 +43,7 @@ fn room_is_returned_soon_after_a_hang_up() {
 }
 
 #[test]
-fn room_is_kept_for_callers_that_vanish_until_they_can_not_be_coming_back() {
+fn bandwidth_is_kept_for_callers_that_vanish_until_they_can_not_be_coming_back() {
     let mut world = three_sites(100.0);
     world.call(VideoRate::USUAL, [0, 1]).into_iter().for_each(|party| world.kill(party));
     world.run(Span::from_secs(29));
@@ -54,7 +54,7 @@ fn room_is_kept_for_callers_that_vanish_until_they_can_not_be_coming_back() {
 }
 
 #[test]
-fn room_is_counted_once_after_an_edge_vanishes() {
+fn bandwidth_is_counted_once_after_an_edge_vanishes() {
     let mut world = three_sites(100.0);
     let call = world.call(VideoRate::USUAL, [0, 1]);
     world.run(Span::from_secs(6));
@@ -69,7 +69,7 @@ fn room_is_counted_once_after_an_edge_vanishes() {
     assert!(has_empty_ledgers(&world));
 }
 
-/// The link has room for one video call. A site leader that had forgotten it would admit a second.
+/// The link has capacity for one video call. A site leader that had forgotten it would admit a second.
 #[test]
 fn a_leader_that_restarts_grants_nothing_until_it_has_heard_the_claims_again() {
     for wait in (0..3_000).step_by(250) {
@@ -86,7 +86,7 @@ fn a_leader_that_restarts_grants_nothing_until_it_has_heard_the_claims_again() {
     }
 }
 
-/// Its books are empty when it falls asleep, and its successor fills the link meanwhile.
+/// Its reservation table is empty when it falls asleep, and its successor fills the link meanwhile.
 #[test]
 fn a_leader_that_was_paused_grants_nothing_until_it_has_heard_the_claims_again() {
     for wait in (0..3_000).step_by(250) {
@@ -107,7 +107,7 @@ fn a_leader_that_was_paused_grants_nothing_until_it_has_heard_the_claims_again()
 }
 
 #[test]
-fn a_caller_that_is_refused_away_from_home_and_lingers_leaves_no_room_held() {
+fn a_caller_that_is_refused_away_from_home_and_lingers_leaves_no_bandwidth_held() {
     let mut fleet = directory(&[1, 1, 1], 100.0);
     fleet.links.extend([0, 1].map(|site| ((SiteId(site), SiteId(2)), wire::Rate::from_mbps(1.0))));
     let mut world = World::new(fleet);
@@ -136,9 +136,9 @@ fn calls_are_admitted_promptly_while_a_leader_dies_and_while_it_returns() {
     assert_eq!(leader(&mut world, 1), dead);
 }
 
-/// The link has room for ten video calls. The successor has heard of none when the next ten ask.
+/// The link has capacity for ten video calls. The successor has heard of none when the next ten arrive.
 #[test]
-fn a_leader_that_dies_as_a_link_fills_leaves_no_room_to_be_given_out_twice() {
+fn a_leader_that_dies_as_a_link_fills_leaves_no_bandwidth_to_be_given_out_twice() {
     for (early, wait) in [(0, 0), (4, 0), (4, 40), (5, 1_000), (6, 25), (10, 25), (10, 40), (10, 70)] {
         let mut world = World::new(directory(&[2, 2], 20.0));
         let mut parties = Vec::new();
