@@ -22,8 +22,8 @@ const GRACE: Span = Span::from_secs(2);
 /// A fall in a link's delay that is too large to be jitter.
 const QUICKER: Span = Span::from_millis(10);
 
-/// Readings in one signal; each takes at most twelve bytes.
-const PAGE: usize = 96;
+/// Readings in one signal; each takes at most fourteen bytes.
+const PAGE: usize = 88;
 
 pub(crate) struct Gateway {
     started: Instant,

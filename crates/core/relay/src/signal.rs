@@ -82,6 +82,13 @@ pub(crate) enum Local {
     Bandwidth(SiteId, Report),
 }
 
+/// The start of an encoded [`Envelope`].
+#[derive(Deserialize)]
+struct Head {
+    from: RelayId,
+    variant: u32,
+}
+
 impl Envelope {
     /// Whether `body` is a signal that must come straight from its author, and `via` is another relay. Every hop checks
     /// this, not only the last: otherwise a forgery could be routed through the relay that it names as its author.
@@ -96,8 +103,7 @@ impl Envelope {
             ]
             .map(|signal| signal.variant())
         });
-        wire::decode(body)
-            .is_ok_and(|(from, variant): (RelayId, u32)| FIRST_HAND.contains(&variant) && from != via)
+        wire::decode(body).is_ok_and(|Head { from, variant }| FIRST_HAND.contains(&variant) && from != via)
     }
 }
 
@@ -123,6 +129,8 @@ impl Signal {
 
 #[cfg(test)]
 mod tests {
+    use serde::de::value::{Error, U32Deserializer};
+
     use super::*;
 
     #[test]
@@ -143,7 +151,7 @@ mod tests {
     #[test]
     fn the_fuzzer_can_spell_every_signal() {
         assert_eq!(Signal::LsaSeq { lsa: vec![], signature: vec![] }.variant(), 2);
-        let is_signal = |variant: u8| wire::decode::<Signal>(&wire::encode(&(variant, [0_u8; 32]))).is_ok();
-        assert!(is_signal(2) && !(17..32).any(is_signal));
+        let beyond = Signal::deserialize(U32Deserializer::<Error>::new(u32::MAX)).unwrap_err();
+        assert!(beyond.to_string().ends_with("0 <= i < 17"), "{beyond}");
     }
 }

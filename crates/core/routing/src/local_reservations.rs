@@ -14,8 +14,8 @@ pub const REFRESH: Span = Span::from_secs(1);
 /// the previous edge's release, even if it was retransmitted, so the leg is never counted twice.
 pub const HANDOVER: Span = Span::from_millis(600);
 
-/// The most entries in one refresh. An entry takes at most 14 bytes at any realistic load, so they fit in one packet.
-const PAGE: usize = 80;
+/// The most entries in one refresh. An entry takes at most 18 bytes at any realistic load, so they fit in one packet.
+const PAGE: usize = 68;
 
 /// A parted leg with its route takes the space of this many entries.
 const PARTING: usize = 3;

@@ -12,6 +12,7 @@ mod ice;
 mod ids;
 mod keys;
 pub mod mail;
+mod message;
 mod outbox;
 mod packet;
 mod path;
@@ -30,6 +31,7 @@ pub use directory::{Cell, Directory, EDGES_AT_HOME, EdgeHint, Member, Site};
 pub use ice::{IceClaims, IceCredential, IceKey};
 pub use ids::{CallId, CellId, Leg, Location, Party, RelayId, SiteId, mix};
 pub use keys::{Identity, PublicKey, Secret};
+pub use message::{Malformed, decode, encode};
 pub use outbox::{Outbox, SourcePort};
 pub use packet::{Address, Header, Kind, MAX_HEADER};
 pub use path::{Path, Route};
@@ -52,24 +54,3 @@ pub const MAX_AGE: Span = Span(LIFETIME.0 - Span::from_millis(4).0);
 /// The highest path latency for video above the minimum rate. A frame of many packets needs the rest of its lifetime
 /// for jitter and for its own burst, and is lost if one packet is late.
 pub const VIDEO_AGE: Span = Span(LIFETIME.0 - Span::from_millis(25).0);
-
-/// Leads every encoded message, so that a fleet can be upgraded one relay at a time.
-const VERSION: u8 = 1;
-
-/// The error for bytes that can't be parsed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("malformed message")]
-pub struct Malformed;
-
-/// Encodes a message that is not on the packet path.
-pub fn encode<T: serde::Serialize>(message: &T) -> Vec<u8> {
-    postcard::to_extend(message, vec![VERSION]).expect("messages are plain data")
-}
-
-/// The inverse of [`encode`]. Trailing bytes are ignored.
-pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
-    match bytes {
-        [VERSION, body @ ..] => postcard::from_bytes(body).map_err(|_| Malformed),
-        _ => Err(Malformed),
-    }
-}

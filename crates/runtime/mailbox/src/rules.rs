@@ -26,7 +26,8 @@ impl Ledger {
 
     /// Nothing if it is damaged.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        wire::decode::<Self>(bytes).ok().filter(|ledger| ledger.encode() == bytes)
+        let (body, checksum) = bytes.split_last_chunk()?;
+        (crc32c::crc32c(body).to_le_bytes() == *checksum).then(|| wire::decode(body).ok())?
     }
 
     fn contains(&self, number: u64) -> bool {

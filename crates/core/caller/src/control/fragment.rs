@@ -38,7 +38,7 @@ pub enum Role {
 impl MessageFragment {
     /// An upper bound on what it adds to a note.
     pub fn size(&self) -> usize {
-        self.text.len() + 20
+        self.text.len() + 22
     }
 }
 

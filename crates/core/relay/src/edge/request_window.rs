@@ -105,7 +105,8 @@ mod tests {
 
     #[test]
     fn it_grows_while_answers_are_prompt_and_falls_back_when_they_are_late() {
-        let leg: AccessId = wire::decode(&wire::encode(&(0_u32, 0_u32))).unwrap();
+        let leg: AccessId =
+            wire::decode(&wire::encode(&wire::access::Epoch { incarnation: 0, moves: 0 })).unwrap();
         let mut window =
             RequestWindow { waiting: [(leg, Requester::Settled); 100].into(), ..Default::default() };
         window.initial = 8;

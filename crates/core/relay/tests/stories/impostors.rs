@@ -13,6 +13,17 @@ const LOCAL: u8 = 1;
 const SEQ: u8 = 2;
 const LOCAL_LSA: u8 = 4;
 
+/// Encodes as any struct of two fields does, such as the relay's private `Envelope` and `Signal::LsaSeq`.
+#[derive(serde::Serialize)]
+struct Pair<A, B> {
+    first: A,
+    second: B,
+}
+
+fn pair<A, B>(first: A, second: B) -> Pair<A, B> {
+    Pair { first, second }
+}
+
 fn refusals(world: &World) -> [u64; 2] {
     [world.total(|it| it.trunk_counters.strangers), world.total(|it| it.trunk_counters.forged)]
 }
@@ -60,10 +71,10 @@ fn link_state_that_is_forged_for_another_site_is_counted_and_not_believed() {
     let lsa = Lsa { site: parisian.site, seq: 1_000, links: vec![LinkMetrics::DOWN; 3] };
     let (bytes, signature) = (wire::encode(&lsa), identity(forger).sign(&wire::encode(&lsa)));
     let lies = [
-        wire::encode(&(forger, SEQ, &bytes, &signature)),
-        wire::encode(&(parisian, SEQ, &bytes, &signature)),
-        wire::encode(&(forger, LOCAL, LOCAL_LSA, &lsa)),
-        wire::encode(&(relay(0, 1), LOCAL, LOCAL_LSA, &lsa)),
+        wire::encode(&pair(forger, (SEQ, pair(&bytes, &signature)))),
+        wire::encode(&pair(parisian, (SEQ, pair(&bytes, &signature)))),
+        wire::encode(&pair(forger, (LOCAL, LOCAL_LSA, &lsa))),
+        wire::encode(&pair(relay(0, 1), (LOCAL, LOCAL_LSA, &lsa))),
     ];
     let header = Header::new(Kind::Signal, Address::Relay(0), Path::new([SiteId(2), SiteId(0)]).unwrap());
     // A lie that is passed on by a sibling must not count as the sibling's own word.

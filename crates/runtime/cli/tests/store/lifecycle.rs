@@ -173,7 +173,7 @@ fn what_is_damaged_on_the_nearest_disk_is_read_from_another() {
     let targets = [
         fragment(in_body.0, in_body.1).body,
         [&in_key.0.to_be_bytes()[..], &[Party::A as u8], &in_key.1.to_be_bytes()].concat(),
-        wire::encode(&vec![(in_ledger.1, in_ledger.1)]),
+        wire::encode(&vec![(in_ledger.1, in_ledger.1)])[1..].to_vec(),
     ];
     let ends = |bytes: &[u8], target: &[u8]| -> Vec<usize> {
         (target.len()..bytes.len()).filter(|&end| bytes[..end].ends_with(target)).collect()

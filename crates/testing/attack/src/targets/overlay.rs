@@ -20,6 +20,12 @@ const LONGEST_STORY: Span = Span::from_secs(12);
 const SEQ: u8 = 2;
 const SIGNALS: u8 = 17;
 
+/// Encodes a struct of `count` fields, given their `bytes`. The relay's own types are private.
+fn record(count: u8, bytes: &[&[u8]]) -> Vec<u8> {
+    let bytes = bytes.concat();
+    [wire::encode(&(count, bytes.len())), bytes].concat()
+}
+
 fn world() -> World {
     let mut directory = directory(&[2, 1, 1], 8.0);
     directory.cells.insert(CellId(0), Cell { proxies: vec![RELAYS[2]] });
@@ -100,16 +106,18 @@ fn misbehave(world: &mut World, (thief, me): (Handle, RelayId), step: &Step) {
     let rogue = world.rogue(thief);
     let packets = rogue.heard.iter().filter_map(|payload| Header::decode(payload).ok());
     let signals: Vec<_> = packets.filter(|(it, _)| it.kind == Kind::Signal).map(|(_, body)| body).collect();
+    let envelope = |variant: u8, body: &[u8]| record(2, &[&word(&wire::encode(&(me, variant))), body]);
     let body = match step.verb % 8 {
         1 => return rogue.send(Peer::Relay(to), &[], &step.bytes),
         2 => return send_on(world, thief, to, step),
         3 => step.patch(step.pick(&signals).copied().unwrap_or_default()),
         4 => [&[1], &step.bytes[..]].concat(),
         5 => {
-            let lsa = [&wire::encode(&me.site), &step.bytes[..]].concat();
-            wire::encode(&(me, SEQ, &lsa, identity(me).sign(&lsa)))
+            let lsa = record(3, &[&[me.site.0], &step.bytes]);
+            let signed = record(2, &[&word(&wire::encode(&(&lsa, identity(me).sign(&lsa))))]);
+            envelope(SEQ, &word(&signed))
         }
-        _ => [wire::encode(&(me, step.detail % SIGNALS)), step.bytes.clone()].concat(),
+        _ => envelope(step.detail % SIGNALS, &step.bytes),
     };
     rogue.pass(to, header, &body);
 }
