@@ -131,3 +131,4 @@ The entries keep the words and file names of their day, and some describe mechan
 - [A stricter judge, and the baseline](a-stricter-judge.md)
 - [Narrow paths, and one dead route among many](narrow-paths-and-dead-routes.md)
 - [Reaching a relay: two families, and TCP](reaching-a-relay.md)
+- [Messages that can grow](messages-that-can-grow.md)

@@ -129,6 +129,7 @@ impl Signal {
 
 #[cfg(test)]
 mod tests {
+    use routing::LinkMetrics;
     use serde::de::value::{Error, U32Deserializer};
 
     use super::*;
@@ -145,6 +146,15 @@ mod tests {
             let body = wire::encode(&Envelope { from, signal });
             assert_eq!([from, other].map(|via| Envelope::is_hearsay(&body, via)), [false, true]);
         }
+    }
+
+    #[test]
+    fn link_state_for_the_most_sites_fits_in_one_packet() {
+        let (from, seq, link_metrics) =
+            (RelayId { site: SiteId(255), index: 255 }, 1 << 48, LinkMetrics::DOWN);
+        let lsa = wire::encode(&Lsa { site: from.site, seq, links: vec![link_metrics; 256] });
+        let signal = Signal::LsaSeq { lsa, signature: vec![0; 64] };
+        assert!(wire::encode(&Envelope { from, signal }).len() <= wire::MAX_SEALED);
     }
 
     /// `attack/src/targets/overlay.rs` writes signals by their numbers.
