@@ -95,7 +95,7 @@ async def surge(testbed, loadgen, plan, _):
         call.a.start(), call.b.start()
     await plan.wait_for(SURGE_ENDS_AT)
     await asyncio.gather(*(call.end() for call in calls))
-    await plan.wait_for(SURGE_ENDS_AT + 8)  # A claim lapses in 4.5 s.
+    await plan.wait_for(SURGE_ENDS_AT + 8)  # A reservation lapses in 4.5 s.
     again = await loadgen.place("again", *plan.sites[:2], video=True)
     testbed.verdicts.expect("4 room comes back when calls end", again.since, again.name)
     await asyncio.sleep(3)

@@ -30,7 +30,7 @@ class PromptReader:
 
 
 class Party:
-    """One end of a call, over all the lives of its process."""
+    """One end of a call, over all the incarnations of its process."""
 
     def __init__(self, call, index, media):
         self.call, self.name = call, f"{call.name}{'ab'[index]}"

@@ -47,7 +47,7 @@ class Wire:
     """Cuts by routing into a device that leads nowhere. A `blackhole` route would tell the sender at once."""
 
     async def lay(self):
-        await ip(f"rule flush table {TABLE}", f"link del {SINK}")  # Whatever an earlier life left.
+        await ip(f"rule flush table {TABLE}", f"link del {SINK}")  # Whatever an earlier incarnation left.
         laid = await ip(f"link add {SINK} type veth peer name outside-void", "link set outside-void up",
                         f"link set {SINK} arp off up", f"route add default dev {SINK} table {TABLE}")
         laid.check_returncode()

@@ -19,7 +19,7 @@ class Loopback(World):
         self.folder.mkdir(parents=True)
         self.fleet, self.hosts, self.running = self.folder / "fleet", {}, {}
         self.backend = self.fleet / "directory.toml"  # The copy from which calls are minted.
-        self.tls = None  # With which to ask a store's gate.
+        self.tls = None  # With which to ask a store's start-up gate.
         self.network = f"127.{100 + os.getpid() // 256 % 100}.{os.getpid() % 256}"  # Apart from other checkers' and from labs'.
         for site in self.sites:
             for number in range(self.settings["relays_per_site"]):

@@ -114,7 +114,7 @@ async def latecomer(testbed, loadgen):
 
 
 async def forgetful(testbed, loadgen):
-    """A party restarts at once with no state, while packets for its last life are still on their way."""
+    """A party restarts at once with no state, while packets for its last incarnation are still on their way."""
     call = await loadgen.place("stateless", "london", "new-york", says_per_s=0)
     for party in call.parties * 3:
         await asyncio.sleep(2)

@@ -40,7 +40,7 @@ async def overload(testbed, **capacity):
 
         await world.fault("cut", 2, target=early[0].a.route()["path"][:2])
         await asyncio.sleep(2 + AFTERMATH_S)
-        # The leader keeps its site's books, so its heir must not hand out the same room again.
+        # The leader keeps its site's reservation table, so its successor must not grant the same capacity again.
         london = [relay for relay in world.relays() if relay.startswith("london")]
         leader = [relay for relay in london if (await world.metrics(relay))["meshline_leader"]][0]
         await world.fault("crash", 1, target=leader, disk="empty")
@@ -51,7 +51,7 @@ async def overload(testbed, **capacity):
         await asyncio.sleep(2 + AFTERMATH_S)
 
         await asyncio.gather(*(call.end() for call in loadgen.calls))
-        await asyncio.sleep(5)  # A claim lapses in 4.5 s.
+        await asyncio.sleep(5)  # A reservation lapses in 4.5 s.
         again = await asyncio.gather(*(loadgen.place("again", "london", "new-york", video=True) for _ in range(3)))
         testbed.verdicts.hold("4 room comes back when calls end", [call.name for call in again if not call.since], 3)
     for span in calm:
@@ -65,7 +65,7 @@ async def overload(testbed, **capacity):
 
 
 async def ring_and_refuse(testbed):
-    """One party rings, and is told that its message is safe. Then the other joins, and there is no room for the call."""
+    """One party rings, and is told that its message is safe. Then the other joins, and there is no capacity for the call."""
     async with testbed.world("--redb", sites=SITES, link_mbps=1) as (_, loadgen):
         for turn in range(4):
             call = await loadgen.book("rung", "london", "new-york", video=True, says_per_s=0)

@@ -1,4 +1,4 @@
-"""Calls that raise and lower their video rates, on a link with room for only some of them."""
+"""Calls that raise and lower their video rates, on a link with capacity for only some of them."""
 
 import asyncio
 import time

@@ -101,7 +101,7 @@ async def killed_behind(testbed, loadgen, output):
 
 
 def excuse_one_repeat(party):
-    """With such an output, a life may begin by printing again the one message that the last had not recorded."""
+    """With such an output, an incarnation may begin by printing again the one message that the last had not recorded."""
     for resumed in party.saw("resumed"):
         earlier = [event for event in party.saw("control") if event["life"] < resumed["life"]]
         if earlier and earlier[-1]["seq"] == resumed["received"] + 1:
@@ -166,7 +166,7 @@ async def no_room_to_print(testbed, loadgen):
 
 
 async def reader_gone(testbed, loadgen):
-    """The reader has read everything, and dies. Later messages must wait for the next life."""
+    """The reader has read everything, and dies. Later messages must wait for the next incarnation."""
     call = await book(testbed, loadgen, pipe)
     reader, nothing = call.b.reader, os.open(os.devnull, os.O_RDONLY)
     await asyncio.sleep(1)

@@ -136,9 +136,9 @@ async def after_the_end(testbed, loadgen):
 
 
 async def new_lines(testbed, loadgen, presence, goodbye):
-    """A has three lives without state, and says more in each. `presence` says for which of them B, which keeps state, is there.
+    """A runs three times without state, and says more in each. `presence` says for which of them B, which keeps state, is there.
 
-    With `goodbye`, the last life hangs up. Else it is killed like the others.
+    With `goodbye`, the last incarnation hangs up. Else it is killed like the others.
     """
     call, lives = await loadgen.book(f"lines-{presence}", *SITES, says_per_s=0), []
     a, b = call.parties

@@ -1,4 +1,4 @@
-//! A stock WebRTC client that talks from the moment it is connected, and checks what it hears.
+//! A stock WebRTC client, which sends media once it is connected and checks what it receives.
 
 use caller::{Event, Stream};
 use emulation::WebRtcClient;
@@ -6,7 +6,7 @@ use wire::{Credential, Instant, LIFETIME, Outbox, Party, Span};
 
 use crate::phone::{AUDIO_BYTES, FRAME, VIDEO_BYTES};
 
-/// The model of the client, and its memory.
+/// The modelled client, and a record of what it has observed.
 pub struct Browser {
     /// The client itself.
     pub client: WebRtcClient,

@@ -1,4 +1,4 @@
-//! Who is who: names, keys and addresses, all of which follow from a relay's number.
+//! The test fleet's names, keys and addresses, all derived from a relay's number.
 
 use std::net::{Ipv4Addr, SocketAddr};
 

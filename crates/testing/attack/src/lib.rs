@@ -1,8 +1,8 @@
-//! Attacks, in virtual time.
+//! Attack tests and fuzz targets, in virtual time.
 //!
-//! A [`World`] is a few real relays and callers, among whom stand [`Rogue`]s: hosts that speak the
-//! trunk protocol properly and say whatever they like inside it. The relay's stories are told there.
-//! So are the [`TARGETS`], which `tests/fuzz/` drives with libFuzzer and this crate's tests replay.
+//! A [`World`] is a few real relays and callers, plus [`Rogue`]s: hosts that follow the trunk protocol but send
+//! arbitrary payloads over it. The relay's attack tests run in such a world. So do the [`TARGETS`], which `tests/fuzz/`
+//! drives with libFuzzer and this crate's tests replay.
 
 mod browser;
 mod fleet;

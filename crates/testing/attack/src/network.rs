@@ -1,4 +1,4 @@
-//! Datagrams in flight. Links have a delay, a rate and a queue, and lose nothing else.
+//! A minimal network model. Links have a delay, a rate and a queue, and no random loss.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -10,7 +10,7 @@ use wire::{Bucket, IP_UDP_OVERHEAD, Instant, Rate, Span};
 const DELAYS: [[u64; 5]; 5] =
     [[0, 10, 40, 30, 25], [10, 0, 10, 25, 30], [40, 10, 0, 25, 45], [30, 25, 25, 0, 35], [25, 30, 45, 35, 0]];
 
-/// From, to, and what.
+/// Source, destination and bytes.
 pub type Datagram = (SocketAddr, SocketAddr, Vec<u8>);
 
 #[derive(Default)]

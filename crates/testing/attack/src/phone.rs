@@ -1,4 +1,4 @@
-//! An honest party, who talks from the moment of admission and checks what it hears.
+//! An honest caller, which sends media once it is admitted and checks what it receives.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +12,7 @@ pub(crate) const AUDIO_BYTES: usize = 100;
 /// Three of these with each frame of audio are 1.44 Mbit/s.
 pub(crate) const VIDEO_BYTES: usize = 1_200;
 
-/// A real caller, and its memory.
+/// A real caller, and a record of what it has observed.
 pub struct Phone {
     /// The caller itself.
     pub caller: Caller,
@@ -29,7 +29,7 @@ pub struct Phone {
     /// The longest that it has heard nothing, since it first heard something.
     pub longest_gap: Span,
     last_heard: Option<Instant>,
-    /// The send time of each packet that it has sent, and which of its frame it was.
+    /// The send time of each packet that it has sent, and the packet's index in its frame.
     pub(crate) said: Vec<(Instant, u8)>,
     pub(crate) heard: BTreeSet<(Instant, u8)>,
     /// Which frames of the other party's audio a stolen relay passed off as new, and when.
@@ -116,7 +116,7 @@ impl Phone {
         self.last_heard = Some(now);
         assert_eq!(call, self.leg.call, "a packet came from another call");
         assert!(self.heard.insert((sent_at, number)), "a packet came twice");
-        // The lie takes away the age that the packet had then, and nothing that it has gained since.
+        // A forged timestamp hides the age that the packet had then, but not the delay since.
         let is_excused =
             |&(about, at): &(u32, Instant)| (about, 0) == (frame, number) && now - at <= LIFETIME;
         assert!(now - sent_at <= LIFETIME || self.lies.iter().any(is_excused), "a packet came late");

@@ -1,4 +1,4 @@
-//! A host that keeps to the trunk's rules, and to no others.
+//! A hostile host: it follows the trunk protocol, but sends arbitrary payloads over it.
 
 use std::net::SocketAddr;
 
@@ -58,7 +58,7 @@ impl Rogue {
         self.endpoint.send(self.now, to, payload);
     }
 
-    /// Sends a frame to a relay.
+    /// Sends a packet to a relay.
     pub fn pass(&mut self, to: RelayId, header: Header, body: &[u8]) {
         self.send(Peer::Relay(to), header.encode(&mut [0; MAX_HEADER]), body);
     }
@@ -73,7 +73,7 @@ impl Rogue {
         self.say(Kind::Signal, &wire::encode(message));
     }
 
-    /// "You are my edge."
+    /// Asks the relay to be this caller's edge.
     pub fn attach(&mut self, ticket: Option<Ticket>, standby: Option<RelayId>) {
         self.epoch.moves += 1;
         self.tell(&Up::Attach {
@@ -86,7 +86,7 @@ impl Rogue {
         });
     }
 
-    /// "You are only my standby."
+    /// Asks the relay to be this caller's standby.
     pub fn stand_by(&mut self) {
         self.epoch.moves += 1;
         self.tell(&Up::StandBy { epoch: self.epoch });

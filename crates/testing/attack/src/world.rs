@@ -1,4 +1,4 @@
-//! The hosts, and the loop that runs them.
+//! The hosts of an attack test, and the event loop that runs them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -21,7 +21,7 @@ pub type Handle = SocketAddr;
 /// How long the tokens of [`World::mint`] last.
 const TOKEN_LIFETIME_S: u64 = 60;
 
-/// A machine that asks to run this often without time passing will never stop.
+/// A host that asks to run this many times without time passing is in an endless loop.
 const MOST_TURNS: usize = 10_000;
 
 enum Host {
@@ -37,7 +37,7 @@ pub struct World {
     pub now: Instant,
     /// The fleet as it now is.
     pub directory: Arc<Directory>,
-    /// Every datagram sent, while there is one.
+    /// A capture of every datagram sent, if this is `Some`.
     pub tap: Option<Vec<Datagram>>,
     /// The requests that store proxies were given.
     pub mail: Vec<(Handle, MailJob)>,

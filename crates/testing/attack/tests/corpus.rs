@@ -1,4 +1,4 @@
-//! Replays what the fuzzers found, and the inputs that reach furthest.
+//! Replays the fuzz corpus: inputs that found bugs, and those with the best coverage.
 
 use std::fs;
 use std::path::Path;

@@ -1,4 +1,4 @@
-//! Meshline's callers, as phones.
+//! Meshline's callers, adapted to the benchmark's `Phone` trait.
 
 use std::net::SocketAddr;
 

@@ -1,4 +1,4 @@
-//! coturn, and the least of a TURN client (RFC 8656) that can put a call through two of them.
+//! coturn, and a minimal TURN client (RFC 8656) that can put a call through two servers.
 //!
 //! It is measured at its cheapest: channels, one relay thread, no log, and nothing encrypted.
 

@@ -1,4 +1,4 @@
-//! The threads that make the load.
+//! The load generator's threads.
 
 use std::ops::Range;
 use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
@@ -17,7 +17,7 @@ const TICK: Span = Span::from_micros(200);
 /// Time spent placing calls in each round, so that the calls that are up go on meanwhile.
 const PLACING: Span = Span::from_micros(500);
 
-/// Both ends of some calls.
+/// The calls that one load generator thread runs, with both parties of each.
 pub trait Crew: Send + 'static {
     /// Begins the next call.
     fn place(&mut self) -> Result<()>;

@@ -1,4 +1,4 @@
-//! Parties on sockets of their own, whichever protocol they speak.
+//! The parties' sockets and timers, whichever protocol the parties use.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

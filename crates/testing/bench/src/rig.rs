@@ -1,4 +1,4 @@
-//! Servers under load, and one reading of them.
+//! The test rig: servers under load, and one measurement of them.
 
 use std::path::Path;
 use std::time::Duration;
@@ -19,8 +19,8 @@ const NEIGHBOURS: u8 = 3;
 const PLACING_LIMIT: Span = Span::from_secs(20);
 const SETTLING: Span = Span::from_millis(600);
 
-/// A load is carried if less than this is lost, and 99% of the rest take less than this. Without the
-/// second, a queue that is still growing would pass.
+/// A load counts as carried if the loss is under this share and 99% of the delays are under the limit below. Without
+/// the delay limit, a queue that is still growing would pass.
 const MOST_LOSS: f64 = 0.001;
 const LONGEST_DELAY: Span = Span::from_millis(50);
 

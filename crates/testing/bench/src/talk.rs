@@ -1,4 +1,4 @@
-//! What is said in the calls, and the check of all that is heard.
+//! Synthetic media for the benchmark's calls, and the check of every packet received.
 //!
 //! Voices `2n` and `2n + 1` are the two parties of call `n`. Each has its own phase and its own rate.
 

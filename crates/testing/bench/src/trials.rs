@@ -1,4 +1,4 @@
-//! The questions that are put to a rig.
+//! The benchmark's experiments: maximum load, idle cost, a burst of handshakes, and many callers at one edge.
 
 use std::path::Path;
 
@@ -13,8 +13,8 @@ use crate::{Media, Reading, Rig, Role, callers, now};
 /// Each step of a climb is measured for one cycle of key frames.
 const STEP: Span = Span::from_secs(2);
 
-/// Each step has between so many times the calls of the last, according to how busy that left the server.
-/// It goes half of the way to a full one, since there is no stepping back from a load that is not carried.
+/// The least and the greatest factor by which a step multiplies the calls, according to how busy the server is. A step
+/// goes half of the way to full load, since there is no stepping back from an overload.
 const GROWTH: (f64, f64) = (1.12, 3.0);
 
 /// The calls that talk all through a burst: about a quarter of what four lanes can carry.

@@ -1,4 +1,5 @@
-//! From raw records to a report. It knows nothing of relays or callers, and takes nothing on their word.
+//! The checker, which turns raw records into a report. It is independent of the relay and caller code, and trusts
+//! nothing that they report about themselves.
 //!
 //! While a run lasts, each party writes a [`PartyRecord`] onto a [`Recorder`], and the shell fills in a [`Run`].
 //! Afterwards [`judge`] turns them into a [`Report`]. docs/reports.md gives the rules.

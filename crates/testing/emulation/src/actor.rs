@@ -1,4 +1,5 @@
-//! A synthetic party: a real [`Caller`], someone who talks into it, and a party record of all that happens.
+//! A synthetic party: a real [`Caller`], a source of media and control messages, and a party record of all that
+//! happens.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use crate::{Call, Clock, Dice, Glimpse, News, RETRY, Sight, Use, WebRtcClient};
 /// How long parties have to collect their control messages once sending stops, from the scenario format.
 pub const COLLECTION: Span = Span::from_secs(10);
 
-/// What all the actors of a run know.
+/// The settings that all the actors of a run share.
 pub struct Script {
     /// When sending stops.
     pub end: Instant,
@@ -204,7 +205,7 @@ impl Actor {
         own.min(self.clock.when(self.caller.deadline()))
     }
 
-    /// Asks for the memory that its next packet will need.
+    /// Prefetches the memory that its next packet will need.
     pub fn prefetch(&self, pass: Pass) {
         if let Some(pass) = pass.follow(self) {
             self.caller.library().into_iter().for_each(|caller| caller.prefetch(pass));

@@ -1,4 +1,4 @@
-//! What a synthetic party talks through: Meshline's library, a stock WebRTC client, or plain datagrams.
+//! The client that a synthetic party uses: Meshline's library, a stock WebRTC client, or plain datagrams.
 
 use std::net::SocketAddr;
 

@@ -1,4 +1,4 @@
-//! A machine's own monotonic clock, which agrees with no other.
+//! A machine's own monotonic clock, with a random offset and drift.
 
 use wire::{Instant, Span};
 

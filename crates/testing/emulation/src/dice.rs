@@ -1,4 +1,4 @@
-//! Seeded chance, with a separate stream for each use so that one draw never shifts another.
+//! Seeded random numbers, with a separate stream for each use so that one draw never shifts another.
 
 use wire::{Span, mix};
 

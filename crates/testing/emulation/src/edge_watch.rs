@@ -1,4 +1,4 @@
-//! Which edge a party sends its media to, told from its datagrams alone.
+//! Infers which edge a party sends its media to, from its datagrams alone.
 
 use std::net::SocketAddr;
 
@@ -8,7 +8,8 @@ use wire::{Instant, Purpose};
 /// A datagram with media in it is longer than one payload of audio.
 const LEAST_MEDIA: usize = 101;
 
-/// A signal to a standby can be as long as media, but this many in a row, with none for the edge, are a move.
+/// This many consecutive datagrams to another relay, with none to the edge, show a change of edge.
+/// One is not enough, since a signal to a standby can be as long as media.
 const MOVE_AFTER: u8 = 3;
 
 /// Follows one party.

@@ -1,4 +1,4 @@
-//! What a party experiences, for those who watch a run as it goes instead of reading its records.
+//! Live events from a party, for those who watch a run as it goes instead of reading its records.
 
 use caller::{Event, Placement, Stream};
 use wire::{Instant, Party, Span};

@@ -1,4 +1,4 @@
-//! A party as the network meets it: an [`Actor`] behind its last mile.
+//! A party as the network sees it: an [`Actor`] behind its last mile.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -110,7 +110,7 @@ impl Handset {
         self.actor.deadline().min(self.last_mile.as_ref().map_or(Instant::NEVER, |it| it.deadline()))
     }
 
-    /// Asks for the memory that its next packet will need.
+    /// Prefetches the memory that its next packet will need.
     pub fn prefetch(&self, pass: Pass) {
         self.actor.prefetch(pass);
     }

@@ -1,4 +1,4 @@
-//! What a party sends and when, from the scenario format.
+//! A party's traffic pattern: packet sizes and send times, as the scenario format defines them.
 
 use check::{MIN_PAYLOAD, Stream};
 use wire::{Instant, Span, VideoRate};
@@ -40,7 +40,7 @@ struct Video {
     /// How far through its cycle it was at the start, in frames.
     phase: u64,
     frames_sent: u64,
-    /// Of the frame being sent.
+    /// What is left to send of the current frame.
     bytes_left: usize,
 }
 

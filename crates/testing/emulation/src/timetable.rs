@@ -1,4 +1,4 @@
-//! A scenario's calls, all worked out ahead, so that hosts which can't confer still place the same ones.
+//! A scenario's calls, computed in advance, so that separate hosts place the same ones without coordinating.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

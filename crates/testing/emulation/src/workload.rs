@@ -1,4 +1,4 @@
-//! Who calls whom, and when.
+//! The workload: who calls whom, and when.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};

@@ -1,4 +1,4 @@
-//! A relay allocates for its chores, and never for a frame.
+//! A relay allocates memory for its periodic work, and never for a media packet.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
@@ -53,7 +53,7 @@ fn address(place: usize) -> SocketAddr {
 }
 
 impl World {
-    /// Two sites of six relays, so that frames pass gateways as well as edges.
+    /// Two sites of six relays, so that packets pass gateways as well as edges.
     fn with_calls() -> Self {
         let text = "duration_s = 10\n[world]\nsites = ['london', 'paris']\nrelays_per_site = 6\n\
                     relay_mbps = 1000\nlink_mbps = 1000";

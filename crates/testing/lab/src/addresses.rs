@@ -1,4 +1,4 @@
-//! Who is where in 127/8.
+//! The lab's address plan, within 127/8.
 //!
 //! Every lab uses the same IP addresses, and a block of ports of its own:
 //!

@@ -35,7 +35,7 @@ pub struct Director {
     pub zero: Instant,
     pub faults: Faults,
     pub workload: Workload,
-    // Before the machinery, so that the callers stop before their relays do.
+    // Declared before the machinery, so that the callers are dropped before their relays.
     pub loadgens: LoadGenerators,
     pub machinery: Machinery,
     /// When disks are to be copied, latest first.
@@ -104,7 +104,7 @@ impl Director {
     fn act_on_store(&mut self, node: StoreNode, act: Act) {
         let (at, hosts) = (time::now() - self.zero, &mut self.machinery.hosts);
         let Some(host) = hosts.stores.get_mut(&node) else {
-            // An embedded store lives and dies with its proxy. Its file is the only copy, and is kept.
+            // An embedded store starts and stops with its proxy. Its file is the only copy, and is kept.
             let proxy = self.world.fleet.directory.cells[&CellId(node.cell as u16)].proxies[0];
             return hosts
                 .relay(proxy)

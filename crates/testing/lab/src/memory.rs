@@ -1,7 +1,7 @@
-//! Having the machine's memory ready before a large run.
+//! Pre-faults the machine's memory before a large run.
 //!
-//! A virtual machine's host finds each page when it is first touched, which takes four or more times as long as
-//! an ordinary fault, and holds up other threads too. The first large run after a boot would measure only that.
+//! A hypervisor maps each page when it is first touched, which takes four or more times as long as an ordinary page
+//! fault, and holds up other threads too. The first large run after a boot would measure only that.
 
 use memmap2::MmapOptions;
 

@@ -1,4 +1,4 @@
-//! One scenario from start to report.
+//! Runs one scenario, from start to report.
 
 use anyhow::{Context, Result, ensure};
 use check::{Mode, Report, Run};

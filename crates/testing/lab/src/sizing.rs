@@ -1,4 +1,4 @@
-//! How many threads and lanes a scenario needs, of the cores that this machine has.
+//! Chooses the numbers of threads and lanes for a scenario, given this machine's cores.
 
 use scenario::{Group, Scenario};
 use wire::VideoRate;

@@ -1,10 +1,10 @@
-//! Threads that end when their owner does.
+//! Threads that are stopped and joined when their owner is dropped.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 
-/// Enough for a thread that stands for a wire to win the processor from a relay, about three times in four.
+/// The nice value of the threads that emulate links: enough to win the CPU from a relay about three times in four.
 const PUNCTUAL_NICENESS: i32 = -5;
 
 /// A request to stop, shared by those who make it and those who heed it.
@@ -32,7 +32,7 @@ impl Stop {
     }
 }
 
-/// Dropping them asks them to stop, and waits.
+/// A group of threads. Dropping it asks them to stop, and waits.
 pub struct Threads<T = ()> {
     stop: Stop,
     running: Vec<JoinHandle<T>>,

@@ -84,7 +84,7 @@ impl World {
         self.fleet.mint(call, video, homes, Self::expiry())
     }
 
-    /// That of a credential which is minted now, in seconds since 1970.
+    /// The expiry time of a credential that is minted now, in seconds since 1970.
     pub fn expiry() -> u64 {
         Duration::from(time::wall() + CREDENTIAL_LIFETIME).as_secs()
     }

@@ -91,9 +91,9 @@ impl Key {
 
     /// `name` is no `what`: suggests the nearest of those that are `known`, or lists them.
     pub fn unknown<'a>(&self, what: &str, name: &str, known: impl IntoIterator<Item = &'a str>) -> Mistake {
-        /// More choices than this would hide the message.
+        /// Most choices to list. More would hide the message.
         const LISTED: usize = 16;
-        /// Two slips of the finger.
+        /// The greatest edit distance at which a name is suggested: two typing errors.
         const NEAR: usize = 2;
 
         let known: Vec<&str> = known.into_iter().collect();

@@ -1,4 +1,4 @@
-//! What can go wrong, and to what.
+//! The kinds of fault, and their targets.
 
 use serde::{Deserialize, Serialize};
 use wire::{Rate, RelayId, SiteId, Span};

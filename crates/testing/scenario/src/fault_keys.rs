@@ -1,4 +1,4 @@
-//! From the keys of each `[[fault]]` to a timeline of [`Fault`]s.
+//! Turns the keys of each `[[fault]]` into a timeline of [`Fault`]s.
 
 use wire::{SiteId, Span};
 

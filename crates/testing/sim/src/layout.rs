@@ -51,7 +51,7 @@ pub enum Address {
     FluidModel(SiteId),
 }
 
-/// Where a caller sits.
+/// Where a caller runs in the simulator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Placement {
     /// Its home.
@@ -158,7 +158,7 @@ impl Layout {
         loadgens.start + call as usize % loadgens.len()
     }
 
-    /// Every way between two islands.
+    /// Every channel between two islands.
     pub fn ferries(&self, scenario: &Scenario) -> Vec<Ferry> {
         let world = &scenario.world;
         let mut ferries = Vec::new();

@@ -1,4 +1,4 @@
-//! Some of one site's callers.
+//! A load generator: an island that runs some of one site's callers.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -1,15 +1,16 @@
-//! Which calls send every packet.
+//! The sample: the calls that are simulated packet by packet.
 
 use emulation::Call;
 use scenario::{Action, Group, Scenario};
 
-/// Up to this many calls at once, all of them do. It is about what the lab can run.
+/// Up to this many calls at once, all are in the sample. It is about what the lab can run.
 const ALL_UP_TO: u64 = 50_000;
 
-/// How many do otherwise: 10,000, and a few for those that are refused.
+/// The sample's size otherwise: 10,000, and a few more to make up for those that are refused.
 const USUAL_SIZE: u32 = 10_200;
 
-/// So many of each group, and of the calls that each fault hits: 500, and some for those that hang up first.
+/// The least to sample of each group, and of the calls that each fault hits: 500, and some for those that hang up
+/// first.
 pub const STRATUM: usize = 600;
 
 /// A random sample of each group's calls.

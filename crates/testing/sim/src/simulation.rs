@@ -12,7 +12,7 @@ use crate::machine::Costs;
 use crate::sample::{STRATUM, Sample};
 use crate::world::World;
 
-/// All islands stop this often, for new calls to be dealt out. A call that ends is replaced at the next stop.
+/// All islands stop this often, so that new calls can be placed. A call that ends is replaced at the next stop.
 const STRETCH: Span = Span::from_millis(100);
 
 /// Relays are ready within seconds of a cold start. After this long they never will be.

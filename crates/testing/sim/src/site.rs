@@ -15,7 +15,7 @@ use crate::layout::{Address, HALF_SERVICE, Layout, Placement, source, v4};
 use crate::machine::{Costs, Machine};
 use crate::stalls::Stalls;
 
-/// Real relays are not started in the same instant, so their timers should not beat as one here.
+/// Relays start within this many ticks of each other. Real ones never start at once, so their timers are not in phase.
 const START_SPREAD_TICKS: u64 = 1_000;
 
 /// With so many datagrams for its relays, a tick is long enough to be worth sharing.
@@ -128,7 +128,7 @@ impl Site {
     fn land(&mut self, envelope: Envelope, datagram: &mut [u8], post: &mut Post) {
         let now = envelope.at.time();
         match envelope.to.into() {
-            // Nobody reads a spare port.
+            // Nobody reads the ports that a relay only sends from.
             Address::Relay(relay) if envelope.to != source(relay, SourcePort::LISTENING) => {}
             Address::Relay(relay) => {
                 self.landed += 1;

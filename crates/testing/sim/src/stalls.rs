@@ -1,4 +1,4 @@
-//! When a relay, a load generator or a site's network is held up by its host. None of them is told.
+//! Host stalls, which hold up a relay, a load generator or a site's network without telling it.
 
 use emulation::{Dice, Use};
 use scenario::{Scenario, Stall, Stalled};

@@ -1,4 +1,4 @@
-//! All the islands together, as whoever stops them between two stretches of time sees them.
+//! The whole simulated world: access to all its islands, while the engine is stopped between two steps.
 
 use std::net::SocketAddrV4;
 use std::sync::Arc;
@@ -191,7 +191,7 @@ impl World {
 }
 
 impl Drop for World {
-    /// One thread would take half a minute to free a planet.
+    /// Frees a large world on all cores, since one thread would take half a minute.
     fn drop(&mut self) {
         if self.sites().map(|site| site.machines.len()).sum::<usize>() > MANY_RELAYS {
             self.engine.islands.par_drain(..).with_max_len(1).for_each(drop);

@@ -1,4 +1,4 @@
-//! Text: tokens, credentials, and the files that operators write. What is accepted must also be usable.
+//! Fuzz targets for text: tokens, credentials and operators' files. Whatever parses must also be usable.
 
 use std::path::Path;
 use std::sync::LazyLock;

@@ -1,4 +1,4 @@
-//! One hop: from outside its encryption, and from inside.
+//! Fuzz targets for one trunk, from outside its encryption and from inside.
 
 use std::net::SocketAddr;
 

@@ -1,4 +1,4 @@
-//! The ICE agent, from the network.
+//! The fuzz target for the ICE agent, attacked from the network.
 
 use stun_types::attribute::{AttributeType, RawAttribute, Username};
 use stun_types::message::{

@@ -1,4 +1,4 @@
-//! What the fuzzers attack. Each target takes any bytes, and panics only if Meshline is at fault.
+//! The fuzz targets. Each takes arbitrary bytes, and panics only if Meshline is at fault.
 
 mod files;
 mod hop;
@@ -8,10 +8,10 @@ mod party;
 mod script;
 mod turn;
 
-/// One way in.
+/// A fuzz target.
 pub type Target = fn(&[u8]);
 
-/// Each under the name of its folder in `tests/fuzz/corpus`.
+/// Every target, under the name of its folder in `tests/fuzz/corpus`.
 pub const TARGETS: [(&str, Target); 11] = [
     ("datagram", hop::datagram),
     ("trunk", hop::trunk),

@@ -1,4 +1,4 @@
-//! The relay's state machine, behind the encryption.
+//! Fuzz targets for the relay's state machine, attacked by peers that have valid keys or tokens.
 
 use trunk::Peer;
 use wire::access::Up;
@@ -64,8 +64,8 @@ pub fn edge(input: &[u8]) {
     assert_eq!(world.lost(bystanders), 0);
 }
 
-/// A relay's keys are stolen while a call runs, and the thief sends any frame or signal. It can spoil
-/// the call, but it must not crash or hang another relay.
+/// A relay's keys are stolen while a call runs, and the thief sends any packet or signal. It can spoil the call, but it
+/// must not crash or hang another relay.
 pub fn signals(input: &[u8]) {
     let Some((&choice, input)) = input.split_first() else { return };
     let mut world = world();
@@ -122,7 +122,7 @@ fn misbehave(world: &mut World, (thief, me): (Handle, RelayId), step: &Step) {
     rogue.pass(to, header, &body);
 }
 
-/// The thief alters a frame that it has overheard, and sends it on. It is dated now, however old it is.
+/// The thief alters a packet that it has overheard, and forwards it with a fresh timestamp, however old it is.
 fn send_on(world: &mut World, thief: Handle, to: RelayId, step: &Step) {
     let rogue = world.rogue(thief);
     let overheard = step.pick(&rogue.heard).cloned().unwrap_or_default();

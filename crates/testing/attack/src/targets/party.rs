@@ -1,4 +1,4 @@
-//! The caller, between a hostile edge and a hostile other party.
+//! The fuzz target for the caller, attacked by a hostile edge and a hostile other party.
 
 use caller::{Caller, Options};
 use trunk::Endpoint;

@@ -2,7 +2,7 @@
 
 use wire::{MAX_DATAGRAM, Span};
 
-/// Enough for a story, and few enough that each is soon told.
+/// Most steps in one input: enough for a whole attack, and few enough that each input runs quickly.
 const MOST_STEPS: usize = 200;
 
 /// The bytes from this one up stand for whole words, which a fuzzer would seldom spell out by chance.

@@ -1,4 +1,4 @@
-//! The TURN server, from strangers and from clients who have a credential.
+//! The fuzz target for the TURN server, attacked by clients with and without a credential.
 
 use std::net::{IpAddr, SocketAddr};
 

@@ -1,4 +1,4 @@
-//! Whether the relays spoiled a call, decided by elimination.
+//! Decides, by elimination, whether the relays themselves made a call unusable.
 //!
 //! What a relay drops or delays inside itself can't be seen on the network. But the judge knows all that the
 //! emulated world does to a call. If the call fared worse than that can explain, the relays did the rest.

@@ -68,18 +68,18 @@ impl<'a> Examination<'a> {
         Self { setting, flows: flows.collect(), story, offline, last_miles, no_path, terms }
     }
 
-    /// Over the whole call, or judging only the gaps in a fault's window.
+    /// Whether the call was usable: as a whole, or judging only the gaps in a fault's window.
     pub fn is_usable(&self, window: Option<Period>) -> bool {
         self.story.dropped().is_none() && self.flows.iter().all(|flow| flow.findings.is_usable(window))
     }
 
-    /// Over the whole call, judging its audio alone.
+    /// Whether its audio alone was usable, over the whole call.
     pub fn is_audio_usable(&self) -> bool {
         let mut audio = self.flows.iter().filter(|flow| flow.stream == Stream::Audio);
         self.story.dropped().is_none() && audio.all(|flow| flow.findings.is_usable(None))
     }
 
-    /// Of one kind of stream, or of all.
+    /// The longest gap in one kind of stream, or in all.
     pub fn longest_gap(&self, only: Option<Stream>, window: Option<Period>) -> Time {
         let flows = self.flows.iter().filter(|flow| only.is_none_or(|stream| stream == flow.stream));
         flows.filter_map(|flow| flow.findings.longest_gap(window)).map(|gap| gap.len()).max().unwrap_or(0)

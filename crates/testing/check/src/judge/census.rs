@@ -1,4 +1,4 @@
-//! All the calls, measured or not, and how many of them each measured one stands for.
+//! The census of all calls, measured or not, and the sampling weight of each measured one.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +18,7 @@ pub struct Head<'a> {
     pub dossier: Dossier<'a>,
     pub call: Call,
     pub joined: Time,
-    /// If it was admitted.
+    /// The call's lifetime, if it was admitted.
     pub incarnation: Option<Period>,
     pub refused: bool,
     pub dropped: Option<Time>,

@@ -1,7 +1,7 @@
-//! Brings several machines' clocks into line.
+//! Estimates the clock offsets between the machines of one run.
 //!
-//! No packet arrives before it is sent. So the quickest packet each way between two machines bounds their
-//! clocks' offset from both sides. The middle of those bounds is right if the two ways are equally long.
+//! No packet arrives before it is sent. So the fastest packet each way between two machines bounds their clock offset
+//! from both sides. The midpoint is exact if the delay is symmetric, as NTP also assumes.
 
 use std::collections::BTreeMap;
 
@@ -54,7 +54,7 @@ pub fn align(record_index: &mut RecordIndex, machines: &[Machine]) -> Clocks {
     let offsets: Vec<Offset> = known.into_iter().flatten().collect();
     record_index.zeros.iter_mut().zip(&offsets).for_each(|(zero, offset)| *zero += offset.by);
 
-    // Each pair of machines has its own opinion. How far they differ shows how uneven the two ways really are.
+    // Each pair of machines gives its own estimate. Their disagreement shows how asymmetric the delays are.
     let disagreement = |it: Comparison| (offsets[it.to].by - offsets[it.from].by - it.ahead.by).abs();
     // Only a packet between two machines has a delay that depends on their clocks.
     let error = |&[a, b]: &[usize; 2]| {
@@ -71,7 +71,7 @@ pub fn align(record_index: &mut RecordIndex, machines: &[Machine]) -> Clocks {
     }
 }
 
-/// Dijkstra's method: gives each machine that can be reached the offset with the least error.
+/// Dijkstra's algorithm: gives each machine that can be reached the offset with the least error.
 fn spread_from_known(comparisons: &[Comparison], known: &mut [Option<Offset>]) {
     loop {
         let onward = comparisons.iter().filter(|it| known[it.to].is_none()).filter_map(|it| {

@@ -1,4 +1,4 @@
-//! The seconds in which a promise broke, as text: one call's streams above the queues on its way.
+//! A text chart of the seconds in which a promise broke: one call's streams, above the queues on its path.
 
 use std::fmt::{self, Display, Formatter};
 
@@ -10,7 +10,7 @@ use super::stream::{AUDIBLE_GAP, SLOW};
 use super::time::{LIFETIME, MS, Period, SECOND, Time, seconds, time};
 use crate::WINDOW;
 
-/// A line shows this long, a character for each window, from a little before the trouble.
+/// The time that the chart covers, at one character for each window, from a little before the trouble.
 const SHOWN: Time = 10 * SECOND;
 const BEFORE: Time = 2 * SECOND;
 

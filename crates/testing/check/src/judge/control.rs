@@ -1,4 +1,4 @@
-//! Control messages: each that was acknowledged must arrive exactly once, and in order.
+//! Checks that each acknowledged control message arrived exactly once, and in order.
 
 use std::collections::{BTreeMap, BTreeSet};
 

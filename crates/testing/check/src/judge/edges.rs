@@ -1,4 +1,4 @@
-//! Changes of edge for which there was no need.
+//! Counts needless failovers: changes of edge that no fault explains.
 
 use wire::{RelayId, SiteId};
 

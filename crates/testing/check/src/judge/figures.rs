@@ -1,4 +1,4 @@
-//! From the calls' outcomes to the report's numbers.
+//! Computes the report's figures from the calls' outcomes.
 
 use std::cmp::Reverse;
 

@@ -12,7 +12,7 @@ const USABLE_SHARE: f64 = 0.7;
 /// ...and for this long after that has widened.
 const RAMP_UP: Time = 5 * SECOND;
 
-/// Before any run, and after: with headroom to add to them.
+/// All time, with headroom so that adding to either end can't overflow.
 const ALWAYS: Period = Period { start: Time::MIN / 4, end: Time::MAX / 4 };
 
 /// A time in which one party had one profile.

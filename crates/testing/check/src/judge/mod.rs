@@ -1,5 +1,5 @@
-//! The judge's steps: shelve the pages, align the clocks, take a census of all calls, examine the
-//! measured ones, and add up.
+//! The judge: it indexes the records, aligns the clocks, takes a census of all calls, examines the measured ones, and
+//! adds up the results.
 
 mod blame;
 mod call;

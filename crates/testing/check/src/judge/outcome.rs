@@ -1,4 +1,4 @@
-//! What is kept of a measured call once its packets have been looked at and let go.
+//! The summary of a measured call, which is all that is kept once its packets have been examined.
 
 use super::call::Examination;
 use super::census::Head;
@@ -16,9 +16,9 @@ pub type Delays = Histogram<{ MS / 10 }>;
 
 pub struct Outcome<'a> {
     pub head: &'a Head<'a>,
-    /// Over its whole lifetime, unless it was never admitted or is wholly left out.
+    /// The call's quality over its whole lifetime, unless it was never admitted or is wholly left out.
     pub whole: Option<Experience>,
-    /// In each fault's window, if the fault hit it or it was up then.
+    /// Its quality in each fault's window, if the fault hit it or it was up then.
     pub windows: Vec<Option<Experience>>,
     pub stretch: Option<Time>,
     pub counts: Counts,
@@ -30,7 +30,7 @@ pub struct Outcome<'a> {
     pub unrecovered: Option<Gap>,
     /// What made it unusable, though no fault hit it.
     pub crowded_out: Option<Culprit>,
-    /// Over its whole lifetime.
+    /// Whether its audio was usable over its whole lifetime.
     pub audio_usable: bool,
 }
 
@@ -43,7 +43,7 @@ pub enum Culprit {
     Relays,
 }
 
-/// How a call was, over some time.
+/// A call's quality over some period.
 #[derive(Clone, Copy)]
 pub struct Experience {
     pub hit: bool,
@@ -53,7 +53,7 @@ pub struct Experience {
     pub lost: u64,
 }
 
-/// A call's packets.
+/// A call's packet and byte counts.
 #[derive(Default)]
 pub struct Counts {
     pub sent: u64,

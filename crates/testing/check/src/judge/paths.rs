@@ -19,7 +19,7 @@ const BLOCKED: Time = Time::MAX / 8;
 const LEAST_DATAGRAM: u64 = 128;
 
 pub struct Paths {
-    /// Between callers at each two sites, in the unharmed world, both access legs included.
+    /// The least delay between callers at each pair of sites, with no faults and both access legs included.
     best: Vec<Vec<Time>>,
     /// The same in each period between two changes of the faults in force.
     epochs: Vec<(Period, Vec<Vec<Time>>)>,
@@ -37,7 +37,7 @@ impl Paths {
         Self { best: delays(world, &[]), epochs: changes.array_windows().map(epoch).collect() }
     }
 
-    /// With the plain last mile at both ends.
+    /// The best path's delay, with the plain last mile at both ends.
     pub fn best(&self, [a, b]: [SiteId; 2]) -> Time {
         self.best[a.index()][b.index()]
     }
@@ -77,8 +77,8 @@ fn delays(world: &World, in_force: &[&Strike]) -> Vec<Vec<Time>> {
     let mut delays: Vec<Vec<Time>> = world.ids().map(row).collect();
     let live: Vec<_> =
         world.ids().filter(|&site| is_live(world, site, in_force)).map(SiteId::index).collect();
-    // Floyd and Warshall's method. A caller reaches another site over the same link as a relay would,
-    // so a dead site can begin or end a path, but can't be passed through.
+    // The Floyd-Warshall algorithm. A caller reaches another site over the same link as a relay would, so a dead site
+    // can begin or end a path, but can't be passed through.
     for &via in &live {
         let onward = delays[via].clone();
         for row in &mut delays {

@@ -8,7 +8,7 @@ use super::story::Story;
 use super::time::{Time, seconds};
 use crate::{Promises, Verdict};
 
-/// Enough to see a pattern, and few enough to read.
+/// Examples to show of a broken promise: enough to see a pattern, and few enough to read.
 pub const EXAMPLES: usize = 3;
 
 /// The verdicts, and some of the evidence for those that are broken.

@@ -12,7 +12,7 @@ const WINDOWS_A_SECOND: usize = (SECOND as u64 / WINDOW.0) as usize;
 /// A queue that takes this much of its capacity for a whole window is growing or standing, drops or no drops.
 const FULL: f64 = 0.98;
 
-/// What has a queue.
+/// Where a queue is.
 #[derive(Clone, Copy)]
 pub enum Place {
     Link([SiteId; 2]),
@@ -127,7 +127,7 @@ impl Queue<'_> {
         drops.filter(|&(index, _)| self.touched.overlap(window(index)) == 0).map(|(_, drops)| drops).sum()
     }
 
-    /// Over every second, wherever it begins, in which no fault was touching it.
+    /// The peak utilisation over any second in which no fault was touching the queue.
     pub fn peak_utilisation(&self) -> f64 {
         let bytes = self.meter.bytes.first(self.windows);
         let untouched = |&index: &usize| {

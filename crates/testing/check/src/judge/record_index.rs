@@ -1,4 +1,4 @@
-//! Every page of every recording, sorted by call, so that calls can be judged one at a time.
+//! An index of all recorded pages, sorted by call, so that calls can be judged one at a time.
 
 use rayon::prelude::*;
 use wire::Party;
@@ -70,12 +70,12 @@ impl<'a> Dossier<'a> {
         self.pages.iter().find(|page| page.heading.party == party).map(|page| page.machine as usize)
     }
 
-    /// `None` if they are damaged.
+    /// A party's entries, or `None` if they are damaged.
     pub fn entries(self, party: Party) -> Option<Vec<(Time, Entry)>> {
         party_record::read(self.on(party, Topic::Entries), self.zero(party))
     }
 
-    /// By stream.
+    /// A party's packets, by stream.
     pub fn packets(self, party: Party) -> [Packets; 2] {
         packets::read(self.on(party, Topic::Packets), self.zero(party))
     }

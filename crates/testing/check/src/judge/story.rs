@@ -1,4 +1,4 @@
-//! The history of one call, from its parties' entries.
+//! The history of one call, read from its parties' records.
 
 use std::collections::BTreeMap;
 
@@ -81,7 +81,7 @@ impl Story {
         self.sides.iter().map(|side| side.joined).max().unwrap_or(0)
     }
 
-    /// From when both parties were admitted, to the first hang-up, the drop or the end of the run.
+    /// The call's lifetime: from when both parties were admitted to the first hang-up, the drop or the end of the run.
     pub fn incarnation(&self) -> Option<Period> {
         let start = self.latest(|side| side.admitted)?;
         let end = self.earliest(|side| side.hung_up).into_iter().chain(self.dropped());

@@ -1,4 +1,4 @@
-//! One stream: what became of each packet, and whether that was good enough to talk over.
+//! One media stream: the delay or loss of each packet, and whether the stream was usable.
 
 use std::fmt;
 
@@ -21,7 +21,7 @@ const FULL_PACKET: u64 = 1_200;
 pub struct Fate {
     pub sent: Time,
     pub size: u16,
-    /// Until its first delivery.
+    /// Its delay, until its first delivery.
     pub delay: Option<Time>,
 }
 

@@ -1,8 +1,8 @@
-//! Moments and stretches of a run, in microseconds since time 0.
+//! Instants and periods of a run, in microseconds since time 0.
 
 use wire::Span;
 
-/// Signed, since another machine's clock may put a moment just before time 0.
+/// Microseconds since time 0. It is signed, since another machine's clock may put a moment just before time 0.
 pub type Time = i64;
 
 pub const MS: Time = 1_000;

@@ -1,4 +1,4 @@
-//! The run over time, for plots.
+//! The run's time series, for plots.
 
 use std::cmp::Reverse;
 

@@ -1,4 +1,4 @@
-//! Where one machine's records lie on disk: `records/run.json`, `records/network.bin` and `records/*.tape`.
+//! The files of one machine's records: `records/run.json`, `records/network.bin` and `records/*.tape`.
 
 use std::fs::{self, File};
 use std::io;

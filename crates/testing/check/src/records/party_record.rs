@@ -1,4 +1,4 @@
-//! What one party of one call did and saw.
+//! The party record: a log of what one party of one call sent, received and was told.
 
 use scenario::ProfileId;
 use serde::{Deserialize, Serialize};
@@ -9,7 +9,8 @@ use super::packets::{Cursor, Stream};
 use super::payload::{CONTROL, Label};
 use super::recording::{Heading, Recorder, Topic};
 
-/// Small enough that 80,000 open party records fit in memory, and large enough that their index does too.
+/// The page size: small enough that 80,000 open party records fit in memory, and large enough that their index does
+/// too.
 const PAGE: usize = 2_048;
 
 /// About the size of "mute", or of one ICE candidate.
@@ -209,7 +210,7 @@ impl PartyRecord {
         self.note(now, &if genuine { Entry::ControlReceived { seq } } else { Entry::ControlGarbled });
     }
 
-    /// Asks for the memory in which the next packet will be noted.
+    /// Prefetches the memory in which the next packet will be noted.
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch_end(&self.packets, 1);
     }

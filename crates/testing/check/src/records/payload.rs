@@ -1,4 +1,4 @@
-//! Payloads that say who sent them, so that a receiver needs to trust nothing else.
+//! Self-describing test payloads, which a receiver can verify without trusting anything else.
 //!
 //! A payload is a label, then filler that follows from the whole label. A changed byte in either
 //! makes the two disagree.

@@ -1,4 +1,4 @@
-//! The pages of many party records, end to end, in memory or in a file.
+//! A recording: the pages of many party records, end to end, in memory or in a file.
 
 use std::fs::File;
 use std::io::{self, Write};

@@ -1,4 +1,4 @@
-//! What happened to the world, as one machine saw it.
+//! The record of a run as one machine saw it: its scenario, faults, network counters and CPU time.
 
 use scenario::{Action, Scenario};
 use serde::{Deserialize, Serialize};

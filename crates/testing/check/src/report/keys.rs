@@ -272,7 +272,7 @@ pub struct Load {
     pub drops: Vec<u64>,
 }
 
-/// A line for each of these numbers would bury the rest of the report.
+/// Serialises a list on one line, since a line for each number would bury the rest of the report.
 fn on_one_line<S: Serializer>(list: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
     serde_json::value::to_raw_value(list).map_err(serde::ser::Error::custom)?.serialize(serializer)
 }

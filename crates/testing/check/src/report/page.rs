@@ -1,4 +1,4 @@
-//! `report.html`: one file that needs nothing else, and runs no script.
+//! `report.html`: one self-contained file, with no scripts.
 
 use std::fmt::{self, Display, Formatter};
 

@@ -155,7 +155,7 @@ impl Plot<'_> {
 
     /// A line where each began, and a band while it lasted if it was undone.
     fn faults(&self, f: &mut fmt::Formatter<'_>, frame: &Frame) -> fmt::Result {
-        /// A generous guess at the width of one fragment of a label.
+        /// A generous guess at the width of one character of a label.
         const LETTER: f64 = 6.6;
 
         let faults = &self.report.faults;

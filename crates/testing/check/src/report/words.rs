@@ -1,4 +1,4 @@
-//! How figures are put to people, in the summary and on the page.
+//! Formats figures for people, in the summary and on the page.
 
 use std::fmt;
 

@@ -1,4 +1,4 @@
-//! What a shell must do when a fault begins or is undone, given the others that are in force.
+//! The actions that the lab or the simulator must take when a fault begins or is undone, given the others in force.
 
 use std::collections::BTreeMap;
 

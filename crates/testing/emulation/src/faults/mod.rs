@@ -1,4 +1,4 @@
-//! When faults begin and are undone, what they are aimed at, and which calls they hit.
+//! Fault injection: when faults begin and are undone, what they are aimed at, and which calls they hit.
 
 mod census;
 mod effects;

@@ -1,4 +1,4 @@
-//! Turning "the busiest edge" into one relay, at the moment that a fault starts.
+//! Resolves a fault's target, such as "the busiest edge", at the moment that the fault starts.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,4 @@
-//! Counting what passes a queue.
+//! Counters for the traffic that passes a queue.
 
 use check::Meter;
 use wire::{Instant, MAX_DATAGRAM, Rate, Span};

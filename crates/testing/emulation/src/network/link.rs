@@ -1,4 +1,4 @@
-//! One direction between two sites.
+//! An emulated link: one direction between two sites.
 
 use check::Meter;
 use scenario::{Buffer, Capacity, Degradation, LinkHarm, Scenario};

@@ -1,4 +1,4 @@
-//! Loss and jitter, which links and last miles have alike.
+//! Models of loss and jitter, shared by links and last miles.
 
 use wire::{Instant, Span};
 

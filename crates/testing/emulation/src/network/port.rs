@@ -1,4 +1,4 @@
-//! Where one relay meets the network.
+//! A relay's network port: its egress queue, and any loss that a fault adds.
 
 use check::Meter;
 use scenario::{Buffer, Scenario};
@@ -40,7 +40,7 @@ impl LossyRelays {
     }
 }
 
-/// One relay's way out.
+/// One relay's egress queue.
 #[derive(Debug)]
 pub struct Port {
     queue: Queue,

@@ -8,8 +8,9 @@ use wire::{Instant, Rate, Span};
 use super::codel::Codel;
 use super::stream::{Poured, Stream};
 
-/// The lab's threads tell a queue of their datagrams in turns, so it hears of some after later ones. Up to
-/// this much of that is spent waiting, which keeps order. More is a late thread, and not a longer queue.
+/// The most that a datagram waits for having been reported out of order.
+/// The lab's threads take turns, so a queue learns of some datagrams after later ones. A short wait keeps the order.
+/// Anything longer means a late thread, and not a longer queue.
 const OUT_OF_TURN: Span = Span::from_millis(1);
 
 /// With a stream, a queue this near its limit is full: the stream takes up any free space at once.

@@ -1,4 +1,4 @@
-//! Traffic that is given as a rate, and shares a queue with datagrams.
+//! Fluid traffic: it is given as a rate, and shares a queue with datagrams.
 
 use wire::{Instant, Rate, Span, mix};
 

@@ -1,4 +1,4 @@
-//! What the demo's callers have felt lately.
+//! Recent statistics of the demo's calls.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;

@@ -1,4 +1,4 @@
-//! A small world with calls on it, told as a story in the terminal.
+//! The demo: a small world with calls on it, narrated in the terminal.
 
 mod board;
 

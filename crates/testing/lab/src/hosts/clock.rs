@@ -1,4 +1,4 @@
-//! A wall clock of its own for each relay process, by way of the preloaded `clock.c`.
+//! A separate wall clock for each relay process, through the preloaded `clock.c`.
 
 use std::fs::File;
 use std::io::{self, Write};

@@ -1,4 +1,4 @@
-//! The files that an operator would write for a fleet, and the start of its programs.
+//! Writes the files that an operator would write for a fleet, and starts its programs.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -49,7 +49,7 @@ impl Deployment<'_> {
         world.relays().map(start).collect()
     }
 
-    /// With redb there are none: each cell is inside its one proxy.
+    /// Starts the store nodes. With redb there are none: each cell is inside its one proxy.
     pub fn start_stores(&self) -> Result<BTreeMap<StoreNode, Host>> {
         let cells = self.fleet.cells.iter().enumerate().filter(|_| self.options.store == Store::Etcd);
         let nodes =

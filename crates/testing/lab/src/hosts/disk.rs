@@ -1,4 +1,4 @@
-//! A host's disk, which can be emptied or taken back in time.
+//! A host's disk, which can be wiped or rolled back to an earlier copy.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
@@ -69,7 +69,7 @@ fn copy_tree(from: &Path, to: &Path) -> io::Result<()> {
     fs::set_permissions(to, from.metadata()?.permissions())
 }
 
-/// etcd sets aside 128 MB that it has not written yet, and it is stopped for as long as this takes.
+/// Copies only the written parts of a file: etcd preallocates 128 MB, and is stopped for as long as the copy takes.
 fn copy_written_parts(mut from: File, mut to: File) -> io::Result<()> {
     to.set_len(from.metadata()?.len())?;
     let mut end = 0;

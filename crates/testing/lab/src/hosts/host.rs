@@ -79,7 +79,7 @@ impl Host {
         })
     }
 
-    /// That of its latest incarnation.
+    /// The process id of its latest incarnation.
     pub fn pid(&self) -> u32 {
         self.process.pid()
     }

@@ -1,4 +1,4 @@
-//! Which parties one host plays, and which relays it watches.
+//! Sharding: which parties one host plays, and which relays it watches.
 
 use anyhow::{Context, Result};
 use scenario::World;

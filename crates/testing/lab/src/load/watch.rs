@@ -1,4 +1,4 @@
-//! What the lab would see for itself, asked of the relays: whose calls each carries, and at what cost.
+//! Polls the relays for what the lab would otherwise observe itself: which calls each carries, and at what cost.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;

@@ -258,7 +258,7 @@ impl<L: Legs> LoadGenerator<L> {
         if let Audience::Live(audience) = &self.audience {
             self.log.recorder = Recorder::default();
             if let Some(glimpses) = self.log.glimpses.as_mut().filter(|glimpses| !glimpses.is_empty()) {
-                // The show goes on if nobody is watching.
+                // The run continues if nobody is watching.
                 let _ = audience.send(std::mem::take(glimpses));
             }
         }

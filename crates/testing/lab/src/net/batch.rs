@@ -1,4 +1,4 @@
-//! Datagrams that are held together, with the addresses at both their ends.
+//! A batch of datagrams, each with the addresses of both its ends.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Range;

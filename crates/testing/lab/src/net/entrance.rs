@@ -1,7 +1,7 @@
-//! One thread's way into the network, whose queues and links it shares with the others.
+//! One thread's entry into the emulated network, whose queues and links it shares with other threads.
 //!
-//! It never sleeps on a site's lock. Threads that do form a convoy, in which each turn costs a wake-up, and
-//! they stay behind for good. A datagram bears its time of sending, so it can as well enter a round later.
+//! It never sleeps on a site's lock. Threads that do form a lock convoy, in which each turn costs a wake-up, and they
+//! never catch up. A datagram carries its send time, so it can just as well enter a round later.
 
 use emulation::{Arrivals, Flow, Host};
 use wire::{Instant, SiteId, Span};

@@ -1,4 +1,4 @@
-//! One message of `recvmmsg` or `sendmmsg`, and the notes that go with it, as the kernel lays them out.
+//! One message of `recvmmsg` or `sendmmsg`, and its ancillary data (cmsg(3), here "notes"), in the kernel's layout.
 
 use std::mem::zeroed;
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use libc::{c_int, in_pktinfo, iovec, mmsghdr, sockaddr_in};
 use wire::Span;
 
-/// A buffer for the kernel's notes on one message, aligned as they must be.
+/// An aligned buffer for the ancillary data of one message.
 pub type Notes = [u64; 16];
 
 /// What the kernel says about a message that it has received.

@@ -1,4 +1,4 @@
-//! The emulated wide-area network. `emulation` says what becomes of each datagram; this makes it so.
+//! The emulated wide-area network. `emulation` decides each datagram's fate; this module delays or drops the real one.
 
 mod batch;
 mod entrance;

@@ -1,4 +1,4 @@
-//! Whether the lab itself kept up, without which a run says nothing about the relays.
+//! Checks that the lab itself kept up with real time. If it did not, a run says nothing about the relays.
 
 use wire::Span;
 

@@ -1,4 +1,4 @@
-//! A timing wheel: things to do, gathered by the tick at which they fall due.
+//! A timing wheel (Varghese and Lauck): pending work, grouped by the tick of its deadline.
 
 use std::collections::VecDeque;
 
@@ -15,7 +15,7 @@ impl<T> Slot for Vec<T> {
     }
 }
 
-/// It grows to reach the farthest time asked for, so no delay is too long for it.
+/// A timing wheel that grows to reach the latest deadline, so that no delay is too long for it.
 pub struct Wheel<S> {
     tick: Span,
     /// The number of the tick at the front of `slots`.

@@ -1,4 +1,4 @@
-//! What can be done with a world that is up.
+//! The handle to a running world, through which faults are started and calls are placed.
 
 use std::fmt;
 use std::net::SocketAddr;

@@ -1,4 +1,4 @@
-//! A world that stays up, for people and outside programs to place calls in and to harm.
+//! A world that stays up, in which people and outside programs can place calls and inject faults.
 
 mod cluster;
 mod handle;

@@ -1,4 +1,4 @@
-//! A model of one store cell: etcd nodes behind their gates, holding the mailbox's own in-memory store.
+//! A model of one store cell: etcd nodes behind their start-up gates, holding the mailbox's own in-memory store.
 //!
 //! Consensus is not run message by message. The model keeps what matters to callers: when the cell answers,
 //! how long that takes, and which fragments are on which disks.
@@ -16,27 +16,27 @@ use crate::layout::{Address, HALF_SERVICE, Layout};
 /// How long etcd was out after its leader died, from the design's measurements.
 const ELECTION: Span = Span::from_millis(1_100);
 
-/// From a node's start until its gate lets it vote: with an election, the 1.5 s that a cold cell takes.
+/// From a node's start until its start-up gate lets it vote. With an election, this makes the 1.5 s of a cold start.
 const GATE: Span = Span::from_millis(400);
 
 /// How often nodes look at each other. It is etcd's heartbeat.
 const HEARTBEAT_TICKS: u64 = 1_000;
 
-/// What a proxy asks.
+/// A request from a proxy.
 #[derive(Serialize, Deserialize)]
 pub struct Question {
-    /// Comes back in the answer.
+    /// Echoed in the answer.
     pub id: u64,
-    /// The party behind it.
+    /// The party on whose behalf it is made.
     pub asker: Leg,
     /// What it wants.
     pub request: Request,
 }
 
-/// What the proxy is told.
+/// The cell's answer to a proxy.
 #[derive(Serialize, Deserialize)]
 pub struct Answer {
-    /// The question's.
+    /// The id of the question.
     pub id: u64,
     /// There are none if the cell could not be reached or had no quorum.
     pub replies: Vec<Reply>,
@@ -144,7 +144,7 @@ impl Cell {
         Some((replies, reach + commit))
     }
 
-    /// Opens gates and holds elections.
+    /// Opens start-up gates and holds elections.
     pub fn heartbeat(&mut self, now: Instant) {
         let all = 0..self.nodes.len();
         let ready =

@@ -1,4 +1,4 @@
-//! Which of an island's machines need attention in this tick.
+//! Timers: which of an island's machines must run in this tick.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

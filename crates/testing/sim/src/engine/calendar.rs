@@ -1,12 +1,12 @@
-//! Virtual time, and the datagrams that wait for it.
+//! Virtual time, and a calendar queue of the datagrams in flight.
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
 
 use wire::{Instant, Span};
 
-/// The grain of virtual time. It is about what a real process takes to wake, so whatever reaches a machine
-/// within one tick is handled as one batch, as a daemon would.
+/// The resolution of virtual time. It is about what a real process takes to wake, so whatever reaches a machine within
+/// one tick is handled as one batch, as a daemon would.
 pub const TICK: Span = Span::from_micros(100);
 
 /// An emptied sack keeps this much memory. There is one for each pair of islands, so one burst must not set its size.
@@ -129,7 +129,7 @@ pub struct Calendar {
 }
 
 impl Calendar {
-    /// The tick whose page is turned next.
+    /// The next tick to run.
     pub fn today(&self) -> Tick {
         self.today
     }
@@ -151,7 +151,7 @@ impl Calendar {
         sack.bytes.clear();
     }
 
-    /// Takes today's page and moves on to tomorrow.
+    /// Takes the datagrams of the next tick, and advances by one tick.
     ///
     /// Threads decide how the sources' datagrams were mixed on the page, but never the order within one
     /// source. A stable sort by source therefore gives the same order on every run.

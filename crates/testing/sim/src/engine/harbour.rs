@@ -1,4 +1,4 @@
-//! What the threads share, and how each finds an island that is free to advance.
+//! The engine's scheduler: the state that its threads share, and how each finds an island that is free to advance.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use super::{Ferry, Island, Post, Sack};
 
-/// A thread with nothing to run looks again this many times before it naps, since work often comes at once.
+/// An idle thread polls this many times before it sleeps, since work often comes at once.
 const PATIENCE: u32 = 30;
 
 /// The shortest sleep that Linux honours by default.
 const NAP: Duration = Duration::from_micros(50);
 
-/// An island tells of its progress this many times in the time that its quickest ferry takes. Were it to
-/// advance all the way at once, two neighbours would leapfrog, each waiting for the other.
+/// An island publishes its progress this many times within its shortest lookahead.
+/// If it advanced all the way at once, two neighbours would take turns, each waiting for the other.
 const STRIDES_PER_CROSSING: u64 = 3;
 
 pub(super) const PANICKED: &str = "another thread of the simulation panicked";
@@ -64,7 +64,7 @@ impl<I: Island> Harbour<I> {
         Self { berths: (0..islands).map(berth).collect(), threads, goal: 0.into(), closed: false.into() }
     }
 
-    /// Puts the islands where the threads can get at them.
+    /// Lends the islands to the threads, for one run.
     pub fn moor(&self, islands: impl Iterator<Item = I>) {
         for (berth, island) in self.berths.iter().zip(islands) {
             berth.inland.lock().expect(PANICKED).island = Some(island);
@@ -142,7 +142,7 @@ impl<I: Island> Harbour<I> {
     }
 }
 
-/// Without it, the other threads would wait for ever for an island whose thread has panicked.
+/// Stops the run on a panic. Otherwise the other threads would wait for ever for that thread's island.
 struct CloseOnPanic<'a>(&'a AtomicBool);
 
 impl Drop for CloseOnPanic<'_> {

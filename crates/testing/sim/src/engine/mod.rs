@@ -1,9 +1,10 @@
-//! Conservative parallel simulation. It knows nothing of relays or calls.
+//! Conservative parallel discrete-event simulation, after Chandy, Misra and Bryant. It knows nothing of relays or
+//! calls.
 //!
-//! The world is split into islands that affect each other only by datagrams, and each ferry between two
-//! islands takes some least time. So an island may run ahead as far as the earliest tick at which anything
-//! could still reach it, and any thread may take any island that is free to advance. There is no global
-//! queue or lock, and what happens never depends on which thread ran what.
+//! The world is split into islands (logical processes) that affect each other only by datagrams. Each channel between
+//! two islands (a ferry) has a minimum delay: its lookahead. So an island may run ahead as far as the earliest tick at
+//! which anything could still reach it, and any thread may take any island that is free to advance. There is no global
+//! queue or lock, and the result never depends on which thread ran what.
 
 mod alarms;
 mod calendar;
@@ -33,7 +34,7 @@ pub struct Engine<I> {
     pub islands: Vec<I>,
     now: Tick,
     harbour: Arc<Harbour<I>>,
-    /// They live as long as the engine, so a run never waits for one that the system is slow to schedule.
+    /// The worker threads. They last as long as the engine, so a run never waits for one that is slow to be scheduled.
     crew: Vec<Thread>,
     /// Whether the owner's thread runs islands.
     works_too: bool,

@@ -1,17 +1,17 @@
-//! How an island sends datagrams.
+//! The channels by which islands send each other datagrams.
 
 use wire::Span;
 
 use super::calendar::{Calendar, Envelope, Sack, TICK, Tick};
 
-/// A way by which one island sends datagrams to another.
+/// A one-way channel between two islands.
 #[derive(Clone, Copy, Debug)]
 pub struct Ferry {
     /// The sender's number.
     pub from: usize,
     /// The receiver's.
     pub to: usize,
-    /// The least time that it ever takes.
+    /// Its minimum delay, which is the receiver's lookahead.
     pub takes: Span,
 }
 

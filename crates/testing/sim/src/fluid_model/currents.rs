@@ -1,5 +1,5 @@
-//! Media as rates. A current goes where a frame with the same header would, because at each site it is
-//! steered by what the real gateway says that it is doing with frames.
+//! Media as fluid flows, here called currents. A current goes where a packet with the same header would, because at
+//! each site it follows the forwarding state of the real gateway.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use wire::{Directory, Header, Instant, Path, Rate, SiteId, Span};
 
 use super::{Ground, Word};
 
-/// Gateways are asked what they are doing for this long after any sign of trouble on their link.
+/// Gateways are polled for this long after any sign of trouble on their link.
 const WATCH: Span = Span::from_secs(1);
 
 /// A queue this long is such a sign. No gateway acts on less.
@@ -23,7 +23,7 @@ const SPARE_FILL: f64 = 0.97;
 /// The least share of a gateway's rate that is left for measured calls, so that their key frames meet no queue.
 const LEAST_LEFT: f64 = 0.05;
 
-/// What frames have in common that are always treated alike.
+/// A class of packets that are always forwarded alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Current {
     pub path: Path,
@@ -228,7 +228,7 @@ impl Currents {
     pub(super) fn tally(&mut self, ground: &mut Ground) {
         let mut ports: Vec<_> = self.edges.iter().copied().map(rate).collect();
         let from_callers = ports.iter().copied().sum::<Rate>() / 2;
-        // Where all are gateways, no frame takes a hop inside the site.
+        // Where all relays are gateways, no packet takes a hop inside the site.
         let mut links = self.channels.iter().filter(|channel| !channel.gateways.ranked.is_empty());
         let has_inner_hop = !links.all(|channel| channel.gateways.whole_site);
         if !has_inner_hop {
@@ -262,7 +262,7 @@ impl Currents {
         }
     }
 
-    /// Gives some links new strands. All that could reach them is taken up, and laid down again.
+    /// Gives some links new strands. Every current that could reach them is removed, and routed again.
     fn rearrange(&mut self, ground: &mut Ground, changes: Vec<(SiteId, Vec<Strand>)>) {
         if changes.is_empty() {
             return;
@@ -286,7 +286,7 @@ impl Currents {
         currents.iter().for_each(|&(current, kbps)| self.steer(ground, current, kbps));
     }
 
-    /// Lays a rate on the next link of its path, or round it, or both.
+    /// Adds a rate to the next link of its path, or to a detour, or splits it between both.
     fn steer(&mut self, ground: &mut Ground, current: Current, kbps: i64) {
         let Some(&next) = current.path.sites().get(1) else { return };
         let strands = &self.channels[next.index()].strands;

@@ -1,4 +1,4 @@
-//! Parties that send no packets. Each picks its edge and standby as a caller does, and moves when they fail.
+//! Modelled parties, which send no packets. Each picks its edge and standby as a caller does, and fails over as one.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -42,10 +42,10 @@ pub(super) struct Extra {
     /// How many sites it has found dark.
     sites_tried: u8,
     ticket: Option<Box<[u8]>>,
-    /// What has been laid down for it.
+    /// How its media is routed in the fluid model.
     #[serde(skip)]
     pub dispatch: Option<Dispatch>,
-    /// Of its party record.
+    /// How many pages of its party record have been written.
     pages: u32,
 }
 
@@ -99,7 +99,7 @@ impl Extra {
         })
     }
 
-    /// Takes up its media, and lays it down again by a new `dispatch`.
+    /// Removes its media from the model, and routes it again by a new `dispatch`.
     fn redirect(&mut self, ground: &mut Ground, currents: &mut Currents, dispatch: Option<Dispatch>) {
         if self.dispatch != dispatch {
             self.lay(ground, currents, -1);
@@ -226,7 +226,7 @@ impl Extras {
         self.placements[placement as usize] = Some(extra);
     }
 
-    /// Sets those moving whose edge or standby is no longer `serving`.
+    /// Starts a failover for each party whose edge or standby is no longer `serving`.
     pub(super) fn flee(&mut self, ground: &mut Ground, serving: &[bool], currents: &mut Currents) {
         let is_lost = |relay: Option<u8>| relay.is_some_and(|index| !serving[usize::from(index)]);
         for placement in 0..self.placements.len() {

@@ -1,4 +1,4 @@
-//! The calls that are not in the sample.
+//! The fluid model, for the calls that are not in the sample.
 //!
 //! Their legs are [offloaded](relay::Offloaded): the shipped code finds, admits and reroutes each one.
 //! What is modelled is the caller (`extras`), and its media, which is a rate (`currents`).
@@ -61,7 +61,7 @@ impl Ground<'_> {
     }
 }
 
-/// Those of one site.
+/// The fluid model of one site.
 pub struct FluidModel {
     /// The parties.
     pub extras: Extras,
@@ -85,7 +85,7 @@ impl FluidModel {
         }
     }
 
-    /// Takes word from the fluid model at another site.
+    /// Handles a message from the fluid model at another site.
     pub fn hear(&mut self, ground: &mut Ground, from: SiteId, word: &[u8]) {
         match wire::decode(word).expect("no link touches it") {
             Word::Ripples(ripples) => self.currents.receive(ground, from, &ripples),

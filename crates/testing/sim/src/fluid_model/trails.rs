@@ -1,4 +1,4 @@
-//! Which relays the frames of each leg would pass, so that faults can be aimed and their hits counted.
+//! Which relays the packets of each leg would pass, so that faults can be aimed and their hits counted.
 
 use emulation::Trail;
 use rayon::prelude::*;
@@ -18,7 +18,8 @@ pub fn trails(fluid_models: &[&FluidModel]) -> Vec<Trail> {
     trails
 }
 
-/// It picks gateways as the relays do while none is in doubt, but leaves out a braid's second strand.
+/// The trail of one leg. It picks gateways as the relays do while none is suspected, but leaves out a braid's second
+/// strand.
 fn trail(fluid_models: &[&FluidModel], site: SiteId, extra: &Extra) -> Option<Trail> {
     let (dispatch, mut at) = (extra.dispatch?, relay(site, extra.edge?));
     let mut trail = Trail::new(extra.number, at);

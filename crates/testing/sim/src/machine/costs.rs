@@ -1,22 +1,22 @@
-//! What a relay's work costs in processor time, in the runs that count it.
+//! The CPU cost of a relay's work, in the runs that count it.
 
 use wire::Span;
 
 /// How long a relay's core is busy with things. Meanwhile its timers wait, and so do datagrams.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Costs {
-    /// To receive or to send one.
+    /// To receive or to send one datagram.
     pub(super) datagram: Span,
-    /// To act on one, on top of that.
+    /// To act on one signal, on top of that.
     pub(super) signal: Span,
-    /// Its half of one.
+    /// For its half of one handshake.
     pub(super) handshake: Span,
     /// Its socket may hold more than it can read in a turn, so it reads in batches, as the daemon does.
     pub(super) is_starved: bool,
 }
 
 impl Costs {
-    /// `docs/scale.md` says how they were measured.
+    /// The costs of the real relay. `docs/scale.md` says how they were measured.
     pub const MEASURED: Self = Self {
         datagram: Span::from_micros(3),
         signal: Span::from_micros(6),

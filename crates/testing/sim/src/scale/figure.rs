@@ -1,4 +1,4 @@
-//! The measures as a table and as a plot, beside what a full mesh would cost.
+//! The scaling measurements as a table and as a plot, beside what a full mesh would cost.
 
 use super::Measures;
 

@@ -1,4 +1,4 @@
-//! What it costs a world to keep itself informed, and how quickly it learns, as it grows.
+//! Control-plane overhead and convergence time, as a world grows.
 //!
 //! There are no calls, which is the hard case: every trunk must be probed, and only a probe can find a cut.
 
@@ -23,10 +23,10 @@ use crate::{Costs, Sample};
 /// After the relays are ready, the last traces of the cold start take this long to go.
 const SETTLING: Span = Span::from_secs(8);
 
-/// Costs are taken over this long: two of a large world's quiet sequence numbers.
+/// Costs are measured over this long, in which each site of a large, quiet world issues two LSAs.
 const WATCHING: Span = Span::from_secs(7);
 
-/// How often relays are asked what they know, and when they are given up on.
+/// How often relays are polled for their link state, and the timeout for convergence.
 const POLL: Span = Span::from_millis(100);
 const PATIENCE: Span = Span::from_secs(40);
 
@@ -69,7 +69,7 @@ pub struct Measures {
     pub memory_kib: Option<f64>,
 }
 
-/// Starts an idle world of this `size`, watches it, and harms it.
+/// Starts an idle world of this `size`, measures its overhead, and injects faults.
 pub fn measure(
     atlas: &Atlas,
     size: Size,
@@ -131,7 +131,7 @@ fn scenario(atlas: &Atlas, size: Size, link_mbps: f64) -> Result<Scenario, scena
     Scenario::parse(&text, Path::new("scale"), atlas)
 }
 
-/// Makes a change, and waits until every relay takes just so many links for `down`.
+/// Makes a change, and waits until every relay sees exactly so many links as `down`.
 fn time_to_learn(simulation: &mut Simulation, change: Change, down: usize) -> Option<Span> {
     let began = simulation.world.now();
     simulation.world.act(simulation.run.zero, &Action::Network(change));

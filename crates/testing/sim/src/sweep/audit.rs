@@ -1,4 +1,4 @@
-//! Looking into the site leaders' ledgers, which the callers' records can't show.
+//! Audits the site leaders' reservation tables, which the callers' records can't show.
 
 use std::collections::BTreeMap;
 
@@ -26,7 +26,7 @@ impl<'a> Audit<'a> {
         Self { scenario, last_seen: BTreeMap::new(), findings: Vec::new() }
     }
 
-    /// No ledger grows beyond its capacity by admission.
+    /// Checks that admission never takes a ledger beyond its capacity.
     ///
     /// Once a fault has begun, admitted calls move and resume without being refused, so a ledger may rightly
     /// be over. From then on it is the promise of admission that judges.
@@ -45,7 +45,7 @@ impl<'a> Audit<'a> {
         }
     }
 
-    /// Once every call has ended, all capacity comes back.
+    /// Checks that all capacity is released once every call has ended.
     pub fn check_return(&mut self, simulation: &mut Simulation) {
         let patience = simulation.world.now() + LONGEST_RETURN;
         while let Some((leader, ledger)) = ledgers(&mut simulation.world).first() {

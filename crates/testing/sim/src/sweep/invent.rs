@@ -1,4 +1,4 @@
-//! Small random scenarios, each fixed by one number.
+//! Generates small random scenarios, each from one seed.
 
 use emulation::{Dice, Use};
 use scenario::Atlas;

@@ -1,4 +1,4 @@
-//! Looking for broken promises in many small random scenarios.
+//! The sweep: a search for broken promises in many small random scenarios.
 
 mod audit;
 mod invent;

@@ -97,7 +97,7 @@ impl Inventor {
     fn full_links(&mut self, atlas: &Atlas) -> (World, Vec<Calls>) {
         self.choose_sites(atlas, 0.5, &[4]);
         let link_mbps = self.between(6.0, 10.0);
-        // A relay sends each frame twice, to a gateway or a caller and then over a link.
+        // A relay sends each packet twice, to a gateway or a caller and then over a link.
         let (relays, relay_mbps) = (self.pick(&[3, 4, 5]), round(link_mbps * self.between(1.5, 2.5)));
         let source = Site { name: self.sites[0].clone(), relays: Some(relays), relay_mbps: Some(relay_mbps) };
         let world = World { link_mbps, site_overrides: vec![source], ..self.world(false) };

@@ -1,4 +1,4 @@
-//! A sweep's trials, added up for people.
+//! The summary of a sweep's trials.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};

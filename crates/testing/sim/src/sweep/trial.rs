@@ -1,4 +1,4 @@
-//! What became of one scenario of a sweep.
+//! The result of one scenario of a sweep.
 
 use std::fmt;
 

@@ -1,4 +1,4 @@
-//! A link that is far faster, and lives far longer, than any in the sweep: its counters pass 16 and 31 bits.
+//! A link that is far faster, and runs far longer, than any in the sweep: its counters pass 16 and 31 bits.
 
 use std::path::Path;
 

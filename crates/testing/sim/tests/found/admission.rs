@@ -54,7 +54,7 @@ fn a_narrow_lossy_link_has_room_to_repair_what_it_admits() {
     assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
 }
 
-/// Frames on their way round a failure were older than those of the link's own calls, and so all went first.
+/// Packets on their way round a failure were older than those of the link's own calls, and so all went first.
 #[test]
 fn what_a_failure_brings_to_a_link_does_not_hold_up_its_own_calls() {
     let report = run(include_str!("waiting-behind-guests.toml"));
@@ -68,7 +68,8 @@ fn a_congested_link_with_few_calls_sheds_those_that_matter() {
     assert_ne!(report.promises.admission, Verdict::Broken, "{report}");
 }
 
-/// Copies for callers with a standby at another site crossed the link home on the callers' own trunks, past the gate.
+/// Copies for callers with a standby at another site crossed the link home on the callers' own trunks, bypassing the
+/// shaper.
 #[test]
 fn a_standby_abroad_does_not_overfill_the_link_to_its_callers() {
     let report = run(include_str!("copies-for-a-standby.toml"));

@@ -13,14 +13,14 @@ fn nothing_is_delivered_late_when_trunks_or_calls_begin_behind_a_full_link() {
     }
 }
 
-/// A site's only relay died, which left a path of 341 ms. The doubts of two new hops made it seem too slow.
+/// A site's only relay died, which left a path of 341 ms. The error bounds of two new hops made it seem too slow.
 #[test]
 fn a_path_that_is_slow_but_in_time_carries_media() {
     let report = run(include_str!("doubted-on-a-slow-path.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 
-/// A call was 70 ms old when a cut left it a path of 364 ms, and its receivers added a doubt of 50 to that.
+/// A call was 70 ms old when a cut left it a path of 364 ms, and its receivers added an error bound of 50 ms to that.
 #[test]
 fn a_call_that_has_had_no_calm_is_heard_on_a_slow_path() {
     let report = run(include_str!("young-call-on-a-slow-path.toml"));
@@ -34,14 +34,15 @@ fn a_path_that_is_only_just_in_time_carries_media() {
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 
-/// A small relay's bursts made a caller's trunk doubt itself by 25 ms, which the call carried onto a path of 393.
+/// A small relay's bursts gave a caller's trunk an error bound of 25 ms, which the call carried onto a path of 393.
 #[test]
 fn a_hop_that_wandered_at_first_adds_no_doubt_once_it_has_been_calm() {
     let report = run(include_str!("key-frames-taken-for-a-queue.toml"));
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 
-/// A call's first calm came while its trunks counted their ways twice, and it kept those 20 ms on a path of 380.
+/// A call's first queue-free interval came while its trunks counted their delays twice, and it kept those 20 ms on a
+/// path of 380.
 #[test]
 fn a_first_calm_gives_way_to_hops_that_have_lost_their_doubts() {
     let report = run(include_str!("first-calm-counted-twice.toml"));
@@ -49,7 +50,8 @@ fn a_first_calm_gives_way_to_hops_that_have_lost_their_doubts() {
     assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
 }
 
-/// Two young callers fled to an edge 157 ms away, and each doubted its own 25 ms until its trunk had been clean.
+/// Two young callers fled to an edge 157 ms away, and each took its own 25 ms for an error bound until its trunk had
+/// been queue-free.
 #[test]
 fn a_caller_away_from_home_does_not_take_its_last_mile_for_a_queue() {
     let report = run(include_str!("last-mile-taken-for-a-queue.toml"));

@@ -72,7 +72,7 @@ fn callers_replay_no_audio_to_a_fallback_site_that_is_far_away() {
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
 }
 
-/// With its home dark, a call was admitted on a path of 364 ms, to which its caller's doubt added 38.
+/// With its home dark, a call was admitted on a path of 364 ms, to which its caller's error bound added 38.
 #[test]
 fn a_call_that_would_be_unheard_away_from_home_is_not_admitted() {
     let report = run(include_str!("admitted-to-be-unheard.toml"));

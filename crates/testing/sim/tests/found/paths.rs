@@ -17,7 +17,7 @@ fn media_flows_within_a_second_of_the_only_timely_path_healing() {
 }
 
 /// An isolated relay made itself site leader and wrote that every link was down. Back among its siblings it went on
-/// believing that, since the true site leader's sequence number had the same number.
+/// believing that, since the true site leader's LSA had the same sequence number.
 #[test]
 fn what_a_relay_wrote_while_it_was_cut_off_is_forgotten_when_it_returns() {
     let report = run(include_str!("row-written-alone.toml"));
