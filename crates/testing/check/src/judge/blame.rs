@@ -45,7 +45,7 @@ pub fn spoiled_by_relays(call: &Examination, setting: &Setting) -> bool {
     let returning = long_path.iter().map(|period| period.widened(0, AFTERMATH));
     let left_out_of_delay = left_out.iter().chain(returning).collect();
     let terms =
-        [&left_out, &left_out_of_delay].map(|it| Terms::new(call.terms.incarnation, call.terms.best, it));
+        [&left_out, &left_out_of_delay].map(|it| Terms::new(call.terms.lifetime, call.terms.best, it));
     let allowance = Allowance::of(call, setting);
     call.flows.iter().any(|flow| {
         let [findings, of_delay] =
@@ -69,7 +69,7 @@ fn explained_by(strike: &Strike, call: &Examination) -> Option<Period> {
             Some(strike.in_force.widened(0, AFTERMATH))
         }
         // A call that is being set up as something fails is not counted as hit, but may be on it.
-        _ => onset.widened(RECOVERY, 0).contains(call.terms.incarnation.start).then_some(onset),
+        _ => onset.widened(RECOVERY, 0).contains(call.terms.lifetime.start).then_some(onset),
     }
 }
 
@@ -85,7 +85,7 @@ impl Allowance {
         let of_links = Self { loss: loss * f64::from(HOPS), delay: (jitter + stalls) * Time::from(HOPS) };
         let video = call.story.call.video;
         call.last_miles
-            .profiles_in(call.terms.incarnation)
+            .profiles_in(call.terms.lifetime)
             .fold(of_links, |sum, profile| sum.and(profile, video))
     }
 

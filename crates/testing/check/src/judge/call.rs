@@ -40,13 +40,12 @@ impl<'a> Examination<'a> {
         let last_miles = LastMiles::of(&story, setting.scenario);
         let no_path = setting.paths.none(story.call.homes, &last_miles);
         let followed = story.measured().map_or(0, |(since, _)| since);
-        let incarnation = head.incarnation.map_or(Period::default(), |incarnation| Period {
-            start: incarnation.start.max(followed),
-            ..incarnation
-        });
+        let lifetime = head
+            .lifetime
+            .map_or(Period::default(), |lifetime| Period { start: lifetime.start.max(followed), ..lifetime });
         let left_out = offline.iter().chain(no_path.iter()).collect();
         let terms =
-            Terms::new(incarnation, setting.paths.best(story.call.homes) + last_miles.extra_delay, &left_out);
+            Terms::new(lifetime, setting.paths.best(story.call.homes) + last_miles.extra_delay, &left_out);
         let packets = PARTIES.map(|party| head.dossier.packets(party));
         let group = &setting.scenario.groups[story.call.group];
         let asks_by_sending = group.client == scenario::Client::Webrtc && group.video_from.is_some();
@@ -98,15 +97,14 @@ impl<'a> Examination<'a> {
             return None;
         }
         let suspects = self.setting.overfilled.iter().filter(|(place, periods)| {
-            periods.overlap(self.terms.incarnation) > 0 && self.might_cross(place.sites())
+            periods.overlap(self.terms.lifetime) > 0 && self.might_cross(place.sites())
         });
         let suspects: Vec<_> = suspects.collect();
-        let (worst, _) =
-            suspects.iter().max_by_key(|(_, periods)| periods.overlap(self.terms.incarnation))?;
+        let (worst, _) = suspects.iter().max_by_key(|(_, periods)| periods.overlap(self.terms.lifetime))?;
         let overfilled = suspects.iter().flat_map(|(_, periods)| periods.iter());
         let overfilled = overfilled.map(|period| period.widened(0, time(scenario::QUEUE)));
         let left_out = overfilled.chain(self.offline.iter()).chain(self.no_path.iter()).collect();
-        let terms = Terms::new(self.terms.incarnation, self.terms.best, &left_out);
+        let terms = Terms::new(self.terms.lifetime, self.terms.best, &left_out);
         self.flows.iter().all(|flow| flow.trace.judge(&terms).is_usable(None)).then_some(*worst)
     }
 

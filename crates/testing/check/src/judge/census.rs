@@ -19,7 +19,7 @@ pub struct Head<'a> {
     pub call: Call,
     pub joined: Time,
     /// The call's lifetime, if it was admitted.
-    pub incarnation: Option<Period>,
+    pub lifetime: Option<Period>,
     pub refused: bool,
     pub dropped: Option<Time>,
     pub reroutes: Option<u64>,
@@ -46,7 +46,7 @@ pub fn take<'a>(
             dossier,
             call: story.call,
             joined: story.joined(),
-            incarnation: story.incarnation(),
+            lifetime: story.lifetime(),
             refused: story.refused(),
             dropped: story.dropped(),
             reroutes: story.reroutes(),
@@ -69,7 +69,7 @@ pub fn take<'a>(
 fn weigh(heads: &mut [Head], faults: &Faults) {
     let stratum = |head: &Head| -> (Kind, Vec<usize>) {
         (
-            (head.call.group, head.call.video, head.incarnation.is_some()),
+            (head.call.group, head.call.video, head.lifetime.is_some()),
             faults.hitting(head.call.number).collect(),
         )
     };
@@ -98,9 +98,9 @@ fn weigh(heads: &mut [Head], faults: &Faults) {
 pub struct Concurrency(Vec<(Time, i64)>);
 
 impl Concurrency {
-    pub fn of(incarnations: impl Iterator<Item = Period>) -> Self {
+    pub fn of(lifetimes: impl Iterator<Item = Period>) -> Self {
         let mut steps: Vec<_> =
-            incarnations.flat_map(|incarnation| [(incarnation.start, 1), (incarnation.end, -1)]).collect();
+            lifetimes.flat_map(|lifetime| [(lifetime.start, 1), (lifetime.end, -1)]).collect();
         steps.par_sort_unstable();
         let mut up = 0;
         for (_, step) in &mut steps {

@@ -41,7 +41,7 @@ impl CloseUp<'_> {
         harmed.sort_unstable();
         let withheld = || flows().find_map(|flow| flow.findings.lost.first().copied());
         let middle = harmed.get(harmed.len() / 2).copied().or_else(withheld);
-        self.trouble.or(gap.map(|gap| gap.0.start)).or(middle).unwrap_or(self.call.terms.incarnation.start)
+        self.trouble.or(gap.map(|gap| gap.0.start)).or(middle).unwrap_or(self.call.terms.lifetime.start)
     }
 
     fn routes(&self, f: &mut Formatter<'_>, until: Time) -> fmt::Result {
@@ -60,9 +60,9 @@ impl CloseUp<'_> {
 
 impl Display for CloseUp<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let (story, incarnation) = (&self.call.story, self.call.terms.incarnation);
+        let (story, lifetime) = (&self.call.story, self.call.terms.lifetime);
         let [a, b] = story.call.homes.map(|site| self.world.name(site));
-        let (from, to) = (seconds(incarnation.start), seconds(incarnation.end));
+        let (from, to) = (seconds(lifetime.start), seconds(lifetime.end));
         writeln!(f, "Call {}, {a} and {b}, up from {from} to {to}", story.call.number)?;
         let case = self.call.case(None);
         let stream = format!("{:?}", case.stream).to_lowercase();

@@ -14,7 +14,7 @@ pub fn needless_changes(call: &Examination, faults: &Faults) -> u64 {
         let is_needless = |&&[old, new]: &&[EdgeChange; 2]| {
             let goes_home = new.is_first_choice || old.relay.site != home && new.relay.site == home;
             let is_forced = faults.strikes.iter().any(|strike| touches(strike, old.relay, home, new.since));
-            let is_counted = call.terms.incarnation.contains(new.since)
+            let is_counted = call.terms.lifetime.contains(new.since)
                 && !call.offline.widened(0, RECOVERY).contains(new.since);
             old.relay != new.relay && is_counted && !goes_home && !is_forced
         };

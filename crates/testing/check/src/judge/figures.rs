@@ -26,7 +26,7 @@ const PLATEAU: f64 = 0.9;
 pub fn of_calls(heads: &[&Head], outcomes: &[&Outcome], delays: &Delays, up: &Concurrency) -> Figures {
     let count = |is: fn(&Head) -> bool| heads.iter().filter(|head| is(head)).count() as u64;
     let judged = || outcomes.iter().filter_map(|outcome| Some((outcome.whole?, outcome.head.weight)));
-    let setups = heads.iter().filter_map(|head| Some((head.incarnation?.start - head.joined, ONE)));
+    let setups = heads.iter().filter_map(|head| Some((head.lifetime?.start - head.joined, ONE)));
     let stretches = outcomes.iter().filter_map(|outcome| Some((outcome.stretch?, outcome.head.weight)));
     let audio_share = |sender: usize| {
         ratio(
@@ -37,14 +37,14 @@ pub fn of_calls(heads: &[&Head], outcomes: &[&Outcome], delays: &Delays, up: &Co
     Figures {
         calls: Calls {
             offered: heads.len() as u64,
-            admitted: count(|head| head.incarnation.is_some()),
+            admitted: count(|head| head.lifetime.is_some()),
             refused: count(|head| head.refused),
-            unanswered: count(|head| head.incarnation.is_none() && !head.refused),
+            unanswered: count(|head| head.lifetime.is_none() && !head.refused),
             dropped: count(|head| head.dropped.is_some()),
             upgrades_admitted: heads.iter().map(|head| u64::from(head.upgrades[1])).sum(),
             upgrades_refused: heads.iter().map(|head| u64::from(head.upgrades[0])).sum(),
             peak_concurrent: up.peak(),
-            measured: count(|head| head.incarnation.is_some() && head.prior.is_some()),
+            measured: count(|head| head.lifetime.is_some() && head.prior.is_some()),
             usable_share: share(judged().map(|(whole, weight)| (whole.usable, weight))),
             audio_usable_share: share(
                 outcomes.iter().filter(|o| o.whole.is_some()).map(|o| (o.audio_usable, o.head.weight)),
@@ -92,7 +92,7 @@ fn media(outcomes: &[&Outcome]) -> Media {
 
 /// Exact if every admitted call reported its paths, and otherwise estimated from the measured ones.
 fn reroutes(heads: &[&Head]) -> Reroutes {
-    let exact = heads.iter().all(|head| head.incarnation.is_none() || head.reroutes.is_some());
+    let exact = heads.iter().all(|head| head.lifetime.is_none() || head.reroutes.is_some());
     let each =
         || heads.iter().filter_map(|head| Some((head.reroutes?, if exact { ONE } else { head.weight })));
     Reroutes { max_per_call: each().map(|(count, _)| count).max().unwrap_or(0), total: total(each()) }

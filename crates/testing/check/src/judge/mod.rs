@@ -76,7 +76,7 @@ pub fn report(machines: &[Machine]) -> Report {
     let (outcomes, tally) = examine(&heads, &setting);
     let (promises, broken) = promises::judge(&setting, &heads, &outcomes);
     let outcomes: Vec<_> = outcomes.iter().collect();
-    let up = Concurrency::of(heads.iter().filter_map(|head| head.incarnation));
+    let up = Concurrency::of(heads.iter().filter_map(|head| head.lifetime));
     let mut delays = Delays::default();
     tally.delays.iter().for_each(|group| delays.merge(group));
     let (links, relays) = queues::figures(&queues, world);
@@ -108,7 +108,7 @@ pub fn report(machines: &[Machine]) -> Report {
             .collect(),
         groups: groups(scenario, &heads, &outcomes, &tally),
         worst_calls: figures::worst(&setting, None, &outcomes, |_| true),
-        timeline: tally.course.timeline(&up, &queues, &network.totals, world),
+        timeline: tally.time_series.timeline(&up, &queues, &network.totals, world),
     };
     report.held_to(&scenario.expect)
 }
@@ -156,7 +156,7 @@ fn groups(
     let figures = |index: usize| {
         let heads: Vec<_> = heads.iter().filter(|head| head.call.group == index).collect();
         let outcomes: Vec<_> = outcomes.iter().copied().filter(|o| o.head.call.group == index).collect();
-        let up = Concurrency::of(heads.iter().filter_map(|head| head.incarnation));
+        let up = Concurrency::of(heads.iter().filter_map(|head| head.lifetime));
         figures::of_calls(&heads, &outcomes, &tally.delays[index], &up)
     };
     scenario.groups.iter().enumerate().map(|(index, group)| (group.name.clone(), figures(index))).collect()

@@ -7,7 +7,7 @@ use super::queues::Place;
 use super::stats::{Histogram, Weight};
 use super::stream::{Gap, completed};
 use super::time::{MS, Period, RECOVERY, Time};
-use super::timeline::Course;
+use super::timeline::TimeSeries;
 use super::{Setting, blame, edges};
 use crate::Stream;
 
@@ -82,46 +82,46 @@ pub struct Counts {
 pub struct Tally {
     /// For each group.
     pub delays: Vec<Delays>,
-    pub course: Course,
+    pub time_series: TimeSeries,
 }
 
 impl Tally {
     pub fn new(setting: &Setting) -> Self {
         Self {
             delays: vec![Delays::default(); setting.scenario.groups.len()],
-            course: Course::new(setting.curtain),
+            time_series: TimeSeries::new(setting.curtain),
         }
     }
 
     pub fn merge(&mut self, other: &Self) {
         self.delays.iter_mut().zip(&other.delays).for_each(|(mine, theirs)| mine.merge(theirs));
-        self.course.merge(&other.course);
+        self.time_series.merge(&other.time_series);
     }
 }
 
 impl<'a> Outcome<'a> {
     pub fn of(head: &'a Head, setting: &Setting, tally: &mut Tally) -> Self {
         let call = Examination::new(head, setting);
-        let incarnation = call.terms.incarnation;
+        let lifetime = call.terms.lifetime;
         let hitting = setting.faults.hitting(head.call.number);
         let was_hit = hitting.clone().next().is_some();
         let is_excused = hitting.clone().any(|fault| !setting.faults.strikes[fault].changes_last_miles());
         let windows = setting.faults.strikes.iter().enumerate().map(|(index, strike)| {
             let hit = hitting.clone().any(|fault| fault == index);
-            let counts = call.terms.judges(if hit { incarnation } else { strike.window });
+            let counts = call.terms.judges(if hit { lifetime } else { strike.window });
             counts.then(|| experience(&call, hit, Some(strike.window)))
         });
         let (counts, median) = count(&call, head.weight, tally);
         Self {
             head,
-            whole: call.terms.judges(incarnation).then(|| experience(&call, was_hit, None)),
+            whole: call.terms.judges(lifetime).then(|| experience(&call, was_hit, None)),
             windows: windows.collect(),
             stretch: median.map(|median| median - call.terms.best),
             counts,
             messages: Messages::of(&call.story.sides),
             needless_edge_changes: edges::needless_changes(&call, &setting.faults),
-            offline: call.offline.overlap(incarnation),
-            no_path: call.no_path.overlap(incarnation),
+            offline: call.offline.overlap(lifetime),
+            no_path: call.no_path.overlap(lifetime),
             unrecovered: call.unexcused_gap(RECOVERY),
             crowded_out: if is_excused { None } else { culprit(&call, setting) },
             audio_usable: call.is_audio_usable(),
@@ -141,7 +141,7 @@ fn culprit(call: &Examination, setting: &Setting) -> Option<Culprit> {
 }
 
 fn experience(call: &Examination, hit: bool, window: Option<Period>) -> Experience {
-    let lost = call.flows.iter().map(|flow| flow.findings.lost_in(window.unwrap_or(call.terms.incarnation)));
+    let lost = call.flows.iter().map(|flow| flow.findings.lost_in(window.unwrap_or(call.terms.lifetime)));
     Experience {
         hit,
         usable: call.is_usable(window),
@@ -165,7 +165,7 @@ fn count(call: &Examination, weight: Weight, tally: &mut Tally) -> (Counts, Opti
         counts.duplicates += flow.trace.duplicates;
         counts.late += flow.trace.late;
         counts.foreign += flow.trace.unsent;
-        flow.findings.gaps.iter().for_each(|gap| tally.course.gap(gap));
+        flow.findings.gaps.iter().for_each(|gap| tally.time_series.gap(gap));
         if flow.stream == Stream::Video {
             for frame in flow.trace.frames().filter(|frame| call.terms.counts(&frame[0])) {
                 let bytes: u64 = frame.iter().map(|fate| u64::from(fate.size)).sum();
@@ -191,7 +191,7 @@ fn count(call: &Examination, weight: Weight, tally: &mut Tally) -> (Counts, Opti
                 continue;
             }
             counts.sent += 1;
-            tally.course.packet(fate, weight);
+            tally.time_series.packet(fate, weight);
             if let Some(delay) = fate.delay {
                 tally.delays[call.story.call.group].add(delay, weight);
                 delays.push(delay);

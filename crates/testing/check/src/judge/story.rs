@@ -82,7 +82,7 @@ impl Story {
     }
 
     /// The call's lifetime: from when both parties were admitted to the first hang-up, the drop or the end of the run.
-    pub fn incarnation(&self) -> Option<Period> {
+    pub fn lifetime(&self) -> Option<Period> {
         let start = self.latest(|side| side.admitted)?;
         let end = self.earliest(|side| side.hung_up).into_iter().chain(self.dropped());
         Some(Period { start, end: end.fold(self.curtain, Time::min).max(start) })

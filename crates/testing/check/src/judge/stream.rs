@@ -59,7 +59,7 @@ impl fmt::Display for Gap {
 
 /// What a stream's time is judged against.
 pub struct Terms {
-    pub incarnation: Period,
+    pub lifetime: Period,
     /// The best path's delay.
     pub best: Time,
     /// Packets sent in these periods are not counted: those left out, and the flight time before each.
@@ -69,9 +69,9 @@ pub struct Terms {
 }
 
 impl Terms {
-    pub fn new(incarnation: Period, best: Time, left_out: &Periods) -> Self {
+    pub fn new(lifetime: Period, best: Time, left_out: &Periods) -> Self {
         let (unfair_to_send, unfair_to_expect) = (left_out.widened(LIFETIME, 0), left_out.widened(0, best));
-        Self { incarnation, best, unfair_to_send, unfair_to_expect }
+        Self { lifetime, best, unfair_to_send, unfair_to_expect }
     }
 
     pub fn counts(&self, fate: &Fate) -> bool {
@@ -85,10 +85,8 @@ impl Terms {
 
     /// Whether any of the call's lifetime in `period` is not left out.
     pub fn judges(&self, period: Period) -> bool {
-        let both = Period {
-            start: period.start.max(self.incarnation.start),
-            end: period.end.min(self.incarnation.end),
-        };
+        let both =
+            Period { start: period.start.max(self.lifetime.start), end: period.end.min(self.lifetime.end) };
         both.len() > self.unfair_to_expect.overlap(both)
     }
 }
@@ -177,13 +175,12 @@ impl Trace {
     /// With another delay from which a packet counts as `slow`.
     pub fn judge_with(&self, terms: &Terms, slow: Time) -> Findings {
         let mut findings = Findings { gaps: self.gaps(terms), ..Findings::default() };
-        for fate in
-            self.fates.iter().filter(|fate| terms.incarnation.contains(fate.sent) && terms.counts(fate))
+        for fate in self.fates.iter().filter(|fate| terms.lifetime.contains(fate.sent) && terms.counts(fate))
         {
             let in_time = fate.delay.filter(|&delay| delay <= LIFETIME);
             findings.delivered += usize::from(in_time.is_some());
             findings.slow += usize::from(in_time.is_some_and(|delay| delay >= slow));
-            if fate.sent < terms.incarnation.end - LIFETIME {
+            if fate.sent < terms.lifetime.end - LIFETIME {
                 findings.owed += 1;
                 findings.lost.extend(in_time.is_none().then_some(fate.sent));
             }
@@ -198,9 +195,8 @@ impl Trace {
 
     /// When each packet's worth of withheld bytes began. They are summed over the stream, and rounded up.
     pub fn withheld_packets(&self, terms: &Terms) -> impl Iterator<Item = Time> {
-        let is_owed = |at| {
-            terms.incarnation.contains(at) && terms.counts_at(at) && at < terms.incarnation.end - LIFETIME
-        };
+        let is_owed =
+            |at| terms.lifetime.contains(at) && terms.counts_at(at) && at < terms.lifetime.end - LIFETIME;
         let mut sum = 0_u64;
         self.unexcused.iter().filter(move |&&(at, _)| is_owed(at)).flat_map(move |&(at, bytes)| {
             let before = sum.div_ceil(FULL_PACKET);
@@ -213,9 +209,9 @@ impl Trace {
     fn gaps(&self, terms: &Terms) -> Vec<Gap> {
         // A stream that is told to stop is still being sent.
         let sent = self.fates.iter().map(|fate| fate.sent).chain(self.withheld.iter().map(|&(at, _)| at));
-        let sent = sent.filter(|&sent| terms.incarnation.contains(sent));
+        let sent = sent.filter(|&sent| terms.lifetime.contains(sent));
         let Some((first, last)) = sent.clone().min().zip(sent.max()) else { return Vec::new() };
-        let (start, end) = (first + terms.best, terms.incarnation.end.min(last + terms.best));
+        let (start, end) = (first + terms.best, terms.lifetime.end.min(last + terms.best));
         let deliveries = self.deliveries.iter().copied().filter(|&now| start < now && now < end);
         let (mut gaps, mut previous) = (Vec::with_capacity(self.deliveries.len() + 1), start);
         for now in deliveries.chain([end]) {

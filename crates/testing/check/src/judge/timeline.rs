@@ -19,7 +19,7 @@ const MOST_STEPS: u64 = 300;
 const MOST_LOADS: usize = 56;
 
 /// Packets by when they were sent, and gaps by when they began.
-pub struct Course {
+pub struct TimeSeries {
     step: Time,
     steps: Vec<Step>,
 }
@@ -32,7 +32,7 @@ struct Step {
     longest_gap: Time,
 }
 
-impl Course {
+impl TimeSeries {
     pub fn new(curtain: Time) -> Self {
         let step = (curtain as u64).div_ceil(WINDOW.0 * MOST_STEPS) * WINDOW.0;
         Self { step: step as Time, steps: vec![Step::default(); (curtain as u64).div_ceil(step) as usize] }

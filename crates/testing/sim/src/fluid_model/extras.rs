@@ -199,7 +199,7 @@ impl Extras {
                 Chore::Attach => self.attach(ground, placement, serving, currents),
                 Chore::RequestVideo => self.request_video(ground, placement, serving, currents),
                 Chore::HangUp => {
-                    self.unseat(ground, placement, currents)
+                    self.remove_party(ground, placement, currents)
                         .write(&mut self.log, |party_record| party_record.hung_up(now));
                     self.log.news.push(News::Ended(number, now));
                 }
@@ -250,7 +250,7 @@ impl Extras {
         let Some(extra) = self.placements[placement as usize].as_mut().filter(is_meant) else { return };
         let (heard, number) = (ground.now + self.access, extra.number);
         let Ok((dispatch, Ticket(ticket))) = outcome else {
-            self.unseat(ground, placement, currents)
+            self.remove_party(ground, placement, currents)
                 .write(&mut self.log, |party_record| party_record.refused(heard));
             return self.log.news.push(News::Refused(number, heard));
         };
@@ -348,7 +348,7 @@ impl Extras {
 
     /// An admitted party has a session at its first fallback site. Any other needs two more trips, for a handshake.
     fn try_next_site(&mut self, ground: &mut Ground, placement: u32, currents: &mut Currents) {
-        let mut extra = self.unseat(ground, placement, currents);
+        let mut extra = self.remove_party(ground, placement, currents);
         let home = extra.homes[extra.leg.party as usize];
         let next = self.fleet.directory.fallback_sites(home, extra.leg.call).nth(extra.sites_tried.into());
         let Some(next) = next else {
@@ -361,7 +361,7 @@ impl Extras {
         ground.tell(next, after, &Word::Displaced(extra));
     }
 
-    fn unseat(&mut self, ground: &mut Ground, placement: u32, currents: &mut Currents) -> Extra {
+    fn remove_party(&mut self, ground: &mut Ground, placement: u32, currents: &mut Currents) -> Extra {
         let mut extra = self.placements[placement as usize].take().expect("the seat is taken");
         extra.leave_edge(ground, currents);
         self.free.push(placement);

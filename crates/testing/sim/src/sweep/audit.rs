@@ -30,7 +30,7 @@ impl<'a> Audit<'a> {
     ///
     /// Once a fault has begun, admitted calls move and resume without being refused, so a ledger may rightly
     /// be over. From then on it is the promise of admission that judges.
-    pub fn check_room(&mut self, simulation: &mut Simulation) {
+    pub fn check_capacity(&mut self, simulation: &mut Simulation) {
         let now = simulation.since_zero();
         if !self.findings.is_empty() || self.scenario.faults.first().is_some_and(|fault| now > fault.at) {
             return;

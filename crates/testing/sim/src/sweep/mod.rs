@@ -102,7 +102,7 @@ fn examine(scenario: &Scenario, policy: Policy) -> Trial {
     let mut failures = simulation.run.invalid.clone();
     let mut audit = Audit::new(scenario);
     while simulation.step() {
-        audit.check_room(&mut simulation);
+        audit.check_capacity(&mut simulation);
     }
     let (run, recordings) = simulation.records();
     audit.check_return(&mut simulation);
