@@ -1,4 +1,4 @@
-"""Promise 3 when a store node returns with a disk that is worse than old: damaged, or from an earlier incarnation of the cell."""
+"""Promise 3 when a store node returns with a damaged disk, or with one from an earlier incarnation of the cell."""
 
 import asyncio
 import contextlib

@@ -65,7 +65,7 @@ async def overload(testbed, **capacity):
 
 
 async def ring_and_refuse(testbed):
-    """One party rings, and is told that its message is safe. Then the other joins, and there is no capacity for the call."""
+    """One party rings, and is told that its message is safe. Then the other joins, but capacity has run out."""
     async with testbed.world("--redb", sites=SITES, link_mbps=1) as (_, loadgen):
         for turn in range(4):
             call = await loadgen.book("rung", "london", "new-york", video=True, says_per_s=0)

@@ -101,7 +101,7 @@ async def killed_behind(testbed, loadgen, output):
 
 
 def excuse_one_repeat(party):
-    """With such an output, an incarnation may begin by printing again the one message that the last had not recorded."""
+    """With such an output, an incarnation may first repeat the one message that the last had not recorded."""
     for resumed in party.saw("resumed"):
         earlier = [event for event in party.saw("control") if event["life"] < resumed["life"]]
         if earlier and earlier[-1]["seq"] == resumed["received"] + 1:

@@ -136,7 +136,7 @@ async def after_the_end(testbed, loadgen):
 
 
 async def new_lines(testbed, loadgen, presence, goodbye):
-    """A runs three times without state, and says more in each. `presence` says for which of them B, which keeps state, is there.
+    """A runs three times without state, saying more each time. B keeps state, and is there when `presence` says so.
 
     With `goodbye`, the last incarnation hangs up. Else it is killed like the others.
     """

@@ -115,7 +115,7 @@ async def turn(testbed):
 
 
 async def turn_video(testbed):
-    """A flow of 480 kbit/s is over the limit for best-effort packets, so it arrives whole only if a video call is opened for it."""
+    """480 kbit/s is over the best-effort limit, so the flow arrives whole only if a video call is opened for it."""
     async with testbed.world("--redb", sites=SITES, relays_per_site=2) as (world, loadgen):
         await (call := TurnCall(world, VIDEO)).connect()
         talking = asyncio.create_task(call.talk(time.time() + 9))
