@@ -72,7 +72,7 @@ impl Args {
         let video = self.video_in.zip(self.video_out);
         let video = video.map(|(input, output)| Ports { stream: Stream::Video, input, output });
         let bridge = Bridge::bind([audio].into_iter().chain(video))?;
-        // With state, SIGTERM is left to end the process and not the call, so that it can be restarted.
+        // With a state file, SIGTERM ends the process and not the call, so that the call can be resumed.
         let signals = Signals::new([SIGINT].into_iter().chain(self.state.is_none().then_some(SIGTERM)))?;
         let config = Config {
             state_file: self.state.clone(),
@@ -88,7 +88,7 @@ impl Args {
             print(&json!({"event": "resumed", "sent": sent, "acked": acked, "received": received}))?;
         }
 
-        // These two can't be interrupted, so they end with the process.
+        // These two threads can't be interrupted, so they end with the process.
         let (for_input, for_signals) = (session.clone(), session.clone());
         thread::spawn(move || for_input.obey_input());
         thread::spawn(move || for_signals.obey_signals(signals));
@@ -156,7 +156,7 @@ impl Session {
                 }
                 None => print(&event),
             });
-            // Asking for another event would count this one as delivered.
+            // Exit, since taking another event would count this one as delivered.
             if let Some(Err(error)) = printed {
                 give_up(&format!("cannot write to standard output ({error}); keep reading it until `ended`"));
             }
@@ -247,12 +247,12 @@ fn complain(message: &str) {
     print(&complaint(message)).ok();
 }
 
-/// In one write, so that a reader never sees half a line of a process that was killed.
+/// Prints an event in one write, so that a reader never sees half a line from a process that was killed.
 fn print(event: &Value) -> io::Result<()> {
     io::stdout().write_all(line(event).as_bytes())
 }
 
-/// With its kind first, for people.
+/// Formats an event as one line of JSON, with its kind first for human readers.
 fn line(event: &Value) -> String {
     let mut fields: Vec<_> = event.as_object().into_iter().flatten().collect();
     fields.sort_by_key(|(key, _)| *key != "event");

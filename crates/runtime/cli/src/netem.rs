@@ -63,9 +63,9 @@ fn refuse_other_queues(world: &World) -> Result<()> {
     Ok(())
 }
 
-/// It leaves all of the rules, or none.
+/// Applies all of the rules, or none.
 fn apply(rules: &str, device: &str) -> Result<()> {
-    // This fails when the device has only its default, which is as good.
+    // This fails if the device has only its default qdisc, which is the state that we want.
     let clear = || Command::new("tc").args(["qdisc", "del", "dev", device, "root"]).output();
     clear().context("running `tc`, which is in the package iproute2")?;
     let mut tc = Command::new("tc").args(["-batch", "-"]).stdin(Stdio::piped()).spawn()?;

@@ -45,7 +45,7 @@ impl Fleet {
     }
 }
 
-/// The sites that a person named.
+/// Looks up sites by name.
 pub fn sites(console: &Console, names: &[String]) -> Result<Vec<SiteId>, Problem> {
     names.iter().map(|name| console.listing.site(name)).collect()
 }

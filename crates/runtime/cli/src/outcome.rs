@@ -1,4 +1,4 @@
-//! What a command leaves besides its output: its exit status, and its logs and error on standard error.
+//! A command's exit status, and its logs and errors on standard error.
 
 use std::io::IsTerminal;
 use std::process::ExitCode;

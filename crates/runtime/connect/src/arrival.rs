@@ -1,7 +1,7 @@
-//! When a datagram came to a socket.
+//! The arrival time of a datagram, from the kernel's receive timestamp.
 //!
-//! The kernel stamps it by the wall clock, which may be set while it waits there. So the stamp is turned into
-//! an [`Instant`] both as the clocks stood before it came and as they stand now, and the earlier counts.
+//! The timestamp is by the wall clock, which may be stepped while the datagram waits in the socket. So it is converted
+//! to an [`Instant`] twice, with clock readings from before its arrival and from now, and the earlier result is used.
 
 use std::io::{self, IoSliceMut};
 use std::os::fd::AsRawFd;
@@ -10,17 +10,17 @@ use std::time::{Duration, Instant, SystemTime};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
 use nix::sys::time::{TimeVal, TimeValLike};
 
-/// What the two clocks read at one moment.
+/// The monotonic clock and the wall clock, read at the same moment.
 #[derive(Clone, Copy)]
 pub struct Readings(Instant, SystemTime);
 
 impl Readings {
-    /// In this order, a stop between the two can only make datagrams seem older.
+    /// Reads both clocks. In this order, a pause between the two can only make datagrams seem older.
     pub fn now() -> Self {
         Self(Instant::now(), SystemTime::now())
     }
 
-    /// Nothing, if that was before the machine's own clock began.
+    /// Converts a timestamp to monotonic time. `None` if that is out of the monotonic clock's range.
     fn at(self, stamp: SystemTime) -> Option<Instant> {
         match stamp.duration_since(self.1) {
             Ok(later) => self.0.checked_add(later),
@@ -29,8 +29,8 @@ impl Readings {
     }
 }
 
-/// Reads a datagram from a socket that stamps them, and was empty at the readings taken `before`.
-/// Returns its length, and the earliest that it can have come, if that can be told.
+/// Reads a datagram from a socket that has timestamps on, and that was empty at the readings taken `before`. Returns
+/// its length, and its earliest possible arrival time if that is known.
 pub fn receive(
     socket: &impl AsRawFd,
     buffer: &mut [u8],

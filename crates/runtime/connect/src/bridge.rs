@@ -13,7 +13,7 @@ use crate::Error;
 use crate::arrival::{self, Readings};
 use crate::outlet::Outlet;
 
-/// Holds a packet's whole lifetime of video several times over, even as the kernel counts it.
+/// Receive buffer size: several packet lifetimes of video, including the kernel's overhead.
 const BUFFER_BYTES: usize = 2 << 20;
 
 /// One stream's ports, at 127.0.0.1.
@@ -40,7 +40,7 @@ pub struct Bridge {
 
 struct Intake {
     buffer: Vec<u8>,
-    /// From before the sockets were last emptied.
+    /// Clock readings from before the sockets were last emptied.
     readings: Readings,
 }
 
@@ -101,7 +101,7 @@ impl Bridge {
                 return false;
             };
             if let Some(came) = came.filter(|came| came.elapsed() <= wire::MAX_AGE.into()) {
-                // It fails only once the call is over, when the packet is of no use.
+                // This fails only once the call is over, when the packet is of no use.
                 call.send_media_made_at(came, ports.stream, &buffer[..len]).ok();
             } else {
                 self.stale.fetch_add(1, Ordering::Relaxed);

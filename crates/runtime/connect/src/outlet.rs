@@ -1,9 +1,9 @@
 //! Sends a datagram to a local port by a deadline, or not at all.
 //!
-//! Looking at the clock first is not enough: the thread may be stopped, frozen or pre-empted between the look
-//! and the send. So a timer is set for the deadline, and its signal spoils the address that the kernel is about
-//! to read. However long the thread is kept from running, it takes the signal before its next instruction.
-//! A timer can be late on a busy virtual machine, so the signal that ends a stop does the same.
+//! Checking the clock is not enough: the thread may be stopped, frozen or preempted between the check and the send. So
+//! a timer is set for the deadline, and its signal handler invalidates the address that the kernel is about to read.
+//! However long the thread is paused, it handles the signal before its next instruction. A timer can be late on a busy
+//! virtual machine, so `SIGCONT`, which ends a stop, has the same handler.
 
 use std::io;
 use std::net::{Ipv4Addr, UdpSocket};
@@ -16,7 +16,7 @@ use nix::sys::signal::{SaFlags, SigAction, SigEvent, SigHandler, SigSet, SigevNo
 use nix::sys::timer::{Expiration, Timer, TimerSetTimeFlags};
 use nix::time::ClockId;
 
-/// Ignored by default, and meant for a feature of TCP that has fallen out of use.
+/// The timer's signal. It is ignored by default, and meant for TCP urgent data, which has fallen out of use.
 const SIGNAL: Signal = Signal::SIGURG;
 
 /// A `sockaddr_in` whose port a signal handler may change.
@@ -35,19 +35,19 @@ thread_local! {
     };
 }
 
-/// The kernel refuses to send to port 0.
+/// The signal handler. It sets the port to 0, to which the kernel refuses to send.
 extern "C" fn spoil_address(_: libc::c_int) {
     ADDRESS.with(|address| address.port.store(0, Ordering::SeqCst));
 }
 
-/// It belongs to the thread that opened it.
+/// A socket and its deadline timer. Only the thread that opened it may use it.
 pub struct Outlet {
     socket: UdpSocket,
     timer: Timer,
 }
 
 impl Outlet {
-    /// Keeps `SIGCONT` from this thread and those that it starts, so that an outlet's is the one to take it.
+    /// Blocks `SIGCONT` in this thread and those that it starts, so that only an outlet's thread receives it.
     pub fn reserve_signal() -> io::Result<()> {
         Ok(SigSet::from(Signal::SIGCONT).thread_block()?)
     }
@@ -65,7 +65,7 @@ impl Outlet {
         Ok(Self { socket: UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?, timer })
     }
 
-    /// Says whether it was in time. Nobody need be listening.
+    /// Sends `payload` unless the deadline passes first, and returns whether it was in time. Nobody need be listening.
     pub fn send(&mut self, port: u16, payload: &[u8], deadline: Instant) -> bool {
         while self.aim(port, deadline) == Ok(true) {
             if self.release(payload) {
@@ -75,18 +75,19 @@ impl Outlet {
         false
     }
 
-    /// Makes the address good until the deadline, and says whether that is still to come.
+    /// Makes the address valid until the deadline, and returns whether the deadline is still ahead.
     fn aim(&mut self, port: u16, deadline: Instant) -> nix::Result<bool> {
-        // The clocks are read in this order, so that a stop between the two can only make the timer early.
+        // The clocks are read in this order, so that a pause between the two can only make the timer early.
         let expiry =
             ClockId::CLOCK_MONOTONIC.now()? + deadline.saturating_duration_since(Instant::now()).into();
         self.timer.set(Expiration::OneShot(expiry), TimerSetTimeFlags::TFD_TIMER_ABSTIME)?;
-        // Only now, or the last packet's timer could spoil it. If this one's has already run out, the clock shows it.
+        // Set the port after the timer, or the previous packet's timer could clear it. The check below catches a new
+        // timer that has already expired.
         ADDRESS.with(|address| address.port.store(port.to_be(), Ordering::SeqCst));
         Ok(ClockId::CLOCK_MONOTONIC.now()? < expiry)
     }
 
-    /// Sends, unless the address was spoilt.
+    /// Sends, and returns false if the signal handler invalidated the address first.
     fn release(&self, payload: &[u8]) -> bool {
         ADDRESS.with(|address| {
             let (to, size) = (std::ptr::from_ref(address).cast(), size_of::<Address>() as _);

@@ -1,7 +1,7 @@
-//! Prints a message and remembers having done so, in one step that a kill can't split.
+//! Exactly-once output: prints a message and records that it did, atomically even if the process is killed.
 //!
-//! Writing a line and then recording it are two system calls. But `sendfile` reports its progress by writing
-//! to the caller's memory before it returns, and that memory can be a mapped file, which outlives the process.
+//! Writing a line and then recording it are two system calls. But `sendfile` reports its progress by writing to the
+//! caller's memory before it returns, and that memory can be a mapped file, which outlives the process.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
@@ -19,22 +19,22 @@ use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::mman::{MapFlags, ProtFlags, mmap};
 use sdk::{Call, Error, MessageStreamId};
 
-/// What a pipe holds of lines that are written in the usual way.
+/// The default capacity of a pipe, for ordinary writes.
 const USUAL_BACKLOG: libc::c_int = 64 << 10;
 
-/// The last line that was begun, in the file `STATE.printed`.
+/// Progress of the last output line, memory-mapped from the file `STATE.printed`.
 #[repr(C)]
 struct Slip {
     seq: AtomicU64,
     fingerprint: AtomicU64,
-    /// Zero while the rest is being changed.
+    /// The line's length. It is zero while the other fields are being changed.
     len: AtomicU64,
     printed: AtomicU64,
     /// The sender's message stream.
     origin: AtomicU64,
 }
 
-/// Which message a line of output is. A sender that restarts without its state uses the numbers again.
+/// Identifies a message. The number alone does not, since a sender that restarts without its state reuses numbers.
 #[derive(Clone, Copy, PartialEq)]
 struct Label {
     origin: MessageStreamId,
@@ -44,7 +44,8 @@ struct Label {
 /// Prints the messages of a call that has a state file.
 pub struct Printer {
     slip: &'static Slip,
-    /// The message that the last incarnation printed and did not record, which will come again, and its fingerprint.
+    /// A message that the last incarnation printed but did not save in the state file, with its fingerprint. The call
+    /// will deliver it again, and it must not be printed twice.
     repeat: Option<(Label, u64)>,
 }
 
@@ -57,7 +58,7 @@ impl Printer {
         Ok(Self::after(slip, received))
     }
 
-    /// `received` says how far the state file has come in one of the sender's lines, if there was such a file.
+    /// Resumes from `slip`. `received` gives the state file's position in a message stream, if there was a state file.
     fn after(slip: &'static Slip, received: impl FnOnce(MessageStreamId) -> Option<u64>) -> Self {
         let [seq, fingerprint, len, printed, origin] =
             [&slip.seq, &slip.fingerprint, &slip.len, &slip.printed, &slip.origin]
@@ -71,7 +72,7 @@ impl Printer {
         Self { slip, repeat: is_unrecorded.then_some((Label { origin, seq }, fingerprint)) }
     }
 
-    /// The number of the last message printed, if the state file has not heard of it.
+    /// The number of the last message printed, if the state file does not record it.
     pub fn unrecorded(&self) -> Option<u64> {
         self.repeat.map(|(label, _)| label.seq)
     }
@@ -105,7 +106,8 @@ impl Printer {
         ] {
             field.store(value, SeqCst);
         }
-        // Not everything can be sent to so. What is left is written, and a real failure shows then.
+        // `sendfile` does not support every kind of output. The rest is written normally, which reports any real
+        // failure.
         self.send(out.as_fd(), line).ok();
         out.write_all(&line[slip.printed.load(SeqCst) as usize..])?;
         slip.printed.store(len, SeqCst);
@@ -113,7 +115,7 @@ impl Printer {
     }
 
     fn send(&self, out: BorrowedFd, line: &[u8]) -> io::Result<()> {
-        // A new one each time, since a pipe holds on to its pages.
+        // A new file for each line, since a pipe keeps references to its pages.
         let mut source = File::from(memfd_create("line", MFdFlags::MFD_CLOEXEC)?);
         source.write_all(line)?;
         let (printed, len) = (&self.slip.printed, line.len());
@@ -135,8 +137,8 @@ impl Printer {
 
 /// Returns when `out` can take more.
 ///
-/// A line that is sent takes a whole page of a pipe, which starts with sixteen. So that a reader who is a little behind
-/// does not hold up the call's messages, the pipe grows, as far as the system allows.
+/// A line from `sendfile` takes a whole page of a pipe, which starts with sixteen. So that a reader who is a little
+/// behind does not hold up the call's messages, the pipe grows, as far as the system allows.
 fn make_room(out: BorrowedFd) {
     let has_room = |patience| poll(&mut [PollFd::new(out, PollFlags::POLLOUT)], patience) != Ok(0);
     if has_room(PollTimeout::ZERO) {
@@ -150,7 +152,7 @@ fn make_room(out: BorrowedFd) {
     has_room(PollTimeout::NONE);
 }
 
-/// The mapping is never undone. It is one page, and a process has one.
+/// Maps the file. It is never unmapped: it is one page, and a process has only one.
 fn map(path: &Path) -> io::Result<&'static Slip> {
     let file = OpenOptions::new().read(true).append(true).create(true).mode(0o600).open(path)?;
     let lacking = size_of::<Slip>().saturating_sub(file.metadata()?.len() as usize);

@@ -5,10 +5,10 @@ use std::time::{Duration, SystemTime};
 use nix::time::ClockId;
 use wire::{Instant, Span};
 
-/// Readings start here rather than at zero, so that "a while ago" is never cut short just after a start.
+/// The clock's first reading. It is not zero, so that subtracting a span just after the start does not saturate.
 const FIRST_READING: Instant = Instant(Span::from_secs(3_600).0);
 
-/// The monotonic clock, and the wall clock as it stood at the start. A later jump changes nothing.
+/// A monotonic clock, with the wall-clock time at the start. Later steps of the wall clock have no effect.
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
     started: Duration,
@@ -34,7 +34,7 @@ impl Clock {
     }
 }
 
-/// The standard library's clock leaves out the time for which a machine was suspended, which frames have waited too.
+/// Reads `CLOCK_BOOTTIME`. Unlike the standard library's clock it counts time in suspend, during which packets age too.
 fn since_boot() -> Duration {
     ClockId::CLOCK_BOOTTIME.now().expect("Linux has had this clock since 2011").into()
 }

@@ -14,17 +14,17 @@ use crate::{Problem, TcpConfig, TurnConfig};
 /// The admin API's usual port.
 pub const ADMIN_PORT: u16 = 9400;
 
-/// What is particular to one relay. Relative paths start at the file's own folder.
+/// The settings of one relay. Relative paths start at the file's own folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// Its name in the directory, such as `london/2`.
     pub name: String,
-    /// Where the first lane listens. Others send to the directory's address, which may differ.
+    /// Where the first lane listens. Peers send to the address in the directory, which may differ.
     pub listen: SocketAddr,
-    /// The further ports that it sends from, to get round a dead route. By default the kernel picks seven.
+    /// Extra source ports, used to move a trunk off a failed ECMP path. By default the kernel picks seven.
     pub spare_ports: Option<Vec<u16>>,
-    /// Its own secret.
+    /// The relay's private key.
     pub key_file: PathBuf,
     /// The secrets that the fleet shares. The first seals tickets, and all open them.
     pub fleet_secret_files: Vec<PathBuf>,
@@ -38,15 +38,15 @@ pub struct Config {
     /// The admin API.
     #[serde(default)]
     pub admin: AdminConfig,
-    /// How it routes and repairs. The default is not written out, so that an upgrade can improve it.
+    /// Routing and loss-repair policy. The default is not written out, so that an upgrade can improve it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub policy: relay::Policy,
-    /// The stores of the cells that it is a proxy of.
+    /// The stores of the mailbox cells for which this relay is a proxy.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mailbox: Vec<Proxy>,
-    /// Where it takes clients that can't use UDP, if it does.
+    /// The TCP port for clients that can't use UDP, if there is one.
     pub tcp: Option<TcpConfig>,
-    /// How it serves STUN and TURN, if it does.
+    /// The STUN and TURN server, if there is one.
     pub turn: Option<TurnConfig>,
 }
 
@@ -71,7 +71,7 @@ pub enum LogFormat {
     /// For people.
     #[default]
     Text,
-    /// One object a line.
+    /// One JSON object on each line.
     Json,
 }
 
@@ -81,7 +81,7 @@ pub enum LogFormat {
 pub struct AdminConfig {
     /// Its address.
     pub listen: SocketAddr,
-    /// A key file whose text requests must bear. Only an API on loopback may do without.
+    /// The file with the bearer token that requests must carry. It is optional only for an API on loopback.
     pub token_file: Option<PathBuf>,
 }
 
@@ -92,7 +92,7 @@ impl Default for AdminConfig {
 }
 
 impl Config {
-    /// A relay whose files stand beside its configuration, under their usual names.
+    /// A default configuration, with the relay's files in the same folder under their usual names.
     pub fn new(name: impl Into<String>, listen: SocketAddr) -> Self {
         Self {
             name: name.into(),
@@ -120,7 +120,7 @@ impl Config {
         document.parse("docs/configuration.md")
     }
 
-    /// Makes its relative paths start at the folder of `file`.
+    /// Resolves relative paths against the folder of `file`.
     pub(crate) fn anchored(mut self, file: &Path) -> Self {
         let mut paths = vec![&mut self.key_file, &mut self.directory];
         paths.extend(self.fleet_secret_files.iter_mut().chain(&mut self.admin.token_file));

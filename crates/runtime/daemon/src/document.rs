@@ -1,4 +1,4 @@
-//! A TOML file that is kept at hand while it is checked, so that errors can point at their line.
+//! A TOML file whose text is kept during validation, so that errors can point at their line.
 
 use std::fmt::Display;
 use std::fs;
@@ -22,7 +22,7 @@ impl Document {
         Ok(Self { path: path.into(), text })
     }
 
-    /// `manual` is the page that describes the format.
+    /// Parses the file. Errors refer to `manual`, the page that describes the format.
     pub fn parse<T: DeserializeOwned>(&self, manual: &str) -> Result<T, Problem> {
         toml::from_str(&self.text).map_err(|error| {
             let remedy = format!("correct that line; {manual} describes every key");
@@ -30,7 +30,7 @@ impl Document {
         })
     }
 
-    /// A problem with the value at `key`, such as `site.2.name`, or with as much of that as exists.
+    /// A problem that points at the value of `key`, such as `site.2.name`, or at its nearest parent that exists.
     pub fn problem(&self, key: &str, what: impl Display, remedy: impl Display) -> Problem {
         self.problem_at(self.find(key).unwrap_or(0..0), what, remedy)
     }
@@ -41,7 +41,7 @@ impl Document {
             .pointing(&self.path, &self.text, span)
     }
 
-    /// Parsing again, only when something is wrong, keeps positions out of the formats' types.
+    /// Finds the position of `key` by parsing again. Only errors pay for that, and the parsed types need no positions.
     fn find(&self, key: &str) -> Option<Range<usize>> {
         let root = DeValue::Table(DeTable::parse(&self.text).ok()?.into_inner());
         let steps = key.split('.').scan(&root, |value, step| {
@@ -56,7 +56,7 @@ impl Document {
     }
 }
 
-/// Replaces a file in one step, so that a relay that is watching it never reads half.
+/// Replaces a file atomically, so that a relay that watches it never reads a partial one.
 pub(crate) fn write(path: &Path, contents: &impl Serialize) -> Result<(), Problem> {
     let text = toml::to_string(contents).map_err(|error| {
         Problem::new(format!("cannot write {}: {error}", path.display()), "use paths in UTF-8")

@@ -1,8 +1,8 @@
-//! A relay's shell: files, sockets, threads, clocks and HTTP.
+//! The relay daemon, which does all I/O for the relay core: files, sockets, threads, clocks and HTTP.
 //!
-//! [`run`] is the whole of `meshline relay`. Datagrams are handled in `lanes`, on threads of their
-//! own; signals, reloads, logs and the [`admin`] API share one other thread. TURN clients are served
-//! in `turn`, and those that reach a lane over TCP in `tunnel`.
+//! [`run`] is the whole of `meshline relay`. Datagrams are handled in `lanes`, on threads of their own; signals,
+//! reloads, logs and the [`admin`] API share one other thread. TURN clients are served in `turn`, and those that reach
+//! a lane over TCP in `tunnel`.
 
 pub mod admin;
 mod clock;

@@ -1,4 +1,4 @@
-//! Structured logs, on standard error. A slow reader loses lines; it never holds up the relay.
+//! Structured logs, on standard error. If the reader is slow, lines are dropped and the relay does not block.
 
 use std::io::{IsTerminal, stderr};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use crate::LogFormat;
 use crate::admin::Bulletin;
 use crate::node::Node;
 
-/// How many events may wait to be logged: a drain ends the stay of 40,000 callers at once.
+/// Length of the log queue. A drain ends the call legs of 40,000 callers at once, and logs each one.
 pub(crate) const WAITING_NEWS: usize = 65_536;
 
 /// Starts logging, at the level that `MESHLINE_LOG` gives. Dropping the result flushes the log.
@@ -33,7 +33,7 @@ pub(crate) fn start(format: LogFormat) -> WorkerGuard {
     guard
 }
 
-/// Logs what the lanes tell, for as long as they run.
+/// Logs the lanes' notices and call records, for as long as the lanes run.
 pub(crate) async fn record(node: Arc<Node>, mut news: mpsc::Receiver<(u8, Event)>) {
     while let Some((lane, event)) = news.recv().await {
         match event {

@@ -18,9 +18,9 @@ pub(crate) struct Node {
     pub lanes: Lanes,
     pub turn: Option<Turn>,
     pub services: Services,
-    /// What the `[tcp]` port shows to new connections.
+    /// The certificate that the `[tcp]` port presents to new connections.
     pub tls: watch::Sender<Tls>,
-    /// No lane ever takes this lock.
+    /// Mutable state. No lane ever takes this lock.
     memory: Mutex<Memory>,
 }
 
@@ -83,7 +83,7 @@ impl Node {
         notices.push_back(bulletin);
     }
 
-    /// Oldest first.
+    /// The recent notices, oldest first.
     pub fn notices(&self) -> Vec<Bulletin> {
         self.memory().notices.iter().cloned().collect()
     }

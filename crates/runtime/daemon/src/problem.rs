@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use miette::{Diagnostic, NamedSource, SourceSpan};
 
-/// Something that the operator has to put right.
+/// An error that the operator has to fix, with a remedy.
 #[derive(Debug, thiserror::Error, Diagnostic)]
 #[error("{what}")]
 pub struct Problem {
@@ -36,13 +36,13 @@ impl Problem {
         Self { file: Some(Arc::new(file)), at: Some(span.into()), ..self }
     }
 
-    /// An address, given under `key`, at which nothing can listen.
+    /// Failure to listen at `address`, which the configuration gives under `key`.
     pub(crate) fn listening(key: &str, address: std::net::SocketAddr, error: &std::io::Error) -> Self {
         let remedy = format!("set `{key}` to an address of this host whose port is free");
         Self::new(format!("cannot listen at {address}: {error}"), remedy)
     }
 
-    /// A thread or a descriptor that the system would not give.
+    /// Failure to get a thread or a file descriptor.
     pub(crate) fn exhausted(error: std::io::Error) -> Self {
         Self::new(format!("cannot start: {error}"), "raise the limits on threads and open files")
     }

@@ -1,4 +1,4 @@
-//! Noticing that a relay's files have changed, and deciding whether it can follow while it runs.
+//! Configuration reload: detects changes to a relay's files, and checks that they need no restart.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use crate::{Config, Problem, Settings, TurnConfig};
 
-/// How often the files are looked at. A change is acted on at the second look that finds it.
+/// How often the files are polled. A change takes effect at the second poll that sees it.
 pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// Reads the files again, and refuses changes that only a restart can make.
@@ -29,7 +29,7 @@ pub(crate) fn load(path: &Path, running: &Settings) -> Result<Settings, Problem>
             "turn.listen, also_listen or ports",
             old.turn.as_ref().map(TurnConfig::sockets) != new.turn.as_ref().map(TurnConfig::sockets),
         ),
-        // Its allocations are known by it.
+        // TURN clients know their allocations by this address.
         ("address", old.turn.is_some() && running.member().address.ip() != next.member().address.ip()),
     ];
     match fixed.into_iter().find(|&(_, changed)| changed) {
@@ -44,7 +44,7 @@ pub(crate) fn load(path: &Path, running: &Settings) -> Result<Settings, Problem>
 /// Enough of a file's metadata to see that it was written or replaced. `None` if it is missing.
 type Stamp = Option<(u64, u64, SystemTime)>;
 
-/// Looks at files rather than asking for notifications, which miss swapped links and remote mounts.
+/// Polls a relay's files for changes. Kernel notifications would miss swapped symlinks and remote mounts.
 pub(crate) struct Watch {
     config: PathBuf,
     files: Vec<PathBuf>,
@@ -61,19 +61,19 @@ impl Watch {
         Self { config: config.into(), files, last_look: loaded.clone(), loaded }
     }
 
-    /// Starts again from the files as they are now.
+    /// Takes the files as they are now as the new baseline.
     pub fn renew(&mut self) {
         *self = Self::new(&self.config);
     }
 
-    /// Whether something has changed and then kept still. Half a directory can be a valid one, so a
-    /// file that is still being copied must not be read.
+    /// Whether a file has changed and then stayed the same for one poll. A truncated directory can be valid, so a file
+    /// that is still being copied must not be read.
     pub fn has_settled_change(&mut self) -> bool {
         let before = std::mem::replace(&mut self.last_look, stamps(&self.files));
         !self.is_unchanged() && self.last_look == before
     }
 
-    /// Whether the last look found the files as they were when they were last read.
+    /// Whether the last poll found the files as they were when they were last loaded.
     pub fn is_unchanged(&self) -> bool {
         self.last_look == self.loaded
     }

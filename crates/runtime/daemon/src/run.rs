@@ -1,4 +1,4 @@
-//! A relay's life cycle: start, follow its files, and drain when it is told to stop.
+//! A relay's life cycle: start, reload when its files change, and drain when it is told to stop.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -21,20 +21,21 @@ use crate::reload::{self, Watch};
 use crate::turn::Turn;
 use crate::{Problem, Proxy, Settings, admin, log, tcp, tunnel, web};
 
-/// Lanes are drained within 4 s. With [`FLUSH_LIMIT`], a relay that has no TURN allocations exits within 5.
+/// Timeout for the drain. Lanes drain within 4 s. With [`FLUSH_LIMIT`], a relay that has no TURN allocations exits
+/// within 5.
 const DRAIN_LIMIT: Duration = Duration::from_millis(4_300);
 
-/// How long the last log lines may take, if whoever reads them is stuck.
+/// Timeout for flushing the log at exit, in case its reader is stuck.
 const FLUSH_LIMIT: Duration = Duration::from_millis(300);
 
-/// How often a draining relay is asked whether it has finished.
+/// How often a draining relay is polled for completion.
 const DRAIN_POLL: Duration = Duration::from_millis(20);
 
-/// How often a rejected reload is tried again. A planet's directory takes a while to read.
+/// How often a rejected reload is retried. A worldwide directory is slow to read.
 const RETRY_RELOAD: Duration = Duration::from_secs(5);
 
-/// Runs the relay that the file at `config` describes, until SIGTERM or SIGINT. The process should
-/// exit when this returns: the lanes forward stragglers until then.
+/// Runs the relay that the file at `config` describes, until SIGTERM or SIGINT. The process should exit when this
+/// returns: until then, the lanes go on forwarding late packets.
 pub fn run(config: &Path) -> Result<(), Problem> {
     let watch = Watch::new(config);
     let settings = Settings::load(config)?;
@@ -83,7 +84,7 @@ async fn serve(
     tokio::select! {
         () = serve_until_stopped => {}
         () = follow_files(config, watch, hangup, &node) => {}
-        // Peers deal with a dead relay at once, and badly with half of one.
+        // Exit: peers fail over from a dead relay at once, but cope badly with one that half works.
         () = node.lanes.died() => return Err(crashed("a lane")),
         Some(()) = OptionFuture::from(node.turn.as_ref().map(Turn::died)) => return Err(crashed("the TURN server")),
     }
@@ -134,8 +135,8 @@ fn open_tcp_port(node: &Arc<Node>) -> Result<(), Problem> {
     tcp::listen("tcp-accept", listeners.collect::<Result<_, _>>()?, node.tls.subscribe(), services)
 }
 
-/// Reloads on SIGHUP and when a file changes. One that was rejected is tried again, since its cause may lie
-/// outside the files, and it may be what revokes a stolen key.
+/// Reloads on SIGHUP and when a file changes. A rejected reload is retried, since the cause may lie outside the files,
+/// and the change may revoke a stolen key.
 async fn follow_files(config: &Path, mut watch: Watch, mut hangup: Signal, node: &Node) {
     let mut tried = Instant::now();
     loop {
@@ -164,7 +165,7 @@ async fn follow_files(config: &Path, mut watch: Watch, mut hangup: Signal, node:
 async fn reload(config: &Path, node: &Node) -> Result<(), Problem> {
     let (path, running) = (config.to_owned(), node.settings());
     let had_key = running.key;
-    // A planet's directory takes a while to read, and health checks must be answered meanwhile.
+    // A worldwide directory is slow to read, and health checks must be answered meanwhile.
     let loaded = tokio::task::spawn_blocking(move || reload::load(&path, &running)).await;
     let settings = loaded.unwrap_or_else(|panic| Err(Problem::new(panic, "report this")))?;
     node.lanes.follow(&settings).await;
@@ -178,8 +179,8 @@ async fn reload(config: &Path, node: &Node) -> Result<(), Problem> {
     Ok(())
 }
 
-/// A TURN allocation can't move to another relay, so the relay waits for them. Its lanes carry their traffic,
-/// and so are drained afterwards.
+/// Waits for the TURN allocations to end, since they can't move to another relay. The lanes carry their traffic, and so
+/// are drained afterwards.
 async fn drain_turn(node: &Node) {
     let (Some(turn), Some(config)) = (&node.turn, &node.settings().config.turn) else { return };
     if timeout(Duration::from_secs(config.drain_s), turn.drain()).await.is_err() {

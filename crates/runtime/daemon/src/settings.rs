@@ -12,22 +12,22 @@ use crate::tcp::Tls;
 use crate::turn::Keys;
 use crate::{Config, Listing, Problem, TurnConfig, secrets};
 
-/// All that a relay reads from disk.
+/// Everything that a relay reads from disk.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The configuration, with its paths made whole.
+    /// The configuration, with its relative paths resolved.
     pub config: Config,
     /// The directory.
     pub listing: Arc<Listing>,
-    /// Which of its relays this is.
+    /// This relay's id in the directory.
     pub id: RelayId,
-    /// Its own secret.
+    /// The relay's private key.
     pub key: Secret,
-    /// The first seals tickets, and all open them.
+    /// The fleet's shared secrets. The first seals tickets, and all open them.
     pub fleet_secrets: Vec<Secret>,
-    /// What admin requests must bear.
+    /// The bearer token that admin requests must carry.
     pub admin_token: Option<Secret>,
-    /// What the `[tcp]` port shows.
+    /// The certificate of the `[tcp]` port.
     pub(crate) tls: Tls,
     turn_keys: Option<Keys>,
 }
@@ -72,7 +72,7 @@ impl Settings {
         Ok(settings)
     }
 
-    /// The `[turn]` table, and what its files held.
+    /// The `[turn]` table, and the keys from its files.
     pub(crate) fn turn(&self) -> Option<(&TurnConfig, &Keys)> {
         self.config.turn.as_ref().zip(self.turn_keys.as_ref())
     }
@@ -119,7 +119,8 @@ impl Settings {
         Ok(())
     }
 
-    /// A store that the directory does not list yet is fine: that is how a new cell is brought up.
+    /// Checks that the relay has exactly one store for each cell of which it is a proxy. A store that the directory
+    /// does not list yet is allowed: that is how a new cell is brought up.
     fn check_proxies(&self, document: &Document) -> Result<(), Problem> {
         let mut served = BTreeSet::new();
         if let Some(twice) = self.config.mailbox.iter().position(|proxy| !served.insert(proxy.cell)) {

@@ -1,4 +1,4 @@
-//! What the page asks for.
+//! The HTTP API that the dashboard's page calls.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,7 +22,8 @@ type Answer = Result<Json<Value>, (StatusCode, String)>;
 
 struct Fleet {
     console: Console,
-    /// Those with an admin API: every site's first, then every site's second, so that neighbours fail apart.
+    /// The relays that have an admin API, interleaved by site, so that one site's failure does not take out consecutive
+    /// ones.
     relays: Vec<RelayId>,
     links: Mutex<Links>,
     rounds: Mutex<Rounds>,
@@ -63,7 +64,7 @@ pub fn router(console: Console, lab: Option<Box<dyn Playground>>) -> Router {
         }))
 }
 
-/// Admin clients block, so each answer is worked out on a thread that may.
+/// Runs `work` on a blocking thread, since admin clients block.
 async fn answer(work: impl FnOnce() -> Result<Value, String> + Send + 'static) -> Answer {
     let done = tokio::task::spawn_blocking(work).await;
     let done = done.map_err(|panic| (StatusCode::INTERNAL_SERVER_ERROR, panic.to_string()))?;
@@ -102,7 +103,7 @@ async fn site(State(fleet): Shared, Path(name): Path<String>) -> Answer {
 
 #[derive(Deserialize)]
 struct Whereabouts {
-    /// The relays to ask, by name, with commas between. Without it, every relay is asked.
+    /// The relays to query, as names separated by commas. By default every relay is queried.
     near: Option<String>,
 }
 

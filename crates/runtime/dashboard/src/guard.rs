@@ -1,4 +1,4 @@
-//! Who may ask. Any web page can make its visitor's browser send requests to loopback, so loopback is no defence.
+//! Access control. Any web page can make a browser send requests to loopback, so listening on loopback is not enough.
 
 use std::net::IpAddr;
 
@@ -12,19 +12,20 @@ use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use daemon::Problem;
 
-/// A page of another origin can't send this header without asking first, and is never given leave.
+/// A header that API requests must carry, against CSRF. Another origin would need a CORS preflight, which is never
+/// granted.
 const OWN_PAGE: &str = "x-meshline-dashboard";
 
-/// Nothing from outside is loaded, and no other page can frame this one to borrow a visitor's clicks.
+/// The Content-Security-Policy: nothing is loaded from outside, and no other page can frame this one (clickjacking).
 pub const CONTENT_POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
 
-/// In a lab the page also places calls, for which it opens WebSockets to relays.
+/// The policy in a lab, where the page also places calls and so opens WebSockets to relays.
 pub const LAB_POLICY: &str =
     "default-src 'self'; connect-src 'self' ws:; base-uri 'none'; frame-ancestors 'none'";
 
 #[derive(Clone)]
 pub enum Guard {
-    /// On loopback, the host must be named as loopback: a stranger's name can be made to resolve there too.
+    /// On loopback, the `Host` header must name loopback too. That prevents DNS rebinding.
     Local,
     /// Elsewhere, a visitor gives the fleet's admin token as a password.
     Password(String),
@@ -93,7 +94,7 @@ fn is_loopback(host: &str) -> bool {
     })
 }
 
-/// RFC 7617. The user's name is ignored.
+/// The password of HTTP Basic authentication (RFC 7617). The user's name is ignored.
 fn password(authorization: &str) -> Option<String> {
     let pair = String::from_utf8(BASE64_STANDARD.decode(authorization.strip_prefix("Basic ")?).ok()?).ok()?;
     Some(pair.split_once(':')?.1.into())

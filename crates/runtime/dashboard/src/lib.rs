@@ -25,9 +25,9 @@ use wire::Credential;
 
 use guard::Guard;
 
-/// What a lab lets a visitor do. A real fleet has none of it.
+/// Actions that a visitor can take in a lab. A real fleet offers none of them.
 pub trait Playground: Send + Sync {
-    /// Starts a fault, written as in a scenario, and says in words what it struck or why it could not.
+    /// Starts a fault, written as in a scenario. Returns a description of what it hit, or of why it could not start.
     fn fault(&self, line: &str) -> Result<String, String>;
 
     /// The credentials of a new video call between two sites, or why there can be none.

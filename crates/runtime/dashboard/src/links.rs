@@ -1,4 +1,4 @@
-//! The world's links. Every relay holds the whole table, so one is asked: the witness.
+//! The state of all links. Every relay holds the whole link table, so only one is queried: the witness.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -11,10 +11,10 @@ use wire::RelayId;
 
 use crate::rounds::FRESH;
 
-/// How fast the witness's table is read. That of 140 sites is 2 MB of JSON, and is read every four seconds.
+/// Rate limit on reading the witness's table. The table of 140 sites is 2 MB of JSON, and is read every four seconds.
 const HOPS_PER_SECOND: f64 = 5_000.0;
 
-/// Witnesses to try for one answer. Each that is dead may take a timeout.
+/// Most witnesses to try for one answer. Each dead one may cost a timeout.
 const TRIES: usize = 3;
 
 /// The table as last read.
@@ -22,16 +22,16 @@ const TRIES: usize = 3;
 pub struct Links {
     witness: String,
     links: Vec<Link>,
-    /// How long it is until the next reading is worth asking for.
+    /// How often the page should poll for the table.
     period_ms: u128,
-    /// The witness's place among the candidates.
+    /// The witness's index among the candidates.
     #[serde(skip)]
     turn: usize,
     #[serde(skip)]
     fresh_until: Option<Instant>,
 }
 
-/// Both directions between two sites, as the worse of them in each respect.
+/// A link between two sites. Each figure is the worse of its two directions.
 #[derive(Debug, PartialEq, Serialize)]
 struct Link {
     ends: [String; 2],
@@ -43,8 +43,8 @@ struct Link {
 }
 
 impl Links {
-    /// Reads the table again if it is stale. A witness that is silent, or can't see out of its own site, gives
-    /// way to the next of the `candidates`.
+    /// Reads the table again if it is stale. If the witness does not answer, or has no working link out of its site,
+    /// the next of the `candidates` replaces it.
     pub fn refresh(&mut self, console: &Console, candidates: &[RelayId]) -> Result<&Self, String> {
         let began = Instant::now();
         if self.fresh_until.is_some_and(|until| began < until) {

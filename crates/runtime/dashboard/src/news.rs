@@ -1,4 +1,4 @@
-//! Failures and reroutes. Dozens of relays and lanes notice each one, and it is told once.
+//! The feed of failures and reroutes. Dozens of relays and lanes report each event, and their notices are merged.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,16 +7,16 @@ use relay::Notice;
 use routing::LinkStatus;
 use serde::Serialize;
 
-/// Enough for a dark site, of which some hundreds of trunks have something to say.
+/// Most notices kept: enough for a whole site's failure, which some hundreds of trunks report.
 const ITEMS_KEPT: usize = 4_096;
 
-/// A few screens.
+/// Most headlines shown: a few screens.
 const HEADLINES: usize = 60;
 
-/// Like notices this close to the first are one event. A trunk goes from silent to down within it.
+/// Notices on one topic within this time of the first are one event. A trunk goes from silent to down within it.
 const SAME_EVENT_MS: u64 = 5_000;
 
-/// A trunk that is silent for less than this leaves no gap that people notice, and a busy host has many such.
+/// Trunk outages shorter than this are not shown. People do not notice them, and a busy machine has many.
 const BLIP_MS: u64 = 200;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,7 +55,7 @@ pub struct Headline {
     sites: BTreeSet<String>,
 }
 
-/// A set, since a relay gives all its recent notices at every visit.
+/// The notices so far. It is a set, since a relay repeats all its recent notices at every poll.
 #[derive(Default)]
 pub struct News(BTreeSet<Item>);
 
@@ -95,7 +95,7 @@ impl News {
         self.keep(Item { unix_ms, teller: teller.into(), lane, topic, link, callers });
     }
 
-    /// Something that the dashboard itself saw of `relay`.
+    /// Adds an event that the dashboard itself observed at `relay`.
     pub fn add(&mut self, unix_ms: u64, relay: &str, topic: Topic) {
         self.keep(Item { unix_ms, teller: relay.into(), lane: 0, topic, link: None, callers: 0 });
     }
@@ -107,13 +107,13 @@ impl News {
         }
     }
 
-    /// Newest first.
+    /// The merged events, newest first.
     pub fn headlines(&self) -> Vec<Headline> {
         let mut falls = BTreeMap::<_, Vec<u64>>::new();
         for item in self.0.iter().filter(|item| item.topic == Topic::LinksDown) {
             falls.entry(&item.link).or_default().push(item.unix_ms);
         }
-        // That the trunks of a link fell silent is no news beside the link's going down.
+        // Silent trunks are not reported separately when their link went down at the same time.
         let is_told_by_its_link = |item: &Item| {
             let mut times = falls.get(&item.link).into_iter().flatten();
             matches!(item.topic, Topic::TrunksSilent(_))
@@ -132,14 +132,14 @@ impl News {
     }
 }
 
-/// Whether a link is said to be well without ever having been said to be otherwise.
+/// Whether this notice only says that a link is up, with no earlier notice about that link.
 fn is_first_sight(bulletin: &Bulletin, earlier: &[Bulletin]) -> bool {
     let Notice::Link { to, link_status: LinkStatus::Up, shed: 0 } = &bulletin.notice else { return false };
     let was_unwell = |notice: &Notice| matches!(notice, Notice::Link { to: same, .. } if same == to);
     !earlier.iter().any(|other| other.lane == bulletin.lane && was_unwell(&other.notice))
 }
 
-/// Whether a trunk's trouble was over at once, or is too young to tell.
+/// Whether a trunk's outage was too short to show, or is too recent to tell.
 fn is_blip(now_ms: u64, bulletin: &Bulletin, later: &[Bulletin]) -> bool {
     let Notice::Trunk { peer, .. } = &bulletin.notice else { return false };
     let mended = Notice::Trunk { peer: peer.clone(), health: "good".into() };
@@ -176,7 +176,7 @@ fn headline(event: &[&Item]) -> Headline {
     Headline { unix_ms: event[0].unix_ms, tone, text, sites }
 }
 
-/// A site that goes dark takes 139 links with it, so links are named only one at a time.
+/// Describes an event on links. Several links are counted and not named, since a site's failure takes down 139.
 fn of_links(tone: &'static str, event: &[&Item], what: &str) -> (&'static str, String, BTreeSet<String>) {
     let links: BTreeSet<_> = event.iter().flat_map(|item| &item.link).collect();
     let mut sites: BTreeSet<_> = links.iter().copied().flatten().cloned().collect();

@@ -1,4 +1,4 @@
-//! Visits to relays, a few dozen at a time, and what is remembered of them.
+//! Polls relays round robin, a few dozen at a time, and caches their answers.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
@@ -12,16 +12,16 @@ use wire::{Party, RelayId};
 
 use crate::news::{News, Topic};
 
-/// A page asks every second. For a little less than that, all pages share one answer.
+/// How long an answer is cached for all pages: a little less than the second at which a page polls.
 pub const FRESH: Duration = Duration::from_millis(900);
 
-/// So a small fleet is seen whole every second, and one of 8,400 relays every three minutes.
+/// Relays polled in one round. A small fleet is covered every second, and one of 8,400 relays every three minutes.
 const RELAYS_A_ROUND: usize = 48;
 
-/// More would only crowd the map. Ids are digests, so keeping the lowest gives a sample that holds still.
+/// Most calls shown; more would clutter the map. Ids are hashes, so keeping the lowest gives a stable sample.
 const CALLS_KEPT: usize = 200;
 
-/// A relay that starts meets all its trunks and links, which is no news.
+/// Notices from this long after a relay's start are ignored: they only report its trunks and links coming up.
 const SETTLING_MS: u64 = 3_000;
 
 /// What one relay said.
@@ -83,13 +83,13 @@ pub struct Rounds {
     next: usize,
     began: Option<Instant>,
     relays: BTreeMap<RelayId, Seen>,
-    /// Party A's legs, by call, with the relay that told of each.
+    /// Party A's legs, by call, with the relay that reported each.
     calls: BTreeMap<String, (RelayId, CallStatus)>,
     news: News,
 }
 
 impl Rounds {
-    /// Which of `all` to visit now: nobody, if another page has just made a round.
+    /// Which of `all` to poll now: none, if another page has just caused a round.
     pub fn due(&mut self, all: &[RelayId]) -> Vec<RelayId> {
         if self.began.is_some_and(|began| began.elapsed() < FRESH) {
             return Vec::new();
@@ -141,7 +141,7 @@ impl Rounds {
         json!({ "sites": sites, "calls": calls, "news": self.news.headlines() })
     }
 
-    /// Some relays in full.
+    /// The last known state of each of `relays`.
     pub fn describe(&self, relays: &[RelayId]) -> Value {
         relays.iter().filter_map(|id| self.relays.get(id)).map(|seen| json!(seen)).collect()
     }

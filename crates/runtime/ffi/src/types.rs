@@ -1,4 +1,4 @@
-//! The library's words, in shapes that C can read.
+//! C-compatible versions of the caller library's types.
 
 use std::ffi::{CString, c_char};
 

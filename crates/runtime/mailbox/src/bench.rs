@@ -1,8 +1,8 @@
-//! Holds a cell at a rate, reads back every fragment, and watches the cell's size.
+//! Benchmark of a cell: stores fragments at a fixed rate, reads each one back, and samples the database size.
 //!
-//! Senders come and go as calls do. Each stores a few fragments, one at a time, through one of three
-//! proxies, and its receiver then fetches them through another. Latency counts from when a fragment was
-//! due to be sent, so a stall can't hide by slowing the load.
+//! Senders come and go as calls do. Each stores a few fragments, one at a time, through one of three proxies, and its
+//! receiver then fetches them through another. Latency counts from when a fragment was due to be sent, which avoids
+//! coordinated omission: a stall can't hide by slowing the load.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -16,14 +16,15 @@ use wire::{CallId, Leg, Party, mix};
 use crate::store::LocalCell;
 use crate::{Config, Error, Limits, Mailbox};
 
-/// The design's 200,000 messages for 17,000 set-ups a second is six for each party. Some never store any.
+/// Fragments for each sender. The design's 200,000 messages for 17,000 set-ups a second is six for each party, but some
+/// parties store none.
 const FRAGMENTS_EACH: u64 = 10;
-/// Far enough apart that no two of a sender's fragments share a batch, and with it a write of the ledger.
+/// Time between a sender's fragments: long enough that no two share a batch, and with it a write of the ledger.
 const SPACING: Duration = Duration::from_millis(500);
 /// A request that gets no answer in this many tries is counted as failed.
 const TRIES: usize = 5;
 
-/// What to ask of the cell.
+/// The load to put on the cell.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
     /// Fragments a second.
@@ -38,10 +39,10 @@ pub struct Load {
     pub interval: Duration,
 }
 
-/// What happened in one stretch of the run.
+/// Measurements over one interval of the run.
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
-    /// When the stretch ended.
+    /// When the interval ended.
     pub at: Duration,
     /// Fragments acknowledged a second.
     pub rate: f64,
@@ -53,16 +54,16 @@ pub struct Sample {
     pub used_bytes: u64,
 }
 
-/// What came of a whole run.
+/// The result of a whole run.
 #[derive(Clone, Debug)]
 pub struct Verdict {
-    /// The run as one stretch.
+    /// The whole run as one interval.
     pub whole: Sample,
     /// Fragments that were acknowledged, and read back intact.
     pub verified: u64,
     /// Fragments that were acknowledged, and then missing or different within their retention.
     pub lost: u64,
-    /// Fragments that were refused, never answered for, or fetched so late that they had a right to be gone.
+    /// Fragments that were refused, never acknowledged, or fetched after their retention had passed.
     pub failed: u64,
     /// The mean of the bytes in use in the last third of the run, over that in the middle third.
     pub growth: f64,
@@ -113,7 +114,7 @@ pub fn run(cell: &LocalCell, load: Load, mut show: impl FnMut(&Sample)) -> Resul
             samples.last().map(&mut show);
         }
     });
-    // The mean and not the peak: compaction makes the size a saw, whose teeth the samples catch by chance.
+    // The mean and not the peak: compaction makes the size a sawtooth, whose peaks the samples catch only by chance.
     let size = |third: u32| {
         let within = |sample: &&Sample| sample.at > at * third / 3 && sample.at <= at * (third + 1) / 3;
         let sizes: Vec<_> = samples.iter().filter(within).map(|sample| sample.used_bytes as f64).collect();

@@ -1,4 +1,4 @@
-//! How a proxy is told about its cell.
+//! Configuration of a store proxy.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -13,7 +13,7 @@ pub struct Config {
     /// Where fragments are kept.
     #[serde(flatten)]
     pub backend: Backend,
-    /// How many, and for how long. All proxies of a cell should agree.
+    /// Quota and retention. All proxies of a cell should agree on them.
     #[serde(default)]
     pub limits: Limits,
 }
@@ -37,7 +37,7 @@ pub enum Backend {
     },
 }
 
-/// The bounds on what is kept.
+/// Quota and retention of stored fragments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -52,14 +52,14 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        // Ten minutes outlast any ring or tunnel, a day outlasts any sensible token, and the quota
-        // holds 270 messages of the largest size.
+        // Ten minutes outlast any ringing or loss of coverage, a day outlasts any sensible token, and the quota holds
+        // 270 messages of the largest size.
         Self { retention_s: 600, memory_s: 86_400, quota: 4_096 }
     }
 }
 
 impl Limits {
-    /// Ten years: far inside what etcd's leases and our clocks can count.
+    /// The longest allowed retention: ten years, well within the range of etcd's leases and of our clocks.
     const LONGEST_S: u64 = 10 * 365 * 86_400;
 
     pub(crate) fn fragment_lifetime(self) -> Duration {

@@ -15,18 +15,18 @@ use crate::job::{Job, Posting};
 use crate::rules::{Account, Ledger, receipt};
 use crate::{Error, Limits, keys};
 
-/// A fragment's body or a ledger, and the reading of the file's clock at which it expires.
+/// A stored value: its expiry time by the file's clock, and a fragment's body or a ledger.
 type Entry = (u64, &'static [u8]);
 
 const ENTRIES: TableDefinition<&[u8], Entry> = TableDefinition::new("entries");
-/// The same keys, in the order in which they expire.
+/// Index of the entries by expiry time.
 const DUE: TableDefinition<Entry, ()> = TableDefinition::new("due");
-/// The file's clock: the milliseconds for which it has been open, in all.
+/// The file's clock: the total milliseconds for which it has been open.
 const CLOCK: TableDefinition<(), u64> = TableDefinition::new("clock");
 
-/// Requests in one commit: about a megabyte of the largest fragments.
+/// Most requests in one commit: about a megabyte of the largest fragments.
 const BATCH: usize = 1_024;
-/// Entries expired in one commit. A put adds two at most, so expiry keeps up with any load.
+/// Most entries expired in one commit. A put adds two at most, so expiry keeps up with any load.
 const SWEEP: usize = 4 * BATCH;
 /// How often an idle file expires its entries and saves its clock.
 const TICK: Duration = Duration::from_secs(1);
@@ -38,7 +38,7 @@ pub struct Embedded {
     limits: Limits,
     /// Absent after a failure: redb refuses all further work until it is opened again.
     database: Option<Database>,
-    /// The file's clock, and the monotonic time at which it read so. No wall clock is ever asked.
+    /// One reading of the file's clock, and the monotonic time of that reading. The wall clock is never used.
     origin: (u64, Instant),
     last_commit: Instant,
 }

@@ -14,7 +14,7 @@ use crate::embedded::Embedded;
 use crate::job::{Job, PATIENCE, Tally};
 use crate::{Backend, Config, Error, etcd, rules};
 
-/// Requests that may wait in all: two seconds of a cell at its rated 8,000 a second, and 20 MB at most.
+/// Most queued requests: two seconds of a cell at its rated 8,000 a second, and 20 MB at most.
 const BACKLOG: usize = 16_384;
 
 /// A proxy's connection to one cell. Clones share it, and it closes with the last of them.
@@ -27,7 +27,7 @@ struct Frontend {
     backend: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
-/// What became of the requests so far.
+/// Counters of requests, by outcome.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Counters {
     /// Puts that were acknowledged, repeats included.
@@ -41,7 +41,7 @@ pub struct Counters {
 }
 
 impl Mailbox {
-    /// Opens the file, or starts to look for the cell: etcd need not be up yet.
+    /// Opens the file, or starts to connect to the cell: etcd need not be up yet.
     pub fn open(config: &Config) -> Result<Self, Error> {
         config.limits.check()?;
         match &config.backend {
@@ -83,7 +83,7 @@ impl Mailbox {
         {
             return job.finish(rules::receipt(fragment, Err(why)));
         }
-        // A sender always meets the same clerk, so that a proxy never races itself for a ledger.
+        // A sender always maps to the same worker, so that a proxy never races itself for a ledger.
         let clerk = mix(asker.call.0, asker.party as u64) as usize % self.0.queues.len();
         _ = self.0.queues[clerk].try_send(job);
     }
@@ -95,7 +95,7 @@ impl Mailbox {
         replies.await.unwrap_or_default()
     }
 
-    /// What became of the requests so far.
+    /// Counters of the requests so far.
     pub fn counters(&self) -> Counters {
         let tally = &self.0.tally;
         Counters {

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use wire::Leg;
 use wire::mail::{Claim, MessageFragment, Reply, Request};
 
-/// A request is given up after this long. It rides out an election, and requesters have retried by then.
+/// Request timeout. It outlasts a leader election, and requesters have retried by then.
 pub const PATIENCE: Duration = Duration::from_secs(3);
 
 type Then = Box<dyn FnOnce(Vec<Reply>) + Send>;
@@ -25,11 +25,11 @@ pub struct Tally {
 /// A put's sender, fragment and claim.
 pub type Posting<'a> = (Leg, &'a MessageFragment, Option<Claim>);
 
-/// One request on its way. Dropping it answers with nothing, so no path can leave a requester waiting.
+/// One pending request. Dropping it gives an empty answer, so no code path can leave a requester waiting.
 pub struct Job {
     pub asker: Leg,
     pub request: Request,
-    /// When it is given up.
+    /// The request's deadline.
     pub due: Instant,
     pub tally: Arc<Tally>,
     pub then: Option<Then>,
@@ -48,7 +48,7 @@ impl Job {
         then(replies);
     }
 
-    /// Nothing, if this is a fetch.
+    /// The put's contents, or `None` for a fetch.
     pub fn put(&self) -> Option<Posting<'_>> {
         match &self.request {
             Request::Put(fragment, claim) => Some((self.asker, fragment, *claim)),
@@ -56,12 +56,12 @@ impl Job {
         }
     }
 
-    /// Which of the store's copies it asks for, counted from the nearest.
+    /// Which replica of the store to use, counted from the nearest.
     pub fn copy(&self) -> usize {
         if let Request::Fetch { copy, .. } = self.request { copy.into() } else { 0 }
     }
 
-    /// Whether it is still worth working on.
+    /// Whether the job is unanswered, and its deadline has not passed.
     pub fn is_open(&self) -> bool {
         self.then.is_some() && Instant::now() < self.due
     }

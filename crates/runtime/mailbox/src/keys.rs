@@ -10,7 +10,7 @@
 
 use wire::Leg;
 
-/// Sets mail apart from anything else in the cell.
+/// Prefix of all of the mailbox's ledgers and fragments.
 const MAIL: u8 = b'm';
 
 /// The key whose put makes etcd check its quota.

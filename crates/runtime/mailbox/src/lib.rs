@@ -1,8 +1,7 @@
-//! Where control messages wait for a receiver that is away.
+//! The mailbox: durable store-and-forward of control messages, for a receiver that can't be reached.
 //!
-//! A proxy opens a [`Mailbox`] on redb or on a cell of etcd nodes. The simulator uses a
-//! [`MemoryStore`]. All three keep the same rules, which are written once, in `rules`.
-//! Each etcd node runs behind the gate in [`store`].
+//! A proxy opens a [`Mailbox`] on redb or on a cell of etcd nodes. The simulator uses a [`MemoryStore`]. All three keep
+//! the same rules, which are written once, in `rules`. Each etcd node runs behind the start-up gate in [`store`].
 
 pub mod bench;
 mod config;
@@ -49,7 +48,7 @@ impl Error {
     }
 }
 
-/// Neither a proxy nor a gate needs more than one thread: the work is done by the disks and by etcd.
+/// A single-threaded runtime. That is enough for a proxy or a gate, since the disks and etcd do the work.
 fn runtime() -> Result<tokio::runtime::Runtime, Error> {
     tokio::runtime::Builder::new_current_thread()
         .enable_all()

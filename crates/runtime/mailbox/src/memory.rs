@@ -1,4 +1,4 @@
-//! The mailbox as a pure machine, for the simulator.
+//! An in-memory mailbox with no I/O, for the simulator.
 
 use std::collections::{BTreeMap, BTreeSet};
 

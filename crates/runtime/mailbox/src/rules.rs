@@ -1,30 +1,31 @@
-//! What may be stored and what a fetch is told, whatever holds the bytes.
+//! The mailbox's rules, shared by all backends: which puts are accepted, and how a fetch is answered.
 
 use serde::{Deserialize, Serialize};
 use wire::mail::{Claim, MAX_FRAGMENT, MessageFragment, Rejection, Reply};
 
-/// Keeps a ledger under 10 KiB even if its sender picks numbers to spite it. Beyond this the oldest
-/// hole is closed: a thousand fragments later, it is a fragment that went directly, and not one on its way.
+/// Most ranges in a ledger, which keeps it under 10 KiB even for a hostile sender. Beyond this the oldest gap is
+/// closed: a thousand fragments later, the missing fragment was delivered directly and is no longer in flight.
 const MAX_RUNS: usize = 512;
 
-/// Every number that a sender has stored. It outlives the fragments, and is how a fragment that expired
-/// is told from one that went directly or has yet to arrive.
+/// The set of fragment numbers that a sender has stored. It outlives the fragments, so that an expired fragment can be
+/// told from one that was delivered directly or has yet to arrive.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ledger {
     /// First and last number of each unbroken run, in order.
     runs: Vec<(u64, u64)>,
-    /// The claim under which the last fragment was stored. No other is granted unless it knows how far this one came.
+    /// The claim under which the last fragment was stored. It fences writers: another claim is accepted only if it
+    /// starts at or after the highest stored number.
     writer: Option<Claim>,
 }
 
 impl Ledger {
-    /// With a checksum after it, since etcd's database has none.
+    /// Encodes the ledger with a CRC-32C, since etcd's database has no checksums.
     pub fn encode(&self) -> Vec<u8> {
         let bytes = wire::encode(self);
         [&bytes[..], &crc32c::crc32c(&bytes).to_le_bytes()].concat()
     }
 
-    /// Nothing if it is damaged.
+    /// Decodes a ledger. `None` if it is corrupt.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (body, checksum) = bytes.split_last_chunk()?;
         (crc32c::crc32c(body).to_le_bytes() == *checksum).then(|| wire::decode(body).ok())?
@@ -62,7 +63,8 @@ impl Ledger {
         self.contains(from) && !begins_at(fragments, from)
     }
 
-    /// Whether it and those `fragments` tell one story. They do not if a fragment has expired, or either is damaged.
+    /// Whether the ledger and those `fragments` are consistent. They are not if a fragment has expired, or either is
+    /// corrupt.
     pub fn agrees_with(&self, from: u64, fragments: &[MessageFragment]) -> bool {
         !self.misses(from, fragments) && fragments.iter().all(|fragment| self.contains(fragment.number))
     }

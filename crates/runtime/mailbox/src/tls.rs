@@ -28,13 +28,13 @@ pub struct Tls {
 }
 
 impl Tls {
-    /// For talking to etcd.
+    /// Client settings for gRPC to etcd.
     pub(crate) fn for_grpc(&self) -> Result<ClientTlsConfig, Error> {
         let identity = Identity::from_pem(read(&self.cert)?, read(&self.key)?);
         Ok(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(read(&self.ca)?)).identity(identity))
     }
 
-    /// For talking to other gates, and being talked to.
+    /// Client and server settings for connections between gates.
     pub(crate) fn for_gates(&self) -> Result<(TlsConnector, TlsAcceptor), Error> {
         let (ca, cert, key) = (read(&self.ca)?, read(&self.cert)?, read(&self.key)?);
         let build = || -> Result<_, Box<dyn std::error::Error>> {

@@ -1,4 +1,4 @@
-//! A call, as the app holds it.
+//! [`Call`], the app's handle to one end of a call.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use crate::{
     Summary, VideoRate,
 };
 
-/// How to join.
+/// Options for joining a call.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Where to keep what a restart needs. Joining again with the same file resumes the call, with no control
@@ -43,13 +43,13 @@ pub struct Call {
     shared: Arc<Shared>,
     saver: Option<Arc<Saver>>,
     resumed: Option<Checkpoint>,
-    /// The last event handed out is one that must not be handed out again after a restart.
+    /// Set while the app holds an event that must not be delivered again after a restart.
     in_hand: AtomicBool,
     threads: Vec<JoinHandle<()>>,
 }
 
 impl Call {
-    /// Starts to join, and returns at once. [`Event::Admitted`] comes when both parties have.
+    /// Starts to join, and returns at once. [`Event::Admitted`] comes when both parties have joined.
     pub fn join(credential: &Credential, config: Config) -> Result<Self, Error> {
         let opened = config.state_file.map(|path| Saver::open(&path, credential)).transpose()?;
         let (saver, resumed) = opened.map_or((None, None), |(saver, saved)| (Some(Arc::new(saver)), saved));
@@ -66,7 +66,8 @@ impl Call {
         };
         let shared = Arc::new(Shared::new(Caller::new(START, credential, options, seed), waker));
         if let Some(saver) = saver.as_ref().filter(|_| resumed.is_none()) {
-            // So that the next incarnation knows of this one, whatever the app does before a save.
+            // Write a first checkpoint now, so that the next incarnation knows of this one even if it crashes before a
+            // save.
             saver.record(&shared);
         }
 
@@ -98,23 +99,24 @@ impl Call {
     /// Sends a media packet whose 400 ms began at `made`.
     /// Packets of video that were made together are one frame, and are dropped together if it does not fit.
     pub fn send_media_made_at(&self, made: Instant, stream: Stream, payload: &[u8]) -> Result<(), SendError> {
-        // In this order, a stop between the two readings can only make it seem older.
+        // In this order, a pause between the two readings can only make the packet seem older.
         let sent_at = self.shared.now() - wire::Span::from(made.elapsed());
         self.shared.feed(|caller, now| caller.send_media_stamped(now, sent_at, stream, payload))
     }
 
-    /// Asks to raise or lower the video rate that is reserved for this party, up to its token's limit.
-    /// [`Event::VideoGranted`] or [`Event::VideoRefused`] follows, unless another request comes first.
+    /// Requests a higher or lower video reservation for this party, up to its token's limit. [`Event::VideoGranted`] or
+    /// [`Event::VideoRefused`] follows, unless another request comes first.
     pub fn request_video(&self, video: VideoRate) -> Result<(), SendError> {
         self.shared.feed(|caller, now| caller.request_video(now, video))
     }
 
-    /// The same, for an increase that the other party asks for within a few seconds too: both get it, or neither.
+    /// As [`Self::request_video`], for an increase that the other party also requests within a few seconds. Both get
+    /// it, or neither.
     pub fn request_video_jointly(&self, video: VideoRate) -> Result<(), SendError> {
         self.shared.feed(|caller, now| caller.request_video_jointly(now, video))
     }
 
-    /// The round trip and the loss, once the call is admitted and while it has an edge.
+    /// The RTT and the loss, once the call is admitted and while it has an edge.
     pub fn quality(&self) -> Option<Quality> {
         self.shared.lock().caller.quality()
     }
@@ -129,7 +131,7 @@ impl Call {
         sent.unwrap_or(Err(SendError::Ended))
     }
 
-    /// The same, but fails with [`SendError::Full`] instead of waiting.
+    /// As [`Self::send_message`], but fails with [`SendError::Full`] instead of waiting.
     pub fn try_send_message(&self, body: &[u8]) -> Result<u64, SendError> {
         self.shared.feed(|caller, now| caller.send_control(now, body))
     }
@@ -151,9 +153,9 @@ impl Call {
 
     /// The next event. `None` means that the `timeout` has passed, or that [`Event::Ended`] was taken.
     ///
-    /// Asking says that the last event has been dealt with. With a state file, that is when a message counts
-    /// as delivered: one that was in hand at a crash comes again, with the same number. So take events on
-    /// one thread, and ask again soon. While that file can't be written, no further message comes.
+    /// Calling this confirms that the previous event has been handled. With a state file, that is when a message counts
+    /// as delivered: one that was being handled at a crash comes again, with the same number. So take events on one
+    /// thread, and call again soon. While that file can't be written, no further message comes.
     pub fn next_event(&self, timeout: Option<Duration>) -> Option<Event> {
         if let Some(saver) = self.saver.as_ref().filter(|_| self.in_hand.swap(false, Ordering::Relaxed)) {
             self.shared.lock().caller.handled();
@@ -161,12 +163,12 @@ impl Call {
         }
         match self.shared.wait_for(&self.shared.news_came, timeout, Inner::take_event)? {
             Event::Ended(_) => Some(Event::Ended(self.summary())),
-            // It only answers our own hang-up.
+            // The other party is only answering our own hang-up.
             Event::PeerHungUp if self.summary().reason != EndReason::PeerHungUp => {
                 self.in_hand.store(true, Ordering::Relaxed);
                 self.next_event(timeout)
             }
-            // The file must know where delivery goes on before the next message is handed over.
+            // Save the position at which delivery resumes, before the next message is handed over.
             event @ Event::ControlFailed(ControlError::AlreadyDelivered { .. }) => {
                 self.saver.iter().for_each(|saver| saver.record(&self.shared));
                 Some(event)
@@ -178,7 +180,7 @@ impl Call {
         }
     }
 
-    /// The line of the message that was taken last, if there is a state file.
+    /// The message stream of the last message taken, if there is a state file.
     pub fn stream_in_hand(&self) -> Option<MessageStreamId> {
         self.shared.lock().caller.stream_in_hand()
     }
@@ -193,7 +195,7 @@ impl Call {
         self.shared.lock().over
     }
 
-    /// The figures so far.
+    /// The call's statistics so far.
     pub fn summary(&self) -> Summary {
         self.shared.lock().summary()
     }

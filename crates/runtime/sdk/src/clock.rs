@@ -1,6 +1,6 @@
 //! A clock that runs while the device sleeps.
 //!
-//! On Unix [`std::time::Instant`] stands still then, and packets that lay in a socket would wake up young.
+//! On Unix [`std::time::Instant`] stops during sleep, so packets that waited in a socket would look fresh.
 
 use std::time::Duration;
 

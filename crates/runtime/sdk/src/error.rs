@@ -1,4 +1,4 @@
-//! What can keep a call from starting, and reading credentials, which is where most of it happens.
+//! Errors in starting a call, and the reading of credentials, which causes most of them.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -47,7 +47,7 @@ fn parse(json: &str, name: String) -> Result<Credential, Error> {
     let wrong = |line: usize, what: String| Error::Credential { place: format!("{name}:{line}"), what };
     let credential: Credential =
         serde_json::from_str(json).map_err(|error| wrong(error.line(), error.to_string()))?;
-    // Edges answer a bad token with silence, so this is the only place where it can be explained.
+    // Edges drop a bad token silently, so this is the only place where the error can be explained.
     let (key, what) = match Claims::peek(&credential.token) {
         Err(_) => ("\"token\"", "the token is not a JWT with Meshline's claims"),
         Ok(claims) if (&claims.call, claims.party) != (&credential.call, credential.party) => {

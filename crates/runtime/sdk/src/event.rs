@@ -1,4 +1,4 @@
-//! What a call hands to the app.
+//! The media packets and events that a call delivers to the app.
 
 use std::time::{Duration, Instant};
 
@@ -6,7 +6,7 @@ use wire::Span;
 
 use crate::{AllowedVideo, ControlError, Interruption, Placement, Refusal, Stream, Summary, VideoRate};
 
-/// The rest of a packet's lifetime is left for the app to be scheduled, and take it.
+/// The oldest that a packet may be when it is delivered. The last 4 ms of its lifetime are for the app to be scheduled.
 pub const HANDED_OVER_WITHIN: Span = Span(wire::LIFETIME.0 - Span::from_millis(4).0);
 
 /// A media packet from the other party.
@@ -21,7 +21,7 @@ pub struct Packet {
 }
 
 impl Packet {
-    /// The last moment to use it. It is handed over by then, or not at all.
+    /// The packet's deadline. It is delivered by then, or not at all.
     pub fn due(&self) -> Instant {
         self.sent + Duration::from(HANDED_OVER_WITHIN)
     }
@@ -38,11 +38,11 @@ pub enum Event {
     Refused(Refusal),
     /// How much video to send now, and why. It follows [`Event::Admitted`], and each change.
     Rate(AllowedVideo),
-    /// The video rate that was asked for is reserved.
+    /// The requested video rate is reserved.
     VideoGranted(VideoRate),
-    /// There is no capacity for that rate. The call goes on as it was, and may ask again.
+    /// There is no capacity for that rate. The call goes on as it was, and may request it again.
     VideoRefused(VideoRate),
-    /// So many more of our packets were over the rate, and were dropped or carried only as best effort.
+    /// This many more of our packets were over the rate, and were dropped or carried only as best effort.
     OverRate(u32),
     /// Nothing is getting through. The call goes on trying for a minute.
     Interrupted(Interruption),

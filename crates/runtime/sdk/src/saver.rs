@@ -34,7 +34,7 @@ impl Saver {
 
     /// Writes a checkpoint at once, and has it synced soon.
     pub fn record(&self, shared: &Shared) {
-        // If this fails so will the thread's own try, which reports it.
+        // If this fails, so will the saver thread's own write, which reports the error.
         self.write(shared).ok();
         shared.lock().must_save = true;
         shared.news_came.notify_all();

@@ -1,4 +1,4 @@
-//! What the app's threads and the call's own have in common.
+//! State that the app's threads share with the call's own threads.
 
 use std::collections::VecDeque;
 use std::sync::{Condvar, Mutex, MutexGuard};
@@ -10,15 +10,15 @@ use crate::clock::uptime;
 use crate::event::HANDED_OVER_WITHIN;
 use crate::{Event, Packet, Stream, Summary};
 
-/// The state machine, and what it has produced that nobody has taken.
+/// The caller's state machine, and its output that the app has not taken yet.
 pub struct Inner {
     pub caller: Caller,
-    /// Each with its birth, by the machine's clock.
+    /// Received packets, each with its send time by the state machine's clock.
     media: VecDeque<(wire::Instant, Stream, Vec<u8>)>,
     pub events: VecDeque<Event>,
-    /// Packets that grew too old after the machine had delivered them.
+    /// Packets that grew too old after the state machine had delivered them.
     pub expired: u64,
-    /// Whether or not the app has taken that event.
+    /// Set at admission, whether or not the app has taken that event.
     pub admitted: bool,
     pub must_save: bool,
     /// The last try to write the state file failed, so it may lack a message that the app has had.
@@ -33,7 +33,7 @@ impl Inner {
         let next = self.events.iter().position(|event| !(self.cannot_save && event.is_delivery()))?;
         let event = self.events.remove(next)?;
         if matches!(event, Event::Ended(_)) {
-            // They have had no receipt, and are left to the next incarnation.
+            // The remaining deliveries were not confirmed to the sender, and are left to the next incarnation.
             self.events.clear();
         }
         Some(event)
@@ -46,7 +46,7 @@ impl Inner {
         }
     }
 
-    /// The machine's figures, corrected for what happened after it.
+    /// The state machine's statistics, corrected for packets that expired after it delivered them.
     pub fn summary(&self) -> Summary {
         let summary = self.caller.summary();
         let (received, late_dropped) = (summary.received - self.expired, summary.late_dropped + self.expired);
@@ -57,15 +57,15 @@ impl Inner {
 pub struct Shared {
     inner: Mutex<Inner>,
     origin: Duration,
-    /// Notified when there is media,
+    /// Notified when there is media.
     pub media_came: Condvar,
-    /// and when there is anything else.
+    /// Notified on any other change.
     pub news_came: Condvar,
     /// Ends the network thread's sleep.
     pub waker: mio::Waker,
 }
 
-/// The machine's clock starts here, so that a packet can have a send time before the call was joined.
+/// The state machine's clock starts here, so that a packet can have a send time before the call was joined.
 pub const START: wire::Instant = wire::Instant(3_600_000_000);
 
 impl Shared {
@@ -82,21 +82,21 @@ impl Shared {
         self.inner.lock().expect("no thread panics inside the call")
     }
 
-    /// The time, for the machine. Read it with the lock held, so that the machine never sees it go back.
+    /// The state machine's time. Read it with the lock held, so that the state machine never sees it go back.
     pub fn now(&self) -> wire::Instant {
         START + (uptime() - self.origin).into()
     }
 
     /// The next packet that is still in time.
     pub fn take_media(&self, inner: &mut Inner) -> Option<Packet> {
-        // In this order, a stop between the two readings can only make it seem older.
+        // In this order, a pause between the two readings can only make the packet seem older.
         let (apps_now, now) = (Instant::now(), self.now());
         inner.expire_media(now);
         let (sent_at, stream, payload) = inner.media.pop_front()?;
         Some(Packet { stream, payload, sent: apps_now - Duration::from(now - sent_at) })
     }
 
-    /// Gives the machine some input, and has the network thread act on it.
+    /// Gives the state machine some input, and has the network thread act on it.
     pub fn feed<T>(&self, input: impl FnOnce(&mut Caller, wire::Instant) -> T) -> T {
         let mut inner = self.lock();
         let result = input(&mut inner.caller, self.now());
@@ -126,7 +126,7 @@ impl Shared {
         taken
     }
 
-    /// Moves the machine's events to where they are awaited.
+    /// Moves the state machine's events to the app's queues, and wakes the threads that wait for them.
     pub fn publish(&self, inner: &mut Inner) {
         let (mut media, mut news) = (false, false);
         while let Some(event) = inner.caller.poll_event() {

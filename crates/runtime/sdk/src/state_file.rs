@@ -1,7 +1,7 @@
-//! The state file: a log of records, of which the last whole one counts.
+//! The state file: a log of records, of which the last complete one is the current state.
 //!
-//! Appending takes microseconds and survives the death of the process at once, before any sync. That keeps
-//! the moment between dealing with a message and remembering it as short as it can be.
+//! Appending takes microseconds and survives the death of the process at once, before any sync. That keeps the window
+//! between handling a message and recording it as short as it can be.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Write};
@@ -17,7 +17,7 @@ const MAGIC: &[u8] = b"meshline call state\n";
 /// The log is started afresh at this size: sixteen times the largest record.
 const MAX_BYTES: usize = 4 << 20;
 
-/// A process that was just killed may hold its lock a little longer: so many tries, so far apart.
+/// Attempts to take the lock, and the pause between them. A process that was just killed may hold it a little longer.
 const LOCK_TRIES: (u32, Duration) = (50, Duration::from_millis(20));
 
 pub struct StateFile {
@@ -40,7 +40,7 @@ impl StateFile {
         Ok(Self { path: path.into(), file: file.into(), len: MAX_BYTES, last: last.to_vec() })
     }
 
-    /// The record that counts, if there is one.
+    /// The last complete record, if there is one.
     pub fn last(&self) -> Option<&[u8]> {
         (!self.last.is_empty()).then_some(&self.last)
     }
@@ -63,7 +63,8 @@ impl StateFile {
         Ok(self.file.clone())
     }
 
-    /// A sync has failed, after which the system may have dropped what was written.
+    /// Makes the next append rewrite the file. Call it after a failed sync, when the system may have dropped earlier
+    /// writes.
     pub fn distrust(&mut self) {
         self.len = MAX_BYTES;
     }
@@ -106,7 +107,8 @@ fn checksum(record: &[u8]) -> [u8; 8] {
     *digest(&SHA256, record).as_ref().first_chunk().expect("a digest has 32 bytes")
 }
 
-/// Each record stands alone, so one that is damaged is passed over: to stop there would turn the state back.
+/// The last intact record. Each holds the whole state, so a corrupt one is skipped: stopping there would roll the state
+/// back.
 fn last_record(mut log: &[u8]) -> Option<&[u8]> {
     let next = || {
         let (len, rest) = log.split_first_chunk()?;

@@ -127,7 +127,7 @@ impl Bench {
     }
 
     fn crowd(&mut self) -> Result<()> {
-        // Their probes alone are 800,000 datagrams a second each way.
+        // The callers' probes alone are 800,000 datagrams a second each way.
         let reading = bench::crowd(&self.program, 12, CROWD)?;
         row("edge murmur x12", &reading);
         self.under("% lost of 40,000 callers", reading.tally.loss() * 100.0, 0.1);
@@ -146,7 +146,7 @@ impl Bench {
         Ok(())
     }
 
-    /// The most that is carried. It is measured only once in a run.
+    /// Finds the highest load that the relay carries. It is measured only once in a run.
     fn limit(&mut self, role: Role, media: Media) -> Result<Reading> {
         if let Some((.., known)) = self.limits.iter().find(|known| (known.0, known.1) == (role, media)) {
             return Ok(known.clone());

@@ -13,7 +13,7 @@ use crate::{Exit, Outcome};
 
 /// The design's target for the whole fleet, in messages a second.
 const FLEET_RATE: f64 = 200_000.0;
-/// The size counts as level if it grows by less than this, which is the noise of ten samples of a saw.
+/// The size counts as level if it grows by less than this, which is the noise of ten samples of a sawtooth.
 const LEVEL: f64 = 1.05;
 /// The rate counts as held if this share of it was: a stall across the end of the run costs a little.
 const HELD: f64 = 0.995;

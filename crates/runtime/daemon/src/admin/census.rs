@@ -1,4 +1,4 @@
-//! Which calls passed through a relay, written compactly: there may be 40,000.
+//! Compact encoding of a census: the list of calls that passed through a relay, which may number 40,000.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use relay::Sighting;
 use serde::{Deserialize, Serialize};
 use wire::{CallId, SiteId};
 
-/// The calls that a relay treated alike.
+/// Calls that used the same links, and that all do or all do not have a caller at this relay.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Group {
     own_caller: bool,

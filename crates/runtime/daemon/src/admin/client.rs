@@ -1,4 +1,4 @@
-//! The admin API from the outside, for the command line, the lab and the dashboard.
+//! HTTP client of the admin API, used by the command line, the lab and the dashboard.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use ureq::{Agent, Body, RequestBuilder};
 use super::{Bulletin, Report, RouteReport, census};
 use crate::Problem;
 
-/// A few round trips to the far side of the world.
+/// Default request timeout: a few RTTs to the far side of the world.
 const USUAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A blocking client of one relay.
@@ -25,7 +25,7 @@ pub struct Client {
 impl Client {
     /// A client of the relay whose API is at `url`, such as `http://127.0.0.1:9400`.
     pub fn new(url: &str, token: Option<&str>) -> Self {
-        // The token is for the relay alone: not for a proxy, nor for wherever a redirect leads.
+        // No proxy and no redirects, so that the token goes only to the relay.
         let agent =
             Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0).build().into();
         Self {
@@ -36,7 +36,7 @@ impl Client {
         }
     }
 
-    /// Gives up on each request after `timeout`.
+    /// Sets the timeout of each request.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
@@ -46,43 +46,43 @@ impl Client {
         self.accepted(self.get("/readyz").call()).is_ok()
     }
 
-    /// All that it knows of itself.
+    /// The relay's status report.
     pub fn status(&self) -> Result<Report, Problem> {
         self.read(self.get("/v1/status").call())
     }
 
-    /// The links out of the site named `from`, or all the world's, as it knows them.
+    /// The relay's view of the links out of the site named `from`, or of all links.
     pub fn links(&self, from: Option<&str>) -> Result<Vec<Hop>, Problem> {
         self.read(self.get("/v1/links").query_pairs(from.map(|from| ("from", from))).call())
     }
 
-    /// The failures and reroutes that it saw lately, oldest first.
+    /// The relay's recent notices of failures and reroutes, oldest first.
     pub fn notices(&self) -> Result<Vec<Bulletin>, Problem> {
         self.read(self.get("/v1/notices").call())
     }
 
-    /// The route that it would give a new call to the site named `to`.
+    /// The route that the relay would give a new call to the site named `to`.
     pub fn route(&self, to: &str) -> Result<RouteReport, Problem> {
         self.read(self.get("/v1/route").query("to", to).call())
     }
 
-    /// A few dozen of the parties whose edge it is.
+    /// A sample of the call legs for which this relay is the edge: a few dozen at most.
     pub fn calls(&self) -> Result<Vec<CallStatus>, Problem> {
         self.read(self.get("/v1/calls").call())
     }
 
-    /// The parties of a call whose edge it is. `call` is the app's name, or the id from a log.
+    /// The legs of one call for which this relay is the edge. `call` is the app's name for it, or the id from a log.
     pub fn call(&self, call: &str) -> Result<Vec<CallStatus>, Problem> {
         let call = percent_encoding::utf8_percent_encode(call, percent_encoding::NON_ALPHANUMERIC);
         self.read(self.get(&format!("/v1/calls/{call}")).call())
     }
 
-    /// Has it note whose media passes, from now.
+    /// Starts a census: from now on, the relay records which calls' media it carries.
     pub fn start_census(&self) -> Result<(), Problem> {
         self.accepted(self.post("/v1/census/start")).map(drop)
     }
 
-    /// Ends the census, and says what it found.
+    /// Ends the census, and returns the calls that it recorded.
     pub fn take_census(&self) -> Result<Vec<Sighting>, Problem> {
         self.read(self.post("/v1/census/take")).map(census::unpack)
     }

@@ -1,4 +1,4 @@
-//! A whole fleet's admin APIs, as found in its directory.
+//! Queries the admin APIs of a whole fleet, at the URLs in its directory.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -10,18 +10,18 @@ use wire::{RelayId, SiteId};
 use super::Client;
 use crate::{Listing, Problem, secrets};
 
-/// Requests under way at once. At 300 ms each, 8,400 relays take 20 s.
+/// Most concurrent requests. At 300 ms each, 8,400 relays take 20 s.
 const AT_ONCE: usize = 128;
 
 /// An operator's view of a fleet.
 pub struct Console {
-    /// Who is in it.
+    /// The fleet's directory file.
     pub listing: Listing,
     token: Option<String>,
 }
 
 impl Console {
-    /// For the fleet of this directory file. The token is by default in `admin.key`, beside it.
+    /// Opens the fleet of a directory file. By default the token is read from `admin.key`, in the same folder.
     pub fn open(directory: &Path, token_file: Option<&Path>) -> Result<Self, Problem> {
         let listing = Listing::read(directory)?;
         if listing.admin.is_empty() {
@@ -43,7 +43,7 @@ impl Console {
         self.listing.admin.get(&relay).map(|url| Client::new(url, self.token.as_deref()))
     }
 
-    /// Asks every listed relay at `sites`, or everywhere if that is empty.
+    /// Queries every listed relay at `sites`, or at all sites if `sites` is empty.
     pub fn ask_all<T: Send>(
         &self,
         sites: &[SiteId],
@@ -53,7 +53,7 @@ impl Console {
         self.ask_each(self.listing.admin.keys().copied().filter(wanted).collect(), question)
     }
 
-    /// Asks those of `relays` that are listed.
+    /// Queries `relays` in parallel, skipping those whose admin API is not listed.
     pub fn ask_each<T: Send>(
         &self,
         relays: Vec<RelayId>,
@@ -72,7 +72,7 @@ impl Console {
         })
     }
 
-    /// The first answer that a relay at `site` gives.
+    /// Queries the relays at `site` one by one, and returns the first successful answer.
     pub fn ask_one<T>(
         &self,
         site: SiteId,

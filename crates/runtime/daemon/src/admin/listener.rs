@@ -1,4 +1,4 @@
-//! The admin port's connections. A stranger needs no token to open one, so their number and size are bounded.
+//! Listener of the admin port. Connecting needs no token, so the number of connections and their memory are bounded.
 
 use std::time::Duration;
 
@@ -10,11 +10,11 @@ use tokio::net::TcpListener;
 
 use crate::tcp::{self, BoundedTasks};
 
-/// An eighth of the usual limit of 1,024 descriptors, and many times what scrapers and dashboards use.
+/// Connection limit: an eighth of the usual 1,024 descriptors, and many times what scrapers and dashboards use.
 const MOST_CONNECTIONS: usize = 128;
 
-/// For a request's line and headers. It is also how long an idle connection is kept, which is longer than
-/// the 15 s for which [`super::Client`] reuses one.
+/// Timeout for a request's first line and headers, and also the idle timeout. It is longer than the 15 s for which
+/// [`super::Client`] reuses a connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
 const MOST_HEADER_BYTES: usize = 16 * 1_024;
 

@@ -1,4 +1,4 @@
-//! Prometheus metrics, written afresh from a report, so that the packet path shares no counters.
+//! Prometheus metrics, rendered from a status report at each scrape, so that the packet path shares no counters.
 //!
 //! The only labels are a trunk's health, a site and a cell: never a call, a caller or a peer.
 

@@ -1,4 +1,4 @@
-//! The API's answers, and how several lanes' states become one relay's.
+//! Response types of the admin API, and the merging of the lanes' statuses into one for the relay.
 
 use std::collections::BTreeMap;
 
@@ -13,18 +13,18 @@ pub use crate::lanes::Traffic;
 /// One relay's state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
-    /// Its lanes', merged: totals are summed, and each trunk is as bad as its worst lane.
+    /// The merged status of all lanes: totals are summed, and each trunk has the health of its worst lane.
     #[serde(flatten)]
     pub status: Status,
     /// The program's version.
     pub version: String,
     /// How many lanes it runs.
     pub lanes: u8,
-    /// The user and system time that its process has used.
+    /// CPU time that the process has used, user and system.
     pub cpu_s: f64,
-    /// What has crossed its sockets.
+    /// Socket counters.
     pub traffic: Traffic,
-    /// How it has followed its files.
+    /// Outcomes of configuration reloads.
     pub reloads: Reloads,
 }
 
@@ -43,21 +43,21 @@ impl Report {
         self.status.trunks.iter().filter(|trunk| trunk.health == "good").count()
     }
 
-    /// What all its trunks carry.
+    /// Total throughput of the relay's trunks.
     pub fn mbps(&self) -> f64 {
-        // The sum of no numbers is -0.0, which would be printed so.
+        // Not `sum`, which gives -0.0 for an empty list.
         self.status.trunks.iter().fold(0.0, |sum, trunk| sum + trunk.mbps)
     }
 }
 
-/// How a relay has followed its files.
+/// Outcomes of a relay's configuration reloads.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reloads {
-    /// Changes that it took up.
+    /// Reloads that were applied.
     pub accepted: u64,
-    /// Changes that it refused.
+    /// Reloads that were rejected.
     pub rejected: u64,
-    /// Why the files on disk are not the ones in force, if they aren't.
+    /// Why the last reload was rejected, if the files on disk are not in force.
     pub problem: Option<String>,
 }
 
@@ -66,21 +66,21 @@ pub struct Reloads {
 pub struct Bulletin {
     /// When, in milliseconds since 1970.
     pub unix_ms: u64,
-    /// Which lane saw it. Most failures are seen by each.
+    /// The lane that reported it. Most failures are reported by every lane.
     pub lane: u8,
-    /// What, in words.
+    /// The notice as text, for people.
     pub text: String,
-    /// What, for programs.
+    /// The notice as fields, for programs.
     #[serde(flatten)]
     pub notice: Notice,
 }
 
-/// The way from one site to another.
+/// The route from one site to another.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RouteReport {
-    /// The links that media would cross, if there is any way.
+    /// The links of the primary path, if there is a route.
     pub primary: Option<Vec<Hop>>,
-    /// Those that it would turn to.
+    /// The links of the backup path.
     pub backup: Option<Vec<Hop>>,
 }
 
@@ -89,7 +89,7 @@ pub(super) fn cpu_s() -> f64 {
     (usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6
 }
 
-/// The fields of a structure of counts. Walking them means that a new counter needs no code here.
+/// The fields of a struct of counters, by name. Going through serde means that a new counter needs no code here.
 pub(super) fn counts(totals: &impl Serialize) -> BTreeMap<String, u64> {
     serde_json::to_value(totals).and_then(serde_json::from_value).expect("totals are named whole numbers")
 }
@@ -105,7 +105,7 @@ pub(super) fn sum<T: Serialize + DeserializeOwned>(a: &T, b: &T) -> T {
 pub(super) fn merge(lanes: Vec<Status>) -> Status {
     let count = lanes.len() as f64;
     let mut all = lanes.into_iter().reduce(add).expect("a relay has a lane");
-    // A lane leaves out its empty ledgers, but every lane has the same share.
+    // Every lane has an equal share of capacity. Multiply it rather than sum it, since a lane omits its empty ledgers.
     all.ledgers.iter_mut().for_each(|ledger| ledger.capacity_mbps *= count);
     all
 }

@@ -1,4 +1,4 @@
-//! The endpoints.
+//! HTTP endpoints of the admin API.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -18,13 +18,13 @@ use wire::{CallId, SiteId};
 use super::{Bulletin, Report, RouteReport, census, metrics, report};
 use crate::node::Node;
 
-/// A lane that takes this long to answer has already been given up by its peers.
+/// Timeout for a query to a lane. Peers have already declared a lane down if it is this slow.
 const LANE_PATIENCE: Duration = Duration::from_secs(1);
 
-/// A census costs memory for each call, so one that nobody takes is ended.
+/// A census that is not collected ends after this long, since it costs memory for each call.
 const LONGEST_CENSUS: Duration = Duration::from_secs(60);
 
-/// Enough to find a call to look at, and few enough that describing them holds up no media.
+/// Most call legs in one listing: enough to find a call to look at, and too few to delay media.
 const LEGS_LISTED: usize = 64;
 
 type Shared = State<Arc<Node>>;
@@ -47,7 +47,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/v1/census/start", post(start_census).layer(Extension(CensusTimer::default())))
         .route("/v1/census/take", post(take_census))
         .layer(middleware::from_fn_with_state(node.clone(), guard))
-        // These two tell a stranger nothing, and load balancers carry no tokens.
+        // These two need no token: they reveal nothing, and load balancers send none.
         .route("/healthz", get(health))
         .route("/readyz", get(readiness))
         .with_state(node)
@@ -102,7 +102,7 @@ async fn status(State(node): Shared) -> Answer<Json<Report>> {
 
 async fn scrape(State(node): Shared) -> Answer<impl IntoResponse> {
     let Json(report) = status(State(node.clone())).await?;
-    // Only the site leader tells of its site's links: from every relay they would be 3 million series.
+    // Only the site leader exports its site's links. If every relay did, there would be 3 million series.
     let links =
         if report.status.leader { links_from(&node, node.settings().id.site).await? } else { Vec::new() };
     let turn = match &node.turn {
@@ -125,7 +125,7 @@ async fn links(State(node): Shared, Query(Origin { from }): Query<Origin>) -> An
         Some(name) => vec![site(&node, &name)?],
         None => node.settings().listing.directory.sites.keys().copied().collect(),
     };
-    // A site at a time, so that media is never held up for the whole world's table.
+    // One site at a time, so that a lane never delays media to build the whole table.
     let mut links = Vec::new();
     for from in sites {
         links.extend(links_from(&node, from).await?);
@@ -180,7 +180,7 @@ async fn some_calls(State(node): Shared) -> Answer<Json<Vec<CallStatus>>> {
     Ok(Json(lanes.await?.concat()))
 }
 
-/// An app's name for a call may look just like an id, so both readings are tried.
+/// The legs of one call. An app's name for a call may look like an id, so `name` is tried as both.
 async fn call(State(node): Shared, Path(name): Path<String>) -> Answer<Json<Vec<CallStatus>>> {
     let as_id = u64::from_str_radix(&name, 16).ok().map(CallId);
     let mut legs = Vec::new();

@@ -1,4 +1,4 @@
-//! The hosts that are marked `store=CELL`: three of them make an etcd cell.
+//! Generates mailbox cells. Three hosts that are marked `store=CELL` make one etcd cell.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -15,22 +15,22 @@ use super::{Placed, make_folder};
 use crate::Problem;
 use crate::document::Document;
 
-/// etcd's usual port for clients. Its peers use the next, and the gate the one after.
+/// etcd's usual client port. The next two ports are for its peers and for the start-up gate.
 const CLIENT_PORT: u16 = 2379;
 
-/// With two proxies at each of its sites, a cell is still reached there after one relay dies.
+/// Proxies at each site of a cell. With two, the cell is still reachable there after one relay fails.
 const PROXIES_PER_SITE: usize = 2;
 
 /// A cell that this run adds.
 pub(super) struct NewCell<'a> {
     pub id: CellId,
     nodes: [&'a Host; 3],
-    /// None for a cell that is all on loopback, which no other machine can reach.
+    /// The certificate authority. A cell that is entirely on loopback has none, since no other machine can reach it.
     authority: Option<Authority>,
 }
 
-/// Adds to `directory` the cells of `stores` that it lacks. Their proxies are among the `new_relays`, since
-/// the configuration of an older relay is its operator's.
+/// Adds to `directory` the cells of `stores` that it lacks. Their proxies are chosen from `new_relays`, since the
+/// configuration of an existing relay is never rewritten.
 pub(super) fn found<'a>(
     list: &Document,
     stores: &'a [Host],
@@ -102,7 +102,7 @@ impl NewCell<'_> {
         (0..3).map(furnish).collect()
     }
 
-    /// One relay from each site comes before any site's second, so that a retry goes to another site.
+    /// Chooses the cell's proxies. The list alternates between sites, so that a retry goes to another site.
     fn proxies(&self, directory: &Directory, relays: &[RelayId]) -> Vec<RelayId> {
         let nth_at =
             |host: &Host, n| relays.iter().filter(|id| directory.site_name(id.site) == host.site).nth(n);
@@ -124,7 +124,7 @@ impl NewCell<'_> {
     }
 }
 
-/// A store's line names no port, or else the one for clients.
+/// A store node's three addresses. A port in the host list is the client port, and the other two follow it.
 fn addresses(host: &Host) -> Listen {
     let first = if host.address.port() == RELAY_PORT { CLIENT_PORT } else { host.address.port() };
     let [client, peer, gate] = [0, 1, 2].map(|n| SocketAddr::new(host.address.ip(), first.saturating_add(n)));

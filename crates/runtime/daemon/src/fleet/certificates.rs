@@ -1,4 +1,4 @@
-//! The certificates for a cell's mutual TLS. Each cell has its own authority, so holding a certificate is permission.
+//! Certificates for a cell's mutual TLS. Each cell has its own authority, so any certificate from it grants access.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::Path;
@@ -27,7 +27,7 @@ impl Authority {
         Ok(Self { cell, issuer: issuer.map_err(failed)? })
     }
 
-    /// Keeps its key in `out`, for the operator to certify further hosts with. No host needs it.
+    /// Saves the authority's key in `out`, so that the operator can certify more hosts. No host needs this key.
     pub fn save(&self, out: &Path) -> Result<(), Problem> {
         let path = out.join(self.files().ca);
         secrets::write_private(&path.with_extension("key"), &self.issuer.key().serialize_pem())?;

@@ -1,4 +1,4 @@
-//! What goes into a new relay's folder: its keys, and a configuration that suits its host.
+//! Writes a new relay's folder: its keys, and a configuration that suits its host.
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -10,7 +10,7 @@ use super::hosts::{Host, RELAY_PORT, local_ip};
 use super::{Newcomer, Options, folder, make_folder, shared_secret};
 use crate::{ADMIN_PORT, Certificate, Config, Problem, Proxy, TcpConfig, TurnConfig, secrets};
 
-/// The one that clients assume (RFC 8656, section 5).
+/// The default TURN port (RFC 8656, section 5).
 const TURN_PORT: u16 = 3478;
 
 /// Writes a new relay's keys and configuration.
@@ -36,7 +36,7 @@ pub(super) fn furnish(
         secrets::write(&folder.join("admin.key"), &shared_secret(out, "admin.key")?)?;
         config.admin.token_file = Some("admin.key".into());
     }
-    // A browser checks the certificate, so a relay that serves pages must not start with one that it signed itself.
+    // Browsers verify the certificate, so a relay that serves web pages must not start with a self-signed one.
     let tls = host.web.as_ref().filter(|url| url.starts_with("wss:"));
     let tls = tls.map(|_| Certificate { cert: "fullchain.pem".into(), key: "privkey.pem".into() });
     config.tcp = host.tcp_port.map(|port| TcpConfig { listen: vec![(config.listen.ip(), port).into()], tls });
@@ -54,7 +54,7 @@ pub(super) fn furnish(
     config.write(&folder.join("relay.toml"))
 }
 
-/// Relays that share a host must not share this port. It is TCP, so it can't meet their own.
+/// The host's admin port. Relays that share a host each use the number of their UDP port, which is free for TCP.
 fn admin_port(host: &Host) -> u16 {
     if host.address.port() == RELAY_PORT { ADMIN_PORT } else { host.address.port() }
 }

@@ -21,9 +21,9 @@ pub(super) struct Host {
     pub site: String,
     pub position: Option<(f64, f64)>,
     pub rate: Option<Rate>,
-    /// If it runs a node of this cell's store, and no relay.
+    /// Set if the host runs a store node of this cell instead of a relay.
     pub store: Option<CellId>,
-    /// Where it stands in the list.
+    /// The byte range of its line in the list.
     pub line: Range<usize>,
 }
 
@@ -101,18 +101,18 @@ fn position(degrees: &str) -> Option<(f64, f64)> {
     (north.abs() <= 90.0 && east.abs() <= 180.0).then_some((north, east))
 }
 
-/// Names are looked up here, once, so that no relay ever depends on DNS.
+/// Resolves a host name. This is done only here, so that no relay depends on DNS.
 fn resolve(host: &str) -> Result<SocketAddr, String> {
     if let Ok(ip) = host.parse::<IpAddr>() {
         return Ok((ip, RELAY_PORT).into());
     }
     let found =
         if host.contains(':') { host.to_socket_addrs() } else { (host, RELAY_PORT).to_socket_addrs() };
-    // The least, so that a name with several addresses gives the same one every time.
+    // The lowest address, so that a name with several gives the same one every time.
     found.ok().and_then(Iterator::min).ok_or_else(|| format!("cannot find the address of `{host}`"))
 }
 
-/// A cloud host's public address is seldom on any of its own interfaces, so listen on all of them.
+/// The address to listen at: usually the wildcard, since a cloud host's public address is seldom on its interfaces.
 pub(super) fn local_ip(host: &Host) -> IpAddr {
     match host.address.ip() {
         _ if host.ipv6.is_some() => Ipv6Addr::UNSPECIFIED.into(),

@@ -1,4 +1,4 @@
-//! From a list of hosts to a fleet: the directory, and a folder to copy to each host.
+//! Generates a fleet from a list of hosts: the directory, and a folder to copy to each host.
 
 mod cells;
 mod certificates;
@@ -21,23 +21,23 @@ use wire::{Cell, CellId, Directory, Identity, Issuer, Member, Rate, RelayId, Sec
 use crate::document::Document;
 use crate::{Listing, Problem, secrets};
 
-/// A common network card, and a cautious guess at a link.
+/// Default bandwidth: that of a common network card, and a cautious guess for a link.
 const DEFAULT_RATE: Rate = Rate::from_kbps(1_000_000);
 
-/// Choices for the whole fleet. What is left out stays as it was on the last run.
+/// Options for the whole fleet. One that is not set keeps its value from the last run.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
-    /// What a relay may send, unless its line says otherwise.
+    /// A relay's bandwidth, unless the host list gives another.
     pub relay_rate: Option<Rate>,
-    /// What a link can carry.
+    /// A link's capacity.
     pub link_rate: Option<Rate>,
     /// How many lanes each relay runs.
     pub lanes: Option<u8>,
     /// Lets other machines reach the admin API of new relays, with a token.
     pub open_admin: bool,
-    /// Has new relays serve TURN.
+    /// Enables TURN on new relays.
     pub turn: bool,
-    /// Where sites are, for those whose lines don't say.
+    /// Positions of sites by name, for those that have none in the host list.
     pub atlas: BTreeMap<String, (f64, f64)>,
 }
 
@@ -61,8 +61,8 @@ struct Newcomer<'a> {
     key: Secret,
 }
 
-/// Writes or updates the fleet in `out`. Hosts that were there keep their names, keys and
-/// configuration. The folder of one that has left stays too, and its name is not given to another.
+/// Writes or updates the fleet in `out`. Hosts that were there keep their names, keys and configuration. The folder of
+/// a removed host is kept, and its name is not reused.
 pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, Problem> {
     let list = Document::read(list)?;
     let (stores, hosts): (Vec<_>, Vec<_>) =
@@ -89,7 +89,7 @@ pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, 
     listing.write(&path)?;
     let place = |id| {
         let folder = folder(out, &listing.directory, id);
-        // An operator may have moved a folder, with its key, to its host for good.
+        // The operator may have moved the folder, with its key, to its host.
         if folder.exists() {
             listing.write(&folder.join("directory.toml"))?;
         }
@@ -104,7 +104,8 @@ pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, 
     listing.directory.relays().map(place).chain(nodes.into_iter().flatten().map(Ok)).collect()
 }
 
-/// Lists each of `hosts` as a relay: as it was in `old`, or else under a number that its site has never used.
+/// Adds each of `hosts` to `listing`. A known host keeps its id, and a new one gets a number that its site has never
+/// used.
 fn seat<'a>(
     list: &Document,
     hosts: &'a [Host],
@@ -137,7 +138,7 @@ fn seat<'a>(
     Ok(newcomers)
 }
 
-/// A relay that left on an earlier run is remembered by its folder.
+/// The lowest relay number that `site` has never used. Relays removed on earlier runs are known by their folders.
 fn unused_number(site: SiteId, old: &Directory, new: &Directory, out: &Path) -> Option<RelayId> {
     let is_used = |id| old.member(id).or(new.member(id)).is_some() || folder(out, new, id).exists();
     (0..=u8::MAX).map(|index| RelayId { site, index }).find(|&id| !is_used(id))
@@ -164,7 +165,8 @@ fn member(host: &Host, key: &Secret) -> Member {
     Member::new(host.address, &Identity::new(key), DEFAULT_RATE)
 }
 
-/// A cell that lost its last proxy would strand its fragments, so that is left to a person.
+/// Drops removed relays from the cells and the admin URLs. It refuses to drop a cell's last proxy, since the cell's
+/// messages would become unreachable.
 fn forget_leavers(listing: &mut Listing, old: &Listing, path: &Path) -> Result<(), Problem> {
     let mut cells = std::mem::take(&mut listing.directory.cells);
     let directory = &mut listing.directory;

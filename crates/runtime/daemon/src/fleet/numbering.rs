@@ -1,4 +1,4 @@
-//! A fleet's sites: their ids, which must never change, and their neighbours.
+//! Assigns site ids, which must never change, and chooses each site's neighbours.
 
 use std::collections::BTreeMap;
 
@@ -9,10 +9,10 @@ use super::hosts::Host;
 use crate::Problem;
 use crate::document::Document;
 
-/// Light in fibre takes this long to cross one radian of the Earth, on a cable half as long again as the great circle.
+/// Latency in fibre across one radian of the Earth, for a cable 1.5 times as long as the great circle.
 const RADIAN: Span = Span::from_millis(47);
 
-/// The directory that follows `old`, with the sites of `hosts` and as yet no relays.
+/// The next version of the directory `old`, with the sites of `hosts` and no relays yet.
 pub(super) fn sites(
     list: &Document,
     hosts: &[Host],
@@ -25,7 +25,7 @@ pub(super) fn sites(
         lanes: options.lanes.unwrap_or(old.lanes),
         ..old.clone()
     };
-    // Tokens and link state that name a departed site may still be about, so gaps are filled last.
+    // Tokens and LSAs may still name a removed site, so its id is reused last.
     let next = old.sites.keys().last().map_or(0, |last| last.0.wrapping_add(1));
     let mut unused =
         (0..=u8::MAX).map(|n| SiteId(n.wrapping_add(next))).filter(|id| !old.sites.contains_key(id));
@@ -50,14 +50,14 @@ pub(super) fn sites(
     Ok(directory)
 }
 
-/// Gives each site its neighbours, taking the delays between sites from their positions.
+/// Gives each site its neighbours, with latencies estimated from the sites' positions.
 pub(super) fn choose_neighbours(directory: &mut Directory) {
     let positions: BTreeMap<_, _> = directory.sites.iter().map(|(&id, site)| (id, site.position)).collect();
     let angle = |a, b| 2.0 * haversine(positions[&a], positions[&b]).min(1.0).sqrt().asin();
     directory.choose_neighbours(|a, b| RADIAN.scaled(angle(a, b)));
 }
 
-/// Grows with the distance between two points on a sphere.
+/// The haversine of the central angle between two points on a sphere.
 fn haversine(a: (f64, f64), b: (f64, f64)) -> f64 {
     let of = |degrees: f64| (degrees.to_radians() / 2.0).sin().powi(2);
     of(a.0 - b.0) + a.0.to_radians().cos() * b.0.to_radians().cos() * of(a.1 - b.1)

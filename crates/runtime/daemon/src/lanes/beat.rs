@@ -1,16 +1,18 @@
-//! How long a thread lets input gather. A wake-up costs as much as several datagrams, and so does
-//! each half-empty bundle, so a working thread keeps a beat. See journal/what-a-packet-costs.md.
+//! Interrupt coalescing for a lane's thread: how long input accumulates between two turns of the event loop.
+//!
+//! A wake-up costs as much as several datagrams, and so does each half-empty bundle. A busy thread therefore polls at
+//! an interval, the beat, instead of waking for each datagram. See journal/what-a-packet-costs.md.
 
 use wire::{Instant, Span};
 
-/// The slowest beat. Half of it is what a lightly loaded relay adds to the average packet.
+/// The longest interval. A lightly loaded relay adds half of it to the mean latency.
 const SLOWEST: Span = Span::from_micros(900);
 
-/// The quickest. Any quicker, and waking would cost a tenth of the core.
+/// The shortest interval. Below it, wake-ups would cost a tenth of the core.
 const QUICKEST: Span = Span::from_micros(500);
 
-/// The beat quickens to keep a turn to this many datagrams. More would save little, and each waits for
-/// the rest of its turn to be worked off too.
+/// The interval shrinks to keep a turn to this many datagrams. A larger batch saves little CPU and adds latency, since
+/// each datagram waits until the whole batch is processed.
 const FULL_TURN: u64 = 48;
 
 #[derive(Default)]
@@ -20,8 +22,8 @@ pub(super) struct Beat {
 }
 
 impl Beat {
-    /// When to take the turn after one that `began` then and `received` so many datagrams. There is no
-    /// such time if input is so sparse that it costs no more to wake for each datagram.
+    /// When to start the next turn, given when the last one `began` and how many datagrams it `received`. `None` means
+    /// wait for input: it is so sparse that waking for each datagram costs no more.
     pub fn next(&mut self, began: Instant, received: usize) -> Option<Instant> {
         let gathered = began - std::mem::replace(&mut self.last_turn, began);
         if received == 0 {

@@ -1,10 +1,9 @@
-//! How much of the time that it could have had a lane's thread has used.
+//! CPU utilisation of a lane's thread.
 //!
-//! That is its processor time, over the same plus the time that it slept. Waiting for a core counts as
-//! neither, so a noisy machine does not make a lightly loaded lane look busy, and one that is too starved ever
-//! to sleep looks full.
+//! Utilisation is CPU time divided by CPU time plus sleep. Time in the run queue counts as neither. So a noisy machine
+//! does not make a lightly loaded lane look busy, and a lane that is too starved ever to sleep looks full.
 //!
-//! Answering hellos counts as sleep. Anyone can ask for it, and it is put off when calls need the time.
+//! Time spent on handshakes counts as sleep, since anyone can send a hello and calls have priority over them.
 
 use nix::time::{ClockId, clock_gettime};
 use relay::BUSY_EVERY;
@@ -19,12 +18,12 @@ pub(super) struct Busy {
 }
 
 impl Busy {
-    /// Notes that so much of the time that is `used` went on hellos.
+    /// Records CPU time that was `used` for handshakes.
     pub fn excuse(&mut self, used: Span) {
         self.excused += used;
     }
 
-    /// Counts a sleep that has ended `now`, and gives the share when a reading is due.
+    /// Records a sleep that ended `now`. Returns the utilisation once in each measuring period.
     pub fn note(&mut self, now: Instant, slept: Span, used: impl FnOnce() -> Span) -> Option<f64> {
         self.slept += slept;
         if now < self.since + BUSY_EVERY {
@@ -37,7 +36,7 @@ impl Busy {
     }
 }
 
-/// The processor time that this thread has used so far.
+/// The CPU time that this thread has used so far.
 pub(super) fn thread_time() -> Span {
     clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID)
         .map_or(Span::ZERO, |time| std::time::Duration::from(time).into())

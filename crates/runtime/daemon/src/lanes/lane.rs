@@ -1,4 +1,4 @@
-//! One lane: a socket, and the relay machine that it feeds.
+//! One lane: a UDP socket, and the relay state machine that it feeds.
 
 use std::sync::Arc;
 
@@ -11,15 +11,15 @@ use crate::secrets;
 use crate::tunnel::{Port, is_tunnelled};
 use crate::udp::{Inbox, Sender, Socket};
 
-/// If this long has passed since the socket was read, it is read again before timers run. Otherwise
-/// losing the processor for a moment would make peers look silent while their answers lie waiting.
+/// If this long has passed since the socket was read, it is read again before timers run. Otherwise a short preemption
+/// would make peers look silent while their packets wait in the socket buffer.
 const STALE_AFTER: Span = Span::from_millis(2);
 
-/// Output that was held up this long by a pause is dropped. A WebRTC party could not tell that it is late,
-/// and the trunks' peers have turned to others by now.
+/// Output that a pause delayed by this long is dropped. A WebRTC client could not tell that it is late, and the trunks'
+/// peers have failed over by now.
 const PAUSED: Span = Span::from_millis(200);
 
-/// The memory that a thread's lanes use in turn.
+/// I/O buffers, shared by the lanes of one thread.
 #[derive(Default)]
 pub(super) struct Buffers {
     inbox: Inbox,
@@ -69,7 +69,7 @@ impl Lane {
         }
     }
 
-    /// Takes input, runs timers and sends output. Says how many datagrams came in.
+    /// One turn of the event loop: reads input, runs timers and sends output. Returns the number of datagrams received.
     pub(super) fn turn(&mut self, buffers: &mut Buffers, busy: &mut Busy) -> usize {
         let (now, received) = self.receive(&mut buffers.inbox);
         if self.relay.handshake_deadline() <= now {
@@ -111,7 +111,7 @@ impl Lane {
         loop {
             let asked = now;
             self.socket.receive(inbox);
-            // Read afterwards: nothing may seem to have arrived before it did.
+            // Read the clock after the socket, so that no arrival time is too early.
             let arrived = clock.now();
             let datagrams = inbox.datagrams().inspect(|(_, datagram)| {
                 received += 1;
@@ -145,7 +145,8 @@ impl Lane {
         outbox.clear();
     }
 
-    /// Mail that goes unanswered, because there is no store or a queue is full, is asked again by its caller.
+    /// Passes a request to its cell's mailbox. If there is no store or a queue is full, it is dropped and the caller
+    /// retries.
     fn post(&self, MailJob { cell, leg, request, reply_to }: MailJob) {
         let Some(mailbox) = self.services.mailboxes.get(&cell) else { return };
         let lane_handle = self.lane_handle.clone();
@@ -156,7 +157,7 @@ impl Lane {
         });
     }
 
-    /// Takes up reloaded files. A new key needs a new machine, so the calls are sent away first.
+    /// Applies reloaded settings. A new key needs a new state machine, so the lane drains first.
     pub(super) fn follow(&mut self, now: Instant, plan: Plan) {
         match self.course {
             Course::Serving if plan.key == self.plan.key => {
@@ -181,7 +182,7 @@ impl Lane {
         Traffic { overflows: self.socket.overflows(), ..self.traffic }
     }
 
-    /// Sends the calls away for good.
+    /// Drains the lane for shutdown.
     pub fn stop(&mut self, now: Instant) {
         self.relay.drain(now);
         self.course = Course::Stopping;
@@ -196,7 +197,7 @@ fn start(plan: &Plan, services: &Services) -> Relay {
         fleet_secrets: plan.fleet_secrets.clone(),
         policy: plan.policy,
         unix_time: services.clock.unix().as_secs(),
-        // Never from disk: a relay that came back with an old one would repeat its nonces.
+        // Always fresh: a relay that restarted with an old seed would repeat its nonces.
         seed: secrets::random().0,
     };
     Relay::new(services.clock.now(), setup)

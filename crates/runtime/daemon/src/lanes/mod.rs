@@ -1,7 +1,7 @@
 //! The packet path, and the handles through which the rest of the process reaches it.
 //!
-//! Lanes share nothing. Whoever wants something of one sends it a closure, which it runs between
-//! two batches of datagrams; whatever it has to tell goes into a queue that it never waits for.
+//! Lanes share no relay state. Other threads send a lane an order: a closure, which it runs between two batches of
+//! datagrams. A lane's own events go into queues on which it never blocks.
 
 mod beat;
 mod busy;
@@ -31,43 +31,43 @@ use crate::udp::{BUFFER_BYTES, Bell, Socket};
 use crate::web::Pages;
 use crate::{Problem, Settings};
 
-/// Orders that may wait for one lane: the mailbox answers a whole commit's fragments at once.
+/// Length of a lane's order queue. It is large because the mailbox answers all requests of a commit at once.
 const WAITING_ORDERS: usize = 8_192;
 
 type Order = Box<dyn FnOnce(&mut Lane, Instant) + Send>;
 
-/// What has crossed a relay's sockets.
+/// A relay's socket counters.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Traffic {
-    /// Datagrams in.
+    /// Datagrams received.
     pub received: u64,
-    /// Their UDP payloads.
+    /// UDP payload bytes received.
     pub received_bytes: u64,
-    /// Those of them that came over TCP.
+    /// Received datagrams that came over TCP.
     pub received_over_tcp: u64,
-    /// Datagrams out.
+    /// Datagrams sent.
     pub sent: u64,
-    /// Their UDP payloads.
+    /// UDP payload bytes sent.
     pub sent_bytes: u64,
-    /// Those of them that the kernel, or a TCP connection, would not take, or that a pause had held up.
+    /// Sent datagrams that were dropped: refused by the kernel or a TCP connection, or delayed too long by a pause.
     pub refused: u64,
-    /// Times that the kernel dropped input because a lane had fallen behind.
+    /// Receive buffer overflows: times that the kernel dropped input because a lane had fallen behind.
     pub overflows: u64,
     /// Notices and call records that came faster than they could be logged.
     pub unlogged: u64,
 }
 
-/// What every lane is lent.
+/// Services that all lanes use.
 #[derive(Clone)]
 pub(crate) struct Services {
     pub clock: Clock,
     pub mailboxes: BTreeMap<CellId, Mailbox>,
     pub pages: Pages,
-    /// For notices and call records, each with its lane's number.
+    /// The log queue, for notices and call records, each with its lane's number.
     pub news: mpsc::Sender<(u8, relay::Event)>,
 }
 
-/// One lane's share of the settings, worked out away from the packet path.
+/// One lane's share of the settings, computed off the packet path.
 #[derive(Clone)]
 struct Plan {
     id: RelayId,
@@ -89,7 +89,7 @@ impl Plan {
     }
 }
 
-/// The way to one lane.
+/// A handle through which other threads reach one lane.
 #[derive(Clone)]
 pub(crate) struct LaneHandle {
     number: u8,
@@ -110,7 +110,7 @@ impl LaneHandle {
         answered.await.ok()
     }
 
-    /// Leaves an order, unless too many are waiting.
+    /// Queues an order without waiting. It is dropped if the queue is full.
     fn offer(&self, order: impl FnOnce(&mut Lane, Instant) + Send + 'static) {
         if self.orders.try_send(Box::new(order)).is_ok() {
             self.bell.ring();
@@ -162,17 +162,17 @@ impl Lanes {
         &self.0[usize::from(call.lane(self.0.len() as u8))]
     }
 
-    /// For each lane in order, the way in for datagrams that come over TCP.
+    /// The input queue for datagrams over TCP, for each lane in order.
     pub fn entrances(&self) -> Vec<Entrance> {
         self.0.iter().map(|lane_handle| lane_handle.tunnel.clone()).collect()
     }
 
-    /// The lane to ask about the world, which they all measure alike.
+    /// The lane to query for link state, which all lanes measure alike.
     pub fn first(&self) -> &LaneHandle {
         &self.0[0]
     }
 
-    /// Every lane's answer, in order. `None` if one has died.
+    /// Runs `question` on every lane, and returns the answers in order. `None` if a lane has died.
     pub async fn ask<T: Send + 'static>(
         &self,
         question: impl FnOnce(&mut Lane, Instant) -> T + Copy + Send + 'static,

@@ -1,4 +1,4 @@
-//! The sockets behind a relay's spare [`SourcePort`]s. Nothing is read from them, so all lanes share them.
+//! Sockets for a relay's extra [`SourcePort`]s, which select other ECMP paths. They only send, so all lanes share them.
 
 use std::net::SocketAddr;
 
@@ -21,8 +21,8 @@ impl Spares {
         ports.iter().take(SourcePort::SPARES.into()).map(open).collect::<Result<_, _>>().map(Self)
     }
 
-    /// Sends each UDP datagram from its port, or from `listening` if there is no such spare. Says how many the
-    /// kernel refused.
+    /// Sends each UDP datagram from its source port, or from `listening` if that port has no socket. Returns how many
+    /// the kernel refused.
     pub fn send(&self, listening: &Socket, outbox: &Outbox, sender: &mut Sender) -> usize {
         let place = |port: SourcePort| if usize::from(port.0) <= self.0.len() { port.0.into() } else { 0 };
         let used = outbox.with_ports().fold(0_u8, |used, (port, ..)| used | 1 << place(port));
@@ -42,7 +42,7 @@ mod tests {
 
     use super::*;
 
-    /// How many source ports a peer sees, if it is sent a datagram from each that a trunk may ask for.
+    /// How many distinct source ports a peer sees, if a datagram is sent from every `SourcePort`.
     fn ports_seen(spare_ports: Option<Vec<u16>>) -> usize {
         let config = Config { spare_ports, ..Config::new("london/0", ([127, 0, 0, 1], 0).into()) };
         let (listening, peer) =

@@ -1,15 +1,15 @@
-//! Notices when a lane's thread was held up, and logs what the kernel knows of why.
+//! Detects stalls of a lane's thread, and logs the kernel's resource counters to explain them.
 //!
-//! Peers can't tell a stalled relay from a dead one, so the log must.
+//! Peers can't tell a stalled relay from a dead one, so the log must show which it was.
 
 use nix::sys::resource::{Usage, UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use wire::{Instant, Span};
 
-/// A little less than the lateness at which peers begin to suspect a trunk.
+/// The shortest stall that is logged: a little less than the delay at which peers begin to suspect a trunk.
 const NOTICEABLE: Span = Span::from_millis(20);
 
-/// The kernel's account is read this often, so it covers a stall and at most this much before it.
+/// How often `getrusage` is read. The logged figures cover a stall and at most this long before it.
 const ACCOUNT_EVERY: Span = Span::from_millis(10);
 
 #[derive(Default)]
@@ -18,7 +18,7 @@ pub(super) struct Stalls {
 }
 
 impl Stalls {
-    /// The thread should have finished `doing` something at `due`, and did so `now`.
+    /// Logs a stall if the thread, which should have finished `doing` something at `due`, is much later than that.
     pub fn note(&mut self, doing: &str, due: Instant, now: Instant) {
         if self.account.is_some_and(|(read, _)| now - read < ACCOUNT_EVERY) {
             return;

@@ -15,7 +15,7 @@ use super::stalls::Stalls;
 use crate::clock::Clock;
 use crate::udp::{Bell, Waiter};
 
-/// Orders carried out before the socket is read again.
+/// Most orders that a lane runs before its socket is read again.
 const ORDERS_IN_A_TURN: usize = 64;
 
 pub(super) struct Worker {
@@ -68,7 +68,7 @@ impl Worker {
         self.lanes.iter().map(|(lane, _)| deadline(&lane.relay)).min().unwrap_or(Instant::NEVER)
     }
 
-    /// Carries out some of the waiting orders, and says whether there were any.
+    /// Runs some of the waiting orders, and returns whether there were any.
     fn obey(&mut self) -> bool {
         let mut any = false;
         for (lane, orders) in &mut self.lanes {

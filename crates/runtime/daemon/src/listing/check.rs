@@ -1,4 +1,4 @@
-//! From the file to a [`Listing`], refusing whatever would confuse a relay.
+//! Validates a directory file, and turns it into a [`Listing`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -9,7 +9,8 @@ use super::{Listing, format, some_sites};
 use crate::Problem;
 use crate::document::Document;
 
-/// From a kilobit, which a lane's share of never rounds to nothing, to a petabit, whose sums never overflow.
+/// Valid capacities, from 1 kbit/s to 1 Pbit/s. Within them a lane's share never rounds to zero, and sums never
+/// overflow.
 const MBPS: std::ops::RangeInclusive<f64> = 1e-3..=1e9;
 
 pub fn listing(document: &Document) -> Result<Listing, Problem> {
@@ -48,7 +49,7 @@ fn each<T, U>(
     items.iter().enumerate().map(|(n, item)| read(&format!("{key}.{n}"), item)).collect()
 }
 
-/// As [`rate`], but 0 says that there is no link.
+/// As [`rate`], but also accepts 0, which means that there is no link.
 fn link_rate(document: &Document, key: &str, mbps: f64) -> Result<Rate, Problem> {
     if mbps == 0.0 { Ok(Rate::ZERO) } else { rate(document, key, mbps) }
 }

@@ -1,4 +1,4 @@
-//! The file as it is written: names instead of numbers, and megabits instead of bits.
+//! The directory file's TOML format. It has names instead of ids, and Mbit/s instead of bit/s.
 
 use std::collections::BTreeSet;
 use std::net::{Ipv6Addr, SocketAddr};

@@ -1,4 +1,4 @@
-//! The directory file: what relays agree on, and where tools find them.
+//! The directory file: the fleet's membership and topology, and the URLs of its admin APIs.
 
 mod check;
 mod format;
@@ -13,7 +13,7 @@ use wire::{Directory, RelayId, SiteId};
 use crate::Problem;
 use crate::document::{self, Document};
 
-/// All that a directory file says.
+/// The contents of a directory file.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Listing {
     /// The part that relays use.
@@ -33,13 +33,13 @@ impl Listing {
         document::write(path, &format::File::from(self))
     }
 
-    /// Whether relays would accept it.
+    /// Validates it as a relay would.
     pub(crate) fn check(&self) -> Result<(), Problem> {
         let text = toml::to_string(&format::File::from(self)).expect("a directory is plain data");
         check::listing(&Document { path: "the new directory".into(), text }).map(drop)
     }
 
-    /// The site that a person named.
+    /// Looks up a site by name.
     pub fn site(&self, name: &str) -> Result<SiteId, Problem> {
         let unknown =
             || Problem::new(format!("there is no site called `{name}`"), some_sites(&self.directory));

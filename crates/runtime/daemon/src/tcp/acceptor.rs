@@ -1,7 +1,7 @@
 //! Accepts TCP and TLS connections on a thread of its own, and hands each to the service whose protocol it speaks.
 //!
-//! A TLS handshake costs the server a signature, and a stranger only a replayed hello. So a flood may delay
-//! new connections here, but takes no time from the threads that serve the established ones.
+//! A TLS handshake costs the server a signature, but an attacker only a replayed ClientHello. So a flood may delay new
+//! connections here, but takes no time from the threads that serve the established ones.
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -23,16 +23,16 @@ use super::{BoundedTasks, accept};
 use crate::Problem;
 use crate::clock::Clock;
 
-/// Connections that have not yet said anything, or are still in their TLS handshake.
+/// Most connections that have not yet sent anything, or are still in their TLS handshake.
 const MOST_HANDSHAKES: usize = 1_024;
 
-/// A handshake takes two round trips. This leaves time for TCP to resend a few times.
+/// Handshake timeout. A handshake takes two RTTs, and this leaves time for a few TCP retransmissions.
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(10);
 
-/// What the kernel may hold unsent for a service that does not put audio first itself: a key frame.
+/// Limit on unsent bytes in the kernel, for services that have no priority queue for audio: about one key frame.
 const UNSENT_BYTES: u32 = 32 * 1_024;
 
-/// The first byte of a TLS handshake, with which no other protocol here starts. So one port can serve both.
+/// The first byte of a TLS handshake. No other protocol here starts with it, so one port serves both TLS and plain TCP.
 const TLS_HELLO: u8 = 22;
 
 /// The certificate for new connections, if there is one. A reload replaces it.
@@ -41,19 +41,20 @@ pub(crate) type Tls = Option<Arc<ServerConfig>>;
 /// A client's first bytes, after its TLS handshake if it made one.
 type Head = [u8; 8];
 
-/// What a client speaks.
+/// The application protocol of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Protocol {
     /// STUN and TURN (RFC 8656).
     Turn,
     /// HTTP/1.1.
     Http,
-    /// Datagrams behind their lengths (RFC 4571), from the caller library or from ICE.
+    /// Length-prefixed datagrams (RFC 4571), from the caller library or from ICE.
     Framed,
 }
 
 impl Protocol {
-    /// A frame's length starts with a byte below 6, and moves any STUN cookie two bytes along.
+    /// Identifies the protocol from the first bytes. An RFC 4571 length prefix starts with a byte below 6, and shifts
+    /// any STUN magic cookie by two bytes, so it matches neither of the others.
     fn of(head: Head) -> Self {
         match head {
             _ if ice::is_stun(&head) => Self::Turn,
@@ -68,32 +69,32 @@ pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
-/// A connection whose client has spoken, and has finished its TLS handshake if it began one.
+/// A connection whose client has sent its first bytes, after any TLS handshake.
 pub(crate) struct Accepted {
     pub from: SocketAddr,
     pub stream: Box<dyn Stream>,
 }
 
-/// A service, as those who [`listen`] for it see it.
+/// The listener's end of a service: where [`listen`] sends the connections of one protocol.
 #[derive(Clone)]
 pub(crate) struct Service {
     protocol: Protocol,
     hand_over: mpsc::Sender<Ready>,
 }
 
-/// A service's own end, for the thread that serves its connections.
+/// The service's end: where its thread receives those connections.
 pub(crate) struct Acceptor {
     ready: mpsc::Receiver<Ready>,
 }
 
 impl Acceptor {
     pub fn new(protocol: Protocol) -> (Self, Service) {
-        // Connections wait their turn in their tasks, where they count against the limit.
+        // Waiting connections stay in their handshake tasks, where they count against the limit.
         let (hand_over, ready) = mpsc::channel(1);
         (Self { ready }, Service { protocol, hand_over })
     }
 
-    /// The next connection, which belongs to the runtime that awaits this. None if nothing listens any more.
+    /// The next connection, registered with the runtime that awaits it. `None` once no listener is left.
     pub async fn next(&mut self) -> Option<Accepted> {
         loop {
             if let Ok(accepted) = self.ready.recv().await?.move_here() {

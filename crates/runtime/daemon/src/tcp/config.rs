@@ -20,11 +20,11 @@ use crate::document::Document;
 pub struct TcpConfig {
     /// Its addresses, such as `[::]:443`.
     pub listen: Vec<SocketAddr>,
-    /// What TLS clients are shown. By default it is self-signed, which is enough for the caller library.
+    /// The TLS certificate. By default it is self-signed, which is enough for the caller library.
     pub tls: Option<Certificate>,
 }
 
-/// Two PEM files.
+/// A TLS certificate and its key, as two PEM files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Certificate {

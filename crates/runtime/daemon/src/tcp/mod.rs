@@ -1,10 +1,10 @@
-//! TCP listeners that anyone may reach.
+//! Public TCP listeners, with limits against floods.
 //!
 //! - `acceptor` accepts connections, does their TLS handshakes, and tells their protocols apart
 //! - `config` is the `[tcp]` table
 //! - `rate_limit` bounds how often one address may connect
 //! - `socket` bounds what the kernel holds unsent
-//! - `tasks` bounds how many connections are held for clients that have proved nothing
+//! - `tasks` bounds how many connections are held for unauthenticated clients
 
 mod acceptor;
 mod config;
@@ -26,7 +26,7 @@ use crate::Problem;
 /// The pause after a failed accept, which means that descriptors have run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// Connections that may wait in the kernel, as when all of a failed relay's clients come at once.
+/// Length of the kernel's accept queue. All clients of a failed relay may connect at once.
 const BACKLOG: i32 = 1_024;
 
 /// Listens at `address`, which the configuration gives under `key`. `[::]` serves IPv4 as well.
@@ -55,7 +55,7 @@ pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     }
 }
 
-/// What limits count as one client: an IPv4 address, or an IPv6 /64, since a host can use all of its own.
+/// The unit of per-client limits: an IPv4 address, or an IPv6 /64, since one host can use every address in its /64.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Source(IpAddr);
 

@@ -1,4 +1,4 @@
-//! How often one source may connect.
+//! Rate limit on new connections from one source.
 
 use std::hash::{BuildHasher, RandomState};
 
@@ -11,7 +11,8 @@ use super::Source;
 const RATE: Rate = Rate(100 * 8);
 const BURST: Span = Span::from_secs(2);
 
-/// Sources share this many token buckets, by a secret hash, so that a flood of them takes no memory.
+/// Number of token buckets. Sources are mapped to them by a keyed hash, so that a flood of sources takes no more
+/// memory.
 const BUCKETS: usize = 4_096;
 
 pub(super) struct RateLimit {

@@ -1,4 +1,4 @@
-//! A TCP socket that holds little unsent, where media would only grow old.
+//! A TCP socket with a short send queue (`TCP_NOTSENT_LOWAT`), so that media does not age in the kernel.
 
 use std::io;
 use std::pin::Pin;
@@ -8,13 +8,14 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
-/// Linux applies `TCP_NOTSENT_LOWAT` only when it starts a new buffer, and would add up to 64 KiB to the last one.
-/// So each write is marked as the end of a record, which makes it a buffer of its own.
+/// A stream that keeps to its limit on unsent bytes.
+/// Linux applies `TCP_NOTSENT_LOWAT` only when it starts a new buffer, and would add up to 64 KiB to the last one. So
+/// each write is marked as the end of a record (`MSG_EOR`), which makes it a buffer of its own.
 pub(super) struct Socket(pub TcpStream);
 
 impl Socket {
-    /// Registers it with the current runtime, instead of the one that accepted it. Writes then wait while it holds
-    /// so many `unsent_bytes`.
+    /// Moves the socket to the current runtime from the one that accepted it, and limits its send queue to
+    /// `unsent_bytes`.
     pub fn move_here(&mut self, unsent_bytes: u32) -> io::Result<()> {
         self.0 = TcpStream::from_std(SockRef::from(&self.0).try_clone()?.into())?;
         SockRef::from(&self.0).set_tcp_notsent_lowat(unsent_bytes).ok();

@@ -7,8 +7,8 @@ use tokio::task::AbortHandle;
 
 use super::Source;
 
-/// When it is full, the source that has most connections loses its oldest. Refusing the new one would let
-/// a stranger fill the set and keep everyone else out.
+/// The set of tasks. When it is full, the source with most connections loses its oldest. Refusing the new connection
+/// instead would let an attacker fill the set and keep everyone else out.
 pub(crate) struct BoundedTasks {
     most: usize,
     /// Oldest first.

@@ -1,7 +1,8 @@
-//! One connection, from its first datagram until the relay has no more use for it.
+//! One tunnelled connection, from its first datagram until it is idle.
 //!
-//! The relay answers a stranger with handshake messages at most. So anything else that it sends shows that the client
-//! has a token or an ICE credential, and the connection lasts only while such datagrams go on.
+//! The relay sends an unauthenticated client nothing but handshake messages. Any other datagram from the relay
+//! therefore proves that the client has a token or an ICE credential. The connection stays open only while such
+//! datagrams continue.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -20,17 +21,18 @@ use super::port::Output;
 use super::{Entrance, Shared};
 use crate::tcp::Stream;
 
-/// How long a client has to prove itself. It takes two round trips, and its hello may have to queue.
+/// Authentication timeout. Authentication takes two RTTs, and the hello may wait in the accept queue.
 const LONGEST_PROOF: Duration = Duration::from_secs(10);
 
-/// Until then it is read no more often than this, so that all newcomers together can't keep the thread busy.
+/// Least interval between reads before authentication, so that new clients together can't keep the thread busy.
 const NEWCOMER_PACE: Duration = Duration::from_millis(20);
 
-/// A connection is closed after one or two of these without use. Both kinds of session are forgotten by then.
+/// Idle timeout: a connection is closed after one or two such periods without use. By then the relay has forgotten the
+/// session, whether native or ICE.
 const IDLE: Duration = Duration::from_secs(30);
 
 pub(super) struct Connection {
-    /// The one that its lane knows it by.
+    /// The address by which the lane knows this connection.
     address: SocketAddr,
     shared: Arc<Shared>,
     is_proven: watch::Sender<bool>,
@@ -42,7 +44,7 @@ impl Connection {
         Self { address, shared, is_proven: watch::Sender::new(false), was_used: false.into() }
     }
 
-    /// Runs the connection while it is a newcomer, and then hands it on to a task among the clients.
+    /// Runs the connection until it is authenticated, and then moves it to a task in the set of clients.
     pub async fn serve(self, client: IpAddr, stream: Box<dyn Stream>) {
         let (shared, mut proof) = (self.shared.clone(), self.is_proven.subscribe());
         let mut running = Box::pin(async move { self.run(stream).await });
@@ -110,7 +112,7 @@ impl Connection {
     }
 
     fn enqueue(&self, queue: &mut SendQueue, (sent, datagram): Output) {
-        // The first byte of an answer to an ICE check reads as traffic.
+        // The answer to an ICE check also counts: its first byte does not read as a handshake.
         if Purpose::of(&datagram) != Purpose::Handshake && !self.was_used.swap(true, Relaxed) {
             self.is_proven.send_replace(true);
         }
@@ -131,7 +133,7 @@ struct Reader<S> {
 }
 
 impl<S: AsyncRead + Unpin> Reader<S> {
-    /// The next datagram. Nothing is lost if this is cancelled.
+    /// The next datagram. This is cancel-safe.
     async fn next(&mut self) -> io::Result<Vec<u8>> {
         loop {
             if let Some(datagram) = self.deframer.pop().map_err(io::Error::other)? {

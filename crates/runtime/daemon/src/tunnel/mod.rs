@@ -1,11 +1,11 @@
 //! Datagrams over TCP (RFC 4571), for the caller library and for ICE alike, where UDP is blocked.
 //!
-//! One thread reads and writes the connections. A lane takes each for one more address that datagrams come from
-//! and go to, so nothing in the relay's core knows of TCP.
+//! One thread reads and writes the connections. To a lane, each is just another peer address, so nothing in the relay's
+//! core knows of TCP.
 //!
-//! - `connection` carries one client's datagrams, for as long as the relay has use for them
+//! - `connection` carries one client's datagrams, until it is idle
 //! - `port` is a lane's end of all its connections
-//! - `stalls` notices when what is read may have waited too long
+//! - `stalls` detects stalls, after which buffered input is too old
 
 mod connection;
 mod port;
@@ -20,15 +20,15 @@ use crate::Problem;
 use crate::clock::Clock;
 use crate::tcp::{Accepted, Acceptor, BoundedTasks, Protocol, Service};
 
-/// Connections whose clients have not shown a token or an ICE credential. Each holds about 30 KiB.
+/// Most connections whose clients have not yet shown a token or an ICE credential. Each holds about 30 KiB.
 const MOST_NEWCOMERS: usize = 1_024;
 
-/// Connections whose clients have. One thread could not carry the audio of many more.
+/// Most authenticated connections. One thread could not carry the audio of many more.
 const MOST_CLIENTS: usize = 8_192;
 
-/// What all connections have in common.
+/// State that all connections share.
 struct Shared {
-    /// For each lane, in order.
+    /// The input queue of each lane, in order.
     lanes: Vec<Entrance>,
     clients: Mutex<BoundedTasks>,
     stalls: Stalls,
@@ -37,7 +37,7 @@ struct Shared {
 
 /// Starts the thread, and returns the service to listen for.
 pub(crate) fn start(lanes: Vec<Entrance>, clock: Clock) -> Result<Service, Problem> {
-    // Without that it only holds fewer connections.
+    // If this fails, the relay only holds fewer connections.
     crate::udp::open_more_files().ok();
     let (acceptor, service) = Acceptor::new(Protocol::Framed);
     let clients = Mutex::new(BoundedTasks::new(MOST_CLIENTS));

@@ -1,4 +1,4 @@
-//! A lane's end of its connections, which it reads and writes much as it does its socket, and never waits for.
+//! A lane's end of its TCP connections. The lane reads and writes it much like its UDP socket, and never blocks.
 
 use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 use std::sync::Arc;
@@ -9,17 +9,17 @@ use wire::Instant;
 
 use crate::udp::Bell;
 
-/// What may wait for one lane. Beyond it, connections take turns, and TCP holds their clients back.
+/// Length of a lane's input queue. When it is full, connections wait, and TCP flow control slows their clients.
 const WAITING_INPUT: usize = 256;
 
-/// What may wait for a connection's task to sort it into its queue: a key frame.
+/// Length of the queue from a lane to one connection's task: about one key frame.
 const WAITING_OUTPUT: usize = 128;
 
 /// A datagram for a client, and when the lane sent it.
 pub(super) type Output = (Instant, Vec<u8>);
 
-/// The address by which a lane knows connection `number`, which is not zero. It is the client's own, so that limits
-/// by network hold, with the number as its flow label, which the address of a UDP peer never has.
+/// The address by which a lane knows connection `number`, which is not zero. It is the client's own address, so that
+/// per-network limits apply, with the number as its IPv6 flow label. A UDP peer's address never has a flow label.
 pub(super) fn address_of(client: SocketAddr, number: u32) -> SocketAddr {
     let ip = match client.ip() {
         IpAddr::V4(ip) => ip.to_ipv6_mapped(),
@@ -28,7 +28,7 @@ pub(super) fn address_of(client: SocketAddr, number: u32) -> SocketAddr {
     SocketAddrV6::new(ip, client.port(), number, 0).into()
 }
 
-/// Whether `address` is that of a connection.
+/// Whether `address` stands for a TCP connection.
 pub(crate) fn is_tunnelled(address: SocketAddr) -> bool {
     matches!(address, SocketAddr::V6(address) if address.flowinfo() != 0)
 }
@@ -38,7 +38,7 @@ enum Input {
     Datagram(Vec<u8>),
 }
 
-/// The connections' way to one lane.
+/// The queue through which connections send input to one lane.
 #[derive(Clone)]
 pub(crate) struct Entrance {
     input: mpsc::Sender<(SocketAddr, Input)>,
@@ -46,7 +46,7 @@ pub(crate) struct Entrance {
 }
 
 impl Entrance {
-    /// Returns what the lane sends to `address` from now on.
+    /// Registers a connection, and returns the queue of what the lane sends to its `address`.
     pub(super) async fn open(&self, address: SocketAddr) -> mpsc::Receiver<Output> {
         let (output, to_write) = mpsc::channel(WAITING_OUTPUT);
         self.enter(address, Input::Opened(output)).await;
@@ -86,12 +86,12 @@ impl Port {
         }
     }
 
-    /// Says whether the connection took it.
+    /// Queues a datagram for a connection. Returns false if the connection is gone or its queue is full.
     pub fn send(&self, now: Instant, to: SocketAddr, datagram: &[u8]) -> bool {
         self.connections.get(&to).is_some_and(|output| output.try_send((now, datagram.to_vec())).is_ok())
     }
 
-    /// Closed connections are swept out whenever the table is full.
+    /// Adds a connection. Closed ones are removed whenever the table is full.
     fn add(&mut self, address: SocketAddr, output: mpsc::Sender<Output>) {
         if self.connections.len() == self.connections.capacity() {
             self.connections.retain(|_, output| !output.is_closed());

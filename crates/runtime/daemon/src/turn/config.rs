@@ -12,29 +12,29 @@ use turn::Rules;
 use crate::document::Document;
 use crate::{Certificate, Problem};
 
-/// RFC 8489, section 14.9, in bytes so that challenges stay small.
+/// Limit on the realm (RFC 8489, section 14.9), counted in bytes so that challenges stay small.
 const LONGEST_REALM: usize = 127;
 
-/// Lower ports belong to system services (RFC 8656, section 7.2).
+/// The lowest relayed port. Lower ones belong to system services (RFC 8656, section 7.2).
 const LOWEST_PORT: u16 = 1_024;
 
 /// How a relay serves STUN and TURN.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TurnConfig {
-    /// For UDP and TCP, and for TLS if there is a certificate. Relayed ports listen at its IP address too.
+    /// The address for UDP and TCP, and for TLS if there is a certificate. Relayed ports use its IP address too.
     pub listen: SocketAddr,
     /// Further addresses for TCP and TLS, such as ports 5349 and 443.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub also_listen: Vec<SocketAddr>,
-    /// Each holds one shared secret, as text. A credential made from any of them is good.
+    /// Files that each hold one shared secret, as text. A credential made from any of them is accepted.
     pub secret_files: Vec<PathBuf>,
-    /// What TLS clients are shown.
+    /// The TLS certificate.
     pub tls: Option<Certificate>,
     /// How long a relay that is told to stop goes on serving its allocations, unless they end sooner.
     #[serde(default = "default_drain_s")]
     pub drain_s: u64,
-    /// Whom it serves, and how much.
+    /// Access rules and quotas.
     #[serde(default)]
     pub rules: Rules,
 }
@@ -44,7 +44,7 @@ fn default_drain_s() -> u64 {
     3_600
 }
 
-/// What the files held.
+/// The shared secrets and the certificate, as read from their files.
 #[derive(Clone)]
 pub struct Keys {
     pub(super) shared_secrets: Vec<String>,
@@ -76,7 +76,7 @@ impl TurnConfig {
         self.secret_files.iter_mut().chain(tls)
     }
 
-    /// What only a restart can change.
+    /// The settings that only a restart can change.
     pub(crate) fn sockets(&self) -> impl PartialEq {
         (self.listen, &self.also_listen, self.rules.ports)
     }

@@ -1,4 +1,4 @@
-//! The TURN server's shell. It has threads of its own, so that nothing a stock client does holds up a lane.
+//! I/O for the TURN server (RFC 8656). It has threads of its own, so that no TURN client can delay a lane.
 //!
 //! - `worker` runs the server and its UDP sockets
 //! - `streams` reads and writes TCP and TLS connections, once an acceptor has done their handshakes
@@ -24,15 +24,15 @@ use crate::tcp::{Service, Tls};
 use crate::udp::{Bell, open_more_files};
 use crate::{Problem, Settings, secrets};
 
-/// How many orders may wait. Most are messages from connections, which stop reading when it is full.
+/// Length of the worker's order queue. Most orders are messages from connections, which stop reading when it is full.
 const WAITING_ORDERS: usize = 1_024;
 
-/// How often a draining server is asked whether it has finished.
+/// How often a draining server is polled for completion.
 const DRAIN_POLL: Duration = Duration::from_millis(100);
 
 type Order = Box<dyn FnOnce(&mut Worker, Instant) + Send>;
 
-/// The way to the worker's thread.
+/// A handle through which other threads reach the worker.
 #[derive(Clone)]
 struct WorkerHandle {
     orders: mpsc::Sender<Order>,
@@ -50,7 +50,7 @@ impl WorkerHandle {
 pub(crate) struct Turn {
     worker_handle: WorkerHandle,
     tls: watch::Sender<Tls>,
-    /// For connections that come by the port that all services share.
+    /// Receives the TURN connections that arrive at the shared `[tcp]` port.
     pub service: Service,
 }
 
@@ -58,7 +58,7 @@ impl Turn {
     /// Starts one, if the configuration has a `[turn]` table.
     pub fn start(settings: &Settings, clock: Clock) -> Result<Option<Self>, Problem> {
         let Some((config, keys)) = settings.turn() else { return Ok(None) };
-        // Without that it only makes fewer allocations.
+        // If this fails, the server only holds fewer allocations.
         open_more_files().ok();
         let (orders, to_obey) = mpsc::channel(WAITING_ORDERS);
         let worker_handle = WorkerHandle { orders, bell: Arc::new(Bell::new().map_err(Problem::exhausted)?) };
@@ -79,7 +79,7 @@ impl Turn {
         Ok(Some(Self { worker_handle, tls, service }))
     }
 
-    /// Takes up reloaded files. Connections keep the certificate that they began with.
+    /// Applies reloaded settings. Connections keep the certificate that they began with.
     pub async fn follow(&self, settings: &Settings) {
         let Some((config, keys)) = settings.turn() else { return };
         self.tls.send_replace(keys.tls.clone());
@@ -87,7 +87,7 @@ impl Turn {
         self.worker_handle.tell(|worker, _| worker.server.follow(plan)).await;
     }
 
-    /// Makes no more allocations, and returns when those that it has have ended.
+    /// Refuses new allocations, and returns when the existing ones have ended.
     pub async fn drain(&self) {
         self.worker_handle.tell(|worker, _| worker.server.drain()).await;
         while self.figures().await.is_some_and(|(_, population)| population.allocations > 0) {

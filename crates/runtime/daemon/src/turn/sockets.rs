@@ -1,4 +1,4 @@
-//! The sockets that the server is lent: its listener, its connections, and one for each relayed port.
+//! The TURN server's sockets: its listener, its connections, and one for each relayed port.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
@@ -14,7 +14,7 @@ use crate::udp::Socket;
 
 pub(super) struct Sockets {
     pub listener: Arc<Socket>,
-    /// What is to be sent from it.
+    /// Datagrams to send from the listener.
     pub to_clients: Outbox,
     pub connections: HashMap<Client, Connection>,
     pub relayed: HashMap<u16, UdpSocket>,
@@ -24,7 +24,7 @@ pub(super) struct Sockets {
 }
 
 impl Sockets {
-    /// Listens at `listen`, for allocations that are to be known by the address `advertised`.
+    /// Listens at `listen`. `advertised` is the relayed IP address that clients are given.
     pub fn bind(listen: SocketAddr, advertised: IpAddr) -> Result<Self, Problem> {
         let listener =
             Socket::bind(listen).map_err(|error| Problem::listening("turn.listen", listen, &error))?;

@@ -1,4 +1,4 @@
-//! TCP and TLS connections, cut into messages for the worker.
+//! TURN over TCP and TLS: splits each connection's byte stream into messages for the worker.
 
 use std::io;
 
@@ -10,10 +10,10 @@ use super::{TurnConfig, WorkerHandle};
 use crate::Problem;
 use crate::tcp::{self, Accepted, Acceptor, Protocol, Service, Tls};
 
-/// What may wait for a slow client: a key frame, or 300 ms of video. Beyond that, new messages are dropped.
+/// Length of a client's send queue: a key frame, or 300 ms of video. When it is full, new messages are dropped.
 const WAITING_MESSAGES: usize = 64;
 
-/// The worker's hold on a connection. Dropping it hangs up.
+/// The worker's handle to a connection. Dropping it closes the connection.
 pub(super) struct Connection {
     messages: mpsc::Sender<Vec<u8>>,
     _hold: oneshot::Sender<()>,

@@ -23,19 +23,20 @@ const PORTS_IN_A_TURN: usize = 64;
 const DATAGRAMS_PER_PORT: usize = 16;
 const BATCHES_IN_A_TURN: usize = 16;
 
-/// Waking this late is a stall. It is half of what a receiver allows for errors in a packet's age.
+/// A wake-up this late counts as a stall. It is half of the error that a receiver allows in a packet's age.
 const STALL: Span = Span::from_millis(4);
 
-/// A connection without an allocation is closed after one or two of these. A client needs three round trips.
+/// A connection without an allocation is closed after one or two such periods. A client needs three RTTs to allocate.
 const GRACE: Span = Span::from_secs(15);
 
-/// Or when this many have come after it, so that idle connections can't use up the descriptors.
+/// A connection without an allocation is also closed once this many newer ones have arrived, so that idle connections
+/// can't use up the descriptors.
 const MOST_NEWCOMERS: usize = 1_024;
 
 pub(super) struct Worker {
     pub server: Server,
     pub sockets: Sockets,
-    /// The one that the server's callers share.
+    /// The socket to the edges, which all of the server's overlay callers share.
     to_relays: Arc<Socket>,
     newcomers: VecDeque<Client>,
     next_sweep: Instant,
@@ -45,7 +46,7 @@ pub(super) struct Worker {
     clock: Clock,
 }
 
-/// Memory that is used again at each turn.
+/// I/O buffers, reused at each turn.
 #[derive(Default)]
 struct Buffers {
     inbox: Inbox,
@@ -55,7 +56,7 @@ struct Buffers {
 }
 
 impl Worker {
-    /// Its callers send from `lanes_ip`, where the other relays of the site can answer.
+    /// Starts the thread. Its overlay callers send from `lanes_ip`, where the site's other relays can answer.
     pub fn start(
         server: Server,
         sockets: Sockets,
@@ -87,7 +88,7 @@ impl Worker {
         let (listener, epoll) = (self.sockets.listener.clone(), self.sockets.epoll.clone());
         let to_relays = self.to_relays.clone();
         let mut waiter = Waiter::new([bell.as_fd(), listener.as_fd(), epoll.0.as_fd(), to_relays.as_fd()]);
-        // One byte more than is relayed, so that a longer datagram is seen to be so.
+        // One byte more than the largest payload, so that an oversized datagram can be detected.
         let mut buffers = Buffers { datagram: vec![0; MAX_PAYLOAD + 1], ..Buffers::default() };
         loop {
             let (dozed, due) = (self.clock.now(), self.server.deadline().min(self.next_sweep));
@@ -103,7 +104,8 @@ impl Worker {
             if waiter.has_input(2) {
                 self.read_peers(&mut buffers.datagram);
             }
-            // Last and always, or an edge would seem silent while its answer lay waiting.
+            // Always read this socket, and last. Otherwise an edge would seem silent while its answer was in the
+            // buffer.
             self.read(&to_relays, &mut buffers.inbox, |worker, now, from, datagram| {
                 worker.server.handle_relay(now, from, datagram);
             });
@@ -121,8 +123,8 @@ impl Worker {
         }
     }
 
-    /// What is read after a stall may have waited through all of it, and that counts against its lifetime.
-    /// A stall shows as a missed deadline: a server with a call has one at least every 50 ms.
+    /// Reads the clients' datagrams. After a stall they may have waited through all of it, which counts against their
+    /// lifetime. A stall shows as a missed deadline: a server with a call has one at least every 50 ms.
     fn read_clients(&mut self, listener: &Socket, inbox: &mut Inbox, due: Instant) {
         let began = self.clock.now();
         self.read(listener, inbox, |worker, now, address, datagram| {

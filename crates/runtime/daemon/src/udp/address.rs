@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 
 use libc::{AF_INET, AF_INET6, in_addr, in6_addr, sockaddr_in, sockaddr_in6};
 
-/// Always made whole, from zeros, so either field may be read.
+/// An IPv4 or IPv6 socket address. It always starts as all zeros, so either field may be read.
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub(super) union RawAddress {
@@ -18,7 +18,8 @@ unsafe impl super::Plain for RawAddress {}
 impl RawAddress {
     pub const LEN: libc::socklen_t = size_of::<Self>() as _;
 
-    /// Linux lets a dual-stack socket send to a plain IPv4 address, so nothing is mapped.
+    /// Stores `address`. IPv4 needs no mapping to IPv6, since Linux lets a dual-stack socket send to a plain IPv4
+    /// address.
     pub fn set(&mut self, address: SocketAddr) {
         match address {
             SocketAddr::V4(address) => {
@@ -41,7 +42,8 @@ impl RawAddress {
         }
     }
 
-    /// An IPv4 peer has the same address whichever kind of socket heard it.
+    /// The address, with IPv4-mapped ones turned into plain IPv4, so that a peer looks the same on either kind of
+    /// socket.
     pub fn get(&self) -> SocketAddr {
         // SAFETY: every byte is initialised, and both fields are made of integers.
         let (v4, v6) = unsafe { (self.v4, self.v6) };

@@ -6,10 +6,10 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use super::address::RawAddress;
 use super::{Control, Plain};
 
-/// Buffers filled by one call. Past this, the call's own cost no longer shows.
+/// Buffers filled by one system call. More would save nothing that can be measured.
 const SLOTS: usize = 32;
 
-/// The longest run is 64 KiB. The odd extra keeps the buffers from sharing the same cache sets.
+/// Size of each buffer: the longest run of 64 KiB, plus padding that keeps the buffers in different cache sets.
 const SLOT_BYTES: usize = (64 << 10) + 23 * 64;
 
 /// A buffer for one batch of input. One serves any number of sockets, in turn.
@@ -70,7 +70,7 @@ impl Inbox {
         let (socket, headers) = (socket.as_raw_fd(), self.headers.as_mut_ptr());
         // SAFETY: there are SLOTS headers, and each was just pointed at memory of ours, with its length.
         let filled = unsafe { libc::recvmmsg(socket, headers, SLOTS as _, 0, std::ptr::null_mut()) };
-        // No error says anything that silence won't: trunks find out for themselves who is gone.
+        // Errors are ignored: a trunk's liveness detection finds a dead peer by itself.
         self.filled = filled.max(0) as usize;
         self.filled
     }

@@ -19,10 +19,10 @@ pub use sender::Sender;
 use socket2::{Domain, Type};
 pub use wait::{Bell, Waiter};
 
-/// What each socket buffer is asked to hold: 64 ms at 1 Gbit/s, which outlasts a scheduler's hiccup.
+/// Requested size of each socket buffer: 64 ms at 1 Gbit/s, which outlasts a short scheduling delay.
 pub const BUFFER_BYTES: usize = 8 << 20;
 
-/// A socket that never blocks. It is not connected, so the kernel keeps ICMP errors to itself.
+/// A non-blocking UDP socket. It is not connected, so the kernel reports no ICMP errors on it.
 #[derive(Debug)]
 pub struct Socket {
     socket: UdpSocket,
@@ -40,14 +40,14 @@ impl Socket {
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
         socket.set_send_buffer_size(BUFFER_BYTES)?;
         socket.bind(&address.into())?;
-        // A kernel without GRO hands over one datagram at a time, which is slower and no different.
+        // A kernel without GRO delivers one datagram at a time, which is only slower.
         setsockopt(&socket, sockopt::UdpGroSegment, &true).ok();
         let segments = setsockopt(&socket, sockopt::UdpGsoSegment, &0).is_ok().into();
         Ok(Self { socket: socket.into(), segments })
     }
 
-    /// Sets "don't fragment", for a sender that finds the path's MTU itself. The kernel then also ignores what
-    /// ICMP says of it, which anyone can forge.
+    /// Sets "don't fragment", for a sender that discovers the path MTU itself. The kernel then also ignores ICMP's
+    /// reports of the MTU, which anyone can forge.
     pub fn forbid_fragments(self) -> io::Result<Self> {
         // An IPv6 socket serves IPv4 too, and has an option for each.
         if self.local_addr()?.is_ipv6() {
@@ -57,7 +57,7 @@ impl Socket {
         Ok(self)
     }
 
-    /// Keeps almost nothing of what comes, for a socket that is never read.
+    /// Shrinks the receive buffer to its minimum, for a socket that is never read.
     pub fn send_only(self) -> io::Result<Self> {
         socket2::SockRef::from(&self).set_recv_buffer_size(0)?;
         Ok(self)
@@ -75,7 +75,7 @@ impl Socket {
         self.socket.local_addr()
     }
 
-    /// Replaces what is in `inbox` with what is waiting, and says how many buffers that filled.
+    /// Reads one batch into `inbox`, replacing the last, and returns how many buffers were filled.
     pub fn receive(&self, inbox: &mut Inbox) -> usize {
         inbox.fill(self.as_fd())
     }
@@ -110,7 +110,7 @@ pub fn open_more_files() -> nix::Result<()> {
     setrlimit(Resource::RLIMIT_NOFILE, most, most)
 }
 
-/// A control message that holds one number: the size of a buffer's datagrams.
+/// A control message (`cmsg`) that holds the segment size for GSO or GRO.
 #[derive(Clone, Copy)]
 #[repr(C)]
 struct Control<T> {

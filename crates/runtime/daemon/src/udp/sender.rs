@@ -15,16 +15,16 @@ use super::{Control, Plain, Socket};
 /// Datagrams handed over by one call. Their list lives on the stack, at 16 bytes each.
 const BATCH: usize = 256;
 
-/// `UDP_MAX_SEGMENTS` in the first kernels that had GSO.
+/// Most datagrams in a run: `UDP_MAX_SEGMENTS` in the first kernels that had GSO.
 const RUN_DATAGRAMS: usize = 64;
 
-/// A run crosses the kernel as one IP packet, whose length has 16 bits and counts the headers.
+/// Most bytes in a run. A run crosses the kernel as one IP packet, whose length has 16 bits and counts the headers.
 const RUN_BYTES: usize = 65_000;
 
 /// A buffer for one batch of output. One serves any number of sockets, in turn.
 #[derive(Default)]
 pub struct Sender {
-    /// For each datagram of a batch, a hash of its peer above its place in the batch.
+    /// A sort key for each datagram: a hash of its peer in the high bits, and its index in the batch in the low bits.
     order: Vec<u32>,
     peers: Vec<SocketAddr>,
     runs: Vec<Run>,
@@ -89,8 +89,8 @@ impl Run {
 }
 
 impl Sender {
-    /// Sends `datagrams`, each peer's in order, and says how many the kernel refused. Those are lost, as
-    /// they could have been a hop later: waiting for buffer space would only make all the others late.
+    /// Sends `datagrams`, in order for each peer, and returns how many the kernel refused. Those are dropped like any
+    /// other loss: waiting for buffer space would delay all the others.
     pub fn send<'a>(
         &mut self,
         socket: &Socket,
@@ -111,7 +111,7 @@ impl Sender {
         refused
     }
 
-    /// Brings each peer's datagrams together: many callers may be behind one socket, as a TURN server's are.
+    /// Groups the datagrams by peer, into runs. Many callers may share one peer address, as those of a TURN server do.
     fn form_runs<'a>(&mut self, given: &[IoSlice<'a>; BATCH], segments: bool) -> [IoSlice<'a>; BATCH] {
         let key = |(to, place)| FxBuildHasher.hash_one(to) as u32 / BATCH as u32 * BATCH as u32 + place;
         self.order.clear();
@@ -151,13 +151,13 @@ impl Sender {
     }
 }
 
-/// Sends a refused run one datagram at a time, if being a run was the trouble. Says how many are lost.
+/// Resends a refused run one datagram at a time, if GSO may have caused the error. Returns how many are lost.
 fn salvage(socket: &Socket, run: &Run, batch: &[IoSlice], error: &io::Error) -> usize {
     match error.raw_os_error() {
         _ if run.datagrams.len() == 1 => return 1,
-        // The card can't do the checksums, and never will.
+        // The network card has no checksum offload, so turn GSO off.
         Some(libc::EIO) => socket.segments.store(false, Relaxed),
-        // They are too long for the way out, but the last may be shorter, or single ones may be fragmented.
+        // The segments exceed the MTU. The last may be shorter, and single datagrams may be fragmented.
         Some(libc::EINVAL | libc::EMSGSIZE) => {}
         _ => return run.datagrams.len(),
     }

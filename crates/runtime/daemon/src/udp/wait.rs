@@ -1,4 +1,4 @@
-//! Sleeping until there is input, to the microsecond. (`epoll_wait` counts in milliseconds.)
+//! Waiting for input with `ppoll`, whose timeout is finer than the milliseconds of `epoll_wait`.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -28,22 +28,22 @@ impl<'a> Waiter<'a> {
     }
 }
 
-/// Lets one thread end another's wait.
+/// An `eventfd` with which one thread wakes another.
 #[derive(Debug)]
 pub struct Bell(EventFd);
 
 impl Bell {
-    /// A silent bell.
+    /// A bell that has not been rung.
     pub fn new() -> io::Result<Self> {
         Ok(Self(EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?))
     }
 
-    /// Makes it count as input until it is hushed.
+    /// Makes the bell readable until [`Self::hush`].
     pub fn ring(&self) {
         self.0.write(1).ok();
     }
 
-    /// Silences it. Do this before looking for the work that it announced, or a ring may be missed.
+    /// Resets the bell. Do this before looking for the work that it announced, or a wake-up may be missed.
     pub fn hush(&self) {
         self.0.read().ok();
     }

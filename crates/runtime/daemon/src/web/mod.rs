@@ -2,7 +2,7 @@
 //!
 //! - `socket`: one page's connection, from its token to its end
 //! - `protocol`: the JSON on it
-//! - `pages`: which socket is a call leg's
+//! - `pages`: the table from call legs to sockets
 
 mod pages;
 mod protocol;
@@ -15,7 +15,7 @@ use crate::Problem;
 use crate::node::Node;
 use crate::tcp::{Accepted, Acceptor, BoundedTasks, Protocol, Service};
 
-/// Connections that have not yet shown a token. Each holds up to 70 kB, most of it for HTTP headers.
+/// Most connections that have not yet shown a token. Each holds up to 70 kB, most of it for HTTP headers.
 const MOST_STRANGERS: usize = 1_024;
 
 /// Starts the thread, and returns where the TCP port should hand it connections.
@@ -32,7 +32,7 @@ async fn serve(mut acceptor: Acceptor, node: Arc<Node>) {
     while let Some(Accepted { from, stream }) = acceptor.next().await {
         let node = node.clone();
         strangers.spawn(from.ip(), async move {
-            // A task of its own, which no flood of strangers can evict.
+            // An authenticated page gets a task outside the bounded set, so that a flood can't evict it.
             socket::accept(stream, node).await.map(|socket| tokio::spawn(socket.serve()))
         });
     }

@@ -8,10 +8,10 @@ use tokio::sync::mpsc;
 use wire::Leg;
 use wire::mail::FETCH_LIMIT;
 
-/// More than a relay has call legs. It bounds what the holders of many tokens can take.
+/// Most pages: more than a relay has call legs. It bounds the memory that a holder of many tokens can take.
 const MOST_PAGES: usize = 100_000;
 
-/// What may wait for a slow page: the answer to a fetch, and as many notes. More is dropped, and is sent again.
+/// Length of a page's queue: the answer to one fetch, and as many notes. The excess is dropped, and is retransmitted.
 const WAITING: usize = 2 * FETCH_LIMIT;
 
 #[derive(Clone, Default)]
@@ -23,7 +23,7 @@ struct Table {
     is_closed: bool,
 }
 
-/// What comes for one page. It ends when the page must go.
+/// The queue of messages for one page. It closes when the page must disconnect.
 pub(super) struct Inbox {
     pub messages: mpsc::Receiver<ForPage>,
     leg: Leg,
@@ -31,7 +31,7 @@ pub(super) struct Inbox {
 }
 
 impl Pages {
-    /// A leg has one socket at a relay, so this ends any earlier one. None if the relay is full or stopping.
+    /// Registers a page, and closes any earlier socket of the same leg. `None` if the relay is full or stopping.
     pub(super) fn open(&self, leg: Leg) -> Option<Inbox> {
         let (sender, messages) = mpsc::channel(WAITING);
         let mut table = self.table();
@@ -48,7 +48,7 @@ impl Pages {
         }
     }
 
-    /// Sends every page elsewhere, and takes no more.
+    /// Disconnects every page, so that it fails over, and accepts no more.
     pub fn close(&self) {
         let _inboxes = std::mem::replace(&mut *self.table(), Table { is_closed: true, ..Table::default() });
     }
@@ -66,7 +66,7 @@ impl Drop for Inbox {
     fn drop(&mut self) {
         self.messages.close();
         let inboxes = &mut self.pages.table().inboxes;
-        // One that is still open belongs to a later socket.
+        // An entry that is still open belongs to a later socket of the same leg.
         if inboxes.get(&self.leg).is_some_and(mpsc::Sender::is_closed) {
             inboxes.remove(&self.leg);
         }

@@ -7,21 +7,21 @@ use wire::RelayId;
 use wire::access::Reason;
 use wire::mail::{MAX_FRAGMENT, MessageFragment, Reply};
 
-/// From a page. Any may be lost on its way through the overlay, so a page asks until it is answered.
+/// A message from a page. Any may be lost in the overlay, so a page retransmits until it is answered.
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(super) enum Up {
-    /// Asks where the call stands. With `stand_by`, the relay is to hold the party's ticket.
+    /// Requests the call's status. With `stand_by`, the relay also holds the party's ticket, as its standby.
     Status { stand_by: bool },
-    /// For the other party's page, which is thought to be at the relay `to`.
+    /// A note for the other party's page, which is believed to be at the relay `to`.
     Note { to: Option<RelayId>, body: Sealed },
     /// Stores a fragment in the call's mailbox.
     Put { attempt: u8, number: u64, body: Sealed },
-    /// Asks for the other party's fragments, from a number on.
+    /// Fetches the other party's fragments, starting at number `from`.
     Fetch { attempt: u8, from: u64, copy: u8 },
 }
 
-/// To a page. The last four are the mailbox's [`Reply`].
+/// A message to a page. The last four are the mailbox's [`Reply`].
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(super) enum Down {
@@ -91,7 +91,7 @@ impl From<ForPage> for Down {
     }
 }
 
-/// Bytes that only the other party can open, in Base64. They fit one frame of the overlay.
+/// End-to-end encrypted bytes, in Base64. They fit one overlay packet.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub(super) struct Sealed(pub Vec<u8>);

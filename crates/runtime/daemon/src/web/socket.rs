@@ -18,16 +18,17 @@ use super::protocol::{Down, Up};
 use crate::node::Node;
 use crate::tcp::Stream;
 
-/// A token, or a fragment in Base64 with its JSON around it.
+/// Largest WebSocket message: a token, or a fragment in Base64 with its JSON around it.
 const LONGEST_MESSAGE: usize = 2_048;
 
-/// For the HTTP upgrade and the token: two round trips, and time for TCP to resend.
+/// Timeout for the HTTP upgrade and the token: two RTTs, and time for TCP to retransmit.
 const LONGEST_GREETING: Duration = Duration::from_secs(10);
 
-/// A page asks for its status every second, but a browser may run a hidden page's timers only once a minute.
+/// Idle timeout. A page polls its status every second, but a browser may run a hidden page's timers only once a minute.
 const LONGEST_SILENCE: Duration = Duration::from_secs(90);
 
-/// Twice what `clients/js` sends. A faster page is read more slowly, so TCP holds it back.
+/// Rate limit for a page: twice what `clients/js` sends. A faster page is read more slowly, so TCP flow control slows
+/// it.
 const RATE: Rate = Rate::from_kbps(768);
 const BURST: Span = Span::from_secs(1);
 
@@ -69,7 +70,8 @@ pub(super) async fn accept(stream: Box<dyn Stream>, node: Arc<Node>) -> Option<S
             }
             Err(code) => {
                 stream.close(Some(CloseFrame { code, reason: "".into() })).await.ok()?;
-                // A page sends more behind its token. Left unread, that would reset the connection and lose the code.
+                // A page sends more right after its token. Unread data would cause a TCP reset, which loses the close
+                // code.
                 stream.take(MOST_UNREAD).count().await;
                 None
             }
@@ -85,7 +87,7 @@ fn verify(node: &Node, token: &[u8]) -> Result<Claims, CloseCode> {
     if claims.call.starts_with(Claims::FLEET_CALLS) || has_lapsed(node, &claims, LONGEST_CALL_S) {
         return Err(BAD_TOKEN);
     }
-    // Otherwise one token could hold a socket, and its rate, at every relay in the world.
+    // Only relays near the home site accept it. Otherwise one token could hold a socket and bandwidth at every relay.
     directory.is_near(claims.home, claims.leg().call, settings.id).then_some(claims).ok_or(CloseCode::Policy)
 }
 

@@ -12,11 +12,11 @@ use tonic_prost::ProstCodec;
 use super::proto::*;
 use crate::{Error, Tls};
 
-/// Several round trips to the far side of the world. A node that is silent for so long is dialled anew,
-/// rather than left to TCP's ever longer pauses.
+/// Connect and keepalive timeout: several RTTs to the far side of the world. After it the client reconnects, rather
+/// than wait for TCP's exponential backoff.
 const SILENCE: Duration = Duration::from_secs(2);
 
-/// Prepares to dial each of `addresses`.
+/// Builds a gRPC endpoint for each of `addresses`.
 pub fn endpoints(addresses: &[String], tls: Option<&Tls>) -> Result<Vec<Endpoint>, Error> {
     if addresses.is_empty() {
         return Err(Error::Setting("list the cell's nodes under `endpoints`".into()));
@@ -42,7 +42,7 @@ pub fn url(address: &str, tls: Option<&Tls>) -> String {
     format!("{}://{address}", if tls.is_some() { "https" } else { "http" })
 }
 
-/// Dials when first used, and again after any failure. No call has a time limit of its own.
+/// A gRPC client that connects when first used, and again after any failure. Its requests have no timeout of their own.
 #[derive(Clone)]
 pub struct Client(Channel);
 
@@ -80,7 +80,7 @@ impl Client {
         self.call("/etcdserverpb.Maintenance/Status", Nothing {}).await
     }
 
-    /// Both kinds of request go through the log, and are taken even when the cell is full.
+    /// Lists or disarms alarms. Both go through the Raft log, and are accepted even when the cell is full.
     pub async fn alarm(&self, request: AlarmRequest) -> Result<Vec<Alarm>, Status> {
         self.call("/etcdserverpb.Maintenance/Alarm", request).await.map(|list: Alarms| list.alarms)
     }

@@ -1,8 +1,7 @@
-//! Which of a cell's nodes a proxy talks to.
+//! Health checks and failover between a cell's nodes, for a proxy.
 //!
-//! A request to a paused node, or one passed on to a paused leader, is never answered and never refused.
-//! So every node is asked how it is, all the time, and work starts over as soon as the choice of node
-//! or the leader's term changes.
+//! A request to a paused node, or one forwarded to a paused leader, is neither answered nor refused. So the proxy polls
+//! every node's status, and restarts its work as soon as the chosen node or the Raft term changes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +12,12 @@ use tonic::transport::Endpoint;
 
 use super::Client;
 
-/// One heartbeat of etcd's: nothing changes faster.
+/// Polling interval: one etcd heartbeat, since nothing changes faster.
 const POLL: Duration = Duration::from_millis(100);
-/// Twice the longest round trip on Earth, and less than an election takes.
+/// Timeout of a poll: twice the longest RTT on Earth, and less than an election takes.
 const SLOWEST_ANSWER: Duration = Duration::from_millis(800);
 
-/// For each node that takes requests, its term.
+/// Each node's Raft term, if it is serving.
 type Terms = Vec<Option<u64>>;
 
 /// A node, and the term in which it was picked.
@@ -58,7 +57,8 @@ impl Contact {
     }
 }
 
-/// Counts round the nodes in the latest term, from the nearest: one that is behind still trusts a deposed leader.
+/// Picks the node of this `rank` among those in the latest term, nearest first and wrapping round. A node in an older
+/// term still follows a deposed leader.
 fn choose(terms: &Terms, rank: usize) -> Option<Choice> {
     let latest = *terms.iter().flatten().max()?;
     Some(((0..terms.len()).filter(|&node| terms[node] == Some(latest)).cycle().nth(rank)?, latest))

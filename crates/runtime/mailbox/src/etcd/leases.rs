@@ -1,7 +1,7 @@
 //! Expiry in etcd: keys that are written at about the same time share a lease.
 //!
-//! A lease is never renewed. It takes keys for a short while, and is granted for that much longer
-//! than they must live. Only durations are involved, on monotonic clocks.
+//! A lease is never renewed. It accepts keys during a short window, and its TTL is their lifetime plus that window.
+//! Only durations are involved, on monotonic clocks.
 
 use std::time::Duration;
 
@@ -13,10 +13,10 @@ use super::Client;
 use crate::Limits;
 use crate::job::PATIENCE;
 
-/// etcd deletes a lease's keys in one step, and takes no writes meanwhile: 300,000 stall it for 3 s.
+/// Most keys on one lease. etcd deletes them in one step and takes no writes meanwhile: 300,000 stall it for 3 s.
 const MAX_KEYS: usize = 2_000;
 
-/// A lease takes keys for this fraction of their lifetime, which is how much too long they may be kept.
+/// A lease accepts keys for 1/16 of their lifetime, so a key may be kept that much too long.
 const WINDOWS_IN_A_LIFETIME: u32 = 16;
 
 /// Hands out leases for keys that must live for one given time.
@@ -29,7 +29,7 @@ pub struct Leases {
 #[derive(Clone, Copy)]
 pub struct Lease {
     pub id: i64,
-    /// It takes no keys after this.
+    /// The lease accepts no keys after this.
     closes: Instant,
 }
 
@@ -50,7 +50,7 @@ impl Leases {
         }
     }
 
-    /// A fragment can outstay its lifetime by a window, and its ledger must outlast it all the same.
+    /// Leases for ledgers. A fragment may be kept one window too long, so its ledger's lifetime is extended by as much.
     pub fn for_ledgers(limits: Limits) -> Self {
         let fragments = Self::for_fragments(limits);
         Self { lifetime: limits.ledger_lifetime() + fragments.window, ..fragments }
@@ -72,7 +72,7 @@ impl Leases {
         Ok(lease)
     }
 
-    /// Gives up the open lease, which the cell doesn't know.
+    /// Discards the open lease, after the cell has reported it unknown.
     pub async fn forget(&self) {
         *self.open.lock().await = None;
     }

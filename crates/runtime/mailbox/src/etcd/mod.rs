@@ -1,8 +1,8 @@
 //! The mailbox in a cell of etcd nodes, which several proxies write to at once.
 //!
-//! A batch of puts takes two requests. The first reads each sender's account from the nearest node.
-//! The second writes each sender's fragments and ledger, if that ledger is still the one that was read.
-//! Every put rewrites the ledger, so this one test covers write-if-absent, the quota and stale reads.
+//! A batch of puts takes two requests. The first reads each sender's account from the nearest node. The second writes
+//! each sender's fragments and ledger, if that ledger is still the one that was read. Every put rewrites the ledger, so
+//! this one compare-and-swap covers write-if-absent, the quota and stale reads.
 //!
 //! etcd does not notice when a bit of its database flips. So whatever looks wrong on one node is read from the next.
 
@@ -31,19 +31,19 @@ use crate::job::Job;
 use crate::rules::{Account, Ledger, receipt};
 use crate::{Limits, keys};
 
-/// Batches in flight from one proxy. With 60 ms to commit, that is 8,000 fragments a second.
+/// Worker tasks in one proxy, each with one batch in flight. With 60 ms to commit, they store 8,000 fragments a second.
 pub const CLERKS: usize = 8;
-/// Requests in a batch. A put takes two operations, and etcd allows 128 in a transaction.
+/// Most requests in a batch. A put takes two operations, and etcd allows 128 in a transaction.
 const BATCH: usize = 60;
-/// A fetch takes three.
+/// Most fetches in one transaction: each takes three of its 128 operations.
 const FETCHES_AT_ONCE: usize = 42;
-/// A clerk starts a batch that is not full at most this often: etcd's cost is mostly per request.
+/// Least interval between a worker's batches, unless they are full: etcd's cost is mostly per request.
 const PACE: Duration = Duration::from_millis(20);
-/// An attempt gets this long even if its jobs fall due sooner. Behind a long queue they all do, and
-/// etcd would do the work of every batch while none was acknowledged.
+/// Least timeout of an attempt, even if its jobs' deadlines are sooner. Behind a long queue all deadlines are near, and
+/// etcd would otherwise do the work of every batch while none was acknowledged.
 const FAIR_CHANCE: Duration = Duration::from_secs(1);
 
-/// Works through `queues`, with one clerk for each.
+/// Serves `queues`, with one worker task for each.
 pub async fn serve(endpoints: Vec<Endpoint>, limits: Limits, queues: Vec<mpsc::Receiver<Job>>) {
     let proxy = Arc::new(Proxy {
         contact: Contact::new(&endpoints),
@@ -63,13 +63,13 @@ struct Proxy {
     quota: u64,
 }
 
-/// What one batch means to write for one sender.
+/// The writes that one batch plans for one sender.
 struct Draft {
     account: Account,
     /// When the ledger was last written, or 0.
     revision: i64,
     fragments: BTreeMap<u64, Vec<u8>>,
-    /// The jobs that wait for it, by their place in the batch, and whether each fragment was there before.
+    /// The jobs that wait for this write: each one's index in the batch, and whether its fragment was already stored.
     jobs: Vec<(usize, bool)>,
 }
 
@@ -87,7 +87,7 @@ impl Proxy {
         }
     }
 
-    /// Tries `jobs`, all puts or all fetches, until each is answered or overdue. Repeating either is harmless.
+    /// Retries `jobs`, all puts or all fetches, until each is answered or has timed out. Both are idempotent.
     async fn persevere(&self, mut jobs: Vec<Job>) {
         let mut doubts = 0;
         loop {
@@ -114,7 +114,7 @@ impl Proxy {
         }
     }
 
-    /// Leaves open the jobs of any sender whose ledger another proxy wrote in between.
+    /// Stores a batch of puts. If another proxy has meanwhile written a sender's ledger, that sender's jobs stay open.
     async fn store(&self, client: &Client, jobs: &mut [Job]) -> Result<(), Status> {
         let drafts = self.draft(client, jobs).await?;
         if drafts.is_empty() {
@@ -171,7 +171,7 @@ impl Proxy {
         Ok(drafts)
     }
 
-    /// Says for each draft whether it is now on a quorum of disks.
+    /// Writes the drafts, and returns for each whether it is now on a quorum of disks.
     async fn write(&self, client: &Client, drafts: &BTreeMap<Leg, Draft>) -> Result<Vec<bool>, Status> {
         let fragments = drafts.values().map(|draft| draft.fragments.len()).sum();
         let (short, long) = tokio::try_join!(
@@ -218,9 +218,10 @@ impl Draft {
     }
 }
 
-/// One linearizable read serves many of `jobs`, so each ledger and its fragments are of the same moment.
+/// Answers fetches with one linearizable read, so that each ledger is consistent with its fragments.
 ///
-/// What lies under a damaged key looks as if it had expired, so that is believed only as a `second_opinion`.
+/// A fragment whose key is corrupt looks as if it had expired. So a mismatch is an error, unless this read is already
+/// the `second_opinion`.
 async fn fetch(client: &Client, jobs: &mut [Job], second_opinion: bool) -> Result<(), Status> {
     let wanted = |job: &Job| match job.request {
         Request::Fetch { from, .. } => (job.asker.other(), from),

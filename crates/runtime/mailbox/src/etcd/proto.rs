@@ -58,7 +58,7 @@ pub struct Put {
     pub lease: i64,
 }
 
-/// A test for equality.
+/// A transaction's condition: a test for equality.
 #[derive(Clone, Message)]
 pub struct Compare {
     #[prost(int32, tag = "2")]
@@ -151,7 +151,7 @@ pub struct NodeStatus {
     pub header: Header,
     #[prost(uint64, tag = "3")]
     pub file_bytes: u64,
-    /// 0 if the node knows of none.
+    /// The leader's id, or 0 if the node knows of none.
     #[prost(uint64, tag = "4")]
     pub leader: u64,
     #[prost(uint64, tag = "5")]

@@ -1,8 +1,8 @@
-//! Notices when a node that no gate could lend a log to has stopped gaining on the cell.
+//! Detects an etcd node that has stopped catching up with its cell. It is for nodes that could not copy a log.
 //!
-//! Until a follower has answered once, etcd's leader sends it up to a megabyte of log again at every heartbeat.
-//! On a slow path those copies queue up for minutes, and all that is new waits behind them, so the node looks
-//! well and is no use. The queue goes with its connection: stopping etcd gets rid of it.
+//! Until a follower has answered once, etcd's leader retransmits up to a megabyte of log at every heartbeat. On a slow
+//! path those copies queue up for minutes and block all new entries, so the node looks healthy but makes no progress.
+//! Stopping etcd closes the connection, which discards that queue.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -13,11 +13,12 @@ use tokio::time::{sleep, timeout};
 use super::wal::{Log, Wal};
 use crate::etcd::Client;
 
-/// Looks in a row that settle either question. A single one could be a slow sync, or a lull.
+/// Consecutive polls needed to conclude "stuck" or "caught up". A single one could be a slow sync, or a lull.
 const LOOKS: u32 = 2;
 
-/// Whether the node whose disk is `member_dir` gets stuck before it is a voter and level with the `others`.
-/// It is looked at `every` so often, and is never called stuck before something has reached it: a large copy is slow to land.
+/// Whether the node whose disk is `member_dir` gets stuck before it is a voter and has caught up with the `others`. It
+/// is polled at intervals of `every`. It is never called stuck before it has received something, since a large snapshot
+/// is slow to arrive.
 pub async fn gets_stuck(member_dir: PathBuf, others: [Client; 2], every: Duration) -> bool {
     let first = read_log(&member_dir).await.index;
     let (mut goal, mut least_gap, mut level_looks, mut vain_looks) = (None, i64::MAX, 0, 0);
@@ -25,11 +26,11 @@ pub async fn gets_stuck(member_dir: PathBuf, others: [Client; 2], every: Duratio
         sleep(every).await;
         let Log { index, member, voters, .. } = read_log(&member_dir).await;
         level_looks = if goal.is_some_and(|goal| index >= goal) { level_looks + 1 } else { 0 };
-        // A learner that is level has one entry still to come, and its promotion can wait behind the copies too.
+        // A learner that has caught up still needs the entry that promotes it, which can wait behind the copies too.
         if level_looks >= LOOKS && voters.contains(&member) {
             return false;
         }
-        // A host that waits for this very node answers nobody, and commits nothing.
+        // A host that waits for this node answers nobody and commits nothing, so the goal may still be unknown.
         let was_known = goal.is_some();
         goal = goal.max(committed(&others, every).await);
         let gap = goal.unwrap_or(0) as i64 - index as i64;

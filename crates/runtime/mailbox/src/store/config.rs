@@ -21,14 +21,14 @@ pub struct Config {
     /// The etcd program, 3.4 or later.
     #[serde(default = "default_etcd")]
     pub etcd: PathBuf,
-    /// How long a silent leader is waited for. At least five times the cell's longest round trip.
+    /// The Raft election timeout. At least five times the cell's longest RTT.
     #[serde(default = "default_election_ms")]
     pub election_ms: u64,
     /// The size at which the cell refuses fragments. The disk needs twice this, and 1 GiB for the log.
     #[serde(default = "default_quota_mib")]
     pub quota_mib: u64,
-    /// A file on another disk, written once the cell has served. While any of the three has one,
-    /// three empty disks are taken for a disaster and not for a new cell.
+    /// A file on another disk, written once the cell has served. While any of the three has one, three empty disks are
+    /// treated as data loss and not as a new cell.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub witness: Option<PathBuf>,
     /// Where this node listens.
@@ -61,11 +61,11 @@ pub struct Listen {
 pub struct Node {
     /// Its name.
     pub name: String,
-    /// Leads to its [`Listen::peer`]. etcd knows the node by it, so it is the same in all three files.
+    /// The address of its [`Listen::peer`]. etcd identifies the node by it, so it is the same in all three files.
     pub peer: String,
-    /// Leads to its [`Listen::client`].
+    /// The address of its [`Listen::client`].
     pub client: String,
-    /// Leads to its [`Listen::gate`].
+    /// The address of its [`Listen::gate`].
     pub gate: String,
 }
 
@@ -120,7 +120,7 @@ impl Config {
         Ok(config)
     }
 
-    /// Checks what the types don't, and gives this node's place in `nodes`.
+    /// Validates the configuration, and returns this node's index in `nodes`.
     pub(super) fn place(&self) -> Result<usize, Error> {
         let refuse = |advice: &str| Err(Error::Setting(advice.into()));
         let [a, b, c] = &self.nodes;
@@ -156,7 +156,7 @@ impl Config {
         etcd::url(&address.to_string(), self.tls.as_ref())
     }
 
-    /// A file that is there from the start of a rejoin until its end.
+    /// A marker file that exists from the start of a rejoin until its end.
     pub(super) fn rejoining_mark(&self) -> PathBuf {
         self.data_dir.join("rejoining")
     }

@@ -6,10 +6,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufStream};
 
-/// Ten times the longest report.
+/// Longest accepted line: ten times the longest report.
 const LONGEST_LINE: u64 = 8_192;
 
-/// Between two gates, with or without TLS.
+/// A connection between two gates, with or without TLS.
 pub type Connection = BufStream<Box<dyn Stream>>;
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}

@@ -1,10 +1,10 @@
-//! One gate lends its log to another, whose etcd is stopped.
+//! Log transfer: one gate (the lender) copies its Raft log to another (the borrower), whose etcd is stopped.
 //!
-//! etcd could catch up by itself, but is bad at it on a long path. Until a follower has taken its first entries,
-//! the leader sends up to a megabyte of them again at every heartbeat, and all that is new queues behind those.
+//! etcd could catch up by itself, but does so badly at a high RTT. Until a follower has accepted its first entries, the
+//! leader retransmits up to a megabyte of them at every heartbeat, and all new entries queue behind those.
 //!
-//! After the lender's report, the borrower sends a line with its log's [`Landmark`]. If the lender has that
-//! entry, it sends the cell's identifier, and then each later committed entry behind its length, and a zero.
+//! After the lender's report, the borrower sends a line with its log's [`Landmark`]. If the lender has that entry, it
+//! sends the cell's identifier, then each later committed entry with a length prefix, and then a zero.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -19,17 +19,17 @@ use tokio::time::timeout;
 use super::connection::{Connection, read_line, write_line};
 use super::wal::{Landmark, Wal};
 
-/// The longest wait for one entry, or for the lender to read a log of the largest size.
+/// Timeout for one entry, or for the lender to read a log of the largest size.
 const SILENCE: Duration = Duration::from_secs(10);
 /// Bytes between syncs, and so the most that an interrupted copy wastes: a second or two of a long path.
 const BATCH: usize = 1 << 20;
-/// Above the 1.5 MiB that etcd allows a request.
+/// Largest accepted entry: above the 1.5 MiB that etcd allows a request.
 const LONGEST_ENTRY: u32 = 4 << 20;
-/// Each loan reads the whole log, from the disk that etcd must sync to. This allows for both of the other gates,
-/// each with a connection that it left behind when it lost power.
+/// Most concurrent transfers. Each reads the whole log, from the disk that etcd syncs to. Four allow for both of the
+/// other gates, each with a dead connection left over from a power failure.
 const LOANS: usize = 4;
 
-/// Lends the log in one folder, on which etcd may be running.
+/// Serves the log in one folder to other gates. etcd may be running on that folder.
 #[derive(Clone)]
 pub struct Lender {
     member_dir: PathBuf,
@@ -41,8 +41,8 @@ impl Lender {
         Self { member_dir, loans: Arc::new(Semaphore::new(LOANS)) }
     }
 
-    /// Answers a borrower in its turn. One whose turn does not come is left to give up first: it would take a refusal
-    /// to mean that its log can't be continued, and throw its disk away.
+    /// Serves one borrower, once a transfer slot is free. If none frees up, the borrower is left to time out: it would
+    /// take a refusal to mean that its log can't be continued, and wipe its disk.
     pub async fn lend(self, mut borrower: Connection, landmark: Option<Landmark>) -> io::Result<()> {
         let _loan = timeout(SILENCE * 2, self.loans.acquire()).await?;
         let wal = spawn_blocking(move || Wal::read(&self.member_dir)).await?.ok().flatten();
@@ -58,8 +58,8 @@ impl Lender {
     }
 }
 
-/// Adds to `wal`, or to a new log in `member_dir`, what the `lender` has committed since. Gives the bytes
-/// that came, or nothing if the lender's log does not show that this one is a part of it.
+/// Appends to `wal`, or to a new log in `member_dir`, the entries that the `lender` has committed since. Returns the
+/// bytes received, or `None` if the lender can't confirm that this log is a prefix of its own.
 pub async fn borrow(
     mut lender: Connection,
     member_dir: &Path,

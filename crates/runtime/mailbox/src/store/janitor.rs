@@ -1,4 +1,4 @@
-//! Keeps a cell's size level, and reopens one that was full once fragments have expired.
+//! Maintenance of a cell: compacts its history, and clears the no-space alarm once fragments have expired.
 
 use std::time::Duration;
 
@@ -9,14 +9,14 @@ use tracing::info;
 use crate::etcd::Client;
 use crate::etcd::proto::{Alarm, AlarmRequest};
 
-/// The least time between two rounds of either chore.
+/// The least time between two runs of either task.
 const REST: Duration = Duration::from_secs(2);
-/// Long enough to walk or rewrite a file of the largest size.
+/// Timeout of either task: long enough to compact or defragment a file of the largest size.
 const LONGEST_CHORE: Duration = Duration::from_secs(600);
 /// A compaction is followed by a rest this many times as long, so followers keep up even if slower.
 const REST_PER_COMPACTION: u32 = 3;
 
-/// Looks after the node behind `own`, for ever.
+/// Maintains the node that `own` connects to, for ever.
 pub async fn tend(own: Client, quota: u64) {
     let reopening = async {
         loop {
@@ -27,7 +27,7 @@ pub async fn tend(own: Client, quota: u64) {
     tokio::join!(compact(&own), reopening);
 }
 
-/// Drops old revisions, which nobody reads, while this node leads. etcd's own timer won't do: each
+/// Drops old revisions, which nobody reads, while this node leads. etcd's automatic compaction is not used: each
 /// compaction visits every live key, and on a timer they queue up without end once the cell is large.
 async fn compact(own: &Client) {
     let mut compacted = 0;
@@ -47,17 +47,17 @@ async fn compact(own: &Client) {
 }
 
 async fn reopen(own: &Client, quota: u64) -> Result<(), Status> {
-    // With less than a quarter free, it would be full again before the rewrite had paid off.
+    // With less than a quarter free, the cell would be full again before the defragmentation had paid off.
     let comfortable = quota / 4 * 3;
     let status = own.status().await?;
     if !status.is_serving() || status.complaints.is_empty() || status.used_bytes > comfortable {
         return Ok(());
     }
-    // The quota is held against the file's size, which only a rewrite brings down.
+    // The quota applies to the file's size, which only defragmentation reduces.
     if status.file_bytes > comfortable {
         own.defragment().await?;
     }
-    // Those of other members too, who may be gone. One that is still full raises its alarm again.
+    // Also disarm the alarms of other members, which may be gone. One that is still full raises its alarm again.
     for Alarm { member, kind } in own.alarm(AlarmRequest::default()).await? {
         if kind == Alarm::NO_SPACE {
             own.alarm(AlarmRequest { action: AlarmRequest::DISARM, member, kind }).await?;

@@ -26,7 +26,7 @@ impl Config {
     pub fn local(dir: &Path) -> [Self; 3] {
         let host =
             Ipv4Addr::new(127, rand::random_range(128..255), rand::random(), rand::random_range(1..255));
-        // Below the ports that the kernel hands out, so a stopped node's are still free when it returns.
+        // Below the ephemeral range, so that a stopped node's ports are still free when it returns.
         let listen = [0, 1, 2].map(|place: u16| {
             let [client, peer, gate] =
                 [0, 1, 2].map(|port| SocketAddr::from((host, 23_790 + 3 * place + port)));
@@ -79,7 +79,7 @@ impl LocalCell {
         self.signal(place, Signal::SIGKILL);
         if let Some(mut store) = self.stores[place].take() {
             _ = store.wait();
-            // etcd holds this lock to its last breath.
+            // etcd holds this lock until it has exited.
             _ = File::open(self.configs[place].data_dir.join("lock")).and_then(|lock| lock.lock());
         }
     }
@@ -99,7 +99,7 @@ impl LocalCell {
         inquire(&self.configs[place].listen.gate.to_string()).unwrap_or_default()
     }
 
-    /// Waits until all three serve, and gives the leader's place.
+    /// Waits until all three serve, and returns the leader's index.
     pub fn settle(&self, patience: Duration) -> io::Result<usize> {
         let deadline = Instant::now() + patience;
         while Instant::now() < deadline {

@@ -1,14 +1,13 @@
-//! One etcd node, behind a gate.
+//! One etcd node, behind a start-up gate.
 //!
-//! Raft trusts a node to remember what it acknowledged. One that returns with an old or empty disk
-//! doesn't, and can't know it. So no node simply starts: it waits at the gate, which lets it in by one
-//! of two ways.
+//! Raft assumes that a node remembers what it acknowledged. A node that returns with an old or empty disk does not, and
+//! can't know it. So etcd is never simply restarted: the node waits at the gate, and starts in one of two ways.
 //!
-//! - The other two can commit a write. They hold everything, so it joins as a learner (`rejoin`).
-//! - They can't. All three come to the gate, and the one with the highest log starts with one guest
-//!   (`plan`). The third then joins as a learner.
+//! - If the other two can commit a write, they hold all the data, and the node joins as a learner (`rejoin`).
+//! - If they can't, all three stop and wait at the gate. The one with the highest log (the host) starts with one other
+//!   (its guest), as `plan` decides. The third then joins as a learner.
 //!
-//! Either way, the gate first fetches what its log lacks from another gate (`copy`).
+//! Either way, the gate first copies the entries that its log lacks from another gate (`copy`).
 
 mod backlog;
 mod config;
@@ -56,7 +55,7 @@ pub async fn serve(config: Config) -> Result<Infallible, Error> {
     gate::StartupGate::open(config).await?.keep().await
 }
 
-/// Asks the gate at `address`, which must not use TLS, how its node is. Blocks for 3 s at most.
+/// Queries the status of the gate at `address`, which must not use TLS. Blocks for 3 s at most.
 pub fn inquire(address: &str) -> io::Result<StoreStatus> {
     let ask = || {
         let store_status = async { Ok(port::ask(address, None).await?.0.store_status) };

@@ -20,39 +20,39 @@ use crate::Error;
 /// How long etcd is given to hand over its leadership and exit, or to finish dying.
 const LAST_WORDS: Duration = Duration::from_secs(3);
 
-/// These go in the environment, where a version that doesn't know them passes over them.
+/// Settings that only some versions of etcd know. They go in the environment, where unknown ones are ignored.
 const SETTINGS_OF_SOME_VERSIONS: [(&str, &str); 5] = [
     // Entries are whole batches and stay in memory until a snapshot: the default of 100,000 is gigabytes.
     ("ETCD_SNAPSHOT_COUNT", "5000"),
     // Without this, versions before 3.6 start every lease afresh at each election.
     ("ETCD_EXPERIMENTAL_ENABLE_LEASE_CHECKPOINT", "true"),
-    // A compaction visits every live key, with a sync and a 10 ms nap after each batch of them.
+    // A compaction visits every live key, with a sync and a 10 ms pause after each batch of them.
     ("ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT", "5000"),
-    // Mail frees pages as fast as it fills them, and the default list of free pages is searched end to end.
+    // The mailbox frees pages as fast as it fills them, and the default freelist is searched linearly.
     ("ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE", "map"),
     // The cell's authority decides who is a peer. Behind a NAT, a peer's source address is not in its certificate.
     ("ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION", "true"),
 ];
 
-/// With what etcd starts.
+/// The state from which etcd starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Start {
     /// With its disk as it is.
     Resume,
-    /// With an empty disk, as a founder of a new cell. etcd derives the founders' identifiers from this
-    /// number, which is drawn afresh so that they are strangers to the disks of an earlier founding.
+    /// With an empty disk, as a founder of a new cell. etcd derives the founders' identifiers from this number, which
+    /// is random so that they differ from those on the disks of an earlier founding.
     Found(u64),
     /// With an empty disk, in the membership that the cell has for its address.
     Blank {
-        /// The place of a node that has no membership at present.
+        /// The index of a node that has no membership at present.
         without: Option<usize>,
     },
 }
 
 /// A data folder, and the etcd that runs on it, if any.
 pub struct Etcd {
-    /// etcd inherits it, so a new gate can't get it while the last one's etcd still runs.
+    /// The folder's lock. etcd inherits it, so a new gate can't take it while the previous gate's etcd still runs.
     lock: File,
     process: Option<Child>,
 }
@@ -107,7 +107,7 @@ impl Etcd {
         }
     }
 
-    /// Lets a leader hand over first, which spares the cell an election.
+    /// Stops etcd gracefully, so that a leader can hand over and the cell needs no election.
     pub async fn stop(&mut self) {
         if let Some(process) = &mut self.process
             && let Some(id) = process.id()
@@ -126,7 +126,7 @@ fn not_installed(config: &Config) -> impl FnOnce(io::Error) -> Error {
     ))
 }
 
-/// Renames before it deletes, so that a crash leaves the whole disk or none of it.
+/// Deletes etcd's data. It renames first, so that a crash leaves all of the data or none.
 pub fn wipe(config: &Config) -> io::Result<()> {
     let unless_missing =
         |error: io::Error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) };
@@ -157,7 +157,7 @@ fn flags(config: &Config, place: usize, start: Start) -> Vec<String> {
     }
     set("election-timeout", &config.election_ms);
     set("heartbeat-interval", &(config.election_ms / 10));
-    // A node that wakes from a pause must not unseat a sound leader.
+    // A node that wakes from a pause must not depose a healthy leader.
     set("pre-vote", &true);
     // This check holds up every rejoin for 5 s or more. The gate makes a stricter one: a committed write.
     set("strict-reconfig-check", &false);

@@ -1,12 +1,12 @@
-//! Who starts first when all three nodes wait at the gate.
+//! Cold start: which nodes start first when all three wait at the gate.
 //!
-//! An acknowledged write is on two disks, so with one disk old or empty the highest log still has it.
-//! That node is the host. It invites one guest, and since the third stays out nobody can be elected
-//! without the host's vote, which goes to no shorter log.
+//! An acknowledged write is on two disks, so with one disk old or empty the highest log still has it. That node is the
+//! host. It invites one guest. Since the third stays out, nobody can be elected without the host's vote, and Raft gives
+//! no vote to a shorter log.
 //!
-//! That holds among logs of one history. A cell that is founded anew, or restored from backups, begins another,
-//! and a disk from the one that it left may have the highest log. But every start adds a member under a new
-//! identifier, so such a log has never heard of a member that the others have. It then counts as empty.
+//! That holds among logs of one history. A cell that is founded anew, or restored from backups, begins another history,
+//! and a disk from the old one may have the highest log. But every start adds a member under a new identifier, so such
+//! a log lacks a member that the others have. It then counts as empty.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -14,21 +14,22 @@ use std::collections::BTreeSet;
 use super::node::Start;
 use super::wal::{Log, NO_MEMBERSHIP};
 
-/// Three founders, a leader's first entry, a node's address and a lease come before any fragment.
+/// The highest index of a log that has no fragments: three founders, a leader's first entry, a node's address and a
+/// lease all come first.
 const LAST_INDEX_WITHOUT_FRAGMENTS: u64 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Plan {
-    /// The host's place in the cell.
+    /// The host's index in the cell.
     pub host: usize,
     pub host_start: Start,
-    /// The guest's.
+    /// The guest's index.
     pub guest: usize,
     pub guest_start: Start,
 }
 
-/// The plan for these three disks, after `failures` that came to nothing. The host depends on the
-/// disks alone, so all three gates agree on it. If there is no plan, the error tells the operator what to do.
+/// The plan for these three disks, after `failures` failed attempts. The host depends on the disks alone, so all three
+/// gates agree on it. If there is no plan, the error tells the operator what to do.
 pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Result<Plan, &'static str> {
     if !logs.iter().flatten().any(|log| may_hold_fragments(log)) {
         let start = Start::Found(rand::random());
@@ -42,12 +43,12 @@ pub fn plan(logs: [Option<&Log>; 3], rejoining: [bool; 3], failures: u32) -> Res
     let is_among =
         |place: usize, members: &BTreeSet<u64>| logs[place].is_some_and(|log| members.contains(&log.member));
     let mut guests = [(host + 1) % 3, (host + 2) % 3];
-    // One that knows the host's voters is of its history. Of the other that is only likely.
+    // A log with the same voters as the host's surely shares its history. Any other only probably does.
     let is_abreast = |place: usize| logs[place].is_some_and(|log| log.voters == *voters);
     guests.sort_by_key(|&place| {
         Reverse((is_among(place, voters), !rejoining[place], is_abreast(place), rank(logs, place)))
     });
-    // A disk can be unfit to start from, and the mark of a rejoin can be lost with its disk. So take turns.
+    // Alternate after each failure: a disk can be unfit to start from, and a rejoin's marker can be lost with its disk.
     let guest = guests[failures as usize % 2];
     let guest_start = if is_among(guest, voters) || is_among(guest, learners) {
         Start::Resume
@@ -67,19 +68,20 @@ fn rank(logs: [Option<&Log>; 3], place: usize) -> impl Ord {
     (logs[place].map(|log| (log.term, log.index)), Reverse(place))
 }
 
-/// The place of the highest voter's log. While a node is a learner, every acknowledged write is on both of the others.
+/// The index of the highest voter's log. While a node is a learner, every acknowledged write is on both of the others.
 fn highest(logs: [Option<&Log>; 3]) -> Result<usize, &'static str> {
     let voters = (0..3).filter(|&place| logs[place].is_some_and(|log| log.voters.contains(&log.member)));
     let highest = voters.max_by_key(|&place| rank(logs, place));
     highest.ok_or("both voters' disks are lost: to start an empty cell, empty the third data_dir too")
 }
 
-/// Leaves out a log that the other two outvote. In one history, the highest has heard of every member there ever was.
+/// Discards a log whose history differs from that of the other two. Within one history, the highest log knows every
+/// member that there ever was.
 fn of_one_history(mut logs: [Option<&Log>; 3]) -> Result<[Option<&Log>; 3], &'static str> {
     loop {
         let host = highest(logs)?;
         let strangers = &logs[host].expect("the host has a log").strangers;
-        // A copy that has no membership yet only repeats its lender, so it has no say.
+        // A copy that has no membership yet only repeats its lender, so it does not count.
         let has_a_say = |log: &&Log| may_hold_fragments(log) && log.member != NO_MEMBERSHIP;
         let others = [(host + 1) % 3, (host + 2) % 3];
         let is_foreign = others.map(|place| {

@@ -1,4 +1,4 @@
-//! A gate's port. The protocol has no commands: connect, and read a report, which is a line of JSON.
+//! A gate's TCP port. Whoever connects gets a report, as one line of JSON, and may then request the log.
 
 use std::io;
 use std::time::Duration;
@@ -14,12 +14,13 @@ use super::connection::{Connection, read_line, write_line};
 use super::copy::Lender;
 use super::report::Report;
 
-/// Three round trips, which is what TLS takes, on a link that has been rerouted the long way round.
+/// Timeout for a report: three RTTs, which TLS needs, on a link that has been rerouted over a long path.
 const SLOWEST_REPORT: Duration = Duration::from_secs(3);
-/// A round trip and a lost packet. One who reads to the end must still have its report within the time above.
+/// How long to wait for a request for the log: one RTT and one lost packet. It is below [`SLOWEST_REPORT`], so that a
+/// client that reads until the connection closes is still in time.
 const SLOWEST_REQUEST: Duration = Duration::from_secs(2);
 
-/// Gives the current report to everyone who connects, and passes those who then ask for the log to the `lender`.
+/// Gives the current report to everyone who connects, and passes those who then request the log to the `lender`.
 pub async fn publish(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
@@ -30,7 +31,7 @@ pub async fn publish(
     loop {
         while readers.try_join_next().is_some() {}
         let Ok((stream, _)) = listener.accept().await else {
-            // Out of descriptors: the readers in hand will have let go of theirs by then.
+            // Out of descriptors. The open connections will have released theirs after this pause.
             sleep(SLOWEST_REPORT).await;
             continue;
         };
@@ -55,7 +56,8 @@ async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, report: &Report) -> 
     Ok(reader)
 }
 
-/// The report of the gate at `address`, which was true at some moment during this call, and the way to ask for more.
+/// Connects to the gate at `address`. Returns its report, which was true at some moment during this call, and the open
+/// connection.
 pub async fn ask(address: &str, tls: Option<&TlsConnector>) -> io::Result<(Report, Connection)> {
     let exchange = async {
         let stream = TcpStream::connect(address).await?;

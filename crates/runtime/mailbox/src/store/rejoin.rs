@@ -1,4 +1,4 @@
-//! How a node gets a membership while the other two carry on without it.
+//! Rejoining as a Raft learner, while the other two nodes go on serving.
 
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -10,34 +10,35 @@ use super::wal::Wal;
 use crate::etcd::Client;
 use crate::etcd::proto::AlarmRequest;
 
-/// Several commits across an ocean. A step that takes longer was lost with a leader.
+/// Timeout of one step: several commits across an ocean. A step that takes longer was lost in a change of leader.
 const SLOWEST_STEP: Duration = Duration::from_secs(2);
 /// How often progress is checked: a small part of the half second that a rejoin takes.
 const CHECK: Duration = Duration::from_millis(50);
 
-/// A membership without a vote.
+/// A Raft learner: a member without a vote.
 #[derive(Clone, Copy)]
 pub struct Learner {
     pub id: u64,
-    /// The cell had committed this much when the membership was made.
+    /// The cell's commit index when the learner was added.
     catch_up_to: u64,
 }
 
-/// Succeeds if the `cell` commits a write while this node's etcd is dead. That write is then on both of the
-/// others, and so is all before it. It disarms no alarm, but works on a full disk.
+/// Proves that the cell does not need this node's disk, by committing a write while this node's etcd is stopped. That
+/// write and all before it are then on both of the others. The write disarms no alarm, but works on a full disk.
 pub async fn prove_unneeded(cell: &Client) -> Result<(), Status> {
     step(cell.alarm(AlarmRequest { action: AlarmRequest::DISARM, ..AlarmRequest::default() })).await.map(drop)
 }
 
-/// etcd makes a member's identifier from its address and the second in which it is added. A cell that is down may
-/// have been restored, and must not repeat an identifier of the history that it left, however quickly that was done.
+/// The start of the next wall-clock second. etcd derives a member's identifier from its address and the second in which
+/// it is added. A cell that is down may have been restored from a backup, and must not repeat an identifier of its old
+/// history, however fast the restore was.
 pub fn when_identifiers_are_new() -> Instant {
     let into_second = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_nanos();
     Instant::now() + (Duration::from_secs(1) - Duration::from_nanos(into_second.into()))
 }
 
-/// Trades the node's old membership for a learner's. Its own etcd must be dead. Any step may be cut short
-/// by a crash, and the whole done again.
+/// Removes the node's old membership, and adds it again as a learner. Its own etcd must be stopped. After a crash at
+/// any step, the whole can safely be repeated.
 pub async fn enrol(others: [&Client; 2], peer_url: &str) -> Result<Learner, Status> {
     let cell = others[0];
     // This also proves that both have votes, so the removal can't leave a cell of one.
@@ -60,10 +61,10 @@ pub async fn enrol(others: [&Client; 2], peer_url: &str) -> Result<Learner, Stat
 }
 
 impl Learner {
-    /// Asks for a vote once the node's disk has caught up, and returns when it has one.
+    /// Requests promotion to voter once the node's disk has caught up, and returns when it is a voter.
     ///
-    /// The disk is asked, and not etcd: when a snapshot swallows the entry in which etcd announces
-    /// itself, it takes no questions for 7 s, and the cell would have no node to spare meanwhile.
+    /// It reads the disk instead of querying etcd. When a snapshot replaces the entry in which etcd announces itself,
+    /// etcd answers nothing for 7 s, and the cell would have no redundancy meanwhile.
     pub async fn earn_vote(self, member_dir: PathBuf, cell: Client) {
         loop {
             sleep(CHECK).await;

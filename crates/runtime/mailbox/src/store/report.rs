@@ -8,13 +8,13 @@ use super::wal::Log;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub cell: String,
-    /// The node's place in the cell.
+    /// The node's index in the cell.
     pub place: usize,
     /// Whether it has a witness file.
     pub witness: bool,
-    /// Whether it set out to trade its membership for a learner's, and has not served since. Only a hint.
+    /// Whether it has begun to rejoin as a learner, and has not served since. Only a hint.
     pub rejoining: bool,
-    /// Whether its disk has a log that it could not read, and so says nothing of in `phase`.
+    /// Whether its disk has a log that it could not read, and that `phase` therefore omits.
     #[serde(default)]
     pub unreadable: bool,
     /// Whether it has left the gate, and is fetching what its log lacks before it starts etcd.
@@ -29,19 +29,19 @@ pub struct Report {
 pub enum Phase {
     /// etcd may be running.
     Inside { invitation: Option<Invitation> },
-    /// etcd is dead, and its disk holds `log`. `visit` is drawn afresh each time the node comes here.
+    /// etcd is stopped, and its disk holds `log`. `visit` is a random number, new each time the node starts to wait.
     Waiting { visit: u64, log: Option<Log> },
 }
 
-/// The host's word that one waiting node may start beside it.
+/// The host's permission for one waiting node to start with it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Invitation {
-    /// The guest's visit. It is no good for a later one, whose disk may be another.
+    /// The guest's visit. The invitation is not valid for a later visit, when the disk may have changed.
     pub visit: u64,
     pub start: Start,
 }
 
-/// How a store is doing.
+/// The status of a store node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreStatus {
     /// It is a voter, and knows a leader.
@@ -70,7 +70,7 @@ impl Report {
         }
     }
 
-    /// Whether it founded the cell, and has not been to the gate since.
+    /// Whether it founded the cell, and has not waited at the gate since.
     pub fn is_founder(&self) -> bool {
         matches!(self.phase, Phase::Inside { invitation: Some(Invitation { start: Start::Found(_), .. }) })
     }

@@ -1,7 +1,7 @@
-//! The thread that runs the state machine against its sockets.
+//! The network thread, which runs the caller's state machine against its sockets.
 //!
-//! The caller knows each edge by one address. Beneath that, its datagrams take whichever transport works, and the
-//! edge follows them as it would a change of network.
+//! The caller knows each edge by one address. Below that, its datagrams take whichever transport works, and the edge
+//! treats a change of transport like a change of network.
 //!
 //! - `race` chooses the transport to an edge, and `route` carries that out
 //! - `udp` and `tls` are the sockets
@@ -22,24 +22,24 @@ use self::route::Route;
 use self::udp::{LONGEST_READ, Socket};
 use crate::shared::Shared;
 
-/// Datagrams read before the timers get a turn: more than the buffer holds of real traffic, so that a process
-/// that was paused has read what its edge said before judging it, but a bound on what a flood can delay.
+/// Most reads before the timers run. It exceeds the real traffic that the buffer holds, so that after a pause the
+/// edge's packets are read before liveness is checked. It also bounds how long a flood can delay the timers.
 const READS_IN_A_ROW: usize = 4_096;
 
-/// What the routes share.
+/// The sockets and probe messages that all routes share.
 struct Sockets {
     poll: Poll,
-    /// One for each family of addresses that the edges have. They are bound to no address and connected to
-    /// nothing, so they follow the device from network to network.
+    /// One socket for each address family that the edges have. They are bound to no address and connected to nothing,
+    /// so they follow the device from network to network.
     udp: Vec<Socket>,
-    /// What tries a UDP address, the answer to that, and what tries a connection.
+    /// The probe of a UDP address, its expected answer, and the probe of a TLS connection.
     ping: Vec<u8>,
     pong: Vec<u8>,
     preface: Vec<u8>,
 }
 
 impl Sockets {
-    /// Says whether the device has a route to that address.
+    /// Sends a datagram, and returns whether the device has a route to that address.
     fn send(&self, to: SocketAddr, datagram: &[u8]) -> bool {
         self.udp.iter().any(|socket| socket.is_ipv6 == to.is_ipv6() && socket.send(to, datagram))
     }
@@ -48,7 +48,7 @@ impl Sockets {
 pub struct Network {
     sockets: Sockets,
     edges: Vec<EdgeHint>,
-    /// To those that the caller has sent to.
+    /// A route to each edge that the caller has sent to.
     routes: Vec<Route>,
     /// When any edge last answered a ping, and whether that was over IPv6.
     last_pong: Instant,
@@ -87,7 +87,7 @@ impl Network {
             let drained = (0..READS_IN_A_ROW).any(|_| !self.receive(shared, &mut buffer));
             let mut inner = shared.lock();
             inner.caller.advance(shared.now(), &mut out);
-            // Before the events, since an app that sees the last of them may exit at once.
+            // Send before publishing events, since an app that sees the last event may exit at once.
             self.send(shared.now(), &mut out);
             shared.publish(&mut inner);
             if inner.over {
@@ -159,7 +159,7 @@ impl Network {
         }
     }
 
-    /// Those that are racing get pings anyway.
+    /// Pings the edges in use over UDP, to find out whether UDP is blocked. Those in a race get pings anyway.
     fn ask_witnesses(&mut self, now: Instant) {
         for route in self.routes.iter_mut().filter(|it| it.race.is_wanted(now) && !it.race.is_racing()) {
             if let transport @ Transport::Udp(_) = route.race.current {

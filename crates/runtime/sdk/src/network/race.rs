@@ -9,16 +9,16 @@ use wire::{EdgeHint, Instant, Span};
 /// repeated after 150 ms, so at the start this gives the first address the 250 ms that RFC 8305 recommends.
 const DOUBT: Span = Span::from_millis(100);
 
-/// Between the rounds of a race. The first tries all of UDP, and each later one adds an address for TLS.
+/// Interval between the rounds of a race. The first tries every UDP address, and each later one adds a TLS address.
 const ROUND: Span = Span::from_millis(250);
 
-/// A race ends when the caller has sent this edge nothing for so long. While it still hopes, it sends twice a second.
+/// A race ends when the caller has sent this edge nothing for this long. While it retries, it sends twice a second.
 const ABANDONED: Span = Span::from_secs(1);
 
 /// How often UDP is tried while TLS is in use, and for how long a pong shows that UDP is not blocked.
 const UDP_CHECK: Span = Span::from_secs(2);
 
-/// The first such try waits twice as long after each fall to TLS, up to this, since each fall is heard.
+/// Longest hold-down before UDP is retried. It doubles with each fallback to TLS, since users can hear each fallback.
 const LONGEST_HOLD_DOWN: Span = Span::from_secs(64);
 
 /// A protocol, and the edge's address for it.
@@ -31,14 +31,14 @@ pub enum Transport {
 /// What the sockets must do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Attempt {
-    /// Find out whether the edge answers this way.
+    /// Probe the edge over this transport.
     Try(Transport),
     /// Ping the other edges. If one answers, UDP is not blocked, and it is this edge that has failed.
     AskWitnesses,
 }
 
 pub struct Race {
-    /// The one that the caller's datagrams take.
+    /// The transport that the caller's datagrams take.
     pub current: Transport,
     pub udp: Vec<SocketAddr>,
     tcp: Vec<SocketAddr>,
@@ -68,7 +68,7 @@ impl Race {
         race
     }
 
-    /// Puts one family first, for both protocols, and sends by its UDP.
+    /// Puts one address family first, for both protocols, and switches to UDP in that family.
     pub fn restart(&mut self, prefers_ipv6: bool) {
         for addresses in [&mut self.udp, &mut self.tcp] {
             addresses.sort_by_key(|address| address.is_ipv6() != prefers_ipv6);
@@ -98,7 +98,7 @@ impl Race {
         }
     }
 
-    /// Takes the answer to an [`Attempt::Try`]. Says whether the caller's datagrams now go another way.
+    /// Handles the answer to an [`Attempt::Try`]. Returns whether the transport has changed.
     pub fn on_answer(&mut self, now: Instant, by: Transport) -> bool {
         let is_return = matches!((self.current, by), (Transport::Tls(_), Transport::Udp(_)));
         let has_begun = self.racing.is_some_and(|(_, rounds)| rounds > 0);
@@ -114,7 +114,7 @@ impl Race {
         old != by
     }
 
-    /// Takes word that the connection in use has ended.
+    /// Handles the end of the TLS connection in use.
     pub fn on_closed(&mut self, now: Instant) {
         if let Transport::Tls(address) = self.current {
             self.restart(address.is_ipv6());
@@ -122,7 +122,7 @@ impl Race {
         }
     }
 
-    /// What is to be tried now. The `last_pong` is from any edge.
+    /// The attempts to make now. `last_pong` is when any edge last answered a ping.
     pub fn poll(&mut self, now: Instant, last_pong: Instant) -> Vec<Attempt> {
         if now < self.deadline() {
             return Vec::new();

@@ -1,4 +1,4 @@
-//! The way to one edge: its race, and the connections that the race opens.
+//! The route to one edge: its transport race, and the connections that the race opens.
 
 use std::net::SocketAddr;
 
@@ -8,8 +8,7 @@ use super::Sockets;
 use super::race::{Race, Transport};
 use super::tls::Connection;
 
-/// A connection that has not answered by then is tried afresh. It takes three round trips, and TCP resends a
-/// lost SYN after one second.
+/// Timeout of a connection attempt. It takes three RTTs, and TCP retransmits a lost SYN after one second.
 const LONGEST_ATTEMPT: Span = Span::from_secs(4);
 
 /// The least time between attempts at one address. A relay takes about this long to restart.
@@ -19,10 +18,11 @@ pub struct Route {
     /// The one address by which the caller knows the edge.
     pub edge: SocketAddr,
     pub race: Race,
-    /// The last to win a race. It is still read after a return to UDP, until the edge closes it.
+    /// The last connection to win a race. It is still read after a return to UDP, until the edge closes it.
     connection: Option<Connection>,
     attempts: Vec<ConnectionAttempt>,
-    /// It is sent again when another transport wins, so that a hello need not wait for its next repeat.
+    /// The last datagram. It is resent when another transport wins, so that a hello need not wait for its
+    /// retransmission.
     last_datagram: Vec<u8>,
 }
 
@@ -102,7 +102,7 @@ impl Route {
         outcome.inspect_err(|_| self.close(now)).unwrap_or(false) || has_more
     }
 
-    /// An attempt wins when the edge echoes its preface, which a captive portal would not.
+    /// Reads the pending connections. One wins when the edge echoes its preface, which a captive portal would not.
     fn receive_answers(&mut self, now: Instant, sockets: &Sockets, buffer: &mut [u8]) -> bool {
         let (mut has_more, mut winner) = (false, None);
         for attempt in &mut self.attempts {

@@ -56,7 +56,7 @@ impl Connection {
         Ok(true)
     }
 
-    /// Writes what the socket will take. Frames leave the queue one at a time, so that audio can overtake the rest.
+    /// Writes what the socket will take. Datagrams leave the queue one at a time, so that audio can overtake the rest.
     pub fn flush(&mut self, now: Instant) -> io::Result<()> {
         loop {
             while self.tls.wants_write() {
@@ -78,7 +78,7 @@ fn is_not_ready(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected)
 }
 
-/// A socket that holds little unsent, where media would only grow old.
+/// A TCP socket with a short send queue, so that media does not age in the kernel.
 struct Socket(TcpStream);
 
 impl Socket {
@@ -89,7 +89,7 @@ impl Socket {
         socket.set_tcp_nodelay(true).ok();
         #[cfg(any(target_os = "linux", target_os = "android"))]
         socket.set_tcp_notsent_lowat(wire::framing::UNSENT_BYTES).ok();
-        // This counts what is in flight too, so it must be larger: 2.6 Mbit/s over a round trip of 100 ms.
+        // The send buffer counts bytes in flight too, so it must be larger: 2.6 Mbit/s at an RTT of 100 ms.
         #[cfg(not(any(target_os = "linux", target_os = "android")))]
         socket.set_send_buffer_size(32 << 10).ok();
         Ok(Self(stream))
@@ -98,7 +98,7 @@ impl Socket {
 
 impl Write for Socket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        // Without the mark, Linux would add up to 64 KiB to its last buffer before it applied the limit.
+        // Without `MSG_EOR`, Linux would add up to 64 KiB to its last buffer before it applied the limit.
         #[cfg(any(target_os = "linux", target_os = "android"))]
         return SockRef::from(&self.0).send_with_flags(bytes, nix::libc::MSG_EOR | nix::libc::MSG_NOSIGNAL);
         #[cfg(not(any(target_os = "linux", target_os = "android")))]

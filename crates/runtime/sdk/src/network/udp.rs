@@ -8,7 +8,7 @@ use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use quinn_udp::{RecvMeta, Transmit, UdpSockRef, UdpSocketState};
 
-/// Holds a packet's whole lifetime of video several times over, even as the kernel counts it.
+/// Receive buffer size: several packet lifetimes of video, including the kernel's overhead.
 const BUFFER_BYTES: usize = 2 << 20;
 
 /// The most that one read gives. The kernel may join a run of datagrams from one sender (GRO).
@@ -16,7 +16,7 @@ pub const LONGEST_READ: usize = 64 << 10;
 
 pub struct Socket {
     socket: UdpSocket,
-    /// A system that refuses one of the options still carries the call, and may fragment.
+    /// `None` if the system refused one of the socket options. The call still works, but datagrams may be fragmented.
     state: Option<UdpSocketState>,
     pub is_ipv6: bool,
 }
@@ -48,8 +48,8 @@ impl Socket {
         Ok((addr, buffer[..len].chunks_mut(stride.max(1))))
     }
 
-    /// Says whether there is a route. With a full buffer or too small an MTU the datagram is lost, which the trunk
-    /// deals with.
+    /// Sends a datagram, and returns whether there is a route. A full buffer or too small an MTU drops it, which the
+    /// trunk handles as loss.
     pub fn send(&self, destination: SocketAddr, contents: &[u8]) -> bool {
         let transmit = Transmit { destination, contents, ecn: None, segment_size: None, src_ip: None };
         let outcome = match &self.state {

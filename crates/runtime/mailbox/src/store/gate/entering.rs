@@ -1,4 +1,4 @@
-//! Between the gate and inside: the node brings its log up to date, so that etcd has next to nothing to catch up on.
+//! The second phase of the start-up gate: the node copies the entries that its log lacks, before etcd starts.
 
 use std::{fs, io};
 
@@ -11,17 +11,17 @@ use crate::store::report::Phase;
 use crate::store::wal::Wal;
 use crate::store::{copy, rejoin};
 
-/// A gap that etcd crosses in a few round trips, however often it repeats itself meanwhile.
+/// A gap in bytes that etcd can close by itself in a few RTTs, despite its retransmissions.
 const SMALL_GAP: usize = 64 << 10;
 
 impl StartupGate {
-    /// For a node that the other two have just committed a write without.
+    /// Prepares to join as a learner. The other two nodes must have just committed a write without this one.
     pub(super) async fn enter_as_learner(&self) -> io::Result<Entry> {
         _ = fs::write(self.config.rejoining_mark(), "");
         self.announce(Phase::Inside { invitation: None });
         self.while_inside(&self.others, async {
             let lenders = self.nearest_first().await;
-            // Before the membership is made, since the leader's first message starts from there.
+            // Copy before the member is added, since the leader's first message starts from that point in the log.
             let has_log = self.catch_up_or_start_over(&lenders).await?;
             sleep_until(self.membership_after).await;
             let others = lenders.map(|other| &self.clients[other]);
@@ -36,7 +36,7 @@ impl StartupGate {
         .await
     }
 
-    /// For a node that `host` has invited to `start`.
+    /// Prepares to `start` as the guest of `host`.
     pub(super) async fn enter_as_guest(&self, host: usize, start: Start) -> io::Result<Entry> {
         self.while_inside(&[host], async {
             match start {
@@ -57,7 +57,7 @@ impl StartupGate {
         .await
     }
 
-    /// Does `work`, unless one of the `lenders` comes to the gate first: then all three are needed there.
+    /// Runs `work`, and aborts it if one of the `lenders` returns to the gate: all three nodes are then needed there.
     async fn while_inside(
         &self,
         lenders: &[usize],
@@ -85,7 +85,8 @@ impl StartupGate {
         entry
     }
 
-    /// For a disk that the cell does not need. Says whether it has a log now: if not, etcd must send a snapshot.
+    /// Updates the log, or wipes the disk and copies a new one. Only for a disk that the cell does not need. Returns
+    /// whether there is a log now: if not, etcd must send a snapshot.
     async fn catch_up_or_start_over(&self, lenders: &[usize]) -> io::Result<bool> {
         if !self.doubts_disk && self.read_log().is_ok() && self.catch_up(lenders).await? {
             return Ok(true);
@@ -94,7 +95,7 @@ impl StartupGate {
         self.catch_up(lenders).await
     }
 
-    /// Says whether any of the `lenders` could continue this node's log.
+    /// Copies the missing entries. Returns whether any of the `lenders` could continue this node's log.
     pub(super) async fn catch_up(&self, lenders: &[usize]) -> io::Result<bool> {
         let member_dir = self.config.member_dir();
         for &lender in lenders {

@@ -1,4 +1,4 @@
-//! Inside: etcd runs, until it exits or the cell can't go on without comparing all three logs.
+//! The third phase of the start-up gate: etcd runs, until it exits or the cell needs all three logs compared.
 
 use std::fs;
 
@@ -15,7 +15,7 @@ use crate::store::node::Start;
 use crate::store::report::{Report, StoreStatus};
 use crate::store::wal::Wal;
 
-/// Each gains a megabyte at least. A node that needs more can't keep up with its cell anyway.
+/// Most restarts of a stuck etcd. Each gains at least a megabyte, so a node that needs more can't keep up anyway.
 const MOST_FRESH_STARTS: u32 = 30;
 
 impl StartupGate {
@@ -68,8 +68,8 @@ impl StartupGate {
         }
     }
 
-    /// A blank guest exits with an empty log if it asks for its membership too soon: before the host can answer,
-    /// or while the host is still replaying its log and names a membership since removed.
+    /// Whether etcd exited because it started too early. A guest with an empty disk exits if it requests its membership
+    /// before the host can answer, or while the host is still replaying its log and names a member since removed.
     fn has_asked_too_soon(&self, entry: &Entry) -> bool {
         matches!(entry, Entry::Guest(Start::Blank { .. }))
             && matches!(Wal::read(&self.config.member_dir()), Ok(None))
@@ -80,8 +80,8 @@ impl StartupGate {
         backlog::gets_stuck(self.config.member_dir(), others, self.config.election())
     }
 
-    /// Stops an etcd that is stuck, and says whether it has been started again. That needs no visit to the
-    /// gate, since the disk has been in our hands throughout.
+    /// Stops a stuck etcd, and returns whether it was restarted. A restart need not pass the gate, since this process
+    /// has held the disk throughout.
     async fn start_afresh(&mut self, entry: &Entry) -> Result<bool, Error> {
         info!("etcd has stopped catching up, so it is started again");
         self.etcd.kill().await;
@@ -92,17 +92,18 @@ impl StartupGate {
         self.etcd.start(&self.config, self.place, Start::Resume).map(|()| true)
     }
 
-    /// Says whether what etcd has received so far has brought the log within a lender's reach.
+    /// Tries to copy the rest of the log, now that etcd has received part of it. Returns whether that worked.
     ///
-    /// If so the node must go back to the gate for a new membership. To this one the leader would repeat, without end,
-    /// what the log now has. So a guest, whose membership the cell can't do without, borrows nothing here.
+    /// If so, the node must return to the gate for a new membership: to the old one, the leader would retransmit for
+    /// ever what the log now has. A guest never copies here, since the cell can't do without its membership.
     async fn borrow_the_rest(&self) -> bool {
-        // One that waits at the gate is no lender, since nothing is known of its disk.
+        // A node that waits at the gate can't be a lender, since its disk may be out of date.
         let inside = self.look().await.into_iter().flatten().filter(|other| other.visit().is_none());
         self.catch_up(&inside.map(|other| other.place).collect::<Vec<_>>()).await.unwrap_or(false)
     }
 
-    /// Whether the silence may be that of a guest catching up. etcd won't say, but an election shows in the log.
+    /// Whether etcd may be unresponsive only because a guest is catching up. etcd does not report that, but a
+    /// successful election shows in the log as a new term.
     fn may_be_copying(&self, entry: &Entry) -> bool {
         match *entry {
             Entry::Host { term, .. } => {

@@ -1,4 +1,4 @@
-//! The gate's round: wait until it is safe to start etcd, watch it run, and come back when it stops.
+//! The start-up gate's main loop: wait until it is safe to start etcd, supervise it, and wait again when it stops.
 
 mod entering;
 mod inside;
@@ -24,12 +24,12 @@ use super::{Config, janitor, port};
 use crate::Error;
 use crate::etcd::{self, Client};
 
-/// How often a gate looks around. Small beside an election, which is what it waits for.
+/// Polling interval while the node is not serving. It is small compared with an election, which is what it waits for.
 const LOOK: Duration = Duration::from_millis(50);
-/// The same, while all is well.
+/// Polling interval while the node is serving.
 const GLANCE: Duration = Duration::from_millis(250);
 
-/// The ways in.
+/// The role in which a node starts etcd.
 enum Entry {
     /// All three waited, and this node has the highest log, which ends in `term`.
     Host { start: Start, term: u64 },
@@ -58,20 +58,20 @@ pub struct StartupGate {
     config: Config,
     /// This node's index in the configuration's `nodes`.
     place: usize,
-    /// The places of the other two.
+    /// The indexes of the other two nodes.
     others: [usize; 2],
-    /// To each node's etcd, by place.
+    /// A client of each node's etcd, by index.
     clients: Vec<Client>,
     tls: Option<TlsConnector>,
     etcd: Etcd,
     report: watch::Sender<Report>,
-    /// Starts in a row after which it never served.
+    /// Consecutive starts after which the node never served.
     failures: u32,
     /// How many of those were as host.
     failures_as_host: u32,
     /// Whether the disk may be damaged or full, and so is not kept if the cell can do without it.
     doubts_disk: bool,
-    /// It takes no membership before this, so that the membership's identifier is new.
+    /// The earliest time to join as a new member, so that etcd gives it an identifier that was never used.
     membership_after: Instant,
     _chores: JoinSet<()>,
 }

@@ -1,20 +1,20 @@
-//! How long a node that is not serving carries on, while another waits at the gate.
+//! Timeouts after which a node that is not serving returns to the gate, where another node waits.
 //!
-//! A host and its guest answer nobody until the guest has caught up. If etcd has to send it a snapshot, that can take minutes.
-//! Giving up then would throw the copy away. So they are quick to give up only if they can't elect a leader,
-//! which means that the guest has no vote, and it is the host that decides: its guest then follows it back.
+//! A host and its guest answer nobody until the guest has caught up. If etcd has to send a snapshot, that can take
+//! minutes, and giving up would waste the transfer. So they give up early only if they can't elect a leader, which
+//! means that the guest has no vote. The host decides, and its guest then follows it back to the gate.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// Election timeouts for which a node that was serving may be without a leader. An election takes two at most.
+/// How long a node that was serving may be without a leader, in election timeouts. An election takes two at most.
 const TO_ELECT: u32 = 3;
-/// The same for a node that has just started, and must first load its disk.
+/// How long a node that has just started may be without a leader, in election timeouts. It must first load its disk.
 const TO_START: u32 = 6;
-/// And for a guest to copy the store: ten minutes, by default. It ends only waits that nothing else explains.
+/// How long a guest may take to copy the store, in election timeouts: ten minutes by default. This is a last resort.
 const TO_COPY: u32 = 600;
-/// The last two double with each start that came to nothing, up to 64 times, so that any disk gets time enough.
+/// Exponential backoff: the last two timeouts double with each failed start, up to 64 times, to allow for any disk.
 const MOST_DOUBLINGS: u32 = 6;
 
 pub struct Patience {
@@ -30,12 +30,12 @@ enum Stage {
     Unelected,
     Copying,
     Serving,
-    /// It has served, and found then that it no longer does. A pause before that does not count.
+    /// The node has served, and found at this time that it no longer does. A pause before then does not count.
     Leaderless(Instant),
 }
 
 impl Patience {
-    /// For an etcd that starts now, after so many `failures`.
+    /// The timeouts for an etcd that starts now, after this many `failures`.
     pub fn new(election: Duration, failures: u32) -> Self {
         let [to_start, to_copy] =
             [TO_START, TO_COPY].map(|elections| election * (elections << failures.min(MOST_DOUBLINGS)));
@@ -43,12 +43,12 @@ impl Patience {
         Self { election, to_start, elect_by: now + to_start, copy_by: now + to_copy, stage: Stage::Starting }
     }
 
-    /// The time for starting begins again, since the other node's etcd has not started yet.
+    /// Restarts the start-up timeout, since the other node's etcd has not started yet.
     pub fn wait_for_guest(&mut self) {
         self.elect_by = Instant::now() + self.to_start;
     }
 
-    /// Whether it has not served yet, and a start can still be expected to take this long.
+    /// Whether the node has not served yet, and is still within its start-up timeout.
     pub fn is_early(&self) -> bool {
         matches!(self.stage, Stage::Starting) && Instant::now() < self.elect_by
     }
@@ -57,7 +57,7 @@ impl Patience {
         self.stage = Stage::Serving;
     }
 
-    /// Whether it is time to give up. `is_copying` is asked once, when the time for starting is over.
+    /// Whether it is time to give up. `is_copying` is called once, when the start-up timeout expires.
     pub fn has_run_out(&mut self, is_copying: impl FnOnce() -> bool) -> bool {
         let now = Instant::now();
         match self.stage {

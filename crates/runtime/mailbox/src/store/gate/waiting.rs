@@ -1,4 +1,4 @@
-//! At the gate: etcd is dead, and stays so until the other two nodes show that it is safe to start.
+//! The first phase of the start-up gate: etcd stays stopped until the other two nodes show that it is safe to start.
 
 use std::io::{self, ErrorKind};
 
@@ -14,7 +14,7 @@ use crate::store::report::{Invitation, Phase, Report};
 use crate::store::wal::{Log, Wal};
 
 impl StartupGate {
-    /// One visit to the gate. It ends with a way in, or with none if that way has closed again.
+    /// One visit to the gate. Returns the role in which to start, or `None` if preparing for that role failed.
     pub(super) async fn wait(&mut self) -> Result<Option<Entry>, Error> {
         let mut wal = self.read_disk()?;
         let (visit, log) = (rand::random(), wal.as_ref().map(|wal| wal.log.clone()));
@@ -48,7 +48,7 @@ impl StartupGate {
                     }
                     "the other stores can't commit a write yet"
                 }
-                // Two looks that find the same visits prove that all three waited at one moment.
+                // Two polls that find the same visits prove that all three nodes waited at the same moment.
                 Some(both) if both.iter().all(|other| other.visit().is_some()) && others == before => {
                     match self.host(both) {
                         Ok(entry) => {
@@ -71,7 +71,7 @@ impl StartupGate {
         }
     }
 
-    /// A log that can't be read counts as a lost disk, which the other two make up for.
+    /// Reads the log. A corrupt one counts as a lost disk, which the other two nodes make up for.
     fn read_disk(&self) -> Result<Option<Wal>, Error> {
         let read = Wal::read(&self.config.member_dir());
         self.report.send_modify(|report| report.unreadable = read.is_err());
@@ -84,14 +84,14 @@ impl StartupGate {
         }
     }
 
-    /// Invites a guest if this node has the highest log, or says what stands in the way.
+    /// Invites a guest if this node has the highest log. Otherwise returns the reason to go on waiting.
     fn host(&self, others: &[Report; 2]) -> Result<Entry, &'static str> {
         let own = self.report.borrow().clone();
         let mut all = [&own, &others[0], &others[1]];
         all.rotate_right(self.place);
         let plan = plan(all.map(Report::log), all.map(|report| report.rejoining), self.failures_as_host)?;
         let is_founding = matches!(plan.host_start, Start::Found(_));
-        // Such a log is about to be emptied, yet it may be sound: a later etcd may write another format.
+        // An unreadable log would be wiped, yet it may be intact: a later etcd may write another format.
         let unreadable = all.iter().filter(|report| report.unreadable).count();
         if unreadable > 1 || (unreadable == 1 && is_founding) {
             return Err(
@@ -112,8 +112,8 @@ impl StartupGate {
         Ok(Entry::Host { start: plan.host_start, term: own.log().map_or(1, |log| log.term) })
     }
 
-    /// Leaves the gate first and then checks that the invitation still stands. From then on the host
-    /// can't see all three waiting, and so can't invite the third as well.
+    /// Accepts an invitation. The node leaves the gate first, and then checks that the invitation still stands. From
+    /// then on the host can't see all three waiting, and so can't invite the third node as well.
     async fn accept(&mut self, visit: u64) -> Option<Entry> {
         self.announce(Phase::Inside { invitation: None });
         let invitation = |other: Report| Some((other.place, other.invites(visit)?));

@@ -11,12 +11,12 @@ use super::format::{Entry, HardState, Metadata, Record, chain, next_record};
 use super::{Landmark, NO_MEMBERSHIP, Wal};
 
 impl Wal {
-    /// Starts a log in `member_dir`, which must not exist. It is no member's until [`Wal::reseat`].
+    /// Starts a log in `member_dir`, which must not exist. It belongs to no member until [`Wal::reseat`].
     pub fn create(member_dir: &Path, cluster: u64) -> io::Result<Self> {
         let file = member_dir.join(format!("wal/{0:016x}-{0:016x}.wal", 0));
         private_folder(&member_dir.join("wal"))?;
         File::create_new(&file)?;
-        // The file's name, and those of the two new folders.
+        // Sync the directory entries of the file and of the two new folders.
         file.ancestors().skip(1).take(3).try_for_each(sync)?;
         let mut wal = Self { files: vec![file], ..Self::default() };
         let metadata = Metadata { member: NO_MEMBERSHIP, cluster }.encode_to_vec();
@@ -24,8 +24,8 @@ impl Wal {
         Ok(wal)
     }
 
-    /// Adds committed `entries` that follow on from this log's, as a follower would: one that it has is
-    /// passed over, so that nothing after it is lost, and one that differs replaces all from there on.
+    /// Appends committed `entries`, as a Raft follower would. An entry that the log already has is skipped, so that
+    /// nothing after it is lost. One that differs replaces the log from there on.
     pub fn extend(&mut self, entries: Vec<Vec<u8>>) -> io::Result<()> {
         let (mut records, mut state) = (Vec::new(), self.state);
         for data in entries {
@@ -59,8 +59,8 @@ impl Wal {
         self.append([(Record::STATE, state.encode_to_vec())])
     }
 
-    /// Makes this the log of `member`. The name opens each file and is under every checksum, so all is
-    /// written anew. A crash between the renames leaves no log, so the node must hold no vote as it stands.
+    /// Rewrites the log as that of `member`. The member's id is in each file's header and so affects every checksum. A
+    /// crash between the renames leaves no log, so the node must not be a voter at this point.
     pub fn reseat(self, member: u64) -> io::Result<()> {
         let folder = self.files[0].parent().expect("a file is in a folder");
         let [new, old] = ["new", "old"].map(|extension| folder.with_extension(extension));

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 
 use prost::Message;
 
-/// A frame is a word that holds the record's length and (in its top byte) the padding, then both.
+/// Frames a record: a 64-bit word with its length and (in the top byte) its padding, then the record and the padding.
 fn frame(record: &Record) -> Vec<u8> {
     let length = record.encoded_len() as u64;
     let padding = length.next_multiple_of(8) - length;
@@ -13,7 +13,7 @@ fn frame(record: &Record) -> Vec<u8> {
     [&word.to_le_bytes()[..], &record.encode_to_vec(), &[0; 8][..padding as usize]].concat()
 }
 
-/// Frames a record that follows one whose checksum was `running`, and brings that up to date.
+/// Frames the next record, and updates the `running` checksum.
 pub fn chain(running: &mut u32, kind: i64, data: Vec<u8>) -> Vec<u8> {
     *running = crc32c::crc32c_append(*running, &data);
     frame(&Record { kind, checksum: *running, data })

@@ -1,7 +1,7 @@
 //! Reads how far a stopped etcd's log goes, and who its members are.
 //!
-//! etcd won't say either without a quorum, so the gate reads its write-ahead log, whose format has not
-//! changed since version 3.0: a run of length-prefixed records, each with a running checksum.
+//! etcd reports neither without a quorum, so the gate reads its write-ahead log, whose format has not changed since
+//! version 3.0: a run of length-prefixed records, each with a running checksum.
 
 mod amend;
 mod format;
@@ -17,14 +17,14 @@ use format::{Change, Entry, HardState, Metadata, Record, SnapshotFile, SnapshotM
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-/// Entries that a log can lend. A leader keeps 5,000 from before its last snapshot, and takes the next 5,000
-/// later. A node that lacks more is sure to be sent a snapshot, which etcd sends only once.
+/// How many of the latest entries can be copied to another node. A leader keeps 5,000 from before its last snapshot,
+/// and takes the next 5,000 later. A node that lacks more is sure to be sent a snapshot, which etcd sends only once.
 const REACH: usize = 10_000;
 
-/// The member whose log a copy is, until it is given a membership.
+/// The member id of a copied log, until it is given a real one.
 pub const NO_MEMBERSHIP: u64 = 0;
 
-/// What a disk holds. Logs are compared by term and then index, as in a Raft election.
+/// Summary of the Raft log on a disk. Logs are compared by term and then index, as in a Raft election.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Log {
     /// The term of the last entry.
@@ -35,7 +35,7 @@ pub struct Log {
     pub member: u64,
     /// The voters as of the last entry, committed or not.
     pub voters: BTreeSet<u64>,
-    /// Likewise the learners.
+    /// The learners, as of the same entry.
     pub learners: BTreeSet<u64>,
     /// Members that the other disks at the gate have, and that this log has never heard of.
     #[serde(default)]
@@ -43,14 +43,14 @@ pub struct Log {
 }
 
 impl Log {
-    /// Members that the cell has surely had: each was added by an entry that was committed.
+    /// Members whose addition is known to have been committed.
     pub fn memberships(&self) -> impl Iterator<Item = u64> {
         self.voters.iter().copied().chain([self.member]).filter(|&membership| membership != NO_MEMBERSHIP)
     }
 }
 
-/// Names an entry. Two logs that have it are the same up to there. The digest is for a cell that was founded
-/// anew, or lost a leader's disk, and so uses the same terms and indexes again.
+/// Identifies a log entry. Two logs that have it are identical up to there (Raft's Log Matching property). The digest
+/// is needed because a cell that was founded anew, or lost a leader's disk, reuses terms and indexes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Landmark {
     term: u64,
@@ -74,7 +74,7 @@ pub struct Wal {
     pub cluster: u64,
     state: HardState,
     snapshots: Vec<SnapshotMark>,
-    /// What the last of them says of members, past and present, in JSON.
+    /// The last snapshot's list of past and present members, in JSON.
     roll: String,
     /// Changes of membership, with the term and index of each.
     changes: Vec<(u64, u64, Change)>,
@@ -87,7 +87,7 @@ pub struct Wal {
 }
 
 impl Wal {
-    /// Reads etcd's `member` folder, which may hold no log. One that makes no sense is `InvalidData`.
+    /// Reads etcd's `member` folder, which may hold no log. A corrupt log is `InvalidData`.
     pub fn read(member_dir: &Path) -> io::Result<Option<Self>> {
         let folder = match fs::read_dir(member_dir.join("wal")) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -162,7 +162,7 @@ impl Wal {
         Ok(())
     }
 
-    /// Takes in the record that lies at `end`.
+    /// Applies the record at offset `end`.
     fn note(&mut self, kind: i64, data: &[u8]) -> io::Result<()> {
         match kind {
             Record::METADATA => {
@@ -172,7 +172,7 @@ impl Wal {
             Record::STATE => self.state = HardState::decode(data)?,
             Record::SNAPSHOT => {
                 let snapshot = SnapshotMark::decode(data)?;
-                // One that came from a leader replaces the log, whose last entries may never have been committed.
+                // A snapshot from a leader replaces the log, whose last entries may never have been committed.
                 if self.line(snapshot.index).is_none_or(|line| line.mark.term != snapshot.term) {
                     self.lines.clear();
                 }
@@ -184,7 +184,7 @@ impl Wal {
         Ok(())
     }
 
-    /// An entry replaces any at or after its index.
+    /// Adds an entry, which replaces any at or after its index.
     fn note_entry(&mut self, Entry { kind, term, index, data }: Entry, digest: u32) -> io::Result<()> {
         (self.log.term, self.log.index) = (term, index);
         self.changes.retain(|change| change.1 < index);
