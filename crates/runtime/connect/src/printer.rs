@@ -24,7 +24,7 @@ const USUAL_BACKLOG: libc::c_int = 64 << 10;
 
 /// Progress of the last output line, memory-mapped from the file `STATE.printed`.
 #[repr(C)]
-struct Slip {
+struct Progress {
     seq: AtomicU64,
     fingerprint: AtomicU64,
     /// The line's length. It is zero while the other fields are being changed.
@@ -43,7 +43,7 @@ struct Label {
 
 /// Prints the messages of a call that has a state file.
 pub struct Printer {
-    slip: &'static Slip,
+    progress: &'static Progress,
     /// A message that the last incarnation printed but did not save in the state file, with its fingerprint. The call
     /// will deliver it again, and it must not be printed twice.
     repeat: Option<(Label, u64)>,
@@ -53,23 +53,23 @@ impl Printer {
     /// Opens the file beside the `state` with which the `call` was joined.
     pub fn open(state: &Path, call: &Call) -> Result<Self, Error> {
         let path = state.with_added_extension("printed");
-        let slip = map(&path).map_err(|error| Error::State { path, what: error.to_string() })?;
+        let progress = map(&path).map_err(|error| Error::State { path, what: error.to_string() })?;
         let received = |origin| call.resumed_from().map(|saved| saved.received_in(origin));
-        Ok(Self::after(slip, received))
+        Ok(Self::after(progress, received))
     }
 
-    /// Resumes from `slip`. `received` gives the state file's position in a message stream, if there was a state file.
-    fn after(slip: &'static Slip, received: impl FnOnce(MessageStreamId) -> Option<u64>) -> Self {
+    /// Resumes from `progress`. `received` gives the state file's position in a message stream, if there was a state file.
+    fn after(progress: &'static Progress, received: impl FnOnce(MessageStreamId) -> Option<u64>) -> Self {
         let [seq, fingerprint, len, printed, origin] =
-            [&slip.seq, &slip.fingerprint, &slip.len, &slip.printed, &slip.origin]
+            [&progress.seq, &progress.fingerprint, &progress.len, &progress.printed, &progress.origin]
                 .map(|field| field.load(SeqCst));
         let origin = origin as MessageStreamId;
         let received = received(origin);
         if received.is_none() {
-            slip.len.store(0, SeqCst);
+            progress.len.store(0, SeqCst);
         }
         let is_unrecorded = len > 0 && printed == len && received.is_some_and(|received| seq == received + 1);
-        Self { slip, repeat: is_unrecorded.then_some((Label { origin, seq }, fingerprint)) }
+        Self { progress, repeat: is_unrecorded.then_some((Label { origin, seq }, fingerprint)) }
     }
 
     /// The number of the last message printed, if the state file does not record it.
@@ -95,22 +95,22 @@ impl Printer {
         if self.repeat.take_if(|last| *last == (label, fingerprint)).is_some() {
             return Ok(());
         }
-        let (slip, len) = (self.slip, line.len() as u64);
-        slip.len.store(0, SeqCst);
+        let (progress, len) = (self.progress, line.len() as u64);
+        progress.len.store(0, SeqCst);
         for (field, value) in [
-            (&slip.seq, label.seq),
-            (&slip.origin, label.origin.into()),
-            (&slip.fingerprint, fingerprint),
-            (&slip.printed, 0),
-            (&slip.len, len),
+            (&progress.seq, label.seq),
+            (&progress.origin, label.origin.into()),
+            (&progress.fingerprint, fingerprint),
+            (&progress.printed, 0),
+            (&progress.len, len),
         ] {
             field.store(value, SeqCst);
         }
         // `sendfile` does not support every kind of output. The rest is written normally, which reports any real
         // failure.
         self.send(out.as_fd(), line).ok();
-        out.write_all(&line[slip.printed.load(SeqCst) as usize..])?;
-        slip.printed.store(len, SeqCst);
+        out.write_all(&line[progress.printed.load(SeqCst) as usize..])?;
+        progress.printed.store(len, SeqCst);
         Ok(())
     }
 
@@ -118,9 +118,9 @@ impl Printer {
         // A new file for each line, since a pipe keeps references to its pages.
         let mut source = File::from(memfd_create("line", MFdFlags::MFD_CLOEXEC)?);
         source.write_all(line)?;
-        let (printed, len) = (&self.slip.printed, line.len());
+        let (printed, len) = (&self.progress.printed, line.len());
         while printed.load(SeqCst) < len as u64 {
-            make_room(out);
+            wait_until_writable(out);
             // SAFETY: both descriptors are open, and `printed` is 64 bits that only this thread uses.
             let sent = unsafe {
                 libc::sendfile64(out.as_raw_fd(), source.as_raw_fd(), printed.as_ptr().cast(), len)
@@ -139,9 +139,9 @@ impl Printer {
 ///
 /// A line from `sendfile` takes a whole page of a pipe, which starts with sixteen. So that a reader who is a little
 /// behind does not hold up the call's messages, the pipe grows, as far as the system allows.
-fn make_room(out: BorrowedFd) {
-    let has_room = |patience| poll(&mut [PollFd::new(out, PollFlags::POLLOUT)], patience) != Ok(0);
-    if has_room(PollTimeout::ZERO) {
+fn wait_until_writable(out: BorrowedFd) {
+    let is_writable = |timeout| poll(&mut [PollFd::new(out, PollFlags::POLLOUT)], timeout) != Ok(0);
+    if is_writable(PollTimeout::ZERO) {
         return;
     }
     if backlog(out) < USUAL_BACKLOG
@@ -149,18 +149,20 @@ fn make_room(out: BorrowedFd) {
     {
         fcntl(out, FcntlArg::F_SETPIPE_SZ(size.saturating_mul(2))).ok();
     }
-    has_room(PollTimeout::NONE);
+    is_writable(PollTimeout::NONE);
 }
 
 /// Maps the file. It is never unmapped: it is one page, and a process has only one.
-fn map(path: &Path) -> io::Result<&'static Slip> {
+fn map(path: &Path) -> io::Result<&'static Progress> {
     let file = OpenOptions::new().read(true).append(true).create(true).mode(0o600).open(path)?;
-    let lacking = size_of::<Slip>().saturating_sub(file.metadata()?.len() as usize);
+    let lacking = size_of::<Progress>().saturating_sub(file.metadata()?.len() as usize);
     // Written, not just extended, so that a full disk is an error here and not a fault later.
     (&file).write_all(&vec![0; lacking])?;
-    let (size, access) =
-        (size_of::<Slip>().try_into().expect("it has fields"), ProtFlags::PROT_READ | ProtFlags::PROT_WRITE);
-    // SAFETY: the file is long enough, a page is aligned enough, and any bits make a `Slip`.
+    let (size, access) = (
+        size_of::<Progress>().try_into().expect("it has fields"),
+        ProtFlags::PROT_READ | ProtFlags::PROT_WRITE,
+    );
+    // SAFETY: the file is long enough, a page is aligned enough, and any bits make a `Progress`.
     Ok(unsafe { mmap(None, size, access, MapFlags::MAP_SHARED, &file, 0)?.cast().as_ref() })
 }
 
@@ -181,13 +183,13 @@ mod tests {
     }
 
     #[test]
-    fn the_kernel_itself_records_a_line_and_the_next_life_does_not_print_it_again() {
+    fn the_kernel_itself_records_a_line_and_the_next_incarnation_does_not_print_it_again() {
         let (folder, (reader, mut writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
         let incarnation =
             |received| Printer::after(map(&folder.path().join("printed")).unwrap(), |_| received);
         let mut first = incarnation(None);
         first.print_once(&mut writer, label(7, 1), b"one\n").unwrap();
-        first.slip.printed.store(0, SeqCst);
+        first.progress.printed.store(0, SeqCst);
         assert_eq!(incarnation(Some(0)).unrecorded(), None);
         first.send(writer.as_fd(), b"ONE\n").unwrap();
         assert_eq!([Some(0), Some(1)].map(|received| incarnation(received).unrecorded()), [Some(1), None]);

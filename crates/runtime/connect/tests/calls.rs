@@ -16,7 +16,7 @@ fn next_message(call: &Call) -> (u64, Vec<u8>) {
     events.find_map(message).expect("a message came")
 }
 
-/// Its admission may stand in line behind messages that it has nowhere to print.
+/// Its admission may be queued behind messages that it has nowhere to print.
 #[test]
 fn a_bridge_carries_media_for_an_app_that_takes_no_events() {
     let fleet = Fleet::start();
@@ -38,7 +38,7 @@ fn a_bridge_carries_media_for_an_app_that_takes_no_events() {
 
 /// The receiver is killed each time between printing a message and telling its state file.
 #[test]
-fn the_first_message_of_each_life_of_its_sender_is_printed_once() {
+fn the_first_message_of_each_incarnation_of_its_sender_is_printed_once() {
     let (fleet, folder) = (Fleet::start(), tempfile::tempdir().unwrap());
     let ([for_a, for_b], state) = (fleet.call("call"), folder.path().join("b"));
     let (reader, mut writer) = std::io::pipe().unwrap();

@@ -31,7 +31,7 @@ const SWEEP: usize = 4 * BATCH;
 /// How often an idle file expires its entries and saves its clock.
 const TICK: Duration = Duration::from_secs(1);
 /// Added to every entry's lifetime, because its commit comes between reading the clock and acknowledging.
-const GRACE: Duration = crate::job::PATIENCE;
+const GRACE: Duration = crate::job::REQUEST_TIMEOUT;
 
 pub struct Embedded {
     path: PathBuf,

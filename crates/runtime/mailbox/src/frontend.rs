@@ -11,7 +11,7 @@ use wire::mail::{Reply, Request};
 use wire::{Leg, mix};
 
 use crate::embedded::Embedded;
-use crate::job::{Job, PATIENCE, Tally};
+use crate::job::{Job, REQUEST_TIMEOUT, Tally};
 use crate::{Backend, Config, Error, etcd, rules};
 
 /// Most queued requests: two seconds of a cell at its rated 8,000 a second, and 20 MB at most.
@@ -51,16 +51,16 @@ impl Mailbox {
             }
             Backend::Etcd { endpoints, tls } => {
                 let endpoints = etcd::endpoints(endpoints, tls.as_ref())?;
-                Self::start(etcd::CLERKS, |queues| etcd::serve(endpoints, config.limits, queues))
+                Self::start(etcd::WORKERS, |queues| etcd::serve(endpoints, config.limits, queues))
             }
         }
     }
 
-    fn start<F>(clerks: usize, serve: impl FnOnce(Vec<mpsc::Receiver<Job>>) -> F) -> Result<Self, Error>
+    fn start<F>(workers: usize, serve: impl FnOnce(Vec<mpsc::Receiver<Job>>) -> F) -> Result<Self, Error>
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let (queues, receivers) = (0..clerks).map(|_| mpsc::channel(BACKLOG / clerks)).unzip();
+        let (queues, receivers) = (0..workers).map(|_| mpsc::channel(BACKLOG / workers)).unzip();
         let (stop, stopped) = oneshot::channel();
         let (runtime, serving) = (crate::runtime()?, serve(receivers));
         let run = move || {
@@ -77,15 +77,15 @@ impl Mailbox {
     pub fn ask(&self, asker: Leg, request: Request, then: impl FnOnce(Vec<Reply>) + Send + 'static) {
         let then = Some(Box::new(then) as _);
         let mut job =
-            Job { asker, request, due: Instant::now() + PATIENCE, tally: self.0.tally.clone(), then };
+            Job { asker, request, due: Instant::now() + REQUEST_TIMEOUT, tally: self.0.tally.clone(), then };
         if let Request::Put(fragment, _) = &job.request
             && let Err(why) = rules::check_size(fragment)
         {
             return job.finish(rules::receipt(fragment, Err(why)));
         }
         // A sender always maps to the same worker, so that a proxy never races itself for a ledger.
-        let clerk = mix(asker.call.0, asker.party as u64) as usize % self.0.queues.len();
-        _ = self.0.queues[clerk].try_send(job);
+        let worker = mix(asker.call.0, asker.party as u64) as usize % self.0.queues.len();
+        _ = self.0.queues[worker].try_send(job);
     }
 
     /// [`Mailbox::ask`], as a future for any executor.

@@ -9,7 +9,7 @@ use wire::Leg;
 use wire::mail::{Claim, MessageFragment, Reply, Request};
 
 /// Request timeout. It outlasts a leader election, and requesters have retried by then.
-pub const PATIENCE: Duration = Duration::from_secs(3);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
 type Then = Box<dyn FnOnce(Vec<Reply>) + Send>;
 

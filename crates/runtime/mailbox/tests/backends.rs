@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use wire::mail::{Claim, MAX_FRAGMENT, MessageFragment, Rejection, Reply, Request};
 use wire::{Leg, Span};
 
-const ROOMY: Limits = Limits { retention_s: 600, memory_s: 600, quota: 40 };
+const AMPLE: Limits = Limits { retention_s: 600, memory_s: 600, quota: 40 };
 const BRIEF: Limits = Limits { retention_s: 2, memory_s: 10, quota: 3 };
 
 enum Subject {
@@ -77,13 +77,13 @@ impl Subject {
     }
 }
 
-async fn keeps_the_rules(roomy: Subject, brief: Subject) {
+async fn keeps_the_rules(ample: Subject, brief: Subject) {
     tokio::join!(
-        a_number_is_written_once(&roomy, sender(1)),
-        each_party_fetches_only_the_others_fragments(&roomy, sender(2)),
-        a_fetch_is_bounded_and_skips_holes(&roomy, sender(3)),
-        size_and_quota_are_enforced(&roomy, sender(4)),
-        a_line_takes_over_only_if_it_knows_where_the_last_one_ended(&roomy, sender(6)),
+        a_number_is_written_once(&ample, sender(1)),
+        each_party_fetches_only_the_others_fragments(&ample, sender(2)),
+        a_fetch_is_bounded_and_skips_holes(&ample, sender(3)),
+        size_and_quota_are_enforced(&ample, sender(4)),
+        a_message_stream_takes_over_only_if_it_knows_where_the_last_one_ended(&ample, sender(6)),
     );
     expiry_is_told_and_frees_the_quota(&brief, sender(5)).await;
 }
@@ -107,7 +107,7 @@ async fn each_party_fetches_only_the_others_fragments(store: &Subject, a: Leg) {
     assert_eq!(store.ask(a, Request::fetch(2)).await, [both]);
 }
 
-async fn a_line_takes_over_only_if_it_knows_where_the_last_one_ended(store: &Subject, a: Leg) {
+async fn a_message_stream_takes_over_only_if_it_knows_where_the_last_one_ended(store: &Subject, a: Leg) {
     let [first, hasty, second] = [(7, 0), (8, 0), (8, 5)].map(|(stream, after)| Claim { stream, after });
     for (claim, number, is_stored) in [
         (first, 5, true),
@@ -137,11 +137,11 @@ async fn a_fetch_is_bounded_and_skips_holes(store: &Subject, a: Leg) {
 async fn size_and_quota_are_enforced(store: &Subject, a: Leg) {
     let oversized = MessageFragment { number: 1, body: vec![0; MAX_FRAGMENT + 1] };
     assert_eq!(store.put(a, oversized).await, Err(Rejection::TooLarge));
-    for number in 1..=ROOMY.quota {
+    for number in 1..=AMPLE.quota {
         assert_eq!(store.put(a, fragment(number, "fits")).await, Ok(()));
     }
     assert_eq!(store.put(a, fragment(99, "one too many")).await, Err(Rejection::MailboxFull));
-    assert_eq!(store.put(a, fragment(1, "fits")).await, Ok(()), "a repeat takes no room");
+    assert_eq!(store.put(a, fragment(1, "fits")).await, Ok(()), "a repeat uses no quota");
     assert_eq!(store.put(a.other(), fragment(1, "has its own quota")).await, Ok(()));
     assert_eq!(store.fetch(a, 41).await, (vec![], 40, false));
 }
@@ -169,14 +169,14 @@ async fn expiry_is_told_and_frees_the_quota(store: &Subject, a: Leg) {
 /// Six rivals for each number, and twice the quota of numbers.
 async fn racing_puts_have_one_winner_and_keep_the_quota(proxies: &[Mailbox]) {
     let rivals = |number| (0..6).map(move |rival| (rival, fragment(number, &rival.to_string())));
-    let puts: Vec<_> = (1..=2 * ROOMY.quota).flat_map(rivals).collect();
+    let puts: Vec<_> = (1..=2 * AMPLE.quota).flat_map(rivals).collect();
     let ask = |(rival, fragment): &(usize, MessageFragment)| {
         (proxies[rival % proxies.len()].clone(), sender(9), Request::put(fragment.clone()))
     };
     let answers = insist_on_all(puts.iter().map(ask)).await;
     let won = puts.into_iter().zip(answers).filter(|((_, fragment), answer)| *answer == [fragment.stored()]);
     let winners: Vec<_> = won.map(|((_, fragment), _)| fragment).collect();
-    assert_eq!(winners.len() as u64, ROOMY.quota);
+    assert_eq!(winners.len() as u64, AMPLE.quota);
     let reader = Subject::Real(proxies[0].clone(), Instant::now());
     assert_eq!(reader.fetch(sender(9), 1).await.0, winners[..FETCH_LIMIT]);
     assert_eq!(reader.fetch(sender(9), winners[FETCH_LIMIT].number).await.0, winners[FETCH_LIMIT..]);
@@ -187,7 +187,7 @@ fn start(stores: &[store::Config; 3]) -> (JoinSet<()>, Config) {
     let serve = |store| async { panic!("{}", store::serve(store).await.unwrap_err()) };
     let endpoints = stores[0].nodes.iter().map(|node| node.client.clone()).collect();
     let backend = Backend::Etcd { endpoints, tls: stores[0].tls.clone() };
-    (stores.iter().cloned().map(serve).collect(), Config { backend, limits: ROOMY })
+    (stores.iter().cloned().map(serve).collect(), Config { backend, limits: AMPLE })
 }
 
 /// A proxy for each node of the cell that `config` names.
@@ -221,16 +221,16 @@ fn certify(dir: &Path, name: &str, host: String) -> Tls {
 
 #[tokio::test]
 async fn memory_keeps_the_rules() {
-    keeps_the_rules(Subject::memory(ROOMY), Subject::memory(BRIEF)).await;
+    keeps_the_rules(Subject::memory(AMPLE), Subject::memory(BRIEF)).await;
 }
 
 #[tokio::test]
 async fn redb_keeps_the_rules() {
     let dir = tempfile::tempdir().unwrap();
-    let [roomy, brief] = ["roomy", "brief"].map(|name| Config::redb(dir.path().join(name)));
-    keeps_the_rules(Subject::real(&roomy, ROOMY), Subject::real(&brief, BRIEF)).await;
+    let [ample, brief] = ["ample", "brief"].map(|name| Config::redb(dir.path().join(name)));
+    keeps_the_rules(Subject::real(&ample, AMPLE), Subject::real(&brief, BRIEF)).await;
 
-    let reopened = Mailbox::open(&Config { limits: ROOMY, ..roomy }).unwrap();
+    let reopened = Mailbox::open(&Config { limits: AMPLE, ..ample }).unwrap();
     assert_eq!(
         insist(&reopened, sender(1).other(), Request::fetch(1)).await[0],
         Reply::MessageFragment(fragment(1, "offer"))
@@ -242,7 +242,7 @@ async fn redb_keeps_the_rules() {
 async fn etcd_keeps_the_rules() {
     let dir = tempfile::tempdir().unwrap();
     let (_cell, config) = start(&store::Config::local(dir.path()));
-    keeps_the_rules(Subject::real(&config, ROOMY), Subject::real(&config, BRIEF)).await;
+    keeps_the_rules(Subject::real(&config, AMPLE), Subject::real(&config, BRIEF)).await;
     racing_puts_have_one_winner_and_keep_the_quota(&proxies(&config)).await;
 }
 
@@ -273,7 +273,7 @@ async fn a_full_cell_says_so_keeps_what_it_has_and_reopens_as_fragments_expire()
     let (_cell, config) =
         start(&store::Config::local(dir.path()).map(|store| store::Config { quota_mib: 2, ..store }));
     let (lasting, brief) =
-        (Subject::real(&config, ROOMY), Mailbox::open(&Config { limits: BRIEF, ..config }).unwrap());
+        (Subject::real(&config, AMPLE), Mailbox::open(&Config { limits: BRIEF, ..config }).unwrap());
     assert_eq!(lasting.put(sender(0), fragment(1, "safe")).await, Ok(()));
 
     let began = lasting.tick().await;

@@ -10,7 +10,7 @@ use wire::Span;
 use crate::{Exit, Outcome};
 
 /// The calls through one transit relay, and the callers of one edge, that the design asks for.
-const CROWD: usize = 40_000;
+const DESIGN_LOAD: usize = 40_000;
 
 /// How long a fixed load is measured.
 const HOLD: Span = Span::from_secs(5);
@@ -108,19 +108,19 @@ impl Bench {
     }
 
     fn transit(&mut self) -> Result<()> {
-        let reading = self.hold("transit audio x4", Role::Transit(4), Media::Audio, CROWD)?;
+        let reading = self.hold("transit audio x4", Role::Transit(4), Media::Audio, DESIGN_LOAD)?;
         self.under("% lost of 40,000 calls", reading.tally.loss() * 100.0, 0.1);
         Ok(())
     }
 
     fn burst(&mut self) -> Result<()> {
-        let burst = bench::burst(&self.program, 4, CROWD)?;
+        let burst = bench::burst(&self.program, 4, DESIGN_LOAD)?;
         row("before the burst", &burst.before);
         row("during it", &burst.during);
         self.at_least(
             &format!("welcomed in {:.1} s", burst.took.as_millis_f64() / 1e3),
             burst.welcomed as f64,
-            CROWD as f64,
+            DESIGN_LOAD as f64,
         );
         self.under("% lost during it", burst.during.tally.loss() * 100.0, 0.1);
         Ok(())
@@ -128,7 +128,7 @@ impl Bench {
 
     fn crowd(&mut self) -> Result<()> {
         // The callers' probes alone are 800,000 datagrams a second each way.
-        let reading = bench::crowd(&self.program, 12, CROWD)?;
+        let reading = bench::crowd(&self.program, 12, DESIGN_LOAD)?;
         row("edge murmur x12", &reading);
         self.under("% lost of 40,000 callers", reading.tally.loss() * 100.0, 0.1);
         self.under("MB for them", reading.memory as f64 / 1e6, 400.0);

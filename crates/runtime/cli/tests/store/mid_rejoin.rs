@@ -1,4 +1,4 @@
-//! A voter is lost while the third node is still a learner, so that the cell has no vote to spare.
+//! A voter is lost while the third node is still a learner, so that the cell has no redundant vote.
 //! Each of these once left a cell down for good.
 
 use std::io::{BufRead, BufReader, Read, Write};
@@ -60,17 +60,17 @@ fn a_learner_whose_leader_died_comes_to_the_gate() {
 
 /// A host that has just started names the members of its last snapshot, until it has replayed its log.
 #[test]
-fn a_blank_guest_gets_its_seat_from_a_host_that_is_still_replaying() {
+fn a_blank_guest_gets_its_membership_from_a_host_that_is_still_replaying() {
     // These take about 490 entries. So 4 MB lie between the one snapshot and the guest's change of membership.
-    lose_a_disk_that_had_changed_seats(rig(1_000, lending_nothing), 10_000);
+    lose_a_disk_that_had_changed_memberships(rig(1_000, lending_nothing), 10_000);
 }
 
 #[test]
-fn a_blank_guest_finds_its_seat_in_the_log_that_it_copied() {
-    lose_a_disk_that_had_changed_seats(rig(200, |config| config), 100);
+fn a_blank_guest_finds_its_membership_in_the_log_that_it_copied() {
+    lose_a_disk_that_had_changed_memberships(rig(200, |config| config), 100);
 }
 
-fn lose_a_disk_that_had_changed_seats(mut rig: Rig, count: u64) {
+fn lose_a_disk_that_had_changed_memberships(mut rig: Rig, count: u64) {
     let fragments = (0..count).map(|call| (call, 1)).collect();
     let host = rig.settle();
     let [guest, learner] = [(host + 1) % 3, (host + 2) % 3];

@@ -125,17 +125,17 @@ fn wait_for_a_guest(copier: Copier) {
 }
 
 #[test]
-fn a_node_that_rejoins_over_a_slow_path_becomes_a_real_spare() {
-    become_a_spare(Copier::StartupGate);
+fn a_node_that_rejoins_over_a_slow_path_restores_redundancy() {
+    restore_redundancy(Copier::StartupGate);
 }
 
 /// Its disk is not kept, so the whole log crosses the path.
 #[test]
-fn a_node_that_no_gate_lends_to_becomes_a_real_spare() {
-    become_a_spare(Copier::Etcd);
+fn a_node_that_no_gate_lends_to_restores_redundancy() {
+    restore_redundancy(Copier::Etcd);
 }
 
-fn become_a_spare(copier: Copier) {
+fn restore_redundancy(copier: Copier) {
     let (mut rig, paths) = rig(copier);
     let leader = rig.settle();
     let [far, near] = [(leader + 1) % 3, (leader + 2) % 3];

@@ -74,9 +74,9 @@ impl Page {
         each_link("link_delay_seconds", "Its delay, one way.", |link| link.delay_ms / 1e3);
         each_link("link_loss_ratio", "Its loss before repair.", |link| link.loss.into());
         each_link("link_load_ratio", "The share of its capacity in use.", |link| link.load.into());
-        let reserved = ledgers
-            .iter()
-            .map(|room| (room.to.as_deref().unwrap_or_default(), room.peak_mbps / room.capacity_mbps));
+        let reserved = ledgers.iter().map(|ledger| {
+            (ledger.to.as_deref().unwrap_or_default(), ledger.peak_mbps / ledger.capacity_mbps)
+        });
         let help =
             "The share of a link that is spoken for, backups included; with no `to`, of this site's relays.";
         self.gauges("reserved_ratio", help, "to", reserved);

@@ -19,7 +19,7 @@ use super::{Bulletin, Report, RouteReport, census, metrics, report};
 use crate::node::Node;
 
 /// Timeout for a query to a lane. Peers have already declared a lane down if it is this slow.
-const LANE_PATIENCE: Duration = Duration::from_secs(1);
+const LANE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A census that is not collected ends after this long, since it costs memory for each call.
 const LONGEST_CENSUS: Duration = Duration::from_secs(60);
@@ -68,7 +68,7 @@ async fn guard(State(node): Shared, request: Request, next: Next) -> Response {
 
 async fn promptly<T>(asking: impl Future<Output = Option<T>>) -> Answer<T> {
     let stuck = || (StatusCode::SERVICE_UNAVAILABLE, "a lane does not answer\n".into());
-    timeout(LANE_PATIENCE, asking).await.ok().flatten().ok_or_else(stuck)
+    timeout(LANE_TIMEOUT, asking).await.ok().flatten().ok_or_else(stuck)
 }
 
 fn site(node: &Node, name: &str) -> Answer<SiteId> {

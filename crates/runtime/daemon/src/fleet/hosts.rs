@@ -60,7 +60,7 @@ fn host(words: &str, line: Range<usize>) -> Result<Host, String> {
     let (Some(host), Some(site)) = (words.next(), words.next()) else {
         return Err("this host has no site".into());
     };
-    if !site.chars().all(|fragment| fragment.is_alphanumeric() || "-_".contains(fragment)) {
+    if !site.chars().all(|c| c.is_alphanumeric() || "-_".contains(c)) {
         return Err(format!("`{site}` can't be a site's name: use letters, digits, `-` and `_`"));
     }
     let mut host = Host {

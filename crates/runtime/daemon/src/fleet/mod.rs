@@ -72,7 +72,7 @@ pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, 
     let old = if is_first { blank(out)? } else { Listing::read(&path)? };
     let mut listing =
         Listing { directory: numbering::sites(&list, &hosts, &old.directory, options)?, ..old.clone() };
-    let newcomers = seat(&list, &hosts, &old.directory, &mut listing, out, options)?;
+    let newcomers = add_relays(&list, &hosts, &old.directory, &mut listing, out, options)?;
     numbering::choose_neighbours(&mut listing.directory);
     let new_relays: Vec<_> = newcomers.iter().map(|newcomer| newcomer.id).collect();
     let cells = cells::found(&list, &stores, &new_relays, &mut listing.directory, out)?;
@@ -106,7 +106,7 @@ pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, 
 
 /// Adds each of `hosts` to `listing`. A known host keeps its id, and a new one gets a number that its site has never
 /// used.
-fn seat<'a>(
+fn add_relays<'a>(
     list: &Document,
     hosts: &'a [Host],
     old: &Directory,

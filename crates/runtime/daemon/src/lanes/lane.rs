@@ -36,10 +36,10 @@ pub(crate) struct Lane {
     lane_handle: LaneHandle,
     services: Services,
     plan: Plan,
-    course: Course,
+    state: LaneState,
 }
 
-enum Course {
+enum LaneState {
     Serving,
     /// Draining, to start again with this plan and its new key.
     ChangingKey(Plan),
@@ -65,7 +65,7 @@ impl Lane {
             lane_handle,
             services,
             plan,
-            course: Course::Serving,
+            state: LaneState::Serving,
         }
     }
 
@@ -89,11 +89,11 @@ impl Lane {
                 }
             }
         }
-        if let Course::ChangingKey(plan) = &self.course
+        if let LaneState::ChangingKey(plan) = &self.state
             && self.relay.is_drained()
         {
-            (self.relay, self.plan, self.course) =
-                (start(plan, &self.services), plan.clone(), Course::Serving);
+            (self.relay, self.plan, self.state) =
+                (start(plan, &self.services), plan.clone(), LaneState::Serving);
         }
         received
     }
@@ -159,8 +159,8 @@ impl Lane {
 
     /// Applies reloaded settings. A new key needs a new state machine, so the lane drains first.
     pub(super) fn follow(&mut self, now: Instant, plan: Plan) {
-        match self.course {
-            Course::Serving if plan.key == self.plan.key => {
+        match self.state {
+            LaneState::Serving if plan.key == self.plan.key => {
                 if plan.directory != self.plan.directory {
                     self.relay.set_directory(now, plan.directory.clone());
                 }
@@ -169,12 +169,12 @@ impl Lane {
                 }
                 self.plan = plan;
             }
-            Course::Serving => {
+            LaneState::Serving => {
                 self.relay.drain(now);
-                self.course = Course::ChangingKey(plan);
+                self.state = LaneState::ChangingKey(plan);
             }
-            Course::ChangingKey(_) => self.course = Course::ChangingKey(plan),
-            Course::Stopping => {}
+            LaneState::ChangingKey(_) => self.state = LaneState::ChangingKey(plan),
+            LaneState::Stopping => {}
         }
     }
 
@@ -185,7 +185,7 @@ impl Lane {
     /// Drains the lane for shutdown.
     pub fn stop(&mut self, now: Instant) {
         self.relay.drain(now);
-        self.course = Course::Stopping;
+        self.state = LaneState::Stopping;
     }
 }
 

@@ -5,7 +5,7 @@ import { WORLD, arcs, project } from "./geometry.js";
 /** In pixels for each degree. Any closer, and the coasts are plainly polygons. */
 const CLOSEST = 60;
 
-/** Room around the sites for their names and the legend, as a share of the width and of the height. */
+/** Margin around the sites for their names and the legend, as a share of the width and of the height. */
 const MARGIN = [0.06, 0.13];
 
 export class Camera {

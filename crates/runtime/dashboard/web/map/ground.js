@@ -127,7 +127,7 @@ function drawSites(pen, camera, { fleet, site: chosenSite, link, leg }, labels) 
   }
 }
 
-/** Text that is left out where it would cover other text or a site. Zooming in makes room for it. */
+/** Text that is left out where it would cover other text or a site. Zooming in makes space for it. */
 class Labels {
   #taken = [];
   #dots = [];

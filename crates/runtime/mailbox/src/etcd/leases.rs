@@ -11,7 +11,7 @@ use tonic::Status;
 
 use super::Client;
 use crate::Limits;
-use crate::job::PATIENCE;
+use crate::job::REQUEST_TIMEOUT;
 
 /// Most keys on one lease. etcd deletes them in one step and takes no writes meanwhile: 300,000 stall it for 3 s.
 const MAX_KEYS: usize = 2_000;
@@ -36,7 +36,7 @@ pub struct Lease {
 impl Lease {
     /// Whether a key acknowledged now gets its full lifetime. It doesn't if the proxy stalled meanwhile.
     pub fn is_fresh(self) -> bool {
-        Instant::now() < self.closes + PATIENCE
+        Instant::now() < self.closes + REQUEST_TIMEOUT
     }
 }
 
@@ -67,7 +67,7 @@ impl Leases {
             return Ok(*lease);
         }
         let closes = Instant::now() + self.window;
-        let lease = Lease { id: client.grant(self.lifetime + self.window + PATIENCE).await?, closes };
+        let lease = Lease { id: client.grant(self.lifetime + self.window + REQUEST_TIMEOUT).await?, closes };
         *open = Some((lease, keys));
         Ok(lease)
     }

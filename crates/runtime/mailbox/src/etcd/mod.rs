@@ -32,7 +32,7 @@ use crate::rules::{Account, Ledger, receipt};
 use crate::{Limits, keys};
 
 /// Worker tasks in one proxy, each with one batch in flight. With 60 ms to commit, they store 8,000 fragments a second.
-pub const CLERKS: usize = 8;
+pub const WORKERS: usize = 8;
 /// Most requests in a batch. A put takes two operations, and etcd allows 128 in a transaction.
 const BATCH: usize = 60;
 /// Most fetches in one transaction: each takes three of its 128 operations.
@@ -52,7 +52,7 @@ pub async fn serve(endpoints: Vec<Endpoint>, limits: Limits, queues: Vec<mpsc::R
         quota: limits.quota,
     });
     for queue in queues {
-        tokio::spawn(proxy.clone().clerk(queue));
+        tokio::spawn(proxy.clone().worker(queue));
     }
 }
 
@@ -74,7 +74,7 @@ struct Draft {
 }
 
 impl Proxy {
-    async fn clerk(self: Arc<Self>, mut queue: mpsc::Receiver<Job>) {
+    async fn worker(self: Arc<Self>, mut queue: mpsc::Receiver<Job>) {
         let mut batch = Vec::new();
         while queue.recv_many(&mut batch, BATCH).await > 0 {
             let next = Instant::now() + PACE;

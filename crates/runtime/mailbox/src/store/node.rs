@@ -137,9 +137,9 @@ pub fn wipe(config: &Config) -> io::Result<()> {
 }
 
 fn flags(config: &Config, place: usize, start: Start) -> Vec<String> {
-    let seated =
+    let members =
         config.nodes.iter().enumerate().filter(|&(other, _)| start != Start::Blank { without: Some(other) });
-    let cell: Vec<_> = seated.map(|(_, node)| format!("{}={}", node.name, config.url(&node.peer))).collect();
+    let cell: Vec<_> = members.map(|(_, node)| format!("{}={}", node.name, config.url(&node.peer))).collect();
     let mut flags = Vec::new();
     let mut set = |name: &str, value: &dyn Display| flags.push(format!("--{name}={value}"));
     set("name", &config.name);

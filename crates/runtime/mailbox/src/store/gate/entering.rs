@@ -30,7 +30,7 @@ impl StartupGate {
                 return Ok(Entry::Learner(learner, Start::Blank { without: None }));
             }
             self.catch_up(&lenders).await?;
-            self.read_log()?.reseat(learner.id)?;
+            self.read_log()?.assign_member(learner.id)?;
             Ok(Entry::Learner(learner, Start::Resume))
         })
         .await
@@ -47,7 +47,7 @@ impl StartupGate {
                         && let wal = self.read_log()?
                         && let Some(membership) = wal.membership_at(&self.own_url())
                     {
-                        wal.reseat(membership)?;
+                        wal.assign_member(membership)?;
                         return Ok(Entry::Guest(Start::Resume));
                     }
                 }

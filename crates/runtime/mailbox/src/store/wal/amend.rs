@@ -11,7 +11,7 @@ use super::format::{Entry, HardState, Metadata, Record, chain, next_record};
 use super::{Landmark, NO_MEMBERSHIP, Wal};
 
 impl Wal {
-    /// Starts a log in `member_dir`, which must not exist. It belongs to no member until [`Wal::reseat`].
+    /// Starts a log in `member_dir`, which must not exist. It belongs to no member until [`Wal::assign_member`].
     pub fn create(member_dir: &Path, cluster: u64) -> io::Result<Self> {
         let file = member_dir.join(format!("wal/{0:016x}-{0:016x}.wal", 0));
         private_folder(&member_dir.join("wal"))?;
@@ -35,7 +35,7 @@ impl Wal {
             }
             state.commit = state.commit.max(index);
             let mark = Landmark { term, index, digest: crc32c::crc32c(&data) };
-            if !records.is_empty() || self.line(index).is_none_or(|line| line.mark != mark) {
+            if !records.is_empty() || self.locate(index).is_none_or(|location| location.mark != mark) {
                 records.push((Record::ENTRY, data));
             }
         }
@@ -61,7 +61,7 @@ impl Wal {
 
     /// Rewrites the log as that of `member`. The member's id is in each file's header and so affects every checksum. A
     /// crash between the renames leaves no log, so the node must not be a voter at this point.
-    pub fn reseat(self, member: u64) -> io::Result<()> {
+    pub fn assign_member(self, member: u64) -> io::Result<()> {
         let folder = self.files[0].parent().expect("a file is in a folder");
         let [new, old] = ["new", "old"].map(|extension| folder.with_extension(extension));
         _ = (fs::remove_dir_all(&new), fs::remove_dir_all(&old));

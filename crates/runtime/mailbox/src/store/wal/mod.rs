@@ -79,7 +79,7 @@ pub struct Wal {
     /// Changes of membership, with the term and index of each.
     changes: Vec<(u64, u64, Change)>,
     /// The last entries, with no gap between them.
-    lines: VecDeque<EntryLocation>,
+    locations: VecDeque<EntryLocation>,
     files: Vec<PathBuf>,
     /// The end of the last whole record in the last file.
     end: u64,
@@ -104,22 +104,23 @@ impl Wal {
 
     /// The latest entry that is committed, and that no other cell's log could hold by chance.
     pub fn landmark(&self) -> Option<Landmark> {
-        let is_telling = |line: &&EntryLocation| line.mark.index <= self.state.commit && !line.is_empty;
-        self.lines.iter().rfind(is_telling).map(|line| line.mark)
+        let is_telling =
+            |location: &&EntryLocation| location.mark.index <= self.state.commit && !location.is_empty;
+        self.locations.iter().rfind(is_telling).map(|location| location.mark)
     }
 
     /// The committed entries after `landmark`, or all of them, as etcd encodes them.
     /// There is no answer if this log does not have that landmark, or not among its last [`REACH`] entries.
     pub fn after(&self, landmark: Option<Landmark>) -> Option<impl Iterator<Item = io::Result<Vec<u8>>>> {
         let first = match landmark {
-            Some(mark) => self.line(mark.index).filter(|line| line.mark == mark)?.mark.index + 1,
-            None => self.line(1)?.mark.index,
+            Some(mark) => self.locate(mark.index).filter(|location| location.mark == mark)?.mark.index + 1,
+            None => self.locate(1)?.mark.index,
         };
-        Some((first..=self.state.commit).map_while(|index| self.line(index)).map(|line| {
-            let mut file = File::open(&self.files[line.file])?;
-            file.seek(SeekFrom::Start(line.offset))?;
+        Some((first..=self.state.commit).map_while(|index| self.locate(index)).map(|location| {
+            let mut file = File::open(&self.files[location.file])?;
+            file.seek(SeekFrom::Start(location.offset))?;
             let data = next_record(&mut file)?.map(|(record, _)| record.data);
-            data.filter(|data| crc32c::crc32c(data) == line.mark.digest)
+            data.filter(|data| crc32c::crc32c(data) == location.mark.digest)
                 .ok_or(damaged("an entry has changed"))
         }))
     }
@@ -138,8 +139,8 @@ impl Wal {
             || self.roll.contains(&format!("members/{membership:x}\""))
     }
 
-    fn line(&self, index: u64) -> Option<&EntryLocation> {
-        self.lines.get(index.checked_sub(self.lines.front()?.mark.index)? as usize)
+    fn locate(&self, index: u64) -> Option<&EntryLocation> {
+        self.locations.get(index.checked_sub(self.locations.front()?.mark.index)? as usize)
     }
 
     fn read_file(&mut self, path: PathBuf) -> io::Result<()> {
@@ -173,8 +174,8 @@ impl Wal {
             Record::SNAPSHOT => {
                 let snapshot = SnapshotMark::decode(data)?;
                 // A snapshot from a leader replaces the log, whose last entries may never have been committed.
-                if self.line(snapshot.index).is_none_or(|line| line.mark.term != snapshot.term) {
-                    self.lines.clear();
+                if self.locate(snapshot.index).is_none_or(|location| location.mark.term != snapshot.term) {
+                    self.locations.clear();
                 }
                 self.snapshots.push(snapshot);
             }
@@ -191,14 +192,14 @@ impl Wal {
         if kind == Entry::MEMBERSHIP {
             self.changes.push((term, index, Change::decode(&data[..])?));
         }
-        while self.lines.back().is_some_and(|line| line.mark.index + 1 != index) {
-            self.lines.pop_back();
+        while self.locations.back().is_some_and(|location| location.mark.index + 1 != index) {
+            self.locations.pop_back();
         }
-        if self.lines.len() == REACH {
-            self.lines.pop_front();
+        if self.locations.len() == REACH {
+            self.locations.pop_front();
         }
         let (mark, file) = (Landmark { term, index, digest }, self.files.len() - 1);
-        self.lines.push_back(EntryLocation { mark, is_empty: data.is_empty(), file, offset: self.end });
+        self.locations.push_back(EntryLocation { mark, is_empty: data.is_empty(), file, offset: self.end });
         Ok(())
     }
 

@@ -70,7 +70,7 @@ fn a_copy_replaces_what_was_never_committed_and_brings_only_what_was() {
     let borrower = disk(vec![write(2, 6), write(2, 7), write(2, 8), write(2, 9)], 20);
     let mut wal = read(&borrower);
     wal.extend(lend(&lender, &wal).unwrap()).unwrap();
-    wal.reseat(5).unwrap();
+    wal.assign_member(5).unwrap();
     let Wal { log, state, cluster, .. } = read(&borrower);
     assert_eq!((log.term, log.index, log.member, cluster), (3, 7, 5, 9));
     assert_eq!((state.term, state.vote, state.commit), (3, 0, 7));
@@ -120,7 +120,7 @@ fn a_log_of_two_files_is_still_linked_under_its_new_name() {
     let frames =
         opening.into_iter().chain([write(2, 6)]).map(|(kind, data)| format::chain(&mut checksum, kind, data));
     fs::write(disk.path().join("wal/1-6.wal"), frames.flatten().collect::<Vec<_>>()).unwrap();
-    read(&disk).reseat(5).unwrap();
+    read(&disk).assign_member(5).unwrap();
     let Log { index, member, .. } = read(&disk).log;
     assert_eq!((index, member), (6, 5));
 }
