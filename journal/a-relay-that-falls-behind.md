@@ -13,7 +13,7 @@ shared ones with their faults closer together. Tuning was done on seeds 1 to 4, 
 ## What fed the storm
 
 1. **A relay that was behind really was silent.** It read up to 2,048 datagrams before it answered any. That is a few milliseconds on a core of its own, and the logs
-   showed turns of 115 ms on a quarter of one. Each brought replays, and callers from one edge to the next. It now reads for 5 ms (`relay::READING`).
+   showed turns of 115 ms on a quarter of one. Each brought replays, and callers from one edge to the next. It now reads for 5 ms (`relay::MAX_READ_TIME`).
 2. **Nothing gave way.** The socket's queue grew until answers were too old to count, and then every neighbour repaired at once. Now a relay whose input has waited
    130 ms, and ever longer, drops replayed video and then video by lot, until the wait is 70 ms (`relay/switch/overwork.rs`).
 3. **Hurry that could not help.** While answers come 90 ms late from a machine that says that it is behind, no failure can go unheard. The margin is then 250 ms.

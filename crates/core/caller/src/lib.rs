@@ -328,7 +328,7 @@ impl Caller {
             return Err(SendError::OverLimit(admission.video.limit));
         }
         admission.video.want(video, is_joint);
-        admission.moved(now, false);
+        admission.start_epoch(now);
         Ok(())
     }
 

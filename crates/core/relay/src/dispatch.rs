@@ -46,7 +46,7 @@ impl Relay {
         neighbours.on_health(now, relay, health);
         links.reconsider(now, relay, view.me, neighbours);
         out.notice(Notice::Trunk { peer: view.directory.relay_name(relay), health: health_name(health) });
-        self.replay.on_health(now, &mut self.parts.switch(), relay, health);
+        self.reroute.on_health(now, &mut self.parts.switch(), relay, health);
     }
 
     /// `relay` has restarted, and has lost all that it was sent.
@@ -54,7 +54,7 @@ impl Relay {
         let Parts { view, neighbours, links, .. } = &mut self.parts;
         neighbours.set_leaving(now, relay, false);
         links.reconsider(now, relay, view.me, neighbours);
-        self.replay.reclaim(now, &mut self.parts.switch(), relay, None);
+        self.reroute.reclaim(now, &mut self.parts.switch(), relay, None);
     }
 
     /// `relay` is draining.
@@ -70,7 +70,7 @@ impl Relay {
         let has_overflowed = links.review(now, far, view, neighbours, out);
         self.parts.send_messages(now);
         if has_overflowed {
-            self.replay.on_overflow(now, &mut self.parts.switch(), far);
+            self.reroute.on_overflow(now, &mut self.parts.switch(), far);
         }
     }
 
@@ -143,8 +143,8 @@ impl Relay {
             }
             Signal::StruckOff => parts.neighbours.note_struck_off(now, from),
             Signal::Local(_) => parts.out.counters.bad_link_state += 1,
-            Signal::LsaSeq { lsa, signature } => {
-                self.sharing.on_lsa_seq(now, &mut self.parts.control(), from, &lsa, &signature)
+            Signal::SignedLsa { lsa, signature } => {
+                self.distribution.on_signed_lsa(now, &mut self.parts.control(), from, &lsa, &signature)
             }
             Signal::Outdated { seq } => self.leader.on_outdated(now, seq),
 
@@ -155,9 +155,9 @@ impl Relay {
             Signal::Withdraw(request) => self.leader.on_withdraw(&request),
             Signal::Refresh(refresh) => self.leader.on_refresh(now, &self.parts.control(), from, refresh),
 
-            Signal::Hello(hello) => self.edge.on_hello(now, parts, hello, true),
-            Signal::Seek(hello) => self.meeting.on_seek(now, &mut parts.out, hello),
-            Signal::Introduce(hello) => self.edge.on_hello(now, parts, hello, false),
+            Signal::LegState(leg_state) => self.edge.on_leg_state(now, parts, leg_state, true),
+            Signal::Seek(leg_state) => self.rendezvous.on_seek(now, &mut parts.out, leg_state),
+            Signal::Introduce(leg_state) => self.edge.on_leg_state(now, parts, leg_state, false),
             Signal::Ice(message) => parts.webrtc.agent.handle_message(now, from, message),
 
             Signal::Mail { cell, leg, request } => {
@@ -188,12 +188,16 @@ impl Relay {
                 }
             }
             Local::Tight(tight) => self.leader.on_graceful_restart(now, tight),
-            Local::Deltas(deltas) => self.sharing.on_deltas(now, &mut self.parts.control(), &deltas),
-            Local::Digest(seqs) => {
-                self.sharing.on_digest(now, &mut self.parts.control(), from, &seqs, self.leader.is_leading())
-            }
+            Local::Deltas(deltas) => self.distribution.on_deltas(now, &mut self.parts.control(), &deltas),
+            Local::Digest(seqs) => self.distribution.on_digest(
+                now,
+                &mut self.parts.control(),
+                from,
+                &seqs,
+                self.leader.is_leading(),
+            ),
             Local::Lsa(lsa) if self.leader.overrules(now, &self.parts.control(), &lsa) => {}
-            Local::Lsa(lsa) => self.sharing.on_lsa(now, &mut self.parts.control(), &lsa),
+            Local::Lsa(lsa) => self.distribution.on_lsa(now, &mut self.parts.control(), &lsa),
             Local::Bandwidth(far, report) => {
                 if let Some(bandwidth) = self.parts.links.get_mut(far).and_then(Link::bandwidth) {
                     bandwidth.handle_report(now, from, report);

@@ -2,18 +2,22 @@
 //! next deadline. The *shell* that does the I/O is the daemon or the simulator, and both run this same code.
 //!
 //! A trunk receives a packet, the `edge` writes its header if it is from a caller, the `switch` chooses its next hop,
-//! and a trunk's scheduler queues and sends it. If that hop goes silent, `replay` sends it by another way.
+//! and a trunk's scheduler queues and sends it. If that hop goes silent, `reroute` replays it by another way.
 //!
 //! Every relay plays every role. As an `edge` it serves callers, as a `gateway` it measures links, as its site's
-//! `leader` it publishes link state and grants reservations, and as a `meeting` place it introduces edges to each
-//! other. `parts` holds the state that they share, and `dispatch` passes events to them.
+//! `leader` it publishes link state and grants reservations, and as a `rendezvous` point it introduces edges to
+//! each other. `parts` holds the state that they share, and `dispatch` passes events to them.
+//!
+//! A *lane* is an independent copy of the overlay, one for each core. A machine runs one [`Relay`] for each lane, and a
+//! call stays in one lane. A *token* is signed by the app's backend, and lets a party ask to join a call. A *ticket* is
+//! sealed by an edge, and proves that the call was admitted, so that any other edge can resume it.
 //!
 //! - A dead relay is noticed by its trunk and ranked last in `neighbours`. `links/gateway_choice` then avoids a dead
 //!   gateway, and `links/liveness` decides whether the whole link has failed.
 //! - A backup path is chosen in `edge/admission` for a new call, and in `edge/failover` after that.
 //! - A call is refused in `edge/admission`, when a `leader` denies its reservation or its edge is full.
-//! - A late packet is dropped in `switch/forward`, `switch/detour` or `replay`, or expires in a trunk's queue.
-//!   `switch/drops` lists the switch's reasons for a drop.
+//! - A late packet is dropped in `switch/forward`, `switch/detour` or `reroute`, or expires in a trunk's queue.
+//!   `switch/drops` counts the switch's drops.
 
 mod census;
 mod dispatch;
@@ -24,17 +28,17 @@ mod ice_agent;
 mod leader;
 mod links;
 mod load;
-mod meeting;
 mod neighbours;
 mod observe;
 mod offload;
 mod outputs;
 mod page;
-mod parting;
 mod parts;
 mod policy;
 mod prefetch;
-mod replay;
+mod removal;
+mod rendezvous;
+mod reroute;
 mod signal;
 mod status;
 mod switch;
@@ -54,15 +58,15 @@ pub use self::census::Census;
 use self::edge::Edge;
 use self::fetch_limit::FetchLimit;
 use self::gateway::Gateway;
-use self::leader::{Leader, Sharing};
+use self::leader::{Leader, LsaDistribution};
 pub use self::load::BUSY_EVERY;
-use self::meeting::Meeting;
 pub use self::observe::*;
 pub use self::offload::{Dispatch, Forwarding, Offloaded, Orders};
-use self::parting::Parting;
 use self::parts::Parts;
 pub use self::policy::{Policy, Protection, Steering};
-use self::replay::Replay;
+use self::removal::GracefulRemoval;
+use self::rendezvous::Rendezvous;
+use self::reroute::Reroute;
 use self::signal::Signal;
 use self::view::View;
 use self::webrtc::SocketWait;
@@ -71,17 +75,17 @@ use crate::ice_agent::WebRtc;
 
 /// The longest that a shell may read datagrams before it advances the relay and sends the output. It is a time and not
 /// a count, since a relay that gets a third of a core must still acknowledge well within a trunk's margin.
-pub const READING: Span = Span::from_millis(5);
+pub const MAX_READ_TIME: Span = Span::from_millis(5);
 
 /// The period of background work. Failure handling never waits for it.
 const TICK: Span = Span::from_millis(100);
 
 /// After hearing from no relay for this long, this one may have been paused or cut off, and replaced as leader. It is
 /// well under a new site leader's resync time.
-const ABSENCE: Span = Span::from_millis(1_500);
+const ISOLATED_AFTER: Span = Span::from_millis(1_500);
 
 /// A draining relay is done when it has carried no media for this long, or in any case after `LONGEST_DRAIN`.
-const QUIET: Span = Span::from_millis(600);
+const DRAINED_AFTER: Span = Span::from_millis(600);
 const LONGEST_DRAIN: Span = Span::from_millis(3_800);
 
 /// All that a relay needs in order to start. It keeps nothing on disk.
@@ -92,7 +96,7 @@ pub struct Setup {
     pub identity: Identity,
     /// The fleet, as one lane sees it.
     pub directory: Arc<Directory>,
-    /// The first seals tickets, and any of them opens one.
+    /// The keys for tickets, shared by all relays. The first encrypts, and any of them decrypts, which allows rotation.
     pub fleet_secrets: Vec<Secret>,
     /// How it steers, protects and repairs calls.
     pub policy: Policy,
@@ -105,13 +109,13 @@ pub struct Setup {
 /// A relay, or one lane of one.
 pub struct Relay {
     parts: Parts,
-    replay: Replay,
-    parting: Parting,
+    reroute: Reroute,
+    removal: GracefulRemoval,
     edge: Edge,
     gateway: Gateway,
     leader: Leader,
-    sharing: Sharing,
-    meeting: Meeting,
+    distribution: LsaDistribution,
+    rendezvous: Rendezvous,
     fetch_limit: FetchLimit,
     payloads: Payloads,
     socket_wait: SocketWait,
@@ -125,7 +129,7 @@ impl Relay {
     /// Starts a relay.
     pub fn new(now: Instant, setup: Setup) -> Self {
         let Setup { id, identity, directory, fleet_secrets, policy, unix_time, seed } = setup;
-        let dice = u64::from_le_bytes(*Secret(seed).derive(b"dice").0.first_chunk().expect("32 bytes"));
+        let random = u64::from_le_bytes(*Secret(seed).derive(b"dice").0.first_chunk().expect("32 bytes"));
         let endpoint =
             Endpoint::for_relay(now, id, &identity, directory.clone(), policy.trunk_settings(), seed);
         let (wall_clock, ice_seed) = (WallClock::read(now, unix_time), Secret(seed).derive(b"ice"));
@@ -137,19 +141,19 @@ impl Relay {
                 endpoint,
                 WebRtc { agent, legs: Default::default() },
             ),
-            replay: Replay::default(),
-            parting: Parting::default(),
-            edge: Edge::new(now, unix_time, &fleet_secrets, dice),
+            reroute: Reroute::default(),
+            removal: GracefulRemoval::default(),
+            edge: Edge::new(now, unix_time, &fleet_secrets, random),
             gateway: Gateway::new(now),
             leader: Leader::new(identity),
-            sharing: Sharing::default(),
-            meeting: Meeting::default(),
+            distribution: LsaDistribution::default(),
+            rendezvous: Rendezvous::default(),
             fetch_limit: FetchLimit::default(),
             payloads: Payloads::default(),
             socket_wait: SocketWait::default(),
             started: now,
             now,
-            next_tick: now + Span(dice % TICK.0),
+            next_tick: now + Span(random % TICK.0),
             draining_since: None,
         }
     }
@@ -173,10 +177,10 @@ impl Relay {
         if self.parts.webrtc.agent.accepts(from, datagram) {
             return self.handle_webrtc_datagram(now, from, datagram);
         }
-        let was_absent = now >= self.parts.neighbours.endpoint.last_heard() + ABSENCE;
+        let was_isolated = now >= self.parts.neighbours.endpoint.last_heard() + ISOLATED_AFTER;
         self.payloads.clear();
         let peer = self.parts.neighbours.endpoint.handle_datagram(now, from, datagram, &mut self.payloads);
-        if was_absent && self.parts.neighbours.endpoint.last_heard() >= now {
+        if was_isolated && self.parts.neighbours.endpoint.last_heard() >= now {
             self.leader.start_over(now, &self.parts.control());
         }
         self.handle_trunk_events(now);
@@ -192,7 +196,9 @@ impl Relay {
             Some(Peer::Access(id)) => payloads.iter().for_each(|(sent_at, payload)| {
                 edge.on_payload(now, parts, id, payload);
                 parts.send_messages(now);
-                parts.switch().originate(now, sent_at, payload.get(1..).unwrap_or_default());
+                // The first byte is the payload's kind, which the edge has just read.
+                let body = payload.get(1..).unwrap_or_default();
+                parts.switch().originate(now, sent_at, body);
             }),
             None => parts.webrtc.agent.handle_stray(now, from, datagram),
         }
@@ -232,13 +238,13 @@ impl Relay {
             self.next_tick = (self.next_tick + TICK).max(now + TICK / 2);
             self.tick(now);
         }
-        self.leader.publish(now, &mut self.parts.control(), &mut self.sharing);
-        self.sharing.flush(now, &mut self.parts.control());
+        self.leader.publish(now, &mut self.parts.control(), &mut self.distribution);
+        self.distribution.flush(now, &mut self.parts.control());
         self.review_cpu_overload(now);
         self.edge.advance(now, &mut self.parts);
         self.parts.webrtc.agent.advance(now);
         self.parts.send_messages(now);
-        self.replay.advance(now, &mut self.parts.switch());
+        self.reroute.advance(now, &mut self.parts.switch());
         for far in self.parts.links.take_due(now, self.parts.neighbours.endpoint.waiting_links()) {
             self.review_link(now, far);
         }
@@ -258,17 +264,18 @@ impl Relay {
             self.edge.deadline(),
             self.parts.webrtc.agent.deadline(),
             self.leader.deadline(),
-            self.sharing.deadline(),
+            self.distribution.deadline(),
             self.next_tick,
         ];
-        own.into_iter().fold(self.parts.neighbours.endpoint.deadline().min(self.paced_deadline()), Ord::min)
+        own.into_iter()
+            .fold(self.parts.neighbours.endpoint.deadline().min(self.forwarding_deadline()), Ord::min)
     }
 
-    /// The deadline of the work that must not wait: what the last advance left over, a replay, packets in the
+    /// The deadline of the work that must not wait: what the last advance left over, a reroute, packets in the
     /// scheduler, and handshakes. All else may be done a millisecond or two late, together with the next input.
     pub fn firm_deadline(&self) -> Instant {
-        let paced = self.paced_deadline().min(self.handshake_deadline());
-        Some(self.deadline()).filter(|&deadline| deadline <= self.now).unwrap_or(paced)
+        let firm = self.forwarding_deadline().min(self.handshake_deadline());
+        Some(self.deadline()).filter(|&deadline| deadline <= self.now).unwrap_or(firm)
     }
 
     /// The next thing for the shell to act on or to log.
@@ -285,7 +292,7 @@ impl Relay {
     /// Applies a new directory.
     pub fn set_directory(&mut self, now: Instant, directory: Arc<Directory>) {
         self.parts.webrtc.agent.set_directory(directory.clone());
-        self.parting.reload(now, &mut self.parts, directory);
+        self.removal.reload(now, &mut self.parts, directory);
         self.parts.send_messages(now);
     }
 
@@ -306,12 +313,14 @@ impl Relay {
 
     /// Whether a draining relay may exit.
     pub fn is_drained(&self) -> bool {
-        let is_idle = || self.now >= self.parts.out.last_media + QUIET && self.edge.population().0 == 0;
+        let is_idle =
+            || self.now >= self.parts.out.last_media + DRAINED_AFTER && self.edge.caller_count() == 0;
         self.draining_since.is_some_and(|since| self.now >= since + LONGEST_DRAIN || is_idle())
     }
 
-    fn paced_deadline(&self) -> Instant {
-        self.replay
+    /// The next timer that packets are waiting on: a reroute, a review of a link's rate, or the scheduler.
+    fn forwarding_deadline(&self) -> Instant {
+        self.reroute
             .deadline()
             .min(self.parts.links.deadline())
             .min(self.parts.neighbours.endpoint.scheduler_deadline())
@@ -324,22 +333,22 @@ impl Relay {
             neighbours
                 .siblings
                 .iter()
-                .chain(&neighbours.across)
+                .chain(&neighbours.far_gateways)
                 .for_each(|&it| out.tell_neighbour(it, Signal::Leaving));
         }
-        self.parting.see_off(now, &mut self.parts);
+        self.removal.notify_or_close(now, &mut self.parts);
         self.leader.tick(now, &mut self.parts.control());
         // The gateways of any link that is in use may have changed.
         let in_use = self.parts.links.iter().filter(|(_, link)| link.bandwidth.is_some());
         in_use.map(|(far, _)| far).collect::<Vec<_>>().into_iter().for_each(|far| self.review_link(now, far));
         self.gateway.report(now, &mut self.parts.control(), None);
-        self.sharing.tick(now, &mut self.parts.control());
+        self.distribution.tick(now, &mut self.parts.control());
         self.parts.send_messages(now);
         let parts = &mut self.parts;
         parts.load.measure(now, &parts.view, &parts.neighbours, &mut parts.out);
         self.edge.tick(now, parts);
         parts.send_messages(now);
-        self.meeting.tick(now);
+        self.rendezvous.tick(now);
         self.fetch_limit.expire(now);
         parts.out.events.shrink_to_fit();
     }

@@ -74,7 +74,7 @@ pub(crate) struct Neighbours {
     /// The other relays of this site.
     pub siblings: Vec<RelayId>,
     /// The far gateways of the links that this relay serves.
-    pub across: Vec<RelayId>,
+    pub far_gateways: Vec<RelayId>,
     /// Each neighbour's last load report, and when it came.
     pub loads: BTreeMap<RelayId, (LoadReport, Instant)>,
     /// When a trunk last fell silent.
@@ -100,7 +100,7 @@ impl Neighbours {
         Self {
             endpoint,
             siblings: Vec::new(),
-            across: Vec::new(),
+            far_gateways: Vec::new(),
             loads: BTreeMap::new(),
             me,
             last_silence: Instant(0),
@@ -114,14 +114,14 @@ impl Neighbours {
 
     pub fn follow(&mut self, now: Instant, directory: &Directory, served: &[ServedLink]) {
         self.siblings = directory.relays_at(self.me.site).filter(|&relay| relay != self.me).collect();
-        self.across = served.iter().flat_map(|link| link.far.ranked.iter().copied()).collect();
+        self.far_gateways = served.iter().flat_map(|link| link.far.ranked.iter().copied()).collect();
 
         self.probe_siblings(now);
         for link in served {
             let bytes = PROBE_BYTES * (link.near.ranked.len() * link.far.ranked.len()) as u64;
             let affordable = Span(Rate::of(bytes * PROBE_SHARE, Span(link.capacity.0)).0);
             for &far in &link.far.ranked {
-                let every = probe_interval(self.across.len(), PROBES_ACROSS_LINKS).max(affordable);
+                let every = probe_interval(self.far_gateways.len(), PROBES_ACROSS_LINKS).max(affordable);
                 self.endpoint.link(now, far, every);
                 self.endpoint.set_link(Peer::Relay(far), LinkId::to_site(far.site));
             }
@@ -165,7 +165,7 @@ impl Neighbours {
     /// Whether `sibling` is silent, or lossy. Loss is blamed on it only if no other trunk shares it, since it may be
     /// this relay that loses packets.
     pub fn has_failed(&self, sibling: RelayId) -> bool {
-        let others = if self.siblings.len() > 1 { &self.siblings } else { &self.across };
+        let others = if self.siblings.len() > 1 { &self.siblings } else { &self.far_gateways };
         match self.health(sibling) {
             Health::Good => false,
             Health::Lossy => !others.iter().any(|&it| it != sibling && self.health(it) == Health::Lossy),
@@ -176,7 +176,7 @@ impl Neighbours {
     /// Whether this relay loses packets itself: its trunks are lossy in two directions that share nothing else.
     pub fn is_lossy(&self) -> bool {
         let way = |relay: &RelayId| (relay.site, (relay.site == self.me.site).then_some(relay.index));
-        let trunks = self.siblings.iter().chain(&self.across);
+        let trunks = self.siblings.iter().chain(&self.far_gateways);
         let mut lossy = trunks.filter(|&&it| self.health(it) == Health::Lossy).map(way);
         lossy.next().is_some_and(|first| lossy.any(|other| other != first))
     }
@@ -261,7 +261,7 @@ impl Neighbours {
             return false;
         };
         let mut others =
-            self.across.iter().filter(|it| it.site == gateway.site).filter_map(|&it| self.quality(it));
+            self.far_gateways.iter().filter(|it| it.site == gateway.site).filter_map(|&it| self.quality(it));
         others.any(|it| it.health == Health::Good && it.loss < lossy.loss / 4.0 && it.sent * 4 >= lossy.sent)
     }
 
@@ -272,7 +272,7 @@ impl Neighbours {
     /// Whether this relay has been removed from the directory: most neighbours say so, or keep failing to recognise it.
     /// Its callers still reach it, so nothing else would tell them to leave.
     pub fn is_struck_off(&mut self, now: Instant) -> bool {
-        let all = self.siblings.iter().chain(&self.across);
+        let all = self.siblings.iter().chain(&self.far_gateways);
         self.struck_off_by.retain(|_, said| now < *said + FAREWELL);
         let is_stranger = |&relay: &RelayId| {
             self.struck_off_by.contains_key(&relay) || self.endpoint.has_forgotten(Peer::Relay(relay))

@@ -17,6 +17,7 @@ pub(crate) struct Parts {
     pub view: View,
     pub neighbours: Neighbours,
     pub links: Links,
+    /// The switch's output ports, not UDP ports: the callers attached here, by call leg.
     pub ports: Ports,
     pub webrtc: WebRtc,
     pub load: Load,

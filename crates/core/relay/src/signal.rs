@@ -10,7 +10,7 @@ use routing::{Delta, Lsa, Reading, Refresh, ReservationRequest, Resource, Shorta
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Leg, RelayId, SiteId, TrafficClass, mail};
 
-use crate::edge::Hello;
+use crate::edge::LegState;
 use crate::links::Report;
 use crate::load::LoadReport;
 
@@ -28,7 +28,7 @@ pub(crate) enum Signal {
     /// Link state inside a site. It is believed only if it comes straight from a relay of that site.
     Local(Local),
     /// Site leader to site leader: an encoded [`Lsa`], signed by the author.
-    LsaSeq { lsa: Vec<u8>, signature: Vec<u8> },
+    SignedLsa { lsa: Vec<u8>, signature: Vec<u8> },
     /// Site leader to site leader: "I hold this sequence number of your LSA; yours must be higher."
     Outdated { seq: u64 },
 
@@ -42,11 +42,11 @@ pub(crate) enum Signal {
     Refresh(Refresh),
 
     /// Edge to the other party's edge and standby.
-    Hello(Hello),
-    /// Edge to the call's meeting places.
-    Seek(Hello),
-    /// Meeting place to edge: what the other party's edge left there.
-    Introduce(Hello),
+    LegState(LegState),
+    /// Edge to the call's rendezvous points.
+    Seek(LegState),
+    /// Rendezvous point to edge: what the other party's edge left there.
+    Introduce(LegState),
 
     /// Edge to store proxy.
     Mail { cell: CellId, leg: Leg, request: mail::Request },
@@ -123,7 +123,7 @@ impl Signal {
     }
 
     pub fn is_link_state(&self) -> bool {
-        matches!(self, Self::Local(_) | Self::LsaSeq { .. } | Self::Outdated { .. })
+        matches!(self, Self::Local(_) | Self::SignedLsa { .. } | Self::Outdated { .. })
     }
 }
 
@@ -153,14 +153,14 @@ mod tests {
         let (from, seq, link_metrics) =
             (RelayId { site: SiteId(255), index: 255 }, 1 << 48, LinkMetrics::DOWN);
         let lsa = wire::encode(&Lsa { site: from.site, seq, links: vec![link_metrics; 256] });
-        let signal = Signal::LsaSeq { lsa, signature: vec![0; 64] };
+        let signal = Signal::SignedLsa { lsa, signature: vec![0; 64] };
         assert!(wire::encode(&Envelope { from, signal }).len() <= wire::MAX_SEALED);
     }
 
     /// `attack/src/targets/overlay.rs` writes signals by their numbers.
     #[test]
     fn the_fuzzer_can_spell_every_signal() {
-        assert_eq!(Signal::LsaSeq { lsa: vec![], signature: vec![] }.variant(), 2);
+        assert_eq!(Signal::SignedLsa { lsa: vec![], signature: vec![] }.variant(), 2);
         let beyond = Signal::deserialize(U32Deserializer::<Error>::new(u32::MAX)).unwrap_err();
         assert!(beyond.to_string().ends_with("0 <= i < 17"), "{beyond}");
     }

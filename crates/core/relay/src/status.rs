@@ -47,7 +47,7 @@ impl Relay {
         let (expired_audio, expired_video) = (expired(TrafficClass::Audio), expired(TrafficClass::Video));
         let expired_other =
             TrafficClass::ALL.into_iter().filter(|class| !class.is_admitted()).map(expired).sum();
-        let (callers, standbys) = self.edge.population();
+        let (callers, standbys) = (self.edge.caller_count(), self.edge.standby_count());
         Status {
             name: directory.relay_name(*me),
             uptime_s: (now - self.started).as_millis_f64() / 1e3,
@@ -59,7 +59,7 @@ impl Relay {
             counters: Counters { expired_audio, expired_video, expired_other, ..counters.clone() },
             trunk_counters: neighbours.endpoint.counters().clone(),
             ice_counters: self.parts.webrtc.agent.counters().clone(),
-            trunks: neighbours.siblings.iter().chain(&neighbours.across).map(trunk).collect(),
+            trunks: neighbours.siblings.iter().chain(&neighbours.far_gateways).map(trunk).collect(),
             ledgers: self.leader.ledgers(view),
         }
     }

@@ -115,7 +115,7 @@ fn hears(parts: &Parts, target: Watched, site: SiteId, since: Instant) -> bool {
     match target {
         Watched::Sibling(relay) | Watched::Relay(relay) => is_heard(relay),
         Watched::Site(_) => {
-            neighbours.across.iter().any(|&relay| relay.site == site && is_heard(relay))
+            neighbours.far_gateways.iter().any(|&relay| relay.site == site && is_heard(relay))
                 || (table.said(me.site, site).works() && parts.view.planner().is_congested(me.site, site))
         }
     }

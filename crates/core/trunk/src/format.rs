@@ -2,19 +2,29 @@
 
 use wire::{Instant, Malformed, Purpose, RelayId, SiteId, Span, Timestamp};
 
-/// The cap on a payload's encoded age, and on how long it is stored. The sum stays within the 4.2 s that the wire
-/// format can express.
-pub const HORIZON: Span = Span::from_secs(2);
+/// The cap on a payload's age when its header is written, and on how long it is then stored for retransmission.
+/// At its last sending it thus appears at most 4 s old, within the 4.2 s that a 16-bit send time can express.
+pub const MAX_PAYLOAD_AGE: Span = Span::from_secs(2);
 
 /// The length of the cleartext header: the first byte, the session ID and the datagram number.
-pub const HEADER: usize = 9;
-/// AES-GCM's tag.
+pub const CLEARTEXT_HEADER: usize = 9;
+/// The length of the sender's timestamp, the first encrypted field.
+const STAMP: usize = 4;
+/// The length of AES-GCM's tag.
 pub const TAG: usize = 16;
 /// The length of an empty datagram: header, timestamp and tag.
-pub const DATAGRAM_OVERHEAD: usize = HEADER + 4 + TAG;
-/// The longest bundle whose parity still fits in a datagram, with the overhead and the longest member list.
+pub const DATAGRAM_OVERHEAD: usize = CLEARTEXT_HEADER + STAMP + TAG;
+/// The longest bundle whose parity still fits in a datagram. Parity is as long as the longest bundle that it covers,
+/// plus a list of the numbers of all those bundles.
 pub const MAX_BUNDLE: usize = 1_300;
-/// The length of a payload's header, which holds its length, its send time and that time's error bound.
+/// The length of a payload's header, which is one 32-bit number:
+///
+/// ```text
+/// bits 0-10: length + 1 | bits 11-15: error bound | bits 16-31: send time
+/// ```
+///
+/// The send time has an error bound because clocks are not synchronised. Each hop converts the time to its own clock
+/// by an estimated offset, and adds that estimate's error (see [`Timestamp`]).
 pub const PAYLOAD_HEADER: usize = 4;
 /// Send times are in ticks of 2^6 µs, so sixteen bits reach back 4.2 s.
 const TICK_BITS: u32 = 6;
@@ -24,10 +34,10 @@ const _: () = assert!(MAX_BUNDLE < 1 << LENGTH_BITS);
 /// The error bound is this unit times the square of its field: fine for small values, and up to 3.8 s.
 const ERROR_UNIT: Span = Span::from_millis(4);
 
-const URGENT: u8 = 1 << 2;
+const ACK_NOW: u8 = 1 << 2;
 const HAS_ACK: u8 = 1 << 3;
 const HAS_TOKEN: u8 = 1 << 4;
-const CARGO_SHIFT: u8 = 5;
+const BODY_KIND_SHIFT: u8 = 5;
 
 /// The session ID of a datagram.
 ///
@@ -39,7 +49,7 @@ pub fn session_of(datagram: &[u8]) -> Option<u32> {
 
 /// A ping that any relay answers, and the expected pong. They test an address without moving a session to it.
 pub fn ping_and_pong(nonce: u32) -> [Vec<u8>; 2] {
-    [Opening::Ping, Opening::Pong].map(|opening| opening.write(nonce))
+    [Unsealed::Ping, Unsealed::Pong].map(|unsealed| unsealed.write(nonce))
 }
 
 /// Expands a truncated datagram number: the number nearest to `near` that has these low bits, as in QUIC.
@@ -84,24 +94,24 @@ pub fn put_varint(out: &mut Vec<u8>, value: u64) {
 
 /// The type of a datagram that is not encrypted under a session's keys: handshakes, notices and pings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Opening {
+pub enum Unsealed {
     /// The first Noise message, from the named relay or (`None`) from a caller.
     Hello(Option<RelayId>),
     /// The second Noise message.
     Welcome,
     /// "Unknown session", in reply to the datagram with this number. Anyone can forge it.
-    Unknown(u32),
+    UnknownSession(u32),
     /// "I am overloaded. Repeat your hello with this cookie to get a higher priority."
     Cookie(u64),
     /// An echoed cookie, followed by the whole hello.
-    Again(u64),
+    HelloWithCookie(u64),
     /// A reachability check. The session field holds a nonce, which the reply echoes.
     Ping,
     /// The reply to a ping.
     Pong,
 }
 
-impl Opening {
+impl Unsealed {
     /// The protocol version. It is raised only for incompatible changes.
     const VERSION: u8 = 1;
 
@@ -110,9 +120,9 @@ impl Opening {
             Self::Hello(Some(from)) => (1, &[Self::VERSION, from.site.0, from.index]),
             Self::Hello(None) => (2, &[Self::VERSION]),
             Self::Welcome => (3, &[]),
-            Self::Unknown(number) => (4, &number.to_le_bytes()),
+            Self::UnknownSession(number) => (4, &number.to_le_bytes()),
             Self::Cookie(cookie) => (5, &cookie.to_le_bytes()),
-            Self::Again(cookie) => (6, &cookie.to_le_bytes()),
+            Self::HelloWithCookie(cookie) => (6, &cookie.to_le_bytes()),
             Self::Ping => (7, b"ping"),
             Self::Pong => (8, b"pong"),
         };
@@ -123,55 +133,60 @@ impl Opening {
     pub fn read(datagram: &[u8]) -> Result<(Self, &[u8]), Malformed> {
         let mut reader = Reader(datagram);
         let [first, ..] = reader.array::<5>()?;
-        let opening = match first >> 2 {
+        let unsealed = match first >> 2 {
             1 | 2 if reader.array()? != [Self::VERSION] => return Err(Malformed),
             1 => {
                 Self::Hello(Some(reader.array().map(|[site, index]| RelayId { site: SiteId(site), index })?))
             }
             2 => Self::Hello(None),
             3 => Self::Welcome,
-            4 => Self::Unknown(u32::from_le_bytes(reader.array()?)),
+            4 => Self::UnknownSession(u32::from_le_bytes(reader.array()?)),
             5 => Self::Cookie(u64::from_le_bytes(reader.array()?)),
-            6 => Self::Again(u64::from_le_bytes(reader.array()?)),
+            6 => Self::HelloWithCookie(u64::from_le_bytes(reader.array()?)),
             7 if reader.0 == b"ping" => Self::Ping,
             8 if reader.0 == b"pong" => Self::Pong,
             _ => return Err(Malformed),
         };
-        Ok((opening, reader.0))
+        Ok((unsealed, reader.0))
     }
 }
 
-/// The kind of content that follows a datagram's [`Label`].
+/// The kind of content that follows a datagram's [`SessionHeader`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cargo {
+pub enum BodyKind {
+    /// No body, as in a bare acknowledgement or a probe.
     Nothing,
-    /// A bundle of payloads. It is identified by the number of the datagram that first carried it, which is `back`
-    /// before this one. If it is `covered`, parity will follow, so the receiver should keep a copy.
+    /// A bundle of payloads. It is identified by the number of the datagram that first carried it.
     Bundle {
-        back: u64,
-        covered: bool,
+        /// This datagram's number minus that one's, so 0 unless it is a retransmission.
+        resend_offset: u64,
+        /// Parity will follow, so the receiver should keep a copy.
+        has_parity: bool,
     },
+    /// Forward error correction over several bundles.
     Parity,
     /// One of the two fragments of a bundle or parity that exceeds the path MTU.
-    Half(Half),
+    Fragment(Fragment),
 }
 
-impl Cargo {
+impl BodyKind {
     /// Three bits that tell its kind.
     pub fn code(self) -> u8 {
         match self {
             Self::Nothing => 0,
             Self::Parity => 1,
-            Self::Half(Half::First) => 2,
-            Self::Half(Half::Second) => 3,
-            Self::Bundle { back, covered } => 4 | u8::from(back > 0) << 1 | u8::from(covered),
+            Self::Fragment(Fragment::First) => 2,
+            Self::Fragment(Fragment::Second) => 3,
+            Self::Bundle { resend_offset, has_parity } => {
+                4 | u8::from(resend_offset > 0) << 1 | u8::from(has_parity)
+            }
         }
     }
 
     /// Writes the fields that the three-bit code does not hold.
     pub fn write_fields(self, out: &mut Vec<u8>) {
-        if let Self::Bundle { back: back @ 1.., .. } = self {
-            put_varint(out, back);
+        if let Self::Bundle { resend_offset: resend_offset @ 1.., .. } = self {
+            put_varint(out, resend_offset);
         }
     }
 
@@ -179,10 +194,10 @@ impl Cargo {
         Ok(match code {
             0 => Self::Nothing,
             1 => Self::Parity,
-            2 => Self::Half(Half::First),
-            3 => Self::Half(Half::Second),
-            4..=5 => Self::Bundle { back: 0, covered: code == 5 },
-            6..=7 => Self::Bundle { back: fields.varint()?, covered: code == 7 },
+            2 => Self::Fragment(Fragment::First),
+            3 => Self::Fragment(Fragment::Second),
+            4..=5 => Self::Bundle { resend_offset: 0, has_parity: code == 5 },
+            6..=7 => Self::Bundle { resend_offset: fields.varint()?, has_parity: code == 7 },
             _ => return Err(Malformed),
         })
     }
@@ -190,44 +205,46 @@ impl Cargo {
 
 /// The header fields of a datagram within a session, except for its session ID and number.
 #[derive(Clone, Copy, Debug)]
-pub struct Label<'a> {
+pub struct SessionHeader<'a> {
     pub purpose: Purpose,
     /// Requests an immediate acknowledgement.
-    pub urgent: bool,
+    pub ack_now: bool,
     /// The low bits of the sender's clock.
     pub stamp: u32,
     /// For address validation: an edge's challenge to a caller at a new address, or the caller's echo of it.
     pub token: Option<[u8; 8]>,
     /// An encoded [`Ack`], or nothing.
     pub ack: &'a [u8],
-    pub cargo: Cargo,
+    pub body_kind: BodyKind,
 }
 
-impl<'a> Label<'a> {
+impl<'a> SessionHeader<'a> {
     pub fn write(&self, session: u32, number: u64, out: &mut Vec<u8>) {
         let flag = |set: bool, bit: u8| if set { bit } else { 0 };
-        let flags = flag(self.urgent, URGENT)
+        let flags = flag(self.ack_now, ACK_NOW)
             | flag(!self.ack.is_empty(), HAS_ACK)
             | flag(self.token.is_some(), HAS_TOKEN);
-        out.push(self.purpose as u8 | flags | self.cargo.code() << CARGO_SHIFT);
+        out.push(self.purpose as u8 | flags | self.body_kind.code() << BODY_KIND_SHIFT);
         for field in [session, number as u32, self.stamp] {
             out.extend_from_slice(&field.to_le_bytes());
         }
         out.extend(self.token.iter().flatten());
         out.extend_from_slice(self.ack);
-        self.cargo.write_fields(out);
+        self.body_kind.write_fields(out);
     }
 
-    /// The length of a datagram with this label and no cargo.
+    /// The length of a datagram with this header and no body.
     pub fn datagram_len(&self) -> usize {
-        let back = match self.cargo {
-            Cargo::Bundle { back: back @ 1.., .. } => back.ilog2() as usize / 7 + 1,
+        let resend_offset = match self.body_kind {
+            BodyKind::Bundle { resend_offset: resend_offset @ 1.., .. } => {
+                resend_offset.ilog2() as usize / 7 + 1
+            }
             _ => 0,
         };
-        DATAGRAM_OVERHEAD + self.token.map_or(0, |token| token.len()) + self.ack.len() + back
+        DATAGRAM_OVERHEAD + self.token.map_or(0, |token| token.len()) + self.ack.len() + resend_offset
     }
 
-    /// Parses a decrypted datagram into its label and its cargo's bytes.
+    /// Parses a decrypted datagram into its header and its body.
     pub fn read(first: u8, plain: &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
         let mut reader = Reader(plain);
         let stamp = u32::from_le_bytes(reader.array()?);
@@ -237,9 +254,9 @@ impl<'a> Label<'a> {
             Ack::read(&mut reader)?;
         }
         let ack = &from_ack[..from_ack.len() - reader.0.len()];
-        let cargo = Cargo::read(first >> CARGO_SHIFT, &mut reader)?;
-        let (purpose, urgent) = (Purpose::of(&[first]), first & URGENT != 0);
-        Ok((Self { purpose, urgent, stamp, token, ack, cargo }, reader.0))
+        let body_kind = BodyKind::read(first >> BODY_KIND_SHIFT, &mut reader)?;
+        let (purpose, ack_now) = (Purpose::of(&[first]), first & ACK_NOW != 0);
+        Ok((Self { purpose, ack_now, stamp, token, ack, body_kind }, reader.0))
     }
 }
 
@@ -249,7 +266,7 @@ pub struct Ack<'a> {
     /// The low bits of the highest datagram number received.
     pub newest: u32,
     /// The acknowledgement delay: from the arrival of `newest` to the sending of this acknowledgement.
-    pub held: Span,
+    pub ack_delay: Span,
     /// The low bits of the count of datagrams received, which gives the loss before repair.
     pub count: u16,
     /// The longest recent reordering delay.
@@ -257,37 +274,46 @@ pub struct Ack<'a> {
     /// The receiver has a backlog, so `newest` may have waited to be read.
     pub is_behind: bool,
     /// The receiver has nothing to send, so it may delay its next acknowledgement for longer.
-    pub is_lazy: bool,
+    pub delays_acks: bool,
     /// Run lengths as varints, from `newest` downwards: received or repaired, then missing, and so on.
     pub runs: &'a [u8],
 }
 
 impl<'a> Ack<'a> {
-    /// `held` is in units of 4 µs, so that the usual wait takes two bytes.
-    const HELD_UNIT: u64 = 4;
+    /// `ack_delay` is in units of 4 µs, so that the usual wait takes two bytes.
+    const ACK_DELAY_UNIT: u64 = 4;
     /// These share a byte with `reordering`, which is in milliseconds.
     const BEHIND: u8 = 1 << 7;
-    const LAZY: u8 = 1 << 6;
+    const DELAYS_ACKS: u8 = 1 << 6;
 
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.newest.to_le_bytes());
-        put_varint(out, self.held.0 / Self::HELD_UNIT);
+        put_varint(out, self.ack_delay.0 / Self::ACK_DELAY_UNIT);
         out.extend_from_slice(&self.count.to_le_bytes());
-        let flags = if self.is_behind { Self::BEHIND } else { 0 } | if self.is_lazy { Self::LAZY } else { 0 };
-        out.push(self.reordering.0.div_ceil(1_000).min(u64::from(Self::LAZY - 1)) as u8 | flags);
+        let flags = if self.is_behind { Self::BEHIND } else { 0 }
+            | if self.delays_acks { Self::DELAYS_ACKS } else { 0 };
+        out.push(self.reordering.0.div_ceil(1_000).min(u64::from(Self::DELAYS_ACKS - 1)) as u8 | flags);
         put_varint(out, self.runs.len() as u64);
         out.extend_from_slice(self.runs);
     }
 
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         let newest = u32::from_le_bytes(reader.array()?);
-        let held = Span(reader.varint()? * Self::HELD_UNIT);
+        let ack_delay = Span(reader.varint()? * Self::ACK_DELAY_UNIT);
         let count = u16::from_le_bytes(reader.array()?);
         let [byte] = reader.array()?;
-        let reordering = Span::from_millis((byte % Self::LAZY).into());
-        let (is_behind, is_lazy) = (byte & Self::BEHIND != 0, byte & Self::LAZY != 0);
+        let reordering = Span::from_millis((byte % Self::DELAYS_ACKS).into());
+        let (is_behind, delays_acks) = (byte & Self::BEHIND != 0, byte & Self::DELAYS_ACKS != 0);
         let len = reader.varint()?;
-        Ok(Self { newest, held, count, reordering, is_behind, is_lazy, runs: reader.take(len as usize)? })
+        Ok(Self {
+            newest,
+            ack_delay,
+            count,
+            reordering,
+            is_behind,
+            delays_acks,
+            runs: reader.take(len as usize)?,
+        })
     }
 
     /// The ranges of numbers that need no retransmission, highest first, given the full value of `newest`.
@@ -308,7 +334,7 @@ impl<'a> Ack<'a> {
 pub fn payload_header(len: usize, sent_at: Timestamp, now: Instant) -> [u8; PAYLOAD_HEADER] {
     let below = (sent_at.error.0 / ERROR_UNIT.0).isqrt().min(30);
     let root = below + u64::from(sent_at.error - error_of(below) > error_of(below + 1) - sent_at.error);
-    let at = (sent_at.earliest() + error_of(root)).clamp(now - HORIZON, now);
+    let at = (sent_at.earliest() + error_of(root)).clamp(now - MAX_PAYLOAD_AGE, now);
     (u32::from(len as u16 + 1) | (root as u32) << LENGTH_BITS | ((at.0 >> TICK_BITS) as u32) << 16)
         .to_le_bytes()
 }
@@ -332,9 +358,9 @@ pub fn unbundle(bundle: &[u8], stamp: u32, sent: Timestamp) -> impl Iterator<Ite
     })
 }
 
-/// Which half of a split datagram this is.
+/// Which of the two fragments of a split datagram this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Half {
+pub enum Fragment {
     First,
     Second,
 }

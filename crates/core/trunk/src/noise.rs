@@ -13,7 +13,7 @@ use snow::{Builder, Error, HandshakeState};
 use wire::{PublicKey, Secret};
 
 use crate::cipher::nonce;
-use crate::format::{Opening, TAG};
+use crate::format::{TAG, Unsealed};
 
 /// What Noise adds to a payload in either message: an ephemeral key and a tag.
 pub const OVERHEAD: usize = 32 + TAG;
@@ -27,7 +27,7 @@ pub struct Keys {
 /// The parameters of one side of a handshake. A caller has no static key.
 pub struct Terms<'a> {
     pub session: u32,
-    pub hello: Opening,
+    pub hello: Unsealed,
     pub own: Option<&'a Secret>,
     pub peer: Option<&'a PublicKey>,
     pub ephemeral: Secret,
@@ -49,14 +49,14 @@ impl Terms<'_> {
         let mut state = self.state(false).ok()?;
         let mut greeting = vec![0; message.len().checked_sub(OVERHEAD)?];
         state.read_message(message, &mut greeting).ok()?;
-        let welcome = write(&mut state, Opening::Welcome.write(self.session), reply)?;
+        let welcome = write(&mut state, Unsealed::Welcome.write(self.session), reply)?;
         let (receiving, sending) = state.dangerously_get_raw_split();
         Some((greeting, welcome, Keys { sending: Secret(sending), receiving: Secret(receiving) }))
     }
 
     fn state(&self, initiator: bool) -> Result<HandshakeState, Error> {
         let pattern = match self.hello {
-            Opening::Hello(Some(_)) => "Noise_KK_25519_AESGCM_SHA256",
+            Unsealed::Hello(Some(_)) => "Noise_KK_25519_AESGCM_SHA256",
             _ => "Noise_NK_25519_AESGCM_SHA256",
         };
         // The prologue authenticates all that the hello has in the clear.

@@ -115,7 +115,7 @@ impl Server {
         let lifetime = lifetime(message)?.max(*LIFETIMES.start());
         if !self.serves(client) {
             let wish = self.wish(message)?;
-            let quota = self.users.enter(now, login.user()).allocations(&self.rules);
+            let quota = self.users.get_or_insert(now, login.user()).allocations(&self.rules);
             let permit = quota.take().ok_or(ErrorCode::ALLOCATION_QUOTA_REACHED)?;
             if self.is_draining
                 || self.allocations.len() >= self.rules.allocations

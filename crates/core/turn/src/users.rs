@@ -8,30 +8,33 @@ use wire::{Bucket, Instant, Span};
 use crate::Rules;
 use crate::direct::Share;
 
-/// A count of the things that one user holds. Each is held by a [`Permit`].
+/// How many of one resource a user holds.
+///
+/// The number is the `Arc`'s reference count. Each [`Permit`] holds a clone, so it needs no destructor.
 #[derive(Default)]
-struct Count(Arc<()>);
+struct Usage(Arc<()>);
 
 /// One unit of a quota. Dropping it gives the unit back.
 pub struct Permit {
     _unit: Arc<()>,
 }
 
-/// A count, and the most that it may be.
+/// A user's usage of one resource, and its limit.
 #[derive(Clone, Copy)]
 pub struct Quota<'a> {
-    count: &'a Count,
-    most: usize,
+    usage: &'a Usage,
+    limit: usize,
 }
 
 impl Quota<'_> {
+    /// Takes one unit, unless the limit is reached.
     pub fn take(self) -> Option<Permit> {
-        (self.count.held() < self.most).then(|| Permit { _unit: self.count.0.clone() })
+        (self.usage.in_use() < self.limit).then(|| Permit { _unit: self.usage.0.clone() })
     }
 }
 
-impl Count {
-    fn held(&self) -> usize {
+impl Usage {
+    fn in_use(&self) -> usize {
         Arc::strong_count(&self.0) - 1
     }
 }
@@ -45,28 +48,29 @@ pub struct CallQuotas<'a> {
 
 #[derive(Default)]
 pub struct User {
-    allocations: Count,
-    audio_calls: Count,
-    video_calls: Count,
-    /// All that it sends, and all that it receives from peers outside the fleet.
+    allocations: Usage,
+    audio_calls: Usage,
+    video_calls: Usage,
+    /// The rate limit on all that it sends, and all that it receives from peers outside the fleet.
     pub traffic: Bucket,
+    /// Its fair share of the rate for peers outside the fleet, whose traffic does not cross the overlay.
     pub direct: Share,
 }
 
 impl User {
     pub fn allocations(&self, rules: &Rules) -> Quota<'_> {
-        Quota { count: &self.allocations, most: rules.allocations_per_user }
+        Quota { usage: &self.allocations, limit: rules.allocations_per_user }
     }
 
     pub fn calls(&self, rules: &Rules) -> CallQuotas<'_> {
         CallQuotas {
-            audio: Quota { count: &self.audio_calls, most: rules.calls_per_user },
-            video: Quota { count: &self.video_calls, most: rules.video_calls_per_user },
+            audio: Quota { usage: &self.audio_calls, limit: rules.calls_per_user },
+            video: Quota { usage: &self.video_calls, limit: rules.video_calls_per_user },
         }
     }
 
     fn is_idle(&self, now: Instant) -> bool {
-        [&self.allocations, &self.audio_calls, &self.video_calls].iter().all(|count| count.held() == 0)
+        [&self.allocations, &self.audio_calls, &self.video_calls].iter().all(|usage| usage.in_use() == 0)
             && self.traffic.debt(now) == Span::ZERO
     }
 }
@@ -78,8 +82,8 @@ pub struct Users {
 }
 
 impl Users {
-    /// Adds a user if it is new. Idle ones are forgotten when the table would have to grow.
-    pub fn enter(&mut self, now: Instant, name: &str) -> &User {
+    /// The user of this name, added if it is new. Idle ones are forgotten when the table would have to grow.
+    pub fn get_or_insert(&mut self, now: Instant, name: &str) -> &User {
         if self.by_name.len() == self.by_name.capacity() {
             self.by_name.retain(|_, user| !user.is_idle(now));
             self.by_name.reserve(self.by_name.len());

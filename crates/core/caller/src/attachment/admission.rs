@@ -43,7 +43,7 @@ pub struct AdmissionState {
     pub is_fallback_site_narrow: bool,
     pub round_trip_beyond_edge: Span,
     /// The path to the edge is so long or so narrow that video stays at the minimum until the edge replies.
-    pub holds_video: bool,
+    pub caps_video: bool,
     /// The other party's audio has just shown the path to be too long for video.
     pub is_path_too_long: bool,
     /// Little or no media meets its deadline through this edge: as the edge reports, or as assumed until it does.
@@ -68,7 +68,7 @@ impl AdmissionState {
             video,
             is_fallback_site_narrow: false,
             round_trip_beyond_edge: Span::ZERO,
-            holds_video: false,
+            caps_video: false,
             is_path_too_long: false,
             is_late: false,
             uplink: None,
@@ -82,7 +82,7 @@ impl AdmissionState {
 
     /// The video that may be sent now, once the call is admitted: the least of the edge's limits and our own.
     fn allowed_video(&self) -> Option<AllowedVideo> {
-        let is_held = self.is_path_too_long || (self.holds_video && !self.is_attached());
+        let is_held = self.is_path_too_long || (self.caps_video && !self.is_attached());
         let on_the_way = if is_held { VideoRate::LEAST } else { VideoRate::MOST };
         let allowed = self.video.allowed_by_edge()?.at_most(on_the_way, Bottleneck::Overlay);
         Some(allowed.at_most(self.uplink.unwrap_or(VideoRate::MOST), Bottleneck::Access))
@@ -109,7 +109,7 @@ impl AdmissionState {
     /// Sets or clears the limit on the video rate that the other party should send us.
     pub fn set_receivable(&mut self, now: Instant, limit: Option<VideoRate>) {
         if std::mem::replace(&mut self.video.request.receivable, limit) != limit {
-            self.moved(now, false);
+            self.start_epoch(now);
         }
     }
 
@@ -128,21 +128,24 @@ impl AdmissionState {
         self.latest.is_some()
     }
 
-    /// Starts a new epoch, so that a new `Attach` goes at once to a `new_edge` or to the same one.
-    pub fn moved(&mut self, now: Instant, new_edge: bool) {
+    /// Starts a new epoch, so that a new `Attach` goes to the edge at once.
+    pub fn start_epoch(&mut self, now: Instant) {
         self.epoch.moves += 1;
         (self.answer, self.retry) = (None, Backoff::starting(now));
-        if new_edge {
-            (self.edge_since, self.latest) = (self.epoch.moves, None);
-            self.video.on_new_edge();
-        }
+    }
+
+    /// Starts a new epoch at an edge that has no state for us, and forgets the last edge's status.
+    pub fn start_epoch_at_new_edge(&mut self, now: Instant) {
+        self.start_epoch(now);
+        (self.edge_since, self.latest) = (self.epoch.moves, None);
+        self.video.on_new_edge();
     }
 
     /// Handles the edge's notice that it has no state for us. One comes for each packet in flight, and one `Attach`
     /// answers them all.
     pub fn detached(&mut self, now: Instant) {
         if self.is_attached() {
-            self.moved(now, true);
+            self.start_epoch_at_new_edge(now);
         }
     }
 
@@ -167,11 +170,11 @@ impl Attachment {
     /// Sends `Attach`, if it is due.
     pub(super) fn send_attach(&mut self, now: Instant) {
         let admission = &mut self.admission;
-        let Some(edge) = self.edge.filter(|_| admission.retry.is_due(now)) else { return };
+        let Some(edge) = self.active.filter(|_| admission.retry.is_due(now)) else { return };
         admission.retry.tried(now, if admission.answer.is_none() { UNANSWERED } else { WAITING });
         let attach = Up::Attach {
             epoch: admission.epoch,
-            standby: self.standby.map(|at| self.edges[at].hint.id),
+            standby: self.standby.map(|index| self.candidates[index].hint.id),
             ticket: admission.ticket.clone(),
             hung_up: admission.hung_up,
             video: admission.video.request,
@@ -180,11 +183,11 @@ impl Attachment {
         self.tell(now, edge, &attach);
     }
 
-    /// Handles a status from the edge, whose index is `at`.
+    /// Handles a status from the edge, which is the candidate at `index`.
     pub(super) fn handle_status(
         &mut self,
         now: Instant,
-        at: usize,
+        index: usize,
         (epoch, revision): (Epoch, u32),
         state: State,
         events: &mut Events,
@@ -212,8 +215,9 @@ impl Attachment {
             {
                 (admission.ticket, admission.round_trip_beyond_edge) = (Some(ticket), round_trip);
                 (admission.is_late, admission.is_fallback_site_narrow) = (is_late, is_fallback_site_narrow);
-                let name = |at: usize| self.edges[at].hint.name.clone();
-                let placement = Placement { edge: name(at), standby: self.standby.map(name), path, backup };
+                let name = |index: usize| self.candidates[index].hint.name.clone();
+                let placement =
+                    Placement { edge: name(index), standby: self.standby.map(name), path, backup };
                 match admission.placement.replace(placement.clone()) {
                     None => events.push_back(Event::Admitted(placement)),
                     Some(old) if old != placement => events.push_back(Event::Route(placement)),
@@ -226,32 +230,35 @@ impl Attachment {
                 admission.refusal = Some(refusal);
             }
             State::Refused(refusal) if admission.refusal != Some(refusal) => {
-                self.dismiss(now, at, refusal.reason)
+                self.note_rejection(now, index, refusal.reason)
             }
             State::Admitted { .. } | State::Waiting | State::Refused(_) => {}
         }
     }
 
-    /// Records that the relay at index `at` has turned us away.
-    pub(super) fn dismiss(&mut self, now: Instant, at: usize, reason: Reason) {
-        self.session_mut(at).dismissed.get_or_insert(now);
-        self.edges[at].refused = Some(reason);
+    /// Records that the relay at `index` has turned us away.
+    pub(super) fn note_rejection(&mut self, now: Instant, index: usize, reason: Reason) {
+        self.session_mut(index).rejected_at.get_or_insert(now);
+        self.candidates[index].refused = Some(reason);
     }
 
     /// Refuses the call once enough edges have turned it away.
-    pub(super) fn judge_dismissals(&mut self, now: Instant) {
+    pub(super) fn judge_rejections(&mut self, now: Instant) {
         if !self.admission.is_open() {
             return;
         }
-        let Some(at) = self.edge else { return };
-        let (Some(reason), Some(since)) = (self.edges[at].refused, self.session(at).dismissed) else {
+        let Some(index) = self.active else { return };
+        let (Some(reason), Some(since)) = (self.candidates[index].refused, self.session(index).rejected_at)
+        else {
             return;
         };
         let agrees = |edge: &&Edge| edge.refused == Some(reason);
         let is_final = match reason {
             // One edge that finds the token expired may only have a wrong clock.
-            Reason::Expired => self.edges.iter().filter(agrees).count() > 1 || now - since >= SECOND_OPINION,
-            _ => self.edges.iter().filter(|edge| edge.distance == 0).all(|edge| agrees(&edge)),
+            Reason::Expired => {
+                self.candidates.iter().filter(agrees).count() > 1 || now - since >= SECOND_OPINION
+            }
+            _ => self.candidates.iter().filter(|edge| edge.distance == 0).all(|edge| agrees(&edge)),
         };
         self.admission.refusal =
             self.admission.refusal.or(is_final.then_some(Refusal { reason, retry_after: RETRY_AFTER }));

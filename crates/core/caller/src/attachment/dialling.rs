@@ -5,7 +5,7 @@ use wire::access::Up;
 use wire::{Instant, Span};
 
 use super::Attachment;
-use super::edges::{Edge, EdgeRank, Merit, Session};
+use super::edges::{Edge, Fitness, Preference, Session};
 use crate::backoff::Backoff;
 
 /// The backoff between rounds of dials while none is answered. Each hello costs both ends a key exchange, which would
@@ -36,7 +36,7 @@ const EDGE_PROBE_WHILE_WAITING: Span = Span::from_millis(1_600);
 const STANDBY_PROBE_WHILE_WAITING: Span = Span::from_secs(8);
 
 /// A merit that is worse than every relay's.
-const NOWHERE: Merit = (usize::MAX, 0);
+const NOWHERE: Preference = (usize::MAX, 0);
 
 /// Which trunk the caller lacks, least urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,10 +54,11 @@ pub enum Need {
 impl Attachment {
     /// Opens and closes trunks according to the current [`Need`].
     pub(super) fn tend_sessions(&mut self, now: Instant) {
-        let runner_up = self.runner_up(now).map(|at| &self.edges[at]).filter(|it| !it.is_dismissed());
-        let reach = runner_up.map_or(NOWHERE, |it| match it.edge_rank(now) {
-            EdgeRank::Fit => it.merit(),
-            EdgeRank::Poor | EdgeRank::Dead => (it.distance + 1, 0),
+        let runner_up =
+            self.runner_up(now).map(|index| &self.candidates[index]).filter(|it| !it.has_rejected());
+        let reach = runner_up.map_or(NOWHERE, |it| match it.fitness(now) {
+            Fitness::Fit => it.preference(),
+            Fitness::Poor | Fitness::Dead => (it.distance + 1, 0),
         });
         let need = self.need(now, reach);
         if need > self.need {
@@ -73,12 +74,12 @@ impl Attachment {
         }
         // If the fault is on our side, any relay may be the first to answer, and then the rest will too.
         if self.need == Need::Anything && need < Need::Anything {
-            for session in self.edges.iter().filter_map(|edge| edge.session.as_ref()) {
+            for session in self.candidates.iter().filter_map(|edge| edge.session.as_ref()) {
                 self.trunks.probe(now, Peer::Access(session.id));
             }
         }
         self.need = need;
-        (0..self.edges.len()).for_each(|at| self.drop_if_useless(now, at, reach));
+        (0..self.candidates.len()).for_each(|index| self.drop_if_useless(now, index, reach));
         if need > Need::Nothing && self.rounds.is_due(now) {
             self.dial_more(now, reach);
         }
@@ -89,10 +90,10 @@ impl Attachment {
     pub(super) fn set_idle_probes(&mut self, now: Instant) {
         let (is_waiting, fallback) = (self.admission.is_waiting(), self.fallback());
         let is_cut_off = self.is_cut_off();
-        for (at, edge) in self.edges.iter().enumerate() {
-            let every = match Some(at) {
-                role if role == self.edge && is_waiting => EDGE_PROBE_WHILE_WAITING,
-                role if role == self.edge => EDGE_PROBE,
+        for (index, edge) in self.candidates.iter().enumerate() {
+            let every = match Some(index) {
+                role if role == self.active && is_waiting => EDGE_PROBE_WHILE_WAITING,
+                role if role == self.active => EDGE_PROBE,
                 role if role == fallback || role != self.standby && edge.distance > 0 && is_cut_off => {
                     FALLBACK_PROBE
                 }
@@ -104,32 +105,32 @@ impl Attachment {
     }
 
     /// Works out the current need. `reach` is the merit of the best relay that could take over now.
-    fn need(&self, now: Instant, reach: Merit) -> Need {
-        let Some(edge) = self.edge.map(|at| &self.edges[at]) else {
+    fn need(&self, now: Instant, reach: Preference) -> Need {
+        let Some(edge) = self.active.map(|index| &self.candidates[index]) else {
             return if self.runner_up(now).is_some() { Need::Standby } else { Need::Anything };
         };
-        let mut others = self.edges.iter().filter(|other| other.hint.id != edge.hint.id);
-        match edge.edge_rank(now) {
-            EdgeRank::Dead if self.edge.is_some_and(|at| self.awaits_witness(now, at)) => self.need,
-            EdgeRank::Dead => Need::Anything,
-            EdgeRank::Poor if reach.0 > edge.distance => Need::Successor,
+        let mut others = self.candidates.iter().filter(|other| other.hint.id != edge.hint.id);
+        match edge.fitness(now) {
+            Fitness::Dead if self.active.is_some_and(|index| self.awaits_witness(now, index)) => self.need,
+            Fitness::Dead => Need::Anything,
+            Fitness::Poor if reach.0 > edge.distance => Need::Successor,
             _ if self.admission.is_late && edge.distance > 0 => Need::Successor,
-            _ if !others.any(|other| other.merit() < reach) => Need::Nothing,
+            _ if !others.any(|other| other.preference() < reach) => Need::Nothing,
             _ if reach == NOWHERE => Need::Standby,
             _ => Need::BetterStandby,
         }
     }
 
-    fn dial_more(&mut self, now: Instant, reach: Merit) {
-        let ringing = self.edges.iter().filter(|edge| edge.is_ringing()).count();
+    fn dial_more(&mut self, now: Instant, reach: Preference) {
+        let connecting = self.candidates.iter().filter(|edge| edge.is_connecting()).count();
         // Hellos are large, and audio would queue behind them when the caller's own network recovers.
         let is_cut_off = self.need == Need::Anything && self.is_cut_off();
-        if (self.need == Need::BetterStandby || is_cut_off) && ringing > 0 {
+        if (self.need == Need::BetterStandby || is_cut_off) && connecting > 0 {
             return;
         }
         let urgent = self.need >= Need::Successor;
-        let has_more_abroad = self.edges.iter().any(|it| it.distance > 0 && it.session.is_none());
-        let is_wanted = |edge: &Edge| edge.merit() < reach && (urgent || edge.redial.is_due(now));
+        let has_more_abroad = self.candidates.iter().any(|it| it.distance > 0 && it.session.is_none());
+        let is_wanted = |edge: &Edge| edge.preference() < reach && (urgent || edge.redial.is_due(now));
         self.dial_first(now, |edge| {
             is_wanted(edge) && (!is_cut_off || edge.distance > 0 || !has_more_abroad)
         });
@@ -137,10 +138,10 @@ impl Attachment {
             self.dial_first(now, |edge| edge.distance == 0);
             // Siblings that fall silent together are likely to have lost their whole site.
             let tried: Vec<_> =
-                self.edges.iter().filter(|it| it.session.is_some()).map(|it| it.distance).collect();
+                self.candidates.iter().filter(|it| it.session.is_some()).map(|it| it.distance).collect();
             self.dial_first(now, |edge| !tried.contains(&edge.distance));
         }
-        if self.edges.iter().filter(|edge| edge.is_ringing()).count() > ringing {
+        if self.candidates.iter().filter(|edge| edge.is_connecting()).count() > connecting {
             self.dialled(now);
         }
     }
@@ -152,7 +153,7 @@ impl Attachment {
 
     /// Dials the most promising of the relays that are `wanted` and have no trunk.
     pub(super) fn dial_first(&mut self, now: Instant, wanted: impl Fn(&Edge) -> bool) {
-        let free = self.edges.iter_mut().filter(|edge| edge.session.is_none() && wanted(edge));
+        let free = self.candidates.iter_mut().filter(|edge| edge.session.is_none() && wanted(edge));
         // When no relay answers, try them all in turn, whatever their distance.
         let by_distance = usize::from(self.need < Need::Anything);
         let promise =
@@ -162,50 +163,51 @@ impl Attachment {
         edge.session = Some(Session::new(now, id));
     }
 
-    fn drop_if_useless(&mut self, now: Instant, at: usize, reach: Merit) {
-        let has_role = [self.edge, self.standby].contains(&Some(at)) || self.is_kept_as_fallback(now, at);
+    fn drop_if_useless(&mut self, now: Instant, index: usize, reach: Preference) {
+        let has_role =
+            [self.active, self.standby].contains(&Some(index)) || self.is_kept_as_fallback(now, index);
         let unsettled = self.need == Need::Anything || !self.admission.is_attached();
-        let edge = &mut self.edges[at];
-        let (edge_rank, merit) = (edge.edge_rank(now), edge.merit());
+        let edge = &mut self.candidates[index];
+        let (fitness, preference) = (edge.fitness(now), edge.preference());
         let Some(session) = &mut edge.session else { return };
         if has_role || unsettled {
             session.needed = now;
         }
         if session.connected.is_some() {
             if now - session.needed >= LINGER {
-                self.drop_session(now, at, edge_rank != EdgeRank::Fit);
+                self.drop_session(now, index, fitness != Fitness::Fit);
             }
         } else if self.need == Need::Anything {
             // Our own network may be at fault. Do not blame the relay, and keep dialling it until the next round.
             if now - session.since >= RINGING && self.rounds.is_due(now) {
                 edge.redial.at = edge.redial.at.max(now);
-                self.drop_session(now, at, false);
+                self.drop_session(now, index, false);
             }
         } else if now - session.since >= RINGING {
-            self.drop_session(now, at, true);
-        } else if merit >= reach && !unsettled && !has_role {
-            self.drop_session(now, at, false);
+            self.drop_session(now, index, true);
+        } else if preference >= reach && !unsettled && !has_role {
+            self.drop_session(now, index, false);
         }
     }
 
     /// Closes the trunk to a relay. One that is `to_blame` is not dialled again soon.
-    pub(super) fn drop_session(&mut self, now: Instant, at: usize, to_blame: bool) {
-        self.tell(now, at, &Up::Leave);
-        let edge = &mut self.edges[at];
+    pub(super) fn drop_session(&mut self, now: Instant, index: usize, to_blame: bool) {
+        self.tell(now, index, &Up::Leave);
+        let edge = &mut self.candidates[index];
         let Some(session) = edge.session.take() else { return };
         self.trunks.close(session.id);
-        if session.connected.is_some() && session.dismissed.is_none() {
+        if session.connected.is_some() && session.rejected_at.is_none() {
             edge.redial = Backoff::default();
         }
         if to_blame {
             edge.redial.tried(now, REDIAL.map(|pause| pause.scaled(1.0 + self.jitter / 2.0)));
         }
-        if self.edge == Some(at) {
-            self.edge = None;
+        if self.active == Some(index) {
+            self.active = None;
         }
-        if self.standby == Some(at) {
+        if self.standby == Some(index) {
             self.standby = None;
-            self.admission.moved(now, false);
+            self.admission.start_epoch(now);
         }
     }
 }

@@ -6,18 +6,18 @@ use wire::{BaseRtt, EdgeHint, Instant, RelayId};
 
 use crate::backoff::Backoff;
 
-/// How good a relay would be as the edge, best first.
+/// How well a relay works at present, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum EdgeRank {
+pub enum Fitness {
     Fit,
-    /// It works, but loses packets or has asked to be left.
+    /// It works, but is lossy, was lately left for loss, or has rejected us.
     Poor,
     /// It does not answer, or was not dialled.
     Dead,
 }
 
-/// A relay's order of preference when nothing has failed, best first.
-pub type Merit = (usize, usize);
+/// A relay's distance and, at the home site, its priority: the order when nothing has failed, best first.
+pub type Preference = (usize, usize);
 
 /// A trunk to an edge.
 pub struct Session {
@@ -33,8 +33,8 @@ pub struct Session {
     pub attached: bool,
     /// The edge that it was last asked to watch.
     pub watches: Option<RelayId>,
-    /// When it asked to be left.
-    pub dismissed: Option<Instant>,
+    /// When it rejected us: it refused the call, or told us to go elsewhere.
+    pub rejected_at: Option<Instant>,
     /// Until when it is avoided after being left for packet loss. An idle trunk's own loss estimate decays too soon.
     pub avoided_until: Instant,
     /// The RTT of the link between its site and the home site, if it has reported one.
@@ -51,7 +51,7 @@ impl Session {
             needed: now,
             attached: false,
             watches: None,
-            dismissed: None,
+            rejected_at: None,
             avoided_until: now,
             link: None,
         }
@@ -63,13 +63,13 @@ pub struct Edge {
     pub hint: EdgeHint,
     /// 0 at the home site, 1 at the next, and so on.
     pub distance: usize,
-    /// Its position in the credential. A relay that the edge recommends moves to the front.
-    pub rank: usize,
+    /// Its position in the credential, so 0 is best. A relay that the edge recommends moves to the front.
+    pub priority: usize,
     pub session: Option<Session>,
     /// When it is worth dialling again.
     pub redial: Backoff,
     /// When the caller last left it because it failed.
-    pub fled: Option<Instant>,
+    pub failed_over_at: Option<Instant>,
     /// Why it refused the call.
     pub refused: Option<Reason>,
 }
@@ -77,45 +77,46 @@ pub struct Edge {
 impl Edge {
     /// The edges of a credential, in its order.
     pub fn all(hints: &[EdgeHint]) -> Vec<Self> {
-        let edge = |(rank, hint): (usize, &EdgeHint)| Self {
+        let edge = |(priority, hint): (usize, &EdgeHint)| Self {
             hint: hint.clone(),
-            rank,
-            distance: hints[..=rank].windows(2).filter(|pair| pair[0].id.site != pair[1].id.site).count(),
+            priority,
+            distance: hints[..=priority].windows(2).filter(|pair| pair[0].id.site != pair[1].id.site).count(),
             session: None,
             redial: Backoff::default(),
-            fled: None,
+            failed_over_at: None,
             refused: None,
         };
         hints.iter().enumerate().map(edge).collect()
     }
 
-    pub fn edge_rank(&self, now: Instant) -> EdgeRank {
+    pub fn fitness(&self, now: Instant) -> Fitness {
         match &self.session {
-            Some(session) if session.health == Health::Good => match session.dismissed {
-                None if now >= session.avoided_until => EdgeRank::Fit,
-                _ => EdgeRank::Poor,
+            Some(session) if session.health == Health::Good => match session.rejected_at {
+                None if now >= session.avoided_until => Fitness::Fit,
+                _ => Fitness::Poor,
             },
-            Some(session) if session.health == Health::Lossy => EdgeRank::Poor,
-            _ => EdgeRank::Dead,
+            Some(session) if session.health == Health::Lossy => Fitness::Poor,
+            _ => Fitness::Dead,
         }
     }
 
     /// Distance, and at the home site also the credential's order. That order spreads a site's callers and standbys
     /// evenly, so returning to it after a failure restores the headroom for the next one.
-    pub fn merit(&self) -> Merit {
-        (self.distance, if self.distance == 0 { self.rank } else { 0 })
+    pub fn preference(&self) -> Preference {
+        (self.distance, if self.distance == 0 { self.priority } else { 0 })
     }
 
     pub fn is_connected(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.connected.is_some())
     }
 
-    pub fn is_dismissed(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| session.dismissed.is_some())
+    /// Whether it has refused the call or told us to go elsewhere, in this session.
+    pub fn has_rejected(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.rejected_at.is_some())
     }
 
     /// Whether it was dialled and has yet to answer.
-    pub fn is_ringing(&self) -> bool {
+    pub fn is_connecting(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.connected.is_none())
     }
 }

@@ -27,7 +27,7 @@ const FLAWLESS: Span = Span::from_millis(1);
 /// The longest silence of a relay that is short of CPU, as its siblings usually are too. Each move adds to their work,
 /// so after one needless move the caller tolerates such silences for the period below.
 const SLOW_RELAY: Span = Span::from_millis(75);
-const PATIENT_FOR: Span = Span::from_secs(60);
+const TOLERANT_FOR: Span = Span::from_secs(60);
 
 /// When all relays are silent, no more are dialled for this long, which outlasts most stalls.
 const LONGEST_STALL: Span = Span::from_millis(300);
@@ -38,12 +38,12 @@ const LONGEST_STOP: Span = Span::from_secs(5);
 impl Attachment {
     /// Asks a standby at the edge's site to watch the edge. That costs probes, so a wired last mile does without.
     pub(super) fn appoint_witness(&mut self, now: Instant) {
-        let Some((edge, standby)) = self.edge.zip(self.standby) else { return };
+        let Some((edge, standby)) = self.active.zip(self.standby) else { return };
         if self.quality(edge).is_none_or(|trunk| self.is_cable(&trunk)) {
             return;
         }
-        let watched = self.edges[edge].hint.id;
-        let is_sibling = self.edges[standby].hint.id.site == watched.site;
+        let watched = self.candidates[edge].hint.id;
+        let is_sibling = self.candidates[standby].hint.id.site == watched.site;
         if is_sibling && self.session_mut(standby).watches.replace(watched) != Some(watched) {
             self.tell(now, standby, &Up::Watch(watched));
         }
@@ -51,8 +51,10 @@ impl Attachment {
 
     /// While the edge is silent, probes it and then each relay that is not.
     pub(super) fn probe_witnesses(&mut self, now: Instant) {
-        let Some(edge) = self.edge.filter(|&at| self.session(at).health >= Health::Silent) else { return };
-        let sessions = self.edges.iter().filter_map(|edge| edge.session.as_ref());
+        let Some(edge) = self.active.filter(|&index| self.session(index).health >= Health::Silent) else {
+            return;
+        };
+        let sessions = self.candidates.iter().filter_map(|edge| edge.session.as_ref());
         let others: Vec<_> = sessions.filter(|it| it.health < Health::Silent).map(|it| it.id).collect();
         if !others.is_empty() && now >= self.probed + HEARD_EVERY {
             self.probed = now;
@@ -65,11 +67,11 @@ impl Attachment {
     /// Notes a datagram from a relay, which a failover may be waiting for. If it `brings_media` while the edge is
     /// quiet, the overlay has given up on the edge, so the edge is probed at once, even by a muted party.
     pub fn note_heard(&mut self, now: Instant, brings_media: bool) {
-        let Some((at, edge)) = self.edge.zip(self.edge_quality()) else { return };
+        let Some((index, edge)) = self.active.zip(self.edge_quality()) else { return };
         if edge.health >= Health::Silent {
             self.review_at = now;
         } else if brings_media && now >= edge.heard + HEARD_EVERY {
-            self.trunks.probe(now, Peer::Access(self.session(at).id));
+            self.trunks.probe(now, Peer::Access(self.session(index).id));
         }
     }
 
@@ -77,27 +79,27 @@ impl Attachment {
     pub(super) fn weigh_answers(&mut self, now: Instant) {
         let edge = self.edge_quality().filter(|edge| edge.health >= Health::Silent);
         let is_ahead = edge.is_some_and(|edge| {
-            let other = self.runner_up(now).and_then(|at| self.quality(at));
+            let other = self.runner_up(now).and_then(|index| self.quality(index));
             other.is_some_and(|other| other.confirmed >= edge.confirmed + edge.rtt + (edge.rtt - other.rtt))
         });
         self.overtaken = is_ahead.then(|| self.overtaken.unwrap_or(now));
     }
 
-    /// Whether the edge at `at` has failed, so that the caller should fail over to the relay at `next`.
-    pub(super) fn has_edge_failed(&self, now: Instant, at: usize, next: usize) -> bool {
-        let Some(edge) = self.quality(at) else { return true };
+    /// Whether the edge at `index` has failed, so that the caller should fail over to the relay at `next`.
+    pub(super) fn has_edge_failed(&self, now: Instant, index: usize, next: usize) -> bool {
+        let Some(edge) = self.quality(index) else { return true };
         // A network that stalls may stall again between two answers, so there the other relay must be heard again.
         let heard = self.quality(next).filter(|_| self.has_stalled).map_or(now, |other| other.heard);
         let has_lasted = |span: Span| self.overtaken.is_some_and(|since| heard >= since + span);
-        if self.trunks.has_forgotten(Peer::Access(self.session(at).id)) {
+        if self.trunks.has_forgotten(Peer::Access(self.session(index).id)) {
             return true;
-        } else if now < edge.heard + if now < self.patient_until { SLOW_RELAY } else { HEARD_EVERY } {
+        } else if now < edge.heard + if now < self.tolerant_until { SLOW_RELAY } else { HEARD_EVERY } {
             return has_lasted(ONE_WAY_CONFIRMATION);
         }
         let is_clean = edge.loss == 0.0 && now >= self.session(next).since + LONGEST_STALL;
         // A second opinion from another site takes so long that the gap would be audible, so a wired caller goes
         // without.
-        let is_far = self.edges[next].hint.id.site != self.edges[at].hint.id.site;
+        let is_far = self.candidates[next].hint.id.site != self.candidates[index].hint.id.site;
         let is_flawless = is_clean && self.is_cable(&edge) && edge.queueing_delay < FLAWLESS;
         let confirmation = match self.session(next).watches {
             _ if is_clean && !self.has_stalled => Span::ZERO,
@@ -110,10 +112,10 @@ impl Attachment {
             || edge.health >= Health::Silent && is_far && is_flawless && self.standby == Some(next)
     }
 
-    /// Notes that the relay at `at` answers again. If it was left a moment ago, then that was a false alarm.
-    pub(super) fn note_return(&mut self, now: Instant, at: usize) {
-        if self.edges[at].fled.is_some_and(|fled| now < fled + SLOW_RELAY) {
-            self.patient_until = now + PATIENT_FOR;
+    /// Notes that the relay at `index` answers again. If it was left a moment ago, then that was a false alarm.
+    pub(super) fn note_return(&mut self, now: Instant, index: usize) {
+        if self.candidates[index].failed_over_at.is_some_and(|at| now < at + SLOW_RELAY) {
+            self.tolerant_until = now + TOLERANT_FOR;
         }
     }
 
@@ -133,14 +135,14 @@ impl Attachment {
     }
 
     /// Whether a relay has lately reported that the edge is silent or lossy.
-    pub(super) fn is_edge_reported(&self, now: Instant) -> bool {
+    pub(super) fn is_reported_failing(&self, now: Instant) -> bool {
         now < self.reported + FAILING_FOR
     }
 
-    /// Whether it is too soon to dial more relays, although the edge at `at` is silent.
-    pub(super) fn awaits_witness(&self, now: Instant, at: usize) -> bool {
-        let Some(edge) = self.quality(at) else { return false };
-        let is_brief = edge.health == Health::Silent && now < self.session(at).since + LONGEST_STALL;
+    /// Whether it is too soon to dial more relays, although the edge at `index` is silent.
+    pub(super) fn awaits_witness(&self, now: Instant, index: usize) -> bool {
+        let Some(edge) = self.quality(index) else { return false };
+        let is_brief = edge.health == Health::Silent && now < self.session(index).since + LONGEST_STALL;
         let is_uplink_stopped =
             self.is_cut_off() && now < edge.heard + LONGEST_STALL && now < edge.confirmed + LONGEST_STOP;
         is_uplink_stopped || is_brief && (self.has_second_site() || self.runner_up(now).is_some())
@@ -149,15 +151,19 @@ impl Attachment {
     /// Whether relays at two sites are silent, and no other answers.
     pub(super) fn is_cut_off(&self) -> bool {
         self.has_second_site()
-            && self.edges.iter().filter_map(|it| it.session.as_ref()).all(|it| it.health >= Health::Silent)
+            && self
+                .candidates
+                .iter()
+                .filter_map(|it| it.session.as_ref())
+                .all(|it| it.health >= Health::Silent)
     }
 
     fn has_second_site(&self) -> bool {
-        let mut sites = self.edges.iter().filter(|it| it.is_connected()).map(|it| it.hint.id.site);
+        let mut sites = self.candidates.iter().filter(|it| it.is_connected()).map(|it| it.hint.id.site);
         sites.next().is_some_and(|first| sites.any(|site| site != first))
     }
 
-    pub(super) fn quality(&self, at: usize) -> Option<Quality> {
-        self.trunks.quality(Peer::Access(self.session(at).id))
+    pub(super) fn quality(&self, index: usize) -> Option<Quality> {
+        self.trunks.quality(Peer::Access(self.session(index).id))
     }
 }

@@ -6,29 +6,29 @@
 use wire::Instant;
 
 use super::Attachment;
-use super::edges::EdgeRank;
+use super::edges::Fitness;
 
 impl Attachment {
     /// The relay that [`wire::Directory::fallback_relay`] names, while neither edge nor standby is away from home.
     pub(super) fn fallback(&self) -> Option<usize> {
-        let is_home = |role: Option<usize>| role.is_some_and(|at| self.edges[at].distance == 0);
-        let is_wanted = self.admission.ticket.is_some() && is_home(self.edge) && is_home(self.standby);
-        self.edges.iter().position(|edge| edge.distance == 1).filter(|_| is_wanted)
+        let is_home = |role: Option<usize>| role.is_some_and(|index| self.candidates[index].distance == 0);
+        let is_wanted = self.admission.ticket.is_some() && is_home(self.active) && is_home(self.standby);
+        self.candidates.iter().position(|edge| edge.distance == 1).filter(|_| is_wanted)
     }
 
-    /// Whether the session at `at` is the fallback's, and still worth having.
-    pub(super) fn is_kept_as_fallback(&self, now: Instant, at: usize) -> bool {
-        let edge = &self.edges[at];
-        self.fallback() == Some(at) && (edge.edge_rank(now) < EdgeRank::Dead || edge.is_ringing())
+    /// Whether the session at `index` is the fallback's, and still worth having.
+    pub(super) fn is_kept_as_fallback(&self, now: Instant, index: usize) -> bool {
+        let edge = &self.candidates[index];
+        self.fallback() == Some(index) && (edge.fitness(now) < Fitness::Dead || edge.is_connecting())
     }
 
     /// Dials the fallback if it has no session.
     pub(super) fn tend_fallback(&mut self, now: Instant) {
-        if let Some(at) = self.fallback() {
-            if self.edges[at].is_dismissed() {
-                self.drop_session(now, at, true);
+        if let Some(index) = self.fallback() {
+            if self.candidates[index].has_rejected() {
+                self.drop_session(now, index, true);
             }
-            let relay = self.edges[at].hint.id;
+            let relay = self.candidates[index].hint.id;
             self.dial_first(now, |edge| edge.hint.id == relay && edge.redial.is_due(now));
         }
     }

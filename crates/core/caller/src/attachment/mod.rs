@@ -19,7 +19,7 @@ use wire::{BaseRtt, Credential, Instant, Kind, Span, TrafficClass, mail};
 
 pub use self::admission::{AdmissionState, RETRY_AFTER};
 use self::dialling::Need;
-use self::edges::{Edge, EdgeRank, Session};
+use self::edges::{Edge, Fitness, Session};
 pub use self::rate::Video;
 use crate::backoff::Backoff;
 use crate::event::Events;
@@ -46,9 +46,10 @@ pub struct Attachment {
     pub trunks: Endpoint,
     pub admission: AdmissionState,
     token: Vec<u8>,
-    edges: Vec<Edge>,
-    /// These two index `edges`, at relays that have a session.
-    edge: Option<usize>,
+    /// The relays that the credential names, in its order.
+    candidates: Vec<Edge>,
+    /// The edge in use and its standby, as indexes into `candidates`. Both have a session.
+    active: Option<usize>,
     standby: Option<usize>,
     /// When the standby last reported that the edge is failing.
     reported: Instant,
@@ -57,7 +58,7 @@ pub struct Attachment {
     /// Relays at two sites have been silent together, which most likely means that the caller's own network stalled.
     has_stalled: bool,
     /// Until this time a silent relay is assumed to be slow, rather than dead.
-    patient_until: Instant,
+    tolerant_until: Instant,
     /// The relay that the edge has asked us to move to.
     recommended: Option<usize>,
     /// This caller's random number from 0 to 1, used as timer jitter so that callers do not all act at once.
@@ -71,7 +72,8 @@ pub struct Attachment {
     /// When the caller last lost contact with every relay.
     stranded: Instant,
     probed: Instant,
-    next_free_move: Backoff,
+    /// When the caller may next leave an edge because of packet loss.
+    loss_move_backoff: Backoff,
     review_at: Instant,
 }
 
@@ -83,13 +85,13 @@ impl Attachment {
             jitter: f64::from(admission.epoch.incarnation) / f64::from(u32::MAX),
             admission,
             token: credential.token.clone().into_bytes(),
-            edges: Edge::all(&credential.edges),
-            edge: None,
+            candidates: Edge::all(&credential.edges),
+            active: None,
             standby: None,
             reported: Instant::default(),
             overtaken: None,
             has_stalled: false,
-            patient_until: Instant::default(),
+            tolerant_until: Instant::default(),
             recommended: None,
             last_mile: None,
             video_dropped: 0,
@@ -97,7 +99,7 @@ impl Attachment {
             rounds: Backoff::default(),
             stranded: Instant::default(),
             probed: now,
-            next_free_move: Backoff::default(),
+            loss_move_backoff: Backoff::default(),
             review_at: now,
         };
         (0..2).for_each(|_| attachment.dial_first(now, |_| true));
@@ -107,7 +109,8 @@ impl Attachment {
 
     /// Whether there is an edge that answers, and knows that it is the edge.
     pub fn is_online(&self) -> bool {
-        self.edge.is_some_and(|at| self.session(at).health < Health::Silent) && self.admission.is_attached()
+        self.active.is_some_and(|index| self.session(index).health < Health::Silent)
+            && self.admission.is_attached()
     }
 
     /// Whether the edge has acknowledged a datagram sent at or after `time`.
@@ -117,39 +120,39 @@ impl Attachment {
 
     /// The measurements of the trunk to the edge.
     pub fn edge_quality(&self) -> Option<trunk::Quality> {
-        self.quality(self.edge?)
+        self.quality(self.active?)
     }
 
     pub fn prefetch(&self, pass: Pass) {
         self.trunks.prefetch(pass);
-        if let Some(at) = self.edge
-            && let Some(pass) = pass.follow(&self.edges[at].session)
+        if let Some(index) = self.active
+            && let Some(pass) = pass.follow(&self.candidates[index].session)
         {
-            self.trunks.prefetch_trunk(pass, self.session(at).id.slot());
+            self.trunks.prefetch_trunk(pass, self.session(index).id.slot());
         }
     }
 
     /// Sends a payload through the edge. Without one it is lost, like any other packet.
     pub fn send(&mut self, now: Instant, sent_at: Instant, kind: Kind, body: &[u8]) {
-        if let Some(at) = self.edge {
-            self.send_to(now, at, sent_at, kind, body);
+        if let Some(index) = self.active {
+            self.send_to(now, index, sent_at, kind, body);
         }
     }
 
     /// Whether any video is queued for the uplink.
     pub fn is_video_waiting(&self) -> bool {
-        self.edge.is_some_and(|at| self.trunks.is_video_waiting(self.session(at).id))
+        self.active.is_some_and(|index| self.trunks.is_video_waiting(self.session(index).id))
     }
 
     /// Releases the call's reservation, but stays attached.
     pub fn hang_up(&mut self, now: Instant) {
         self.admission.hung_up = true;
-        self.admission.moved(now, false);
+        self.admission.start_epoch(now);
     }
 
     /// Closes the trunk to every relay.
     pub fn leave(&mut self, now: Instant) {
-        (0..self.edges.len()).for_each(|at| self.drop_session(now, at, false));
+        (0..self.candidates.len()).for_each(|index| self.drop_session(now, index, false));
     }
 
     /// Handles a signal from a relay. A reply from the mailbox is returned to the caller of this function.
@@ -163,24 +166,26 @@ impl Attachment {
         let Peer::Access(id) = from else { return None };
         // The signal may have come in the datagram that completed the handshake.
         self.handle_trunk_events(now);
-        let at = self.index_of(id)?;
-        let from_edge = self.edge == Some(at);
+        let index = self.index_of(id)?;
+        let from_edge = self.active == Some(index);
         match down {
             Down::Mail(reply) => return Some(reply),
             Down::Status { epoch, revision, state } if from_edge => {
-                self.handle_status(now, at, (epoch, revision), state, events);
+                self.handle_status(now, index, (epoch, revision), state, events);
             }
-            Down::Status { .. } => self.tell(now, at, &Up::StandBy { epoch: self.admission.epoch }),
+            Down::Status { .. } => self.tell(now, index, &Up::StandBy { epoch: self.admission.epoch }),
             Down::Detached if from_edge => self.admission.detached(now),
             Down::Detached => {}
-            Down::Elsewhere => self.dismiss(now, at, Reason::Capacity),
+            Down::Elsewhere => self.note_rejection(now, index, Reason::Capacity),
             Down::Prefer(sibling) if from_edge => self.prefer(now, sibling),
             Down::FallbackSite(site) if from_edge => self.fall_back_to(now, site),
             Down::Away { link } => {
-                self.session_mut(at).link = Some(link);
-                self.describe_path(now, at);
+                self.session_mut(index).link = Some(link);
+                self.describe_path(now, index);
             }
-            Down::Failing(relay) if self.edge.is_some_and(|at| self.edges[at].hint.id == relay) => {
+            Down::Failing(relay)
+                if self.active.is_some_and(|index| self.candidates[index].hint.id == relay) =>
+            {
                 self.handle_report(now);
             }
             Down::Prefer(_) | Down::FallbackSite(_) | Down::Failing(_) => {}
@@ -195,7 +200,7 @@ impl Attachment {
         if now >= self.review_at {
             self.weigh_answers(now);
             self.choose(now);
-            self.judge_dismissals(now);
+            self.judge_rejections(now);
             self.tend_sessions(now);
             self.set_idle_probes(now);
             self.appoint_witness(now);
@@ -206,12 +211,12 @@ impl Attachment {
         self.admission
             .video
             .note_over_rate((dropped - std::mem::replace(&mut self.video_dropped, dropped)) as u32);
-        self.admission.uplink = self.edge.and_then(|at| self.trunks.video_limit(self.session(at).id));
+        self.admission.uplink = self.active.and_then(|index| self.trunks.video_limit(self.session(index).id));
         self.send_attach(now);
     }
 
     pub fn deadline(&self) -> Instant {
-        self.review_at.min(self.edge.map_or(Instant::NEVER, |_| self.admission.deadline()))
+        self.review_at.min(self.active.map_or(Instant::NEVER, |_| self.admission.deadline()))
     }
 
     /// Notes what the trunks have reported. Whatever follows from it is left to [`Self::advance`].
@@ -222,23 +227,23 @@ impl Attachment {
                 trunk::Event::Closed(id) => (id, None),
                 _ => continue,
             };
-            let Some(at) = self.index_of(id) else { continue };
+            let Some(index) = self.index_of(id) else { continue };
             // The relays have held their roles until now, however long ago the last review was.
-            let fallback = self.fallback().filter(|&at| self.edges[at].session.is_some());
-            for role in [self.edge, self.standby, fallback].into_iter().flatten() {
+            let fallback = self.fallback().filter(|&index| self.candidates[index].session.is_some());
+            for role in [self.active, self.standby, fallback].into_iter().flatten() {
                 self.session_mut(role).needed = now;
             }
             match health {
-                Some(health) => self.handle_health(now, at, health),
-                None => self.handle_closed(now, at),
+                Some(health) => self.handle_health(now, index, health),
+                None => self.handle_closed(now, index),
             }
             self.review_at = now;
         }
     }
 
-    fn handle_closed(&mut self, now: Instant, at: usize) {
-        let was_connected = self.edges[at].is_connected();
-        self.drop_session(now, at, !was_connected);
+    fn handle_closed(&mut self, now: Instant, index: usize) {
+        let was_connected = self.candidates[index].is_connected();
+        self.drop_session(now, index, !was_connected);
         // A relay that has lost our session has restarted, and may be the only one that works.
         if was_connected && self.need == Need::Anything {
             self.rounds.at = now;
@@ -246,58 +251,58 @@ impl Attachment {
     }
 
     /// Tells a trunk the known RTTs of its path, unless it crosses a link that its relay has not yet reported.
-    fn describe_path(&mut self, now: Instant, at: usize) {
-        let Session { id, link, .. } = *self.session(at);
-        if let Some(link) = link.or((self.edges[at].distance == 0).then(BaseRtt::default)) {
+    fn describe_path(&mut self, now: Instant, index: usize) {
+        let Session { id, link, .. } = *self.session(index);
+        if let Some(link) = link.or((self.candidates[index].distance == 0).then(BaseRtt::default)) {
             self.trunks.describe_path(now, id, link, self.last_mile);
         }
     }
 
-    fn handle_health(&mut self, now: Instant, at: usize, health: Health) {
-        let site = self.edges[at].hint.id.site;
+    fn handle_health(&mut self, now: Instant, index: usize, health: Health) {
+        let site = self.candidates[index].hint.id.site;
         let is_silent = |edge: &Edge| edge.session.as_ref().is_some_and(|it| it.health == Health::Silent);
-        self.has_stalled |=
-            health == Health::Silent && self.edges.iter().any(|it| it.hint.id.site != site && is_silent(it));
-        if health <= Health::Lossy && self.session(at).health == Health::Silent {
-            self.note_return(now, at);
+        self.has_stalled |= health == Health::Silent
+            && self.candidates.iter().any(|it| it.hint.id.site != site && is_silent(it));
+        if health <= Health::Lossy && self.session(index).health == Health::Silent {
+            self.note_return(now, index);
         }
-        let session = self.session_mut(at);
+        let session = self.session_mut(index);
         let returned = session.health > Health::Lossy && health <= Health::Lossy;
         (session.health, session.since) = (health, now);
         if returned {
             (session.connected, session.needed) = (session.connected.or(Some(now)), now);
-            if self.edge == Some(at) {
+            if self.active == Some(index) {
                 self.admission.hurry(now);
-            } else if self.session(at).attached {
-                self.tell(now, at, &Up::StandBy { epoch: self.admission.epoch });
+            } else if self.session(index).attached {
+                self.tell(now, index, &Up::StandBy { epoch: self.admission.epoch });
             }
         }
     }
 
     fn next_review(&self, now: Instant) -> Span {
-        if self.edge.is_none() {
+        if self.active.is_none() {
             let choosing = !self.admission.has_asked() && self.need < Need::Anything;
             return if choosing { QUICK_REVIEW } else { REVIEW };
         }
         if self.is_edge_in_doubt() {
             return QUICK_REVIEW;
         }
-        let roles = [self.edge, self.standby, self.fallback()].iter().flatten().count();
-        let mut connected = self.edges.iter().filter(|edge| edge.session.is_some());
+        let roles = [self.active, self.standby, self.fallback()].iter().flatten().count();
+        let mut connected = self.candidates.iter().filter(|edge| edge.session.is_some());
         let calm = self.need == Need::Nothing
-            && self.edge.is_some_and(|at| self.edges[at].merit() == (0, 0))
+            && self.active.is_some_and(|index| self.candidates[index].preference() == (0, 0))
             && connected.clone().count() == roles
-            && connected.all(|edge| edge.edge_rank(now) == EdgeRank::Fit);
+            && connected.all(|edge| edge.fitness(now) == Fitness::Fit);
         if calm { CALM_REVIEW } else { REVIEW }
     }
 
-    fn tell(&mut self, now: Instant, at: usize, up: &Up) {
-        if self.edges[at].session.is_some() {
-            self.send_to(now, at, now, Kind::Signal, &wire::encode(up));
+    fn tell(&mut self, now: Instant, index: usize, up: &Up) {
+        if self.candidates[index].session.is_some() {
+            self.send_to(now, index, now, Kind::Signal, &wire::encode(up));
         }
     }
 
-    fn send_to(&mut self, now: Instant, at: usize, sent_at: Instant, kind: Kind, body: &[u8]) {
+    fn send_to(&mut self, now: Instant, index: usize, sent_at: Instant, kind: Kind, body: &[u8]) {
         let payload = Payload {
             sent_at: sent_at.into(),
             deadline: sent_at + USEFUL_FOR,
@@ -307,18 +312,18 @@ impl Attachment {
             head: &[kind as u8],
             body,
         };
-        self.trunks.send(now, Peer::Access(self.session(at).id), payload);
+        self.trunks.send(now, Peer::Access(self.session(index).id), payload);
     }
 
     fn index_of(&self, id: AccessId) -> Option<usize> {
-        self.edges.iter().position(|edge| edge.session.as_ref().is_some_and(|session| session.id == id))
+        self.candidates.iter().position(|edge| edge.session.as_ref().is_some_and(|session| session.id == id))
     }
 
-    fn session(&self, at: usize) -> &Session {
-        self.edges[at].session.as_ref().expect("only a relay with a session is given a role")
+    fn session(&self, index: usize) -> &Session {
+        self.candidates[index].session.as_ref().expect("only a relay with a session is given a role")
     }
 
-    fn session_mut(&mut self, at: usize) -> &mut Session {
-        self.edges[at].session.as_mut().expect("only a relay with a session is given a role")
+    fn session_mut(&mut self, index: usize) -> &mut Session {
+        self.candidates[index].session.as_mut().expect("only a relay with a session is given a role")
     }
 }

@@ -7,7 +7,7 @@ use routing::{Requester, Reservation, ReservationRequest, Stream, Trip};
 use wire::access::{Reason, Refusal};
 use wire::{Instant, Party, Route, SiteId, Span, VideoRate};
 
-use super::hello::Stage;
+use super::leg_state::Stage;
 use super::route_state::RouteState;
 use super::startup_copies::StartupCopies;
 use super::{CallLeg, Context};
@@ -127,7 +127,7 @@ impl CallLeg {
             (_, Stage::Admitted(route)) => {
                 self.admit(
                     cx,
-                    Reservation { route: route.reversed(), video: peer.far_video.min(self.video()) },
+                    Reservation { route: route.reversed(), video: peer.peer_video.min(self.video()) },
                 );
             }
             (_, Stage::Refused(refusal)) => self.refuse(cx, refusal.reason),
@@ -172,7 +172,8 @@ impl CallLeg {
     }
 
     pub fn trip_at(&self, cx: &Context, to: SiteId, video: VideoRate) -> Trip {
-        let access = self.access_delay(cx) + self.contact.peer.map_or(Span::ZERO, |peer| peer.access);
+        let access =
+            self.access_delay(cx) + self.contact.peer.map_or(Span::ZERO, |peer| peer.last_mile_delay);
         Trip {
             call: self.pass.leg.call,
             from: cx.view.me.site,

@@ -117,7 +117,7 @@ impl CallLeg {
     /// have heard of that. Neither new edge would then know of the other.
     pub fn brief_successor(&self, cx: &mut Context) {
         if let Some(((sibling, _), peer)) = self.load.asked.zip(self.contact.peer) {
-            cx.out.tell(sibling, Signal::Hello(peer));
+            cx.out.tell(sibling, Signal::LegState(peer));
         }
     }
 

@@ -9,7 +9,7 @@ use super::Context;
 use super::admission::RequestState;
 use super::balance::LegLoad;
 use super::contact::Contact;
-use super::hello::{Hello, Stage};
+use super::leg_state::{LegState, Stage};
 use super::pass::Pass;
 use super::policer::Allowance;
 use super::rate::Rates;
@@ -73,7 +73,7 @@ impl CallLeg {
         pass: Pass,
         epoch: Epoch,
         mut admission: Option<TicketContents>,
-        overheard: Option<Hello>,
+        overheard: Option<LegState>,
         wanted: VideoRate,
     ) -> Self {
         let mut remembered = admission.as_ref().and_then(|admission| admission.peer);
@@ -229,7 +229,7 @@ impl CallLeg {
         let names = |path: Path| {
             path.sites().iter().map(|&site| cx.view.directory.site_name(site).to_owned()).collect()
         };
-        let far_access = self.contact.peer.map_or(Span::ZERO, |peer| peer.access);
+        let far_access = self.contact.peer.map_or(Span::ZERO, |peer| peer.last_mile_delay);
         std::mem::take(&mut self.has_news).then(|| match (self.stage, self.route_state) {
             (Stage::Refused(refusal), _) => State::Refused(refusal),
             (_, None) => State::Waiting,

@@ -9,10 +9,10 @@ use wire::{
     mail,
 };
 
-use super::hello::Stage;
+use super::leg_state::Stage;
 use super::pass::Pass;
 use super::policer::Allowance;
-use super::{CallLeg, Context, Hello};
+use super::{CallLeg, Context, LegState};
 use crate::outputs::Message;
 use crate::parts::Parts;
 use crate::signal::Signal;
@@ -34,7 +34,7 @@ pub(super) struct ClientSession {
     epoch: Option<Epoch>,
     revision: u32,
     /// The other party's latest location, kept by a standby in case both parties move at once.
-    overheard: Option<Box<Hello>>,
+    overheard: Option<Box<LegState>>,
     allowance: Allowance,
     told_detached: Instant,
     is_sent_away: bool,
@@ -247,7 +247,7 @@ impl ClientSession {
             if (self.pass.is_stray || (self.is_sent_away && !hung_up)) && admission.is_none() {
                 return self.send_away(cx);
             }
-            let overheard = self.overheard.take().map(|hello| *hello);
+            let overheard = self.overheard.take().map(|leg_state| *leg_state);
             self.call_leg = Some(Box::new(CallLeg::new(
                 cx,
                 self.id,
@@ -297,14 +297,14 @@ impl ClientSession {
         }
     }
 
-    pub fn on_hello(&mut self, cx: &mut Context, hello: Hello, first_hand: bool) {
+    pub fn on_leg_state(&mut self, cx: &mut Context, leg_state: LegState, first_hand: bool) {
         if let Some(call_leg) = &mut self.call_leg {
-            call_leg.on_hello(cx, hello, first_hand);
+            call_leg.on_leg_state(cx, leg_state, first_hand);
             self.attend(cx);
         } else if first_hand
-            && !self.overheard.as_ref().is_some_and(|known| hello.epoch.is_before(known.epoch))
+            && !self.overheard.as_ref().is_some_and(|known| leg_state.epoch.is_before(known.epoch))
         {
-            self.overheard = Some(Box::new(hello));
+            self.overheard = Some(Box::new(leg_state));
         }
     }
 

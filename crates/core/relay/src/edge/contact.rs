@@ -1,12 +1,12 @@
 //! Signalling between a call's two edges, by which each tracks the other party's location and state.
 //!
-//! Each edge sends a hello at every change, and retransmits it until it is acknowledged. An edge uses the meeting
-//! places only if it has no reliable address for the other, or gets no answer there.
+//! Each edge sends its leg's state at every change, and retransmits it until it is acknowledged. It uses the
+//! rendezvous points only if it has no reliable address for the other, or gets no answer there.
 
 use trunk::{Peer, Quality};
 use wire::{Address, Instant, Location, RelayId, STALL, SiteId, Span, mix};
 
-use super::hello::{Hello, Stage};
+use super::leg_state::{LegState, Stage};
 use super::{CallLeg, Context};
 use crate::signal::Signal;
 
@@ -17,18 +17,18 @@ const LATER_RETRIES: Span = Span::from_secs(1);
 /// A caller sends something each second, so after this long without packets the other party may have moved.
 const STARVED: Span = Span::from_secs(3);
 
-/// An edge sends hellos only for a caller that it has heard within this time, and that has not been silent for longer
+/// Leg state is sent only for a caller that has been heard within this time, and that has not been silent for longer
 /// than a stall. Otherwise the caller may have moved on, or restarted.
 const PRESENT: Span = Span::from_secs(2);
 
 pub(super) struct Contact {
-    pub peer: Option<Hello>,
+    pub peer: Option<LegState>,
     version: u32,
     /// The other edge has acknowledged this version.
     pub is_known: bool,
-    /// `peer` came from a ticket or a meeting place, and not from the other edge itself.
+    /// `peer` came from a ticket or a rendezvous point, and not from the other edge itself.
     is_hearsay: bool,
-    /// When a hello last came from the other edge itself.
+    /// When leg state last came from the other edge itself.
     last_word: Instant,
     owes_answer: bool,
     tries: u8,
@@ -36,7 +36,7 @@ pub(super) struct Contact {
 }
 
 impl Contact {
-    pub fn new(cx: &mut Context, peer: Option<Hello>) -> Self {
+    pub fn new(cx: &mut Context, peer: Option<LegState>) -> Self {
         Self {
             peer,
             version: cx.roll() as u32,
@@ -57,39 +57,39 @@ impl Contact {
 }
 
 impl CallLeg {
-    pub fn on_hello(&mut self, cx: &mut Context, hello: Hello, first_hand: bool) {
+    pub fn on_leg_state(&mut self, cx: &mut Context, leg_state: LegState, first_hand: bool) {
         let known = self.contact.peer;
-        if known.is_some_and(|known| hello.epoch.is_before(known.epoch)) {
+        if known.is_some_and(|known| leg_state.epoch.is_before(known.epoch)) {
             return;
         }
-        // An entry at the meeting place may be seconds old, so it must not replace a hello from the edge itself.
+        // An entry at the rendezvous point may be seconds old, so it must not replace leg state from the edge itself.
         let is_in_touch =
             (self.contact.is_known && !self.is_starved(cx)) || cx.now < self.contact.last_word + FIRST_RETRY;
-        if !first_hand && known.is_some_and(|known| is_in_touch || known.epoch == hello.epoch) {
+        if !first_hand && known.is_some_and(|known| is_in_touch || known.epoch == leg_state.epoch) {
             return;
         }
         let has_moved =
-            known.is_none_or(|known| (known.location, known.epoch) != (hello.location, hello.epoch));
+            known.is_none_or(|known| (known.location, known.epoch) != (leg_state.location, leg_state.epoch));
         let contact = &mut self.contact;
-        (contact.peer, contact.is_hearsay) = (Some(hello), !first_hand);
+        (contact.peer, contact.is_hearsay) = (Some(leg_state), !first_hand);
         if first_hand {
             contact.last_word = cx.now;
         }
-        if first_hand && hello.heard == Some(contact.version) {
+        if first_hand && leg_state.acked_version == Some(contact.version) {
             contact.is_known = true;
         } else if has_moved {
             (contact.is_known, contact.tries, contact.next_try) = (false, 0, cx.now);
         }
-        contact.owes_answer |= first_hand && hello.wants_answer;
+        contact.owes_answer |= first_hand && leg_state.wants_answer;
         // A party that has restarted without its ticket reports the rate that it wants, which is not yet reserved.
-        let is_reserved = matches!(hello.stage, Stage::Admitted(_));
-        let far = if is_reserved || self.route_state.is_none() { hello.video } else { self.rates.far };
+        let is_reserved = matches!(leg_state.stage, Stage::Admitted(_));
+        let far = if is_reserved || self.route_state.is_none() { leg_state.video } else { self.rates.far };
         let has_new_rate = std::mem::replace(&mut self.rates.far, far) != far
-            || known.is_some_and(|known| known.receivable != hello.receivable);
+            || known.is_some_and(|known| known.receivable != leg_state.receivable);
         self.has_news |= (has_moved || has_new_rate) && self.route_state.is_some();
     }
 
-    /// Sends the hellos that are due to the other edge and the meeting places, and returns the next deadline.
+    /// Sends the leg's state, if due, to the other edge and the rendezvous points, and returns the next deadline.
     pub fn keep_in_touch(&mut self, cx: &mut Context) -> Instant {
         let is_lost = !self.contact.is_known || self.is_starved(cx);
         let is_due = is_lost && cx.now >= self.contact.next_try;
@@ -99,29 +99,29 @@ impl CallLeg {
             self.contact.tries = self.contact.tries.saturating_add(1);
         }
         if (is_due || owes_answer) && self.is_present(cx) {
-            let hello = self.hello(cx);
+            let leg_state = self.leg_state(cx);
             for relay in self.addressees(cx) {
-                cx.out.tell(relay, Signal::Hello(hello));
+                cx.out.tell(relay, Signal::LegState(leg_state));
             }
             // A failure that moved this party from a site moved the other too, and a party that was
             // away may have gone home.
-            let may_have_moved = |Hello { location: Location { edge, .. }, .. }| {
+            let may_have_moved = |LegState { location: Location { edge, .. }, .. }| {
                 (self.contact.is_hearsay && edge.site != self.pass.homes[1])
                     || (self.pass.is_away(cx) && edge.site == self.home())
             };
             if is_due && (self.contact.peer.is_none_or(may_have_moved) || self.contact.tries > 1) {
-                for site in self.meeting_places(cx) {
-                    cx.out.signal(site, Address::Role(hello.leg.call.0), Signal::Seek(hello));
+                for site in self.rendezvous_sites(cx) {
+                    cx.out.signal(site, Address::Role(leg_state.leg.call.0), Signal::Seek(leg_state));
                 }
             }
         }
         if is_lost { self.contact.next_try } else { Instant::NEVER }
     }
 
-    /// The relays to send a hello to: the other party's edge and standby, and once to all its edges at home.
+    /// The relays to send leg state to: the other party's edge and standby, and once to all its edges at home.
     ///
-    /// The wider hello is sent first if there is no address, as after a restart without a ticket: the other edge won't
-    /// use a meeting place until it misses packets. It is also sent first if a ticket places the other party away from
+    /// That wider sending comes first if there is no address, as after a restart without a ticket: the other edge won't
+    /// use a rendezvous point until it misses packets. It also comes first if a ticket places the other party away from
     /// home, since it may have gone back; and second, for any other ticket whose edge has not answered.
     fn addressees(&self, cx: &Context) -> Vec<RelayId> {
         let (location, home) = (self.contact.peer.map(|peer| peer.location), self.pass.homes[1]);
@@ -139,22 +139,22 @@ impl CallLeg {
         relays
     }
 
-    fn hello(&self, cx: &Context) -> Hello {
+    fn leg_state(&self, cx: &Context) -> LegState {
         let Contact { peer, version, is_known, .. } = self.contact;
-        let (leg, heard) = (self.pass.leg, peer.map(|peer| peer.version));
-        Hello {
+        let (leg, acked_version) = (self.pass.leg, peer.map(|peer| peer.version));
+        LegState {
             leg,
             location: self.location,
             epoch: self.epoch,
             stage: if self.is_refusal_in_doubt { Stage::Waiting } else { self.stage },
             video: self.video(),
-            far_video: self.rates.far,
+            peer_video: self.rates.far,
             receivable: self.rates.receivable,
-            proposal: self.proposal(cx),
-            verdict: self.rates.verdict,
+            joint_request: self.joint_request(cx),
+            joint_reply: self.rates.joint_reply,
             version,
-            access: self.access_delay(cx),
-            heard,
+            last_mile_delay: self.access_delay(cx),
+            acked_version,
             wants_answer: !is_known,
         }
     }
@@ -164,7 +164,7 @@ impl CallLeg {
     ///
     /// A large network takes seconds to learn that a site is dark, so a party that had to leave home also tries the
     /// fallback sites of both homes.
-    fn meeting_places(&self, cx: &mut Context) -> Vec<SiteId> {
+    fn rendezvous_sites(&self, cx: &mut Context) -> Vec<SiteId> {
         let (directory, is_away) = (cx.view.directory.clone(), self.pass.is_away(cx));
         let paths = cx.view.signal_paths();
         let is_reachable = |site: &SiteId| paths.cost_to(*site).is_some();

@@ -32,7 +32,7 @@ pub(super) struct EdgeState {
     /// Who may sign for calls between TURN allocations.
     pub fleet_issuers: Vec<PublicKey>,
     wall_clock: WallClock,
-    dice: u64,
+    random: u64,
     pub is_draining: bool,
     pub window: RequestWindow,
     /// The rate limit on start-up copies: when the next leg may have them, if no burst were allowed.
@@ -41,7 +41,7 @@ pub(super) struct EdgeState {
 }
 
 impl EdgeState {
-    pub fn new(now: Instant, wall_clock: WallClock, fleet_secrets: &[Secret], dice: u64) -> Self {
+    pub fn new(now: Instant, wall_clock: WallClock, fleet_secrets: &[Secret], random: u64) -> Self {
         Self {
             local_reservations: LocalReservations::default(),
             load: EdgeLoad::default(),
@@ -51,7 +51,7 @@ impl EdgeState {
             seal: TicketSealer::new(fleet_secrets),
             fleet_issuers: fleet_issuers(fleet_secrets),
             wall_clock,
-            dice,
+            random,
             is_draining: false,
             window: RequestWindow::default(),
             next_startup_copies: now,
@@ -95,8 +95,8 @@ impl<'a> Context<'a> {
     }
 
     pub fn roll(&mut self) -> u64 {
-        self.edge_state.dice = mix(self.edge_state.dice, 1);
-        self.edge_state.dice
+        self.edge_state.random = mix(self.edge_state.random, 1);
+        self.edge_state.random
     }
 
     /// A random time between half and one and a half times `span` from now, so that legs don't synchronise.

@@ -37,7 +37,8 @@ impl CallLeg {
             return self.has_no_fallback_site &= self.location.standby.is_none();
         }
         let last_mile = self.access_delay(cx) - cx.view.table.said(home, here).delay();
-        let (to, access) = match self.contact.peer.map(|peer| (peer.location.edge.site, peer.access)) {
+        let (to, access) = match self.contact.peer.map(|peer| (peer.location.edge.site, peer.last_mile_delay))
+        {
             Some((site, access)) if far_home != home && site != home => (site, last_mile + access),
             _ => (far_home, last_mile * 2),
         };

@@ -6,7 +6,7 @@
 //! - `admission`, `shortages`: admitting or refusing a new call, and its first primary and backup
 //! - `failover`, `route_state`: switching to the backup path, choosing a new one, and moving back
 //! - `policer`: rate limits on what a leg may send
-//! - `contact`, `hello`: signalling with the other party's edge
+//! - `contact`, `leg_state`: signalling with the other party's edge
 //! - `request_window`: flow control for the reservation requests of admitted calls
 //! - `rate`: raising and lowering a leg's video rate
 //! - `startup_copies`: copies of a new leg's media, on its backup
@@ -26,7 +26,7 @@ mod contact;
 mod edge_state;
 mod failover;
 mod fallback_site;
-mod hello;
+mod leg_state;
 mod offloaded;
 mod pass;
 mod policer;
@@ -51,7 +51,7 @@ use wire::{CallId, Instant, Leg, Party, Secret, Span, WallClock, mail};
 use self::call_leg::CallLeg;
 use self::client::ClientSession;
 use self::edge_state::{Context, EdgeState};
-pub(crate) use self::hello::Hello;
+pub(crate) use self::leg_state::LegState;
 use crate::parts::Parts;
 use crate::signal::Signal;
 use crate::switch::Port;
@@ -78,13 +78,13 @@ pub(crate) struct Edge {
 }
 
 impl Edge {
-    pub fn new(now: Instant, unix_time: u64, fleet_secrets: &[Secret], dice: u64) -> Self {
+    pub fn new(now: Instant, unix_time: u64, fleet_secrets: &[Secret], random: u64) -> Self {
         Self {
             clients: Vec::new(),
             alarms: BinaryHeap::new(),
             void_sessions: VecDeque::new(),
-            edge_state: EdgeState::new(now, WallClock::read(now, unix_time), fleet_secrets, dice),
-            ticks: dice >> 8,
+            edge_state: EdgeState::new(now, WallClock::read(now, unix_time), fleet_secrets, random),
+            ticks: random >> 8,
             reported: Instant::default(),
             noticed: (0, 0),
         }
@@ -149,9 +149,9 @@ impl Edge {
         }
     }
 
-    pub fn on_hello(&mut self, now: Instant, parts: &mut Parts, hello: Hello, first_hand: bool) {
-        if let Some(&Port { id, .. }) = parts.ports.get(&hello.leg.other()) {
-            self.with(now, parts, id, |client, cx| client.on_hello(cx, hello, first_hand));
+    pub fn on_leg_state(&mut self, now: Instant, parts: &mut Parts, leg_state: LegState, first_hand: bool) {
+        if let Some(&Port { id, .. }) = parts.ports.get(&leg_state.leg.other()) {
+            self.with(now, parts, id, |client, cx| client.on_leg_state(cx, leg_state, first_hand));
         }
     }
 
@@ -280,12 +280,14 @@ impl Edge {
         self.edge_state.is_draining = true;
     }
 
-    /// The number of callers whose edge this relay is, and the number whose standby it is.
-    pub fn population(&self) -> (u64, u64) {
-        let count = |is_attached| {
-            self.clients.iter().flatten().filter(|client| client.call_leg.is_some() == is_attached).count()
-        };
-        (count(true) as u64, count(false) as u64)
+    /// The number of callers whose edge this relay is.
+    pub fn caller_count(&self) -> u64 {
+        self.clients.iter().flatten().filter(|client| client.call_leg.is_some()).count() as u64
+    }
+
+    /// The number of callers whose standby this relay is.
+    pub fn standby_count(&self) -> u64 {
+        self.clients.iter().flatten().filter(|client| client.call_leg.is_none()).count() as u64
     }
 
     pub fn describe_all(&self, now: Instant, parts: &Parts) -> impl Iterator<Item = CallStatus> {

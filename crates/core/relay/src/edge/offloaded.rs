@@ -2,7 +2,7 @@
 
 use wire::{Instant, Leg};
 
-use super::hello::Stage;
+use super::leg_state::Stage;
 use super::{CallLeg, ClientSession, Context, Edge};
 use crate::parts::Parts;
 use crate::{Dispatch, Ending, Offloaded, Orders};

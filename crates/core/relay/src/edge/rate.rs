@@ -11,7 +11,7 @@ use wire::access::{AllowedVideo, Bottleneck};
 use wire::{Instant, Party, Route, VideoRate};
 
 use super::admission::{MOST_ROUTES, PATIENCE};
-use super::hello::{Proposal, Verdict};
+use super::leg_state::{JointReply, JointRequest};
 use super::route_state::RouteState;
 use super::{CallLeg, Context};
 use crate::Steering;
@@ -27,7 +27,7 @@ pub(super) struct Rates {
     pub caller_receivable: Option<VideoRate>,
     pub receivable: Option<AllowedVideo>,
     /// Party A's last answer to a joint increase of party B's.
-    pub verdict: Option<Verdict>,
+    pub joint_reply: Option<JointReply>,
 }
 
 #[derive(Clone, Copy)]
@@ -96,10 +96,10 @@ impl CallLeg {
     }
 
     /// What the other party's edge must know of a joint increase.
-    pub fn proposal(&self, cx: &Context) -> Option<Proposal> {
+    pub fn joint_request(&self, cx: &Context) -> Option<JointRequest> {
         let Increase { id, video, .. } = self.rates.increase.filter(|increase| increase.is_joint)?;
         let stream = Stream { video, held: Some(self.route_state?.reservation()) };
-        Some(Proposal { id, stream, is_feasible: self.can_carry(cx, video) })
+        Some(JointRequest { id, stream, is_feasible: self.can_carry(cx, video) })
     }
 
     /// Takes the next step towards the increase that the party wants, if any.
@@ -109,22 +109,23 @@ impl CallLeg {
         };
         let until = *increase.until.get_or_insert(cx.now + PATIENCE);
         let Increase { id, video, is_joint, .. } = *increase;
-        let verdict = self.contact.peer.and_then(|peer| peer.verdict).filter(|verdict| verdict.id == id);
-        let proposal = self.far_proposal().filter(|_| is_joint);
+        let joint_reply =
+            self.contact.peer.and_then(|peer| peer.joint_reply).filter(|joint_reply| joint_reply.id == id);
+        let joint_request = self.far_joint_request().filter(|_| is_joint);
 
         if video <= route_state.video || cx.view.policy.steering != Steering::Reserved {
             self.set_route_state(cx, Some(route_state.at(video)));
             self.end_increase(cx);
-        } else if let Some(Verdict { route, .. }) = verdict {
+        } else if let Some(JointReply { route, .. }) = joint_reply {
             self.requests.abandon(cx);
             route.inspect(|route| self.take_granted(cx, Reservation { route: route.reversed(), video }));
             self.end_increase(cx);
         } else if cx.now >= until {
             self.refuse_increase(cx);
         } else if self.requests.is_idle(cx) {
-            match proposal {
-                Some(proposal) if self.pass.leg.party == Party::A => {
-                    self.request_increase(cx, route_state, video, Some(proposal));
+            match joint_request {
+                Some(joint_request) if self.pass.leg.party == Party::A => {
+                    self.request_increase(cx, route_state, video, Some(joint_request));
                 }
                 None if !is_joint || self.rates.far >= video => {
                     self.request_increase(cx, route_state, video, None)
@@ -136,9 +137,9 @@ impl CallLeg {
 
     /// The site leaders have granted the increase: on `route`, and to the other party too if `back` is given.
     pub fn on_increase_granted(&mut self, cx: &mut Context, route: Route, back: Option<Stream>) {
-        if let Some((proposal, back)) = self.far_proposal().zip(back) {
-            (self.rates.verdict, self.rates.far) =
-                (Some(Verdict { id: proposal.id, route: Some(route) }), back.video);
+        if let Some((joint_request, back)) = self.far_joint_request().zip(back) {
+            (self.rates.joint_reply, self.rates.far) =
+                (Some(JointReply { id: joint_request.id, route: Some(route) }), back.video);
         }
         self.end_increase(cx);
     }
@@ -148,10 +149,11 @@ impl CallLeg {
         cx: &mut Context,
         route_state: RouteState,
         video: VideoRate,
-        far: Option<Proposal>,
+        far: Option<JointRequest>,
     ) {
-        let back = far.map(|proposal| proposal.stream);
-        let is_feasible = self.can_carry(cx, video) && far.is_none_or(|proposal| proposal.is_feasible);
+        let back = far.map(|joint_request| joint_request.stream);
+        let is_feasible =
+            self.can_carry(cx, video) && far.is_none_or(|joint_request| joint_request.is_feasible);
         let greater = video.max(back.map_or(VideoRate::NONE, |back| back.video));
         match self.route_for_increase(cx, route_state, greater).filter(|_| is_feasible) {
             Some(route) => {
@@ -184,15 +186,20 @@ impl CallLeg {
     }
 
     /// The other party's joint increase, unless it has been answered.
-    fn far_proposal(&self) -> Option<Proposal> {
-        let proposal = self.contact.peer?.proposal?;
-        self.rates.verdict.is_none_or(|verdict| verdict.id != proposal.id).then_some(proposal)
+    fn far_joint_request(&self) -> Option<JointRequest> {
+        let joint_request = self.contact.peer?.joint_request?;
+        self.rates
+            .joint_reply
+            .is_none_or(|joint_reply| joint_reply.id != joint_request.id)
+            .then_some(joint_request)
     }
 
     fn refuse_increase(&mut self, cx: &mut Context) {
         let is_joint = self.rates.increase.is_some_and(|increase| increase.is_joint);
-        if let Some(proposal) = self.far_proposal().filter(|_| is_joint && self.pass.leg.party == Party::A) {
-            self.rates.verdict = Some(Verdict { id: proposal.id, route: None });
+        if let Some(joint_request) =
+            self.far_joint_request().filter(|_| is_joint && self.pass.leg.party == Party::A)
+        {
+            self.rates.joint_reply = Some(JointReply { id: joint_request.id, route: None });
         }
         self.requests.abandon(cx);
         self.end_increase(cx);

@@ -9,7 +9,7 @@ use trunk::{AccessId, Peer};
 use wire::access::FAR_FALLBACK_SITE;
 use wire::{Instant, Path, Route, Span, VideoRate};
 
-use super::hello::Stage;
+use super::leg_state::Stage;
 use super::pass::Pass;
 use super::ticket::TicketContents;
 use super::{CallLeg, Context};

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use wire::access::Ticket;
 use wire::{Leg, RelayId, Secret};
 
-use super::Hello;
+use super::LegState;
 use super::route_state::RouteState;
 
 /// All that an edge needs in order to carry on where another left off.
@@ -16,7 +16,7 @@ use super::route_state::RouteState;
 pub(super) struct TicketContents {
     pub leg: Leg,
     pub route_state: RouteState,
-    pub peer: Option<Hello>,
+    pub peer: Option<LegState>,
     /// When the ticket was written, in seconds since 1970.
     pub written: u64,
     /// The edge that wrote it.

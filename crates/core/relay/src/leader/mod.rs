@@ -4,9 +4,9 @@
 //! There is no election. The leader is the first live relay by rendezvous hashing, and all that it knows is soft state
 //! that is refreshed with its successor. No call's media, and no repair, ever waits for it.
 
+mod distribution;
 mod graceful_restart;
 mod priority;
-mod sharing;
 
 use std::collections::BTreeSet;
 
@@ -16,9 +16,9 @@ use routing::{
 };
 use wire::{Identity, Instant, RelayId, SiteId, Span};
 
+pub(crate) use self::distribution::LsaDistribution;
 use self::graceful_restart::GracefulRestart;
 use self::priority::{Priority, Turn};
-pub(crate) use self::sharing::Sharing;
 use crate::neighbours::Tier;
 use crate::outputs::Outputs;
 use crate::parts::Control;
@@ -223,7 +223,7 @@ impl Leader {
     }
 
     /// Sends this site's LSA to every other site leader, if one is due.
-    pub fn publish(&mut self, now: Instant, cx: &mut Control, sharing: &mut Sharing) {
+    pub fn publish(&mut self, now: Instant, cx: &mut Control, distribution: &mut LsaDistribution) {
         if let Some(term) = self.term.as_mut().filter(|term| now >= term.survey.deadline()) {
             term.survey(now, cx);
         }
@@ -257,12 +257,12 @@ impl Leader {
             term.next_lsa = term.mute_until.max(term.paced_until);
             return;
         }
-        sharing.learn(now, cx, &lsa);
+        distribution.learn(now, cx, &lsa);
         let lsa = wire::encode(&lsa);
         let signature = self.identity.sign(&lsa);
         let tell = if has_news { Outputs::tell_leader } else { Outputs::tell_leader_directly };
         for other in sites.into_iter().filter(|&other| other != site) {
-            tell(cx.out, other, Signal::LsaSeq { lsa: lsa.clone(), signature: signature.clone() });
+            tell(cx.out, other, Signal::SignedLsa { lsa: lsa.clone(), signature: signature.clone() });
         }
     }
 

@@ -1,4 +1,7 @@
-//! Why the switch drops a packet: no next hop, too late, or CPU overload.
+//! Counts the switch's drops by reason: no next hop, too late, or CPU overload.
+//!
+//! Nothing is decided here. `forward` and `detour` decide to drop a packet, and the trunk's scheduler expires (and
+//! counts) those that have queued for too long.
 //!
 //! Each forwarding step returns a [`Fate`], which is counted once, when every way has been tried.
 

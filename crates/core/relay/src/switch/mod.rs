@@ -1,6 +1,6 @@
 //! The choice of a packet's next hop. Its header says where it is going, so the switch has no state of its own.
 //!
-//! It is given packets by the trunks, the edge and the replay, and hands each to a trunk's scheduler.
+//! It is given packets by the trunks, the edge and `reroute`, and hands each to a trunk's scheduler.
 //!
 //! - `forward`, `packet`: the next hop for one packet, and its deadline
 //! - `drops`: the reasons for dropping a packet, and their counters

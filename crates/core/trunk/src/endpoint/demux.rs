@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use wire::{Instant, MAX_DATAGRAM, Purpose};
 
 use super::Endpoint;
-use crate::format::{DATAGRAM_OVERHEAD, Opening, session_of};
+use crate::format::{DATAGRAM_OVERHEAD, Unsealed, session_of};
 use crate::session::{Rejected, Session, Side};
 use crate::{Event, Payloads, Peer};
 
@@ -24,19 +24,19 @@ impl Endpoint {
         let shortest = if is_opening { 0 } else { DATAGRAM_OVERHEAD };
         match session_of(datagram).filter(|_| (shortest..=MAX_DATAGRAM).contains(&datagram.len())) {
             Some(id) if !is_opening => return self.handle_sealed(now, from, id, datagram, into),
-            Some(id) => match Opening::read(datagram) {
-                Ok((Opening::Hello(relay), message)) => self.handle_hello((from, None), id, relay, message),
-                Ok((Opening::Cookie(cookie), _)) => self.handle_cookie(now, id, cookie),
-                Ok((Opening::Again(cookie), hello)) => match Opening::read(hello) {
-                    Ok((Opening::Hello(relay), message)) => {
+            Some(id) => match Unsealed::read(datagram) {
+                Ok((Unsealed::Hello(relay), message)) => self.handle_hello((from, None), id, relay, message),
+                Ok((Unsealed::Cookie(cookie), _)) => self.handle_cookie(now, id, cookie),
+                Ok((Unsealed::HelloWithCookie(cookie), hello)) => match Unsealed::read(hello) {
+                    Ok((Unsealed::Hello(relay), message)) => {
                         self.handle_hello((from, Some(cookie)), id, relay, message)
                     }
                     _ => self.shared.counters.malformed += 1,
                 },
-                Ok((Opening::Welcome, message)) => self.handle_welcome(now, id, message),
-                Ok((Opening::Unknown(number), _)) => self.handle_unknown(now, id, number),
-                Ok((Opening::Ping, _)) if self.relay.is_some() => self.responder.answer_ping(now, from, id),
-                Ok((Opening::Ping | Opening::Pong, _)) | Err(_) => self.shared.counters.malformed += 1,
+                Ok((Unsealed::Welcome, message)) => self.handle_welcome(now, id, message),
+                Ok((Unsealed::UnknownSession(number), _)) => self.handle_unknown(now, id, number),
+                Ok((Unsealed::Ping, _)) if self.relay.is_some() => self.responder.answer_ping(now, from, id),
+                Ok((Unsealed::Ping | Unsealed::Pong, _)) | Err(_) => self.shared.counters.malformed += 1,
             },
             None => self.shared.counters.malformed += 1,
         }

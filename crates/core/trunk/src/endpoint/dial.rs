@@ -4,7 +4,7 @@ use wire::{BASE_DATAGRAM, Instant, Outbox, SourcePort, Span};
 
 use super::Endpoint;
 use crate::Peer;
-use crate::format::Opening;
+use crate::format::Unsealed;
 use crate::noise::{Initiator, Terms};
 use crate::path::nth_try;
 use crate::session::{Session, Side};
@@ -38,7 +38,9 @@ pub struct Attempt {
 impl Attempt {
     /// The hello, prefixed with its cookie if there is one and both fit in a datagram.
     fn datagram(&self) -> Vec<u8> {
-        let again = self.cookie.map(|it| [&Opening::Again(it).write(self.session)[..], &self.hello].concat());
+        let again = self
+            .cookie
+            .map(|it| [&Unsealed::HelloWithCookie(it).write(self.session)[..], &self.hello].concat());
         again.filter(|again| again.len() <= BASE_DATAGRAM).unwrap_or_else(|| self.hello.clone())
     }
 }
@@ -87,7 +89,7 @@ impl Endpoint {
                 .expect("the search is endless");
             let terms = Terms {
                 session,
-                hello: Opening::Hello(self.relay.as_ref().map(|relay| relay.me)),
+                hello: Unsealed::Hello(self.relay.as_ref().map(|relay| relay.me)),
                 own: self.relay.as_ref().map(|relay| &relay.secret),
                 peer: Some(&key),
                 ephemeral: wire::Secret(self.rng.bytes()),

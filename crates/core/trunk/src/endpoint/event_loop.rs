@@ -60,7 +60,7 @@ impl Endpoint {
         }
         let health = trunk.health;
         trunk.report_health(now, &mut self.events);
-        trunk.stranded.take_if(|_| now - trunk.began > crate::format::HORIZON);
+        trunk.stranded.take_if(|_| now - trunk.began > crate::format::MAX_PAYLOAD_AGE);
         // A trunk that has just gone silent is kept for one more turn, so that the owner can reclaim its payloads.
         if now >= trunk.expiry() && health == trunk.health {
             if let Peer::Access(id) = self.remove(slot).peer {

@@ -11,7 +11,7 @@ use wire::{Bucket, Instant, Outbox, Rate, RelayId, Secret, SourcePort, Span};
 use super::accept_queue::{AcceptQueue, PendingHello, Source};
 use super::cookies::Cookies;
 use super::{BySession, Endpoint, Trunk};
-use crate::format::Opening;
+use crate::format::Unsealed;
 use crate::noise::Terms;
 use crate::path::nth_try;
 use crate::session::{Session, Side};
@@ -99,7 +99,7 @@ impl Responder {
     /// Sends a pong. It is as long as the ping, so it can't amplify an attack.
     pub fn answer_ping(&mut self, now: Instant, from: SocketAddr, nonce: u32) {
         if self.pongs.take(now, 1, UNKNOWN_RATE, UNKNOWN_BURST) {
-            self.replies.push((SourcePort::LISTENING, from, Opening::Pong.write(nonce)));
+            self.replies.push((SourcePort::LISTENING, from, Unsealed::Pong.write(nonce)));
         }
     }
 
@@ -108,7 +108,7 @@ impl Responder {
         let just_told = self.last_unknown.0 == session && now - self.last_unknown.1 < UNKNOWN_BURST;
         if !just_told && self.unknown.take(now, 1, UNKNOWN_RATE, UNKNOWN_BURST) {
             self.last_unknown = (session, now);
-            self.replies.push((SourcePort::LISTENING, to, Opening::Unknown(number).write(session)));
+            self.replies.push((SourcePort::LISTENING, to, Unsealed::UnknownSession(number).write(session)));
         }
     }
 }
@@ -145,7 +145,7 @@ impl Endpoint {
                 && cookies.may_give(now, accept_queue.is_over_share(source))
             {
                 counters.cookies += 1;
-                let cookie = Opening::Cookie(cookies.of(now, from, session));
+                let cookie = Unsealed::Cookie(cookies.of(now, from, session));
                 replies.push((SourcePort::LISTENING, from, cookie.write(session)));
             }
             let pending_hello =
@@ -188,7 +188,7 @@ impl Endpoint {
         };
         let terms = Terms {
             session: pending_hello.session,
-            hello: Opening::Hello(pending_hello.relay),
+            hello: Unsealed::Hello(pending_hello.relay),
             own: Some(&own.secret),
             peer: target.as_ref().map(|(_, key)| key),
             ephemeral: Secret(self.rng.bytes()),

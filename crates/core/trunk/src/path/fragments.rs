@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use wire::{MAX_DATAGRAM, Malformed};
 
-use crate::format::{Cargo, Half, Reader};
+use crate::format::{BodyKind, Fragment, Reader};
 
 /// The most halves kept for reassembly. Both are sent together, so nearly all that wait have lost their other half. If
 /// one is evicted too early, its bundle is retransmitted.
@@ -16,14 +16,18 @@ const MOST_WAITING: usize = 64;
 /// With [`MOST_WAITING`], this bounds a session's memory at 45 kB.
 const LONGEST_HALF: usize = MAX_DATAGRAM / 2;
 
-/// Joins the `parts` of some cargo in `buffer`, behind its kind, and cuts that in two.
-pub fn split<'a>(cargo: Cargo, parts: [&[u8]; 2], buffer: &'a mut Vec<u8>) -> [(Half, &'a [u8]); 2] {
+/// Joins the `parts` of a body in `buffer`, behind its kind, and cuts that in two.
+pub fn split<'a>(
+    body_kind: BodyKind,
+    parts: [&[u8]; 2],
+    buffer: &'a mut Vec<u8>,
+) -> [(Fragment, &'a [u8]); 2] {
     buffer.clear();
-    buffer.push(cargo.code());
-    cargo.write_fields(buffer);
+    buffer.push(body_kind.code());
+    body_kind.write_fields(buffer);
     parts.iter().for_each(|part| buffer.extend_from_slice(part));
     let (first, second) = buffer.split_at(buffer.len().div_ceil(2));
-    [(Half::First, first), (Half::Second, second)]
+    [(Fragment::First, first), (Fragment::Second, second)]
 }
 
 /// A reassembled bundle or parity.
@@ -31,24 +35,24 @@ pub fn split<'a>(cargo: Cargo, parts: [&[u8]; 2], buffer: &'a mut Vec<u8>) -> [(
 pub struct Whole {
     /// The number of the first half's datagram.
     pub number: u64,
-    pub cargo: Cargo,
+    pub body_kind: BodyKind,
     pub bytes: Vec<u8>,
 }
 
 /// The halves that wait, by the number of their first half's datagram.
 #[derive(Default)]
-pub struct Reassembly(BTreeMap<u64, (Half, Vec<u8>)>);
+pub struct Reassembly(BTreeMap<u64, (Fragment, Vec<u8>)>);
 
 impl Reassembly {
-    /// Takes the `half` that came in the datagram with this `number`. Gives the whole, if this completes it.
-    pub fn add(&mut self, number: u64, half: Half, bytes: &[u8]) -> Result<Option<Whole>, Malformed> {
-        let number = number.checked_sub((half == Half::Second).into());
+    /// Takes the `fragment` that came in the datagram with this `number`. Gives the whole, if this completes it.
+    pub fn add(&mut self, number: u64, fragment: Fragment, bytes: &[u8]) -> Result<Option<Whole>, Malformed> {
+        let number = number.checked_sub((fragment == Fragment::Second).into());
         let number = number.filter(|_| bytes.len() <= LONGEST_HALF).ok_or(Malformed)?;
         let mut joined = match self.0.remove(&number) {
-            Some((Half::First, first)) => [&first, bytes].concat(),
-            Some((Half::Second, second)) => [bytes, &second].concat(),
+            Some((Fragment::First, first)) => [&first, bytes].concat(),
+            Some((Fragment::Second, second)) => [bytes, &second].concat(),
             None => {
-                self.0.insert(number, (half, bytes.to_vec()));
+                self.0.insert(number, (fragment, bytes.to_vec()));
                 if self.0.len() > MOST_WAITING {
                     self.0.pop_first();
                 }
@@ -57,11 +61,12 @@ impl Reassembly {
         };
         let mut reader = Reader(&joined);
         let [code] = reader.array()?;
-        let cargo @ (Cargo::Bundle { .. } | Cargo::Parity) = Cargo::read(code, &mut reader)? else {
+        let body_kind @ (BodyKind::Bundle { .. } | BodyKind::Parity) = BodyKind::read(code, &mut reader)?
+        else {
             return Err(Malformed);
         };
         joined.drain(..joined.len() - reader.0.len());
-        Ok(Some(Whole { number, cargo, bytes: joined }))
+        Ok(Some(Whole { number, body_kind, bytes: joined }))
     }
 }
 
@@ -69,35 +74,36 @@ impl Reassembly {
 mod tests {
     use super::*;
 
-    const RESENT: Cargo = Cargo::Bundle { back: 300, covered: true };
+    const RESENT: BodyKind = BodyKind::Bundle { resend_offset: 300, has_parity: true };
 
     #[test]
     fn halves_are_joined_in_either_order() {
         let (mut buffer, mut reassembly) = (Vec::new(), Reassembly::default());
         let [(_, first), (_, second)] = split(RESENT, [b"one ", b"bundle"], &mut buffer);
-        let whole = |number| Ok(Some(Whole { number, cargo: RESENT, bytes: b"one bundle".to_vec() }));
-        assert_eq!(reassembly.add(7, Half::First, first), Ok(None));
-        assert_eq!(reassembly.add(10, Half::Second, second), Ok(None));
-        assert_eq!(reassembly.add(8, Half::Second, second), whole(7));
-        assert_eq!(reassembly.add(9, Half::First, first), whole(9));
+        let whole = |number| Ok(Some(Whole { number, body_kind: RESENT, bytes: b"one bundle".to_vec() }));
+        assert_eq!(reassembly.add(7, Fragment::First, first), Ok(None));
+        assert_eq!(reassembly.add(10, Fragment::Second, second), Ok(None));
+        assert_eq!(reassembly.add(8, Fragment::Second, second), whole(7));
+        assert_eq!(reassembly.add(9, Fragment::First, first), whole(9));
         assert!(reassembly.0.is_empty());
     }
 
     #[test]
     fn a_peer_can_make_it_hold_only_so_much() {
         let mut reassembly = Reassembly::default();
-        assert_eq!(reassembly.add(1, Half::First, &[0; LONGEST_HALF + 1]), Err(Malformed));
-        assert_eq!(reassembly.add(0, Half::Second, &[]), Err(Malformed));
-        (0..1_000).for_each(|number| assert_eq!(reassembly.add(number, Half::First, &[1]), Ok(None)));
+        assert_eq!(reassembly.add(1, Fragment::First, &[0; LONGEST_HALF + 1]), Err(Malformed));
+        assert_eq!(reassembly.add(0, Fragment::Second, &[]), Err(Malformed));
+        (0..1_000).for_each(|number| assert_eq!(reassembly.add(number, Fragment::First, &[1]), Ok(None)));
         assert_eq!(reassembly.0.len(), MOST_WAITING);
-        assert!(reassembly.add(1_000, Half::Second, &[]).unwrap().is_some());
+        assert!(reassembly.add(1_000, Fragment::Second, &[]).unwrap().is_some());
     }
 
     #[test]
     fn a_half_is_never_split_again() {
         let (mut buffer, mut reassembly) = (Vec::new(), Reassembly::default());
-        let [(_, first), (_, second)] = split(Cargo::Half(Half::First), [b"again", b""], &mut buffer);
-        assert_eq!(reassembly.add(1, Half::First, first), Ok(None));
-        assert_eq!(reassembly.add(2, Half::Second, second), Err(Malformed));
+        let [(_, first), (_, second)] =
+            split(BodyKind::Fragment(Fragment::First), [b"again", b""], &mut buffer);
+        assert_eq!(reassembly.add(1, Fragment::First, first), Ok(None));
+        assert_eq!(reassembly.add(2, Fragment::Second, second), Err(Malformed));
     }
 }

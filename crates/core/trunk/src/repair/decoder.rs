@@ -56,11 +56,11 @@ impl Decoder {
         &mut self,
         now: Instant,
         number: u64,
-        cargo: &[u8],
+        body: &[u8],
         mut rebuilt: impl FnMut(u64, &[u8]),
     ) -> Result<(), Malformed> {
         self.forget(now);
-        let (mut reader, mut members) = (Reader(cargo), [0; MAX_MEMBERS]);
+        let (mut reader, mut members) = (Reader(body), [0; MAX_MEMBERS]);
         let (row, members) = read_members(&mut reader, number, &mut members)?;
         let (block, len) = (members[0], reader.0.len());
         let missing = members.iter().filter(|member| !self.copies.contains_key(member)).count();

@@ -3,6 +3,8 @@
 //! Every byte that a trunk sends is charged here, to the machine's shaper and to its link's. Queues therefore build
 //! here and not in the network, and the order of service is ours: strict priority between classes, and fair queueing
 //! within one. A packet that meets no queue is not copied.
+//!
+//! Packets also expire here: one that has waited too long to be of use is dropped from its queue, and counted.
 
 mod fair_queue;
 mod last_mile;

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use wire::prefetch::Pass;
 use wire::{Instant, Purpose, Span};
 
-use crate::format::{Ack, HORIZON, put_varint};
+use crate::format::{Ack, MAX_PAYLOAD_AGE, put_varint};
 use crate::measure::Peak;
 
 /// How far back an acknowledgement repeats earlier ones, so that losing a burst of them loses no information.
@@ -40,7 +40,7 @@ pub struct Receipts {
     acked_at: Instant,
     last_ack_len: usize,
     /// The last acknowledgement said that the next may wait longer.
-    pub is_lazy: bool,
+    pub delays_acks: bool,
 }
 
 impl Receipts {
@@ -58,7 +58,7 @@ impl Receipts {
             owed: None,
             acked_at: Instant(0),
             last_ack_len: 0,
-            is_lazy: false,
+            delays_acks: false,
         }
     }
 
@@ -123,25 +123,25 @@ impl Receipts {
     pub fn write_ack(
         &mut self,
         now: Instant,
-        (is_behind, is_lazy): (bool, bool),
+        (is_behind, delays_acks): (bool, bool),
         mtu: usize,
         runs: &mut Vec<u8>,
         out: &mut Vec<u8>,
     ) {
         runs.clear();
         self.write_runs(now, mtu - BESIDE_RUNS, runs);
-        let (held, reordering) = (now - self.newest_at, self.reordering.get(now));
+        let (ack_delay, reordering) = (now - self.newest_at, self.reordering.get(now));
         Ack {
             newest: self.newest as u32,
-            held,
+            ack_delay,
             count: self.count as u16,
             reordering,
             is_behind,
-            is_lazy,
+            delays_acks,
             runs,
         }
         .write(out);
-        self.is_lazy = is_lazy;
+        self.delays_acks = delays_acks;
         (self.news, self.owed, self.acked_at, self.last_ack_len) = (false, None, now, out.len());
     }
 
@@ -187,7 +187,7 @@ impl Receipts {
         while last >= self.first_word + self.words.len() as u64 {
             self.words.push_back(Word { seen: 0, filled: 0, opened: now });
             while self.words.len() > self.most_words
-                || self.words.get(1).is_some_and(|next| now - next.opened > HORIZON)
+                || self.words.get(1).is_some_and(|next| now - next.opened > MAX_PAYLOAD_AGE)
             {
                 self.words.pop_front();
                 self.first_word += 1;

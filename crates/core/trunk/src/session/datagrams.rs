@@ -5,24 +5,24 @@ use wire::{IP_UDP_OVERHEAD, Instant, Outbox, Purpose, TrafficClass};
 use super::loss_detection::AckRequest;
 use super::transmit::Load;
 use super::{Outflow, Session, Shared, Side};
-use crate::format::{Cargo, Label};
+use crate::format::{BodyKind, SessionHeader};
 use crate::path::split;
 use crate::{Counters, LinkId};
 
 /// A datagram that has yet to be given its number.
 #[derive(Clone, Copy)]
 struct Draft<'a> {
-    label: Label<'a>,
+    header: SessionHeader<'a>,
     /// The stored bundle that it carries, which is retransmitted unless this datagram is acknowledged.
     bundle: Option<u32>,
-    /// Its cargo's bytes, unless they are that bundle's.
+    /// Its body's bytes, unless they are that bundle's.
     bytes: Option<&'a [u8]>,
     padding: usize,
 }
 
 impl<'a> Draft<'a> {
-    /// Its cargo's bytes, which may lie across the end of the store's ring.
-    fn cargo(&self, outflow: Option<&'a Outflow>) -> [&'a [u8]; 2] {
+    /// Its body's bytes, which may lie across the end of the store's ring.
+    fn body(&self, outflow: Option<&'a Outflow>) -> [&'a [u8]; 2] {
         let stored = || Some(outflow?.store.bytes(outflow?.store.get(self.bundle?)?));
         self.bytes.map(|bytes| [bytes, &[]]).or_else(stored).unwrap_or_default()
     }
@@ -35,12 +35,12 @@ impl Session {
         now: Instant,
         load: Load,
         bare: Purpose,
-        urgent: bool,
+        ack_now: bool,
         out: &mut Outbox,
         shared: &mut Shared,
     ) {
         let (number, before) = (self.flight.next_number(), self.flight.bytes_sent);
-        let is_split = self.write_to_fit(now, load, bare, urgent, out, shared);
+        let is_split = self.write_to_fit(now, load, bare, ack_now, out, shared);
         self.charge(now, load, number, self.flight.bytes_sent.wrapping_sub(before) as usize, shared);
         if is_split {
             shared.counters.split += 1;
@@ -54,17 +54,24 @@ impl Session {
         now: Instant,
         load: Load,
         bare: Purpose,
-        urgent: bool,
+        ack_now: bool,
         out: &mut Outbox,
         shared: &mut Shared,
     ) -> bool {
         let Shared { ack, scratch, halves, counters, .. } = shared;
         let token = self.challenge.as_ref().map(|challenge| challenge.token).or(self.echo.take());
-        let label = Label { purpose: bare, urgent, stamp: now.0 as u32, token, ack, cargo: Cargo::Nothing };
-        let (mut draft, cargo_len) = self.draft(load, label, scratch);
+        let header = SessionHeader {
+            purpose: bare,
+            ack_now,
+            stamp: now.0 as u32,
+            token,
+            ack,
+            body_kind: BodyKind::Nothing,
+        };
+        let (mut draft, body_len) = self.draft(load, header, scratch);
 
-        let len = draft.label.datagram_len() + cargo_len;
-        let is_resend = matches!(draft.label.cargo, Cargo::Bundle { back: 1.., .. });
+        let len = draft.header.datagram_len() + body_len;
+        let is_resend = matches!(draft.header.body_kind, BodyKind::Bundle { resend_offset: 1.., .. });
         let most = if is_resend { self.mtu.size_for_resend() } else { self.mtu.size() };
         if len <= most {
             draft.padding = draft.padding.min(most - len);
@@ -72,11 +79,12 @@ impl Session {
             return false;
         }
         let [(first, head), (second, tail)] =
-            split(draft.label.cargo, draft.cargo(self.outflow.as_deref()), halves);
-        let label = Label { cargo: Cargo::Half(first), urgent: false, ..draft.label };
-        self.write(now, Draft { label, bytes: Some(head), padding: 0, ..draft }, out, counters);
-        let label = Label { cargo: Cargo::Half(second), token: None, ack: &[], ..draft.label };
-        self.write(now, Draft { label, bundle: None, bytes: Some(tail), padding: 0 }, out, counters);
+            split(draft.header.body_kind, draft.body(self.outflow.as_deref()), halves);
+        let header = SessionHeader { body_kind: BodyKind::Fragment(first), ack_now: false, ..draft.header };
+        self.write(now, Draft { header, bytes: Some(head), padding: 0, ..draft }, out, counters);
+        let header =
+            SessionHeader { body_kind: BodyKind::Fragment(second), token: None, ack: &[], ..draft.header };
+        self.write(now, Draft { header, bundle: None, bytes: Some(tail), padding: 0 }, out, counters);
         true
     }
 
@@ -99,29 +107,38 @@ impl Session {
         }
     }
 
-    /// Drafts the datagram for `load`, and also returns the length of its cargo.
-    fn draft<'a>(&self, load: Load, label: Label<'a>, parity: &'a [u8]) -> (Draft<'a>, usize) {
-        let bare = Draft { label, bundle: None, bytes: None, padding: 0 };
+    /// Drafts the datagram for `load`, and also returns the length of its body.
+    fn draft<'a>(&self, load: Load, header: SessionHeader<'a>, parity: &'a [u8]) -> (Draft<'a>, usize) {
+        let bare = Draft { header, bundle: None, bytes: None, padding: 0 };
         match load {
             Load::Nothing => (bare, 0),
             Load::Parity => {
-                let label = Label { purpose: Purpose::Traffic, cargo: Cargo::Parity, ..label };
-                (Draft { label, bytes: Some(parity), ..bare }, parity.len())
+                let header =
+                    SessionHeader { purpose: Purpose::Traffic, body_kind: BodyKind::Parity, ..header };
+                (Draft { header, bytes: Some(parity), ..bare }, parity.len())
             }
             Load::Padding(padding) => {
-                let cargo = Cargo::Bundle { back: 0, covered: false };
-                (Draft { label: Label { purpose: Purpose::Traffic, cargo, ..label }, padding, ..bare }, 0)
+                let body_kind = BodyKind::Bundle { resend_offset: 0, has_parity: false };
+                (
+                    Draft {
+                        header: SessionHeader { purpose: Purpose::Traffic, body_kind, ..header },
+                        padding,
+                        ..bare
+                    },
+                    0,
+                )
             }
             Load::Bundle { index, pad_to: (pad_to, most) } => {
                 let bundle = self.outflow.as_ref().and_then(|outflow| outflow.store.get(index));
                 let bundle = bundle.expect("a bundle is stored while it is sent");
                 let purpose = if bundle.only_link_state { Purpose::LinkState } else { Purpose::Traffic };
-                let back = self.flight.next_number() - bundle.number;
-                let cargo = Cargo::Bundle { back, covered: bundle.covered_until.is_some() };
+                let resend_offset = self.flight.next_number() - bundle.number;
+                let body_kind =
+                    BodyKind::Bundle { resend_offset, has_parity: bundle.covered_until.is_some() };
                 let padding = pad_to.checked_sub(bundle.len.into()).filter(|&padding| padding <= most);
-                let label = Label { purpose, cargo, ..label };
+                let header = SessionHeader { purpose, body_kind, ..header };
                 (
-                    Draft { label, bundle: Some(index), bytes: None, padding: padding.unwrap_or(0) },
+                    Draft { header, bundle: Some(index), bytes: None, padding: padding.unwrap_or(0) },
                     bundle.len.into(),
                 )
             }
@@ -143,10 +160,10 @@ impl Session {
         let Some(size) = self.mtu.poll_probe(now, self.flight.next_number(), self.loss_timeout()) else {
             return;
         };
-        let (purpose, stamp, cargo) = (Purpose::Probe, now.0 as u32, Cargo::Nothing);
-        let label = Label { purpose, urgent: false, stamp, token: None, ack: &[], cargo };
-        let padding = size - label.datagram_len();
-        self.write(now, Draft { label, bundle: None, bytes: None, padding }, out, &mut shared.counters);
+        let (purpose, stamp, body_kind) = (Purpose::Probe, now.0 as u32, BodyKind::Nothing);
+        let header = SessionHeader { purpose, ack_now: false, stamp, token: None, ack: &[], body_kind };
+        let padding = size - header.datagram_len();
+        self.write(now, Draft { header, bundle: None, bytes: None, padding }, out, &mut shared.counters);
         shared.scheduler.charge_overhead(now, self.link, size + IP_UDP_OVERHEAD);
     }
 
@@ -157,8 +174,8 @@ impl Session {
         let mut size = 0;
         out.write_from(port, self.address, |bytes| {
             let start = bytes.len();
-            draft.label.write(self.id, number, bytes);
-            draft.cargo(self.outflow.as_deref()).iter().for_each(|part| bytes.extend_from_slice(part));
+            draft.header.write(self.id, number, bytes);
+            draft.body(self.outflow.as_deref()).iter().for_each(|part| bytes.extend_from_slice(part));
             bytes.resize(bytes.len() + draft.padding, 0);
             self.sealer.seal(number, bytes, start);
             size = bytes.len() - start;
@@ -167,10 +184,10 @@ impl Session {
     }
 
     fn record(&mut self, now: Instant, draft: &Draft, size: usize, counters: &mut Counters) {
-        let Label { purpose, urgent, cargo, .. } = draft.label;
-        let answer = match cargo {
-            _ if urgent => AckRequest::AtOnce,
-            Cargo::Nothing => AckRequest::Never,
+        let SessionHeader { purpose, ack_now, body_kind, .. } = draft.header;
+        let answer = match body_kind {
+            _ if ack_now => AckRequest::AtOnce,
+            BodyKind::Nothing => AckRequest::Never,
             _ => AckRequest::Soon,
         };
         self.flight.record(now, size + IP_UDP_OVERHEAD, draft.bundle, answer);

@@ -27,7 +27,7 @@ use wire::{Instant, Purpose, Span};
 
 use crate::cipher::Cipher;
 use crate::estimator::Sampler;
-use crate::format::HORIZON;
+use crate::format::MAX_PAYLOAD_AGE;
 use crate::measure::{Clock, Hop, Loss, Meter, RoundTrip};
 use crate::noise::Keys;
 use crate::path::{Mtu, Ports, Reassembly};
@@ -200,7 +200,7 @@ impl Session {
             reassembly: Reassembly::default(),
             liveness: Liveness::new(now, margin, Span::from_secs(1)),
             clock: Clock::new(if side.is_relay() { Hop::LINK } else { Hop::LAST_MILE }),
-            rtt: RoundTrip::at_most(HORIZON),
+            rtt: RoundTrip::at_most(MAX_PAYLOAD_AGE),
             loss: Loss::default(),
             meter: Meter::default(),
             steady_meter: Meter::default(),

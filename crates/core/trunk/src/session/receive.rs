@@ -3,7 +3,7 @@
 use wire::{Instant, Malformed, Span};
 
 use super::{LAZY_ACK_DELAY, Session, Shared, Side, observed};
-use crate::format::{Ack, Cargo, HEADER, Half, Label, Reader, unbundle, widen};
+use crate::format::{Ack, BodyKind, CLEARTEXT_HEADER, Fragment, Reader, SessionHeader, unbundle, widen};
 use crate::repair::Decoder;
 use crate::{Feedback, LinkId, Payloads};
 
@@ -46,27 +46,29 @@ impl Session {
         into: &mut Payloads,
         shared: &mut Shared,
     ) -> Result<Arrival, Rejected> {
-        let [first, _, _, _, _, low @ ..] = Reader(datagram).array::<HEADER>()?;
+        let [first, _, _, _, _, low @ ..] = Reader(datagram).array::<CLEARTEXT_HEADER>()?;
         let (newest, size) = (self.receipts.newest(), datagram.len());
         let number = widen(u32::from_le_bytes(low), newest);
         let plain = self.opener.open(number, datagram).ok_or(Rejected::Forged)?;
-        let (label, cargo) = Label::read(first, plain)?;
+        let (header, body) = SessionHeader::read(first, plain)?;
         if !self.receipts.see(now, number) {
             return Err(Rejected::Replayed);
         }
         self.heard = now;
         self.has_heard_long |= size > wire::BASE_DATAGRAM;
         self.credit(size);
-        let (stamp, overtaken) = self.clock.heard(now, label.stamp, number);
+        let (stamp, overtaken) = self.clock.heard(now, header.stamp, number);
         self.receipts.note_overtaken(now, overtaken);
         let is_routine = number == newest + 1 && self.clock.held_up(now, stamp) < NOTABLE_QUEUE;
-        self.note_requests(now, &label, is_routine);
+        self.note_requests(now, &header, is_routine);
 
         // Process the acknowledgement first, since it may give the clock offset that these payloads need.
-        let (ack, answered) = (Ack::read(&mut Reader(label.ack)).ok(), self.flight.unanswered().start);
+        let (ack, answered) = (Ack::read(&mut Reader(header.ack)).ok(), self.flight.unanswered().start);
         self.has_missed |= number != newest + 1;
         let feedback = ack.and_then(|ack| self.take_ack(now, &ack, stamp, shared));
-        if self.flight.unanswered().start > answered && (label.urgent || label.cargo != Cargo::Nothing) {
+        if self.flight.unanswered().start > answered
+            && (header.ack_now || header.body_kind != BodyKind::Nothing)
+        {
             self.liveness.defer(now, self.side);
         }
         let observed = observed(self.side, &self.flight, &self.rtt, &self.loss);
@@ -74,67 +76,67 @@ impl Session {
         self.liveness.note_held_up(now, held_up, &observed);
         let sent = self.clock.local(now, stamp);
         let deliver = |bundle: &[u8]| {
-            unbundle(bundle, label.stamp, sent).for_each(|(sent_at, payload)| into.push(sent_at, payload));
+            unbundle(bundle, header.stamp, sent).for_each(|(sent_at, payload)| into.push(sent_at, payload));
         };
-        if let Cargo::Half(half) = label.cargo {
-            self.take_half(number, half, cargo, deliver, shared)?;
+        if let BodyKind::Fragment(fragment) = header.body_kind {
+            self.take_fragment(number, fragment, body, deliver, shared)?;
         } else {
-            self.unload(number, label.cargo, cargo, deliver, shared)?;
+            self.unload(number, header.body_kind, body, deliver, shared)?;
         }
         self.rest_if_idle(now);
         Ok(Arrival { is_challenge: self.echo.is_some(), is_newest: number >= newest, held_up, feedback })
     }
 
-    fn note_requests(&mut self, now: Instant, label: &Label, is_routine: bool) {
+    fn note_requests(&mut self, now: Instant, header: &SessionHeader, is_routine: bool) {
         if self.side == Side::Edge {
-            self.challenge.take_if(|challenge| Some(challenge.token) == label.token);
-        } else if label.token.is_some() {
-            self.echo = label.token;
+            self.challenge.take_if(|challenge| Some(challenge.token) == header.token);
+        } else if header.token.is_some() {
+            self.echo = header.token;
         }
-        if label.urgent || self.echo.is_some() {
-            self.receipts.owe(now, label.purpose);
-        } else if label.cargo != Cargo::Nothing {
-            let may_wait = is_routine && self.receipts.is_lazy && self.is_muted(now);
+        if header.ack_now || self.echo.is_some() {
+            self.receipts.owe(now, header.purpose);
+        } else if header.body_kind != BodyKind::Nothing {
+            let may_wait = is_routine && self.receipts.delays_acks && self.is_muted(now);
             self.receipts
-                .owe(now + if may_wait { LAZY_ACK_DELAY } else { self.side.ack_delay() }, label.purpose);
+                .owe(now + if may_wait { LAZY_ACK_DELAY } else { self.side.ack_delay() }, header.purpose);
         }
     }
 
-    /// Delivers the reassembled cargo, if this `half` completes it. Only then is the first half acknowledged.
-    fn take_half(
+    /// Delivers the reassembled body, if this `fragment` completes it. Only then is the first fragment acknowledged.
+    fn take_fragment(
         &mut self,
         number: u64,
-        half: Half,
+        fragment: Fragment,
         bytes: &[u8],
         deliver: impl FnMut(&[u8]),
         shared: &mut Shared,
     ) -> Result<(), Malformed> {
         self.worked = Some(self.heard);
-        if half == Half::Second {
+        if fragment == Fragment::Second {
             self.receipts.fill(number);
         }
-        let Some(whole) = self.reassembly.add(number, half, bytes)? else { return Ok(()) };
-        self.unload(whole.number, whole.cargo, &whole.bytes, deliver, shared)
+        let Some(whole) = self.reassembly.add(number, fragment, bytes)? else { return Ok(()) };
+        self.unload(whole.number, whole.body_kind, &whole.bytes, deliver, shared)
     }
 
     /// Delivers each bundle that the datagram brings or completes, unless it was delivered before.
     fn unload(
         &mut self,
         number: u64,
-        cargo: Cargo,
+        body_kind: BodyKind,
         bytes: &[u8],
         mut deliver: impl FnMut(&[u8]),
         shared: &mut Shared,
     ) -> Result<(), Malformed> {
         let (now, is_new) = (self.heard, self.receipts.fill(number));
         let new_decoder = || Box::new(Decoder::new(self.side.capacity() / 16));
-        match cargo {
-            Cargo::Nothing | Cargo::Half(_) => return Ok(()),
-            Cargo::Bundle { back, covered } => {
-                let original = number.checked_sub(back).ok_or(Malformed)?;
-                if if back == 0 { is_new } else { self.receipts.fill(original) } {
+        match body_kind {
+            BodyKind::Nothing | BodyKind::Fragment(_) => return Ok(()),
+            BodyKind::Bundle { resend_offset, has_parity } => {
+                let original = number.checked_sub(resend_offset).ok_or(Malformed)?;
+                if if resend_offset == 0 { is_new } else { self.receipts.fill(original) } {
                     deliver(bytes);
-                    if covered {
+                    if has_parity {
                         self.decoder.get_or_insert_with(new_decoder).keep(now, original, bytes);
                     } else {
                         self.decoder.take_if(|decoder| decoder.is_idle(now));
@@ -143,7 +145,7 @@ impl Session {
                     shared.counters.redundant += 1;
                 }
             }
-            Cargo::Parity => {
+            BodyKind::Parity => {
                 self.worked = Some(now);
                 self.decoder.get_or_insert_with(new_decoder).parity(
                     now,
@@ -178,10 +180,10 @@ impl Session {
         let in_turn = !std::mem::take(&mut self.has_missed);
         self.flight.reordering = ack.reordering;
         self.flight.ack_delay =
-            if ack.is_lazy && self.side == Side::Edge { LAZY_ACK_DELAY } else { self.side.ack_delay() };
+            if ack.delays_acks && self.side == Side::Edge { LAZY_ACK_DELAY } else { self.side.ack_delay() };
         self.disowned.take_if(|number| *number <= newest);
 
-        let (rtt, arrived) = (now - sent.at - ack.held, stamp - ack.held.0 as i64);
+        let (rtt, arrived) = (now - sent.at - ack.ack_delay, stamp - ack.ack_delay.0 as i64);
         let was_new = self.is_new();
         self.clock.answered(now, sent.at, arrived, rtt);
         if let Some(awaited) = awaited.filter(|awaited| awaited.at <= sent.at)
@@ -203,7 +205,7 @@ impl Session {
         let is_machines = ack.is_behind || shared.stall.is_recent(now);
         self.liveness.note_backlog(now, if is_machines { rtt - self.rtt.path } else { Span::ZERO });
         // An acknowledgement that was held throughout an outage does not show that the outgoing path works again.
-        let kept = sent.at < self.silent_since() && ack.held > self.flight.ack_delay * 2;
+        let kept = sent.at < self.silent_since() && ack.ack_delay > self.flight.ack_delay * 2;
         let timely = self.rtt.sample(now, sent.at, rtt, is_machines)
             && !(kept && self.liveness.silent_since.is_some());
         let was_silent = self.liveness.silent_since.is_some();

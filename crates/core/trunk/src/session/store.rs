@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use wire::prefetch::{Pass, USUAL_PACKET, Way};
 use wire::{Instant, TrafficClass};
 
-use crate::format::{HORIZON, MAX_BUNDLE, PAYLOAD_HEADER, payload_header, unbundle};
+use crate::format::{MAX_BUNDLE, MAX_PAYLOAD_AGE, PAYLOAD_HEADER, payload_header, unbundle};
 use crate::{Payload, Payloads};
 
 /// A packet of audio with its headers is no longer than this, and few of video are as short.
@@ -46,7 +46,7 @@ impl Store {
     /// Adds a payload, and says whether it began a new bundle. Speech may be kept `apart` from the rest.
     pub fn push(&mut self, now: Instant, payload: &Payload, apart: bool) -> bool {
         let len = payload.head.len() + payload.body.len();
-        let deadline = payload.deadline.min(now + HORIZON);
+        let deadline = payload.deadline.min(now + MAX_PAYLOAD_AGE);
         let is_speech = len <= LONGEST_SPEECH;
         let fits = |open: &Bundle| {
             !open.settled
@@ -72,8 +72,10 @@ impl Store {
         }
         let open = self.bundles.back_mut().expect("there is an open bundle");
         open.len += (PAYLOAD_HEADER + len) as u16;
-        (open.first_deadline, open.last_deadline) =
-            (open.first_deadline.min(deadline), open.last_deadline.max(deadline).min(open.begun + HORIZON));
+        (open.first_deadline, open.last_deadline) = (
+            open.first_deadline.min(deadline),
+            open.last_deadline.max(deadline).min(open.begun + MAX_PAYLOAD_AGE),
+        );
         open.class = open.class.min(payload.class);
         open.only_link_state &= payload.link_state;
         open.only_speech &= is_speech;
@@ -159,7 +161,7 @@ impl Store {
             let done = if is_sent {
                 oldest.settled || now > oldest.last_deadline
             } else {
-                now > oldest.begun + HORIZON
+                now > oldest.begun + MAX_PAYLOAD_AGE
             };
             if !done || oldest.covered_until.is_some_and(|until| now < until) {
                 break;

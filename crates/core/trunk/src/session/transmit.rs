@@ -9,7 +9,7 @@ use crate::repair::{Encoder, ParityNeed};
 
 /// The least time between piggybacked acknowledgements.
 const ACK_SPACING: Span = Span::from_millis(2);
-/// The space for an acknowledgement beside the longest bundle, a token and a retransmission's `back` field.
+/// The space for an acknowledgement beside the longest bundle, a token and a retransmission's `resend_offset` field.
 const ACK_SPACE: usize = MAX_DATAGRAM - DATAGRAM_OVERHEAD - MAX_BUNDLE - 8 - 5;
 /// The length of a datagram with only a token. It is shorter than any that a caller sends.
 const CHALLENGE: usize = DATAGRAM_OVERHEAD + 8;
@@ -30,7 +30,7 @@ const BUDGET_RETRY: Span = Span::from_millis(5);
 /// A trunk between relays that sends less than this carries no call, and frees its buffers. Most are so idle.
 const BUSY: Rate = Rate::from_kbps(24);
 
-/// What goes in a datagram after its label.
+/// What goes in a datagram after its header.
 #[derive(Clone, Copy)]
 pub(super) enum Load {
     Nothing,
@@ -240,21 +240,21 @@ impl Session {
                 &mut shared.ack,
             );
         }
-        let urgent = may_piggyback && now >= self.probe_at();
+        let ack_now = may_piggyback && now >= self.probe_at();
         if let Some(Challenge { credit, .. }) = self.challenge {
             if CHALLENGE + shared.ack.len() > credit {
                 shared.ack.clear();
             }
             // A challenge beyond the anti-amplification limit is discarded, as if the network had lost it.
             let out = if CHALLENGE <= credit { out } else { &mut Outbox::default() };
-            return self.seal(now, load, purpose, urgent, out, shared);
+            return self.seal(now, load, purpose, ack_now, out, shared);
         }
         if is_bare || shared.ack.len() <= ACK_SPACE {
-            return self.seal(now, load, purpose, urgent, out, shared);
+            return self.seal(now, load, purpose, ack_now, out, shared);
         }
         // A long acknowledgement follows in its own datagram. It can't go first: the bundle already has its number.
         let ack = std::mem::take(&mut shared.ack);
-        self.seal(now, load, purpose, urgent, out, shared);
+        self.seal(now, load, purpose, ack_now, out, shared);
         shared.ack = ack;
         self.seal(now, Load::Nothing, purpose, false, out, shared);
     }

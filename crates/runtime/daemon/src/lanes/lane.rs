@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use relay::{Event, MailJob, READING, Relay, Setup};
+use relay::{Event, MAX_READ_TIME, MailJob, Relay, Setup};
 use wire::{Instant, Outbox, Span};
 
 use super::busy::{Busy, thread_time};
@@ -123,7 +123,7 @@ impl Lane {
             if caught_up {
                 break;
             }
-            if now >= began + READING {
+            if now >= began + MAX_READ_TIME {
                 self.relay.note_backlog(now);
                 break;
             }

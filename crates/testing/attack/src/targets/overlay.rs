@@ -16,7 +16,7 @@ const AFTERMATH: Span = Span::from_millis(1_200);
 /// Waits end after this much in all, so that no input takes long.
 const LONGEST_STORY: Span = Span::from_secs(12);
 
-/// The place of `LsaSeq` among the relay's signals, and more than their number. A test beside them keeps both true.
+/// The place of `SignedLsa` among the relay's signals, and more than their number. A test beside them keeps both true.
 const SEQ: u8 = 2;
 const SIGNALS: u8 = 17;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use emulation::Clock;
-use relay::{READING, Relay, ReplyTo};
+use relay::{MAX_READ_TIME, Relay, ReplyTo};
 use wire::{Instant, Span};
 
 use super::Costs;
@@ -53,7 +53,7 @@ impl Process {
         self.socket = socket;
         if self.socket.is_empty() {
             self.socket.trim(USUAL_BATCH);
-        } else if now < *self.turn_began.get_or_insert(now) + READING {
+        } else if now < *self.turn_began.get_or_insert(now) + MAX_READ_TIME {
             return true;
         } else {
             self.relay.note_backlog(self.clock.read(now));

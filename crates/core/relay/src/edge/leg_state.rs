@@ -7,25 +7,27 @@ use wire::{Leg, Location, Route, Span, VideoRate};
 
 /// One party's location and call state, sent by its edge to the other party's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Hello {
+pub(crate) struct LegState {
     pub leg: Leg,
     pub location: Location,
+    /// The caller's own count of its moves. It orders states that come from different edges.
     pub epoch: Epoch,
     pub stage: Stage,
     /// The rate reserved for the party or, until it is admitted, the rate that it requests.
     pub video: VideoRate,
-    /// The rate that the sender knows to be reserved for the receiver's party.
-    pub far_video: VideoRate,
+    /// The rate reserved for the other party, as far as the sending edge knows.
+    pub peer_video: VideoRate,
     /// The most video that the party can receive, if there is a limit.
     pub receivable: Option<AllowedVideo>,
-    pub proposal: Option<Proposal>,
-    pub verdict: Option<Verdict>,
-    /// Changes with any of the above.
+    pub joint_request: Option<JointRequest>,
+    pub joint_reply: Option<JointReply>,
+    /// The sending edge's counter, raised when any of the above changes. It serves only for acknowledgement.
     pub(super) version: u32,
     /// The one-way latency between the party and its edge.
-    pub access: Span,
+    pub last_mile_delay: Span,
     /// The latest version that the sender has received from the other edge: an acknowledgement.
-    pub(super) heard: Option<u32>,
+    pub(super) acked_version: Option<u32>,
+    /// `version` has not been acknowledged yet.
     pub(super) wants_answer: bool,
 }
 
@@ -41,18 +43,19 @@ pub(crate) enum Stage {
     HungUp,
 }
 
-/// A request for a joint increase, sent from one edge to the other.
+/// A request to raise both parties' video rates, or else neither (a *joint* increase), sent to the other edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Proposal {
+pub(crate) struct JointRequest {
     pub(super) id: u32,
     pub(super) stream: Stream,
-    /// Whether the proposer's own edge can carry it.
+    /// Whether the requester's own edge can carry it.
     pub(super) is_feasible: bool,
 }
 
-/// The answer to the [`Proposal`] with this `id`: party A's route if it was granted.
+/// The reply to the [`JointRequest`] with this `id`. It comes from party A's edge, which reserves both directions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Verdict {
+pub(crate) struct JointReply {
     pub(super) id: u32,
+    /// The route reserved from party A to party B, or `None` if the increase was refused.
     pub(super) route: Option<Route>,
 }

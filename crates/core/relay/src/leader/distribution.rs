@@ -28,7 +28,7 @@ const CATCH_UP: Span = Span::from_millis(100);
 const BUNDLE_BYTES: usize = 1_200;
 
 #[derive(Default)]
-pub(crate) struct Sharing {
+pub(crate) struct LsaDistribution {
     unsent: Vec<Delta>,
     last_bundle: Instant,
     next_bundle: Option<Instant>,
@@ -36,9 +36,9 @@ pub(crate) struct Sharing {
     digest_went_to: Option<RelayId>,
 }
 
-impl Sharing {
+impl LsaDistribution {
     /// Handles an LSA from another site's leader. It must be signed by a relay of that site.
-    pub fn on_lsa_seq(
+    pub fn on_signed_lsa(
         &mut self,
         now: Instant,
         cx: &mut Control,

@@ -21,12 +21,12 @@ const IDLE: Rate = Rate::from_kbps(20);
 
 /// The relays that were lately removed from the directory.
 #[derive(Default)]
-pub(crate) struct Parting {
+pub(crate) struct GracefulRemoval {
     relays: Vec<RelayId>,
     until: Instant,
 }
 
-impl Parting {
+impl GracefulRemoval {
     /// Applies a new directory.
     pub fn reload(&mut self, now: Instant, parts: &mut Parts, directory: Arc<Directory>) {
         let carries_calls =
@@ -43,11 +43,11 @@ impl Parting {
         }
         parts.neighbours.endpoint.set_directory(now, with_them);
         parts.follow(now, directory);
-        self.see_off(now, parts);
+        self.notify_or_close(now, parts);
     }
 
-    /// Tells the removed relays that they are struck off, or closes their trunks if the grace period is over.
-    pub fn see_off(&mut self, now: Instant, parts: &mut Parts) {
+    /// Tells the removed relays that they have been removed, or closes their trunks if the grace period is over.
+    pub fn notify_or_close(&mut self, now: Instant, parts: &mut Parts) {
         if now >= self.until && !std::mem::take(&mut self.relays).is_empty() {
             parts.neighbours.endpoint.set_directory(now, parts.view.directory.clone());
         }

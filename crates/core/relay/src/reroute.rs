@@ -46,7 +46,7 @@ const LEAST_PER_TURN: usize = 64;
 
 /// Packets waiting to be replayed.
 #[derive(Default)]
-pub(crate) struct Replay {
+pub(crate) struct Reroute {
     packets: VecDeque<Unanswered>,
     /// Silent neighbours for which no copies are being sent yet, and when they will be.
     suspects: Vec<(Instant, RelayId)>,
@@ -63,7 +63,7 @@ struct Unanswered {
     avoids: Option<SiteId>,
 }
 
-impl Replay {
+impl Reroute {
     /// The trunk to `relay` has changed its health.
     pub fn on_health(&mut self, now: Instant, switch: &mut Switch, relay: RelayId, health: Health) {
         self.suspects.retain(|&(_, other)| other != relay);

@@ -1,0 +1,38 @@
+//! The rendezvous role: the relay at which a call's two edges find each other.
+//!
+//! It keeps only soft state. An edge that has lost the other keeps registering its own location here, so a successor
+//! has every entry again within a second.
+
+use std::collections::BTreeMap;
+
+use wire::{Instant, Leg, Span};
+
+use crate::edge::LegState;
+use crate::outputs::Outputs;
+use crate::signal::Signal;
+
+/// How long an entry is kept: long enough to survive one lost repeat.
+const NOTICE_LIFETIME: Span = Span::from_millis(2_500);
+
+#[derive(Default)]
+pub(crate) struct Rendezvous {
+    notices: BTreeMap<Leg, (LegState, Instant)>,
+}
+
+impl Rendezvous {
+    pub fn on_seek(&mut self, now: Instant, out: &mut Outputs, leg_state: LegState) {
+        if self.notices.get(&leg_state.leg).is_some_and(|(pinned, _)| leg_state.epoch.is_before(pinned.epoch))
+        {
+            return;
+        }
+        self.notices.insert(leg_state.leg, (leg_state, now + NOTICE_LIFETIME));
+        if let Some(&(other, _)) = self.notices.get(&leg_state.leg.other()) {
+            out.tell(leg_state.location.edge, Signal::Introduce(other));
+            out.tell(other.location.edge, Signal::Introduce(leg_state));
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.notices.retain(|_, (_, until)| now < *until);
+    }
+}
