@@ -21,7 +21,8 @@ impl Exit {
         Self(if passed { 0 } else { 1 })
     }
 
-    /// Prints a run's summary, and that its report is in `dir`. The status is 1 if the run failed, and 2 if it was invalid.
+    /// Prints a run's summary, and that its report is in `dir`.
+    /// The status is 1 if the run failed, and 2 if it was invalid.
     #[cfg(feature = "test-rigs")]
     pub fn with_summary(report: &check::Report, dir: &std::path::Path) -> Self {
         use std::io::Write;

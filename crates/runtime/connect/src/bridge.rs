@@ -112,7 +112,8 @@ impl Bridge {
         while self.inputs.iter().filter(&mut carry_one).count() > 0 {}
     }
 
-    /// Passes the other party's media to the output ports, until the call is over. It takes over `SIGURG` and `SIGCONT`.
+    /// Passes the other party's media to the output ports, until the call is over.
+    /// It takes over `SIGURG` and `SIGCONT`.
     pub fn carry_output(&self, call: &Call) -> Result<(), Error> {
         let mut outlet = Outlet::open().map_err(Error::System)?;
         while let Some(packet) = call.next_media(None) {

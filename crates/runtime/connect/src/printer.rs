@@ -58,7 +58,8 @@ impl Printer {
         Ok(Self::after(progress, received))
     }
 
-    /// Resumes from `progress`. `received` gives the state file's position in a message stream, if there was a state file.
+    /// Resumes from `progress`.
+    /// `received` gives the state file's position in a message stream, if there was a state file.
     fn after(progress: &'static Progress, received: impl FnOnce(MessageStreamId) -> Option<u64>) -> Self {
         let [seq, fingerprint, len, printed, origin] =
             [&progress.seq, &progress.fingerprint, &progress.len, &progress.printed, &progress.origin]

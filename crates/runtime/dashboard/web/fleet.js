@@ -4,7 +4,7 @@
 const FEW_LINKS = 120;
 const [NEAREST, MOST_TROUBLED, MOST_SEVERE, MOST_USED] = [3, 100, 15, 25];
 
-/** Routing pays no heed to less. */
+/** The least loss that is shown as trouble. Routing ignores less. */
 const HARMLESS_LOSS = 0.02;
 
 const key = (a, b) => (a < b ? `${a} ${b}` : `${b} ${a}`);
@@ -75,7 +75,7 @@ export class Fleet {
     return usage;
   }
 
-  /** The links in trouble, worst first. A dark site stands for all of its own. */
+  /** The links in trouble, worst first. A site that is down stands for all of its links. */
   troubled() {
     const isLit = (link) => !link.ends.some((name) => this.sites.get(name).isDark);
     const gravity = (link) => (link.link_status === "down" ? 1000 : link.shed + link.loss * 100);
@@ -109,7 +109,7 @@ export class Fleet {
     ]);
   }
 
-  /** Kruskal's, so that the continents are joined. */
+  /** A minimum spanning tree (Kruskal's algorithm), so that the continents are joined. */
   #spanningTree(links) {
     const parents = new Map();
     const root = (name) => (parents.has(name) ? root(parents.get(name)) : name);

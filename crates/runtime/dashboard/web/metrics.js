@@ -22,7 +22,7 @@ export const METRICS = {
   load: { of: (link) => link.load, worst: 1, write: percent, heading: "Fullest links" },
 };
 
-/** It stops short of red, which is kept for what is down. */
+/** The colour scale stops short of red, which is kept for what is down. */
 const RAMP = [
   [56, 214, 196],
   [92, 160, 255],

@@ -1,4 +1,5 @@
-//! The plain list of hosts: `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [ipv6=ADDRESS] [tcp=PORT] [store=CELL]` on each line.
+//! The plain list of hosts:
+//! `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [ipv6=ADDRESS] [tcp=PORT] [store=CELL]` on each line.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;

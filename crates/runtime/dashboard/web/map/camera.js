@@ -2,7 +2,7 @@
 
 import { WORLD, arcs, project } from "./geometry.js";
 
-/** In pixels for each degree. Any closer, and the coasts are plainly polygons. */
+/** The highest zoom, in pixels per degree. Beyond it the coasts look like polygons. */
 const CLOSEST = 60;
 
 /** Margin around the sites for their names and the legend, as a share of the width and of the height. */
@@ -45,7 +45,7 @@ export class Camera {
     this.centre = this.centre.map((value, axis) => within(value - by[axis] / this.scale));
   }
 
-  /** Whatever is at `about` stays there. */
+  /** Zooms, keeping the point `about` fixed on the screen. */
   zoom(factor, about = this.size.map((length) => length / 2)) {
     const offset = about.map((value, axis) => value - this.size[axis] / 2);
     this.pan(offset.map((value) => -value));

@@ -13,7 +13,7 @@ const SIDES = [[0, 1], [1, 0], [-1, 0], [0, -1]];
 /** More bold lines than this would hide the sites. */
 const CROWD = 30;
 
-/** Draws it, and gives the links that it drew with their curves. */
+/** Draws the layer, and returns the links that were drawn, with their curves. */
 export function drawGround(pen, camera, land, scene) {
   drawLand(pen, camera, land);
   const links = drawLinks(pen, camera, scene);

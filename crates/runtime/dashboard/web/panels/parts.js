@@ -4,7 +4,7 @@ import { h } from "../dom.js";
 import { delayOf, sitesOf, trouble, works } from "../fleet.js";
 import { colour, millis } from "../metrics.js";
 
-/** Long enough to look around in, and then the world mends itself. */
+/** How long a fault lasts: enough to look around before it ends by itself. */
 export const FAULT_S = 20;
 
 /** What is chosen is kept in the page's address, so that it can be sent to a colleague. */

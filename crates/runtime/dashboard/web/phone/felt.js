@@ -1,12 +1,12 @@
-// What the browser's call felt when it last moved, as its two parties report it.
+// The media gap in the browser's call at its last reroute, as its two parties report it.
 
 import { h } from "../dom.js";
 import { millis } from "../metrics.js";
 
-/** A gap this near to a move is the move's. A party learns its new route a little after its audio is back. */
+/** A gap this close to a reroute is attributed to it. A party learns its new route just after its audio is back. */
 const NEAR_MS = 2000;
 
-/** The least that people notice. */
+/** The shortest gap that people notice. */
 const NOTICED_MS = 200;
 
 /** The package reports no shorter gap. */
