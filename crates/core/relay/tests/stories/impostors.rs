@@ -13,7 +13,7 @@ const LOCAL: u8 = 1;
 const SEQ: u8 = 2;
 const LOCAL_LSA: u8 = 4;
 
-/// Encodes as any struct of two fields does, such as the relay's private `Envelope` and `Signal::LsaSeq`.
+/// Encodes as any struct of two fields does, such as the relay's private `Envelope` and `Signal::SignedLsa`.
 #[derive(serde::Serialize)]
 struct Pair<A, B> {
     first: A,
