@@ -53,5 +53,17 @@ late by both queues, and false alarms have doubled the load by the time of the c
 | **and delays in order, and a test that believes a fall in loss of 20 points** | **40** | **71.99%** |
 | and a drain that lasts until the round trip falls, as in BBR; and an estimate bounded by the gateway's own share of what arrived | 40 | 71.72% |
 
-The last two cured three of the twenty worlds that we had studied, and nothing on fresh ones, so they were left out. A congestion window for a link's gateways together is the
-likely cure, and was not built.
+The last two cured three of the twenty worlds that we had studied, and nothing on fresh ones, so they were left out. 
+## The drain that lasts, after all
+
+The check from outside then failed on eight video calls behind a 5 Mbit/s link with a 2 s queue and no way round. The sweep has few such worlds.
+The simulator showed three faults. False alarms tripled the load before the first cut, so the queue grew to 1.4 s. The drain ended by the clock and left 0.5 s
+standing, which no detector of a *rising* delay can see. And receivers had asked for minimal video before the cut was confirmed, so the link seemed to need little.
+
+| twelve seeds of that world | gaps of 1 s or more | longest | 700 fresh seeds of the second sweep: failed, usable |
+|---|---|---|---|
+| before | 8 | 6.2 s | 19, 78.2% |
+| **the load before the cut is remembered, and the drain lasts while the one-way delay shows a queue** | **6** | **2.0 s** | **18, 77.9%** |
+| and copies wait for four times the trunk's queueing delay | 3 | 1.8 s | 15, 78.1% |
+
+The last made two pinned worlds fail, so it is not in. That world therefore still breaks promise 1 on half of its seeds. A congestion window for a link's gateways together is the likely cure, and was not built.

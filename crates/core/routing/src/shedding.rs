@@ -103,9 +103,20 @@ impl Shedding {
         self.percent
     }
 
+    /// Remembers the greatest load before any call is shed. Behind a deep queue a cut takes long to confirm, and by
+    /// then receivers have asked for minimal video, which hides the load that will come back.
+    pub fn note_load(&mut self, offered: Offered) {
+        if self.raised.is_none() && offered.total() > self.departed.total() {
+            self.departed = offered;
+        }
+    }
+
     /// An estimate of the offered load if no call were shed.
     pub fn demand(&self, now: Instant, offered: Offered) -> Offered {
-        let away = now - self.raised.unwrap_or(now);
+        let Some(raised) = self.raised else {
+            return std::cmp::max_by_key(offered, self.departed, Offered::total);
+        };
+        let away = now - raised;
         let still_up = (-(away.0 as f64) / MEAN_CALL.0 as f64).exp();
         offered.join(self.departed, |offered, departed| offered.max((f64::from(departed) * still_up) as u32))
     }

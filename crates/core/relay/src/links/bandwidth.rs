@@ -212,6 +212,7 @@ impl Bandwidth {
         let before = std::mem::replace(&mut self.available, self.estimator.available(now));
         if self.is_limited() {
             let pressure = self.pressure(now, situation);
+            self.shedding.note_load(pressure.offered);
             if self.estimator.is_confirmed(now) {
                 self.shedding.review(now, self.available, pressure);
             }

@@ -47,6 +47,10 @@ const LONGEST_MEASUREMENT: Span = Span::from_millis(150);
 const DEEP_DRAIN: Span = Span::from_millis(200);
 const DEEP_DRAIN_GAIN: f64 = 0.2;
 
+/// A queue of this length prolongs the drain. Delay that outlasts the second span is a longer path, and not a queue.
+const STANDING_QUEUE: Span = Span::from_millis(150);
+const LONGEST_STANDING: Span = Span::from_secs(5);
+
 /// A cut for loss is confirmed if, in its test, loss falls below `LOSS_LEFT` of what it was, or by `LOSS_FALL`.
 const LOSS_LEFT: f32 = 0.4;
 const LOSS_FALL: f32 = 0.2;
@@ -145,6 +149,7 @@ impl Estimator {
         feedback: &Feedback,
         load: impl FnOnce() -> Load,
     ) -> bool {
+        self.prolong_drain(now, feedback);
         let is_stale = feedback.sent_at < self.changed;
         if self.test.is_some_and(|test| test.load.is_some()) {
             if is_stale && now < self.changed + LONGEST_MEASUREMENT {
@@ -351,22 +356,21 @@ impl Estimator {
             }
             self.change(now, before);
         } else {
-            self.drain_what_is_left(now, point);
+            self.limit.iter_mut().for_each(|limit| limit.is_tested = true);
             (self.test, self.version) = (None, self.version.wrapping_add(1));
         }
         true
     }
 
-    /// Extends the drain if `point` shows more queue than was estimated. A standing queue does not grow, so the
-    /// detector would never see it.
-    fn drain_what_is_left(&mut self, now: Instant, point: Point) {
-        let Some(limit) = &mut self.limit else { return };
-        let end = limit.found + limit.drain;
-        let left = drain(point.delay - self.baseline_delay) - (end - point.sent_at);
-        if left > DEEP_DRAIN {
-            limit.drain = end.max(now) + left - limit.found;
+    /// Keeps draining while feedback shows a deep queue, since the first estimate of its length is often too low.
+    /// A queue that is left standing stops growing, so the detector would never see it.
+    fn prolong_drain(&mut self, now: Instant, feedback: &Feedback) {
+        let is_deep = feedback.extra_delay.is_some_and(|delay| delay > self.baseline_delay + STANDING_QUEUE);
+        if let Some(limit) =
+            self.limit.as_mut().filter(|limit| is_deep && now < limit.found + LONGEST_STANDING)
+        {
+            limit.drain = limit.drain.max(now - limit.found + DEEP_DRAIN + LEAST_DRAIN);
         }
-        limit.is_tested = true;
     }
 
     fn change(&mut self, now: Instant, limit: Option<Limit>) {
