@@ -30,8 +30,12 @@ const EACH_LOOK: f64 = 0.06;
 /// The factor by which the integral term decays at each sample with no wait, so that video soon returns after a burst.
 const FADE: f64 = 0.7;
 
+/// Shedding hides the load that caused it. It takes this long for the senders to speed up again and be measured.
+const HOLD_DOWN: Span = Span::from_secs(2);
+
 #[derive(Default)]
 pub(crate) struct CpuOverload {
+    held_down_until: Instant,
     next_look: Instant,
     /// Input has been left unread since the last sample.
     pub has_backlog: bool,
@@ -62,6 +66,11 @@ impl CpuOverload {
         f64::from(call.hash_bucket()) < self.percent
     }
 
+    /// Whether video is being shed, or was so recently that the overload may return.
+    pub fn is_recent(&self, now: Instant) -> bool {
+        now < self.held_down_until
+    }
+
     pub fn is_on(&self) -> bool {
         self.percent > 0.0
     }
@@ -77,6 +86,9 @@ impl CpuOverload {
         let before = self.percent;
         self.next_look = now + LOOK;
         self.look(wait);
+        if self.is_on() {
+            self.held_down_until = now + HOLD_DOWN;
+        }
         if self.is_on() && wait > BEARABLE {
             endpoint.defer_hellos(self.next_look);
         }

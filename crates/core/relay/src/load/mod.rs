@@ -78,7 +78,7 @@ impl Load {
 
     /// The share of its time that this relay would need if a sibling died, and left each of the others an equal part.
     fn processor_needed(&self, now: Instant, neighbours: &Neighbours) -> f64 {
-        if self.cpu_overload.is_on() {
+        if self.cpu_overload.is_recent(now) {
             return f64::MAX;
         }
         let busy = self.processor.into_iter().fold(f64::MAX, f64::min);
