@@ -27,7 +27,7 @@ The entries keep the words and file names of their day, and some describe mechan
 | room; books; tariff | capacity or bandwidth; reservation table; bandwidth model |
 | ask; claim; holdings | reservation request; refresh; local reservations |
 | guest; host (at an edge) | client session; call leg |
-| mate; refuge; lodging | sibling; fallback site; remote access |
+| mate; refuge; lodging; meeting place | sibling; fallback site; remote access; rendezvous point |
 | escort; lot | start-up copies; hash bucket |
 | strain; overwork | CPU load; CPU overload |
 | frame (between relays); parcel; born; due | packet; payload; sent at; deadline |
