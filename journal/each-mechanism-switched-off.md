@@ -35,4 +35,4 @@ The two that are not decided were written for crowds, and these worlds have tens
 
 We expected to delete about half, and deleted two. Six mechanisms carry the main number. The rest guard promises in rare worlds, where 1,600 seeds can't see them and only a pinned world can.
 
-The core did not shrink either. It had 19,816 lines and 548 constants at `7a31842`, and has about 22,900 and 550. The same round added the last mile, path MTU, ports, IPv6, TLS and WebRTC parties to it.
+The core did not shrink either. It had 19,816 lines and 548 constants at `7a31842`, and has about 22,900 and 548. The same round added the last mile, path MTU, ports, IPv6, TLS and WebRTC parties to it.

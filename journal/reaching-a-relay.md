@@ -28,3 +28,9 @@ and the party was on UDP in 1.8 s.
 
 The return from TLS seemed never to come, in four runs of six. One party had gone back over IPv4 and the other over IPv6, and the trial wanted one transport for both.
 And a firewall that drops long packets dropped all video, halves too: inside one kernel, a run of datagrams crosses a virtual link as one packet.
+
+## Measuring which site is nearest
+
+It is built (`1d18f0d`) and was taken out again. With both homes guessed wrong, it cut the median delay from 88 to 57 ms, which is what a right guess gives. But its pings shift the
+simulator's random draws, and the pinned world `late-for-waiting-in-a-bundle` then breaks promise 1. That world's path takes 393 ms, and it fails on about half of all seeds with or without
+the pings. We would neither choose a lucky build nor change the world, so the search waits until such a path has some margin.
