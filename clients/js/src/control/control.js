@@ -115,7 +115,9 @@ export class Control {
       if (timer && now < timer.at) continue;
       if (!timer || !isAway) this.#note(this.#peerRelay, fragment);
       const tries = timer?.tries ?? 0;
-      const isPut = (timer || isAway) && this.outgoing.needsStoring(fragment);
+      // A page that has not yet heard the other may have lost an earlier state, and be using its numbers again.
+      // The other page's answer would say so, and until then it must not write to the mailbox.
+      const isPut = (isAway || (timer && this.#state.saved.peerId)) && this.outgoing.needsStoring(fragment);
       if (isPut) this.#put(fragment, tries);
       this.#timers.set(fragment, { at: now + (isPut ? RETRY_MS : OVERDUE_MS), tries: tries + (isPut ? 1 : 0) });
     }
