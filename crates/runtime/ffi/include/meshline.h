@@ -203,7 +203,7 @@ enum MeshlineStatus meshline_send_message(const struct MeshlineCall *call,
 // Its data is valid until this is called again.
 //
 // # Safety
-// `packet` points to room for one.
+// `packet` points to memory for one.
 enum MeshlineStatus meshline_next_media(const struct MeshlineCall *call,
                                         int32_t timeout_ms,
                                         struct MeshlinePacket *packet);
@@ -212,7 +212,7 @@ enum MeshlineStatus meshline_next_media(const struct MeshlineCall *call,
 // called again, which also says that the event has been dealt with.
 //
 // # Safety
-// `event` points to room for one.
+// `event` points to memory for one.
 enum MeshlineStatus meshline_next_event(const struct MeshlineCall *call,
                                         int32_t timeout_ms,
                                         struct MeshlineEvent *event);
