@@ -2,16 +2,23 @@
 
 use std::path::Path;
 
-use bench::{Media, Rig, Role};
+use bench::{Access, Media, Rig, Role};
 use wire::Span;
 
 #[test]
 fn every_rig_carries_a_few_calls() {
-    for role in [Role::Transit(2), Role::Edge(1), Role::Coturn] {
-        let mut rig = Rig::start(Path::new(env!("CARGO_BIN_EXE_meshline")), role, Media::Audio).unwrap();
-        rig.grow(6).unwrap();
-        // A reading fails if any packet was wrong.
-        let reading = rig.read(Span::from_secs(3)).unwrap();
-        assert!(reading.tally.loss() < 0.5 && reading.cores > 0.0, "{role:?}: {reading:?}");
-    }
+    let edges = [Access::Library, Access::Ice, Access::Turn].map(|access| Role::Edges(access, 1));
+    std::thread::scope(|scope| {
+        for role in [Role::Transit(2), Role::Coturn].into_iter().chain(edges) {
+            scope.spawn(move || carries_a_few_calls(role));
+        }
+    });
+}
+
+fn carries_a_few_calls(role: Role) {
+    let mut rig = Rig::start(Path::new(env!("CARGO_BIN_EXE_meshline")), role, Media::Audio).unwrap();
+    rig.grow(6).unwrap();
+    // A reading fails if any packet was wrong.
+    let reading = rig.read(Span::from_secs(3)).unwrap();
+    assert!(reading.tally.loss() < 0.5 && reading.cores > 0.0, "{role:?}: {reading:?}");
 }

@@ -1,22 +1,20 @@
-//! Meshline's callers, adapted to the benchmark's `Phone` trait.
+//! The library's callers and stock WebRTC clients, adapted to the benchmark's `Phone` trait.
 
 use std::net::SocketAddr;
 
 use anyhow::Result;
 use caller::{Caller, Event, Options, Stream};
 use daemon::secrets;
+use emulation::{Client, WebRtcClient};
 use trunk::{AccessId, Endpoint, Health, Payloads, Peer, Settings};
 use wire::{Credential, Instant, Invitation, Outbox, SiteId, VideoRate};
 
-use crate::fleet::Fleet;
+use crate::fleet::{EXPIRY, Fleet};
 use crate::phones::{Exchange, Phone, Phones};
-use crate::{Media, now};
-
-/// The start of the year 2100, in seconds since 1970.
-const EXPIRY: u64 = 4_102_444_800;
+use crate::{Media, now, seed};
 
 pub struct Party {
-    caller: Caller,
+    client: Client,
     is_admitted: bool,
 }
 
@@ -28,12 +26,20 @@ pub struct Standby {
 
 /// Calls from the fleet's first site to its last, which may be the same.
 pub fn crew(fleet: &Fleet, media: Media, per_socket: usize) -> Result<Phones<Party>> {
-    let video = if media == Media::Video { VideoRate::USUAL } else { VideoRate::NONE };
-    let join = |credential: Credential| Party {
-        caller: Caller::new(now(), &credential, Options::default(), secrets::random().0),
-        is_admitted: false,
+    let join = |credential: Credential| {
+        let caller = Caller::new(now(), &credential, Options::default(), secrets::random().0);
+        Party { client: Client::Library(caller), is_admitted: false }
     };
-    Phones::new(exchange(fleet, video, join), per_socket)
+    Phones::new(exchange(fleet, media, join), per_socket)
+}
+
+/// The same calls between WebRTC clients.
+pub fn webrtc_crew(fleet: &Fleet, media: Media) -> Result<Phones<Party>> {
+    let join = |credential: Credential| {
+        let client = WebRtcClient::new(now(), &credential, "", credential.party == wire::Party::A, seed());
+        Party { client: Client::WebRtc(Box::new(client)), is_admitted: false }
+    };
+    Phones::new(exchange(fleet, media, join), 1)
 }
 
 /// Callers that take their first edge for a standby: they show a token, and then only probe.
@@ -42,17 +48,18 @@ pub fn standbys(fleet: &Fleet, per_socket: usize) -> Result<Phones<Standby>> {
         let mut trunks = Endpoint::for_caller(now(), Settings::default(), secrets::random().0);
         Standby { id: trunks.dial(now(), edges[0].address, edges[0].key, token.as_bytes()), trunks }
     };
-    Phones::new(exchange(fleet, VideoRate::NONE, dial), per_socket)
+    Phones::new(exchange(fleet, Media::Audio, dial), per_socket)
 }
 
-fn exchange<P: 'static>(fleet: &Fleet, video: VideoRate, phone: fn(Credential) -> P) -> Exchange<P> {
-    let (issuer, directory) = (fleet.issuer.clone(), fleet.directory.clone());
+fn exchange<P: 'static>(fleet: &Fleet, media: Media, phone: fn(Credential) -> P) -> Exchange<P> {
+    let (issuer, ice_key, directory) = (fleet.issuer.clone(), fleet.ice_key, fleet.directory.clone());
+    let video = if media == Media::Video { VideoRate::USUAL } else { VideoRate::NONE };
     let homes = [SiteId(0), SiteId(directory.sites.len() as u8 - 1)];
     Box::new(move |_| {
         let call = String::from(secrets::random());
         let invitation =
             Invitation { call, video: [video; 2], homes, expires: EXPIRY, secret: secrets::random() };
-        Ok(issuer.mint(&directory, &invitation).map(phone))
+        Ok(issuer.mint(&directory, &invitation).map(|credential| phone(credential.with_ice(&ice_key))))
     })
 }
 
@@ -80,13 +87,12 @@ impl Phone for Party {
 
     fn say(&mut self, now: Instant, media: Media, packet: &[u8], _: &mut Outbox) {
         let stream = if media == Media::Video { Stream::Video } else { Stream::Audio };
-        // One that the caller will not take shows as lost.
-        self.caller.send_media(now, stream, packet).ok();
+        self.client.send_media(now, stream, packet);
     }
 
     fn receive(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8], mut hear: impl FnMut(&[u8])) {
-        self.caller.handle_datagram(now, from, datagram);
-        while let Some(event) = self.caller.poll_event() {
+        self.client.handle_datagram(now, from, datagram);
+        while let Some(event) = self.client.poll_event() {
             match event {
                 Event::Admitted(_) => self.is_admitted = true,
                 Event::Ended(_) => self.is_admitted = false,
@@ -97,7 +103,7 @@ impl Phone for Party {
     }
 
     fn advance(&mut self, now: Instant, out: &mut Outbox) -> Instant {
-        self.caller.advance(now, out);
-        self.caller.deadline()
+        self.client.advance(now, out);
+        self.client.deadline()
     }
 }

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use daemon::admin::Client;
-use daemon::{Config, Listing, secrets};
+use daemon::{Config, Listing, TurnConfig, secrets};
 use tempfile::TempDir;
-use wire::{Directory, Identity, Issuer, Member, Rate, RelayId, Secret, Site, SiteId};
+use wire::{Directory, IceKey, Identity, Issuer, Member, Rate, RelayId, Secret, Site, SiteId};
 
 use crate::process::Process;
 
@@ -17,6 +17,13 @@ use crate::process::Process;
 const CAPACITY: Rate = Rate::from_kbps(1_000_000_000);
 
 const PORT: u16 = 7_400;
+pub const TURN_PORT: u16 = 3_478;
+
+/// When every credential expires: the start of the year 2100, in seconds since 1970.
+pub const EXPIRY: u64 = 4_102_444_800;
+
+/// The TURN servers listen only on loopback, and only while they are measured.
+pub const TURN_SECRET: &str = "benchmark";
 
 /// Each fleet is at its own addresses, 127.x.y.n, and x is drawn from above any that a lab uses much.
 const FIRST_BLOCK: u8 = 200;
@@ -24,6 +31,9 @@ const FIRST_BLOCK: u8 = 200;
 pub struct Fleet {
     pub directory: Arc<Directory>,
     pub issuer: Issuer,
+    pub ice_key: IceKey,
+    /// Whether its relays run their TURN servers.
+    pub serves_turn: bool,
     root: Secret,
     folder: TempDir,
 }
@@ -56,7 +66,9 @@ impl Fleet {
         Listing { directory: directory.clone(), admin: [].into() }
             .write(&folder.path().join("directory.toml"))?;
         secrets::write(&folder.path().join("fleet.key"), &root.derive(b"fleet"))?;
-        Ok(Self { directory: Arc::new(directory), issuer, root, folder })
+        secrets::write_private(&folder.path().join("turn.secret"), TURN_SECRET)?;
+        let ice_key = IceKey::of_fleet(&root.derive(b"fleet"));
+        Ok(Self { directory: Arc::new(directory), issuer, ice_key, serves_turn: false, root, folder })
     }
 
     pub fn identity(&self, relay: RelayId) -> Identity {
@@ -70,6 +82,7 @@ impl Fleet {
         (config.key_file, config.admin.listen) = (file.with_extension("key"), self.address(relay));
         // A limit is found by going beyond it, which a relay would not let happen.
         config.policy.most_busy = f64::INFINITY;
+        config.turn = self.serves_turn.then(|| turn_config(self.turn_address(relay)));
         secrets::write(&config.key_file, &secret(&self.root, relay))?;
         config.write(&file)?;
         Process::start(
@@ -88,9 +101,21 @@ impl Fleet {
         Ok(all)
     }
 
+    pub fn turn_address(&self, relay: RelayId) -> SocketAddr {
+        (self.address(relay).ip(), TURN_PORT).into()
+    }
+
     fn address(&self, relay: RelayId) -> SocketAddr {
         self.directory.member(relay).expect("it is of this fleet").address
     }
+}
+
+fn turn_config(listen: SocketAddr) -> TurnConfig {
+    let mut config = TurnConfig::new(listen, "turn.secret");
+    // Below the ports that Linux gives to the parties' sockets.
+    (config.rules.ports, config.rules.allocations) = ((10_000, 32_767), 20_000);
+    config.rules.allow_peers = vec!["127.0.0.0/8".parse().expect("a network")];
+    config
 }
 
 fn secret(root: &Secret, relay: RelayId) -> Secret {

@@ -1,12 +1,14 @@
 //! What one relay can carry, measured on the shipped program over loopback, with coturn beside it.
 //!
 //! ```text
-//!  transit   stand-ins for relays ══ meshline relay ══ stand-ins for relays
-//!  edge      callers ── meshline relay ══ meshline relay ── callers
-//!  coturn    clients ── turnserver ────── turnserver ────── clients
+//!  transit     stand-ins for relays ══ meshline relay ══ stand-ins for relays
+//!  edges       parties ── meshline relay ══ meshline relay ── parties
+//!  lone edge   parties ── meshline relay ── parties
+//!  coturn      parties ── turnserver ────── turnserver ────── parties
 //! ```
 //!
-//! The same `talk` drives all three and checks every packet. `docs/performance.md` has the figures.
+//! At Meshline's edges the parties use the library, ICE or TURN. The same `talk` drives them all and checks every
+//! packet. `docs/performance.md` has the figures.
 
 mod callers;
 mod coturn;
@@ -18,18 +20,23 @@ mod rig;
 mod talk;
 mod transit;
 mod trials;
+mod turn_clients;
 
 use std::sync::LazyLock;
 
-pub use rig::{Reading, Rig, Role};
+pub use rig::{Access, Reading, Rig, Role};
 pub use talk::{Media, Tally};
-pub use trials::{Burst, burst, crowd, idle, limit};
+pub use trials::{Burst, burst, crowd, fixed_load, idle, limit};
 use wire::{Instant, Span};
 
 /// The one clock of all generators. It starts well above zero, as trunks need.
 fn now() -> Instant {
     static ORIGIN: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
     Instant(0) + Span::from_secs(60) + ORIGIN.elapsed().into()
+}
+
+fn seed() -> u64 {
+    u64::from_le_bytes(daemon::secrets::random().0.as_chunks().0[0])
 }
 
 fn sleep_until(then: Instant) {

@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow};
 use wire::{Instant, Span};
 
 use crate::talk::Talk;
-use crate::{Media, Tally, now, sleep_until};
+use crate::{Media, Tally, now, seed, sleep_until};
 
 /// A generator looks at its sockets this often and never waits on them, so that what is measured
 /// does not pay for waking it. It adds up to this much to each delay.
@@ -47,8 +47,7 @@ impl Load {
         let mut load = Self { orders: Vec::new(), threads: Vec::new() };
         for crew in crews {
             let (order, orders) = channel();
-            let seed = u64::from_le_bytes(daemon::secrets::random().0.as_chunks().0[0]);
-            let work = move || run(crew, Talk::new(now(), media, seed), &orders);
+            let work = move || run(crew, Talk::new(now(), media, seed()), &orders);
             load.threads.push(std::thread::Builder::new().name("crew".into()).spawn(work)?);
             load.orders.push(order);
         }

@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::Result;
 use wire::{Instant, LIFETIME, Span};
 
-use crate::fleet::{self, Fleet};
-use crate::load::Load;
+use crate::fleet::{self, Fleet, TURN_PORT};
+use crate::load::{Crew, Load};
 use crate::process::Process;
 use crate::transit::{MIDDLE, Neighbours};
-use crate::{Media, Tally, callers, coturn, now, sleep_until};
+use crate::{Media, Tally, callers, coturn, now, sleep_until, turn_clients};
 
 /// Stand-ins at each side of a transit relay. Together they can outrun it, since each does a third of its work.
 const NEIGHBOURS: u8 = 3;
@@ -24,22 +24,35 @@ const SETTLING: Span = Span::from_millis(600);
 const MOST_LOSS: f64 = 0.001;
 const LONGEST_DELAY: Span = Span::from_millis(50);
 
+/// How parties reach Meshline's edges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// With the client library.
+    Library,
+    /// As stock WebRTC clients, for which the edge is the far end of ICE.
+    Ice,
+    /// As clients of the relays' TURN servers.
+    Turn,
+}
+
 /// What is measured.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     /// One relay with so many lanes, between others.
     Transit(u8),
     /// Two relays with so many lanes, each the edge of one party of every call and the standby of the other.
-    Edge(u8),
+    Edges(Access, u8),
+    /// One relay with so many lanes, the edge of both parties of every call.
+    LoneEdge(u8),
     /// Two coturn servers, each with the allocation of one party of every call.
     Coturn,
 }
 
 impl Role {
-    /// The threads that forward, in each server.
+    /// The cores that each server is meant to fill.
     pub fn threads(self) -> u8 {
         match self {
-            Self::Transit(lanes) | Self::Edge(lanes) => lanes,
+            Self::Transit(lanes) | Self::Edges(_, lanes) | Self::LoneEdge(lanes) => lanes,
             Self::Coturn => 1,
         }
     }
@@ -104,18 +117,35 @@ impl Rig {
                 let load = Load::start(media, crews.collect::<Result<_>>()?)?;
                 Ok(Self { load, servers: vec![fleet.start(program, MIDDLE)?], calls: 0, _fleet: Some(fleet) })
             }
-            Role::Edge(lanes) => {
-                Self::of_edges(program, Fleet::new(&[1, 1], lanes)?, media, phone_threads(), 1)
+            Role::Edges(access, lanes) => {
+                let mut fleet = Fleet::new(&[1, 1], lanes)?;
+                fleet.serves_turn = access == Access::Turn;
+                let ends: Vec<_> = fleet.directory.relays().map(|relay| fleet.turn_address(relay)).collect();
+                let threads = phone_threads();
+                match access {
+                    Access::Library => Self::of_edges(program, fleet, media, threads, 1),
+                    Access::Ice => {
+                        Self::of(program, fleet, media, threads, |it| callers::webrtc_crew(it, media))
+                    }
+                    Access::Turn => {
+                        Self::of(program, fleet, media, threads, |_| turn_clients::crew([ends[0], ends[1]]))
+                    }
+                }
+            }
+            Role::LoneEdge(lanes) => {
+                Self::of_edges(program, Fleet::new(&[1], lanes)?, media, phone_threads(), 1)
             }
             Role::Coturn => {
-                let addresses = [0, 1].map(fleet::addresses()).map(|ip| (ip, 3478).into());
+                let addresses = [0, 1].map(fleet::addresses()).map(|ip| (ip, TURN_PORT).into());
                 let servers = addresses.into_iter().map(coturn::start).collect::<Result<_>>()?;
-                let crews = (0..phone_threads()).map(|_| coturn::crew(addresses)).collect::<Result<_>>()?;
+                let crews =
+                    (0..phone_threads()).map(|_| turn_clients::crew(addresses)).collect::<Result<_>>()?;
                 Ok(Self { load: Load::start(media, crews)?, servers, calls: 0, _fleet: None })
             }
         }
     }
 
+    /// Starts all of a fleet's relays, for the library's callers.
     pub(crate) fn of_edges(
         program: &Path,
         fleet: Fleet,
@@ -123,8 +153,18 @@ impl Rig {
         threads: usize,
         per_socket: usize,
     ) -> Result<Self> {
+        Self::of(program, fleet, media, threads, |fleet| callers::crew(fleet, media, per_socket))
+    }
+
+    fn of<C: Crew>(
+        program: &Path,
+        fleet: Fleet,
+        media: Media,
+        threads: usize,
+        crew: impl Fn(&Fleet) -> Result<C>,
+    ) -> Result<Self> {
         let servers = fleet.start_all(program)?;
-        let crews = (0..threads).map(|_| callers::crew(&fleet, media, per_socket)).collect::<Result<_>>()?;
+        let crews = (0..threads).map(|_| crew(&fleet)).collect::<Result<_>>()?;
         Ok(Self { load: Load::start(media, crews)?, servers, calls: 0, _fleet: Some(fleet) })
     }
 

@@ -1,6 +1,7 @@
 //! Synthetic media for the benchmark's calls, and the check of every packet received.
 //!
-//! Voices `2n` and `2n + 1` are the two parties of call `n`. Each has its own phase and its own rate.
+//! Voices `2n` and `2n + 1` are the two parties of call `n`. Each has its own phase and its own rate, and
+//! paces its packets.
 
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -8,7 +9,7 @@ use std::sync::LazyLock;
 use hdrhistogram::Histogram;
 use wire::{Instant, Span, mix};
 
-/// Voices are sorted into slots of this length by their phase.
+/// Voices wait for their next packet in a timing wheel, whose slots are this long.
 const SLOT: Span = Span::from_micros(100);
 
 /// A packet starts with its voice's name, its number, its length and when it was sent, in eight bytes each.
@@ -17,6 +18,9 @@ const LONGEST_PACKET: usize = 1_200;
 
 /// As in the scenario format, every sixtieth video frame is five times the size.
 const KEY_FRAME: (u64, u64) = (60, 5);
+
+/// A frame's packets leave one by one, at this multiple of the voice's mean rate. It is libwebrtc's pacing factor.
+const PACING: f64 = 2.5;
 
 /// The rest of each packet is a stretch of this, which its name and number choose.
 static NOISE: LazyLock<Vec<u8>> =
@@ -87,6 +91,11 @@ impl Tally {
 #[derive(Default)]
 struct Voice {
     packets: u64,
+    frames: u64,
+    /// The bytes of the present frame that have yet to be sent.
+    unsent: usize,
+    /// The slots from its next packet until the next frame. A key frame leaves it behind, and this below zero.
+    until_frame: i64,
     /// The highest number heard of it, and which of the 128 up to that were.
     newest: u64,
     heard: u128,
@@ -114,6 +123,8 @@ pub struct Talk {
     seed: u64,
     voices: Vec<Voice>,
     slots: Vec<Vec<u32>>,
+    /// The slot that is being worked off.
+    due: Vec<u32>,
     next_slot: u64,
     packet: Vec<u8>,
 }
@@ -127,6 +138,7 @@ impl Talk {
             seed,
             voices: Vec::new(),
             slots: vec![Vec::new(); (media.frames().0.0 / SLOT.0) as usize],
+            due: Vec::new(),
             next_slot: now.0 / SLOT.0,
             packet: Vec::new(),
         }
@@ -144,30 +156,43 @@ impl Talk {
         }
     }
 
-    /// Hands `send` each packet that is due, with its voice. It says no more than one frame of each.
+    /// Hands `send` each packet that is due, with its voice. It makes up for no more than one frame's time.
     pub fn speak(&mut self, now: Instant, mut send: impl FnMut(usize, &[u8])) {
-        let (slots, sizes, counts) =
-            (self.slots.len() as u64, self.media.frames().1, self.window.contains(&now));
+        let (slots, counts) = (self.slots.len() as u64, self.window.contains(&now));
         if counts {
             self.tally.lag = self.tally.lag.max(now - Instant(self.next_slot * SLOT.0));
         }
         let end = now.0 / SLOT.0 + 1;
         for slot in std::mem::replace(&mut self.next_slot, end).max(end - slots)..end {
-            for &voice in &self.slots[(slot % slots) as usize] {
-                let (voice, name) = (voice as usize, self.name(voice as usize));
-                let is_key =
-                    self.media == Media::Video && (slot / slots + (name >> 48)).is_multiple_of(KEY_FRAME.0);
-                let usual = sizes.start + (name >> 24) % (sizes.end - sizes.start);
-                let frame = (usual * if is_key { KEY_FRAME.1 } else { 1 }) as usize;
-                for start in (0..frame).step_by(LONGEST_PACKET) {
-                    let number = &mut self.voices[voice].packets;
-                    write(&mut self.packet, name, *number, (frame - start).clamp(HEAD, LONGEST_PACKET), now);
-                    *number += 1;
-                    self.tally.sent += u64::from(counts);
-                    send(voice, &self.packet);
-                }
+            std::mem::swap(&mut self.due, &mut self.slots[(slot % slots) as usize]);
+            while let Some(voice) = self.due.pop() {
+                let wait = self.write_next(now, voice as usize);
+                self.slots[((slot + wait) % slots) as usize].push(voice);
+                self.tally.sent += u64::from(counts);
+                send(voice as usize, &self.packet);
             }
         }
+    }
+
+    /// Writes a voice's next packet, and returns the number of slots until the one after it.
+    fn write_next(&mut self, now: Instant, voice: usize) -> u64 {
+        let (name, sizes, interval) = (self.name(voice), self.media.frames().1, self.slots.len() as i64);
+        let (voice, usual) =
+            (&mut self.voices[voice], sizes.start + (name >> 24) % (sizes.end - sizes.start));
+        if voice.unsent == 0 {
+            let is_key =
+                self.media == Media::Video && (voice.frames + (name >> 48)).is_multiple_of(KEY_FRAME.0);
+            voice.unsent = (usual * if is_key { KEY_FRAME.1 } else { 1 }) as usize;
+            (voice.frames, voice.until_frame) = (voice.frames + 1, voice.until_frame + interval);
+        }
+        let len = voice.unsent.min(LONGEST_PACKET);
+        write(&mut self.packet, name, voice.packets, len.max(HEAD), now);
+        (voice.packets, voice.unsent) = (voice.packets + 1, voice.unsent - len);
+
+        let paced = (interval as f64 * len as f64 / (usual as f64 * PACING)).ceil() as i64;
+        let wait = if voice.unsent == 0 { paced.max(voice.until_frame) } else { paced };
+        voice.until_frame -= wait;
+        wait as u64
     }
 
     /// Checks a packet that was handed to the party whose own voice is `listener`.
@@ -210,6 +235,19 @@ fn read(packet: &[u8], name: u64) -> Option<(u64, Instant)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn video_leaves_packet_by_packet_and_keeps_its_frame_rate() {
+        let (start, mut times) = (Instant(1_000_000), Vec::new());
+        let mut talk = Talk::new(start, Media::Video, 7);
+        talk.add_call();
+        for now in (0..40_000).map(|slot| start + SLOT * slot) {
+            talk.speak(now, |voice, packet| times.extend((voice == 0).then_some((now, packet.len()))));
+        }
+        // At 2.5 times 1.5 Mbit/s, a full packet takes 2.6 ms.
+        assert!(times.windows(2).all(|it| it[0].1 < LONGEST_PACKET || it[1].0 - it[0].0 > Span(2_500)));
+        assert!((117..=121).contains(&talk.voices[0].frames), "{}", talk.voices[0].frames);
+    }
 
     #[test]
     fn only_a_whole_packet_heard_once_by_the_other_party_counts() {

@@ -27,12 +27,28 @@ const CROWD_LIMIT: Span = Span::from_secs(30);
 /// Callers that join in one wave would stall their own load generator.
 const CROWD_WAVES: usize = 10;
 
+/// Calls that keep one thread about half busy. Servers that are compared with each other get the same number.
+fn moderate_load(role: Role, media: Media) -> f64 {
+    match (role, media) {
+        (Role::Transit(_), Media::Video) => 600.0,
+        (Role::Transit(_), _) => 8_000.0,
+        (_, Media::Video) => 200.0,
+        _ => 500.0,
+    }
+}
+
+/// Measures at a moderate load, which is quicker than finding the [`limit`]. A packet costs more there.
+pub fn fixed_load(program: &Path, role: Role, media: Media) -> Result<Reading> {
+    let mut rig = Rig::start(program, role, media)?;
+    rig.grow(usize::from(role.threads()) * moderate_load(role, media) as usize)?;
+    rig.read(STEP * 2)
+}
+
 /// Adds calls until they are no longer carried, and gives the reading of the most that were. One hiccup
 /// of the machine must not end the climb, so a step has two tries. `show` is given every reading.
 pub fn limit(program: &Path, role: Role, media: Media, mut show: impl FnMut(&Reading)) -> Result<Reading> {
     let (mut rig, threads) = (Rig::start(program, role, media)?, f64::from(role.threads()));
-    let audio_calls = if matches!(role, Role::Transit(_)) { 3_000.0 } else { 150.0 };
-    let mut calls = threads * audio_calls / if media == Media::Video { 4.0 } else { 1.0 };
+    let mut calls = threads * moderate_load(role, media) / 2.0;
     let mut best = None;
     loop {
         rig.grow(calls as usize)?;

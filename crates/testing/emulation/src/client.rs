@@ -13,6 +13,7 @@ use crate::plain::PlainCaller;
     clippy::large_enum_variant,
     reason = "the library is the usual kind, and an actor is boxed as a whole"
 )]
+#[expect(missing_docs, reason = "the variants are named at the top")]
 pub enum Client {
     Library(Caller),
     WebRtc(Box<WebRtcClient>),
@@ -29,6 +30,7 @@ macro_rules! either {
     };
 }
 
+#[expect(missing_docs, reason = "see `Caller`")]
 impl Client {
     pub fn library(&self) -> Option<&Caller> {
         if let Self::Library(caller) = self { Some(caller) } else { None }

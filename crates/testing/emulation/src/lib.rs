@@ -20,6 +20,7 @@ mod webrtc;
 mod workload;
 
 pub use actor::{Actor, COLLECTION, Log, Script};
+pub use client::Client;
 pub use clock::Clock;
 pub use dice::{Dice, Use};
 pub use faults::{Act, Action, CENSUS, Faults, StoreNode, Trail, Unresolved, Witness};

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use bench::{Media, Reading, Rig, Role};
+use bench::{Access, Media, Reading, Rig, Role};
 use clap::ValueEnum;
 use wire::Span;
 
@@ -17,8 +17,14 @@ const HOLD: Span = Span::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// What to measure [default: all, which takes about five minutes and wants 24 quiet cores]
+    /// What to measure [default: all, which takes about ten minutes and wants 32 quiet cores]
     trials: Vec<Trial>,
+    /// Compare with coturn for this kind of media only
+    #[arg(long)]
+    media: Option<Stream>,
+    /// Measure at one moderate load instead of finding each limit. No aim for a limit is judged
+    #[arg(long)]
+    quick: bool,
     /// The program whose relay is measured [default: this one]
     #[arg(long)]
     program: Option<PathBuf>,
@@ -28,12 +34,20 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-enum Trial {
-    /// The limits of one lane as transit and as edge, against coturn's, and the delay at half of them
+enum Stream {
     Audio,
-    /// The same for video
     Video,
-    /// The limits of four lanes against those of one
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Trial {
+    /// Calls for each core with the library, against coturn's, and the delay at half the limit
+    Library,
+    /// The same for WebRTC parties, whose edges are the far ends of ICE
+    Webrtc,
+    /// The same for Meshline's TURN servers, with one lane and with four
+    Turn,
+    /// The limits of eight lanes against those of one, as transit and as edge
     Lanes,
     /// A transit relay with the traffic of 40,000 calls
     Transit,
@@ -48,12 +62,20 @@ enum Trial {
 impl Args {
     pub fn run(self) -> Outcome {
         let program = self.program.map_or_else(std::env::current_exe, Ok)?;
-        let mut bench = Bench { program, steps: self.steps, limits: Vec::new(), all_met: true };
+        let Self { steps, quick, .. } = self;
+        let mut bench = Bench { program, steps, quick, limits: Vec::new(), all_met: true };
+        let media = match self.media {
+            Some(Stream::Audio) => [Media::Audio].iter(),
+            Some(Stream::Video) => [Media::Video].iter(),
+            None => [Media::Audio, Media::Video].iter(),
+        }
+        .copied();
         println!("{:22} calls packets/s cores /CPU-s loss% p50ms p99ms  MB", "");
         for trial in if self.trials.is_empty() { Trial::value_variants() } else { &self.trials } {
             match trial {
-                Trial::Audio => bench.against_coturn(Media::Audio),
-                Trial::Video => bench.against_coturn(Media::Video),
+                Trial::Library => media.clone().try_for_each(|media| bench.library(media)),
+                Trial::Webrtc => media.clone().try_for_each(|media| bench.webrtc(media)),
+                Trial::Turn => media.clone().try_for_each(|media| bench.turn(media)),
                 Trial::Lanes => bench.lanes(),
                 Trial::Transit => bench.transit(),
                 Trial::Burst => bench.burst(),
@@ -68,42 +90,60 @@ impl Args {
 struct Bench {
     program: PathBuf,
     steps: bool,
+    quick: bool,
     limits: Vec<(Role, Media, Reading)>,
     all_met: bool,
 }
 
 impl Bench {
-    fn against_coturn(&mut self, media: Media) -> Result<()> {
-        let coturn = self.limit(Role::Coturn, media)?;
-        let (transit, edge) = (self.limit(Role::Transit(1), media)?, self.limit(Role::Edge(1), media)?);
-        let half_transit = self.hold("transit, half", Role::Transit(1), media, transit.calls / 2)?;
-        let half_edge = self.hold("edge, half", Role::Edge(1), media, edge.calls / 2)?;
-
-        let times = |ours: &Reading| ours.per_cpu_second() / coturn.per_cpu_second();
-        self.at_least(
-            "transit, times coturn",
-            times(&transit),
-            if media == Media::Audio { 12.0 } else { 2.5 },
-        );
-        if media == Media::Audio {
-            self.at_least("edge, times coturn", times(&edge), 1.5);
+    fn library(&mut self, media: Media) -> Result<()> {
+        let (edges, transit) = (Role::Edges(Access::Library, 1), Role::Transit(1));
+        let is_audio = media == Media::Audio;
+        self.against_coturn("two edges", &[edges], media, if is_audio { 2.5 } else { 1.7 })?;
+        self.against_coturn("with transit", &[edges, transit], media, if is_audio { 2.5 } else { 1.0 })?;
+        if self.quick {
+            return Ok(());
         }
-        self.under("p99 ms at half, transit", half_transit.tally.delay(0.99).as_millis_f64(), 2.0);
-        self.under("p99 ms at half, two edges", half_edge.tally.delay(0.99).as_millis_f64(), 4.0);
-        let with_transit = 1.0 / (1.0 / edge.calls_per_core() + 1.0 / transit.calls_per_core());
-        println!(
-            "  calls per core: coturn {:.0}, two edges {:.0}, with a transit relay {with_transit:.0}",
-            coturn.calls_per_core(),
-            edge.calls_per_core()
-        );
+        for (role, aim) in [(transit, 2.0), (edges, 4.0)] {
+            let calls = self.limit(role, media)?.calls / 2;
+            let half = self.hold(&format!("{}, half", name(role)), role, media, calls)?;
+            self.under("p99 ms", half.tally.delay(0.99).as_millis_f64(), aim);
+        }
+        Ok(())
+    }
+
+    fn webrtc(&mut self, media: Media) -> Result<()> {
+        let aim = if media == Media::Audio { 1.5 } else { 1.3 };
+        self.against_coturn("two edges", &[Role::Edges(Access::Ice, 1)], media, aim)
+    }
+
+    fn turn(&mut self, media: Media) -> Result<()> {
+        self.against_coturn("one lane", &[Role::Edges(Access::Turn, 1)], media, 1.0)?;
+        if media == Media::Audio && !self.quick {
+            self.scaling(|lanes| Role::Edges(Access::Turn, lanes), 4, 3.0)?;
+        }
         Ok(())
     }
 
     fn lanes(&mut self) -> Result<()> {
-        for (name, role) in [("transit", Role::Transit as fn(u8) -> Role), ("edge", Role::Edge)] {
-            let (one, four) = (self.limit(role(1), Media::Audio)?, self.limit(role(4), Media::Audio)?);
-            self.at_least(&format!("{name}, four lanes over one"), four.rate / one.rate, 3.0);
-        }
+        self.scaling(Role::Transit, 8, 6.0)?;
+        // Two edges of eight lanes would leave too few of 32 cores for their callers.
+        self.scaling(Role::LoneEdge, 8, 6.0)
+    }
+
+    /// Compares calls for each core, when every call touches all of `roles`.
+    fn against_coturn(&mut self, what: &str, roles: &[Role], media: Media, aim: f64) -> Result<()> {
+        let theirs = self.limit(Role::Coturn, media)?.calls_per_core();
+        let cores = roles.iter().map(|&role| Ok(1.0 / self.limit(role, media)?.calls_per_core()));
+        let ours = 1.0 / cores.sum::<Result<f64>>()?;
+        let what = format!("{what}: {ours:.0} calls a core, times coturn's {theirs:.0}");
+        self.at_limit(&what, ours / theirs, aim);
+        Ok(())
+    }
+
+    fn scaling(&mut self, role: fn(u8) -> Role, lanes: u8, aim: f64) -> Result<()> {
+        let (one, many) = (self.limit(role(1), Media::Audio)?, self.limit(role(lanes), Media::Audio)?);
+        self.at_limit(&format!("{lanes} lanes over one"), many.rate / one.rate, aim);
         Ok(())
     }
 
@@ -136,7 +176,7 @@ impl Bench {
     }
 
     fn idle(&mut self) -> Result<()> {
-        for lanes in [1, 4] {
+        for lanes in [1, 8] {
             self.under(
                 &format!("% of a core, idle x{lanes}"),
                 bench::idle(&self.program, lanes)? * 100.0,
@@ -156,13 +196,12 @@ impl Bench {
                 row("  step", step);
             }
         };
-        let reading = bench::limit(&self.program, role, media, show)?;
-        let name = match role {
-            Role::Transit(_) => "transit",
-            Role::Edge(_) => "edge",
-            Role::Coturn => "coturn",
+        let reading = if self.quick {
+            bench::fixed_load(&self.program, role, media)?
+        } else {
+            bench::limit(&self.program, role, media, show)?
         };
-        row(&format!("{name} {media:?} x{}", role.threads()).to_lowercase(), &reading);
+        row(&format!("{} {media:?} x{}", name(role), role.threads()).to_lowercase(), &reading);
         self.limits.push((role, media, reading.clone()));
         Ok(reading)
     }
@@ -171,6 +210,11 @@ impl Bench {
         let mut rig = Rig::start(&self.program, role, media)?;
         rig.grow(calls)?;
         rig.read(HOLD).inspect(|reading| row(label, reading))
+    }
+
+    /// Judges an aim that applies only to limits.
+    fn at_limit(&mut self, what: &str, value: f64, aim: f64) {
+        if self.quick { println!("  {what}: {value:.2}") } else { self.at_least(what, value, aim) }
     }
 
     fn at_least(&mut self, what: &str, value: f64, aim: f64) {
@@ -184,6 +228,17 @@ impl Bench {
     fn judge(&mut self, what: &str, value: f64, is_met: bool, aim: &str) {
         self.all_met &= is_met;
         println!("  {what}: {value:.2} ({}{aim})", if is_met { "" } else { "MISSED: " });
+    }
+}
+
+fn name(role: Role) -> &'static str {
+    match role {
+        Role::Transit(_) => "transit",
+        Role::Edges(Access::Library, _) => "library",
+        Role::Edges(Access::Ice, _) => "webrtc",
+        Role::Edges(Access::Turn, _) => "turn",
+        Role::LoneEdge(_) => "lone edge",
+        Role::Coturn => "coturn",
     }
 }
 
