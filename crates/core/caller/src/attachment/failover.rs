@@ -89,8 +89,10 @@ impl Attachment {
         else {
             return;
         };
-        // The sibling may be lightly loaded only because its callers have failed over from it, as this one has.
-        if self.candidates[index].failed_over_at.is_some_and(|at| now - at < REVERT_AFTER) {
+        // The sibling may be lightly loaded only because its callers have failed over from it, as this one has. That is
+        // worth the risk only if this edge has no bandwidth for our video.
+        let has_failed = self.candidates[index].failed_over_at.is_some_and(|at| now - at < REVERT_AFTER);
+        if has_failed && !self.admission.is_video_shed() {
             return;
         }
         let priority = self.candidates[index].priority;

@@ -97,8 +97,9 @@ impl CallLeg {
         // A call that was admitted here has a sibling to move to, and one that has just been asked to will be gone
         // before it could slow down.
         let stays = before.is_some() || (leg.has_fled && leg.leaving == Rate::ZERO);
-        let is_short =
-            leg.is_surplus && stays && edge.reserved - edge.withheld > cx.view.bandwidth_model.each;
+        // Calls can't be divided, so a full site's may not fit its survivors exactly. The headroom takes the odd one.
+        let limit = cx.view.rate.min(cx.view.bandwidth_model.each + leg.reserved);
+        let is_short = leg.is_surplus && stays && edge.reserved - edge.withheld > limit;
         if saving > Rate::ZERO && (is_short || cx.load.cpu_overload.sheds(self.pass.leg.call)) {
             leg.withheld = Some(saving);
             edge.withheld += saving;

@@ -73,3 +73,11 @@ fn callers_for_which_an_edge_has_no_room_still_get_a_trickle_of_video() {
 fn a_call_that_has_just_been_admitted_is_not_throttled() {
     holds(include_str!("new-call-on-a-full-edge.toml"));
 }
+
+/// A full site's nine calls were left to two relays, each with reservations for four and a half.
+#[test]
+fn the_odd_call_of_a_full_site_keeps_its_video_when_an_edge_dies() {
+    let report = pinned::run(&pinned::parse("crowded", include_str!("nine-calls-on-two-survivors.toml")));
+    assert_eq!(report.get("calls.admitted").unwrap(), 9, "{report}");
+    assert!(report.get("media.loss_percent").unwrap().as_f64().unwrap() < 0.1, "{report}");
+}
