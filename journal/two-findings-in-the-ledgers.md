@@ -28,6 +28,19 @@ back, the ledger that they moved to may lack room for a real failure's backups.
 **A wrong guess.** That the gates let too much into a thin link: 4,000 bytes each. With one datagram each the seed passed, but only
 until other changes shifted its timing, and 51 seeds of 200 still shed.
 
+## Later: a duplicate request, and a party with two edges
+
+The second sweep overbooked a table in 2 seeds of 10,008, and with WebRTC parties in 9 of 2,000. A trace of one leader's requests and refreshes showed three wrong rules.
+
+| the rule was | what happened | it is now |
+|---|---|---|
+| every request is decided afresh | A stalled edge's requests came twice. The copy was refused, since the call was by then counted, and took the first grant with it (7007778) | a duplicate gets the same answer, and changes nothing |
+| a new call's request replaces all its grants | That included the grant kept for the other party while it changed edge. The bandwidth was sold again (7007778) | it replaces only its own edge's earlier attempts |
+| an edge refreshes a leg until it detaches | A WebRTC party's former edge carries its last packets for 300 ms or more. After a false takeover both edges refreshed, so the leg counted twice (9000974). Nothing was oversold, but calls could be refused | an edge hands the reservation over as soon as it is superseded |
+
+**A wrong guess:** that the second rule was all of it. Mending it alone took 7007778 from 2.8% over to 0.2%.
+Seed 7005203 had stopped overbooking before these changes, so its cause is not known.
+
 ## Refused in an empty fleet
 
 `tests/outside/endure.py` saw 7 calls of 3,864 refused for `capacity` just after congestion and a cut. A call is refused if a second

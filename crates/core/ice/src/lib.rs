@@ -62,6 +62,8 @@ pub enum Action {
     Signal(Leg, Up),
     /// Send on a packet that the shaper had held back.
     Release(Media, Vec<u8>),
+    /// Another relay has become the party's edge. This one only carries what the party sends before it moves.
+    Superseded(Leg),
     /// The party has gone.
     Vanished(Leg),
     /// Send a message to another relay's agent.

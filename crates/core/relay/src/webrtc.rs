@@ -90,6 +90,7 @@ impl Relay {
             Some(Action::Arrived(claims)) => edge.on_webrtc_arrival(now, parts, claims),
             Some(Action::Signal(leg, signal)) => edge.on_webrtc_signal(now, parts, leg, signal),
             Some(Action::Release(media, packet)) => self.send_webrtc_media(now, media, &packet),
+            Some(Action::Superseded(leg)) => edge.on_webrtc_superseded(now, parts, leg),
             Some(Action::Vanished(leg)) => edge.on_webrtc_departure(now, parts, leg, Ending::Vanished),
             Some(Action::Send { site, to, message }) => parts.out.signal(site, to, Signal::Ice(message)),
             Some(Action::Ping { target, site, to, since }) => match hears(parts, target, site, since) {

@@ -77,6 +77,7 @@ impl Session {
             return self.bid(now, shared);
         }
         if was_edge {
+            shared.actions.push_back(Action::Superseded(self.leg()));
             self.election.set(Timer::Ticket, None);
             self.election
                 .set(Timer::Linger, Some(now + self.paths.round_trip(now).unwrap_or_default() + LINGER));

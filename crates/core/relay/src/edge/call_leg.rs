@@ -122,7 +122,7 @@ impl CallLeg {
             call_leg.load.has_fled = true;
             call_leg.stage = Stage::Admitted(route_state.route);
             if pass.offloaded.is_none() {
-                call_leg.refresh_from = cx.now + routing::HANDOVER;
+                call_leg.take_over(cx);
             }
             call_leg.resume(cx, route_state.at(video.min(pass.video_limit)));
         } else {
@@ -132,6 +132,9 @@ impl CallLeg {
     }
 
     pub fn on_attach(&mut self, cx: &mut Context, epoch: Epoch, standby: Option<RelayId>, hung_up: bool) {
+        if self.refresh_from == Instant::NEVER {
+            self.take_over(cx);
+        }
         if (self.epoch, self.location.standby) != (epoch, standby) {
             (self.epoch, self.location.standby) = (epoch, standby);
             self.contact.changed(cx.now);

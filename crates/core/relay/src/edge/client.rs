@@ -288,12 +288,11 @@ impl ClientSession {
     fn detach(&mut self, cx: &mut Context, ending: Ending) {
         if let Some(mut call_leg) = self.call_leg.take() {
             self.overheard = call_leg.contact.peer.map(Box::new);
-            let held = call_leg.refreshed.filter(|_| ending != Ending::Vanished && !self.is_offloaded());
+            if ending != Ending::Vanished && !self.is_offloaded() {
+                call_leg.hand_over(cx);
+            }
             call_leg.end(cx, ending);
             call_leg.brief_successor(cx);
-            if let Some(held) = held {
-                cx.edge_state.local_reservations.hand_over(self.pass.leg, held);
-            }
         }
     }
 

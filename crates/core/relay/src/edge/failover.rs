@@ -5,7 +5,7 @@
 //! that grows with each failover.
 
 use routing::{Reservation, Resource, Trip};
-use wire::{Path, Route, Span};
+use wire::{Instant, Path, Route, Span};
 
 use super::route_state::{RouteState, STAY};
 use super::{CallLeg, Context};
@@ -131,6 +131,20 @@ impl CallLeg {
             self.refreshed.inspect(|&held| cx.edge_state.local_reservations.release(held));
             self.refreshed = held.inspect(|&held| cx.edge_state.local_reservations.hold(self.pass.leg, held));
         }
+    }
+
+    /// Leaves the leg's reservation to the edge that the party is moving to. If both refreshed it, it would count twice.
+    pub fn hand_over(&mut self, cx: &mut Context) {
+        self.refreshed.inspect(|&held| cx.edge_state.local_reservations.hand_over(self.pass.leg, held));
+        self.requests.abandon(cx);
+        (self.refresh_from, self.requests.not_before) = (Instant::NEVER, Instant::NEVER);
+        self.update_refresh(cx);
+    }
+
+    /// Takes the reservation over, once the last edge has had time to let go of it.
+    pub fn take_over(&mut self, cx: &mut Context) {
+        self.refresh_from = cx.now + routing::HANDOVER;
+        self.requests.not_before = self.refresh_from;
     }
 
     fn route_and_trip(&self, cx: &Context) -> Option<(RouteState, Trip)> {

@@ -32,6 +32,14 @@ impl Edge {
         }
     }
 
+    pub fn on_webrtc_superseded(&mut self, now: Instant, parts: &mut Parts, leg: Leg) {
+        if let Some(id) = session_of(parts, leg) {
+            self.with(now, parts, id, |client, cx| {
+                client.call_leg.iter_mut().for_each(|it| it.hand_over(cx))
+            });
+        }
+    }
+
     pub fn on_webrtc_departure(&mut self, now: Instant, parts: &mut Parts, leg: Leg, ending: Ending) {
         if let Some(id) = session_of(parts, leg) {
             self.on_closed(now, parts, id, ending);

@@ -154,6 +154,9 @@ impl Leader {
         if reservation_table.is_overtaken(&request) {
             return;
         }
+        if reservation_table.has_granted(&request) {
+            return cx.out.tell(edge, Signal::Answer { request, short: Vec::new() });
+        }
         let mut is_safe = |tight| {
             reservation_table.is_safe_unheard(&request, site, tight, &cx.view.directory, &cx.view.table)
         };

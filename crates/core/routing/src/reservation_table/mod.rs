@@ -43,9 +43,16 @@ pub struct Balance {
 #[derive(Debug)]
 struct Grant {
     /// The request that it answers, or `None` if it is kept for a leg that is moving between edges.
-    attempt: Option<u32>,
+    request: Option<ReservationRequest>,
     until: Instant,
     demands: Vec<(Resource, Demand)>,
+}
+
+impl Grant {
+    /// How many requests its edge made from this grant's to `later`, if both came from the same edge.
+    fn age_at(&self, later: &ReservationRequest) -> Option<u32> {
+        Some(later.attempt.wrapping_sub(self.request?.attempt)).filter(|&age| age < REQUESTS_IN_FLIGHT)
+    }
 }
 
 /// The reservations on one site's relays and outgoing links.
@@ -67,10 +74,19 @@ pub struct ReservationTable {
 impl ReservationTable {
     /// Whether a later request from the same leg has been granted. If so, this one is stale and must not replace it.
     pub fn is_overtaken(&self, request: &ReservationRequest) -> bool {
-        let grants = request.streams().filter_map(|(leg, ..)| self.grants.get(&leg)).flatten();
-        grants
-            .filter_map(|grant| grant.attempt)
-            .any(|granted| (1..REQUESTS_IN_FLIGHT).contains(&granted.wrapping_sub(request.attempt)))
+        self.granted_to(request)
+            .any(|granted| (1..REQUESTS_IN_FLIGHT).contains(&granted.attempt.wrapping_sub(request.attempt)))
+    }
+
+    /// Whether this very request has been granted. A duplicate must not be decided again: the call may be running by
+    /// now, and a refusal would take its bandwidth away.
+    pub fn has_granted(&self, request: &ReservationRequest) -> bool {
+        self.granted_to(request).any(|granted| granted == *request)
+    }
+
+    /// The requests for which the legs of `request` hold grants.
+    fn granted_to(&self, request: &ReservationRequest) -> impl Iterator<Item = ReservationRequest> {
+        request.streams().filter_map(|(leg, ..)| self.grants.get(&leg)).flatten().filter_map(|it| it.request)
     }
 
     /// Grants all that `request` needs at `site`, or refuses all of it and returns the resources that are full.
@@ -84,7 +100,10 @@ impl ReservationTable {
     ) -> Result<(), Vec<Shortage>> {
         let mut short = Vec::new();
         for (leg, route, stream) in request.streams() {
-            self.revoke(leg, |_, grant| stream.held.is_none() || grant.attempt == Some(request.attempt));
+            // It replaces only what its own edge has given up. The call may be running on another edge's grant.
+            self.revoke(leg, |_, grant| {
+                grant.age_at(request).is_some_and(|age| age == 0 || stream.held.is_none())
+            });
             let mut demands = Vec::new();
             for (resource, role, demand) in
                 stream.needs(route).filter(|(resource, ..)| resource.owner() == site)
@@ -106,7 +125,7 @@ impl ReservationTable {
                 }
                 demands.push((resource, net));
             }
-            let grant = Grant { attempt: Some(request.attempt), until: now + GRANT_LIFETIME, demands };
+            let grant = Grant { request: Some(*request), until: now + GRANT_LIFETIME, demands };
             self.grants.entry(leg).or_default().push(grant);
         }
         if short.is_empty() {
@@ -119,7 +138,7 @@ impl ReservationTable {
     /// Revokes what `request` was granted, unless a later attempt has replaced it.
     pub fn withdraw(&mut self, request: &ReservationRequest) {
         for (leg, ..) in request.streams() {
-            self.revoke(leg, |_, grant| grant.attempt == Some(request.attempt));
+            self.revoke(leg, |_, grant| grant.age_at(request) == Some(0));
         }
     }
 
@@ -155,7 +174,7 @@ impl ReservationTable {
             for (resource, demand) in &demands {
                 self.totals.entry(*resource).or_default().adjust(demand, 1);
             }
-            self.grants.insert(leg, vec![Grant { attempt: None, until: now + GRANT_LIFETIME, demands }]);
+            self.grants.insert(leg, vec![Grant { request: None, until: now + GRANT_LIFETIME, demands }]);
         }
     }
 

@@ -160,6 +160,22 @@ fn a_request_is_overtaken_only_by_a_later_one_from_the_same_edge() {
 }
 
 #[test]
+fn a_refused_request_takes_nothing_from_a_call_that_is_changing_edge() {
+    let (mut leader, mut edge, route) =
+        (Leader::new(), LocalReservations::default(), route(&[0, 1], &[0, 2, 1]));
+    edge.hand_over(request(0, route).leg, usual(route));
+    edge.refreshes(HERE)
+        .into_iter()
+        .for_each(|refresh| leader.0.apply_refresh(Instant(0), HERE, EDGE, refresh, &leader.1));
+    assert_eq!(leader.admits(1..99, route), 9);
+
+    let again = request(0, route);
+    assert!(leader.0.request(Instant(0), &again, HERE, &leader.1, &Table::new(4)).is_err());
+    leader.0.withdraw(&again);
+    assert_eq!(leader.held(1), 10);
+}
+
+#[test]
 fn a_late_withdrawal_leaves_the_next_attempt_alone() {
     let (mut leader, route) = (Leader::new(), route(&[0, 1], &[0, 2, 1]));
     leader.admits(0..1, route);

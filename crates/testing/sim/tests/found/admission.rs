@@ -30,6 +30,19 @@ fn an_ask_that_was_overtaken_does_not_undo_the_grant_that_followed_it() {
     assert_eq!(failures(text), [""; 0]);
 }
 
+/// A stalled edge's requests arrived twice. The second copy was refused, which took back the grant of a running call.
+#[test]
+fn a_duplicate_request_does_not_undo_its_own_grant() {
+    assert_eq!(failures(include_str!("requests-arrive-twice.toml")), [""; 0]);
+}
+
+/// A WebRTC party's former edge went on refreshing its reservation while it carried the party's last packets.
+#[test]
+fn a_party_with_two_edges_for_a_moment_is_counted_once() {
+    let failures = failures(include_str!("two-edges-for-a-moment.toml"));
+    assert!(!failures.iter().any(|failure| failure.starts_with("ledgers")), "{failures:?}");
+}
+
 /// A brief queue was taken for congestion, and the calls that left took more capacity than their backups had.
 #[test]
 fn calls_that_begin_together_are_not_taken_for_congestion() {
