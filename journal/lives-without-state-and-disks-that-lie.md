@@ -26,6 +26,21 @@ that nothing was stored, took the same shelf, and took its predecessor's `Stored
 which every put rewrites anyway, now remembers whose it is, so the loser of that race stores nothing and can move. At first a refusal named only the line,
 and a late one made a line move again after it had stored: 1 story in 800. It now names the whole claim, and 20,000 stories passed.
 
+### Pages, and a hang-up while the store is down
+
+A page had none of this. One that lost its state while the other was away stored fragments under numbers that the other had passed, and was
+acknowledged for them: of three messages, the first two were lost in the test that now guards it.
+
+| cure for pages | verdict |
+|---|---|
+| all of the library's streams and ranges | far more than a page needs, since one without state leaves its call anyway |
+| no acknowledgement until the other page has been heard | the simplest, but a ring could no longer be left for a party that has not joined |
+| a stored marker before the first direct fragment | a write for each party, and no new calls while the store is down |
+| slots that begin with the state's name, and only one state may store | chosen. The receiver still has one cursor, and turns to another state at most once |
+
+1,000 seeds of each of its three tests pass. The library had a narrower hole: with the store down, a new stream's goodbye ended the call, `settled`, while an earlier
+stream's messages were still stored. The receiver now stays until it has heard from the mailbox. So a call whose store was down from its start to its end lingers, and ends unsettled.
+
 ## A flipped bit
 
 Receivers got 1 of 25 messages from a node whose database had rotted, and ended `settled`. A letter that did not open was dropped in silence, and six answers

@@ -1,5 +1,7 @@
 // What the app's backend gives a party.
 
+import { fromBase64 } from "./seal.js";
+
 /**
  * @typedef {object} Credential
  * @property {string} call
@@ -19,6 +21,18 @@
  * @property {number} [tcp_port]
  * @property {string} [web] The URL of its WebSocket.
  */
+
+/**
+ * Whether the token names a cell of the mailbox. A malformed one is left for a relay to refuse.
+ * @param {Credential} credential
+ */
+export function hasMailbox({ token }) {
+  try {
+    return Number.isInteger(JSON.parse(new TextDecoder().decode(fromBase64(token.split(".")[1]))).cell);
+  } catch {
+    return false;
+  }
+}
 
 /**
  * The edge that an ICE candidate belongs to.

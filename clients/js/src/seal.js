@@ -1,6 +1,6 @@
 // Seals what one party says to the other with the call's secret, which no relay has.
 //
-// AES-256-GCM with random nonces, under a key for each direction (HKDF, RFC 5869). A fragment's number is its
+// AES-256-GCM with random nonces, under a key for each direction (HKDF, RFC 5869). A fragment's slot is its
 // associated data, so it can't be renumbered or reflected.
 
 /** @typedef {Uint8Array<ArrayBuffer>} Bytes */
@@ -24,7 +24,7 @@ export class Seal {
   }
 
   /**
-   * @param {number} number A fragment's number, or 0 for a note.
+   * @param {number} number A fragment's slot, or 0 for a note.
    * @param {Bytes} plain
    * @param {Bytes} iv
    */

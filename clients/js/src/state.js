@@ -1,5 +1,7 @@
 // What a party keeps through a reload. Each change is saved before anything is done about it.
 
+import { STATE_IDS } from "./control/slot.js";
+
 /** @typedef {Pick<Storage, "getItem" | "setItem">} StateStorage */
 
 /**
@@ -13,9 +15,13 @@
 
 const fresh = () => ({
   /** Names this state, so that a party that has lost it is found out. */
-  id: crypto.getRandomValues(new Uint32Array(1))[0] || 1,
-  /** The other party's `id`, or 0. */
+  id: crypto.getRandomValues(new Uint32Array(1))[0] % STATE_IDS || 1,
+  /** The mailbox has shown no earlier state of this party, or has been waited for long enough. */
+  isChecked: false,
+  /** The `id` of the state whose fragments `cursor` counts, or 0. */
   peerId: 0,
+  /** The other party has had two states. Only the one in the mailbox is listened to, and only through the mailbox. */
+  hasPeerLostState: false,
   /** How often the page has joined. */
   incarnation: 0,
   /** The last fragment that was written. */

@@ -36,6 +36,8 @@ class Page {
   isAway = false;
   /** Its fragments in the mailbox. */
   stored = new Map();
+  /** The state that stored them. The mailbox refuses any other. */
+  writer;
   storage = new Map();
 
   constructor(party, send) {
@@ -43,7 +45,8 @@ class Page {
   }
 
   reload() {
-    const credential = { call: "test", party: this.party, secret: btoa("s".repeat(32)) };
+    const token = `.${btoa(JSON.stringify({ cell: 0 }))}.`;
+    const credential = { call: "test", party: this.party, token, secret: btoa("s".repeat(32)) };
     const { storage } = this;
     this.control?.stop();
     this.state = new State(credential, {
@@ -59,6 +62,11 @@ class Page {
     }));
   }
 
+  /** Joins again without its state, as from a new tab. */
+  forget() {
+    Object.assign(this, { storage: new Map(), acked: 0, hasLostState: false }).reload();
+  }
+
   write() {
     const { sent, hasHungUp } = this.state.saved;
     if (!hasHungUp && !this.control.outgoing.isFull) this.control.outgoing.write(Kind.APP, body(sent + 1));
@@ -70,6 +78,7 @@ const firstBodies = (count) => Array.from({ length: count }, (_, place) => body(
 
 class World {
   harm = 0.15;
+  isStoreDown = false;
   #flying = [];
 
   constructor(seed) {
@@ -86,17 +95,24 @@ class World {
     await settle();
   }
 
+  async run(ms) {
+    for (const began = now; now - began < ms; ) await this.step();
+  }
+
   async runUntil(isDone) {
     for (const began = now; !isDone(); await this.step()) assert.ok(now - began < 120_000, "it never settled");
   }
 
-  #take(place, { type, number, body, from }) {
+  #take(place, { type, number, body, from, state }) {
     const [own, other] = [this.pages[place], this.pages[1 - place]];
     const highest = (page) => Math.max(0, ...page.stored.keys());
     this.#carry(() => {
       if (type === "note") {
         this.#give(this.random() < this.harm / 3 ? own : other, { type, from: {}, body });
+      } else if (this.isStoreDown) {
+        // It answers nothing.
       } else if (type === "put") {
+        if ((own.writer ??= state) !== state) return;
         assert.equal(own.stored.get(number) ?? body, body, "a repeat must have the same bytes");
         own.stored.set(number, body);
         this.#give(own, { type: "stored", number, stamp: Buffer.from(fromBase64(body).slice(-4)).readUInt32LE() });
@@ -196,4 +212,72 @@ test("a page that has lost its state is told so by the other, which takes none o
   ["new", "words"].forEach((text) => a.control.outgoing.write(Kind.APP, text));
   await world.runUntil(() => a.hasLostState);
   assert.deepEqual(b.delivered, ["1"]);
+});
+
+const say = (page, ...texts) => texts.forEach((text) => page.control.outgoing.write(Kind.APP, text));
+
+test("what a page stores after losing its state is delivered, though its earlier messages went directly", async () => {
+  for (const seed of seeds) {
+    const world = new World(seed);
+    const [a, b] = world.pages;
+    world.harm = 0;
+    await world.run(1000);
+    say(a, "old 1", "old 2");
+    await world.runUntil(() => a.acked === 2);
+    assert.equal(a.stored.size, 0);
+    world.harm = 0.15;
+    b.isAway = true;
+    a.forget();
+    say(a, "new 1", "new 2", "new 3");
+    await world.runUntil(() => a.acked === 3);
+    [a.isAway, b.isAway] = [seed % 2 === 0, false];
+    b.control.outgoing.write(Kind.GOODBYE, "");
+    await world.runUntil(() => b.control.isSettled);
+    assert.deepEqual(b.delivered, ["old 1", "old 2", "new 1", "new 2", "new 3"], `seed ${seed}`);
+  }
+});
+
+test("what a page stored before losing its state is delivered, though the other meets the new state first", async () => {
+  for (const seed of seeds) {
+    const world = new World(seed);
+    const [a, b] = world.pages;
+    b.isAway = true;
+    say(a, "old 1", "old 2");
+    await world.runUntil(() => a.acked === 2);
+    a.isAway = world.isStoreDown = true;
+    await world.run(1000);
+    a.isAway = b.isAway = false;
+    a.forget();
+    say(a, "new 1");
+    a.control.outgoing.write(Kind.GOODBYE, "");
+    await world.runUntil(() => b.state.saved.hasPeerHungUp);
+    b.control.outgoing.write(Kind.GOODBYE, "");
+    await world.run(5000);
+    assert.ok(!b.control.isSettled, `seed ${seed}`);
+    world.isStoreDown = false;
+    await world.runUntil(() => b.delivered.length === 3 && a.hasLostState);
+    assert.deepEqual(b.delivered, ["new 1", "old 1", "old 2"], `seed ${seed}`);
+  }
+});
+
+test("however often a page loses its state, every acknowledged message comes once and in order", async () => {
+  for (const seed of seeds) {
+    const world = new World(seed);
+    const [a, b] = world.pages;
+    const acked = [];
+    for (const name of "pqrs") {
+      const said = ["1", "2", "3"].slice(0, 1 + 3 * world.random()).map((seq) => name + seq);
+      [a.isAway, b.isAway, world.harm] = [false, world.random() < 0.5, world.random() < 0.5 ? 0 : 0.15];
+      if (world.random() < 0.5) b.reload();
+      a.forget();
+      say(a, ...said);
+      const until = now + 12_000 * world.random();
+      await world.runUntil(() => a.hasLostState || now > until);
+      acked.push(...said.slice(0, a.acked));
+    }
+    [a.isAway, b.isAway] = [true, false];
+    await world.runUntil(() => acked.every((text) => b.delivered.includes(text)));
+    const came = b.delivered.filter((text) => acked.includes(text));
+    assert.deepEqual(came, acked, `seed ${seed}`);
+  }
 });

@@ -8,6 +8,9 @@ export const Kind = { MORE: 0, APP: 1, SIGNAL: 2, GOODBYE: 3 };
 /** With its kind, a note's header and the seal, this fits the 1,150 bytes that relays carry. */
 export const PIECE_BYTES = 1100;
 
+/** The `peerId` of a page that takes no more notes. No state has it. */
+export const NOBODY = 2 ** 32 - 1;
+
 /**
  * What one page says directly to the other.
  * @typedef {object} Note

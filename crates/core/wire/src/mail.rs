@@ -23,7 +23,7 @@ pub enum Request {
 }
 
 impl Request {
-    /// A put with no check on who wrote last, as a web page sends.
+    /// A put with no check on who wrote last.
     pub fn put(fragment: MessageFragment) -> Self {
         Self::Put(fragment, None)
     }

@@ -130,12 +130,24 @@ impl Incoming {
         }
     }
 
+    /// Tests whether a stream may come after one that has fragments to collect. While the mailbox `is_unread`, any
+    /// stream whose base is unknown may.
+    fn follows_uncollected(&self, is_unread: bool) -> impl Fn(&MessageStream) -> bool + use<> {
+        let awaited = self.shortfalls().into_iter().map(|it| it.end).find(|&end| end > self.forsaken);
+        move |stream| {
+            awaited.is_some_and(|end| stream.age() >= end) || is_unread && stream.base == Base::Unknown
+        }
+    }
+
+    /// Whether the goodbye was read, and cannot have overtaken what an earlier stream has stored.
+    pub fn is_complete(&self, is_mailbox_unread: bool) -> bool {
+        let mut closed = self.streams.iter().filter(|stream| stream.read.closed);
+        closed.next().is_some_and(|stream| !self.follows_uncollected(is_mailbox_unread)(stream))
+    }
+
     /// Emits an event for each message that is complete and next in order.
     pub fn deliver(&mut self, events: &mut Events) {
-        let awaited = self.shortfalls().into_iter().map(|it| it.end).find(|&end| end > self.forsaken);
-        let must_wait = |stream: &MessageStream| {
-            awaited.is_some_and(|end| stream.age() >= end) || self.unsure && stream.base == Base::Unknown
-        };
+        let must_wait = self.follows_uncollected(self.unsure);
         self.streams.sort_by_key(MessageStream::age);
         for stream in self.streams.iter_mut().take_while(|stream| !must_wait(stream)) {
             while let Some(event) = stream.read() {

@@ -342,12 +342,17 @@ impl Control {
         self.mailbox != Mailbox::Absent && !self.incoming.is_closed()
     }
 
+    /// Whether every message of the other party has been read, up to its goodbye.
+    fn has_everything(&self) -> bool {
+        self.incoming.is_complete(self.mailbox != Mailbox::Absent && self.collecting.is_owing())
+    }
+
     fn use_mailbox(&mut self, now: Instant, present: bool, post: &mut Post, events: &mut Events) -> Instant {
-        if !self.uses_mailbox() {
+        if self.mailbox == Mailbox::Absent || self.has_everything() {
             return Instant::NEVER;
         }
         let mut deadline = self.collecting.fetch(now, &self.incoming, present, post);
-        if self.outgoing.stale {
+        if self.outgoing.stale || self.incoming.is_closed() {
             return deadline;
         }
         if self.mailbox == Mailbox::Always || !present || self.direct.is_stalled() {
@@ -417,7 +422,7 @@ impl Control {
     pub fn is_settled(&self, now: Instant) -> bool {
         let present = now < self.present_until;
         let exchanged = if self.incoming.is_closed() {
-            self.outgoing.delivered.closed || self.outgoing.stale || !present
+            self.has_everything() && (self.outgoing.delivered.closed || self.outgoing.stale || !present)
         } else if self.mailbox == Mailbox::Absent {
             !present && self.outgoing.acked.seq == self.outgoing.written.seq
         } else {

@@ -102,3 +102,21 @@ fn a_receiver_that_was_offline_throughout_collects_an_earlier_incarnation_first(
     world.run(ms(70_000));
     assert_eq!(world.apps[B].messages().len(), 4);
 }
+
+#[test]
+fn a_hang_up_while_the_store_is_down_does_not_cut_off_what_an_earlier_incarnation_stored() {
+    for is_collected in [true, false] {
+        let mut world = World::new(2, true, 1);
+        let earlier = live(&mut world, 1, 3, 3_000);
+        world.store.down = true;
+        world.join(B);
+        live(&mut world, 2, 1, 0);
+        world.hang_up(A);
+        world.run(if is_collected { ms(10_000) } else { world.options.linger + ms(10_000) });
+        assert!(world.apps[B].saw(&Event::PeerHungUp));
+        world.store.down = false;
+        world.run(ms(5_000));
+        assert_eq!(world.apps[B].messages().ends_with(&earlier), is_collected);
+        assert_eq!(world.apps[B].ended().map(|summary| summary.settled), Some(is_collected));
+    }
+}

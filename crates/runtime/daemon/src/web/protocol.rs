@@ -15,8 +15,8 @@ pub(super) enum Up {
     Status { stand_by: bool },
     /// A note for the other party's page, which is believed to be at the relay `to`.
     Note { to: Option<RelayId>, body: Sealed },
-    /// Stores a fragment in the call's mailbox.
-    Put { attempt: u8, number: u64, body: Sealed },
+    /// Stores a fragment in the call's mailbox, unless another `state` of this party has stored any.
+    Put { attempt: u8, state: u32, number: u64, body: Sealed },
     /// Fetches the other party's fragments, starting at number `from`.
     Fetch { attempt: u8, from: u64, copy: u8 },
 }

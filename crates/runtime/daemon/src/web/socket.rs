@@ -10,7 +10,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, WebSocketConfig};
 use tokio_tungstenite::{WebSocketStream, accept_async_with_config};
 use wire::access::LONGEST_CALL_S;
-use wire::mail::{MessageFragment, Request};
+use wire::mail::{Claim, MessageFragment, Request};
 use wire::{Bucket, Claims, Rate, Span};
 
 use super::pages::Inbox;
@@ -120,8 +120,9 @@ impl Socket {
         let Message::Text(text) = message else { return (!message.is_binary()).then_some(()) };
         let (page, lane) = (self.claims.clone(), self.node.lanes.of(self.claims.leg().call));
         let (attempt, request) = match serde_json::from_str(&text).ok()? {
-            Up::Put { attempt, number, body } => {
-                (attempt, Request::put(MessageFragment { number, body: body.0 }))
+            Up::Put { attempt, state, number, body } => {
+                let claim = Claim { stream: state, after: 0 };
+                (attempt, Request::Put(MessageFragment { number, body: body.0 }, Some(claim)))
             }
             Up::Fetch { attempt, from, copy } => (attempt, Request::Fetch { from, copy }),
             Up::Note { to, body } => {
