@@ -72,7 +72,7 @@ impl Reroute {
             let hold = trunk.false_alarm.min(LONGEST_HOLD);
             self.suspects.push((now + hold, relay));
             self.held.push((now + hold.max(HOLD - (trunk.rtt - SHORT_ROUND_TRIP)), relay));
-            self.reclaim_since(now, switch, relay, Instant::NEVER, None);
+            redirect_queued(now, switch, relay);
             self.begin_copies(now, switch);
         } else if health == Health::Down {
             self.reclaim(now, switch, relay, None);
@@ -119,13 +119,7 @@ impl Reroute {
         since: Instant,
         avoids: Option<SiteId>,
     ) {
-        let mut unsent = Payloads::default();
-        switch.neighbours.endpoint.recall(now, Peer::Relay(relay), &mut unsent);
-        for (sent_at, bytes) in unsent.iter() {
-            if let Ok((header, body)) = Header::decode(bytes) {
-                switch.forward(now, Packet { header, sent_at, body, via: switch.view.me });
-            }
-        }
+        redirect_queued(now, switch, relay);
         let mut unanswered = Payloads::default();
         switch.neighbours.endpoint.reclaim_since(now, Peer::Relay(relay), since, &mut unanswered);
         if switch.view.policy.repair != Repair::Off {
@@ -178,6 +172,17 @@ impl Reroute {
         let Self { packets, suspects, held, next_turn, .. } = self;
         let turn = if packets.is_empty() { Instant::NEVER } else { *next_turn };
         suspects.iter().chain(held).map(|&(until, _)| until).fold(turn, Ord::min)
+    }
+}
+
+/// Forwards again what still waits in the scheduler for `relay`, so that it takes another way.
+fn redirect_queued(now: Instant, switch: &mut Switch, relay: RelayId) {
+    let mut unsent = Payloads::default();
+    switch.neighbours.endpoint.recall(now, Peer::Relay(relay), &mut unsent);
+    for (sent_at, bytes) in unsent.iter() {
+        if let Ok((header, body)) = Header::decode(bytes) {
+            switch.forward(now, Packet { header, sent_at, body, via: switch.view.me });
+        }
     }
 }
 

@@ -93,8 +93,8 @@ pub struct Pressure {
 pub struct Shedding {
     percent: u8,
     raised: Option<Instant>,
-    /// What the shed calls were sending when they were shed.
-    departed: Offered,
+    /// Load that may return but is not offered now: what the shed calls were sending or, until any is shed, the peak.
+    hidden: Offered,
 }
 
 impl Shedding {
@@ -106,19 +106,19 @@ impl Shedding {
     /// Remembers the greatest load before any call is shed. Behind a deep queue a cut takes long to confirm, and by
     /// then receivers have asked for minimal video, which hides the load that will come back.
     pub fn note_load(&mut self, offered: Offered) {
-        if self.raised.is_none() && offered.total() > self.departed.total() {
-            self.departed = offered;
+        if self.raised.is_none() && offered.total() > self.hidden.total() {
+            self.hidden = offered;
         }
     }
 
     /// An estimate of the offered load if no call were shed.
     pub fn demand(&self, now: Instant, offered: Offered) -> Offered {
         let Some(raised) = self.raised else {
-            return std::cmp::max_by_key(offered, self.departed, Offered::total);
+            return std::cmp::max_by_key(offered, self.hidden, Offered::total);
         };
         let away = now - raised;
         let still_up = (-(away.0 as f64) / MEAN_CALL.0 as f64).exp();
-        offered.join(self.departed, |offered, departed| offered.max((f64::from(departed) * still_up) as u32))
+        offered.join(self.hidden, |offered, hidden| offered.max((f64::from(hidden) * still_up) as u32))
     }
 
     /// Adjusts the threshold to the link's `available` rate.
@@ -137,10 +137,10 @@ impl Shedding {
             None => threshold(FILL) > 0,
         };
         if is_due {
-            (self.percent, self.raised, self.departed) = (threshold(FILL), Some(now), demand);
+            (self.percent, self.raised, self.hidden) = (threshold(FILL), Some(now), demand);
             let staying = Offered::band(self.percent)..;
-            self.departed.audio[staying.clone()].fill(0);
-            self.departed.video[staying].fill(0);
+            self.hidden.audio[staying.clone()].fill(0);
+            self.hidden.video[staying].fill(0);
         } else {
             self.percent = self.percent.min(threshold(FILL_ON_RETURN));
         }

@@ -82,10 +82,12 @@ impl Allowance {
         self.sure_control.take(now, bytes + PACKET_OVERHEAD, SURE_CONTROL, SURE_CONTROL_BURST)
     }
 
-    /// Whether any bucket, other than that of minimum video, has yet to refill.
+    /// Whether any bucket has yet to refill.
     pub fn is_in_debt(&self, now: Instant) -> bool {
-        let Self { reserved, speech, excess, control, sure_control, .. } = self;
-        [reserved, speech, excess, control, sure_control].iter().any(|it| it.debt(now) > Span::ZERO)
+        let Self { minimum_video, reserved, speech, excess, control, sure_control } = self;
+        [minimum_video, reserved, speech, excess, control, sure_control]
+            .iter()
+            .any(|it| it.debt(now) > Span::ZERO)
     }
 }
 

@@ -85,10 +85,7 @@ impl CpuOverload {
         let wait = if std::mem::take(&mut self.has_backlog) { wait } else { Span::ZERO };
         let before = self.percent;
         self.next_look = now + LOOK;
-        self.look(wait);
-        if self.is_on() {
-            self.held_down_until = now + HOLD_DOWN;
-        }
+        self.look(now, wait);
         if self.is_on() && wait > BEARABLE {
             endpoint.defer_hellos(self.next_look);
         }
@@ -97,7 +94,7 @@ impl CpuOverload {
 
     /// Updates the controller with a sample of the input `wait`. A wait that is shrinking, as after
     /// a stall, starts nothing.
-    fn look(&mut self, wait: Span) {
+    fn look(&mut self, now: Instant, wait: Span) {
         let [last, earlier] = self.waits;
         self.waits = [wait, last];
         if self.is_on() || (wait >= TOO_LONG && wait > last && last > earlier) {
@@ -105,6 +102,9 @@ impl CpuOverload {
             let kept = if wait == Span::ZERO { self.lasting * FADE } else { self.lasting };
             self.lasting = (kept + excess * EACH_LOOK).clamp(0.0, 100.0);
             self.percent = self.lasting + excess.max(0.0) * AT_ONCE;
+        }
+        if self.is_on() {
+            self.held_down_until = now + HOLD_DOWN;
         }
     }
 }
@@ -116,7 +116,7 @@ mod tests {
     fn percents<const N: usize>(waits_ms: [u64; N]) -> [u8; N] {
         let mut cpu_overload = CpuOverload::default();
         waits_ms.map(|wait| {
-            cpu_overload.look(Span::from_millis(wait));
+            cpu_overload.look(Instant(0), Span::from_millis(wait));
             cpu_overload.percent as u8
         })
     }
@@ -129,5 +129,19 @@ mod tests {
     #[test]
     fn one_that_grows_costs_video_until_it_is_gone() {
         assert_eq!(percents([40, 80, 120, 160, 170, 120, 70, 0, 0]), [0, 0, 0, 59, 71, 44, 14, 5, 0]);
+    }
+
+    #[test]
+    fn an_overload_is_remembered_until_the_video_that_was_shed_can_be_measured_again() {
+        let (mut cpu_overload, mut now) = (CpuOverload::default(), Instant(0));
+        for wait in [40, 80, 120, 160, 170, 120, 70, 0, 0] {
+            now += LOOK;
+            cpu_overload.look(now, Span::from_millis(wait));
+        }
+        assert!(!cpu_overload.is_on());
+        assert_eq!(
+            [1, 2].map(|seconds| cpu_overload.is_recent(now + Span::from_secs(seconds))),
+            [true, false]
+        );
     }
 }
