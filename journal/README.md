@@ -132,3 +132,4 @@ The entries keep the words and file names of their day, and some describe mechan
 - [Narrow paths, and one dead route among many](narrow-paths-and-dead-routes.md)
 - [Reaching a relay: two families, and TCP](reaching-a-relay.md)
 - [Messages that can grow](messages-that-can-grow.md)
+- [A packet's age, for a client that can't tell it](a-packets-age-for-a-stock-client.md)

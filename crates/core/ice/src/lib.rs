@@ -9,6 +9,7 @@
 //! - `media`: telling audio from video, and duplicates from new packets
 //! - `rate`, `shaper`: reserving the rate that a party sends, and shaping it to that rate
 //! - `downlink`, `resequencer`: sending the party each packet once, and in order
+//! - `stalls`: how much a stall of the party's host may add to a packet's age
 //! - `session`: one party at one candidate, which also drops the packets that would reach it late
 //! - `election`, `message`: which candidate is the edge, and how another takes over
 //! - `liveness`: detecting that an edge has failed
@@ -25,6 +26,7 @@ mod rate;
 mod resequencer;
 mod session;
 mod shaper;
+mod stalls;
 mod stun;
 mod table;
 

@@ -24,8 +24,8 @@ const FOLLOWING: Span = Span::from_millis(100);
 /// The RTT is the least of this many samples, so that one stall does not make packets seem old.
 const SAMPLES: usize = 3;
 
-/// The interval between challenges to a party that is away from home.
-pub const AWAY_INTERVAL: Span = Span::from_millis(100);
+/// The interval between challenges to a party that is away from home. A queue can grow unseen for this long.
+pub const AWAY_INTERVAL: Span = Span::from_millis(40);
 
 /// Enough for a slow echo to count, however often the challenge is repeated meanwhile.
 const MOST_CHALLENGES: usize = 16;
@@ -80,13 +80,22 @@ impl Path {
         self.challenges.push_back((id, now));
     }
 
-    /// The one-way latency. On a last mile that is half the RTT. If the path `crosses_a_link`, all growth of the RTT,
-    /// and the wait for an overdue echo, is assumed to be a queue in this direction.
-    pub fn delay(&self, now: Instant, crosses_a_link: bool) -> Span {
+    /// How long a packet that arrives now has taken. On a last mile that is half the RTT. If the path `crosses_a_link`,
+    /// all growth of the RTT is assumed to be a queue in this direction.
+    pub fn uplink_delay(&self, now: Instant, crosses_a_link: bool) -> Span {
+        self.delay(now, crosses_a_link, 1)
+    }
+
+    /// How long a packet that is sent now will take. A challenge shows the queue as it was when the challenge joined
+    /// it. A link that is offered twice its rate has doubled its queue by the time that the challenge comes out.
+    pub fn downlink_delay(&self, now: Instant, crosses_a_link: bool) -> Span {
+        self.delay(now, crosses_a_link, 2)
+    }
+
+    fn delay(&self, now: Instant, crosses_a_link: bool, growth: u64) -> Span {
         let Some(shortest) = self.shortest.filter(|_| crosses_a_link) else { return self.round_trip() / 2 };
-        // The oldest may only have been lost.
-        let overdue = self.challenges.get(1).map_or(Span::ZERO, |&(_, sent)| now - sent);
-        self.round_trips[0].unwrap_or_default().max(overdue) - shortest / 2
+        let overdue = self.challenges.front().map_or(Span::ZERO, |&(_, sent)| now - sent);
+        shortest / 2 + (self.round_trips[0].unwrap_or_default().max(overdue) - shortest) * growth
     }
 
     fn round_trip(&self) -> Span {

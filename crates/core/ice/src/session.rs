@@ -17,15 +17,12 @@ use crate::media::{Classifier, is_dtls, is_handshake, rtp_position};
 use crate::path::{CHECK_INTERVAL, Path, Paths};
 use crate::rate::Follower;
 use crate::shaper::{Shaper, Verdict};
+use crate::stalls::Stalls;
 use crate::stun::{self, Check};
 use crate::{Action, Counters, Delivery, Media, Message};
 
 /// A party that has not been heard for this long has gone. By then it has forgotten this candidate too.
 const FORGOTTEN: Span = Span::from_secs(20);
-
-/// A margin on every age, for what no edge can see: a short stall of the party's host, or a sudden rise in last-mile
-/// latency.
-const AGE_MARGIN: Span = Span::from_millis(30);
 
 /// The test for NAT rebinding: audio from a new address may be the party's if the old address has been silent this
 /// long, and at most this many packets are missing. Otherwise anyone could try SSRCs at random.
@@ -95,6 +92,9 @@ pub struct Session {
     /// Whether its page has asked this candidate to stand by.
     pub is_standing_by: bool,
     classifier: Classifier,
+    stalls: Stalls,
+    /// When the newest packet for it was sent. One that is older is part of a replay of that length.
+    newest: Instant,
     /// Only the edge has one.
     downlink: Option<Box<Downlink>>,
 }
@@ -118,6 +118,8 @@ impl Session {
             wanted: now,
             is_standing_by: false,
             classifier: Classifier::default(),
+            stalls: Stalls::default(),
+            newest: Instant(0),
             downlink: None,
         }
     }
@@ -196,10 +198,12 @@ impl Session {
         packet: &[u8],
     ) -> Option<Media> {
         let is_away = self.is_away(shared);
-        let Some(delay) = self.paths.on_media(arrived, from).map(|path| path.delay(now, is_away)) else {
+        let Some(delay) = self.paths.on_media(arrived, from).map(|path| path.uplink_delay(now, is_away))
+        else {
             shared.counters.without_consent += 1;
             return None;
         };
+        let sent = arrived.min(now - self.stalls.on_packet(now)) - delay;
         let Some(kind) = self.classifier.classify(packet) else {
             shared.counters.malformed += 1;
             return None;
@@ -220,7 +224,7 @@ impl Session {
         if is_handshake(packet) {
             self.shaper.expect_probes(now);
         }
-        let media = Media { leg: self.leg(), kind, sent: arrived - delay };
+        let media = Media { leg: self.leg(), kind, sent };
         // Without video there is nothing to shape, and the packets of a high-rate audio codec may look like video.
         if self.claims.video_limit == VideoRate::NONE {
             return Some(media);
@@ -269,7 +273,10 @@ impl Session {
     pub fn send(&mut self, now: Instant, shared: &mut Shared, sent: Instant, packet: &[u8]) -> bool {
         let is_away = self.is_away(shared);
         let Some(path) = self.paths.best(now) else { return false };
-        let last_mile = path.delay(now, is_away) + AGE_MARGIN;
+        self.newest = self.newest.max(sent);
+        // A failover replays to all parties at once. No challenge has met the queue that this makes on a full link.
+        let replay_queue = if is_away { self.newest - sent } else { Span::ZERO };
+        let last_mile = path.downlink_delay(now, is_away) + replay_queue + self.stalls.margin();
         let expires = if is_dtls(packet) { Instant::NEVER } else { sent + LIFETIME - last_mile };
         if now < expires {
             self.downlink.get_or_insert_default().push(

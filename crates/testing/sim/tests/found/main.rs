@@ -8,6 +8,7 @@ mod overflow;
 mod paths;
 #[path = "../common/pinned.rs"]
 mod pinned;
+mod webrtc;
 
 use check::{Report, Verdict};
 

@@ -1,0 +1,27 @@
+//! Late packets in calls between stock WebRTC clients.
+
+use super::*;
+
+fn delivers_nothing_late(text: &str) {
+    let report = run(text);
+    assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
+}
+
+/// Packets left the last edge with 30 ms to spare, for hosts that had been stalling for longer all through the call.
+#[test]
+fn the_last_edge_allows_for_the_stalls_that_it_has_seen() {
+    delivers_nothing_late(include_str!("late-in-the-receivers-stall.toml"));
+    delivers_nothing_late(include_str!("late-on-a-long-backup.toml"));
+}
+
+/// A packet that a stall had held at its sender was taken for fresh, and then met a stall at its receiver.
+#[test]
+fn a_packet_that_follows_a_silence_is_taken_to_have_waited() {
+    delivers_nothing_late(include_str!("late-in-the-senders-stall.toml"));
+}
+
+/// Parties moved to the far end of a congested link, and the replay to them all filled its queue within one RTT.
+#[test]
+fn a_party_that_is_away_gets_nothing_late_from_a_queue_that_is_growing() {
+    delivers_nothing_late(include_str!("late-behind-a-replay.toml"));
+}
