@@ -1,10 +1,11 @@
 // Mints the two credentials of a call, as an app's backend would. Run `npm ci` first.
 //
-//     node mint.mjs DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json [VIDEO_KBPS]
+//     node mint.mjs URL[,URL...] ISSUER_KEY FROM_SITE TO_SITE A.json B.json [VIDEO_KBPS]
 //
-// The ICE key, for browsers, is read from `ice.key` beside the issuer's.
+// Each URL is a relay's admin address, from which the directory is fetched. The key that signs it is read from `publisher.pub`,
+// and the ICE key, for browsers, from `ice.key`, both beside the issuer's.
 
-import { createHash, createHmac, createPrivateKey, randomBytes } from "node:crypto";
+import { createHash, createHmac, createPrivateKey, createPublicKey, randomBytes, verify } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { SignJWT } from "jose";
@@ -77,6 +78,39 @@ function icePart(iceKey, claims, callId, edges) {
   return { ufrag, pwd, candidates: candidates(edges) };
 }
 
+// The newest directory that any of a few relays has. A backend keeps one, and calls `refresh` every few seconds.
+class Directory {
+  #urls; #publisher; #contents; #version = ""; #tags = {};
+
+  constructor(urls, publisher) {
+    this.#urls = urls;
+    this.#publisher = createPublicKey({ key: { kty: "OKP", crv: "Ed25519", x: publisher.toString("base64url") }, format: "jwk" });
+  }
+
+  async refresh() {
+    // A relay may have nothing new (304), or be down, or lie.
+    await Promise.allSettled(this.#urls.map(async (url) => {
+      const headers = { "if-none-match": this.#tags[url] ?? "" };
+      const response = await fetch(`${url}/v1/directory`, { headers, signal: AbortSignal.timeout(5000) });
+      if (response.ok && this.#accept(await response.text())) this.#tags[url] = response.headers.get("etag");
+    }));
+    if (!this.#contents) throw new Error("no relay gave a directory that the publisher had signed");
+    return this.#contents;
+  }
+
+  // The first line is signed, and has the hash of the rest. Says whether the file is genuine.
+  #accept(file) {
+    const [, statement, signature, text] = file.match(/^([^\n]*) signature=(\S+)\n(.*)$/s);
+    const { serial, sha256 } = Object.fromEntries(statement.split(" ").map((word) => word.split("=")));
+    const digest = createHash("sha256").update(text).digest();
+    const isSigned = verify(null, Buffer.from(statement), this.#publisher, Buffer.from(signature, "base64url"));
+    if (!isSigned || digest.toString("base64url") !== sha256) return false;
+    const version = serial.padStart(20, "0") + digest.toString("hex");
+    if (version > this.#version) [this.#version, this.#contents] = [version, parse(text)];
+    return true;
+  }
+}
+
 // Returns the credentials of parties A and B. Each may send audio, and up to `videoKbps` of video.
 async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, validS = 3600) {
   const sites = new Map(directory.site.map((site) => [site.name, site]));
@@ -96,13 +130,14 @@ async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, va
   return [await credential("a", siteA, siteB), await credential("b", siteB, siteA)];
 }
 
-const [directoryFile, keyFile, siteA, siteB, fileA, fileB, videoKbps = "0"] = process.argv.slice(2);
+const [urls, keyFile, siteA, siteB, fileA, fileB, videoKbps = "0"] = process.argv.slice(2);
 if (!fileB) {
-  console.error("usage: node mint.mjs DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json [VIDEO_KBPS]");
+  console.error("usage: node mint.mjs URL[,URL...] ISSUER_KEY FROM_SITE TO_SITE A.json B.json [VIDEO_KBPS]");
   process.exit(2);
 }
 const readKey = (file) => Buffer.from(readFileSync(file, "utf8").trim(), "base64url");
-const [seed, iceKey] = [keyFile, join(dirname(keyFile), "ice.key")].map(readKey);
+const [seed, iceKey, publisher] = [keyFile, ...["ice.key", "publisher.pub"].map((name) => join(dirname(keyFile), name))].map(readKey);
 const issuer = createPrivateKey({ key: Buffer.concat([PKCS8_ED25519, seed]), format: "der", type: "pkcs8" });
-const credentials = await mint(parse(readFileSync(directoryFile, "utf8")), issuer, iceKey, [siteA, siteB], Number(videoKbps));
+const directory = await new Directory(urls.split(","), publisher).refresh();
+const credentials = await mint(directory, issuer, iceKey, [siteA, siteB], Number(videoKbps));
 [fileA, fileB].forEach((output, party) => writeFileSync(output, JSON.stringify(credentials[party], null, 2), { mode: 0o600 }));

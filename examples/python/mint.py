@@ -1,8 +1,9 @@
 """Mints the two credentials of a call, as an app's backend would. Needs PyJWT and cryptography.
 
-    python3 mint.py DIRECTORY ISSUER_KEY FROM_SITE TO_SITE A.json B.json [VIDEO_KBPS]
+    python3 mint.py URL[,URL...] ISSUER_KEY FROM_SITE TO_SITE A.json B.json [VIDEO_KBPS]
 
-The ICE key, for browsers, is read from `ice.key` beside the issuer's.
+Each URL is a relay's admin address, from which the directory is fetched. The key that signs it is read from `publisher.pub`,
+and the ICE key, for browsers, from `ice.key`, both beside the issuer's.
 """
 
 import base64
@@ -14,10 +15,13 @@ import struct
 import sys
 import time
 import tomllib
+import urllib.request
+from http.client import HTTPException
 from pathlib import Path
 
 import jwt
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 EDGES_BY_SITE = (4, 2, 1)  # at the home site, then at each of its nearest neighbours
 WORD = 2**64
@@ -76,8 +80,41 @@ def ice_part(ice_key, claims, call_id, edges):
     return {"ufrag": ufrag.decode(), "pwd": pwd.decode(), "candidates": candidates(edges)}
 
 
-def read_key(path):
-    return base64.urlsafe_b64decode(path.read_text().strip() + "=")
+def decode(text):
+    return base64.urlsafe_b64decode(text.strip() + "==")
+
+
+class Directory:
+    """The newest directory that any of a few relays has. A backend keeps one, and calls `refresh` every few seconds."""
+
+    def __init__(self, urls, publisher):
+        self.urls, self.publisher = urls, Ed25519PublicKey.from_public_bytes(publisher)
+        self.version, self.tags, self.contents = (-1, b""), {}, None
+
+    def refresh(self):
+        for url in self.urls:
+            try:
+                request = urllib.request.Request(f"{url}/v1/directory", headers={"If-None-Match": self.tags.get(url, "")})
+                with urllib.request.urlopen(request, timeout=5) as response:
+                    self.accept(response.read().decode())
+                    self.tags[url] = response.headers.get("ETag", "")
+            except (OSError, HTTPException, ValueError, InvalidSignature):
+                continue  # It has nothing new (304), or it is down, or it lies.
+        if not self.contents:
+            raise RuntimeError("no relay gave a directory that the publisher had signed")
+        return self.contents
+
+    def accept(self, file):
+        """The first line is signed, and has the hash of the rest."""
+        head, text = file.split("\n", 1)
+        statement, signature = head.split(" signature=")
+        self.publisher.verify(decode(signature), statement.encode())
+        fields = dict(word.split("=") for word in statement.split()[2:])
+        version = int(fields["serial"]), hashlib.sha256(text.encode()).digest()
+        if version[1] != decode(fields["sha256"]):
+            raise ValueError("the text is not the one that was signed")
+        if version > self.version:
+            self.version, self.contents = version, tomllib.loads(text)
 
 
 def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600):
@@ -109,11 +146,11 @@ def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600):
 if __name__ == "__main__":
     if len(sys.argv) not in (7, 8):
         sys.exit(__doc__)
-    directory_file, key_file, site_a, site_b, *outputs = sys.argv[1:7]
+    urls, key_file, site_a, site_b, *outputs = sys.argv[1:7]
     video_kbps = int(sys.argv[7]) if len(sys.argv) == 8 else 0
-    directory = tomllib.loads(Path(directory_file).read_text())
-    issuer = Ed25519PrivateKey.from_private_bytes(read_key(Path(key_file)))
-    ice_key = read_key(Path(key_file).with_name("ice.key"))
+    files = Path(key_file), Path(key_file).with_name("ice.key"), Path(key_file).with_name("publisher.pub")
+    seed, ice_key, publisher = (decode(file.read_text()) for file in files)
+    directory, issuer = Directory(urls.split(","), publisher).refresh(), Ed25519PrivateKey.from_private_bytes(seed)
     for output, credential in zip(outputs, mint(directory, issuer, ice_key, (site_a, site_b), video_kbps)):
         Path(output).touch(mode=0o600)
         Path(output).write_text(json.dumps(credential, indent=2))

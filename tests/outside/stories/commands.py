@@ -28,13 +28,22 @@ async def commands(testbed):
         done = await asyncio.to_thread(subprocess.run, command, capture_output=True, stdin=subprocess.DEVNULL)
         expect("a bad credential gives status 2, and says why", done.returncode == 2 and done.stderr, done)
 
-        directory, spare = world.folder / "directory.toml", world.folder / "spare.toml"
-        for text, rejected in (("nonsense", 1), (directory.read_text(), 0)):
+        secret, spare = world.folder / "hosts/fleet.key", world.folder / "spare.key"
+        for text, rejected in (("nonsense", 1), (secret.read_text(), 0)):
             spare.write_text(text)
-            spare.rename(directory)
+            spare.rename(secret)
             await asyncio.sleep(1.5)
             wrong = [relay for relay in relays if (await world.metrics(relay))["meshline_reload_rejected"] != rejected]
-            testbed.verdicts.hold("a bad directory is rejected, and a mended one taken", wrong, len(relays))
+            testbed.verdicts.hold("a bad file is rejected, and a mended one taken", wrong, len(relays))
+        directory, url = world.folder / "directory.toml", world.processes()[relays[0]]["admin"]
+        first = directory.read_text()
+        directory.write_text(first + "# changed\n")
+        await world.run("publish", "--dir", world.folder, "--wait")
+        for text in ("nonsense", first, first.replace("serial=1 ", "serial=9 ")):
+            command = ["curl", "-fs", "--noproxy", "*", "-X", "PUT", "--data-binary", "@-", f"{url}/v1/directory"]
+            done = await asyncio.to_thread(subprocess.run, command, input=text.encode(), capture_output=True)
+            wrong = [relay for relay in relays if (await world.metrics(relay))["meshline_directory_serial"] != 2]
+            testbed.verdicts.hold("a bad directory is rejected, and a mended one taken", wrong + [text[:40]] * (done.returncode != 22), len(relays))
         await call.end()
         why = harm(call, call.since, call.until, loadgen.stalls)
         expect("a bad directory harms no call", not why, why)

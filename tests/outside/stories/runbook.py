@@ -20,15 +20,9 @@ def directory(fleet):
     return (fleet.fleet / "directory.toml").read_text()
 
 
-async def send(fleet, text, relays=None):
-    for relay in relays or fleet.relays():
-        replace(fleet.home(relay) / "directory.toml", text)
-    await asyncio.sleep(RELOAD_S)
-
-
 async def publish(fleet, text):
-    await send(fleet, text)
     replace(fleet.fleet / "directory.toml", text)
+    await fleet.run("publish", "--directory", fleet.fleet / "directory.toml", "--wait")
 
 
 @contextlib.asynccontextmanager
@@ -95,10 +89,10 @@ async def rotate_relay_key(testbed, fleet, loadgen):
         new = tomllib.loads(await fleet.run("keygen", fleet.home(relay) / "next-relay.key"))
         for kind in old:
             text = text.replace(old[kind], new[kind])
+        await fleet.stop(relay, signal.SIGTERM)
         fleet.configure([relay], key_file='"next-relay.key"')
-        await send(fleet, text, [relay])
-        await asyncio.sleep(5)
         await publish(fleet, text)
+        fleet.start(relay)
         testbed.verdicts.expect("a relay comes back with its new key", await fleet.serving([relay], 10), relay)
 
 
@@ -139,7 +133,7 @@ async def changing_the_fleet(testbed):
         async with unheard(testbed, loadgen, "adding relays and a site harms no call"):
             for name in ("paris/2", "amsterdam/0"):
                 fleet.enlist(name, name.split("/")[0])
-            await send(fleet, text := await rewrite(fleet))
+            await publish(fleet, text := await rewrite(fleet))
             await fleet.start_all()
             replace(fleet.backend, text)
             call = await loadgen.place("added", "amsterdam", "paris")
@@ -157,14 +151,14 @@ async def changing_the_fleet(testbed):
             del fleet.hosts[relay := calls[0].b.route()["edge"]]
             replace(fleet.fleet / "backend.toml", text := await rewrite(fleet))
             await fleet.stop(relay, signal.SIGTERM)
-            await send(fleet, text)
+            await publish(fleet, text)
 
-        # As if its key were stolen: it is struck from everyone's directory but its own, and goes on running.
+        # As if its key were stolen: it is struck from the directory, and goes on running.
         call = await loadgen.place("struck", "london", "paris")
         relay = call.b.route()["edge"]
         address = re.escape(fleet.hosts[relay][0])
         text = re.sub(rf'\[\[site.relay\]\]\nnumber = \d+\naddress = "{address}:.*?\n\n', "", text, flags=re.S)
-        await send(fleet, text, [other for other in fleet.relays() if other != relay])
+        await publish(fleet, text)
         left = await until(lambda: call.b.route()["edge"] != relay, 3)
         await asyncio.sleep(AFTERMATH_S)
         trunks = (await fleet.metrics(relay))['meshline_trunks{health="good"}']

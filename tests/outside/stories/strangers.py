@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import json
+import re
 import multiprocessing
 import random
 import socket
@@ -87,7 +88,7 @@ async def new_issuer(fleet, file):
 
 
 def with_issuers(directory, keys):
-    return f"issuers = {json.dumps(keys)}\n" + directory.split("\n", 1)[1]
+    return re.sub(r"(?m)^issuers = .*", f"issuers = {json.dumps(keys)}", directory)
 
 
 async def steal_token(testbed, loadgen):

@@ -40,6 +40,7 @@ mod removal;
 mod rendezvous;
 mod reroute;
 mod signal;
+mod spread;
 mod status;
 mod switch;
 mod view;
@@ -175,7 +176,10 @@ impl Relay {
     /// Takes one datagram. It is decrypted in place.
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
         if self.parts.webrtc.agent.accepts(from, datagram) {
-            return self.handle_webrtc_datagram(now, from, datagram);
+            if !self.parts.view.is_catching_up {
+                self.handle_webrtc_datagram(now, from, datagram);
+            }
+            return;
         }
         let was_isolated = now >= self.parts.neighbours.endpoint.last_heard() + ISOLATED_AFTER;
         self.payloads.clear();

@@ -14,6 +14,8 @@ pub enum Event {
     Mail(MailJob),
     /// For the page of this leg, if it has a socket here.
     Page(Leg, ForPage),
+    /// A neighbour's message about the signed directory.
+    Directory(RelayId, Vec<u8>),
     /// An admitted leg has left this edge.
     CallEnded(CallRecord),
     /// A failure, a recovery or a move.

@@ -180,8 +180,10 @@ fn redirect_queued(now: Instant, switch: &mut Switch, relay: RelayId) {
     let mut unsent = Payloads::default();
     switch.neighbours.endpoint.recall(now, Peer::Relay(relay), &mut unsent);
     for (sent_at, bytes) in unsent.iter() {
-        if let Ok((header, body)) = Header::decode(bytes) {
-            switch.forward(now, Packet { header, sent_at, body, via: switch.view.me });
+        let Ok((header, body)) = Header::decode(bytes) else { continue };
+        let packet = Packet { header, sent_at, body, via: switch.view.me };
+        if !packet.is_one_hop() {
+            switch.forward(now, packet);
         }
     }
 }
@@ -189,12 +191,10 @@ fn redirect_queued(now: Instant, switch: &mut Switch, relay: RelayId) {
 impl Unanswered {
     fn send(&self, now: Instant, switch: &mut Switch) {
         let Ok((header, body)) = Header::decode(&self.bytes) else { return };
-        if now - self.sent_at.at < if header.kind.is_media() { LIFETIME } else { SIGNAL_PATIENCE * 2 } {
-            switch.replay(
-                now,
-                Packet { header, sent_at: self.sent_at, body, via: switch.view.me },
-                self.avoids,
-            );
+        let packet = Packet { header, sent_at: self.sent_at, body, via: switch.view.me };
+        let lifetime = if header.kind.is_media() { LIFETIME } else { SIGNAL_PATIENCE * 2 };
+        if now - self.sent_at.at < lifetime && !packet.is_one_hop() {
+            switch.replay(now, packet, self.avoids);
         } else {
             switch.out.counters.late += u64::from(header.kind.is_media());
         }

@@ -62,6 +62,9 @@ pub(crate) enum Signal {
     Ice(ice::Message),
     /// Sealed call control from a web page, to the relays where the page of `leg` may be.
     Note { leg: Leg, body: Vec<u8> },
+
+    /// To a trunk peer: a message of the protocol that spreads the signed directory.
+    Directory(Vec<u8>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,17 +96,25 @@ impl Envelope {
     /// Whether `body` is a signal that must come straight from its author, and `via` is another relay. Every hop checks
     /// this, not only the last: otherwise a forgery could be routed through the relay that it names as its author.
     pub fn is_hearsay(body: &[u8], via: RelayId) -> bool {
+        Self::first_hand_author(body).is_some_and(|from| from != via)
+    }
+
+    /// The author of `body`, if it is a signal that must come straight from its author.
+    pub fn first_hand_author(body: &[u8]) -> Option<RelayId> {
         // Only the start of a signal is read, so that passing one on is cheap and works for those of later versions.
-        static FIRST_HAND: LazyLock<[u32; 4]> = LazyLock::new(|| {
+        static FIRST_HAND: LazyLock<[u32; 5]> = LazyLock::new(|| {
             [
                 Signal::Leaving,
                 Signal::Local(Local::Look(SiteId(0))),
                 Signal::Load(LoadReport::default()),
                 Signal::StruckOff,
+                Signal::Directory(Vec::new()),
             ]
             .map(|signal| signal.variant())
         });
-        wire::decode(body).is_ok_and(|Head { from, variant }| FIRST_HAND.contains(&variant) && from != via)
+        wire::decode(body)
+            .ok()
+            .and_then(|Head { from, variant }| FIRST_HAND.contains(&variant).then_some(from))
     }
 }
 
@@ -113,9 +124,10 @@ impl Signal {
         wire::decode(&wire::encode(self)).expect("a signal begins with that number")
     }
 
-    /// Its traffic class. Mailbox traffic and pages' notes have no reservation, so they are best effort.
+    /// Its traffic class. Mailbox traffic, pages' notes and the directory have no reservation, so they are best effort.
     pub fn class(&self) -> TrafficClass {
-        if matches!(self, Self::Mail { .. } | Self::MailReply { .. } | Self::Note { .. }) {
+        if matches!(self, Self::Mail { .. } | Self::MailReply { .. } | Self::Note { .. } | Self::Directory(_))
+        {
             TrafficClass::BestEffort
         } else {
             TrafficClass::Control
@@ -142,6 +154,7 @@ mod tests {
             Signal::Local(Local::Look(from.site)),
             Signal::Load(LoadReport::default()),
             Signal::StruckOff,
+            Signal::Directory(vec![1]),
         ] {
             let body = wire::encode(&Envelope { from, signal });
             assert_eq!([from, other].map(|via| Envelope::is_hearsay(&body, via)), [false, true]);
@@ -162,6 +175,6 @@ mod tests {
     fn the_fuzzer_can_spell_every_signal() {
         assert_eq!(Signal::SignedLsa { lsa: vec![], signature: vec![] }.variant(), 2);
         let beyond = Signal::deserialize(U32Deserializer::<Error>::new(u32::MAX)).unwrap_err();
-        assert!(beyond.to_string().ends_with("0 <= i < 17"), "{beyond}");
+        assert!(beyond.to_string().ends_with("0 <= i < 18"), "{beyond}");
     }
 }

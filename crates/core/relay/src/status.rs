@@ -24,6 +24,7 @@ impl Relay {
                 || !parts.view.directory.has_link(from, to)
         };
         self.draining_since.is_none()
+            && !parts.view.is_catching_up
             && uptime >= WARM_UP
             && !self.leader.is_resync(self.now)
             && (uptime >= LONGEST_WARM_UP || sites().all(|from| sites().all(|to| is_known(from, to))))

@@ -10,6 +10,8 @@ use crate::Policy;
 pub(crate) struct View {
     pub me: RelayId,
     pub directory: Arc<Directory>,
+    /// The relay has just started, and its directory may be out of date.
+    pub is_catching_up: bool,
     pub policy: Policy,
     pub table: Table,
     /// What this relay may send in all.
@@ -39,6 +41,7 @@ impl View {
             me,
             topology: Topology::new(directory.clone()),
             directory,
+            is_catching_up: false,
             policy,
             table,
             rate,

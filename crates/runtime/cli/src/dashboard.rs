@@ -13,7 +13,7 @@ use crate::{Exit, Outcome};
 pub struct Args {
     #[command(flatten)]
     fleet: Whereabouts,
-    /// Where to serve. Anywhere but on loopback, visitors must give the admin token as their password
+    /// Where to serve. Anywhere but on loopback, visitors must give a password, which is printed
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8080")]
     listen: SocketAddr,
 }
@@ -21,8 +21,11 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Outcome {
         let mut signals = Signals::new([SIGINT, SIGTERM])?;
-        let dashboard = Dashboard::start(self.listen, self.fleet.console()?, None)?;
+        let console = self.fleet.console()?;
+        let password = console.dashboard_password().filter(|_| !self.listen.ip().is_loopback());
+        let dashboard = Dashboard::start(self.listen, console, None)?;
         println!("The dashboard is at {}", dashboard.url());
+        password.inspect(|password| println!("Its password is {password}"));
         signals.forever().next();
         Ok(Exit::OK)
     }

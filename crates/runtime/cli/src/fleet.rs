@@ -24,12 +24,15 @@ pub struct Args {
     /// How many cores, and consecutive UDP ports, each relay uses [at first: 1]
     #[arg(long)]
     lanes: Option<u8>,
-    /// Let other machines reach the admin API of new relays, with the token in OUT/admin.key
+    /// Let other machines reach the admin API of new relays, each with a token derived from OUT/admin.key
     #[arg(long)]
     open_admin: bool,
     /// Have new relays serve STUN and TURN at port 3478, with the shared secret in OUT/turn.secret
     #[arg(long)]
     turn: bool,
+    /// Where new relays keep the files that they write, such as /var/lib/meshline [default: their own folders]
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
 }
 
 impl Args {
@@ -40,16 +43,14 @@ impl Args {
             lanes: self.lanes,
             open_admin: self.open_admin,
             turn: self.turn,
+            state: self.state,
             atlas: well_known_cities().collect(),
         };
         for relay in fleet::write(&self.hosts, &self.out, &options)? {
             let change = if relay.is_new { "new" } else { "kept" };
             println!("{:<20} {:<24} {change:<4} {}", relay.name, relay.address, relay.folder.display());
         }
-        eprintln!(
-            "Copy each new folder to its host, and {} to every host.",
-            self.out.join("directory.toml").display()
-        );
+        eprintln!("Copy each new folder to its host. If the fleet is running, first run `meshline publish`.");
         Ok(Exit::OK)
     }
 }

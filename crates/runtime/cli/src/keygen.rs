@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use daemon::admin::token_of;
 use daemon::secrets;
 use wire::{IceKey, Identity, Issuer};
 
@@ -17,6 +18,9 @@ pub struct Args {
     /// Only print the public keys of the secret that is in the file already
     #[arg(long)]
     show: bool,
+    /// For an admin secret: print the token of this relay, which belongs in its admin.key
+    #[arg(long, value_name = "SITE/NUMBER")]
+    token_of: Option<String>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -25,9 +29,11 @@ enum Kind {
     Relay,
     /// The key with which the app's backend signs tokens
     Issuer,
+    /// The key with which the operator signs the directory
+    Publisher,
     /// A fleet secret. What is printed belongs in the backend's ice.key, and is secret too
     Fleet,
-    /// An admin token or a TURN secret, which has no public half
+    /// An admin secret, a metrics token or a TURN secret, which has no public half
     Shared,
 }
 
@@ -36,12 +42,16 @@ impl Args {
         let secret = if self.show { secrets::read(&self.file)? } else { secrets::create(&self.file)? };
         // These are lines of other files, ready to paste.
         match self.kind {
+            _ if let Some(relay) = &self.token_of => println!("{}", String::from(token_of(&secret, relay))),
             Kind::Relay => {
                 let identity = Identity::new(&secret);
                 println!("exchange_key = \"{}\"", String::from(identity.exchange_key()));
                 println!("signing_key = \"{}\"", String::from(identity.signing_key()));
             }
             Kind::Issuer => println!("issuers = [\"{}\"]", String::from(Issuer::new(&secret).public_key())),
+            Kind::Publisher => {
+                println!("publishers = [\"{}\"]", String::from(Identity::new(&secret).signing_key()))
+            }
             Kind::Fleet => println!("{}", String::from(IceKey::of_fleet(&secret).0)),
             Kind::Shared => {}
         }

@@ -21,6 +21,7 @@ mod load;
 mod mint;
 #[cfg(feature = "test-rigs")]
 mod netem;
+mod publish;
 mod relay;
 mod route;
 #[cfg(feature = "test-rigs")]
@@ -60,6 +61,8 @@ enum Command {
     Forward(forward::Args),
     /// Turn a list of hosts into a directory, and a folder of keys and configuration for each host
     Fleet(fleet::Args),
+    /// Sign the directory and give it to one relay, from which it spreads to all
+    Publish(publish::Args),
     /// Write the two parties' credentials for a new call
     Mint(mint::Args),
     /// Join a call, and carry datagrams between local ports and the other party
@@ -116,6 +119,7 @@ fn main() -> ExitCode {
         #[cfg(feature = "test-rigs")]
         Command::Forward(args) => args.run(),
         Command::Fleet(args) => args.run(),
+        Command::Publish(args) => args.run(),
         Command::Mint(args) => args.run(),
         Command::Connect(args) => args.run(),
         Command::Status(args) => args.run(),

@@ -17,15 +17,18 @@ pub struct Whereabouts {
     /// Or the folder of a running lab
     #[arg(long, conflicts_with = "directory")]
     dir: Option<PathBuf>,
-    /// The admin token [default: admin.key beside the directory, if it is there]
+    /// The admin secret, from which each relay's token is derived [default: admin.key beside the directory, if it is there]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
 }
 
 impl Whereabouts {
+    pub fn directory(&self) -> PathBuf {
+        self.dir.as_ref().map_or(self.directory.clone(), |lab| lab.join("directory.toml"))
+    }
+
     pub fn console(&self) -> Result<Console, Problem> {
-        let directory = self.dir.as_ref().map_or(self.directory.clone(), |lab| lab.join("directory.toml"));
-        Console::open(&directory, self.token_file.as_deref())
+        Console::open(&self.directory(), self.token_file.as_deref())
     }
 }
 

@@ -34,8 +34,8 @@ impl Args {
             println!("{:#}", answers.iter().map(entry).collect::<serde_json::Value>());
         } else {
             println!(
-                "{:<20} {:<9} {:>9} {:>8} {:>8} {:>8} {:>8}",
-                "RELAY", "STATE", "UP (s)", "CALLERS", "STANDBYS", "TRUNKS", "MBIT/S"
+                "{:<20} {:<9} {:>9} {:>9} {:>8} {:>8} {:>8} {:>8}",
+                "RELAY", "STATE", "DIRECTORY", "UP (s)", "CALLERS", "STANDBYS", "TRUNKS", "MBIT/S"
             );
             answers.iter().for_each(|(name, answer)| print_relay(name, answer));
             println!("{ready} of {} relays are ready", answers.len());
@@ -53,10 +53,13 @@ fn print_relay(name: &str, answer: &Result<Report, Problem>) {
     let trunks = format!("{}/{}", report.good_trunks(), status.trunks.len());
     let role = if status.leader { "  leader" } else { "" };
     println!(
-        "{name:<20} {state:<9} {:>9.0} {:>8} {:>8} {trunks:>8} {mbps:>8.1}{role}",
-        status.uptime_s, status.callers, status.standbys
+        "{name:<20} {state:<9} {:>9} {:>9.0} {:>8} {:>8} {trunks:>8} {mbps:>8.1}{role}",
+        report.directory_serial, status.uptime_s, status.callers, status.standbys
     );
     if let Some(problem) = &reloads.problem {
         println!("  reload rejected: {problem}");
+    }
+    if let Some(problem) = &report.directory.problem {
+        println!("  {problem}");
     }
 }

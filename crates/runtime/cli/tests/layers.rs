@@ -7,7 +7,7 @@ use std::path::Path;
 /// From the ground up. Within a floor, a crate may lean on those named before it.
 const FLOORS: [&[&str]; 8] = [
     &["wire"],
-    &["trunk", "routing"],
+    &["trunk", "routing", "directory"],
     &["ice", "relay", "caller", "turn"],
     &["mailbox", "sdk", "ffi", "connect", "daemon", "dashboard"],
     &["scenario", "check"],
@@ -17,7 +17,7 @@ const FLOORS: [&[&str]; 8] = [
 ];
 
 /// The state machines, which are given their time, their datagrams and their randomness.
-const PURE: [&str; 7] = ["wire", "trunk", "routing", "ice", "relay", "caller", "turn"];
+const PURE: [&str; 8] = ["wire", "trunk", "routing", "directory", "ice", "relay", "caller", "turn"];
 
 fn crates_folder() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()

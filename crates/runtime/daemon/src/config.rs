@@ -6,13 +6,16 @@ use std::path::{Path, PathBuf};
 
 use mailbox::{Backend, Tls};
 use serde::{Deserialize, Serialize};
-use wire::CellId;
+use wire::{CellId, PublicKey};
 
 use crate::document::{self, Document};
 use crate::{Problem, TcpConfig, TurnConfig};
 
 /// The admin API's usual port.
 pub const ADMIN_PORT: u16 = 9400;
+
+/// The directory's usual name.
+pub(crate) const DIRECTORY_FILE: &str = "directory.toml";
 
 /// The settings of one relay. Relative paths start at the file's own folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,8 +31,14 @@ pub struct Config {
     pub key_file: PathBuf,
     /// The secrets that the fleet shares. The first seals tickets, and all open them.
     pub fleet_secret_files: Vec<PathBuf>,
-    /// The directory file.
+    /// The keys that may sign the directory. There are two while one replaces the other.
+    #[serde(default)]
+    pub publishers: Vec<PublicKey>,
+    /// Where the relay keeps the newest directory. It is read only at the start.
     pub directory: PathBuf,
+    /// Admin URLs of other relays, for when it has no directory with which it could reach them over the overlay.
+    #[serde(default)]
+    pub seeds: Vec<String>,
     /// How many threads run the lanes. By default each lane has its own, while there are cores.
     pub threads: Option<NonZero<usize>>,
     /// How log lines are written.
@@ -83,24 +92,28 @@ pub struct AdminConfig {
     pub listen: SocketAddr,
     /// The file with the bearer token that requests must carry. It is optional only for an API on loopback.
     pub token_file: Option<PathBuf>,
+    /// The file with a second token, which opens only `/metrics`. A scraper needs one that all relays share.
+    pub metrics_token_file: Option<PathBuf>,
 }
 
 impl Default for AdminConfig {
     fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, ADMIN_PORT).into(), token_file: None }
+        Self { listen: (Ipv4Addr::LOCALHOST, ADMIN_PORT).into(), token_file: None, metrics_token_file: None }
     }
 }
 
 impl Config {
     /// A default configuration, with the relay's files in the same folder under their usual names.
-    pub fn new(name: impl Into<String>, listen: SocketAddr) -> Self {
+    pub fn new(name: impl Into<String>, listen: SocketAddr, publisher: PublicKey) -> Self {
         Self {
             name: name.into(),
             listen,
             spare_ports: None,
             key_file: "relay.key".into(),
             fleet_secret_files: vec!["fleet.key".into()],
-            directory: "directory.toml".into(),
+            publishers: vec![publisher],
+            directory: DIRECTORY_FILE.into(),
+            seeds: Vec::new(),
             threads: None,
             log: LogFormat::default(),
             admin: AdminConfig::default(),
@@ -124,6 +137,7 @@ impl Config {
     pub(crate) fn anchored(mut self, file: &Path) -> Self {
         let mut paths = vec![&mut self.key_file, &mut self.directory];
         paths.extend(self.fleet_secret_files.iter_mut().chain(&mut self.admin.token_file));
+        paths.extend(&mut self.admin.metrics_token_file);
         paths.extend(self.tcp.iter_mut().flat_map(TcpConfig::paths));
         paths.extend(self.turn.iter_mut().flat_map(TurnConfig::paths));
         for proxy in &mut self.mailbox {
@@ -141,10 +155,11 @@ impl Config {
 
     /// The files that a reload reads, besides this one.
     pub(crate) fn files(mut self) -> Vec<PathBuf> {
-        [self.key_file, self.directory]
+        [self.key_file]
             .into_iter()
             .chain(self.fleet_secret_files)
             .chain(self.admin.token_file)
+            .chain(self.admin.metrics_token_file)
             .chain(self.tcp.iter_mut().flat_map(TcpConfig::paths).map(std::mem::take))
             .chain(self.turn.iter_mut().flat_map(TurnConfig::paths).map(std::mem::take))
             .collect()

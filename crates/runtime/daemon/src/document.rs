@@ -11,6 +11,7 @@ use toml::de::{DeTable, DeValue};
 
 use crate::Problem;
 
+#[derive(Debug)]
 pub(crate) struct Document {
     pub path: PathBuf,
     pub text: String,
@@ -61,6 +62,11 @@ pub(crate) fn write(path: &Path, contents: &impl Serialize) -> Result<(), Proble
     let text = toml::to_string(contents).map_err(|error| {
         Problem::new(format!("cannot write {}: {error}", path.display()), "use paths in UTF-8")
     })?;
+    write_text(path, &text)
+}
+
+/// The same, for text.
+pub(crate) fn write_text(path: &Path, text: &str) -> Result<(), Problem> {
     let draft = path.with_added_extension("new");
     let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, path));
     written.map_err(|error| Problem::io("write", path, &error))

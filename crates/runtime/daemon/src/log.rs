@@ -43,7 +43,9 @@ pub(crate) async fn record(node: Arc<Node>, mut news: mpsc::Receiver<(u8, Event)
                 node.remember(Bulletin { unix_ms, lane, text: notice.to_string(), notice });
             }
             Event::CallEnded(record) => log_quality(&record),
-            Event::Mail(_) | Event::Page(..) => unreachable!("lanes pass these on themselves"),
+            Event::Mail(_) | Event::Page(..) | Event::Directory(..) => {
+                unreachable!("lanes pass these on themselves")
+            }
         }
     }
 }

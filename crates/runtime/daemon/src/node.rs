@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use futures_util::future::OptionFuture;
 use tokio::sync::watch;
 
 use crate::admin::{Bulletin, Reloads};
 use crate::lanes::{Lanes, Services};
+use crate::spread::Spread;
 use crate::tcp::Tls;
 use crate::turn::Turn;
 use crate::{Problem, Settings};
@@ -18,6 +20,7 @@ pub(crate) struct Node {
     pub lanes: Lanes,
     pub turn: Option<Turn>,
     pub services: Services,
+    pub spread: Spread,
     /// The certificate that the `[tcp]` port presents to new connections.
     pub tls: watch::Sender<Tls>,
     /// Mutable state. No lane ever takes this lock.
@@ -34,13 +37,14 @@ struct Memory {
 impl Node {
     pub fn new(settings: Settings, lanes: Lanes, turn: Option<Turn>, services: Services) -> Self {
         let tls = watch::Sender::new(settings.tls.clone());
+        let spread = Spread::new(services.clock, &settings);
         let memory = Memory {
             settings: Arc::new(settings),
             reloads: Reloads::default(),
             notices: VecDeque::new(),
             is_stopping: false,
         };
-        Self { lanes, turn, services, tls, memory: Mutex::new(memory) }
+        Self { lanes, turn, services, spread, tls, memory: Mutex::new(memory) }
     }
 
     /// The settings in force.
@@ -48,12 +52,19 @@ impl Node {
         self.memory().settings.clone()
     }
 
-    pub fn accept(&self, settings: Settings) {
+    /// Puts `settings` in force.
+    pub async fn apply(&self, settings: Settings) {
+        self.lanes.follow(&settings).await;
+        OptionFuture::from(self.turn.as_ref().map(|turn| turn.follow(&settings))).await;
         self.tls.send_replace(settings.tls.clone());
-        let mut memory = self.memory();
-        memory.settings = Arc::new(settings);
-        memory.reloads.accepted += 1;
-        memory.reloads.problem = None;
+        self.memory().settings = Arc::new(settings);
+        self.spread.follow(self).await;
+    }
+
+    pub fn accept(&self) {
+        let reloads = &mut self.memory().reloads;
+        reloads.accepted += 1;
+        reloads.problem = None;
     }
 
     pub fn reject(&self, problem: &Problem) {

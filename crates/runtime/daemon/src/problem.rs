@@ -31,6 +31,11 @@ impl Problem {
         format!("{} ({})", self.what, self.remedy)
     }
 
+    /// What to do about it.
+    pub(crate) fn remedy(&self) -> &str {
+        &self.remedy
+    }
+
     pub(crate) fn pointing(self, path: &Path, text: &str, span: Range<usize>) -> Self {
         let file = NamedSource::new(path.display().to_string(), text.to_owned());
         Self { file: Some(Arc::new(file)), at: Some(span.into()), ..self }
@@ -51,4 +56,11 @@ impl Problem {
     pub(crate) fn io(doing: &str, path: &Path, error: &std::io::Error) -> Self {
         Self::new(format!("cannot {doing} {}: {error}", path.display()), "check the path and its permissions")
     }
+}
+
+/// Runs slow `work` on another thread, so that health checks are answered meanwhile.
+pub(crate) async fn off_thread<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    tokio::task::spawn_blocking(work).await.unwrap_or_else(|panic| Err(Problem::new(panic, "report this")))
 }

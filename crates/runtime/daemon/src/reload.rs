@@ -10,12 +10,12 @@ use crate::{Config, Problem, Settings, TurnConfig};
 /// How often the files are polled. A change takes effect at the second poll that sees it.
 pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-/// Reads the files again, and refuses changes that only a restart can make.
-pub(crate) fn load(path: &Path, running: &Settings) -> Result<Settings, Problem> {
-    let next = Settings::load(path)?;
+/// Refuses changes that only a restart can make.
+pub(crate) fn check(running: &Settings, next: Settings) -> Result<Settings, Problem> {
     let (old, new) = (&running.config, &next.config);
     let fixed = [
         ("name", running.id != next.id),
+        ("key_file", running.key != next.key),
         ("lanes", running.listing.directory.lanes != next.listing.directory.lanes),
         ("listen", old.listen != new.listen),
         ("spare_ports", old.spare_ports != new.spare_ports),
@@ -66,7 +66,7 @@ impl Watch {
         *self = Self::new(&self.config);
     }
 
-    /// Whether a file has changed and then stayed the same for one poll. A truncated directory can be valid, so a file
+    /// Whether a file has changed and then stayed the same for one poll. A truncated file can be valid, so a file
     /// that is still being copied must not be read.
     pub fn has_settled_change(&mut self) -> bool {
         let before = std::mem::replace(&mut self.last_look, stamps(&self.files));
@@ -92,13 +92,15 @@ mod tests {
     #[test]
     fn a_file_is_not_read_while_it_grows() {
         let folder = tempfile::tempdir().unwrap();
-        let (config, directory) = (folder.path().join("relay.toml"), folder.path().join("directory.toml"));
-        Config::new("london/0", "127.0.0.1:7400".parse().unwrap()).write(&config).unwrap();
+        let (config, secret) = (folder.path().join("relay.toml"), folder.path().join("fleet.key"));
+        Config::new("london/0", "127.0.0.1:7400".parse().unwrap(), wire::PublicKey([0; 32]))
+            .write(&config)
+            .unwrap();
         let mut watch = Watch::new(&config);
         assert!(!watch.has_settled_change());
 
         for part in ["half", "half, and the rest"] {
-            fs::write(&directory, part).unwrap();
+            fs::write(&secret, part).unwrap();
             assert!(!watch.has_settled_change());
         }
         assert!(watch.has_settled_change());

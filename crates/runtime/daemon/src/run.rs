@@ -15,11 +15,12 @@ use tracing::{error, info, warn};
 use wire::CellId;
 
 use crate::clock::Clock;
-use crate::lanes::{Lane, Lanes, Services};
+use crate::lanes::{Lanes, Services};
 use crate::node::Node;
+use crate::problem::off_thread;
 use crate::reload::{self, Watch};
 use crate::turn::Turn;
-use crate::{Problem, Proxy, Settings, admin, log, tcp, tunnel, web};
+use crate::{Problem, Proxy, Settings, admin, log, spread, tcp, tunnel, web};
 
 /// Timeout for the drain. Lanes drain within 4 s. With [`FLUSH_LIMIT`], a relay that has no TURN allocations exits
 /// within 5.
@@ -31,20 +32,22 @@ const FLUSH_LIMIT: Duration = Duration::from_millis(300);
 /// How often a draining relay is polled for completion.
 const DRAIN_POLL: Duration = Duration::from_millis(20);
 
-/// How often a rejected reload is retried. A worldwide directory is slow to read.
+/// How often a rejected reload is retried.
 const RETRY_RELOAD: Duration = Duration::from_secs(5);
 
 /// Runs the relay that the file at `config` describes, until SIGTERM or SIGINT. The process should exit when this
 /// returns: until then, the lanes go on forwarding late packets.
 pub fn run(config: &Path) -> Result<(), Problem> {
     let watch = Watch::new(config);
-    let settings = Settings::load(config)?;
+    let settings = Settings::load(config).or_else(|problem| {
+        if spread::seeds::restore(config) { Settings::load(config) } else { Err(problem) }
+    })?;
     let writer = log::start(settings.config.log);
     let mailboxes = open_mailboxes(&settings.config.mailbox)?;
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Problem::exhausted)?;
     let outcome = runtime.block_on(async {
-        let outcome = serve(config, watch, settings, mailboxes).await;
+        let outcome = serve(watch, settings, mailboxes).await;
         timeout(FLUSH_LIMIT, tokio::task::spawn_blocking(|| drop(writer))).await.ok();
         outcome
     });
@@ -63,7 +66,6 @@ fn open_mailboxes(proxies: &[Proxy]) -> Result<BTreeMap<CellId, Mailbox>, Proble
 }
 
 async fn serve(
-    config: &Path,
     watch: Watch,
     settings: Settings,
     mailboxes: BTreeMap<CellId, Mailbox>,
@@ -83,7 +85,7 @@ async fn serve(
     };
     tokio::select! {
         () = serve_until_stopped => {}
-        () = follow_files(config, watch, hangup, &node) => {}
+        () = follow_changes(watch, hangup, &node) => {}
         // Exit: peers fail over from a dead relay at once, but cope badly with one that half works.
         () = node.lanes.died() => return Err(crashed("a lane")),
         Some(()) = OptionFuture::from(node.turn.as_ref().map(Turn::died)) => return Err(crashed("the TURN server")),
@@ -113,7 +115,8 @@ async fn start(settings: Settings, mailboxes: BTreeMap<CellId, Mailbox>) -> Resu
         .await
         .map_err(|error| Problem::listening("admin.listen", address, &error))?;
     let (news, to_log) = mpsc::channel(log::WAITING_NEWS);
-    let services = Services { clock: Clock::start(), mailboxes, pages: Default::default(), news };
+    let (directory, to_spread) = mpsc::channel(spread::WAITING_MESSAGES);
+    let services = Services { clock: Clock::start(), mailboxes, pages: Default::default(), news, directory };
     let lanes = Lanes::start(&settings, &services)?;
     let turn = Turn::start(&settings, services.clock)?;
     let config = &settings.config;
@@ -121,6 +124,8 @@ async fn start(settings: Settings, mailboxes: BTreeMap<CellId, Mailbox>) -> Resu
     let node = Arc::new(Node::new(settings, lanes, turn, services));
     open_tcp_port(&node)?;
     tokio::spawn(log::record(node.clone(), to_log));
+    tokio::spawn(spread::run(node.clone(), to_spread));
+    tokio::spawn(spread::seeds::consult(node.clone()));
     tokio::spawn(admin::serve(listener, admin::router(node.clone())));
     Ok(node)
 }
@@ -135,14 +140,19 @@ fn open_tcp_port(node: &Arc<Node>) -> Result<(), Problem> {
     tcp::listen("tcp-accept", listeners.collect::<Result<_, _>>()?, node.tls.subscribe(), services)
 }
 
-/// Reloads on SIGHUP and when a file changes. A rejected reload is retried, since the cause may lie outside the files,
-/// and the change may revoke a stolen key.
-async fn follow_files(config: &Path, mut watch: Watch, mut hangup: Signal, node: &Node) {
+/// Applies each new directory, and reloads on SIGHUP and when a file changes, one change at a time. A rejected reload is
+/// retried, since the cause may lie outside the files, and the change may revoke a stolen key.
+async fn follow_changes(mut watch: Watch, mut hangup: Signal, node: &Node) {
     let mut tried = Instant::now();
     loop {
         let is_retry = tokio::select! {
             _ = hangup.recv() => false,
+            () = node.spread.changed() => {
+                spread::apply(node).await;
+                continue;
+            }
             () = sleep(reload::LOOK_EVERY) => {
+                spread::store(node).await;
                 let is_due = node.reloads().problem.is_some() && tried.elapsed() >= RETRY_RELOAD;
                 match watch.has_settled_change() {
                     true => false,
@@ -152,7 +162,7 @@ async fn follow_files(config: &Path, mut watch: Watch, mut hangup: Signal, node:
             }
         };
         watch.renew();
-        if let Err(problem) = reload(config, node).await
+        if let Err(problem) = reload(node).await
             && !(is_retry && node.reloads().problem == Some(problem.in_full()))
         {
             error!(reason = problem.in_full(), "reload rejected; the old configuration stays");
@@ -162,20 +172,13 @@ async fn follow_files(config: &Path, mut watch: Watch, mut hangup: Signal, node:
     }
 }
 
-async fn reload(config: &Path, node: &Node) -> Result<(), Problem> {
-    let (path, running) = (config.to_owned(), node.settings());
-    let had_key = running.key;
-    // A worldwide directory is slow to read, and health checks must be answered meanwhile.
-    let loaded = tokio::task::spawn_blocking(move || reload::load(&path, &running)).await;
-    let settings = loaded.unwrap_or_else(|panic| Err(Problem::new(panic, "report this")))?;
-    node.lanes.follow(&settings).await;
-    OptionFuture::from(node.turn.as_ref().map(|turn| turn.follow(&settings))).await;
-    info!(
-        relays = settings.listing.directory.relays().count(),
-        new_key = settings.key != had_key,
-        "reloaded"
-    );
-    node.accept(settings);
+async fn reload(node: &Node) -> Result<(), Problem> {
+    let running = node.settings();
+    node.apply(off_thread(move || reload::check(&running, running.reread()?)).await?).await;
+    info!("reloaded");
+    node.accept();
+    // A directory that was refused may suit the new files.
+    spread::apply(node).await;
     Ok(())
 }
 
@@ -189,7 +192,7 @@ async fn drain_turn(node: &Node) {
 }
 
 async fn drain(lanes: &Lanes) {
-    lanes.ask(Lane::stop).await;
+    lanes.ask(|lane, now| lane.relay.drain(now)).await;
     while lanes.ask(|lane, _| lane.relay.is_drained()).await.is_some_and(|drained| drained.contains(&false)) {
         sleep(DRAIN_POLL).await;
     }

@@ -5,9 +5,11 @@ use std::net::Ipv6Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use directory::Signed;
 use wire::{Identity, RelayId, Secret};
 
 use crate::document::Document;
+use crate::spread::disk;
 use crate::tcp::Tls;
 use crate::turn::Keys;
 use crate::{Config, Listing, Problem, TurnConfig, secrets};
@@ -17,7 +19,9 @@ use crate::{Config, Listing, Problem, TurnConfig, secrets};
 pub struct Settings {
     /// The configuration, with its relative paths resolved.
     pub config: Config,
-    /// The directory.
+    /// The directory in force, as it was signed.
+    pub signed: Arc<Signed>,
+    /// What it says.
     pub listing: Arc<Listing>,
     /// This relay's id in the directory.
     pub id: RelayId,
@@ -27,9 +31,13 @@ pub struct Settings {
     pub fleet_secrets: Vec<Secret>,
     /// The bearer token that admin requests must carry.
     pub admin_token: Option<Secret>,
+    /// One that is good only for metrics.
+    pub metrics_token: Option<Secret>,
     /// The certificate of the `[tcp]` port.
     pub(crate) tls: Tls,
     turn_keys: Option<Keys>,
+    /// The text of the configuration, at whose lines problems point.
+    document: Arc<Document>,
 }
 
 impl Settings {
@@ -37,39 +45,57 @@ impl Settings {
     pub fn load(path: &Path) -> Result<Self, Problem> {
         let document = Document::read(path)?;
         let config = Config::parse(&document)?.anchored(path);
-        let listing = Listing::read(&config.directory)?;
-        let id = listing.directory.relay_named(&config.name).ok_or_else(|| {
-            let what = format!("{} has no relay `{}`", config.directory.display(), config.name);
-            document.problem(
-                "name",
-                what,
-                "name one of its relays, as SITE/NUMBER; to retire a relay, stop it",
-            )
-        })?;
+        let signed = disk::read(&document, &config)?;
+        let listing = Listing::parse(&config.directory, signed.file())?;
+        Self::assemble(document, config, Arc::new(signed), Arc::new(listing))
+    }
+
+    /// Reads the files again, except for the directory.
+    pub(crate) fn reread(&self) -> Result<Self, Problem> {
+        let document = Document::read(&self.document.path)?;
+        let config = Config::parse(&document)?.anchored(&document.path);
+        Self::assemble(document, config, self.signed.clone(), self.listing.clone())
+    }
+
+    /// These settings with another directory.
+    pub(crate) fn with_directory(&self, signed: Arc<Signed>, listing: Listing) -> Result<Self, Problem> {
+        let id = find(&self.document, &self.config, &listing)?;
+        Self { signed, listing: Arc::new(listing), id, ..self.clone() }.checked()
+    }
+
+    fn assemble(
+        document: Document,
+        config: Config,
+        signed: Arc<Signed>,
+        listing: Arc<Listing>,
+    ) -> Result<Self, Problem> {
         let secret = |key: &str, path: &PathBuf| {
             secrets::read(path)
                 .map_err(|problem| document.problem(key, problem, "name a file that `meshline keygen` wrote"))
         };
+        let optional = |key, path: &Option<PathBuf>| path.as_ref().map(|path| secret(key, path)).transpose();
         let fleet_secrets = config.fleet_secret_files.iter().map(|path| secret("fleet_secret_files", path));
-        let settings = Self {
+        Self {
             key: secret("key_file", &config.key_file)?,
             fleet_secrets: fleet_secrets.collect::<Result<_, _>>()?,
-            admin_token: config
-                .admin
-                .token_file
-                .as_ref()
-                .map(|path| secret("admin.token_file", path))
-                .transpose()?,
+            admin_token: optional("admin.token_file", &config.admin.token_file)?,
+            metrics_token: optional("admin.metrics_token_file", &config.admin.metrics_token_file)?,
             tls: config.tcp.as_ref().map(|tcp| tcp.load(&document)).transpose()?,
             turn_keys: config.turn.as_ref().map(|turn| turn.load(&document)).transpose()?,
-            listing: Arc::new(listing),
-            id,
+            id: find(&document, &config, &listing)?,
+            signed,
+            listing,
             config,
-        };
-        settings.check_keys(&document)?;
-        settings.check_addresses(&document)?;
-        settings.check_proxies(&document)?;
-        Ok(settings)
+            document: Arc::new(document),
+        }
+        .checked()
+    }
+
+    fn checked(self) -> Result<Self, Problem> {
+        self.check_keys(&self.document)?;
+        self.check_addresses(&self.document)?;
+        self.check_proxies(&self.document)?;
+        Ok(self)
     }
 
     /// The `[turn]` table, and the keys from its files.
@@ -141,6 +167,14 @@ impl Settings {
             }
         }
     }
+}
+
+/// The relay's own entry in the directory.
+fn find(document: &Document, config: &Config, listing: &Listing) -> Result<RelayId, Problem> {
+    listing.directory.relay_named(&config.name).ok_or_else(|| {
+        let what = format!("the directory has no relay `{}`", config.name);
+        document.problem("name", what, "name one of its relays, as SITE/NUMBER; to retire a relay, stop it")
+    })
 }
 
 #[cfg(test)]

@@ -5,12 +5,12 @@ use std::net::IpAddr;
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use daemon::Problem;
+use daemon::admin::is_loopback;
 
 /// A header that API requests must carry, against CSRF. Another origin would need a CORS preflight, which is never
 /// granted.
@@ -27,7 +27,7 @@ pub const LAB_POLICY: &str =
 pub enum Guard {
     /// On loopback, the `Host` header must name loopback too. That prevents DNS rebinding.
     Local,
-    /// Elsewhere, a visitor gives the fleet's admin token as a password.
+    /// Elsewhere, a visitor gives the dashboard's own token as a password.
     Password(String),
 }
 
@@ -38,7 +38,7 @@ impl Guard {
             Some(token) => Ok(Self::Password(token.into())),
             None => Err(Problem::new(
                 format!("at {listen} the dashboard would show the fleet's calls to anyone"),
-                "listen on loopback, or give --token-file: visitors then use the token as their password",
+                "listen on loopback, or give --token-file: visitors' password is derived from it",
             )),
         }
     }
@@ -62,7 +62,12 @@ impl Guard {
             Self::Local => (StatusCode::FORBIDDEN, "open the dashboard as localhost\n").into_response(),
             Self::Password(_) => {
                 let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="Meshline""#)];
-                (StatusCode::UNAUTHORIZED, challenge, "the password is the admin token\n").into_response()
+                (
+                    StatusCode::UNAUTHORIZED,
+                    challenge,
+                    "the password is what the dashboard printed when it started\n",
+                )
+                    .into_response()
             }
         }
     }
@@ -85,13 +90,6 @@ async fn screen(
         (header::CACHE_CONTROL, "no-store"),
     ];
     (headers, next.run(request).await).into_response()
-}
-
-fn is_loopback(host: &str) -> bool {
-    host.parse::<Authority>().is_ok_and(|authority| {
-        let host = authority.host().trim_matches(['[', ']']);
-        host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
-    })
 }
 
 /// The password of HTTP Basic authentication (RFC 7617). The user's name is ignored.

@@ -47,7 +47,7 @@ impl Dashboard {
         console: Console,
         lab: Option<Box<dyn Playground>>,
     ) -> Result<Self, Problem> {
-        let guard = Guard::new(listen.ip(), console.token())?;
+        let guard = Guard::new(listen.ip(), console.dashboard_password().as_deref())?;
         let policy = if lab.is_some() { guard::LAB_POLICY } else { guard::CONTENT_POLICY };
         let app = api::router(console, lab).merge(assets::router());
         let serve = || {

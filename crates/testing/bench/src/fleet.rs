@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use daemon::admin::Client;
-use daemon::{Config, Listing, TurnConfig, secrets};
+use daemon::{Config, Listing, TurnConfig, publish, secrets};
 use tempfile::TempDir;
 use wire::{Directory, IceKey, Identity, Issuer, Member, Rate, RelayId, Secret, Site, SiteId};
 
@@ -65,6 +65,8 @@ impl Fleet {
         let folder = tempfile::tempdir()?;
         Listing { directory: directory.clone(), admin: [].into() }
             .write(&folder.path().join("directory.toml"))?;
+        secrets::write(&folder.path().join(publish::KEY_FILE), &root.derive(b"publisher"))?;
+        publish::sign(&folder.path().join("directory.toml"), None)?;
         secrets::write(&folder.path().join("fleet.key"), &root.derive(b"fleet"))?;
         secrets::write_private(&folder.path().join("turn.secret"), TURN_SECRET)?;
         let ice_key = IceKey::of_fleet(&root.derive(b"fleet"));
@@ -78,7 +80,8 @@ impl Fleet {
     /// Starts `program` as one of the relays, with default settings but for one.
     pub fn start(&self, program: &Path, relay: RelayId) -> Result<Process> {
         let file = self.folder.path().join(format!("{}-{}.toml", relay.site.0, relay.index));
-        let mut config = Config::new(self.directory.relay_name(relay), self.address(relay));
+        let publisher = Identity::new(&self.root.derive(b"publisher")).signing_key();
+        let mut config = Config::new(self.directory.relay_name(relay), self.address(relay), publisher);
         (config.key_file, config.admin.listen) = (file.with_extension("key"), self.address(relay));
         // A limit is found by going beyond it, which a relay would not let happen.
         config.policy.most_busy = f64::INFINITY;

@@ -89,6 +89,11 @@ impl Fleet {
         self.root.derive(b"issuer")
     }
 
+    /// The key that signs the directory.
+    pub fn publisher_secret(&self) -> Secret {
+        self.root.derive(b"publisher")
+    }
+
     /// The credentials of parties A and B, good until `expires` seconds after 1970.
     pub fn mint(&self, call: &str, video: VideoRate, homes: [SiteId; 2], expires: u64) -> [Credential; 2] {
         let secret = self.root.derive(format!("call {call}").as_bytes());

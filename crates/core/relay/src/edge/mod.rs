@@ -98,10 +98,11 @@ impl Edge {
         }
     }
 
-    /// Opens a session for a caller that has presented a token, if that is authentic and the relay is not draining.
+    /// Opens a session for a caller that has presented a token, if that is authentic and the relay is serving.
     pub fn on_greeting(&mut self, now: Instant, parts: &mut Parts, id: AccessId, token: &[u8]) {
         let client = ClientSession::greet(parts, id, token, &self.edge_state.fleet_issuers);
-        let Some(client) = client.filter(|_| !self.edge_state.is_draining) else {
+        let Some(client) = client.filter(|_| !self.edge_state.is_draining && !parts.view.is_catching_up)
+        else {
             return parts.neighbours.endpoint.close(id);
         };
         if client.is_void(&Context::new(now, parts, &mut self.edge_state)) {

@@ -45,6 +45,12 @@ impl Packet<'_> {
         self
     }
 
+    /// Whether it is part of a transfer on one trunk, which no other way can deliver.
+    pub fn is_one_hop(&self) -> bool {
+        (self.header.kind, self.header.class) == (Kind::Signal, TrafficClass::BestEffort)
+            && Envelope::first_hand_author(self.body).is_some()
+    }
+
     /// Whether another relay of the same site handed it to `me`.
     pub fn is_second_hand(&self, me: RelayId) -> bool {
         self.via.site == me.site && self.via != me

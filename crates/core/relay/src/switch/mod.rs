@@ -76,13 +76,14 @@ impl Switch<'_> {
         let me = self.view.me;
         let (address, path) = self.route(to);
         let mut header = Header::new(Kind::Signal, address, path);
-        if !matches!(to, To::Neighbour(_)) {
-            (header.link_state, header.class) = (signal.is_link_state(), signal.class());
-        }
+        header.class = signal.class();
+        header.link_state = signal.is_link_state() && !matches!(to, To::Neighbour(_));
+        // Control for a neighbour is repeated anyway. Best effort has to wait its turn.
+        let deadline = if header.class == TrafficClass::Control { now } else { now + SIGNAL_PATIENCE };
         let body = wire::encode(&Envelope { from: me, signal });
         let packet = Packet { header, sent_at: now.into(), body: &body, via: me };
         let fate = match to {
-            To::Neighbour(neighbour) => self.pass(now, neighbour, packet, now),
+            To::Neighbour(neighbour) => self.pass(now, neighbour, packet, deadline),
             To::Routed(..) | To::Direct(..) => self.step(now, packet),
         };
         self.count(fate);

@@ -107,17 +107,37 @@ fn the_openapi_description_matches_the_answers() {
 
 #[test]
 fn with_a_token_only_health_is_open_to_strangers() {
-    let mut fleet = Deployment::plan(&["london"], ipv4, "--open-admin");
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "--open-admin");
     fleet.start();
     assert_eq!(fetch("GET", &format!("{}/healthz", url(&fleet))), "ok\n");
     let wrong = String::from(daemon::secrets::random());
-    for token in [None, Some(""), Some(&wrong)] {
+    let [of_paris, for_metrics] =
+        ["admin.key", "metrics.key"].map(|file| fs::read_to_string(fleet.file("paris/0", file)).unwrap());
+    for token in [None, Some(""), Some(&wrong), Some(of_paris.trim()), Some(for_metrics.trim())] {
         let stranger = Client::new(&url(&fleet), token);
         assert!(stranger.is_ready());
         assert!(stranger.status().unwrap_err().to_string().contains("wants its token"));
         assert!(stranger.start_census().is_err());
     }
     fleet.run("status");
+    let scrape =
+        |token: &str| status_of(&url(&fleet), "/metrics", "authorization", &format!("Bearer {token}"));
+    assert_eq!([scrape(for_metrics.trim()), scrape(of_paris.trim())], [200, 401]);
+    assert_eq!(fleet.run("keygen --show fleet/admin.key --token-of paris/0"), of_paris);
+}
+
+#[test]
+fn without_a_token_a_name_that_a_stranger_could_point_at_loopback_is_refused() {
+    let mut fleet = Deployment::plan(&["london"], ipv4, "");
+    fleet.start();
+    let ask_as = |host| status_of(&url(&fleet), "/v1/calls", "host", host);
+    assert_eq!(["localhost:9400", "127.0.0.1", "evil.example"].map(ask_as), [200, 200, 403]);
+}
+
+fn status_of(url: &str, path: &str, header: &str, value: &str) -> u16 {
+    let agent: ureq::Agent =
+        ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
+    agent.get(format!("{url}{path}")).header(header, value).call().unwrap().status().as_u16()
 }
 
 #[test]

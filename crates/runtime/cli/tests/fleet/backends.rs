@@ -1,7 +1,10 @@
 //! The examples that mint credentials with other people's JWT libraries.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::process::Command;
 
+use daemon::publish;
 use wire::{Claims, IceKey, Invitation, Issuer, VideoRate};
 
 use crate::conversation::Conversation;
@@ -17,12 +20,23 @@ fn assert_mints_working_credentials(program: &str, script: &str) {
         member.tcp_port = (number != 3).then_some(443);
         member.web = Some(format!("wss://relay-{number}.example"));
     }
+    fleet.start();
     listing.write(&fleet.shared("directory.toml")).unwrap();
-    let arguments =
-        ["fleet/directory.toml", "fleet/issuer.key", "paris", "london", "a.json", "b.json", "900"];
-    succeed(Command::new(program).arg(repository(script)).args(arguments).current_dir(&fleet.folder));
+    let signed = publish::sign(&fleet.shared("directory.toml"), None).unwrap().file();
+    let mint = |urls: &[String]| {
+        let mut command = Command::new(program);
+        command.arg(repository(script)).arg(urls.join(",")).current_dir(&fleet.folder);
+        command.args(["fleet/issuer.key", "paris", "london", "a.json", "b.json", "900"]).env("no_proxy", "*");
+        command
+    };
+    let forgeries = [signed.replace("relay-1", "thief-1"), signed.replace("serial=2", "serial=3")].map(serve);
+    assert!(!mint(&forgeries).output().unwrap().status.success());
+    succeed(&mut mint(&[fleet.url("london/0")]));
+    assert_eq!(Conversation::start(fleet.credentials()).finish().lost, 0);
+    // The newest that is genuine wins, and a relay that is down does no harm.
+    succeed(&mut mint(&[serve(signed), fleet.url("london/0"), format!("http://{}", ipv4())]));
 
-    let (mut theirs, directory) = (fleet.credentials(), fleet.listing().directory);
+    let (theirs, directory) = (fleet.credentials(), fleet.listing().directory);
     let claims = |token: &str| Claims::verify(token.as_bytes(), &directory.issuers).unwrap();
     let Claims { call, exp, .. } = claims(&theirs[0].token);
     let homes = ["paris", "london"].map(|site| directory.site_named(site).unwrap());
@@ -36,10 +50,18 @@ fn assert_mints_working_credentials(program: &str, script: &str) {
         assert_eq!(Claims { exp, ..claims(&theirs.token) }, claims(&ours.token));
         assert_eq!(theirs.ice, theirs.clone().with_ice(&ice_key).ice);
     }
+}
 
-    theirs.iter_mut().flat_map(|it| &mut it.edges).for_each(|edge| (edge.ipv6, edge.tcp_port) = (None, None));
-    fleet.start();
-    assert_eq!(Conversation::start(theirs).finish().lost, 0);
+/// Answers one HTTP request with `file`, and returns the URL to ask.
+fn serve(file: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+        write!(stream, "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{file}", file.len()).unwrap();
+    });
+    url
 }
 
 #[test]

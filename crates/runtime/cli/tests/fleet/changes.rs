@@ -5,7 +5,7 @@ use std::io::Write;
 use std::thread::sleep;
 use std::time::Duration;
 
-use daemon::{Listing, secrets};
+use daemon::secrets;
 use nix::sys::signal::Signal::{SIGHUP, SIGKILL, SIGTERM};
 use wire::{Identity, Issuer};
 
@@ -24,11 +24,6 @@ fn everywhere(fleet: &Deployment, change: impl Fn(&str)) {
     }
 }
 
-fn publish(fleet: &Deployment, listing: &Listing) {
-    listing.write(&fleet.shared("directory.toml")).unwrap();
-    everywhere(fleet, |name| listing.write(&fleet.file(name, "directory.toml")).unwrap());
-}
-
 #[test]
 fn a_site_joins_and_leaves_with_no_signal_and_no_loss() {
     let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
@@ -41,6 +36,7 @@ fn a_site_joins_and_leaves_with_no_signal_and_no_loss() {
 
     writeln!(File::options().append(true).open(&hosts).unwrap(), "{} toronto", ipv4()).unwrap();
     fleet.run("fleet hosts");
+    fleet.run("publish");
     eventually("the others know the new site", || knows_toronto(&fleet) == [true; 2]);
     fleet.start();
     assert_eq!(Conversation::start(fleet.mint("toronto", "london")).finish().lost, 0);
@@ -48,6 +44,7 @@ fn a_site_joins_and_leaves_with_no_signal_and_no_loss() {
     assert!(fleet.stop("toronto/0", SIGTERM));
     fs::write(&hosts, before).unwrap();
     fleet.run("fleet hosts");
+    fleet.run("publish");
     eventually("they have forgotten it", || knows_toronto(&fleet) == [false; 2]);
     assert_eq!(call.finish().lost, 0);
 }
@@ -57,19 +54,19 @@ fn a_bad_reload_is_rejected_with_its_reason_and_the_old_files_stay_in_force() {
     let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
     fleet.start();
     let call = Conversation::start(fleet.mint("london", "paris"));
-    let directory = fleet.file("london/0", "directory.toml");
-    let sound = fs::read_to_string(&directory).unwrap();
+    let config = fleet.file("london/0", "relay.toml");
+    let sound = fs::read_to_string(&config).unwrap();
     let problem = || fleet.report("london/0").reloads.problem;
 
-    for (wrong, reason) in [("lanes = many", "directory.toml:3: "), ("lanes = 2", "`lanes` can't change")] {
-        fs::write(&directory, sound.replace("lanes = 1", wrong)).unwrap();
+    for (wrong, reason) in [("log = many", "relay.toml:8: "), ("log = 'json'", "`log` can't change")] {
+        fs::write(&config, sound.replace("log = \"text\"", wrong)).unwrap();
         eventually("it is rejected", || problem().is_some_and(|said| said.contains(reason)));
         eventually("that is logged", || fleet.log("london/0").contains(reason));
         assert!(fleet.run("status").contains(reason));
     }
     assert_eq!(Conversation::start(fleet.mint("london", "paris")).finish().lost, 0);
 
-    fs::write(&directory, sound).unwrap();
+    fs::write(&config, sound).unwrap();
     eventually("the mended file is accepted", || problem().is_none());
     assert_eq!(call.finish().lost, 0);
 }
@@ -111,12 +108,12 @@ fn one_issuer_replaces_another() {
     let (mut listing, key_file) = (fleet.listing(), fleet.shared("issuer.key"));
     fs::remove_file(&key_file).unwrap();
     listing.directory.issuers.push(Issuer::new(&secrets::create(&key_file).unwrap()).public_key());
-    publish(&fleet, &listing);
+    fleet.publish(&listing);
     let new_call = Conversation::start(fleet.mint("london", "paris"));
     assert_eq!(old_call.finish().lost, 0);
 
     listing.directory.issuers.remove(0);
-    publish(&fleet, &listing);
+    fleet.publish(&listing);
     assert_eq!(fleet.report("london/0").status.counters.bad_tokens, 0);
     let _latecomer = sdk::Call::join(&unused, sdk::Config::default()).unwrap();
     eventually("the old token is turned away", || fleet.report("london/0").status.counters.bad_tokens > 0);
@@ -134,12 +131,10 @@ fn an_edge_changes_its_key_without_loss_and_then_takes_calls_again() {
     let id = listing.directory.relay_named(&edge).unwrap();
     let member = listing.directory.sites.get_mut(&id.site).unwrap().relays.get_mut(&id.index).unwrap();
     (member.exchange_key, member.signing_key) = (identity.exchange_key(), identity.signing_key());
-    listing.write(&fleet.file(&edge, "directory.toml")).unwrap();
+    assert!(fleet.stop(&edge, SIGTERM));
     fleet.configure(&edge, |config| config.key_file = "next.key".into());
-    eventually("it drains", || fleet.log(&edge).contains("is draining"));
-    eventually("it has started again", || !fleet.report(&edge).status.draining);
-    publish(&fleet, &listing);
-    fleet.wait_until_ready();
+    fleet.publish(&listing);
+    fleet.start();
     assert_eq!(call.finish().lost, 0);
 
     let mut calls = std::iter::repeat_with(|| fleet.mint("london", "paris"));

@@ -43,6 +43,13 @@ pub struct Outcome {
 impl Conversation {
     /// Returns once both parties are admitted, and each has a standby.
     pub fn start(credentials: [Credential; 2]) -> Self {
+        let this = Self::start_alone(credentials);
+        this.wait_for_standbys();
+        this
+    }
+
+    /// Returns once both parties are admitted.
+    pub fn start_alone(credentials: [Credential; 2]) -> Self {
         let shared = Shared { placements: Mutex::default(), over: false.into(), both_quiet: Barrier::new(2) };
         let shared = Arc::new(shared);
         let parties = [0, 1].map(|party| {
@@ -51,7 +58,9 @@ impl Conversation {
             thread::spawn(move || talk(&call, party, &shared))
         });
         let this = Self { call: credentials[0].call.clone(), shared, parties };
-        this.wait_for_standbys();
+        eventually("both are admitted", || {
+            this.shared.placements.lock().unwrap().iter().all(Option::is_some)
+        });
         this
     }
 

@@ -56,12 +56,29 @@ impl Deployment {
     /// Starts every listed relay that is not running, and waits until all are ready.
     pub fn start(&mut self) {
         for name in self.names() {
-            let (config, log) = (self.file(&name, "relay.toml"), self.file(&name, "log"));
-            let log = File::options().create(true).append(true).open(log).unwrap();
-            let mut command = self.command("relay --config");
-            self.relays.entry(name).or_insert_with(|| command.arg(config).stderr(log).spawn().unwrap());
+            self.spawn(&name);
         }
         self.wait_until_ready();
+    }
+
+    /// Starts one relay, unless it is running.
+    pub fn spawn(&mut self, name: &str) {
+        let (config, log) = (self.file(name, "relay.toml"), self.file(name, "log"));
+        let log = File::options().create(true).append(true).open(log).unwrap();
+        let mut command = self.command("relay --config");
+        self.relays.entry(name.into()).or_insert_with(|| command.arg(config).stderr(log).spawn().unwrap());
+    }
+
+    /// Publishes `listing`, and waits until every relay that runs has it in force.
+    pub fn publish(&self, listing: &Listing) {
+        listing.write(&self.shared("directory.toml")).unwrap();
+        self.run("publish --wait");
+    }
+
+    /// The URL of a relay's admin API.
+    pub fn url(&self, relay: &str) -> String {
+        let listing = self.listing();
+        listing.admin[&listing.directory.relay_named(relay).unwrap()].clone()
     }
 
     pub fn wait_until_ready(&self) {

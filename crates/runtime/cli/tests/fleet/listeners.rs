@@ -111,7 +111,7 @@ fn a_reload_that_failed_for_want_of_descriptors_is_tried_again() {
         )
     };
     limit(3);
-    fleet.run("fleet hosts --link-mbps 50");
+    fleet.configure(RELAY, |config| config.seeds.clear());
     eventually("the reload fails", || fleet.log(RELAY).contains("Too many open files"));
     limit(256);
     eventually("it is tried again", || fleet.report(RELAY).reloads.accepted > 0);

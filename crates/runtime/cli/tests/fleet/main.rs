@@ -11,5 +11,6 @@ mod listeners;
 mod load;
 mod networks;
 mod pages;
+mod publishing;
 mod tunnel;
 mod turn;

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use directory::Version;
 use relay::{CallStatus, Hop, Sighting};
 use serde::de::DeserializeOwned;
 use ureq::http::{Response, StatusCode};
 use ureq::{Agent, Body, RequestBuilder};
 
-use super::{Bulletin, Report, RouteReport, census};
+use super::{Bulletin, Report, RouteReport, census, publication};
 use crate::Problem;
 
 /// Default request timeout: a few RTTs to the far side of the world.
@@ -85,6 +86,29 @@ impl Client {
     /// Ends the census, and returns the calls that it recorded.
     pub fn take_census(&self) -> Result<Vec<Sighting>, Problem> {
         self.read(self.post("/v1/census/take")).map(census::unpack)
+    }
+
+    /// The file of the relay's directory, unless that is the `known` one. Its signature is yet to be checked.
+    pub fn directory(&self, known: Version) -> Result<Option<String>, Problem> {
+        match self.get("/v1/directory").header("if-none-match", publication::tag(known)).call() {
+            Ok(response) if response.status() == StatusCode::NOT_MODIFIED => Ok(None),
+            outcome => {
+                let body = self.accepted(outcome)?.into_with_config().limit(publication::MOST_BYTES as u64);
+                body.read_to_string().map(Some).map_err(|error| self.unanswered(&error))
+            }
+        }
+    }
+
+    /// Gives the relay a directory to spread. The outer error is that it gave no verdict, and the inner its refusal.
+    pub fn publish(&self, file: &str) -> Result<Result<(), Problem>, Problem> {
+        match self.dress(self.agent.put(format!("{}/v1/directory", self.url))).send(file) {
+            Ok(mut response) if response.status() == publication::REFUSED => {
+                let said = response.body_mut().read_to_string().unwrap_or_default();
+                let (what, remedy) = said.trim().rsplit_once('\n').unwrap_or((&said, "see that relay's log"));
+                Ok(Err(Problem::new(format!("{} refused the directory: {what}", self.url), remedy)))
+            }
+            outcome => self.accepted(outcome).map(|_| Ok(())),
+        }
     }
 
     fn get(&self, path: &str) -> RequestBuilder<ureq::typestate::WithoutBody> {

@@ -5,9 +5,9 @@ use std::path::Path;
 use std::sync::Mutex;
 use std::thread;
 
-use wire::{RelayId, SiteId};
+use wire::{RelayId, Secret, SiteId};
 
-use super::Client;
+use super::{Client, token_of};
 use crate::{Listing, Problem, secrets};
 
 /// Most concurrent requests. At 300 ms each, 8,400 relays take 20 s.
@@ -17,11 +17,12 @@ const AT_ONCE: usize = 128;
 pub struct Console {
     /// The fleet's directory file.
     pub listing: Listing,
-    token: Option<String>,
+    /// The operator's secret, from which each relay's token is derived.
+    secret: Option<Secret>,
 }
 
 impl Console {
-    /// Opens the fleet of a directory file. By default the token is read from `admin.key`, in the same folder.
+    /// Opens the fleet of a directory file. By default the admin secret is read from `admin.key`, in the same folder.
     pub fn open(directory: &Path, token_file: Option<&Path>) -> Result<Self, Problem> {
         let listing = Listing::read(directory)?;
         if listing.admin.is_empty() {
@@ -29,18 +30,20 @@ impl Console {
             return Err(Problem::new(format!("{} lists no admin API", directory.display()), remedy));
         }
         let usual = directory.with_file_name("admin.key");
-        let token = token_file.or(usual.exists().then_some(&usual)).map(secrets::read).transpose()?;
-        Ok(Self { listing, token: token.map(String::from) })
+        let secret = token_file.or(usual.exists().then_some(&usual)).map(secrets::read).transpose()?;
+        Ok(Self { listing, secret })
     }
 
-    /// The fleet's admin token, if it has one.
-    pub fn token(&self) -> Option<&str> {
-        self.token.as_deref()
+    /// The password of the fleet's dashboard, if it has an admin secret. It opens no relay.
+    pub fn dashboard_password(&self) -> Option<String> {
+        self.secret.map(|secret| secret.derive(b"meshline dashboard").into())
     }
 
     /// A client of `relay`, if its API is listed.
     pub fn client(&self, relay: RelayId) -> Option<Client> {
-        self.listing.admin.get(&relay).map(|url| Client::new(url, self.token.as_deref()))
+        let name = self.listing.directory.relay_name(relay);
+        let token = self.secret.map(|secret| String::from(token_of(&secret, &name)));
+        self.listing.admin.get(&relay).map(|url| Client::new(url, token.as_deref()))
     }
 
     /// Queries every listed relay at `sites`, or at all sites if `sites` is empty.

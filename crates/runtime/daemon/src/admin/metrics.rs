@@ -28,6 +28,9 @@ pub(super) fn render(
     page.counters("trunk", &[], [(vec![], counts(&status.trunk_counters))]);
     page.counters("ice", &[], [(vec![], counts(&status.ice_counters))]);
     page.counters("socket", &[], [(vec![], counts(&report.traffic))]);
+    let mut spread = counts(&report.directory.counters);
+    spread.insert("refused".into(), report.directory.refused);
+    page.counters("directory", &[], [(vec![], spread)]);
     let cells =
         mailboxes.iter().map(|(cell, mailbox)| (vec![cell.0.to_string()], counts(&mailbox.counters())));
     page.counters("mailbox", &["cell"], cells);
@@ -55,8 +58,13 @@ impl Page {
         self.gauge("standbys", "Callers whose standby it is.", status.standbys as f64);
         self.gauge(
             "reload_rejected",
-            "Whether the files on disk were refused.",
-            report.reloads.problem.is_some().into(),
+            "Whether the files on disk, or the newest directory, were refused.",
+            (report.reloads.problem.is_some() || report.directory.problem.is_some()).into(),
+        );
+        self.gauge(
+            "directory_serial",
+            "The serial of the directory in force.",
+            report.directory_serial as f64,
         );
         let trunks = HEALTHS.map(|health| {
             (health, status.trunks.iter().filter(|trunk| trunk.health == health).count() as f64)

@@ -3,13 +3,16 @@
 mod census;
 mod client;
 mod console;
+mod guard;
 mod listener;
 mod metrics;
+mod publication;
 mod report;
 mod server;
 
 pub use client::Client;
 pub use console::Console;
+pub use guard::{is_loopback, token_of};
 pub(crate) use listener::serve;
 pub use report::*;
 pub(crate) use server::router;

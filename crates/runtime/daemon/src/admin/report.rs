@@ -26,6 +26,23 @@ pub struct Report {
     pub traffic: Traffic,
     /// Outcomes of configuration reloads.
     pub reloads: Reloads,
+    /// The serial of the directory in force.
+    pub directory_serial: u64,
+    /// More about the directory.
+    pub directory: DirectoryReport,
+}
+
+/// Which directory a relay has, and how it came by it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DirectoryReport {
+    /// The serial and the start of the hash of the one in force.
+    pub version: String,
+    /// Why a newer one is not in force, or is not on disk.
+    pub problem: Option<String>,
+    /// Directories that were refused: forged, older or invalid.
+    pub refused: u64,
+    /// The totals of its spread.
+    pub counters: directory::Counters,
 }
 
 impl Report {

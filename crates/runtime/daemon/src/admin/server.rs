@@ -3,10 +3,10 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use axum::extract::{Path, Query, Request, State};
+use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
-use axum::middleware::{self, Next};
-use axum::response::{IntoResponse, Response};
+use axum::middleware;
+use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use relay::{CallStatus, Hop, Relay};
@@ -15,7 +15,8 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use wire::{CallId, SiteId};
 
-use super::{Bulletin, Report, RouteReport, census, metrics, report};
+use super::guard::guard;
+use super::{Bulletin, Report, RouteReport, census, metrics, publication, report};
 use crate::node::Node;
 
 /// Timeout for a query to a lane. Peers have already declared a lane down if it is this slow.
@@ -47,23 +48,12 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/v1/census/start", post(start_census).layer(Extension(CensusTimer::default())))
         .route("/v1/census/take", post(take_census))
         .layer(middleware::from_fn_with_state(node.clone(), guard))
+        // The directory is signed and holds no secret, and a backend that fetches it should not hold a token.
+        .route("/v1/directory", get(publication::serve).put(publication::accept))
         // These two need no token: they reveal nothing, and load balancers send none.
         .route("/healthz", get(health))
         .route("/readyz", get(readiness))
         .with_state(node)
-}
-
-async fn guard(State(node): Shared, request: Request, next: Next) -> Response {
-    let header = request.headers().get(header::AUTHORIZATION);
-    let borne = header.and_then(|value| value.as_bytes().strip_prefix(b"Bearer ")).unwrap_or_default();
-    let matches = |token| {
-        aws_lc_rs::constant_time::verify_slices_are_equal(String::from(token).as_bytes(), borne).is_ok()
-    };
-    if node.settings().admin_token.is_none_or(matches) {
-        return next.run(request).await;
-    }
-    let remedy = "send the text of this relay's admin.token_file as a bearer token\n";
-    (StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Bearer")], remedy).into_response()
 }
 
 async fn promptly<T>(asking: impl Future<Output = Option<T>>) -> Answer<T> {
@@ -97,6 +87,8 @@ async fn status(State(node): Shared) -> Answer<Json<Report>> {
         cpu_s: report::cpu_s(),
         traffic: traffic.iter().fold(Default::default(), |all, lane| report::sum(&all, lane)),
         reloads: node.reloads(),
+        directory_serial: node.settings().signed.version().serial,
+        directory: node.spread.report(&node.settings()),
     }))
 }
 

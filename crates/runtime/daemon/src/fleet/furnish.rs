@@ -3,26 +3,39 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
-use wire::Directory;
+use wire::Identity;
 
 use super::cells::NewCell;
 use super::hosts::{Host, RELAY_PORT, local_ip};
 use super::{Newcomer, Options, folder, make_folder, shared_secret};
-use crate::{ADMIN_PORT, Certificate, Config, Problem, Proxy, TcpConfig, TurnConfig, secrets};
+use crate::admin::token_of;
+use crate::{
+    ADMIN_PORT, Certificate, Config, Listing, Problem, Proxy, TcpConfig, TurnConfig, publish, secrets,
+};
 
 /// The default TURN port (RFC 8656, section 5).
 const TURN_PORT: u16 = 3478;
 
+/// How many other relays a new one is told to ask, if it has lost its directory. They are drawn at random.
+const SEEDS: usize = 4;
+
 /// Writes a new relay's keys and configuration.
 pub(super) fn furnish(
     out: &Path,
-    directory: &Directory,
+    Listing { directory, admin }: &Listing,
     &Newcomer { id, host, ref key }: &Newcomer,
     new_cells: &[NewCell],
     options: &Options,
 ) -> Result<(), Problem> {
     let (folder, fleet_secret) = (folder(out, directory, id), secrets::read(&out.join("fleet.key"))?);
-    let mut config = Config::new(directory.relay_name(id), (local_ip(host), host.address.port()).into());
+    let publisher = Identity::new(&secrets::read(&out.join(publish::KEY_FILE))?).signing_key();
+    let listen = (local_ip(host), host.address.port()).into();
+    let mut config = Config::new(directory.relay_name(id), listen, publisher);
+    let state = options.state.clone().unwrap_or_default();
+    config.directory = state.join(&config.directory);
+    let mut seeds: Vec<_> = admin.iter().filter(|&(&other, _)| other != id).collect();
+    seeds.sort_by_key(|(other, _)| other.weight(id.weight(0)));
+    config.seeds = seeds.into_iter().take(SEEDS).map(|(_, url)| url.clone()).collect();
     make_folder(&folder)?;
     secrets::write(&folder.join(&config.key_file), key)?;
     secrets::write(&folder.join(&config.fleet_secret_files[0]), &fleet_secret)?;
@@ -33,7 +46,12 @@ pub(super) fn furnish(
     }
     config.admin.listen.set_port(admin_port(host));
     if options.open_admin {
-        secrets::write(&folder.join("admin.key"), &shared_secret(out, "admin.key")?)?;
+        secrets::write(
+            &folder.join("admin.key"),
+            &token_of(&shared_secret(out, "admin.key")?, &config.name),
+        )?;
+        secrets::write(&folder.join("metrics.key"), &shared_secret(out, "metrics.key")?)?;
+        config.admin.metrics_token_file = Some("metrics.key".into());
         config.admin.token_file = Some("admin.key".into());
     }
     // Browsers verify the certificate, so a relay that serves web pages must not start with a self-signed one.
@@ -47,7 +65,7 @@ pub(super) fn furnish(
     let cells = directory.cells.iter().filter(|(_, cell)| cell.proxies.contains(&id));
     let store = |cell| match new_cells.iter().find(|new| new.id == cell) {
         Some(new) => new.admit(&config.name, &host.site, &folder),
-        None => Ok(mailbox::Config::redb("mail.redb")),
+        None => Ok(mailbox::Config::redb(state.join("mail.redb"))),
     };
     config.mailbox =
         cells.map(|(&cell, _)| store(cell).map(|store| Proxy { cell, store })).collect::<Result<_, _>>()?;

@@ -18,8 +18,9 @@ use furnish::{admin_url, furnish};
 use hosts::Host;
 use wire::{Cell, CellId, Directory, Identity, Issuer, Member, Rate, RelayId, Secret, SiteId};
 
-use crate::document::Document;
-use crate::{Listing, Problem, secrets};
+use crate::config::DIRECTORY_FILE;
+use crate::document::{self, Document};
+use crate::{Listing, Problem, publish, secrets};
 
 /// Default bandwidth: that of a common network card, and a cautious guess for a link.
 const DEFAULT_RATE: Rate = Rate::from_kbps(1_000_000);
@@ -37,6 +38,8 @@ pub struct Options {
     pub open_admin: bool,
     /// Enables TURN on new relays.
     pub turn: bool,
+    /// The folder on each new relay's host for the files that it writes, if that is not its own.
+    pub state: Option<PathBuf>,
     /// Positions of sites by name, for those that have none in the host list.
     pub atlas: BTreeMap<String, (f64, f64)>,
 }
@@ -67,7 +70,7 @@ pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, 
     let list = Document::read(list)?;
     let (stores, hosts): (Vec<_>, Vec<_>) =
         hosts::parse(&list)?.into_iter().partition(|host| host.store.is_some());
-    let path = out.join("directory.toml");
+    let path = out.join(DIRECTORY_FILE);
     let is_first = !path.exists();
     let old = if is_first { blank(out)? } else { Listing::read(&path)? };
     let mut listing =
@@ -83,15 +86,16 @@ pub fn write(list: &Path, out: &Path, options: &Options) -> Result<Vec<Placed>, 
     listing.check()?;
 
     for newcomer in &newcomers {
-        furnish(out, &listing.directory, newcomer, &cells, options)?;
+        furnish(out, &listing, newcomer, &cells, options)?;
     }
     let nodes = cells.iter().map(|cell| cell.furnish(out)).collect::<Result<Vec<_>, _>>()?;
     listing.write(&path)?;
+    let signed = publish::sign(&path, None)?.file();
     let place = |id| {
         let folder = folder(out, &listing.directory, id);
         // The operator may have moved the folder, with its key, to its host.
         if folder.exists() {
-            listing.write(&folder.join("directory.toml"))?;
+            document::write_text(&folder.join(DIRECTORY_FILE), &signed)?;
         }
         let address = listing.directory.member(id).expect("it is listed").address;
         Ok(Placed {
@@ -147,6 +151,8 @@ fn unused_number(site: SiteId, old: &Directory, new: &Directory, out: &Path) -> 
 /// A fleet with its shared keys, and no relays yet.
 fn blank(out: &Path) -> Result<Listing, Problem> {
     make_folder(out)?;
+    let publisher = Identity::new(&shared_secret(out, publish::KEY_FILE)?).signing_key();
+    document::write_text(&out.join("publisher.pub"), &(String::from(publisher) + "\n"))?;
     let ice_key = wire::IceKey::of_fleet(&shared_secret(out, "fleet.key")?);
     if !out.join("ice.key").exists() {
         secrets::write(&out.join("ice.key"), &ice_key.0)?;

@@ -36,14 +36,6 @@ pub(crate) struct Lane {
     lane_handle: LaneHandle,
     services: Services,
     plan: Plan,
-    state: LaneState,
-}
-
-enum LaneState {
-    Serving,
-    /// Draining, to start again with this plan and its new key.
-    ChangingKey(Plan),
-    Stopping,
 }
 
 impl Lane {
@@ -56,17 +48,7 @@ impl Lane {
         plan: Plan,
     ) -> Self {
         let relay = start(&plan, &services);
-        Self {
-            relay,
-            socket,
-            spares,
-            tunnel,
-            traffic: Traffic::default(),
-            lane_handle,
-            services,
-            plan,
-            state: LaneState::Serving,
-        }
+        Self { relay, socket, spares, tunnel, traffic: Traffic::default(), lane_handle, services, plan }
     }
 
     /// One turn of the event loop: reads input, runs timers and sends output. Returns the number of datagrams received.
@@ -83,17 +65,12 @@ impl Lane {
             match event {
                 Event::Mail(job) => self.post(job),
                 Event::Page(leg, message) => self.services.pages.deliver(leg, message),
+                Event::Directory(from, message) => drop(self.services.directory.try_send((from, message))),
                 news => {
                     self.traffic.unlogged +=
                         u64::from(self.services.news.try_send((self.lane_handle.number, news)).is_err())
                 }
             }
-        }
-        if let LaneState::ChangingKey(plan) = &self.state
-            && self.relay.is_drained()
-        {
-            (self.relay, self.plan, self.state) =
-                (start(plan, &self.services), plan.clone(), LaneState::Serving);
         }
         received
     }
@@ -157,35 +134,19 @@ impl Lane {
         });
     }
 
-    /// Applies reloaded settings. A new key needs a new state machine, so the lane drains first.
+    /// Applies reloaded settings.
     pub(super) fn follow(&mut self, now: Instant, plan: Plan) {
-        match self.state {
-            LaneState::Serving if plan.key == self.plan.key => {
-                if plan.directory != self.plan.directory {
-                    self.relay.set_directory(now, plan.directory.clone());
-                }
-                if plan.fleet_secrets != self.plan.fleet_secrets {
-                    self.relay.set_fleet_secrets(plan.fleet_secrets.clone());
-                }
-                self.plan = plan;
-            }
-            LaneState::Serving => {
-                self.relay.drain(now);
-                self.state = LaneState::ChangingKey(plan);
-            }
-            LaneState::ChangingKey(_) => self.state = LaneState::ChangingKey(plan),
-            LaneState::Stopping => {}
+        if plan.directory != self.plan.directory {
+            self.relay.set_directory(now, plan.directory.clone());
         }
+        if plan.fleet_secrets != self.plan.fleet_secrets {
+            self.relay.set_fleet_secrets(plan.fleet_secrets.clone());
+        }
+        self.plan = plan;
     }
 
     pub fn traffic(&self) -> Traffic {
         Traffic { overflows: self.socket.overflows(), ..self.traffic }
-    }
-
-    /// Drains the lane for shutdown.
-    pub fn stop(&mut self, now: Instant) {
-        self.relay.drain(now);
-        self.state = LaneState::Stopping;
     }
 }
 
@@ -200,5 +161,7 @@ fn start(plan: &Plan, services: &Services) -> Relay {
         // Always fresh: a relay that restarted with an old seed would repeat its nonces.
         seed: secrets::random().0,
     };
-    Relay::new(services.clock.now(), setup)
+    let mut relay = Relay::new(services.clock.now(), setup);
+    relay.set_catching_up(true);
+    relay
 }

@@ -65,6 +65,8 @@ pub(crate) struct Services {
     pub pages: Pages,
     /// The log queue, for notices and call records, each with its lane's number.
     pub news: mpsc::Sender<(u8, relay::Event)>,
+    /// The queue of neighbours' messages about the directory.
+    pub directory: mpsc::Sender<(RelayId, Vec<u8>)>,
 }
 
 /// One lane's share of the settings, computed off the packet path.
@@ -111,7 +113,7 @@ impl LaneHandle {
     }
 
     /// Queues an order without waiting. It is dropped if the queue is full.
-    fn offer(&self, order: impl FnOnce(&mut Lane, Instant) + Send + 'static) {
+    pub fn offer(&self, order: impl FnOnce(&mut Lane, Instant) + Send + 'static) {
         if self.orders.try_send(Box::new(order)).is_ok() {
             self.bell.ring();
         }

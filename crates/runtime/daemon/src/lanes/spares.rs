@@ -44,7 +44,8 @@ mod tests {
 
     /// How many distinct source ports a peer sees, if a datagram is sent from every `SourcePort`.
     fn ports_seen(spare_ports: Option<Vec<u16>>) -> usize {
-        let config = Config { spare_ports, ..Config::new("london/0", ([127, 0, 0, 1], 0).into()) };
+        let usual = Config::new("london/0", ([127, 0, 0, 1], 0).into(), wire::PublicKey([0; 32]));
+        let config = Config { spare_ports, ..usual };
         let (listening, peer) =
             (Socket::bind(config.listen).unwrap(), UdpSocket::bind(config.listen).unwrap());
         peer.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();

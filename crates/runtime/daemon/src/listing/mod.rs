@@ -6,8 +6,10 @@ mod format;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 
+use directory::Head;
 use wire::{Directory, RelayId, SiteId};
 
 use crate::Problem;
@@ -23,20 +25,31 @@ pub struct Listing {
 }
 
 impl Listing {
-    /// Reads and checks a directory file.
+    /// Reads and checks a directory file, but not its signature.
     pub fn read(path: &Path) -> Result<Self, Problem> {
         check::listing(&Document::read(path)?)
     }
 
-    /// Writes a directory file, replacing any old one in a single step.
+    /// Checks the contents of a directory file. Errors call it `name`.
+    pub fn parse(name: impl Into<PathBuf>, file: String) -> Result<Self, Problem> {
+        check::listing(&Document { path: name.into(), text: file })
+    }
+
+    /// Writes a directory file, which is yet to be [signed](crate::publish::sign). It keeps any old head, whose serial
+    /// the next one follows.
     pub fn write(&self, path: &Path) -> Result<(), Problem> {
-        document::write(path, &format::File::from(self))
+        let head = fs::read_to_string(path).ok().and_then(|old| Head::split(&old).0);
+        document::write_text(path, &(head.map(|head| format!("{head}\n")).unwrap_or_default() + &self.text()))
+    }
+
+    /// Its TOML.
+    pub fn text(&self) -> String {
+        toml::to_string(&format::File::from(self)).expect("a directory is plain data")
     }
 
     /// Validates it as a relay would.
     pub(crate) fn check(&self) -> Result<(), Problem> {
-        let text = toml::to_string(&format::File::from(self)).expect("a directory is plain data");
-        check::listing(&Document { path: "the new directory".into(), text }).map(drop)
+        Self::parse("the new directory", self.text()).map(drop)
     }
 
     /// Looks up a site by name.

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
-use daemon::{Config, Listing, Proxy, TcpConfig, secrets};
+use daemon::{Config, Listing, Proxy, TcpConfig, publish, secrets};
 use emulation::{Fleet, StoreNode};
 use mailbox::store::{self, Listen, Node};
 use scenario::Scenario;
-use wire::{CellId, RelayId, Secret, SiteId};
+use wire::{CellId, Identity, RelayId, Secret, SiteId};
 
 use super::clock::Shim;
 use super::host::{Host, Recipe};
@@ -31,6 +31,8 @@ impl Deployment<'_> {
         let (world, dir) = (&self.scenario.world, &self.options.dir);
         let admin = world.relays().map(|relay| (relay, self.addresses.admin_url(relay))).collect();
         Listing { directory: (*self.fleet.directory).clone(), admin }.write(&dir.join("directory.toml"))?;
+        replace_secret(&dir.join(publish::KEY_FILE), &self.fleet.publisher_secret())?;
+        let directory = publish::sign(&dir.join("directory.toml"), Some(1))?.file();
         replace_secret(&dir.join("hosts/fleet.key"), &self.fleet.fleet_secret())?;
         replace_secret(&dir.join("hosts/issuer.key"), &self.fleet.issuer_secret())?;
         replace_secret(&dir.join("hosts/ice.key"), &self.fleet.ice_key().0)?;
@@ -43,6 +45,7 @@ impl Deployment<'_> {
             let recipe = Recipe { shim: Some(shim.clone()), ..self.recipe(command, &name)? };
             let config = self.relay_config(relay, &recipe)?;
             secrets::write(&recipe.folder.join(&config.key_file), &self.fleet.secret(relay))?;
+            fs::write(recipe.folder.join("directory.toml"), &directory)?;
             config.write(&recipe.config())?;
             Ok((relay, Host::start(name, recipe)?))
         };
@@ -75,9 +78,10 @@ impl Deployment<'_> {
 
     fn relay_config(&self, relay: RelayId, recipe: &Recipe) -> Result<Config> {
         let name = self.scenario.world.relay_name(relay);
-        let mut config = Config::new(name, self.addresses.private(relay, 0).into());
+        let publisher = Identity::new(&self.fleet.publisher_secret()).signing_key();
+        let mut config = Config::new(name, self.addresses.private(relay, 0).into(), publisher);
         config.spare_ports = Some(self.addresses.spare_ports().collect());
-        config.directory = "../../directory.toml".into();
+        config.directory = recipe.disk().join("directory.toml");
         config.fleet_secret_files = vec!["../fleet.key".into()];
         config.admin.listen = self.addresses.admin(relay);
         config.tcp = Some(TcpConfig { listen: vec![self.addresses.web(relay)], tls: None });

@@ -173,7 +173,7 @@ impl Machine {
                     out.push(cell.into(), &wire::encode(&question));
                 }
                 Event::Notice(what) => notice(what),
-                Event::CallEnded(_) | Event::Page(..) => {}
+                Event::CallEnded(_) | Event::Page(..) | Event::Directory(..) => {}
             }
         }
         if process.draining && process.relay.is_drained() {

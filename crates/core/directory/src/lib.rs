@@ -1,0 +1,24 @@
+//! The signed directory, and its spread from relay to relay. `docs/directory.md` has the design.
+//!
+//! The directory is text, whose meaning is not this crate's concern. The operator's key signs a [`Head`], which holds a
+//! serial number and the root of a hash tree over that text. Each relay has a [`Replica`], which announces its head to
+//! its neighbours and fetches the pieces that it lacks of any newer one.
+//!
+//! - `head`: what is signed, and the order of versions
+//! - `signed`, `pieces`: the hash tree, and the file
+//! - `replica`, `peer`, `message`: announcements, and catching up after a start
+//! - `fetch`: one download, from several neighbours at once
+
+mod fetch;
+mod head;
+mod message;
+mod peer;
+mod pieces;
+mod replica;
+mod signed;
+
+pub use head::{Head, Refusal, Version};
+pub use message::{Message, Stage, Status};
+pub use pieces::Hash;
+pub use replica::{Counters, Event, Replica};
+pub use signed::Signed;

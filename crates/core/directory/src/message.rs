@@ -1,0 +1,38 @@
+//! What neighbours say to each other about the directory. Any message may be lost, duplicated or reordered.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, Head};
+
+/// A message between two replicas.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// The sender's status, which asks for the receiver's.
+    Announce(Status),
+    /// The answer to that.
+    Reply(Status),
+    /// A request for pieces, by name.
+    Want(Vec<Hash>),
+    /// One of them. Its hash says which.
+    Piece(Vec<u8>),
+}
+
+/// Where a replica stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The directory that it holds, or that it lacks if it is [`Stage::Behind`].
+    pub head: Head,
+    /// Whether it has caught up since it started.
+    pub stage: Stage,
+}
+
+/// A replica's progress since its relay started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// It does not know yet whether its directory is the newest.
+    Starting,
+    /// It has heard of a newer one. It says so, lest the rest of a site that restarted with it begin to serve.
+    Behind,
+    /// It has caught up, or has stopped waiting.
+    Serving,
+}

@@ -1,0 +1,294 @@
+//! One relay's copy of the directory, as a state machine: epidemic dissemination by announcement and request, as in
+//! Deluge (Hui and Culler, 2004).
+//!
+//! A replica announces its head to each neighbour until that neighbour is known to serve with it. So nothing is sent
+//! while all agree, and whoever missed a change is told when it can be reached again.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use wire::{Bucket, Instant, PublicKey, Rate, RelayId, Span};
+
+use crate::fetch::Fetch;
+use crate::peer::Peer;
+use crate::pieces::MAX_PIECE;
+use crate::{Message, Signed, Stage, Status};
+
+/// The rate at which a replica asks for pieces, and its burst. The largest directories take under a second.
+const FETCH_RATE: Rate = Rate::from_kbps(32_000);
+const FETCH_BURST: Span = Span::from_millis(32);
+
+/// What one relay may draw from this one. It is more than a replica asks for, so that only a flood is dropped.
+const SERVE_RATE: Rate = Rate::from_kbps(40_000);
+const SERVE_BURST: Span = Span::from_millis(100);
+
+/// What a status is charged against that, in bytes. It allows 300 signatures to be checked each second.
+const STATUS_COST: usize = 16 * MAX_PIECE;
+
+/// A replica announces no faster than it could send the change at this rate. A large change then spreads as a tree,
+/// and is not fetched by a whole site from one relay at once.
+const SPREAD_RATE: Rate = Rate::from_kbps(100_000);
+
+/// How many serving neighbours must have nothing newer. One might be stolen.
+const WITNESSES: usize = 2;
+
+/// How long a relay that has started waits for them. A fleet that restarts has none, and nor has a relay that is cut
+/// off. It covers a handshake and two announcements on the longest link, and ends before a relay could be ready.
+const WAIT_FOR_WITNESSES: Span = Span::from_secs(2);
+
+/// How long it waits for a newer directory that it has heard of. Whoever has it may have died, or may withhold it.
+const WAIT_FOR_DIRECTORY: Span = Span::from_secs(10);
+
+/// Something for the shell to act on.
+#[derive(Debug)]
+pub enum Event {
+    /// A message to send on the trunk to this relay, as best effort.
+    Send(RelayId, Vec<u8>),
+    /// A newer directory has arrived. Its text may yet prove invalid; it is passed on all the same, since a newer
+    /// program may understand it.
+    Fetched(Arc<Signed>),
+    /// The relay may serve callers, once it has applied what was fetched.
+    CaughtUp,
+    /// This relay announced a directory that no publisher signed. It is said once for each.
+    Forged(RelayId),
+}
+
+/// Running totals.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    /// Bytes of messages sent.
+    pub sent_bytes: u64,
+    /// Pieces fetched.
+    pub fetched: u64,
+    /// Announcements whose signature was bad.
+    pub forged: u64,
+    /// Messages that could not be parsed, and pieces that were not wanted.
+    pub unwanted: u64,
+    /// Messages dropped because their sender was over its rate.
+    pub policed: u64,
+    /// Requests that went unanswered.
+    pub timeouts: u64,
+}
+
+/// A relay's copy of the directory, which keeps itself the newest.
+pub struct Replica {
+    me: RelayId,
+    publishers: Vec<PublicKey>,
+    held: Arc<Signed>,
+    status: Status,
+    started: Instant,
+    peers: BTreeMap<RelayId, Peer>,
+    fetch: Option<Fetch>,
+    fetch_pace: Bucket,
+    /// The bytes in which the directory differs from the one before, which is what a neighbour is likely to fetch.
+    change: usize,
+    announcement_pace: Bucket,
+    events: VecDeque<Event>,
+    counters: Counters,
+}
+
+impl Replica {
+    /// The replica of a relay that has just started with the directory `held`. [`Self::set_neighbours`] must follow.
+    pub fn new(now: Instant, me: RelayId, held: Arc<Signed>, publishers: Vec<PublicKey>) -> Self {
+        let status = Status { head: held.head.clone(), stage: Stage::Starting };
+        let (peers, fetch, fetch_pace, change, announcement_pace, events, counters) = Default::default();
+        let started = now;
+        Self {
+            me,
+            publishers,
+            held,
+            status,
+            started,
+            peers,
+            fetch,
+            fetch_pace,
+            change,
+            announcement_pace,
+            events,
+            counters,
+        }
+    }
+
+    /// The newest directory that it has whole.
+    pub fn held(&self) -> &Arc<Signed> {
+        &self.held
+    }
+
+    /// Its totals.
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// Whether it has neighbours, and none has ever answered. Its directory may be too old to name any that exist.
+    pub fn is_cut_off(&self) -> bool {
+        !self.peers.is_empty() && self.peers.values().all(|peer| peer.status.is_none())
+    }
+
+    /// Sets the relays to which this one keeps trunks.
+    pub fn set_neighbours(&mut self, neighbours: impl IntoIterator<Item = RelayId>) {
+        let mut before = std::mem::take(&mut self.peers);
+        for id in neighbours {
+            self.peers.entry(id).or_insert_with(|| before.remove(&id).unwrap_or_default()).is_neighbour =
+                true;
+        }
+    }
+
+    /// Sets the keys whose signatures are believed from now on.
+    pub fn set_publishers(&mut self, publishers: Vec<PublicKey>) {
+        self.publishers = publishers;
+    }
+
+    /// Takes a directory that came by other means, unless it is older than the one held.
+    pub fn hold(&mut self, signed: Arc<Signed>) {
+        if signed.version() > self.held.version() {
+            let new = signed.pieces.iter().filter(|(name, _)| !self.held.pieces.contains_key(*name));
+            (self.change, self.fetch) = (new.map(|(_, piece)| piece.len()).sum(), None);
+            self.peers.values_mut().for_each(|peer| peer.strikes = 0);
+        }
+        if signed.version() >= self.held.version() {
+            self.held = signed;
+        }
+    }
+
+    /// Takes a message that came on the trunk `from` a relay. [`Self::advance`] must follow.
+    pub fn handle_message(&mut self, now: Instant, from: RelayId, bytes: &[u8]) {
+        let Ok(message) = wire::decode(bytes) else { return self.counters.unwanted += 1 };
+        let cost = match &message {
+            Message::Announce(_) | Message::Reply(_) => STATUS_COST,
+            Message::Want(names) => names.len() * MAX_PIECE,
+            Message::Piece(_) => 0,
+        };
+        if !self.peers.entry(from).or_default().allowance.take(now, cost, SERVE_RATE, SERVE_BURST) {
+            return self.counters.policed += 1;
+        }
+        match message {
+            Message::Announce(status) => {
+                self.handle_status(from, status);
+                self.send(from, &Message::Reply(self.status.clone()));
+            }
+            Message::Reply(status) => self.handle_status(from, status),
+            Message::Want(names) => {
+                let held = self.held.clone();
+                for piece in names.iter().filter_map(|name| held.pieces.get(name)) {
+                    self.send(from, &Message::Piece(piece.to_vec()));
+                }
+            }
+            Message::Piece(piece) => match self.fetch.as_mut().is_some_and(|it| it.handle_piece(&piece)) {
+                true => self.counters.fetched += 1,
+                false => self.counters.unwanted += 1,
+            },
+        }
+    }
+
+    /// Does what is due, and says when it next needs to.
+    pub fn advance(&mut self, now: Instant) -> Instant {
+        self.download(now).min(self.review_status(now)).min(self.announce(now))
+    }
+
+    /// The next thing for the shell to act on.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    fn handle_status(&mut self, from: RelayId, status: Status) {
+        let held = self.held.version();
+        let is_genuine = status.head.version <= held
+            || self.peers.values().any(|peer| peer.newer_than(held) == Some(&status.head))
+            || status.head.is_signed_by(&self.publishers);
+        let peer = self.peers.entry(from).or_default();
+        if is_genuine {
+            peer.status = Some(status);
+        } else {
+            self.counters.forged += 1;
+            if !std::mem::replace(&mut peer.has_forged, true) {
+                self.events.push_back(Event::Forged(from));
+            }
+        }
+    }
+
+    /// Fetches the newest directory that the most dependable peers offer. So one that offers a directory and withholds
+    /// it keeps no other out.
+    fn download(&mut self, now: Instant) -> Instant {
+        for source in self.fetch.iter_mut().flat_map(|fetch| fetch.expire(now)) {
+            self.peers.entry(source).and_modify(|peer| peer.strikes += 1);
+            self.counters.timeouts += 1;
+        }
+        let held = self.held.version();
+        let offers = self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.strikes, peer.offer(held)?)));
+        let best = offers.clone().min_by_key(|&(_, strikes, head)| (strikes, Reverse(head.version)));
+        let Some((_, strikes, head)) = best else { return Instant::NEVER };
+        let sources: Vec<_> = offers.filter(|it| (it.1, it.2) == (strikes, head)).map(|it| it.0).collect();
+        let mut fetch = match self.fetch.take() {
+            Some(fetch) if fetch.head == *head => fetch,
+            earlier => Fetch::new(head.clone(), &self.held, earlier),
+        };
+        if let Some(signed) = fetch.descend(&self.held).map(Arc::new) {
+            self.hold(signed.clone());
+            self.events.push_back(Event::Fetched(signed));
+            return now;
+        }
+        while self.fetch_pace.debt(now) < FETCH_BURST
+            && let Some((source, names)) = fetch.next_request(now, sources.iter().copied())
+        {
+            self.fetch_pace.charge(now, names.len() * MAX_PIECE, FETCH_RATE, Span(u64::MAX));
+            self.send(source, &Message::Want(names));
+        }
+        let debt = self.fetch_pace.debt(now);
+        let paced = if debt < FETCH_BURST { Instant::NEVER } else { now + debt - FETCH_BURST / 2 };
+        self.fetch.insert(fetch).deadline().min(paced)
+    }
+
+    /// Works out what to announce, and whether the relay has caught up.
+    fn review_status(&mut self, now: Instant) -> Instant {
+        let held = &self.held.head;
+        let newer =
+            self.peers.values().filter_map(|it| it.newer_than(held.version)).max_by_key(|it| it.version);
+        let count = |is: &dyn Fn(&Peer) -> bool| self.peers.values().filter(|peer| is(peer)).count();
+        let is_witnessed =
+            count(&|peer| peer.serves(held.version)) >= WITNESSES.min(count(&|peer| peer.is_neighbour));
+        let limit = self.started + if newer.is_some() { WAIT_FOR_DIRECTORY } else { WAIT_FOR_WITNESSES };
+        let was_serving = self.status.stage == Stage::Serving;
+        let (head, stage) = match newer {
+            _ if was_serving || now >= limit => (held, Stage::Serving),
+            Some(newer) => (newer, Stage::Behind),
+            None if is_witnessed => (held, Stage::Serving),
+            None => (held, Stage::Starting),
+        };
+        if (head, stage) != (&self.status.head, self.status.stage) {
+            self.status = Status { head: head.clone(), stage };
+            self.peers.values_mut().for_each(Peer::reset_backoff);
+        }
+        if stage == Stage::Serving && !was_serving {
+            self.events.push_back(Event::CaughtUp);
+        }
+        if stage == Stage::Serving { Instant::NEVER } else { limit }
+    }
+
+    /// Sends the announcements that are due. Each replica takes its neighbours in an order of its own.
+    fn announce(&mut self, now: Instant) -> Instant {
+        let Status { head, stage } = self.status.clone();
+        let cost = if stage == Stage::Behind { 0 } else { self.change };
+        loop {
+            let waiting = self.peers.iter_mut().filter(|(_, it)| it.is_neighbour && !it.serves(head.version));
+            let turn = |id: &RelayId| id.weight(self.me.weight(head.version.serial));
+            let Some((&id, peer)) = waiting.min_by_key(|(id, it)| (it.next_announcement, turn(id))) else {
+                return Instant::NEVER;
+            };
+            let due = peer.next_announcement.max(now + self.announcement_pace.debt(now));
+            if due > now {
+                return due;
+            }
+            peer.note_announcement(now);
+            self.announcement_pace.charge(now, cost, SPREAD_RATE, Span(u64::MAX));
+            self.send(id, &Message::Announce(self.status.clone()));
+        }
+    }
+
+    fn send(&mut self, to: RelayId, message: &Message) {
+        let bytes = wire::encode(message);
+        self.counters.sent_bytes += bytes.len() as u64;
+        self.events.push_back(Event::Send(to, bytes));
+    }
+}

@@ -1,0 +1,94 @@
+//! The directory over HTTP: `PUT` publishes one, and `GET` fetches the one in force.
+
+use std::sync::Arc;
+
+use axum::body::{Body, BodyDataStream};
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use directory::{Head, Refusal, Signed, Version};
+use futures_util::StreamExt;
+
+use crate::node::Node;
+use crate::problem::off_thread;
+use crate::{Listing, Problem};
+
+/// The longest file. The most relays that there can be take about 16 MB.
+pub(super) const MOST_BYTES: usize = 32 << 20;
+
+/// More than the first line takes.
+const HEAD_BYTES: usize = 512;
+
+/// The status of a refusal. Its body says why, and on its last line what to do.
+pub(super) const REFUSED: StatusCode = StatusCode::UNPROCESSABLE_ENTITY;
+
+/// The entity tag of a directory (RFC 9110, section 8.8.3).
+pub(super) fn tag(Version { serial, digest }: Version) -> String {
+    format!("\"{serial}-{:x}\"", u128::from_be_bytes(*digest.first_chunk().expect("32 bytes")))
+}
+
+pub(super) async fn serve(State(node): State<Arc<Node>>, headers: HeaderMap) -> Response {
+    let signed = node.settings().signed.clone();
+    let tag = tag(signed.version());
+    if headers.get(header::IF_NONE_MATCH).is_some_and(|known| *known == tag) {
+        return StatusCode::NOT_MODIFIED.into_response();
+    }
+    ([(header::ETAG, tag.as_str()), (header::CONTENT_TYPE, "application/toml")], signed.file())
+        .into_response()
+}
+
+pub(super) async fn accept(State(node): State<Arc<Node>>, body: Body) -> (StatusCode, String) {
+    match receive(&node, body).await {
+        Ok(()) => (StatusCode::ACCEPTED, "spreading\n".into()),
+        Err(problem) => {
+            node.spread.refuse(&problem.to_string());
+            (REFUSED, format!("{problem}\n{}\n", problem.remedy()))
+        }
+    }
+}
+
+/// Anyone may send a directory, since its signature is its authority. So only one whose head is good and new is kept in
+/// memory. The rest of any other is read and dropped, so that its sender can hear the answer.
+async fn receive(node: &Node, body: Body) -> Result<(), Problem> {
+    let (mut body, mut file, settings) = (body.into_data_stream(), Vec::new(), node.settings());
+    read(&mut body, &mut file, HEAD_BYTES).await;
+    let offered = match Head::split(&String::from_utf8_lossy(&file)).0 {
+        Some(head) if head.is_signed_by(&settings.config.publishers) => Ok(head.version),
+        Some(_) => Err(unbelieved(Refusal::Forged)),
+        None => Err(unbelieved(Refusal::Unsigned)),
+    };
+    let is_news = offered.and_then(|offered| is_news(node.spread.held().version(), offered));
+    if !matches!(is_news, Ok(true)) {
+        body.any(async |part| part.is_err()).await;
+        return is_news.map(drop);
+    }
+    read(&mut body, &mut file, MOST_BYTES).await;
+    let check = move || {
+        let file = String::from_utf8_lossy(&file);
+        let signed = Signed::open(&file, &settings.config.publishers).map_err(unbelieved)?;
+        Listing::parse("directory", file.into()).map(|_| signed)
+    };
+    off_thread(check).await.map(|signed| node.spread.hold(signed))
+}
+
+/// Reads until `file` has at least so many `bytes`, or the body ends.
+async fn read(body: &mut BodyDataStream, file: &mut Vec<u8>, bytes: usize) {
+    while file.len() < bytes
+        && let Some(Ok(part)) = body.next().await
+    {
+        file.extend(part);
+    }
+}
+
+fn unbelieved(why: Refusal) -> Problem {
+    Problem::new(why, "publish it with `meshline publish` and the fleet's publisher.key")
+}
+
+/// A second directory with the same serial is refused here, where its publisher can be told.
+fn is_news(held: Version, offered: Version) -> Result<bool, Problem> {
+    if offered.serial > held.serial || offered == held {
+        return Ok(offered != held);
+    }
+    let remedy = "make your change in a copy of this relay's /v1/directory, or overrule that with --serial";
+    Err(Problem::new(format!("{offered} is not newer than {held}, which it has"), remedy))
+}

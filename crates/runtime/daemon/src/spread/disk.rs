@@ -1,0 +1,37 @@
+//! The relay's copy of the directory on disk, with which it can find its neighbours when it starts.
+
+use std::fs;
+use std::path::Path;
+
+use directory::Signed;
+
+use crate::config::DIRECTORY_FILE;
+use crate::document::{self, Document};
+use crate::{Config, Problem};
+
+/// The newer of the copy that the relay keeps, and the one that came with its configuration. Either may be damaged.
+pub fn read(document: &Document, config: &Config) -> Result<Signed, Problem> {
+    if config.publishers.is_empty() {
+        let remedy = "add what `meshline keygen --kind publisher --show fleet/publisher.key` prints";
+        return Err(document.problem("publishers", "with no publisher, no directory is believed", remedy));
+    }
+    let open = |path: &Path| {
+        let file =
+            fs::read_to_string(path).map_err(|error| format!("cannot read {}: {error}", path.display()))?;
+        Signed::open(&file, &config.publishers).map_err(|why| format!("{} is refused: {why}", path.display()))
+    };
+    match (open(&config.directory), open(&document.path.with_file_name(DIRECTORY_FILE))) {
+        (Ok(kept), Ok(first)) => Ok(std::cmp::max_by_key(kept, first, Signed::version)),
+        (Ok(signed), _) | (_, Ok(signed)) => Ok(signed),
+        (Err(what), Err(_)) => {
+            let remedy =
+                "list running relays as `seeds`, or put the published directory.toml beside this file";
+            Err(document.problem("directory", what, remedy))
+        }
+    }
+}
+
+/// Replaces the copy that the relay keeps.
+pub fn write(config: &Config, file: &str) -> Result<(), Problem> {
+    document::write_text(&config.directory, file)
+}
