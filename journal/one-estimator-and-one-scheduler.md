@@ -66,4 +66,26 @@ standing, which no detector of a *rising* delay can see. And receivers had asked
 | **the load before the cut is remembered, and the drain lasts while the one-way delay shows a queue** | **6** | **2.0 s** | **18, 77.9%** |
 | and copies wait for four times the trunk's queueing delay | 3 | 1.8 s | 15, 78.1% |
 
-The last made two pinned worlds fail, so it is not in. That world therefore still breaks promise 1 on half of its seeds. A congestion window for a link's gateways together is the likely cure, and was not built.
+The last made two pinned worlds fail, so it is not in. That world therefore still breaks promise 1 on half of its seeds.
+
+## Copies that fed the queue
+
+We guessed that a congestion window was the cure, and made worlds to test it: two or four sites, 6 to 24 calls, and a link that falls to 30 to 85% of its load
+behind a queue of 0.3 to 2 s. News of a queue is late by both directions' queues, so the round trip rises before the one-way delay is known to.
+
+| 60 worlds with no way round, and 59 with one | broke promise 1 | mean of the longest audio gap | usable, with a way round |
+|---|---|---|---|
+| before | 16 | 527 ms | 90% |
+| detect by the round trip, and measure by the one-way delay | 26 | 732 ms | 81% |
+| correct the estimate for as long as late feedback comes | 16 | 555 ms | 90% |
+| copies wait for four times the queueing delay | 11 | 402 ms | 87% |
+| no copies at all, as a bound | 8 | 348 ms | 84% |
+| **copies go round a link that has a queue, or not at all** | **11** | **421 ms** | **90%** |
+
+So the fault was in the copies: a trunk behind a growing queue looks dead, and what it had in the queue was sent into the same queue again. On 42 fresh worlds
+the rule took 9 failures to 7, and the world of eight calls above from 6 seeds of twelve to 1.
+
+Using the round trip for everything, as BBR does, also helped (10 of the first 41 worlds became 7, and 96% stayed usable with a way round). It takes a queue in the other
+direction for its own, and the emulated `congest` always narrows both, so the gain may be the emulator's. It was left out.
+
+What is left are long links that fall to a third, and links with too little for the audio alone. One round trip of 230 ms at three times the rate already queues 0.5 s.

@@ -48,3 +48,16 @@ seeds 20000 to 21999, run for 6 s with their faults taken out, had no finding in
 - Two have one relay a site, and a fault leaves only paths of nearly 400 ms.
 - In two, a call that no fault had hit was spoiled by a lossy link, while a relay near its way was full for other reasons. The judge can't tell that from overfilling.
 - Ledgers don't price parity. On long lossy hops it fills a small relay to 97%, and an edge then refuses by what it measures.
+
+## The odd call
+
+The check from outside found a call held to minimal video for 9 s after a crash of 1 s, and the simulator then showed it on 16 seeds of 16. A site of three relays had admitted nine
+calls, and each survivor could reserve four and a half. The fifth call at one of them was throttled. When the dead relay came back, the caller ignored the advice to go there,
+because it had just fled from it.
+
+| | the call's video is held down for |
+|---|---|
+| before | 7 to 9.5 s |
+| a throttled caller reverts early | 2 to 9 s: one that had been sent on to a second sibling had nothing to revert to |
+| **a throttled caller heeds the advice** | 3 to 4 s |
+| **and a relay's headroom takes one call beyond its reservations, at lower priority** | not at all, in 40 fresh seeds |

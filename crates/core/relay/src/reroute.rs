@@ -26,6 +26,10 @@ const LAST_MOMENT: Span = Span::from_millis(35);
 const HOLD: Span = Span::from_millis(45);
 const SHORT_ROUND_TRIP: Span = Span::from_millis(110);
 
+/// A trunk with this much queueing delay has most likely gone silent behind a growing queue. Copies would only add to
+/// that queue, so they go round its link or not at all.
+const QUEUE: Span = Span::from_millis(15);
+
 /// How long before its deadline a packet should be replayed, to arrive 20 ms short of the 300 that
 /// make a call unusable.
 const COMFORT: Span = Span::from_millis(120);
@@ -120,6 +124,8 @@ impl Reroute {
         avoids: Option<SiteId>,
     ) {
         redirect_queued(now, switch, relay);
+        let is_queued = switch.neighbours.quality(relay).is_some_and(|trunk| trunk.queueing_delay > QUEUE);
+        let avoids = avoids.or(Some(relay.site).filter(|&far| is_queued && far != switch.view.me.site));
         let mut unanswered = Payloads::default();
         switch.neighbours.endpoint.reclaim_since(now, Peer::Relay(relay), since, &mut unanswered);
         if switch.view.policy.repair != Repair::Off {
