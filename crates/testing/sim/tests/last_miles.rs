@@ -52,3 +52,15 @@ fn what_a_last_mile_makes_late_for_a_webrtc_party_is_lost_and_breaks_no_promise(
     assert_eq!(report.promises.at_most_once, check::Verdict::Held);
     assert!(report.groups["struck"].media.lost > 0 && report.groups["plain"].media.lost == 0);
 }
+
+#[test]
+fn a_last_mile_that_shows_no_queue_delays_no_key_frame() {
+    let report = run(
+        "duration_s = 8
+        world = { sites = ['london', 'paris'], relays_per_site = 2, relay_mbps = 2000, link_mbps = 1000 }
+        calls = [{ name = 'video', count = 8, from = 'london', to = 'paris', ramp_s = 1, video_share = 1 }]",
+        1,
+    );
+    let delay = &report.all.delay_ms;
+    assert!(delay.p99.unwrap() < delay.p50.unwrap() + 2.0, "{delay:?}");
+}

@@ -8,7 +8,7 @@ use wire::{FrameDropper, Instant, Rate, Span, TrafficClass, VideoRate};
 
 use super::link::Link;
 use super::{BULK, Queued, URGENT};
-use crate::measure::Meter;
+use crate::measure::{Meter, Peak};
 use crate::{Estimator, Feedback, Load, Payload, Payloads, Peer};
 
 /// The last mile limits nothing if it carries this multiple of what it is offered.
@@ -28,11 +28,16 @@ const AUDIO_ONLY_BELOW: f64 = 0.75;
 const STEP_DOWN: f64 = 0.95;
 const STEP_UP: f64 = 1.15;
 
-/// A burst of video holds at most this long of the demand. The rest follows the next audio packet, or goes after
-/// `AUDIO_INTERVAL`. If bandwidth has fallen unnoticed, a whole key frame ahead of audio would cause an audible gap.
+/// The video between two audio packets is at most this long of the demand. If bandwidth has fallen unnoticed, a whole
+/// key frame ahead of audio would cause an audible gap.
 const LONGEST_BURST: Span = Span::from_millis(60);
 const LEAST_BURST_BYTES: u64 = 16_000;
-const AUDIO_INTERVAL: Span = Span::from_millis(20);
+
+/// The rest of a burst waits for the next audio packet until this long after the last: 20 ms, and some jitter.
+const AUDIO_INTERVAL: Span = Span::from_millis(25);
+
+/// Bursts are cut only on a leg that has lately shown this much queue. A usual key frame causes it at 50 Mbit/s.
+const NARROW: Span = Span::from_millis(4);
 
 /// A frame that has waited this long would arrive too late to be shown. It is dropped whole.
 const LONGEST_WAIT: Span = Span::from_millis(150);
@@ -61,8 +66,10 @@ pub struct LastMile {
     delivered: Meter<200>,
     last_feedback: Instant,
     video_limit: Option<VideoRate>,
-    /// When the present burst began, and its bytes.
+    /// When audio last left, and the bytes of video since.
     burst: (Instant, u64),
+    /// The longest recent `network_queue`.
+    longest_queue: Peak<4>,
     /// When video last left.
     last_sent: Instant,
     /// The extra delay in the latest feedback, and the part of it that our own video did not cause.
@@ -80,7 +87,7 @@ impl LastMile {
         let is_clear = is_window_open
             && !self.is_limited()
             && self.link.first_waiting().is_none()
-            && now >= self.next_turn();
+            && now >= self.next_turn(now);
         if is_clear {
             self.note_sent(now, payload.head.len() + payload.body.len());
         } else {
@@ -93,7 +100,7 @@ impl LastMile {
     /// The next packet whose turn has come. Frames that have waited too long are counted as `dropped`, by class.
     pub fn poll(&mut self, now: Instant, dropped: &mut [u64]) -> Option<Queued> {
         loop {
-            let class = self.link.first_waiting().filter(|_| now >= self.next_turn())?;
+            let class = self.link.first_waiting().filter(|_| now >= self.next_turn(now))?;
             let packet = self.link.queue(class).pop(now)?;
             if class != TrafficClass::Video || self.dropper.passes(packet.sent_at.at, now <= packet.expires) {
                 self.note_sent(now, packet.payload.len());
@@ -104,8 +111,8 @@ impl LastMile {
     }
 
     /// When [`Self::poll`] will next give something.
-    pub fn deadline(&self) -> Instant {
-        self.link.first_waiting().map_or(Instant::NEVER, |_| self.next_turn())
+    pub fn deadline(&self, now: Instant) -> Instant {
+        self.link.first_waiting().map_or(Instant::NEVER, |_| self.next_turn(now))
     }
 
     /// Whether the last mile has been found to carry less than is offered.
@@ -187,24 +194,22 @@ impl LastMile {
     }
 
     /// Notes a packet of audio, which ends a burst.
-    pub fn note_audio(&mut self) {
-        self.burst = Default::default();
+    pub fn note_audio(&mut self, now: Instant) {
+        self.burst = (now, 0);
     }
 
     fn note_sent(&mut self, now: Instant, bytes: usize) {
-        if now >= self.burst.0 + AUDIO_INTERVAL {
-            self.burst = (now, 0);
-        }
         (self.burst.1, self.last_sent) = (self.burst.1 + bytes as u64, now);
     }
 
     /// When video may next leave.
-    fn next_turn(&self) -> Instant {
+    fn next_turn(&self, now: Instant) -> Instant {
         if self.is_limited() {
             return self.link.shaper.within_at(BULK);
         }
         let is_full = self.burst.1 >= self.demand.bytes_in(LONGEST_BURST).max(LEAST_BURST_BYTES);
-        if is_full { self.burst.0 + AUDIO_INTERVAL } else { Instant(0) }
+        let is_narrow = self.longest_queue.get(now) >= NARROW;
+        if is_full && is_narrow { self.burst.0 + AUDIO_INTERVAL } else { Instant(0) }
     }
 
     /// Delay that remains when all video has long arrived is a longer path, or someone else's queue.
@@ -213,6 +218,7 @@ impl LastMile {
         let is_drained = feedback.sent_at > self.last_sent + (now - feedback.sent_at);
         let rise = if is_drained { elapsed / BASE_DELAY_PACE } else { Span::ZERO };
         self.base_delay = self.delay.min(self.base_delay + rise);
+        self.longest_queue.note(now, self.network_queue());
     }
 
     /// A limit lowers what is offered, so the demand from before it is kept.

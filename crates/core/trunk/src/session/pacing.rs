@@ -37,7 +37,7 @@ impl Session {
         let is_video = matches!(payload.class, TrafficClass::Video | TrafficClass::VideoProtection);
         let must_wait = is_video || (payload.class == TrafficClass::BestEffort && self.last_mile().is_some());
         if let Some(last_mile) = self.last_mile_mut().filter(|_| payload.class == TrafficClass::Audio) {
-            last_mile.note_audio();
+            last_mile.note_audio(now);
         }
         if self.side.is_relay() || !must_wait {
             return true;
@@ -66,7 +66,7 @@ impl Session {
     pub(super) fn pacing_deadline(&self, now: Instant) -> Instant {
         self.last_mile()
             .filter(|_| self.is_window_open(now) && self.may_send())
-            .map_or(Instant::NEVER, LastMile::deadline)
+            .map_or(Instant::NEVER, |it| it.deadline(now))
     }
 
     /// Whether the last mile, if the session crosses one, has capacity for a retransmission.
