@@ -130,6 +130,6 @@ The entries keep the words and file names of their day, and some describe mechan
 - [Each mechanism, switched off](each-mechanism-switched-off.md)
 - [A stricter judge, and the baseline](a-stricter-judge.md)
 - [Narrow paths, and one dead route among many](narrow-paths-and-dead-routes.md)
-- [Reaching a relay: two families, and TCP](reaching-a-relay.md)
+- [Reaching a relay: two families, TCP, and the nearest site](reaching-a-relay.md)
 - [Messages that can grow](messages-that-can-grow.md)
 - [A packet's age, for a client that can't tell it](a-packets-age-for-a-stock-client.md)

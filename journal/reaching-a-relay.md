@@ -1,12 +1,31 @@
-# Reaching a relay: two families, and TCP
+# Reaching a relay: two families, TCP, and the nearest site
 
 A relay had one address and spoke only UDP to callers, so a phone without IPv4, or an office that drops UDP, got no call.
+And a caller went where its token said. With both parties' homes guessed one site off (Madrid for London, Chicago for New York), each packet took 88 ms in place of 57.
 [The design and its figures](../docs/networks.md) are in the documents.
 
 ## Transports
 
 The race is in the library's shell, below the caller, which knows each edge by one address. An edge already followed a caller to a new address,
 so a change of family or protocol needed nothing new in the core. The price is that the simulator does not see it: only tests in namespaces do.
+
+## Which site
+
+| design | why not, or why |
+|---|---|
+| measure first, and then dial | every call would wait a round trip, and nearly every guess is right |
+| attach at the nearer site as a caller that is away from home | the edge would reserve a link that the caller does not cross, and send it home again |
+| take the first site to answer | a dark or stalled home would lose its callers to a neighbour, over a link with nothing reserved |
+| **ping beside the first hellos; change only when the guess has answered late three times** | a right guess waits for nothing |
+
+A wrong guess pays with three round trips to the guessed site: set-up took 321 ms, against 190 for a right guess and 271 for a wrong one left alone.
+On a simulated mobile network it took about 590 ms against 370, and 1.3 s at the 99th percentile, where a whole round was lost.
+No right guess was changed in 300 seeds of the sweeps, nor in `surge`, `noisy-hosts` and `last-mile`.
+
+The pings draw on the simulated network's random numbers, so every pinned world runs a little differently. Two that fail on some seeds either way changed their outcome.
+On fresh seeds, `lossy-steward` broke a promise in 13 of 240 with the pings and 7 without, and `late-for-waiting-in-a-bundle` in 14 of 40 and 16.
+
+The relay can't check what the caller claims, beyond that the credential offers that site. A liar escapes only the reservation of its own way in.
 
 ## Chromium with all its candidates
 

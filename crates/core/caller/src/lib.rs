@@ -177,6 +177,7 @@ impl Caller {
         if self.phase == Phase::Ended {
             return;
         }
+        self.attachment.handle_pong(now, datagram);
         let mut payloads = std::mem::take(&mut self.payloads);
         if let Some(relay) = self.attachment.trunks.handle_datagram(now, from, datagram, &mut payloads) {
             payloads.iter().for_each(|(sent_at, payload)| self.handle_payload(now, relay, sent_at, payload));
@@ -350,6 +351,7 @@ impl Caller {
         if self.phase == Phase::Ended {
             return;
         }
+        self.attachment.nearest_site.send(now, out);
         self.think(now);
         self.attachment.trunks.advance(now, out);
         // The trunks' timers are what detect a silent edge, and failover should not wait for the next call.

@@ -52,6 +52,11 @@ pub fn ping_and_pong(nonce: u32) -> [Vec<u8>; 2] {
     [Unsealed::Ping, Unsealed::Pong].map(|unsealed| unsealed.write(nonce))
 }
 
+/// Whether this is such a ping. It belongs to no session, so it may be sent to any of a relay's addresses.
+pub fn is_ping(datagram: &[u8]) -> bool {
+    Purpose::of(datagram) == Purpose::Handshake && matches!(Unsealed::read(datagram), Ok((Unsealed::Ping, _)))
+}
+
 /// Expands a truncated datagram number: the number nearest to `near` that has these low bits, as in QUIC.
 pub fn widen(low: u32, near: u64) -> u64 {
     near.checked_add_signed(low.wrapping_sub(near as u32).cast_signed().into()).unwrap_or(low.into())

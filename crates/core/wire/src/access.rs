@@ -1,12 +1,36 @@
 //! The access protocol: the messages between a caller and its edge.
 //!
-//! The caller's handshake carries its token. After that, each payload is one byte of [`crate::Kind`] and
+//! The caller's handshake carries a [`Greeting`]. After that, each payload is one byte of [`crate::Kind`] and
 //! then either bytes sealed for the other party, or (for `Signal`) an encoded [`Up`] or [`Down`].
 //! Messages may be lost or duplicated, so each carries complete state, and the caller retries until answered.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{BaseRtt, RelayId, SiteId, Span, VideoRate, mail};
+
+/// What a caller's hello carries: its token and, if that names the wrong home, a zero byte and the right one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Greeting<'a> {
+    /// The signed [`crate::Claims`].
+    pub token: &'a [u8],
+    /// The site that the caller has measured to be nearer than the one in its token.
+    pub home: Option<SiteId>,
+}
+
+impl<'a> Greeting<'a> {
+    /// Makes a bare `token` a greeting that names this `home`.
+    pub fn add_home(token: &mut Vec<u8>, home: SiteId) {
+        token.extend([0, home.0]);
+    }
+
+    /// Splits a greeting. Nothing is verified.
+    pub fn parse(bytes: &'a [u8]) -> Self {
+        match bytes {
+            [token @ .., 0, home] => Self { token, home: Some(SiteId(*home)) },
+            token => Self { token, home: None },
+        }
+    }
+}
 
 /// A message from a caller to an edge. An edge that has received none is a standby.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

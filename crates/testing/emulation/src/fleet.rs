@@ -105,7 +105,7 @@ impl Fleet {
 
     /// Those of a `call` of the workload. Only a WebRTC party's has the `ice` part, which takes time to mint.
     pub fn mint_for(&self, call: &Call, expires: u64) -> [Credential; 2] {
-        let credentials = self.mint(&call.name(), call.video, call.homes, expires);
+        let credentials = self.mint(&call.name(), call.video, call.guessed_homes, expires);
         credentials.map(|it| if call.client == Client::Webrtc { it.with_ice(&self.ice_key()) } else { it })
     }
 }

@@ -28,6 +28,8 @@ pub struct Call {
     pub video_from: Option<Span>,
     /// Where parties A and B are.
     pub homes: [SiteId; 2],
+    /// Where their credentials say that they are.
+    pub guessed_homes: [SiteId; 2],
     /// When both parties join.
     pub join: Instant,
     /// How long after that they hang up. Without a length it lasts to the end.
@@ -121,6 +123,7 @@ impl Workload {
         let Reverse((join, index)) = self.vacancies.pop()?;
         let (group, dice) = &mut self.groups[index];
         let video = if dice.chance(group.video_share) { group.video_rate } else { VideoRate::NONE };
+        let homes = group.draw_sites(&self.world, [dice.fraction(), dice.fraction()]);
         let call = Call {
             number: self.next_number,
             named_after: self.next_number,
@@ -128,7 +131,8 @@ impl Workload {
             client: group.client,
             video,
             video_from: group.video_from.filter(|_| video.is_some()),
-            homes: group.draw_sites(&self.world, [dice.fraction(), dice.fraction()]),
+            homes,
+            guessed_homes: [0, 1].map(|party| group.guessed_homes[party].unwrap_or(homes[party])),
             join,
             length: group.mean_length.map(|mean| dice.wait(mean)),
             control_per_s: if group.client == Client::Library { group.control_per_s } else { 0.0 },

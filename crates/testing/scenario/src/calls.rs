@@ -29,6 +29,8 @@ pub struct Group {
     pub control_per_s: f64,
     /// The last miles of parties A and B.
     pub access: [ProfileId; 2],
+    /// The homes that their credentials name, wherever they really are.
+    pub guessed_homes: [Option<SiteId>; 2],
     /// What both parties run.
     pub client: Client,
     /// What each party's video sends at its full rate.
@@ -85,6 +87,9 @@ impl Group {
                 .at("name")
                 .mistake("a group's name is part of report keys", "use one without dots"));
         }
+        let guess = |site: &Option<String>, name| {
+            site.as_ref().map(|it| world.site_named(it, &key.at(name))).transpose()
+        };
         Ok(Self {
             name: file.name.clone(),
             count: file.count,
@@ -102,6 +107,10 @@ impl Group {
             access: [
                 world.profile_named(file.access.as_deref(), &key.at("access"))?,
                 world.profile_named(file.far_access.as_deref(), &key.at("far_access"))?,
+            ],
+            guessed_homes: [
+                guess(&file.guessed_from, "guessed_from")?,
+                guess(&file.guessed_to, "guessed_to")?,
             ],
             client: file.client.unwrap_or_default(),
             video_rate: video_rate(file.video_mbps, &key.at("video_mbps"))?,

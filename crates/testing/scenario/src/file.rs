@@ -120,6 +120,8 @@ pub struct Calls {
     pub ignores_rate: Option<bool>,
     pub access: Option<String>,
     pub far_access: Option<String>,
+    pub guessed_from: Option<String>,
+    pub guessed_to: Option<String>,
 }
 
 /// `[[fault]]`.

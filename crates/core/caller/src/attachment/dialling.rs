@@ -159,7 +159,7 @@ impl Attachment {
         let promise =
             |edge: &&mut Edge| (!edge.redial.is_due(now), edge.distance * by_distance, edge.redial.at);
         let Some(edge) = free.min_by_key(promise) else { return };
-        let id = self.trunks.dial(now, edge.hint.address, edge.hint.key, &self.token);
+        let id = self.trunks.dial(now, edge.hint.address, edge.hint.key, &self.greeting);
         edge.session = Some(Session::new(now, id));
     }
 

@@ -71,6 +71,9 @@ impl Attachment {
 
     /// Changes the edge and the standby, if there is reason to.
     pub(super) fn choose(&mut self, now: Instant) {
+        if self.active.is_none() && self.nearest_site.is_in_doubt() {
+            return;
+        }
         if let Some(next) = self.runner_up(now).filter(|&next| self.should_move(now, next)) {
             return self.move_to(now, next);
         }

@@ -2,7 +2,7 @@
 //!
 //! The logic is level-triggered. Whenever something changes, `failure_detection` decides whether the edge has failed,
 //! `failover` assigns the roles among the existing trunks, `dialling` opens the missing trunks, and `admission` tells
-//! the edge.
+//! the edge. Before all that, `nearest_site` checks the credential's guess of the caller's home.
 
 mod admission;
 mod dialling;
@@ -10,16 +10,18 @@ mod edges;
 mod failover;
 mod failure_detection;
 mod fallback;
+mod nearest_site;
 mod rate;
 
 use trunk::{AccessId, Endpoint, Health, Payload, Peer};
-use wire::access::{Down, Reason, Up};
+use wire::access::{Down, Greeting, Reason, Up};
 use wire::prefetch::Pass;
 use wire::{BaseRtt, Credential, Instant, Kind, Span, TrafficClass, mail};
 
 pub use self::admission::{AdmissionState, RETRY_AFTER};
 use self::dialling::Need;
 use self::edges::{Edge, Fitness, Session};
+use self::nearest_site::NearestSite;
 pub use self::rate::Video;
 use crate::backoff::Backoff;
 use crate::event::Events;
@@ -45,7 +47,9 @@ pub fn split(payload: &[u8]) -> Option<(Kind, &[u8])> {
 pub struct Attachment {
     pub trunks: Endpoint,
     pub admission: AdmissionState,
-    token: Vec<u8>,
+    pub nearest_site: NearestSite,
+    /// The encoded [`Greeting`] for its hellos.
+    greeting: Vec<u8>,
     /// The relays that the credential names, in its order.
     candidates: Vec<Edge>,
     /// The edge in use and its standby, as indexes into `candidates`. Both have a session.
@@ -83,8 +87,9 @@ impl Attachment {
         let mut attachment = Self {
             trunks,
             jitter: f64::from(admission.epoch.incarnation) / f64::from(u32::MAX),
+            nearest_site: NearestSite::new(now, &credential.edges, admission.epoch.incarnation),
             admission,
-            token: credential.token.clone().into_bytes(),
+            greeting: credential.token.clone().into_bytes(),
             candidates: Edge::all(&credential.edges),
             active: None,
             standby: None,
@@ -102,9 +107,27 @@ impl Attachment {
             loss_move_backoff: Backoff::default(),
             review_at: now,
         };
-        (0..2).for_each(|_| attachment.dial_first(now, |_| true));
-        attachment.dialled(now);
+        attachment.dial_home(now);
         attachment
+    }
+
+    fn dial_home(&mut self, now: Instant) {
+        (0..2).for_each(|_| self.dial_first(now, |_| true));
+        self.dialled(now);
+    }
+
+    /// Handles a datagram that may answer a ping, and starts afresh if it shows that another site is nearer.
+    pub fn handle_pong(&mut self, now: Instant, datagram: &[u8]) {
+        let Some(sites) = self.nearest_site.handle_datagram(now, datagram) else { return };
+        if self.admission.has_asked() {
+            return;
+        }
+        self.leave(now);
+        let mut hints: Vec<_> = self.candidates.iter().map(|edge| edge.hint.clone()).collect();
+        hints.sort_by_key(|hint| sites.iter().position(|&site| site == hint.id.site));
+        self.candidates = Edge::all(&hints);
+        Greeting::add_home(&mut self.greeting, sites[0]);
+        self.dial_home(now);
     }
 
     /// Whether there is an edge that answers, and knows that it is the edge.
@@ -216,7 +239,8 @@ impl Attachment {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.review_at.min(self.active.map_or(Instant::NEVER, |_| self.admission.deadline()))
+        let admission = self.active.map_or(Instant::NEVER, |_| self.admission.deadline());
+        self.review_at.min(admission).min(self.nearest_site.deadline())
     }
 
     /// Notes what the trunks have reported. Whatever follows from it is left to [`Self::advance`].

@@ -54,6 +54,8 @@ pub struct World {
     pub hellos: BTreeSet<u32>,
     /// How many datagrams party A has sent.
     pub datagrams: u64,
+    /// How many of them were pings.
+    pub pings: usize,
     directory: Arc<Directory>,
     fleet: Fleet,
     in_flight: BTreeMap<(Instant, u64), InFlight>,
@@ -101,6 +103,7 @@ impl World {
             options: Options::default(),
             hellos: BTreeSet::new(),
             datagrams: 0,
+            pings: 0,
             directory: directory.clone(),
             fleet: Fleet::default(),
             in_flight: BTreeMap::new(),
@@ -238,7 +241,11 @@ impl World {
         let site = |address: SocketAddr| address.ip().to_string().split('.').nth(1).map(String::from);
         for (to, bytes) in out.iter() {
             let ends = [from, to];
-            self.hellos.extend(trunk::session_of(bytes).filter(|_| from == self.apps[A].address));
+            match from == self.apps[A].address {
+                true if trunk::is_ping(bytes) => self.pings += 1,
+                true => self.hellos.extend(trunk::session_of(bytes)),
+                false => {}
+            }
             self.datagrams += u64::from(from == self.apps[A].address);
             let loss = self
                 .lossy

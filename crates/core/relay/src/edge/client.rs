@@ -3,7 +3,7 @@
 //! Until the caller attaches, this relay is its standby: it delivers packets that reach it, and has no call leg.
 
 use trunk::AccessId;
-use wire::access::{Down, Epoch, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
+use wire::access::{Down, Epoch, Greeting, LONGEST_CALL_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
 use wire::{
     BaseRtt, Claims, IceClaims, Instant, Kind, LIFETIME, MAX_SEALED, PublicKey, RelayId, Span, VideoRate,
     mail,
@@ -47,16 +47,21 @@ pub(super) enum Stay {
 }
 
 impl ClientSession {
-    pub fn greet(parts: &mut Parts, id: AccessId, token: &[u8], fleet: &[PublicKey]) -> Option<Self> {
+    pub fn greet(parts: &mut Parts, id: AccessId, greeting: &[u8], fleet: &[PublicKey]) -> Option<Self> {
+        let Greeting { token, home: measured } = Greeting::parse(greeting);
         let unverified = str::from_utf8(token).ok().and_then(|token| Claims::peek(token).ok());
         let is_fleets = unverified.is_some_and(|claims| claims.call.starts_with(Claims::FLEET_CALLS));
         let claims = Claims::verify(token, if is_fleets { fleet } else { &parts.view.directory.issuers });
         let Claims { video_kbps, home, peer_home, cell, exp, .. } =
             *claims.as_ref().inspect_err(|_| parts.out.counters.bad_tokens += 1).ok()?;
-        let (leg, homes) = (claims.ok()?.leg(), [home, peer_home]);
+        let (leg, guessed_home) = (claims.ok()?.leg(), home);
+        let is_offered = |site: &_| parts.view.directory.edge_sites(home, leg.call).any(|it| it == *site);
+        let homes = [measured.filter(is_offered).unwrap_or(home), peer_home];
         let is_stray = !is_fleets && !parts.view.directory.is_near(home, leg.call, parts.view.me);
         let video_limit = video_kbps.min(VideoRate::MOST);
-        Some(Self::new(id, Pass { leg, video_limit, homes, cell, expires: exp, is_stray, offloaded: None }))
+        let pass =
+            Pass { leg, video_limit, homes, guessed_home, cell, expires: exp, is_stray, offloaded: None };
+        Some(Self::new(id, pass))
     }
 
     pub fn vouched_for(id: AccessId, &Offloaded { tag, leg, homes, .. }: &Offloaded) -> Self {
@@ -66,6 +71,7 @@ impl ClientSession {
                 leg,
                 video_limit: VideoRate::MOST,
                 homes,
+                guessed_home: homes[0],
                 cell: None,
                 expires: u64::MAX,
                 is_stray: false,
@@ -78,7 +84,11 @@ impl ClientSession {
         let IceClaims { leg, video_limit, homes, expires } = claims;
         let video_limit = video_limit.min(VideoRate::MOST);
         let is_stray = !parts.view.directory.is_near(homes[0], leg.call, parts.view.me);
-        Self::new(id, Pass { leg, video_limit, homes, cell: None, expires, is_stray, offloaded: None })
+        let (guessed_home, cell) = (homes[0], None);
+        Self::new(
+            id,
+            Pass { leg, video_limit, homes, guessed_home, cell, expires, is_stray, offloaded: None },
+        )
     }
 
     pub fn is_offloaded(&self) -> bool {

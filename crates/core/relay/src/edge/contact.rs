@@ -168,10 +168,11 @@ impl CallLeg {
         let (directory, is_away) = (cx.view.directory.clone(), self.pass.is_away(cx));
         let paths = cx.view.signal_paths();
         let is_reachable = |site: &SiteId| paths.cost_to(*site).is_some();
-        let mut places: Vec<_> = self.pass.homes.into_iter().filter(is_reachable).collect();
+        let homes = [self.pass.guessed_home, self.pass.homes[1]];
+        let mut places: Vec<_> = homes.into_iter().filter(is_reachable).collect();
         if is_away {
             let fallback = |home| directory.fallback_sites(home, self.pass.leg.call).find(is_reachable);
-            places.extend(self.pass.homes.into_iter().filter_map(fallback));
+            places.extend(homes.into_iter().filter_map(fallback));
         }
         places.sort_unstable();
         places.dedup();

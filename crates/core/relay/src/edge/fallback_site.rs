@@ -6,7 +6,7 @@
 
 use routing::{FallbackSite, Trip};
 use wire::access::Down;
-use wire::{SiteId, Span};
+use wire::{Directory, SiteId, Span};
 
 use super::{CallLeg, Context};
 use crate::view::View;
@@ -43,7 +43,7 @@ impl CallLeg {
             _ => (far_home, last_mile * 2),
         };
         let trip = Trip { from: home, access, ..self.trip(cx, to) };
-        let mut others: Vec<_> = cx.view.directory.edge_sites(home, self.pass.leg.call).skip(1).collect();
+        let mut others: Vec<_> = self.other_sites(&cx.view.directory).collect();
         others.retain(|&site| site == to || cx.view.signal_paths().cost_to(site).is_some());
         for site in chosen {
             let Some(fallback_site) = cx.view.planner().fallback_site(trip, site, others.iter().copied())
@@ -68,10 +68,13 @@ impl CallLeg {
         match self.location.standby {
             Some(standby) => Some(standby.site).filter(|&site| site != home),
             None if me.site != home || !cx.neighbours.siblings.is_empty() => None,
-            None => directory
-                .edge_sites(home, self.pass.leg.call)
-                .skip(1)
-                .find(|&site| table.said(home, site).works()),
+            None => self.other_sites(directory).find(|&site| table.said(home, site).works()),
         }
+    }
+
+    /// The sites that the caller's credential offers, other than its home.
+    fn other_sites(&self, directory: &Directory) -> impl Iterator<Item = SiteId> {
+        let offered = directory.edge_sites(self.pass.guessed_home, self.pass.leg.call);
+        offered.filter(|&site| site != self.pass.homes[0])
     }
 }

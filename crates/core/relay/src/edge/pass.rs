@@ -10,7 +10,10 @@ pub(super) struct Pass {
     pub leg: Leg,
     /// The most video that may be reserved for it.
     pub video_limit: VideoRate,
+    /// The party's home, which it may have corrected by measuring, and the other party's as the token guesses it.
     pub homes: [SiteId; 2],
+    /// The party's home as both tokens guess it. The other party's edge knows no better.
+    pub guessed_home: SiteId,
     pub(super) cell: Option<CellId>,
     pub(super) expires: u64,
     /// The caller's credential should not name this relay. One token can be shown at every edge in the world, so here

@@ -11,7 +11,7 @@ use crate::session::{Session, Side};
 use crate::{AccessId, Peer};
 
 impl Endpoint {
-    /// Opens a caller's trunk to the edge with this `key`. The `greeting` is at most [`wire::MAX_TOKEN`] bytes.
+    /// Opens a caller's trunk to the edge with this `key`. The `greeting` is a [`wire::access::Greeting`].
     pub fn dial(&mut self, now: Instant, to: SocketAddr, key: PublicKey, greeting: &[u8]) -> AccessId {
         let id = self.trunks.insert_access(|peer| Trunk::new(now, peer, Side::Caller, Some((to, key))));
         self.trunks[id.slot].dial = Some(Box::new(Dial::with_greeting(greeting)));

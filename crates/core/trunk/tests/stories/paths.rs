@@ -65,7 +65,7 @@ fn the_longest_payload_crosses_the_narrowest_path_with_nothing_else_to_show_the_
 #[test]
 fn the_longest_token_is_greeted_over_the_narrowest_path() {
     let mut rig = Rig::dialling(narrow(40, 1_200), 1);
-    let ((caller, now), token) = (rig.at(NEAR), [7; MAX_TOKEN]);
+    let ((caller, now), token) = (rig.at(NEAR), [7; MAX_TOKEN + 2]);
     caller.dial(now, address(FAR), identity(FAR).exchange_key(), &token);
     rig.run(ms(100));
     let is_greeted = |event: &Event| matches!(event, Event::Greeted { greeting, .. } if *greeting == token);

@@ -139,6 +139,12 @@ impl Network {
 
     fn send(&mut self, now: Instant, out: &mut Outbox) {
         for (to, datagram) in out.iter() {
+            // The caller is measuring its RTT to this edge, which is that of the quicker address family.
+            if trunk::is_ping(datagram) {
+                let addresses = self.edges.iter().filter(|edge| edge.address == to).flat_map(EdgeHint::udp);
+                addresses.for_each(|address| _ = self.sockets.send(address, datagram));
+                continue;
+            }
             if self.routes.iter().all(|route| route.edge != to) {
                 let edge = self.edges.iter().find(|edge| edge.address == to);
                 self.routes.extend(edge.map(|edge| Route::new(edge, self.prefers_ipv6)));

@@ -121,7 +121,7 @@ impl Load {
         let expires = Duration::from(self.start + self.scenario.duration + TOKEN_MARGIN).as_secs();
         Arc::new(move |call| {
             let (homes, secret) =
-                (call.homes.map(|home| sites[home.index()]), key.derive(call.name().as_bytes()));
+                (call.guessed_homes.map(|home| sites[home.index()]), key.derive(call.name().as_bytes()));
             let invitation = Invitation { call: call.name(), video: [call.video; 2], homes, expires, secret };
             let is_here = |party: Party| shard.has(call.homes[party as usize], call.number);
             let here =
