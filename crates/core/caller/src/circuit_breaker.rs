@@ -4,7 +4,7 @@
 //! sees every cause: an overloaded relay, a very lossy path, packets that are just too late. Video at the minimum rate
 //! has frames of one packet and the priority of audio, so it gets through where audio does.
 //!
-//! Each audio packet carries a count of the video packets sent, so a still picture is not mistaken for a broken one. It
+//! Beside video, each audio packet carries a count of the video packets sent, so a still picture is not mistaken for a broken one. It
 //! also says whether a last mile limits the video. That limit is probed with the video itself, so some breaks are
 //! expected.
 //!
@@ -36,6 +36,9 @@ const LONGEST_HOLD: Span = Span::from_secs(8);
 
 /// The last byte of a packet of audio: this flag, and the low bits of the count of video packets that have been sent.
 const ACCESS_LIMITED: u8 = 1 << 7;
+
+/// Audio has a trailer for this long after the last packet of video: longer than that can wait, and then be judged.
+pub const REPORT_FOR: Span = Span::from_secs(1);
 
 /// Builds the last byte of an audio packet.
 pub fn trailer(video_sent: u8, is_access_limited: bool) -> u8 {

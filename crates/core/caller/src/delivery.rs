@@ -3,7 +3,7 @@
 use wire::{Instant, LIFETIME, Span, Timestamp};
 
 use crate::replay_window::Seen;
-use crate::seal::{MAX_PLAIN, Opened};
+use crate::seal::{Form, MAX_PLAIN, Opened};
 use crate::sender_clock::{SenderClock, Stamp};
 use crate::{Stream, Summary};
 
@@ -56,7 +56,7 @@ impl Arrivals {
     ) -> Option<(Vec<u8>, Instant)> {
         let stamp: Stamp = *packet.plain.first_chunk()?;
         packet.plain.drain(..stamp.len());
-        let counts = u64::from(!packet.piece || packet.plain.first() == Some(&0));
+        let counts = u64::from(packet.form != Form::Piece || packet.plain.first() == Some(&0));
         match packet.seen {
             Seen::Before => summary.duplicates_dropped += counts,
             Seen::Unknown => summary.late_dropped += counts,
@@ -69,7 +69,8 @@ impl Arrivals {
                     self.sender = (packet.incarnation, SenderClock::default());
                 }
                 let sent_at = self.sender.1.earliest(now, hops, stamp) - MARGIN;
-                let payload = if packet.piece { self.join(stream, &packet)? } else { packet.plain };
+                let payload =
+                    if packet.form == Form::Piece { self.join(stream, &packet)? } else { packet.plain };
                 if now - sent_at <= LIFETIME {
                     summary.received += 1;
                     return Some((payload, sent_at));

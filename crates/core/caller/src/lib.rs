@@ -44,7 +44,7 @@ pub use crate::event::{
 use crate::quality::LossMeter;
 pub use crate::quality::Quality;
 use crate::replay_window::Seen;
-use crate::seal::{Opened, Seal};
+use crate::seal::{Form, Opened, Seal};
 
 /// How a caller behaves.
 #[derive(Clone)]
@@ -92,6 +92,8 @@ pub struct Caller {
     reception: circuit_breaker::Reception,
     /// The low bits of the count of video packets that have left.
     video_sent: u8,
+    /// Until when audio carries that count. Otherwise it can have a short header, which implies no trailer.
+    reports_video_until: Instant,
     control: Control,
     envelopes: Envelopes,
     pace: Pace,
@@ -145,6 +147,7 @@ impl Caller {
             seal: Seal::new(root, leg.party, salt),
             arrivals: Arrivals::new(now),
             video_sent: 0,
+            reports_video_until: now,
             control: Control::new(checkpoint, incarnation, mailbox, options.durable),
             envelopes: Envelopes { root, party: leg.party },
             pace: Pace::default(),
@@ -205,6 +208,7 @@ impl Caller {
         let Some(mut packet) = self.open(now, kind, body) else { return };
         self.loss.note(now, stream, &packet, self.summary.late_dropped);
         if stream == Stream::Audio
+            && packet.form != Form::Short
             && let Some(trailer) = packet.plain.pop()
         {
             self.reception.note_audio(now, trailer);
@@ -292,16 +296,23 @@ impl Caller {
         if !self.attachment.is_video_waiting() {
             self.video_sent = self.seal.count(Kind::Video) as u8;
         }
+        if stream == Stream::Video {
+            self.reports_video_until = now + circuit_breaker::REPORT_FOR;
+        }
+        let is_short = stream == Stream::Audio && now >= self.reports_video_until && self.seal.allows_short();
         let trailer =
             [circuit_breaker::trailer(self.video_sent, self.attachment.admission.is_access_limited())];
         let trailer = if stream == Stream::Audio { &trailer[..] } else { &[] };
-        let mut send = |piece, parts: &[&[u8]]| {
-            self.attachment.send(now, sent_at, kind, self.seal.seal(kind, piece, parts, &mut buffer));
+        let mut send = |form, parts: &[&[u8]]| {
+            self.attachment.send(now, sent_at, kind, self.seal.seal(kind, form, parts, &mut buffer));
         };
-        if payload.len() <= delivery::MAX_WHOLE {
-            send(false, &[&stamp, payload, trailer]);
+        if payload.len() > delivery::MAX_WHOLE {
+            delivery::pieces(payload)
+                .for_each(|(head, piece)| send(Form::Piece, &[&stamp, &head, piece, trailer]));
+        } else if is_short {
+            send(Form::Short, &[&stamp, payload]);
         } else {
-            delivery::pieces(payload).for_each(|(head, piece)| send(true, &[&stamp, &head, piece, trailer]));
+            send(Form::Full, &[&stamp, payload, trailer]);
         }
         // Video may be shed on the way, so only audio shows the other party that we are here.
         if stream == Stream::Audio {
@@ -409,7 +420,8 @@ impl Caller {
     #[cfg(feature = "forgery")]
     pub fn forge(&mut self, kind: Kind, piece: bool, plain: &[u8]) -> Vec<u8> {
         let plain = &plain[..plain.len().min(seal::MAX_PLAIN)];
-        [&[kind as u8], self.seal.seal(kind, piece, &[plain], &mut [0; MAX_SEALED])].concat()
+        let form = if piece { Form::Piece } else { Form::Full };
+        [&[kind as u8], self.seal.seal(kind, form, &[plain], &mut [0; MAX_SEALED])].concat()
     }
 
     /// Prefetches the memory that its next packet will need, which is up to five pointers away. This helps only where

@@ -20,6 +20,11 @@ pub struct Window {
 }
 
 impl Window {
+    /// The highest number seen, or up to 63 less.
+    pub fn newest(&self) -> u32 {
+        self.newest_word * 64
+    }
+
     /// Records `number`, and says whether it was seen before.
     pub fn mark(&mut self, number: u32) -> Seen {
         let (word, bit) = (number / 64, 1 << (number % 64));

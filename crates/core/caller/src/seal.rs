@@ -2,12 +2,15 @@
 //!
 //! ```text
 //! salted(1 bit) bound(1) piece(1) sequence(29) | salt(8 bytes, if salted) | ciphertext | tag(16)
+//! 0             0        sequence(14)                                     | ciphertext | tag(16)
 //! ```
 //!
 //! Each *incarnation* of a party, from a start to a crash, picks a random salt and derives its key from it, so no nonce
 //! repeats. The salt is sent in each packet until the other party has echoed it, so the first packet needs no round
 //! trip. Once the other's salt is known, media is *bound* to it as associated data: a receiver that restarts cannot
 //! decrypt what its previous incarnation may have delivered.
+//!
+//! The second form is *short*, for bound audio. The receiver works out the sequence number's high bits, as in SRTP.
 
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use wire::prefetch::{Pass, Way};
@@ -19,7 +22,22 @@ const SALTED: u32 = 1 << 31;
 const BOUND: u32 = 1 << 30;
 const PIECE: u32 = 1 << 29;
 const SEQUENCE: u32 = PIECE - 1;
+const SHORT_SEQUENCE: u32 = (1 << 14) - 1;
 const TAG: usize = 16;
+
+/// This many audio packets to each incarnation are full at first, and then one in as many. A receiver that has lost
+/// count, after minutes of hearing nothing, waits for the next.
+const FULL_EVERY: u32 = 32;
+
+/// The form of a packet's header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    Full,
+    /// Full, for one piece of a larger payload.
+    Piece,
+    /// Only if [`Seal::allows_short`].
+    Short,
+}
 
 /// The most plaintext in one sealed packet that includes the salt.
 pub const MAX_PLAIN: usize = MAX_SEALED - 4 - 8 - TAG;
@@ -35,8 +53,7 @@ pub struct Opened {
     pub plain: Vec<u8>,
     pub incarnation: u64,
     pub sequence: u32,
-    /// It is one piece of a larger payload.
-    pub piece: bool,
+    pub form: Form,
     /// It was sealed for this incarnation of the receiver.
     pub bound: bool,
     pub seen: Seen,
@@ -47,6 +64,8 @@ struct PeerIncarnation {
     key: LessSafeKey,
     windows: [Window; 3],
     knows_us: bool,
+    /// How many audio packets we have bound to it.
+    audio_sent: u32,
 }
 
 /// Both directions' keys.
@@ -101,11 +120,18 @@ impl Seal {
         }
     }
 
+    /// Whether the next audio packet may be [`Form::Short`].
+    pub fn allows_short(&self) -> bool {
+        let is_due = |sent: u32| sent > FULL_EVERY && !sent.is_multiple_of(FULL_EVERY);
+        self.next[Kind::Audio as usize] <= SEQUENCE
+            && self.incarnations.first().is_some_and(|peer| peer.knows_us && is_due(peer.audio_sent))
+    }
+
     /// Seals `parts`, joined, into `buffer`.
     pub fn seal<'a>(
         &mut self,
         kind: Kind,
-        piece: bool,
+        form: Form,
         parts: &[&[u8]],
         buffer: &'a mut [u8; MAX_SEALED],
     ) -> &'a [u8] {
@@ -116,13 +142,21 @@ impl Seal {
         let salted = !kind.is_media() || !self.is_known();
         let bound_to = self.peer_salt().filter(|_| kind.is_media());
         let flag = |set, bit| if set { bit } else { 0 };
-        let flags = flag(salted, SALTED) | flag(bound_to.is_some(), BOUND) | flag(piece, PIECE);
-        let head = flags | self.next[kind as usize];
+        let flags = flag(salted, SALTED) | flag(bound_to.is_some(), BOUND) | flag(form == Form::Piece, PIECE);
+        let head = flag(form != Form::Short, flags) | self.next[kind as usize];
         self.next[kind as usize] += 1;
+        if let Some(peer) = self.incarnations.first_mut().filter(|_| kind == Kind::Audio) {
+            peer.audio_sent = peer.audio_sent.wrapping_add(1);
+        }
 
-        buffer[..4].copy_from_slice(&head.to_be_bytes());
-        buffer[4..12].copy_from_slice(&self.salt.to_be_bytes());
-        let start = if salted { 12 } else { 4 };
+        let start = if form == Form::Short {
+            buffer[..2].copy_from_slice(&((head & SHORT_SEQUENCE) as u16).to_be_bytes());
+            2
+        } else {
+            buffer[..4].copy_from_slice(&head.to_be_bytes());
+            buffer[4..12].copy_from_slice(&self.salt.to_be_bytes());
+            if salted { 12 } else { 4 }
+        };
         let mut end = start;
         for part in parts {
             buffer[end..end + part.len()].copy_from_slice(part);
@@ -138,42 +172,51 @@ impl Seal {
     pub fn open(&mut self, kind: Kind, sealed: &[u8]) -> Option<Opened> {
         let (head, mut rest) = sealed.split_first_chunk()?;
         let head = u32::from_be_bytes(*head);
+        let form = match head & (SALTED | BOUND) {
+            0 => Form::Short,
+            _ if head & PIECE != 0 => Form::Piece,
+            _ => Form::Full,
+        };
+        if form == Form::Short {
+            rest = &sealed[2..];
+        }
         let salt = match head & SALTED {
             0 => None,
             _ => Some(u64::from_be_bytes(rest.split_off(..8)?.try_into().ok()?)),
         };
-        let bound = head & BOUND != 0;
+        let bound = head & BOUND != 0 || form == Form::Short;
         let aad = if bound { self.salt } else { 0 }.to_be_bytes();
-        let open_with = |key: &LessSafeKey| {
+        let open_with = |key: &LessSafeKey, window: &Window| {
+            let head = if form == Form::Short { widen(head >> 16, window.newest()) } else { head };
             let mut plain = rest.to_vec();
             let len = key.open_in_place(nonce(kind, head), Aad::from(aad), &mut plain).ok()?.len();
             plain.truncate(len);
-            Some(plain)
+            Some((head & SEQUENCE, plain))
         };
 
-        let (index, plain) = match salt {
+        let (index, (sequence, plain)) = match salt {
             Some(salt) if self.forgotten.contains(&salt) => return None,
             Some(salt) if self.incarnations.iter().all(|incarnation| incarnation.salt != salt) => {
                 if self.forgotten.len() + self.incarnations.len() >= MOST_INCARNATIONS {
                     return None;
                 }
                 let key = key_of(&self.root, self.party.other(), salt);
-                let plain = open_with(&key)?;
-                (self.meet(salt, key), plain)
+                let opened = open_with(&key, &Window::default())?;
+                (self.meet(salt, key), opened)
             }
             _ => self
                 .incarnations
                 .iter()
                 .enumerate()
-                .find_map(|(at, incarnation)| Some((at, open_with(&incarnation.key)?)))?,
+                .find_map(|(at, it)| Some((at, open_with(&it.key, &it.windows[kind as usize])?)))?,
         };
-        let (incarnation, sequence) = (self.incarnations[index].salt, head & SEQUENCE);
+        let incarnation = self.incarnations[index].salt;
         let seen = self.incarnations[index].windows[kind as usize].mark(sequence);
         // Incarnations have no order. A late packet from a dead one misleads us only until the live one sends again.
         if seen == Seen::Never {
             self.incarnations[..=index].rotate_right(1);
         }
-        Some(Opened { plain, incarnation, sequence, piece: head & PIECE != 0, bound, seen })
+        Some(Opened { plain, incarnation, sequence, form, bound, seen })
     }
 
     fn meet(&mut self, salt: u64, key: LessSafeKey) -> usize {
@@ -181,7 +224,13 @@ impl Seal {
             self.forgotten.extend(self.incarnations.pop().map(|incarnation| incarnation.salt));
         }
         self.incarnations.reserve_exact(1);
-        self.incarnations.push(PeerIncarnation { salt, key, windows: Default::default(), knows_us: false });
+        self.incarnations.push(PeerIncarnation {
+            salt,
+            key,
+            windows: Default::default(),
+            knows_us: false,
+            audio_sent: 0,
+        });
         self.incarnations.len() - 1
     }
 
@@ -199,6 +248,12 @@ fn key_of(root: &Secret, sender: Party, salt: u64) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &secret.0[..16]).expect("the key has 128 bits"))
 }
 
+/// The sequence number nearest to `near` whose short form is `low`.
+fn widen(low: u32, near: u32) -> u32 {
+    let least = near.saturating_sub(SHORT_SEQUENCE / 2);
+    (least + (low.wrapping_sub(least) & SHORT_SEQUENCE)) & SEQUENCE
+}
+
 /// The flags are part of the nonce, which authenticates them.
 fn nonce(kind: Kind, head: u32) -> Nonce {
     let [a, b, c, d] = head.to_be_bytes();
@@ -214,7 +269,8 @@ mod tests {
     }
 
     fn packet(from: &mut Seal, kind: Kind) -> Vec<u8> {
-        from.seal(kind, false, &[b"hello"], &mut [0; MAX_SEALED]).to_vec()
+        let form = if kind == Kind::Audio && from.allows_short() { Form::Short } else { Form::Full };
+        from.seal(kind, form, &[b"hello"], &mut [0; MAX_SEALED]).to_vec()
     }
 
     fn acquainted() -> (Seal, Seal) {
@@ -232,6 +288,22 @@ mod tests {
         assert_eq!(sealed.len(), 5 + 20);
         assert_eq!(b.open(Kind::Audio, &sealed).unwrap().plain, b"hello");
         assert_eq!(b.open(Kind::Audio, &sealed).unwrap().seen, Seen::Before);
+    }
+
+    #[test]
+    fn audio_then_pays_eighteen_and_opens_after_any_outage_and_only_once() {
+        let (mut a, mut b) = acquainted();
+        for (outage, most_unread) in
+            [(40, 0), (8_000, 0), (8_000, 0), (8_000, 0), (100_001, FULL_EVERY as usize)]
+        {
+            (0..outage).for_each(|_| drop(packet(&mut a, Kind::Audio)));
+            let packets: Vec<_> = (0..100).map(|_| packet(&mut a, Kind::Audio)).collect();
+            assert!(packets.iter().filter(|sealed| sealed.len() == 5 + 18).count() >= 96);
+            let mut open = |sealed: &Vec<u8>| b.open(Kind::Audio, sealed).map(|opened| opened.seen);
+            let seen: Vec<_> = packets.iter().map(&mut open).collect();
+            assert!(seen[most_unread..].iter().all(|&seen| seen == Some(Seen::Never)), "{outage}");
+            assert_eq!(open(&packets[50]), Some(Seen::Before));
+        }
     }
 
     #[test]
@@ -285,7 +357,8 @@ mod tests {
         let (root, mut buffer) = (Secret([1; 32]), [0; MAX_SEALED]);
         let mut ours = Seal::new(root, Party::A, 0);
         let mut is_heard = |salt: &u64| {
-            let packet = Seal::new(root, Party::B, *salt).seal(Kind::Audio, false, &[], &mut buffer).to_vec();
+            let packet =
+                Seal::new(root, Party::B, *salt).seal(Kind::Audio, Form::Full, &[], &mut buffer).to_vec();
             ours.open(Kind::Audio, &packet).is_some()
         };
         assert_eq!((0..2_000).filter(&mut is_heard).count(), MOST_INCARNATIONS);

@@ -10,6 +10,31 @@ use crate::format::CLEARTEXT_HEADER;
 /// appendix B). The datagram number selects the key, so a key update needs no signalling.
 const EPOCH_BITS: u32 = 24;
 
+/// How one datagram is sealed.
+#[derive(Clone, Copy)]
+pub struct Framing {
+    /// The length of the header, which is authenticated but not encrypted.
+    pub cleartext: usize,
+    pub number: u64,
+    /// A value that the receiver must work out for itself. It is authenticated as part of the nonce.
+    pub implicit: u32,
+}
+
+impl Framing {
+    /// That of a datagram with a full header.
+    pub fn full(number: u64) -> Self {
+        Self { cleartext: CLEARTEXT_HEADER, number, implicit: 0 }
+    }
+
+    /// Noise's layout, but for the first four bytes, where that has zeros.
+    pub fn nonce(self) -> Nonce {
+        let mut bytes = [0; 12];
+        bytes[..4].copy_from_slice(&self.implicit.to_be_bytes());
+        bytes[4..].copy_from_slice(&self.number.to_be_bytes());
+        Nonce::assume_unique_for_key(bytes)
+    }
+}
+
 /// AES-256-GCM with the datagram number as nonce. Uses `ring`, because its expanded keys can be prefetched.
 pub struct Cipher {
     secret: Secret,
@@ -23,16 +48,17 @@ impl Cipher {
     }
 
     /// Encrypts the datagram that begins at `start` and runs to the end of `out`, and adds its tag.
-    pub fn seal(&mut self, number: u64, out: &mut Vec<u8>, start: usize) {
-        let (header, plain) = out[start..].split_at_mut(CLEARTEXT_HEADER);
-        let tag = self.key(number).seal_in_place_separate_tag(nonce(number), Aad::from(header), plain);
+    pub fn seal(&mut self, framing: Framing, out: &mut Vec<u8>, start: usize) {
+        let (header, plain) = out[start..].split_at_mut(framing.cleartext);
+        let tag =
+            self.key(framing.number).seal_in_place_separate_tag(framing.nonce(), Aad::from(header), plain);
         out.extend_from_slice(tag.expect("a datagram is short enough to seal").as_ref());
     }
 
     /// Decrypts the bytes after the header, in place. `None` if authentication fails.
-    pub fn open<'a>(&mut self, number: u64, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
-        let (header, sealed) = datagram.split_at_mut_checked(CLEARTEXT_HEADER)?;
-        Some(self.key(number).open_in_place(nonce(number), Aad::from(header), sealed).ok()?)
+    pub fn open<'a>(&mut self, framing: Framing, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
+        let (header, sealed) = datagram.split_at_mut_checked(framing.cleartext)?;
+        Some(self.key(framing.number).open_in_place(framing.nonce(), Aad::from(header), sealed).ok()?)
     }
 
     pub fn prefetch(&self, pass: Pass) {
@@ -56,13 +82,6 @@ impl Cipher {
     }
 }
 
-/// Noise's layout: four zeros, then the number, big-endian.
-pub fn nonce(number: u64) -> Nonce {
-    let mut bytes = [0; 12];
-    bytes[4..].copy_from_slice(&number.to_be_bytes());
-    Nonce::assume_unique_for_key(bytes)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -72,9 +91,9 @@ mod tests {
         let (mut sender, mut receiver) = (Cipher::new(Secret([1; 32])), Cipher::new(Secret([1; 32])));
         for number in [1 << EPOCH_BITS, (1 << EPOCH_BITS) - 1, 1 << 32] {
             let mut datagram = vec![7; CLEARTEXT_HEADER + 3];
-            sender.seal(number, &mut datagram, 0);
-            assert_eq!(receiver.open(number + (1 << 32), &mut datagram.clone()), None);
-            assert_eq!(receiver.open(number, &mut datagram), Some(&[7; 3][..]));
+            sender.seal(Framing::full(number), &mut datagram, 0);
+            assert_eq!(receiver.open(Framing::full(number + (1 << 32)), &mut datagram.clone()), None);
+            assert_eq!(receiver.open(Framing::full(number), &mut datagram), Some(&[7; 3][..]));
         }
     }
 }

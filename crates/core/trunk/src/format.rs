@@ -2,6 +2,8 @@
 
 use wire::{Instant, Malformed, Purpose, RelayId, SiteId, Span, Timestamp};
 
+use crate::short_header::alias_of;
+
 /// The cap on a payload's age when its header is written, and on how long it is then stored for retransmission.
 /// At its last sending it thus appears at most 4 s old, within the 4.2 s that a 16-bit send time can express.
 pub const MAX_PAYLOAD_AGE: Span = Span::from_secs(2);
@@ -39,12 +41,12 @@ const HAS_ACK: u8 = 1 << 3;
 const HAS_TOKEN: u8 = 1 << 4;
 const BODY_KIND_SHIFT: u8 = 5;
 
-/// The session ID of a datagram.
+/// The session ID of a datagram, or the session's alias if it has a short header. Aliases are below all IDs.
 ///
-/// It is the same in both directions from the first datagram on, and unique at each relay. A program with many callers
-/// on one socket can therefore demultiplex by relay address and session ID.
+/// Each is the same in both directions and unique at its relay, and a caller sends it before it receives it. A program
+/// with many callers on one socket can therefore demultiplex by relay address and this number.
 pub fn session_of(datagram: &[u8]) -> Option<u32> {
-    Some(u32::from_le_bytes(*datagram.get(1..)?.first_chunk()?))
+    alias_of(datagram).map(u32::from).or_else(|| Some(u32::from_le_bytes(*datagram.get(1..)?.first_chunk()?)))
 }
 
 /// A ping that any relay answers, and the expected pong. They test an address without moving a session to it.
@@ -175,6 +177,9 @@ pub enum BodyKind {
 }
 
 impl BodyKind {
+    /// A bundle that is sent for the first time, and has no parity.
+    pub const NEW_BUNDLE: Self = Self::Bundle { resend_offset: 0, has_parity: false };
+
     /// Three bits that tell its kind.
     pub fn code(self) -> u8 {
         match self {
@@ -224,6 +229,13 @@ pub struct SessionHeader<'a> {
 }
 
 impl<'a> SessionHeader<'a> {
+    /// The first byte of a datagram with a new bundle, and with nothing else unless it `has_ack`.
+    pub fn first_byte_of_bundle(has_ack: bool) -> u8 {
+        Purpose::Traffic as u8
+            | BodyKind::NEW_BUNDLE.code() << BODY_KIND_SHIFT
+            | if has_ack { HAS_ACK } else { 0 }
+    }
+
     pub fn write(&self, session: u32, number: u64, out: &mut Vec<u8>) {
         let flag = |set: bool, bit: u8| if set { bit } else { 0 };
         let flags = flag(self.ack_now, ACK_NOW)
@@ -332,16 +344,45 @@ impl<'a> Ack<'a> {
     }
 }
 
-/// Encodes a payload's header. The send time is a reading of the sender's clock and not an age, so a bundle's bytes
-/// stay valid when it is retransmitted or rebuilt. The length is stored plus one, because zero means padding.
+/// The fields of a payload's header.
+#[derive(Clone, Copy)]
+pub struct PayloadHeader {
+    pub len: usize,
+    /// The square root of the error bound, in `ERROR_UNIT`s.
+    pub error: u8,
+    /// The low bits of the send time. It is a reading of the sender's clock and not an age, so a bundle's bytes stay
+    /// valid when it is retransmitted or rebuilt.
+    pub at: u32,
+}
+
+impl PayloadHeader {
+    /// The length is stored plus one, because zero means padding.
+    pub fn to_bytes(self) -> [u8; PAYLOAD_HEADER] {
+        ((self.len as u32 + 1) | u32::from(self.error) << LENGTH_BITS | self.at >> TICK_BITS << 16)
+            .to_le_bytes()
+    }
+
+    /// `None` for padding.
+    pub fn from_bytes(bytes: [u8; PAYLOAD_HEADER]) -> Option<Self> {
+        let header = u32::from_le_bytes(bytes);
+        let len = (header as usize % (1 << LENGTH_BITS)).checked_sub(1)?;
+        Some(Self { len, error: (header as u16 >> LENGTH_BITS) as u8, at: header >> 16 << TICK_BITS })
+    }
+
+    /// The payload's age when the sender's clock reads `stamp`.
+    pub fn age(self, stamp: u32) -> Span {
+        Span((stamp.wrapping_sub(self.at) % (1 << (16 + TICK_BITS))).into())
+    }
+}
+
+/// Encodes a payload's header.
 ///
 /// Rounding the error bound moves the estimate but not the earliest time, which decides whether a packet is late.
 pub fn payload_header(len: usize, sent_at: Timestamp, now: Instant) -> [u8; PAYLOAD_HEADER] {
     let below = (sent_at.error.0 / ERROR_UNIT.0).isqrt().min(30);
     let root = below + u64::from(sent_at.error - error_of(below) > error_of(below + 1) - sent_at.error);
     let at = (sent_at.earliest() + error_of(root)).clamp(now - MAX_PAYLOAD_AGE, now);
-    (u32::from(len as u16 + 1) | (root as u32) << LENGTH_BITS | ((at.0 >> TICK_BITS) as u32) << 16)
-        .to_le_bytes()
+    PayloadHeader { len, error: root as u8, at: at.0 as u32 }.to_bytes()
 }
 
 fn error_of(root: u64) -> Span {
@@ -352,14 +393,9 @@ fn error_of(root: u64) -> Span {
 pub fn unbundle(bundle: &[u8], stamp: u32, sent: Timestamp) -> impl Iterator<Item = (Timestamp, &[u8])> {
     let mut reader = Reader(bundle);
     std::iter::from_fn(move || {
-        let header = u32::from_le_bytes(reader.array().ok()?);
-        let (len, root) = (header as u16 % (1 << LENGTH_BITS), header as u16 >> LENGTH_BITS);
-        let payload = reader.take(usize::from(len).checked_sub(1)?).ok()?;
-        let age = stamp.wrapping_sub(header >> 16 << TICK_BITS) % (1 << (16 + TICK_BITS));
-        Some((
-            Timestamp { at: sent.at - Span(age.into()), error: sent.error + error_of(root.into()) },
-            payload,
-        ))
+        let header = PayloadHeader::from_bytes(reader.array().ok()?)?;
+        let (at, error) = (sent.at - header.age(stamp), sent.error + error_of(header.error.into()));
+        Some((Timestamp { at, error }, reader.take(header.len).ok()?))
     })
 }
 

@@ -11,6 +11,7 @@
 //! | handshakes and encryption | `endpoint/dial.rs`, `endpoint/responder.rs`, `noise.rs`, `cipher.rs` |
 //! | shaping, priorities and fair queueing | `scheduler/` |
 //! | congestion control (the [`Estimator`]) | `estimator/` |
+//! | header compression on the last mile | `short_header.rs`, `session/compression.rs` |
 //! | RTT, loss rate and clock offset | `measure/` |
 //! | path MTU discovery and ECMP failover | `path/` |
 
@@ -25,6 +26,7 @@ mod payloads;
 mod repair;
 mod scheduler;
 mod session;
+mod short_header;
 
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Rate, RelayId, Span};
@@ -81,12 +83,14 @@ pub struct Settings {
     pub repair: Repair,
     /// The liveness margin: how late an acknowledgement must be, at least, to make a trunk [`Health::Silent`].
     pub margin: Span,
+    /// Whether a caller compresses the headers of its audio. Its edges then do too.
+    pub compresses: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
         // See journal/detection-time-against-false-alarms.md.
-        Self { repair: Repair::default(), margin: Span::from_millis(25) }
+        Self { repair: Repair::default(), margin: Span::from_millis(25), compresses: true }
     }
 }
 
@@ -162,7 +166,7 @@ pub struct Counters {
     pub malformed: u64,
     /// Datagrams that failed authentication.
     pub forged: u64,
-    /// Datagrams that were duplicates or replays.
+    /// Datagrams that were duplicates or replays, or had a short header and failed authentication, as an old one does.
     pub replayed: u64,
     /// Datagrams of no known session, or from a relay that the directory does not list.
     pub strangers: u64,

@@ -12,7 +12,7 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, Error, HandshakeState};
 use wire::{PublicKey, Secret};
 
-use crate::cipher::nonce;
+use crate::cipher::Framing;
 use crate::format::{TAG, Unsealed};
 
 /// What Noise adds to a payload in either message: an ephemeral key and a tag.
@@ -227,7 +227,11 @@ impl Cipher for AesGcm {
 
     fn encrypt(&self, number: u64, context: &[u8], plain: &[u8], out: &mut [u8]) -> usize {
         let mut sealed = plain.to_vec();
-        let outcome = self.key().seal_in_place_append_tag(nonce(number), Aad::from(context), &mut sealed);
+        let outcome = self.key().seal_in_place_append_tag(
+            Framing::full(number).nonce(),
+            Aad::from(context),
+            &mut sealed,
+        );
         outcome.expect("a handshake is short enough to seal");
         out[..sealed.len()].copy_from_slice(&sealed);
         sealed.len()
@@ -235,7 +239,7 @@ impl Cipher for AesGcm {
 
     fn decrypt(&self, number: u64, context: &[u8], sealed: &[u8], out: &mut [u8]) -> Result<usize, Error> {
         let mut sealed = sealed.to_vec();
-        let opened = self.key().open_in_place(nonce(number), Aad::from(context), &mut sealed);
+        let opened = self.key().open_in_place(Framing::full(number).nonce(), Aad::from(context), &mut sealed);
         let plain = opened.map_err(|_| Error::Decrypt)?;
         out.get_mut(..plain.len()).ok_or(Error::Decrypt)?.copy_from_slice(plain);
         Ok(plain.len())

@@ -33,8 +33,19 @@ pub enum Purpose {
 }
 
 impl Purpose {
+    /// The first byte of a short header, but for its flags. That is always traffic, and no handshake has the top bit set.
+    pub const SHORT_HEADER: u8 = 1 << 7 | Self::Handshake as u8;
+
+    /// Whether `datagram` has the short header of a caller's trunk.
+    pub fn has_short_header(datagram: &[u8]) -> bool {
+        datagram.first().is_some_and(|first| first & (1 << 7 | 3) == Self::SHORT_HEADER)
+    }
+
     /// The purpose written on `datagram`.
     pub fn of(datagram: &[u8]) -> Self {
+        if Self::has_short_header(datagram) {
+            return Self::Traffic;
+        }
         let all = [Self::Handshake, Self::Traffic, Self::Probe, Self::LinkState];
         all[datagram.first().map_or(1, |byte| usize::from(byte & 3))]
     }

@@ -64,3 +64,20 @@ fn a_last_mile_that_shows_no_queue_delays_no_key_frame() {
     let delay = &report.all.delay_ms;
     assert!(delay.p99.unwrap() < delay.p50.unwrap() + 2.0, "{delay:?}");
 }
+
+#[test]
+fn forty_kilobits_of_audio_take_at_most_seventy() {
+    // Both parties share an edge, so each packet crosses two last miles and little else. The difference omits set-up.
+    let [before, after] = [4, 24].map(|seconds| {
+        let text = format!(
+            "duration_s = {seconds}
+            world = {{ sites = ['london', 'paris'], relays_per_site = 2, relay_mbps = 2000, link_mbps = 1000 }}
+            calls = [{{ name = 'audio', count = 200, from = 'london', to = 'london', ramp_s = 1, control_per_s = 0 }}]"
+        );
+        let report = run(&text, 1);
+        let packets = report.all.media.delivered as f64;
+        (packets, packets * report.overhead.bytes_per_payload_byte.unwrap())
+    });
+    let kbps = 40.0 * (after.1 - before.1) / (after.0 - before.0) / 2.0;
+    assert!(kbps <= 70.0, "{kbps}");
+}

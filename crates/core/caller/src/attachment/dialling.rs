@@ -30,7 +30,7 @@ const REDIAL: [Span; 2] = [Span::from_secs(1), Span::from_secs(16)];
 /// A muted party sends at most 8 datagrams a second, and still leaves a dead edge within half a second. A dead standby
 /// must be detected before it is needed. While the call rings the party sends 2, since a failure only delays it.
 const EDGE_PROBE: Span = Span::from_millis(180);
-const STANDBY_PROBE: Span = Span::from_secs(1);
+const STANDBY_PROBE: Span = Span::from_secs(2);
 const FALLBACK_PROBE: Span = Span::from_secs(10);
 const EDGE_PROBE_WHILE_WAITING: Span = Span::from_millis(1_600);
 const STANDBY_PROBE_WHILE_WAITING: Span = Span::from_secs(8);

@@ -7,7 +7,7 @@ use wire::{Bucket, Instant, Kind, MAX_SEALED, Rate, Span};
 use super::MAIL_RETRY;
 use super::fragment::{Envelopes, Note};
 use crate::attachment::Attachment;
-use crate::seal::Seal;
+use crate::seal::{Form, Seal};
 
 /// The pacing rate: an eighth under the 256 kbit/s that edges allow, leaving headroom for the attachment's signals.
 const RATE: Rate = Rate::from_kbps(224);
@@ -44,7 +44,7 @@ impl Post<'_> {
 
     pub fn note(&mut self, now: Instant, note: &Note) {
         let mut buffer = [0; MAX_SEALED];
-        let sealed = self.seal.seal(Kind::Control, false, &[&wire::encode(note)], &mut buffer);
+        let sealed = self.seal.seal(Kind::Control, Form::Full, &[&wire::encode(note)], &mut buffer);
         self.send(now, Kind::Control, sealed);
     }
 

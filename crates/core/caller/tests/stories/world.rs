@@ -10,8 +10,8 @@ use rand_chacha::ChaCha8Rng;
 use wire::access::Down;
 use wire::mail::Request;
 use wire::{
-    Cell, CellId, Directory, Instant, Invitation, Issuer, Member, Outbox, Party, Rate, RelayId, Secret, Site,
-    SiteId, Span, VideoRate,
+    Cell, CellId, Directory, Instant, Invitation, Issuer, Member, Outbox, Party, Purpose, Rate, RelayId,
+    Secret, Site, SiteId, Span, VideoRate,
 };
 
 use crate::app::App;
@@ -243,8 +243,10 @@ impl World {
             let ends = [from, to];
             match from == self.apps[A].address {
                 true if trunk::is_ping(bytes) => self.pings += 1,
-                true => self.hellos.extend(trunk::session_of(bytes)),
-                false => {}
+                true if Purpose::of(bytes) == Purpose::Handshake => {
+                    self.hellos.extend(trunk::session_of(bytes))
+                }
+                _ => {}
             }
             self.datagrams += u64::from(from == self.apps[A].address);
             let loss = self

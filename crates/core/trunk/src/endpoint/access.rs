@@ -10,6 +10,9 @@ use crate::scheduler::LastMile;
 use crate::session::{Session, Side};
 use crate::{AccessId, Peer};
 
+/// With half of all aliases taken, one session in 256 gets none, and keeps to full headers.
+const ALIAS_TRIES: u64 = 8;
+
 impl Endpoint {
     /// Opens a caller's trunk to the edge with this `key`. The `greeting` is a [`wire::access::Greeting`].
     pub fn dial(&mut self, now: Instant, to: SocketAddr, key: PublicKey, greeting: &[u8]) -> AccessId {
@@ -62,6 +65,19 @@ impl Endpoint {
     fn access_session(&mut self, id: AccessId) -> Option<&mut Session> {
         let slot = self.trunks.find(Peer::Access(id))?;
         self.trunks[slot].session.as_mut()
+    }
+
+    /// An alias for the `session` that a caller asks for, unless nearly all are taken.
+    pub(super) fn free_alias(&self, session: u32) -> Option<u16> {
+        let mut tries = (0..ALIAS_TRIES).map(|nth| wire::mix(session.into(), nth) as u16);
+        tries.find(|&alias| !self.aliases.contains_key(&alias.into()))
+    }
+
+    /// Gives the trunk in `slot` an alias, unless another has it, as when two of a caller's edges pick the same.
+    pub(super) fn set_alias(&mut self, slot: u32, alias: u16) {
+        if *self.aliases.entry(alias.into()).or_insert(slot) == slot {
+            self.trunks[slot].alias = Some(alias);
+        }
     }
 
     /// Welcomes a caller that [`Event::Greeted`](crate::Event::Greeted) announced.

@@ -7,6 +7,7 @@ use wire::{Instant, MAX_DATAGRAM, Purpose};
 use super::Endpoint;
 use crate::format::{DATAGRAM_OVERHEAD, Unsealed, session_of};
 use crate::session::{Rejected, Session, Side};
+use crate::short_header::alias_of;
 use crate::{Event, Payloads, Peer};
 
 impl Endpoint {
@@ -20,6 +21,12 @@ impl Endpoint {
         into: &mut Payloads,
     ) -> Option<Peer> {
         self.tick(now);
+        if let Some(alias) = alias_of(datagram).filter(|_| datagram.len() <= MAX_DATAGRAM) {
+            let trunk = self.aliases.get(&alias.into()).map(|&slot| &self.trunks[slot]);
+            let id = trunk.filter(|it| !it.closing).and_then(|it| Some(it.session.as_ref()?.id));
+            self.shared.counters.strangers += u64::from(id.is_none());
+            return self.handle_sealed(now, from, id?, datagram, into);
+        }
         let is_opening = Purpose::of(datagram) == Purpose::Handshake;
         let shortest = if is_opening { 0 } else { DATAGRAM_OVERHEAD };
         match session_of(datagram).filter(|_| (shortest..=MAX_DATAGRAM).contains(&datagram.len())) {
@@ -133,7 +140,7 @@ impl Endpoint {
         self.sessions.insert(session.id, slot);
         let trunk = &mut self.trunks[slot];
         session.set_idle_probe(trunk.idle_probe);
-        session.link = trunk.link;
+        (session.link, session.compression.alias) = (trunk.link, trunk.alias);
         (trunk.began, trunk.since, trunk.offer) = (now, now, None);
         if let Some(mut old) = trunk.session.take() {
             session.inherit(&old);

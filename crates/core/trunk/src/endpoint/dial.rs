@@ -85,6 +85,7 @@ impl Endpoint {
         }
         if dial.attempt.is_none() {
             let session = std::iter::repeat_with(|| u32::from_le_bytes(self.rng.bytes()))
+                .filter(|&id| id > u16::MAX.into())
                 .find(|id| !self.sessions.contains_key(id) && !self.responder.has_offered(*id))
                 .expect("the search is endless");
             let terms = Terms {
@@ -131,6 +132,9 @@ impl Endpoint {
         let (peer, side, began) = (trunk.peer, trunk.side, attempt.began);
         let mut session = Session::new(now, id, side, address, keys, self.margin(peer));
         self.seed_base_rtt(now, &mut session, peer, &reply);
+        if let (Side::Caller, true, Ok(alias)) = (side, self.shared.settings.compresses, reply.try_into()) {
+            self.set_alias(slot, u16::from_le_bytes(alias));
+        }
         self.install(now, slot, session.welcomed(now, began));
     }
 

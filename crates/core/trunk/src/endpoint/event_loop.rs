@@ -100,6 +100,9 @@ impl Endpoint {
         if let Some(session) = trunk.session.as_ref().filter(|_| !trunk.closing) {
             self.sessions.remove(&session.id);
         }
+        if let Some(alias) = trunk.alias {
+            self.aliases.remove(&alias.into());
+        }
         if let Some(session) = trunk.offer {
             self.responder.offers.remove(&session);
         }

@@ -29,6 +29,7 @@ use wire::prefetch::{Pass, Way};
 use wire::{Directory, Identity, Instant, RelayId, Secret, Span};
 
 use crate::session::{Session, Shared};
+use crate::short_header::alias_of;
 use crate::{Counters, Event, Health, LinkId, Payloads, Peer, Quality, Settings};
 
 /// A map by session ID. Peers choose those IDs, so the hash has a secret seed against hash flooding.
@@ -54,6 +55,8 @@ pub struct Endpoint {
     trunks: Table,
     /// The slot of each session, and of each hello that awaits its welcome.
     sessions: BySession<u32>,
+    /// The slot of each access trunk that has an alias.
+    aliases: BySession<u32>,
     responder: Responder,
     timers: Timers,
     /// Trunks to run at the next advance. Most packets use this list and so avoid the timer heap.
@@ -94,6 +97,7 @@ impl Endpoint {
             relay: None,
             trunks: Table::default(),
             sessions: HashMap::with_hasher(hasher.clone()),
+            aliases: HashMap::with_hasher(hasher.clone()),
             responder: Responder::new(HashMap::with_hasher(hasher), Secret(seed).derive(b"cookies")),
             timers: Timers::default(),
             ready: Vec::new(),
@@ -195,7 +199,8 @@ impl Endpoint {
 
     /// The [slot](crate::AccessId::slot) of the trunk that `datagram` names. The datagram is not authenticated.
     pub fn slot_of(&self, datagram: &[u8]) -> Option<usize> {
-        self.sessions.get(&crate::session_of(datagram)?).map(|&slot| slot as usize)
+        let slots = if alias_of(datagram).is_some() { &self.aliases } else { &self.sessions };
+        slots.get(&crate::session_of(datagram)?).map(|&slot| slot as usize)
     }
 
     /// Totals since the start.

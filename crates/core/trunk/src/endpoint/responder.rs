@@ -193,8 +193,10 @@ impl Endpoint {
             peer: target.as_ref().map(|(_, key)| key),
             ephemeral: Secret(self.rng.bytes()),
         };
-        let (mut greeting, welcome, keys) =
-            terms.respond(&pending_hello.message, &self.base_rtt_message(pending_hello.relay))?;
+        let alias = self.free_alias(pending_hello.session).filter(|_| pending_hello.relay.is_none());
+        let reply =
+            alias.map_or_else(|| self.base_rtt_message(pending_hello.relay), |it| it.to_le_bytes().into());
+        let (mut greeting, welcome, keys) = terms.respond(&pending_hello.message, &reply)?;
         let side = pending_hello.relay.map_or(Side::Edge, |id| own.side(id));
         let peer = match pending_hello.relay {
             Some(id) if self.wins_simultaneous_open(now, id) => return Some(()),
@@ -202,6 +204,7 @@ impl Endpoint {
             None => {
                 let id = self.trunks.insert_access(|peer| Trunk::new(now, peer, side, None));
                 self.trunks[id.slot].offer = Some(pending_hello.session);
+                alias.into_iter().for_each(|alias| self.set_alias(id.slot, alias));
                 self.events.push_back(Event::Greeted { id, greeting: std::mem::take(&mut greeting) });
                 Peer::Access(id)
             }

@@ -36,6 +36,8 @@ pub struct Trunk {
     pub dial: Option<Box<Dial>>,
     /// At an edge, the session that has been offered to the caller.
     pub offer: Option<u32>,
+    /// Its name in short headers, which the edge picks.
+    pub alias: Option<u16>,
     /// Payloads that the previous session left unacknowledged, for the owner to reclaim.
     pub stranded: Option<Box<Store>>,
     pub closing: bool,
@@ -61,6 +63,7 @@ impl Trunk {
             began: now,
             dial: None,
             offer: None,
+            alias: None,
             stranded: None,
             closing: false,
             ready: false,

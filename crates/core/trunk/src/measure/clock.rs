@@ -62,6 +62,11 @@ impl Clock {
         (stamp, Span((newest - stamp).max(0) as u64))
     }
 
+    /// The peer's latest timestamp.
+    pub fn newest_stamp(&self) -> u32 {
+        self.newest.unwrap_or(0) as u32
+    }
+
     /// Learns from the window, if it is complete without the datagram with number `next`.
     fn close_window(&mut self, now: Instant, next: u64) {
         let Some(seen) = self.window.as_ref().and_then(|window| window.outcome(now, next)) else { return };

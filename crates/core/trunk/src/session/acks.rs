@@ -15,6 +15,11 @@ const BESIDE_RUNS: usize = 200;
 /// The cap on the reordering window. Beyond it, retransmitting is better than waiting.
 const MAX_REORDERING: Span = Span::from_millis(40);
 
+/// An acknowledgement is routine once this many datagrams have arrived in sequence, and at a low rate: at most
+/// `ROUTINE_STEP` between acknowledgements. It then need cover only those.
+pub const ROUTINE_RUN: u8 = 16;
+const ROUTINE_STEP: u64 = 4;
+
 /// Bitmaps for 64 consecutive datagram numbers.
 struct Word {
     /// The datagram itself arrived.
@@ -32,6 +37,9 @@ pub struct Receipts {
     newest: u64,
     newest_at: Instant,
     count: u64,
+    /// The value of `newest` at the last acknowledgement, and at the last gap, reordering or burst.
+    acked: u64,
+    irregular: u64,
     reordering: Peak<4>,
     /// Something has come since the last acknowledgement.
     news: bool,
@@ -53,6 +61,8 @@ impl Receipts {
             newest: 0,
             newest_at: Instant(0),
             count: 0,
+            acked: 0,
+            irregular: 0,
             reordering: Peak::default(),
             news: false,
             owed: None,
@@ -77,6 +87,9 @@ impl Receipts {
         word.seen |= bit(number);
         self.count += 1;
         self.news = true;
+        if number != self.newest + 1 || number > self.acked + ROUTINE_STEP {
+            self.irregular = self.newest.max(number);
+        }
         if number >= self.newest {
             (self.newest, self.newest_at) = (number, now);
         }
@@ -141,8 +154,13 @@ impl Receipts {
             runs,
         }
         .write(out);
-        self.delays_acks = delays_acks;
+        (self.delays_acks, self.acked) = (delays_acks, self.newest);
         (self.news, self.owed, self.acked_at, self.last_ack_len) = (false, None, now, out.len());
+    }
+
+    /// Whether the last [`ROUTINE_RUN`] datagrams have left nothing to report.
+    pub fn is_routine(&self) -> bool {
+        self.newest >= self.irregular + u64::from(ROUTINE_RUN)
     }
 
     pub fn last_ack_len(&self) -> usize {

@@ -5,6 +5,7 @@ use wire::{IP_UDP_OVERHEAD, Instant, Outbox, Purpose, TrafficClass};
 use super::loss_detection::AckRequest;
 use super::transmit::Load;
 use super::{Outflow, Session, Shared, Side};
+use crate::cipher::Framing;
 use crate::format::{BodyKind, SessionHeader};
 use crate::path::split;
 use crate::{Counters, LinkId};
@@ -118,7 +119,7 @@ impl Session {
                 (Draft { header, bytes: Some(parity), ..bare }, parity.len())
             }
             Load::Padding(padding) => {
-                let body_kind = BodyKind::Bundle { resend_offset: 0, has_parity: false };
+                let body_kind = BodyKind::NEW_BUNDLE;
                 (
                     Draft {
                         header: SessionHeader { purpose: Purpose::Traffic, body_kind, ..header },
@@ -174,10 +175,15 @@ impl Session {
         let mut size = 0;
         out.write_from(port, self.address, |bytes| {
             let start = bytes.len();
-            draft.header.write(self.id, number, bytes);
-            draft.body(self.outflow.as_deref()).iter().for_each(|part| bytes.extend_from_slice(part));
-            bytes.resize(bytes.len() + draft.padding, 0);
-            self.sealer.seal(number, bytes, start);
+            let body = draft.body(self.outflow.as_deref());
+            let short = (draft.padding == 0).then(|| self.write_short(now, &draft.header, body, bytes));
+            let framing = short.flatten().unwrap_or_else(|| {
+                draft.header.write(self.id, number, bytes);
+                body.iter().for_each(|part| bytes.extend_from_slice(part));
+                bytes.resize(bytes.len() + draft.padding, 0);
+                Framing::full(number)
+            });
+            self.sealer.seal(framing, bytes, start);
             size = bytes.len() - start;
         });
         self.record(now, &draft, size, counters);

@@ -4,6 +4,7 @@
 //! `loss_detection` finds what was lost, and `retransmit` sends that again from the `store`.
 
 mod acks;
+mod compression;
 mod datagrams;
 mod liveness;
 mod loss_detection;
@@ -17,6 +18,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use acks::Receipts;
+use compression::Compression;
 pub use liveness::{DOWN_AFTER, Stall, WIDEST_MARGIN};
 use liveness::{Liveness, Observed};
 use loss_detection::{AckRequest, Flight};
@@ -88,6 +90,7 @@ pub struct Shared {
     ack: Vec<u8>,
     scratch: Vec<u8>,
     halves: Vec<u8>,
+    expanded: Vec<u8>,
 }
 
 impl Shared {
@@ -135,6 +138,7 @@ pub struct Session {
     side: Side,
     sealer: Cipher,
     opener: Cipher,
+    pub compression: Compression,
     receipts: Receipts,
     /// A datagram has arrived out of sequence since the last acknowledgement, so others may have been lost.
     has_missed: bool,
@@ -190,6 +194,7 @@ impl Session {
             side,
             sealer: Cipher::new(keys.sending),
             opener: Cipher::new(keys.receiving),
+            compression: Compression::default(),
             receipts: Receipts::new(side.capacity()),
             has_missed: false,
             flight: Flight::new(side.ack_delay()),
@@ -347,7 +352,7 @@ impl Session {
     #[cfg(feature = "forgery")]
     pub fn forge(&mut self, first: u8, number: u64, plain: &[u8]) -> Vec<u8> {
         let mut datagram = [&[first], &self.id.to_le_bytes()[..], &number.to_le_bytes()[..4], plain].concat();
-        self.sealer.seal(number, &mut datagram, 0);
+        self.sealer.seal(crate::cipher::Framing::full(number), &mut datagram, 0);
         datagram
     }
 

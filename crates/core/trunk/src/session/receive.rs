@@ -3,8 +3,10 @@
 use wire::{Instant, Malformed, Span};
 
 use super::{LAZY_ACK_DELAY, Session, Shared, Side, observed};
+use crate::cipher::Framing;
 use crate::format::{Ack, BodyKind, CLEARTEXT_HEADER, Fragment, Reader, SessionHeader, unbundle, widen};
 use crate::repair::Decoder;
+use crate::short_header::alias_of;
 use crate::{Feedback, LinkId, Payloads};
 
 /// Below this loss rate a path is taken to have no bursty loss.
@@ -46,10 +48,31 @@ impl Session {
         into: &mut Payloads,
         shared: &mut Shared,
     ) -> Result<Arrival, Rejected> {
+        let size = datagram.len();
+        if alias_of(datagram).is_some() {
+            let mut plain = std::mem::take(&mut shared.expanded);
+            let (first, number) = self.open_short(datagram, &mut plain)?;
+            let outcome = self.receive_plain(now, (first, number, size), &plain, into, shared);
+            plain.clear();
+            shared.expanded = plain;
+            return outcome;
+        }
         let [first, _, _, _, _, low @ ..] = Reader(datagram).array::<CLEARTEXT_HEADER>()?;
-        let (newest, size) = (self.receipts.newest(), datagram.len());
-        let number = widen(u32::from_le_bytes(low), newest);
-        let plain = self.opener.open(number, datagram).ok_or(Rejected::Forged)?;
+        let number = widen(u32::from_le_bytes(low), self.receipts.newest());
+        let plain = self.opener.open(Framing::full(number), datagram).ok_or(Rejected::Forged)?;
+        self.receive_plain(now, (first, number, size), plain, into, shared)
+    }
+
+    /// Handles the decrypted part of a datagram, given its first byte, its number and its size on the wire.
+    fn receive_plain(
+        &mut self,
+        now: Instant,
+        (first, number, size): (u8, u64, usize),
+        plain: &[u8],
+        into: &mut Payloads,
+        shared: &mut Shared,
+    ) -> Result<Arrival, Rejected> {
+        let newest = self.receipts.newest();
         let (header, body) = SessionHeader::read(first, plain)?;
         if !self.receipts.see(now, number) {
             return Err(Rejected::Replayed);
@@ -58,7 +81,7 @@ impl Session {
         self.has_heard_long |= size > wire::BASE_DATAGRAM;
         self.credit(size);
         let (stamp, overtaken) = self.clock.heard(now, header.stamp, number);
-        self.receipts.note_overtaken(now, overtaken);
+        self.receipts.note_overtaken(now, if number < newest { overtaken } else { Span::ZERO });
         let is_routine = number == newest + 1 && self.clock.held_up(now, stamp) < NOTABLE_QUEUE;
         self.note_requests(now, &header, is_routine);
 
@@ -179,6 +202,7 @@ impl Session {
         let sent = self.flight.answer(now, newest)?;
         let in_turn = !std::mem::take(&mut self.has_missed);
         self.flight.reordering = ack.reordering;
+        self.compression.missed = ((newest + 1) as u16).wrapping_sub(ack.count);
         self.flight.ack_delay =
             if ack.delays_acks && self.side == Side::Edge { LAZY_ACK_DELAY } else { self.side.ack_delay() };
         self.disowned.take_if(|number| *number <= newest);
@@ -244,6 +268,7 @@ mod tests {
     use crate::Payload;
     use crate::cipher::Cipher;
     use crate::noise::Keys;
+    use crate::short_header::ShortHeader;
 
     /// Small numbers make lengths, counts and distances that get past the first checks.
     fn field() -> impl Strategy<Value = u8> {
@@ -266,7 +291,12 @@ mod tests {
                 session.store_payload(now, &Payload { sent_at: now.into(), deadline: now + LIFETIME, class: wire::TrafficClass::Audio, flow: 0, link_state: false, head: &[], body: &plain });
                 session.advance(now, false, &mut Outbox::default(), &mut shared);
                 let mut datagram = [&[first, 0, 0, 0, 0], &number.to_le_bytes()[..], &plain].concat();
-                Cipher::new(key).seal(widen(number, session.receipts.newest()), &mut datagram, 0);
+                let mut framing = Framing::full(widen(number, session.receipts.newest()));
+                if alias_of(&datagram).is_some() {
+                    let header = ShortHeader::read(&datagram, session.context()).unwrap();
+                    framing = header.framing();
+                }
+                Cipher::new(key).seal(framing, &mut datagram, 0);
                 let outcome = session.receive(now, &mut datagram, &mut Payloads::default(), &mut shared);
                 prop_assert!(!matches!(outcome, Err(Rejected::Forged)));
             }

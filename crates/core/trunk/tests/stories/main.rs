@@ -2,6 +2,7 @@
 
 mod attacks;
 mod clocks;
+mod compression;
 mod congestion;
 mod floods;
 mod handshakes;

@@ -43,7 +43,8 @@ impl Call {
         }
         cx.shared_state.calls += 1;
         let options = Options {
-            trunk: cx.shared_state.credentials.trunk,
+            // All calls share one socket, and aliases from different edges can collide. Bytes inside a site are free.
+            trunk: trunk::Settings { compresses: false, ..cx.shared_state.credentials.trunk },
             linger: LINGER,
             enforce_rate: false,
             ..Options::default()

@@ -6,7 +6,7 @@ use emulation::{Call, Handset, Log};
 use rustc_hash::FxHashMap;
 use scenario::ProfileId;
 use wire::prefetch::{BATCH, Pass, Way, in_batches};
-use wire::{Instant, Outbox, Party, Purpose, SiteId, Span};
+use wire::{Instant, Outbox, Party, SiteId, Span};
 
 use super::access::caller_ip;
 use super::{Delivery, Legs, tick};
@@ -199,11 +199,11 @@ impl Placements {
         placement.handset.advance(now, &mut self.outbox, log);
         for (to, datagram) in self.outbox.iter() {
             if let Some(ends) = access.send(now, placement.ip, to, datagram)
-                && Purpose::of(datagram) == Purpose::Handshake
-                && !self.by_address.contains_key(&placement.ip)
                 && let Some(session) = trunk::session_of(datagram).map(|session| (ends.remote, session))
-                && !self.by_session.contains_key(&session)
+                && !placement.sessions.iter().rev().any(|&known| known == session)
+                && !self.by_address.contains_key(&placement.ip)
             {
+                // An edge gives an alias to another party once the first has left.
                 self.by_session.insert(session, index);
                 placement.sessions.push(session);
             }
@@ -227,7 +227,9 @@ impl Placements {
     fn vacate(&mut self, index: usize) {
         let Some(placement) = self.placements[index].take() else { return };
         for session in &placement.sessions {
-            self.by_session.remove(session);
+            if self.by_session.get(session) == Some(&index) {
+                self.by_session.remove(session);
+            }
         }
         self.by_address.remove(&placement.ip);
         self.by_leg.remove(&placement.leg);

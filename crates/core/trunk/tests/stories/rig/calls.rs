@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use ::wire::{Instant, LIFETIME, Span, TrafficClass, mix};
+use ::wire::{Instant, Kind, LIFETIME, Span, TrafficClass, mix};
 use meshline_trunk::Payload;
 
 use super::{FAR, NEAR, Rig, ms};
@@ -60,6 +60,7 @@ impl Rig {
     pub fn send(&mut self, from: usize, payload: usize) -> bool {
         let (id, peer) = (self.packets.len() as u64, self.ends[from].peer);
         self.packets.push(Packet { from, sent_at: self.now - ACCESS, payload, ages: None });
+        let head = if self.marks_audio { id << 8 | Kind::Audio as u64 } else { id };
         let (endpoint, now) = self.at(from);
         let (sent_at, body) = (now - ACCESS, &[id as u8; 1_300][..payload + HEADERS - 8]);
         let class = if payload > 100 { TrafficClass::Video } else { TrafficClass::Audio };
@@ -69,7 +70,7 @@ impl Rig {
             class,
             flow: 0,
             link_state: false,
-            head: &id.to_le_bytes(),
+            head: &head.to_le_bytes(),
             body,
         };
         peer.is_some_and(|peer| endpoint.send(now, peer, payload))
@@ -108,9 +109,10 @@ impl Rig {
 
     pub(super) fn check(&mut self, told: Span, payload: &[u8]) {
         let (id, body) = payload.split_first_chunk().expect("a payload begins with its number");
-        let packet = &mut self.packets[u64::from_le_bytes(*id) as usize];
+        let id = u64::from_le_bytes(*id) >> if self.marks_audio { 8 } else { 0 };
+        let packet = &mut self.packets[id as usize];
         assert!(
-            payload.len() == packet.payload + HEADERS && body.iter().all(|&byte| byte == id[0]),
+            payload.len() == packet.payload + HEADERS && body.iter().all(|&byte| byte == id as u8),
             "damaged"
         );
         let age = self.now - packet.sent_at;

@@ -38,6 +38,8 @@ pub struct Rig {
     pub packets: Vec<Packet>,
     /// By how much a payload may be said to be younger than it is.
     pub flattery: Span,
+    /// Payloads begin with audio's kind, as a caller's do.
+    pub marks_audio: bool,
     streams: BinaryHeap<Due>,
     settings: Settings,
     seed: u64,
@@ -77,6 +79,7 @@ impl Rig {
             ends,
             packets: Vec::new(),
             flattery,
+            marks_audio: false,
             streams: BinaryHeap::new(),
             settings,
             seed,
