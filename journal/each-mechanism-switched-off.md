@@ -26,12 +26,20 @@ Any change of timing flips a marginal world now and then, so one such world is w
 | asking siblings to probe a silent link | 3 / 1 | +0.1 ± 0.4 | 1 | | kept, weakly |
 | hedges on a broken path | 0 / 0 | −0.1 ± 0.2 | 1, its own | | kept, weakly |
 | probation for a relay that returns | 3 / 1 | +0.6 ± 0.7 | 0 | adding relays lost 25 packets | kept, weakly |
-| dealing packets by spare capacity | 1 / 0 | 0.0 ± 0.1 | 0 | | not decided |
-| holding video when the fallback link is narrow | 0 / 0 | −0.1 ± 0.2 | 0 | | not decided |
+| dealing packets by spare capacity | 1 / 0 | 0.0 ± 0.1 | 0 | see below | kept |
+| holding video when the fallback link is narrow | 0 / 0 | −0.1 ± 0.2 | 0 | see below | kept |
 | a link's rest after it answers again | 0 / 0 | +0.1 ± 0.2 | 0 | | **deleted** |
 | single file on a narrow link | 0 / 2 | 0.0 ± 0.7 | 0 | | **deleted** |
 
-The two that are not decided were written for crowds, and these worlds have tens or hundreds of calls. They need the same test at full size.
+Two were written for crowds, which the sweeps' worlds don't have, so each was then tried in a world of its own kind:
+
+| | on | off |
+|---|---|---|
+| **Dealing by spare capacity.** A full transit site of three relays loses one, with about 160 calls; 16 seeds | every call usable | promise 4 broken in 3 seeds, with 85 to 88% usable |
+| **Holding video.** A site's only relay dies, and its 60 calls don't fit the link to the fallback site; 12 seeds | longest audio gap 135 to 146 ms; 49% usable | 148 to 215 ms, and 200 or more in 5 seeds; 63% usable |
+
+The second is a trade. It costs 14 points of the main number in that world, because video that would have fitted waits for its grant too. We kept it, since
+without it callers hear the failure, and with it they only see a softer picture.
 
 We expected to delete about half, and deleted two. Six mechanisms carry the main number. The rest guard promises in rare worlds, where 1,600 seeds can't see them and only a pinned world can.
 
